@@ -1,0 +1,32 @@
+//! The one way to the object store, whether it is the local one or a cloud's.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use object_store::ObjectStore;
+use object_store::aws::{AmazonS3Builder, S3ConditionalPut};
+use object_store::prefix::PrefixStore;
+
+use crate::config::StoreConfig;
+
+/// The object that holds the database as it was created.
+pub const GENESIS: &str = "genesis";
+
+pub fn open(config: &StoreConfig) -> Result<Arc<dyn ObjectStore>> {
+    let mut builder = AmazonS3Builder::from_env()
+        .with_bucket_name(&config.bucket)
+        .with_conditional_put(S3ConditionalPut::ETagMatch);
+    if let Some(endpoint) = &config.endpoint {
+        builder = builder.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http://"));
+    }
+    if let Some(region) = &config.region {
+        builder = builder.with_region(region);
+    }
+    if let (Some(access_key), Some(secret_key)) = (&config.access_key, &config.secret_key) {
+        builder =
+            builder.with_access_key_id(access_key).with_secret_access_key(secret_key.reveal());
+    }
+    let store =
+        builder.build().with_context(|| format!("cannot open the bucket {}", config.bucket))?;
+    Ok(Arc::new(PrefixStore::new(store, config.prefix.as_str())))
+}

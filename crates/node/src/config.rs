@@ -1,0 +1,149 @@
+//! A node's configuration file: who it is, and the whole cluster as it is to reach it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use base::ClusterId;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use wire::{Credentials, Secret};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Which of the cluster's members this is. It listens on that member's addresses.
+    pub name: String,
+    pub dir: PathBuf,
+    pub cluster: ClusterConfig,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub id: ClusterId,
+    /// What nodes prove to each other.
+    pub secret: Secret,
+    /// How long a safekeeper's acknowledgement keeps it from voting for another primary.
+    #[serde(with = "humantime_serde")]
+    pub lease: Duration,
+    /// How far back positions stay readable.
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
+    /// For benchmarks: added to every safekeeper's acknowledgement, in place of a network.
+    #[serde(default, with = "humantime_serde")]
+    pub ack_delay: Duration,
+    pub shards: u32,
+    pub postgres: PostgresConfig,
+    pub store: StoreConfig,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PostgresConfig {
+    pub superuser: String,
+    pub password: Secret,
+    /// The bound on a primary's cache of pages on local disk.
+    pub cache_bytes: u64,
+    /// PostgreSQL settings, on top of Tidemark's defaults.
+    #[serde(default)]
+    pub settings: BTreeMap<String, String>,
+}
+
+/// An S3 bucket. What is left out comes from the usual `AWS_` environment variables.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreConfig {
+    pub bucket: String,
+    #[serde(default)]
+    pub prefix: String,
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    pub access_key: Option<String>,
+    pub secret_key: Option<Secret>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: String,
+    pub role: Role,
+    /// `host:port` of the role's own service. For a primary, that is PostgreSQL.
+    pub address: String,
+    /// `host:port` of its status and metrics.
+    pub admin_address: String,
+    /// For a pageserver, the shard that it is a replica of.
+    #[serde(default)]
+    pub shard: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Store,
+    Safekeeper,
+    Pageserver,
+    Primary,
+    Gateway,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Role::Store => "store",
+            Role::Safekeeper => "safekeeper",
+            Role::Pageserver => "pageserver",
+            Role::Primary => "primary",
+            Role::Gateway => "gateway",
+        })
+    }
+}
+
+impl NodeConfig {
+    pub fn load(path: &Path) -> Result<NodeConfig> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        // The parser's full message quotes the line, which may hold a secret.
+        let config: NodeConfig = toml::from_str(&text).map_err(|error| {
+            anyhow::anyhow!("{} is not a node's configuration: {}", path.display(), error.message())
+        })?;
+        config.me()?;
+        Ok(config)
+    }
+
+    pub fn me(&self) -> Result<&Member> {
+        self.cluster.member(&self.name)
+    }
+}
+
+impl ClusterConfig {
+    pub fn credentials(&self) -> Credentials {
+        Credentials { cluster: self.id, secret: self.secret.clone() }
+    }
+
+    pub fn member(&self, name: &str) -> Result<&Member> {
+        self.members
+            .iter()
+            .find(|member| member.name == name)
+            .with_context(|| format!("the cluster has no node named {name}"))
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(move |member| member.role == role)
+    }
+}
+
+impl PostgresConfig {
+    /// The superuser's URL for the database `postgres` on the server at `address`.
+    pub fn url(&self, address: &str) -> String {
+        format!("postgresql://{}:{}@{address}/postgres", self.superuser, self.password.reveal())
+    }
+}
+
+/// Listens on one of this node's addresses.
+pub async fn listen(address: &str) -> Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}

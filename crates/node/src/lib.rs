@@ -1,0 +1,11 @@
+//! What every Tidemark process needs, whatever its role.
+
+pub mod admin;
+pub mod bucket;
+pub mod clock;
+pub mod config;
+pub mod postgres;
+
+pub use admin::{State, Status};
+pub use config::{ClusterConfig, Member, NodeConfig, Role};
+pub use wire::Secret;

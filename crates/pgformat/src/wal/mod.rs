@@ -1,0 +1,102 @@
+//! The framing of the log: segments, pages, and where records begin and end.
+//!
+//! What a record means is not known here.
+
+mod encoder;
+mod scanner;
+
+use base::Lsn;
+use serde::{Deserialize, Serialize};
+
+pub use encoder::{Encoder, page_header};
+pub use scanner::{ScanError, Scanner};
+
+pub const SEGMENT_BYTES: u64 = 16 << 20;
+pub const LOG_PAGE_BYTES: u64 = 8192;
+pub const RECORD_HEADER_BYTES: usize = 24;
+
+/// Terms fence old primaries, so the log never leaves PostgreSQL's first timeline.
+pub const TIMELINE: u32 = 1;
+
+const PAGE_MAGIC: u16 = 0xD110;
+const PAGE_CONTINUES_RECORD: u16 = 0x0001;
+const PAGE_HAS_LONG_HEADER: u16 = 0x0002;
+const PAGE_IMAGES_REMOVABLE: u16 = 0x0004;
+const CHECKSUM_OFFSET: usize = 20;
+
+const RM_XLOG: u8 = 0;
+const XLOG_NOOP: u8 = 0x20;
+const XLOG_SWITCH: u8 = 0x40;
+
+/// All that is needed to go on writing a log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEnd {
+    /// The end of the last whole record.
+    pub end: Lsn,
+    /// The start of that record, which the next one points back to.
+    pub last_record: Lsn,
+}
+
+/// A whole record whose checksum is right.
+#[derive(Clone, Copy, Debug)]
+pub struct RawRecord<'a> {
+    pub start: Lsn,
+    /// The record's position: past its padding, and for a segment switch the end of the segment.
+    pub end: Lsn,
+    /// The record from its header on, without page headers or padding.
+    pub bytes: &'a [u8],
+}
+
+impl RawRecord<'_> {
+    pub fn log_end(&self) -> LogEnd {
+        LogEnd { end: self.end, last_record: self.start }
+    }
+}
+
+/// The start of the segment that holds the byte at `lsn`.
+pub fn segment_start(lsn: Lsn) -> Lsn {
+    Lsn(lsn.0 - lsn.0 % SEGMENT_BYTES)
+}
+
+/// PostgreSQL's name for the segment that holds the byte at `lsn`.
+pub fn segment_name(lsn: Lsn) -> String {
+    format!("{TIMELINE:08X}{:08X}{:08X}", lsn.0 >> 32, u64::from(lsn.0 as u32) / SEGMENT_BYTES)
+}
+
+/// The start of the segment with this name.
+pub fn parse_segment_name(name: &str) -> Option<Lsn> {
+    let field = |at: usize| u32::from_str_radix(name.get(at..at + 8)?, 16).ok().map(u64::from);
+    let start = Lsn(field(8)? << 32 | (field(16)? * SEGMENT_BYTES));
+    (segment_name(start) == name).then_some(start)
+}
+
+/// The size of the header of the page that holds the byte at `lsn`.
+pub fn page_header_bytes(lsn: Lsn) -> usize {
+    if lsn.0 % SEGMENT_BYTES < LOG_PAGE_BYTES { 40 } else { 24 }
+}
+
+/// Where a record starts if the one before it ends at `end`.
+pub fn next_record_start(end: Lsn) -> Lsn {
+    if end.0.is_multiple_of(LOG_PAGE_BYTES) { end + page_header_bytes(end) as u64 } else { end }
+}
+
+fn bytes_left_in_page(lsn: Lsn) -> usize {
+    (LOG_PAGE_BYTES - lsn.0 % LOG_PAGE_BYTES) as usize
+}
+
+fn record_checksum(record: &[u8]) -> u32 {
+    crc32c::crc32c_append(
+        crc32c::crc32c(&record[RECORD_HEADER_BYTES..]),
+        &record[..CHECKSUM_OFFSET],
+    )
+}
+
+/// The position of a record whose last byte is just before `past_bytes`.
+fn record_end(record: &[u8], past_bytes: Lsn) -> Lsn {
+    let (info, resource_manager) = (record[16], record[17]);
+    let is_switch = resource_manager == RM_XLOG && info & 0xF0 == XLOG_SWITCH;
+    Lsn(past_bytes.0.next_multiple_of(if is_switch { SEGMENT_BYTES } else { 8 }))
+}
+
+#[cfg(test)]
+mod tests;

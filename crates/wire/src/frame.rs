@@ -1,0 +1,111 @@
+//! Frames: a length and a CRC-32C, each 4 bytes in little-endian order, then the payload.
+
+use bytes::{Buf, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+
+use crate::Error;
+
+const HEADER_BYTES: usize = 8;
+const READ_BYTES_MIN: usize = 16 << 10;
+
+pub struct Sender {
+    stream: OwnedWriteHalf,
+    queued: Vec<u8>,
+    written: usize,
+    pub(crate) frame_bytes_max: usize,
+}
+
+impl Sender {
+    pub(crate) fn new(stream: OwnedWriteHalf, frame_bytes_max: usize) -> Sender {
+        Sender { stream, queued: Vec::new(), written: 0, frame_bytes_max }
+    }
+
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), Error> {
+        self.queue(message)?;
+        self.flush().await
+    }
+
+    /// Adds a frame to those that the next `flush` writes.
+    pub fn queue<T: Serialize>(&mut self, message: &T) -> Result<(), Error> {
+        let start = self.queued.len();
+        self.queued.extend([0; HEADER_BYTES]);
+        postcard::to_io(message, &mut self.queued).expect("messages are plain data");
+        let (header, payload) = self.queued[start..].split_at_mut(HEADER_BYTES);
+        let bytes = payload.len();
+        if bytes > self.frame_bytes_max {
+            self.queued.truncate(start);
+            return Err(Error::Oversized { bytes, bytes_max: self.frame_bytes_max });
+        }
+        header[..4].copy_from_slice(&(bytes as u32).to_le_bytes());
+        header[4..].copy_from_slice(&crc32c::crc32c(payload).to_le_bytes());
+        Ok(())
+    }
+
+    /// The bytes that are queued and not yet written.
+    pub fn queued_bytes(&self) -> usize {
+        self.queued.len() - self.written
+    }
+
+    /// If this is cancelled, the next call goes on where it stopped.
+    pub async fn flush(&mut self) -> Result<(), Error> {
+        if self.written > self.queued.len() / 2 {
+            self.queued.drain(..std::mem::take(&mut self.written));
+        }
+        while self.queued_bytes() > 0 {
+            self.written += self.stream.write(&self.queued[self.written..]).await?;
+        }
+        self.queued.clear();
+        self.written = 0;
+        Ok(())
+    }
+}
+
+pub struct Receiver {
+    stream: OwnedReadHalf,
+    buffer: BytesMut,
+    pub(crate) frame_bytes_max: usize,
+}
+
+impl Receiver {
+    pub(crate) fn new(stream: OwnedReadHalf, frame_bytes_max: usize) -> Receiver {
+        Receiver { stream, buffer: BytesMut::new(), frame_bytes_max }
+    }
+
+    /// The next message. Cancelling this loses nothing.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+        loop {
+            if let Some(message) = self.buffered()? {
+                return Ok(message);
+            }
+            self.buffer.reserve(READ_BYTES_MIN);
+            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(Error::Closed);
+            }
+        }
+    }
+
+    /// The next message, if it has already been read from the socket.
+    pub fn buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
+        let Some((mut header, rest)) = self.buffer.split_at_checked(HEADER_BYTES) else {
+            return Ok(None);
+        };
+        let (bytes, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
+        if bytes > self.frame_bytes_max {
+            return Err(Error::Oversized { bytes, bytes_max: self.frame_bytes_max });
+        }
+        let Some(payload) = rest.get(..bytes) else {
+            self.buffer.reserve(bytes - rest.len());
+            return Ok(None);
+        };
+        if crc32c::crc32c(payload) != checksum {
+            return Err(Error::Malformed("its checksum is wrong".into()));
+        }
+        let message =
+            postcard::from_bytes(payload).map_err(|error| Error::Malformed(error.to_string()))?;
+        self.buffer.advance(HEADER_BYTES + bytes);
+        Ok(Some(message))
+    }
+}

@@ -1,0 +1,78 @@
+//! Each end says who it is, and proves that it knows the cluster's secret without sending it.
+
+use base::ClusterId;
+use hmac::{Hmac, Mac};
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+use tokio::net::TcpStream;
+
+use crate::{Credentials, Error, Protocol, Receiver, Sender};
+
+/// All that a stranger can make a node buffer.
+const HANDSHAKE_FRAME_BYTES_MAX: usize = 256;
+
+#[derive(Clone, Copy)]
+pub enum Side {
+    Client,
+    Server,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    protocol: String,
+    cluster: ClusterId,
+    challenge: [u8; 16],
+}
+
+pub async fn shake(
+    stream: TcpStream,
+    side: Side,
+    credentials: &Credentials,
+    protocol: Protocol,
+) -> Result<(Sender, Receiver), Error> {
+    stream.set_nodelay(true)?;
+    let (reader, writer) = stream.into_split();
+    let mut sender = Sender::new(writer, HANDSHAKE_FRAME_BYTES_MAX);
+    let mut receiver = Receiver::new(reader, HANDSHAKE_FRAME_BYTES_MAX);
+
+    let ours = Hello {
+        protocol: format!("{} version {}", protocol.name, protocol.version),
+        cluster: credentials.cluster,
+        challenge: rand::random(),
+    };
+    sender.send(&ours).await?;
+    let theirs: Hello = receiver.receive().await?;
+    if theirs.cluster != ours.cluster {
+        return Err(Error::OtherCluster { ours: ours.cluster, theirs: theirs.cluster });
+    }
+    if theirs.protocol != ours.protocol {
+        return Err(Error::OtherProtocol {
+            ours: ours.protocol,
+            theirs: theirs.protocol.escape_debug().to_string(),
+        });
+    }
+
+    let other_side = match side {
+        Side::Client => Side::Server,
+        Side::Server => Side::Client,
+    };
+    sender.send(&proof(credentials, side, &ours, &theirs).finalize().into_bytes().to_vec()).await?;
+    let their_proof: Vec<u8> = receiver.receive().await?;
+    proof(credentials, other_side, &theirs, &ours)
+        .verify_slice(&their_proof)
+        .map_err(|_| Error::WrongSecret)?;
+
+    sender.frame_bytes_max = protocol.frame_bytes_max;
+    receiver.frame_bytes_max = protocol.frame_bytes_max;
+    Ok((sender, receiver))
+}
+
+/// The side is part of the proof, so that a server's own proof cannot be played back to it.
+fn proof(credentials: &Credentials, side: Side, prover: &Hello, verifier: &Hello) -> Hmac<Sha256> {
+    Hmac::new_from_slice(credentials.secret.reveal().as_bytes())
+        .map(|mac: Hmac<Sha256>| mac.chain_update([side as u8]))
+        .expect("HMAC takes a key of any length")
+        .chain_update(prover.challenge)
+        .chain_update(verifier.challenge)
+        .chain_update(&prover.protocol)
+}
