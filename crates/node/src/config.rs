@@ -64,6 +64,21 @@ pub struct StoreConfig {
     pub region: Option<String>,
     pub access_key: Option<String>,
     pub secret_key: Option<Secret>,
+    /// Present if a member of the cluster serves this bucket.
+    pub local: Option<LocalStoreConfig>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LocalStoreConfig {
+    /// Holds the objects. It is outside the store node's directory, which can be deleted like any
+    /// other, and on the same file system.
+    pub dir: PathBuf,
+    /// Each request takes between these two, to stand in for a distant store.
+    #[serde(default, with = "humantime_serde")]
+    pub latency_min: Duration,
+    #[serde(default, with = "humantime_serde")]
+    pub latency_max: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

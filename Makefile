@@ -1,0 +1,14 @@
+.PHONY: build test lint
+
+# Leaves target/release/tidemark.
+build:
+	@scripts/install-dependencies
+	cargo build --release --locked --workspace
+
+test: lint
+	cargo test --locked --workspace --no-fail-fast
+
+lint:
+	@scripts/install-dependencies --linters
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- -D warnings

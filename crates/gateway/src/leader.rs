@@ -1,0 +1,119 @@
+//! Keeps track of which primary leads, by asking each of them over and over.
+
+use std::time::Duration;
+
+use base::Term;
+use futures::StreamExt;
+use node::{ClusterConfig, Member, Role, State};
+use tokio::sync::watch;
+
+/// Part of every failover's time.
+const ASK_EVERY: Duration = Duration::from_millis(25);
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// A leader that has not confirmed it for this many rounds of [`ANSWER_WITHIN`] is given up even
+/// though none has replaced it. That is long enough for a busy one, and for one that has lost its
+/// quorum to tell its clients so itself.
+const PATIENCE_ROUNDS: u32 = 7;
+
+/// One incarnation of a primary.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Leader {
+    pub name: String,
+    pub address: String,
+    pub term: Term,
+}
+
+pub type LeaderWatch = watch::Receiver<Option<Leader>>;
+
+/// Starts following in the background.
+pub fn follow(cluster: ClusterConfig) -> LeaderWatch {
+    let (sender, receiver) = watch::channel(None);
+    tokio::spawn(async move {
+        let primaries = cluster.with_role(Role::Primary);
+        let mut claims = futures::stream::select_all(primaries.map(|primary| {
+            futures::stream::repeat(()).then(|()| next_claim(&cluster, primary)).boxed()
+        }));
+        // Counted in ticks, not read from the clock: a gateway that was itself paused must not
+        // blame the primary for the silence.
+        let mut rounds = tokio::time::interval(ANSWER_WITHIN);
+        rounds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut tracker = Tracker::default();
+        loop {
+            tokio::select! {
+                Some(claim) = claims.next() => tracker.hear(claim),
+                _ = rounds.tick() => tracker.tick(),
+            }
+            if *sender.borrow() != tracker.leader {
+                match &tracker.leader {
+                    Some(Leader { name, term, .. }) => {
+                        tracing::info!("{name} leads in term {term}")
+                    }
+                    None => tracing::warn!("no primary leads"),
+                }
+                sender.send_replace(tracker.leader.clone());
+            }
+        }
+    });
+    receiver
+}
+
+/// Waits until this primary says that it leads.
+async fn next_claim(cluster: &ClusterConfig, primary: &Member) -> Leader {
+    loop {
+        tokio::time::sleep(ASK_EVERY).await;
+        if let Ok(status) = node::admin::status_of(cluster, primary, ANSWER_WITHIN).await
+            && let (State::Leading, Some(term)) = (status.state, status.term)
+        {
+            return Leader { name: primary.name.clone(), address: primary.address.clone(), term };
+        }
+    }
+}
+
+#[derive(Default)]
+struct Tracker {
+    leader: Option<Leader>,
+    highest_term: Term,
+    silent_rounds: u32,
+}
+
+impl Tracker {
+    fn hear(&mut self, claim: Leader) {
+        // A primary that was frozen may claim to lead until it finds out otherwise.
+        if claim.term >= self.highest_term {
+            *self = Tracker { highest_term: claim.term, leader: Some(claim), silent_rounds: 0 };
+        }
+    }
+
+    fn tick(&mut self) {
+        self.silent_rounds = self.silent_rounds.saturating_add(1);
+        if self.silent_rounds > PATIENCE_ROUNDS {
+            self.leader = None;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn claim(term: u64) -> Leader {
+        Leader { name: format!("primary-{term}"), address: String::new(), term: Term(term) }
+    }
+
+    #[test]
+    fn a_replaced_primary_is_never_followed_again() {
+        let mut tracker = Tracker::default();
+        for term in [1, 2, 1] {
+            tracker.hear(claim(term));
+        }
+        assert_eq!(tracker.leader, Some(claim(2)));
+
+        for _ in 0..=PATIENCE_ROUNDS {
+            tracker.tick();
+            tracker.hear(claim(1));
+        }
+        assert_eq!(tracker.leader, None);
+        tracker.hear(claim(2));
+        assert_eq!(tracker.leader, Some(claim(2)));
+    }
+}

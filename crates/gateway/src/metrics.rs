@@ -1,0 +1,40 @@
+//! What the gateway counts. Nothing is counted for each message.
+
+use std::sync::LazyLock;
+
+use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
+
+pub static SESSIONS: LazyLock<IntGauge> = LazyLock::new(|| gauge("sessions", "Open sessions"));
+pub static SESSIONS_MAX: LazyLock<IntGauge> =
+    LazyLock::new(|| gauge("sessions_max", "The bound on open sessions"));
+pub static HELD: LazyLock<IntGauge> =
+    LazyLock::new(|| gauge("held_sessions", "Sessions that wait for a primary"));
+pub static REFUSED: LazyLock<IntCounter> =
+    LazyLock::new(|| counter("refused_total", "Sessions refused for want of room or of a primary"));
+pub static CUT: LazyLock<IntCounter> = LazyLock::new(|| {
+    counter("cut_total", "Sessions closed because their primary was replaced or silent")
+});
+
+fn gauge(name: &str, help: &str) -> IntGauge {
+    register_int_gauge!(format!("tidemark_gateway_{name}"), help).expect("the name is unique")
+}
+
+fn counter(name: &str, help: &str) -> IntCounter {
+    register_int_counter!(format!("tidemark_gateway_{name}"), help).expect("the name is unique")
+}
+
+/// Adds one to a gauge for as long as it lives.
+pub struct Counted(&'static IntGauge);
+
+impl Counted {
+    pub fn new(gauge: &'static IntGauge) -> Counted {
+        gauge.inc();
+        Counted(gauge)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}

@@ -1,0 +1,240 @@
+//! A bucket as a tree of plain files, changed atomically and durably. README.md has the argument.
+
+use std::fs::{self, DirBuilder, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::RwLock;
+use std::time::{Duration, SystemTime};
+
+use tempfile::NamedTempFile;
+
+use crate::listing::{self, Listing, Query};
+
+/// Why a request on the bucket failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("no such object")]
+    NotFound,
+    #[error("the object is not in the state that the request requires")]
+    ConditionFailed,
+    #[error("the key cannot be stored as a file: {0}")]
+    UnusableKey(&'static str),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What must be true of a key for a write to go ahead.
+#[derive(Debug, Clone)]
+pub enum Condition {
+    None,
+    Absent,
+    Present,
+    HasTag(String),
+}
+
+/// One version of an object.
+#[derive(Debug, Clone, Copy)]
+pub struct Version {
+    pub size_bytes: u64,
+    pub modified: SystemTime,
+    inode: u64,
+}
+
+impl Version {
+    pub fn of(metadata: &Metadata) -> io::Result<Self> {
+        Ok(Self {
+            size_bytes: metadata.len(),
+            modified: metadata.modified()?,
+            inode: metadata.ino(),
+        })
+    }
+
+    /// The ETag. It is part of the file itself, so no crash can separate it from the content.
+    pub fn tag(&self) -> String {
+        let modified = self.modified.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        format!("{:x}-{:x}-{:x}", modified.as_nanos(), self.inode, self.size_bytes)
+    }
+}
+
+/// All methods block on the disk.
+pub struct Bucket {
+    objects: PathBuf,
+    staging: PathBuf,
+    /// Held exclusively from a write's check until its directory is synced, so that checks and
+    /// writes are atomic and no reader sees what a power cut could take back. The value is the
+    /// newest modification time that was given out.
+    names: RwLock<SystemTime>,
+}
+
+impl Bucket {
+    /// Opens the objects under `objects`. `staging`, on the same file system, is emptied.
+    pub fn open(objects: &Path, staging: &Path) -> io::Result<Self> {
+        match fs::remove_dir_all(staging) {
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => fs::create_dir_all(staging)?,
+        }
+        DirBuilder::new().recursive(true).mode(0o700).create(objects)?;
+        // A predecessor may have been killed between a rename and its sync.
+        sync_tree(objects)?;
+        sync_directory(&objects.join(".."))?;
+        Ok(Self {
+            objects: objects.to_owned(),
+            staging: staging.to_owned(),
+            names: RwLock::new(SystemTime::UNIX_EPOCH),
+        })
+    }
+
+    /// A file to fill and then [`publish`](Self::publish). Dropping it deletes it.
+    pub fn stage(&self) -> io::Result<NamedTempFile> {
+        NamedTempFile::new_in(&self.staging)
+    }
+
+    /// Makes `staged` the object at `key`, if `condition` holds. Durable on return.
+    pub fn publish(
+        &self,
+        key: &str,
+        staged: NamedTempFile,
+        condition: &Condition,
+    ) -> Result<Version, Error> {
+        let path = self.path_of(key)?;
+        staged.as_file().set_modified(self.next_modification_time())?;
+        staged.as_file().sync_all()?;
+        let version = Version::of(&staged.as_file().metadata()?)?;
+
+        let _names = self.names.write().expect("a writer never panics");
+        let current = open_object(&path)?.map(|(_, version)| version);
+        match (condition, current) {
+            (Condition::Present | Condition::HasTag(_), None) => return Err(Error::NotFound),
+            (Condition::Absent, Some(_)) => return Err(Error::ConditionFailed),
+            (Condition::HasTag(tag), Some(current)) if *tag != current.tag() => {
+                return Err(Error::ConditionFailed);
+            }
+            _ => {}
+        }
+        let directory = path.parent().expect("a key is below the bucket");
+        self.create_directories(directory).map_err(explain_collision)?;
+        staged.persist(&path).map_err(|failure| explain_collision(failure.error))?;
+        sync_directory_or_stop(directory);
+        Ok(version)
+    }
+
+    /// Opens the current version, which stays readable whatever later happens to the key.
+    pub fn read(&self, key: &str) -> Result<(File, Version), Error> {
+        let path = self.path_of(key)?;
+        let _names = self.names.read().expect("a writer never panics");
+        open_object(&path)?.ok_or(Error::NotFound)
+    }
+
+    /// Deletes the object, if there is one. Durable on return.
+    pub fn delete(&self, key: &str) -> Result<(), Error> {
+        let path = self.path_of(key)?;
+        let _names = self.names.write().expect("a writer never panics");
+        // Kept open so that the blocks are freed after the directory is synced, not before.
+        let Some(_object) = open_object(&path)? else { return Ok(()) };
+        fs::remove_file(&path)?;
+        let mut directory = path.parent().expect("a key is below the bucket");
+        while directory != self.objects && fs::remove_dir(directory).is_ok() {
+            directory = directory.parent().expect("the loop ends at the bucket");
+        }
+        sync_directory_or_stop(directory);
+        Ok(())
+    }
+
+    pub fn list(&self, query: &Query) -> Result<Listing, Error> {
+        let _names = self.names.read().expect("a writer never panics");
+        Ok(listing::list(&self.objects, query)?)
+    }
+
+    /// Strictly increasing, because the kernel's own timestamps repeat within a tick and inodes
+    /// are reused, which together could give two versions one tag.
+    fn next_modification_time(&self) -> SystemTime {
+        let mut newest = self.names.write().expect("a writer never panics");
+        *newest = SystemTime::now().max(*newest + Duration::from_nanos(1));
+        *newest
+    }
+
+    fn path_of(&self, key: &str) -> Result<PathBuf, Error> {
+        const NAME_BYTES_MAX: usize = 255;
+        for name in key.split('/') {
+            if matches!(name, "" | "." | "..") || name.contains('\0') {
+                return Err(Error::UnusableKey(
+                    "a part of it is empty, '.' or '..', or has a zero byte",
+                ));
+            }
+            if name.len() > NAME_BYTES_MAX {
+                return Err(Error::UnusableKey("a part of it is longer than 255 bytes"));
+            }
+        }
+        Ok(self.objects.join(key))
+    }
+
+    fn create_directories(&self, directory: &Path) -> io::Result<()> {
+        if directory == self.objects || directory.is_dir() {
+            return Ok(());
+        }
+        let parent = directory.parent().expect("the recursion ends at the bucket");
+        self.create_directories(parent)?;
+        fs::create_dir(directory)?;
+        sync_directory_or_stop(parent);
+        Ok(())
+    }
+}
+
+fn open_object(path: &Path) -> io::Result<Option<(File, Version)>> {
+    let file = match File::open(path) {
+        Ok(file) => file,
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            return Ok(None);
+        }
+        Err(error) => return Err(error),
+    };
+    let metadata = file.metadata()?;
+    let version = Version::of(&metadata)?;
+    Ok(metadata.is_file().then_some((file, version)))
+}
+
+fn explain_collision(error: io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::AlreadyExists | ErrorKind::IsADirectory | ErrorKind::NotADirectory => {
+            Error::UnusableKey("one name would be both an object and a directory of objects")
+        }
+        _ => Error::Io(error),
+    }
+}
+
+fn sync_tree(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            sync_tree(&entry.path())?;
+        }
+    }
+    sync_directory(directory)
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+/// The change is already visible and may not be durable. Only stopping keeps readers from it.
+fn sync_directory_or_stop(directory: &Path) {
+    if let Err(error) = sync_directory(directory) {
+        tracing::error!("cannot sync {}, so the store stops: {error}", directory.display());
+        std::process::exit(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_key_leads_out_of_the_bucket() {
+        let dir = tempfile::tempdir().unwrap();
+        let bucket = Bucket::open(&dir.path().join("bucket"), &dir.path().join("staging")).unwrap();
+        for key in ["../outside", "a/../../outside", "/etc/passwd", "", "a//b", "a/", ".", "a\0"] {
+            assert!(matches!(bucket.read(key), Err(Error::UnusableKey(_))), "{key}");
+        }
+    }
+}

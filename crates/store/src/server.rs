@@ -1,0 +1,150 @@
+//! Takes HTTP connections, and passes each request through the faults to the S3 service.
+
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::StreamExt;
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use node::config::StoreConfig;
+use prometheus::{IntCounterVec, IntGauge, register_int_counter_vec, register_int_gauge};
+use s3s::auth::SimpleAuth;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{Body, HttpError, HttpResponse, s3_error};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, watch};
+
+use crate::api::Api;
+use crate::bucket::Bucket;
+use crate::faults::{self, ControlRoute, Failure, Faults};
+use crate::uploads::Uploads;
+
+/// Further clients wait in the kernel's queue.
+const CONNECTIONS_MAX: usize = 4096;
+/// Longer than clients keep an idle connection, so that they are the ones to close it.
+const IDLE_MAX: Duration = Duration::from_secs(300);
+
+static REQUESTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    let labels = ["method", "status"];
+    register_int_counter_vec!("tidemark_store_requests_total", "Requests answered", &labels)
+        .unwrap()
+});
+static CONNECTIONS: LazyLock<IntGauge> = LazyLock::new(|| {
+    register_int_gauge!("tidemark_store_connections", "Open connections").unwrap()
+});
+
+#[derive(Clone)]
+pub struct Server {
+    s3: S3Service,
+    faults: watch::Sender<Faults>,
+}
+
+impl Server {
+    /// `node_dir` holds writes that are in progress.
+    pub fn open(config: &StoreConfig, node_dir: &Path) -> Result<Server> {
+        let (Some(local), Some(access_key), Some(secret_key)) =
+            (&config.local, &config.access_key, &config.secret_key)
+        else {
+            anyhow::bail!("a store node needs store.local, store.access_key and store.secret_key");
+        };
+        anyhow::ensure!(local.latency_min <= local.latency_max, "latency_min exceeds latency_max");
+        let bucket = Bucket::open(&local.dir, &node_dir.join("staging"))
+            .with_context(|| format!("cannot open the bucket in {}", local.dir.display()))?;
+
+        let latency = (local.latency_min, local.latency_max);
+        let faults = watch::Sender::new(Faults { latency, ..Faults::default() });
+        let mut s3 = S3ServiceBuilder::new(Api {
+            bucket_name: config.bucket.clone(),
+            bucket: Arc::new(bucket),
+            uploads: Uploads::default(),
+        });
+        s3.set_auth(SimpleAuth::from_single(access_key, secret_key.reveal()));
+        s3.set_route(ControlRoute(faults.clone()));
+        Ok(Server { s3: s3.build(), faults })
+    }
+
+    pub(crate) fn faults(&self) -> watch::Receiver<Faults> {
+        self.faults.subscribe()
+    }
+
+    /// Serves for ever.
+    pub async fn serve(self, listener: TcpListener) {
+        let slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+        while let Ok(slot) = slots.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((stream, _)) => {
+                    let server = self.clone();
+                    tokio::spawn(async move {
+                        CONNECTIONS.inc();
+                        server.converse(stream).await;
+                        CONNECTIONS.dec();
+                        drop(slot);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    async fn converse(&self, stream: TcpStream) {
+        let _ = stream.set_nodelay(true);
+        let service = service_fn(|request: Request<Incoming>| async {
+            let method = standard_name(request.method());
+            let response = self.answer(request.map(Body::from)).await?;
+            REQUESTS.with_label_values(&[method, response.status().as_str()]).inc();
+            Ok::<_, HttpError>(response)
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_MAX)
+            .serve_connection(TokioIo::new(stream), service);
+        if let Err(error) = connection.await {
+            tracing::debug!("a connection ended early: {error}");
+        }
+    }
+
+    async fn answer(&self, request: Request<Body>) -> Result<HttpResponse, HttpError> {
+        if faults::is_control(request.uri()) {
+            return self.s3.call(request).await;
+        }
+        let fate = self.faults.borrow().draw();
+        self.hold(fate.delay_before).await;
+        let response = if fate.failure == Some(Failure::Before) {
+            // Unread bytes would reset the connection, and the client would not see the error.
+            let mut body = request.into_body();
+            while let Some(Ok(_)) = body.next().await {}
+            None
+        } else {
+            Some(self.s3.call(request).await?)
+        };
+        self.hold(fate.delay_after).await;
+        match response {
+            Some(response) if fate.failure.is_none() => Ok(response),
+            _ => s3_error!(InternalError, "an injected fault")
+                .to_http_response()
+                .map_err(|error| HttpError::new(error.into())),
+        }
+    }
+
+    /// Waits for `delay`, and then for as long as the store is stalled.
+    async fn hold(&self, delay: Duration) {
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let _ = self.faults().wait_for(|faults| !faults.stalled).await;
+    }
+}
+
+/// Keeps the set of metric labels finite.
+fn standard_name(method: &hyper::Method) -> &'static str {
+    let standard = ["GET", "HEAD", "PUT", "POST", "DELETE"];
+    standard.into_iter().find(|name| *name == method.as_str()).unwrap_or("other")
+}
