@@ -1,5 +1,8 @@
 //! PostgreSQL's bytes. This crate does no I/O, and is the only Rust that knows PostgreSQL's version.
 
+pub mod page;
+pub mod record;
+pub mod redo;
 pub mod relation;
 pub mod wal;
 
