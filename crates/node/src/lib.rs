@@ -4,6 +4,7 @@ pub mod admin;
 pub mod bucket;
 pub mod clock;
 pub mod config;
+pub mod genesis;
 pub mod postgres;
 
 pub use admin::{State, Status};

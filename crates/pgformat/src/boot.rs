@@ -1,0 +1,178 @@
+//! A data directory on which PostgreSQL starts at any position without replaying anything.
+//!
+//! It is what a clean shutdown at that position would have left, had every running transaction been
+//! rolled back: one more checkpoint in the log, and a control file that points at it.
+
+use std::collections::BTreeSet;
+
+use base::{ClusterId, Lsn};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::control::{CONTROL_PATH, Limits};
+use crate::directory::{DataDirectory, File, Placeholder, database_path};
+use crate::record::Rmgr;
+use crate::relation::{BLOCKS_PER_FILE, BlockNumber, Fork, Oid, RelFork};
+use crate::sealed::{DecodeError, Seal};
+use crate::state::{self, ClusterState};
+use crate::wal::{self, Encoder, LOG_PAGE_BYTES, LogEnd, SEGMENT_BYTES};
+use crate::{MAJOR_VERSION, PAGE_BYTES};
+
+const SEAL: Seal = Seal { what: "boot state", magic: *b"TMbt", format: state::FORMAT };
+
+/// PostgreSQL creates none of these for itself.
+const DIRECTORIES: &[&str] = &[
+    "base",
+    "global",
+    "pg_commit_ts",
+    "pg_dynshmem",
+    "pg_logical",
+    "pg_logical/mappings",
+    "pg_logical/snapshots",
+    "pg_multixact",
+    state::MEMBERS_DIRECTORY,
+    state::OFFSETS_DIRECTORY,
+    "pg_notify",
+    "pg_replslot",
+    "pg_serial",
+    "pg_snapshots",
+    "pg_stat",
+    "pg_stat_tmp",
+    "pg_subtrans",
+    "pg_tblspc",
+    state::PREPARED_DIRECTORY,
+    "pg_wal",
+    "pg_wal/archive_status",
+    state::STATUS_DIRECTORY,
+];
+
+/// All that a boot needs to know of the cluster at one position. It holds no relation's pages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BootState {
+    pub log_end: LogEnd,
+    pub state: ClusterState,
+    /// Every fork that exists, and its size in blocks.
+    pub relations: Vec<(RelFork, BlockNumber)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// The checkpoint must be in the real log before anything that PostgreSQL writes.
+    Primary,
+    /// A hot standby that is sent no log. Its only need is room for the prepared transactions.
+    Standby,
+}
+
+#[derive(Clone, Debug)]
+pub struct Boot {
+    /// The log bytes from the [`BootState`]'s end to `log_end`.
+    pub checkpoint: Bytes,
+    pub log_end: LogEnd,
+    /// It lacks `postgresql.conf`, `pg_hba.conf` and `pg_ident.conf`. **Its log before the checkpoint
+    /// is zeros**, which PostgreSQL writes out again with the rest of their page.
+    pub directory: DataDirectory,
+}
+
+impl BootState {
+    pub fn encode(&self) -> Vec<u8> {
+        SEAL.encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<BootState, DecodeError> {
+        SEAL.decode(bytes)
+    }
+
+    pub fn boot(&self, mode: Mode, unix_seconds: u64) -> Boot {
+        let cluster = self.state.cluster_id();
+        let start = wal::next_record_start(self.log_end.end);
+        let counters = self.state.checkpoint(start, unix_seconds);
+        let mut encoder = Encoder::new(cluster, self.log_end);
+        let checkpoint =
+            encoder.record(Rmgr::Xlog as u8, state::XLOG_CHECKPOINT_SHUTDOWN, &counters.to_bytes());
+
+        let limits = match mode {
+            // A primary with other settings sees the difference and logs it, for stock standbys.
+            Mode::Primary => self.state.limits(),
+            Mode::Standby => Limits::default(),
+        };
+        let control = self.state.first_control().after_shutdown(counters, limits);
+
+        let databases: Vec<_> = self.databases().into_iter().map(database_path).collect();
+        let mut files = vec![File::new(CONTROL_PATH, control), version_file("")];
+        files.extend(databases.iter().map(|path| version_file(&format!("{path}/"))));
+        files.extend(self.state.files());
+        files.extend(log_segments(cluster, self.log_end.end, &checkpoint));
+        if mode == Mode::Standby {
+            files.push(File::new("standby.signal", Bytes::new()));
+        }
+        let directories =
+            DIRECTORIES.iter().map(|&path| path.to_owned()).chain(databases).collect();
+        Boot {
+            checkpoint: checkpoint.into(),
+            log_end: encoder.log_end(),
+            directory: DataDirectory { directories, files, placeholders: self.placeholders() },
+        }
+    }
+
+    fn databases(&self) -> BTreeSet<Oid> {
+        let with_relations = self.relations.iter().map(|(fork, _)| fork.file.database);
+        self.state.databases().chain(with_relations.filter(|&database| database != 0)).collect()
+    }
+
+    fn placeholders(&self) -> Vec<Placeholder> {
+        let forks = self.relations.iter().map(|(fork, _)| fork);
+        let unlogged: BTreeSet<_> =
+            forks.filter(|fork| fork.fork == Fork::Init).map(|fork| fork.file).collect();
+        let mut placeholders = Vec::new();
+        for &(source, blocks) in &self.relations {
+            match source.fork {
+                // Crash recovery would reset an unlogged relation, but there is to be none.
+                Fork::Init => {
+                    placeholders.extend(fork_files(source, source, blocks));
+                    placeholders.extend(fork_files(source.file.fork(Fork::Main), source, blocks));
+                }
+                Fork::Main | Fork::Visibility if !unlogged.contains(&source.file) => {
+                    placeholders.extend(fork_files(source, source, blocks));
+                }
+                Fork::Main | Fork::Visibility | Fork::FreeSpace => {}
+            }
+        }
+        placeholders
+    }
+}
+
+fn version_file(prefix: &str) -> File {
+    File::new(format!("{prefix}PG_VERSION"), format!("{MAJOR_VERSION}\n"))
+}
+
+/// An empty fork still has its first file.
+fn fork_files(
+    fork: RelFork,
+    source: RelFork,
+    blocks: BlockNumber,
+) -> impl Iterator<Item = Placeholder> {
+    (0..blocks.div_ceil(BLOCKS_PER_FILE).max(1)).map(move |number| {
+        let first_block = number * BLOCKS_PER_FILE;
+        let length = u64::from((blocks - first_block).min(BLOCKS_PER_FILE)) * PAGE_BYTES as u64;
+        Placeholder { path: fork.path(number), length, source, first_block }
+    })
+}
+
+/// The one or two segments that hold `bytes`, the log from `start` on.
+pub(crate) fn log_segments(cluster: ClusterId, start: Lsn, bytes: &[u8]) -> Vec<File> {
+    let first = wal::segment_start(start);
+    let offset = start.bytes_since(first) as usize;
+    let mut log = vec![0; (offset + bytes.len()).next_multiple_of(SEGMENT_BYTES as usize)];
+    // A reader checks the header of a segment's first page, and of each page that it reads from.
+    for page in [0, offset - offset % LOG_PAGE_BYTES as usize] {
+        let header = wal::page_header(cluster, first + page as u64, 0);
+        log[page..page + header.len()].copy_from_slice(&header);
+    }
+    log[offset..offset + bytes.len()].copy_from_slice(bytes);
+    let log = Bytes::from(log);
+    let segment = |at: usize| {
+        let path = format!("pg_wal/{}", wal::segment_name(first + at as u64));
+        File::new(path, log.slice(at..at + SEGMENT_BYTES as usize))
+    };
+    (0..log.len()).step_by(SEGMENT_BYTES as usize).map(segment).collect()
+}

@@ -1,0 +1,233 @@
+//! All that PostgreSQL keeps outside its relations, followed through the log.
+//!
+//! [`ClusterState::follow`] reads a record and applies it. The [`StateChange`] that it returns does the
+//! same to an older snapshot, so a snapshot and the changes after it give the state at any position.
+
+mod change;
+mod multixacts;
+mod records;
+mod relations;
+mod slru;
+mod transactions;
+
+use std::collections::BTreeMap;
+
+use base::{ClusterId, Lsn};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use change::{AUTO_CONF_TAG, Effect, StateChange};
+pub use multixacts::{Member, RowLock};
+pub use records::StateError;
+pub use relations::{RelationEvent, relation_events};
+pub use transactions::{Outcome, Xid, XidStatus};
+
+pub(crate) use change::XLOG_CHECKPOINT_SHUTDOWN;
+pub(crate) use multixacts::{MEMBERS_DIRECTORY, OFFSETS_DIRECTORY};
+pub(crate) use transactions::{PREPARED_DIRECTORY, STATUS_DIRECTORY};
+
+use crate::control::{Checkpoint, ControlFile, Limits};
+use crate::directory::{AUTO_CONF_PATH, File, relation_map_path};
+use crate::record::Record;
+use crate::relation::Oid;
+use crate::sealed::{DecodeError, Seal};
+use multixacts::MultiXacts;
+use transactions::Transactions;
+
+/// The version of the encodings of [`ClusterState`] and [`StateChange`].
+pub const FORMAT: u16 = 1;
+
+const SEAL: Seal = Seal { what: "cluster state", magic: *b"TMst", format: FORMAT };
+
+/// A clone is a snapshot, and shares its pages with the original.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterState {
+    /// As initdb left it. Its counters are not used again.
+    first_control: ControlFile,
+    limits: Limits,
+    next_oid: Oid,
+    transactions: Transactions,
+    multixacts: MultiXacts,
+    /// Each database's relation map, and under 0 the shared one. It is empty while being created.
+    databases: BTreeMap<Oid, Bytes>,
+    auto_conf: Bytes,
+}
+
+impl ClusterState {
+    /// The state in the files of a cluster that was shut down with no transaction prepared.
+    pub(crate) fn load(control: ControlFile, files: &BTreeMap<String, Bytes>) -> ClusterState {
+        let checkpoint = control.checkpoint();
+        let relation_map = |(path, contents): (&String, &Bytes)| {
+            let database = path.split('/').nth(1)?.parse().unwrap_or(0);
+            (*path == relation_map_path(database)).then(|| (database, contents.clone()))
+        };
+        ClusterState {
+            limits: control.limits(),
+            first_control: control,
+            next_oid: checkpoint.next_oid,
+            transactions: Transactions::load(&checkpoint, files),
+            multixacts: MultiXacts::load(&checkpoint, files),
+            databases: files.iter().filter_map(relation_map).collect(),
+            auto_conf: files.get(AUTO_CONF_PATH).cloned().unwrap_or_default(),
+        }
+    }
+
+    /// Applies the log's next record, of whatever kind, and returns what it changed, if anything.
+    /// After an error the state is as it was.
+    pub fn follow(&mut self, record: &Record) -> Result<Option<StateChange>, StateError> {
+        let change = StateChange::of(record, &self.transactions)?;
+        Ok(change.inspect(|change| self.apply(change)))
+    }
+
+    /// Repeats a change that [`ClusterState::follow`] made to a state equal to this one.
+    pub fn apply(&mut self, change: &StateChange) {
+        self.transactions.next = change.next_xid;
+        let Some(effect) = &change.effect else { return };
+        match effect {
+            Effect::End { xid, subxids, outcome } => {
+                for &xid in subxids.iter().chain([xid]) {
+                    self.transactions.end(xid, *outcome);
+                }
+            }
+            Effect::Prepare { xid, body } => {
+                self.transactions.prepared.insert(*xid, body.clone());
+            }
+            Effect::ForgetXids { oldest, database } => {
+                self.transactions.forget_before(*oldest, *database)
+            }
+            Effect::CreateMultiXact { id, offset, members } => {
+                self.multixacts.create(*id, *offset, members)
+            }
+            Effect::ForgetMultiXacts { oldest, database } => {
+                self.multixacts.forget_before(*oldest, *database)
+            }
+            Effect::NextOid(oid) => self.next_oid = *oid,
+            Effect::OnlineCheckpoint(checkpoint) => self.catch_up_with(checkpoint),
+            Effect::ShutdownCheckpoint(checkpoint) => {
+                // Only this kind has the last word. An online one may be older than the last NextOid.
+                self.next_oid = checkpoint.next_oid;
+                self.catch_up_with(checkpoint);
+            }
+            Effect::Limits(limits) => self.limits = *limits,
+            Effect::RelationMap { database, contents } => {
+                self.databases.insert(*database, contents.clone());
+            }
+            Effect::CreateDatabase { database, copy_of } => {
+                let map = copy_of.and_then(|source| self.databases.get(&source).cloned());
+                self.databases.insert(*database, map.unwrap_or_default());
+            }
+            Effect::DropDatabase(database) => {
+                self.databases.remove(database);
+            }
+            Effect::AutoConf(contents) => self.auto_conf = contents.clone(),
+        }
+    }
+
+    fn catch_up_with(&mut self, checkpoint: &Checkpoint) {
+        self.transactions.forget_before(checkpoint.oldest_xid, checkpoint.oldest_xid_database);
+        self.multixacts.advance(checkpoint.next_multixact, checkpoint.next_multixact_offset);
+        self.multixacts
+            .forget_before(checkpoint.oldest_multixact, checkpoint.oldest_multixact_database);
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        SEAL.encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<ClusterState, DecodeError> {
+        SEAL.decode(bytes)
+    }
+
+    pub fn cluster_id(&self) -> ClusterId {
+        self.first_control.cluster_id()
+    }
+
+    /// Beyond every transaction id that the log has mentioned.
+    pub fn next_xid(&self) -> Xid {
+        self.transactions.next
+    }
+
+    /// The transaction that an id on a page means at this position, or `None` for the special ids.
+    pub fn widen(&self, xid: u32) -> Option<Xid> {
+        self.transactions.widen(xid)
+    }
+
+    /// A subtransaction commits when its top transaction does, with the same record.
+    pub fn status(&self, xid: Xid) -> XidStatus {
+        self.transactions.status(xid)
+    }
+
+    /// `None` if no such multixact has been logged, or vacuum has removed all uses of it.
+    pub fn multixact_members(&self, id: u32) -> Option<Vec<Member>> {
+        self.multixacts.members(id)
+    }
+
+    pub fn prepared_count(&self) -> usize {
+        self.transactions.prepared.len()
+    }
+
+    /// The settings that the primary last ran with.
+    pub fn limits(&self) -> Limits {
+        self.limits
+    }
+
+    /// Those that have a directory, which one whose creation was cut short also has.
+    pub fn databases(&self) -> impl Iterator<Item = Oid> {
+        self.databases.keys().copied().filter(|&database| database != 0)
+    }
+
+    /// What ALTER SYSTEM has set.
+    pub fn auto_conf(&self) -> &Bytes {
+        &self.auto_conf
+    }
+
+    /// The memory that this state would take if it shared nothing. PostgreSQL's freezing bounds it.
+    pub fn memory_bytes(&self) -> usize {
+        self.transactions.memory_bytes() + self.multixacts.memory_bytes()
+    }
+
+    /// The checkpoint that PostgreSQL would write at `start` if it shut down now.
+    pub(crate) fn checkpoint(&self, start: Lsn, unix_seconds: u64) -> Checkpoint {
+        Checkpoint {
+            redo: start,
+            next_xid: self.transactions.next.0,
+            next_oid: self.next_oid,
+            next_multixact: self.multixacts.next as u32,
+            next_multixact_offset: self.multixacts.next_offset as u32,
+            oldest_xid: self.transactions.oldest.narrow(),
+            oldest_xid_database: self.transactions.oldest_database,
+            oldest_multixact: self.multixacts.oldest as u32,
+            oldest_multixact_database: self.multixacts.oldest_database,
+            unix_seconds,
+        }
+    }
+
+    pub(crate) fn first_control(&self) -> &ControlFile {
+        &self.first_control
+    }
+
+    /// The reverse of [`ClusterState::load`], but for `pg_control`.
+    pub(crate) fn files(&self) -> Vec<File> {
+        let maps = self.databases.iter().filter(|(_, map)| !map.is_empty());
+        maps.map(|(&database, map)| File::new(relation_map_path(database), map.clone()))
+            .chain([File::new(AUTO_CONF_PATH, self.auto_conf.clone())])
+            .chain(self.transactions.files())
+            .chain(self.multixacts.files())
+            .collect()
+    }
+}
+
+/// The files of a cluster that has forgotten all before these ids.
+pub(crate) fn empty_files(xid: u64, multixact: u32, multixact_offset: u32) -> Vec<File> {
+    let checkpoint = Checkpoint {
+        next_xid: xid,
+        oldest_xid: xid as u32,
+        next_multixact: multixact,
+        oldest_multixact: multixact,
+        next_multixact_offset: multixact_offset,
+        ..Checkpoint::default()
+    };
+    let nothing = BTreeMap::new();
+    let transactions = Transactions::load(&checkpoint, &nothing);
+    [transactions.files(), MultiXacts::load(&checkpoint, &nothing).files()].concat()
+}

@@ -1,0 +1,136 @@
+//! Transaction ids, and what became of each transaction.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::slru::{Slru, widen};
+use crate::PAGE_BYTES;
+use crate::control::Checkpoint;
+use crate::directory::File;
+use crate::relation::Oid;
+
+pub(crate) const STATUS_DIRECTORY: &str = "pg_xact";
+pub(crate) const PREPARED_DIRECTORY: &str = "pg_twophase";
+
+/// The ids below this have special meanings, on every lap.
+const FIRST_NORMAL_XID: u32 = 3;
+
+const STATUSES_PER_BYTE: usize = 4;
+const COMMITTED: u8 = 0b01;
+const ABORTED: u8 = 0b10;
+
+/// A transaction id that never wraps around: PostgreSQL's 32 bits, under the number of laps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Xid(pub u64);
+
+impl Xid {
+    /// The id as pages and records have it.
+    pub fn narrow(self) -> u32 {
+        self.0 as u32
+    }
+
+    pub fn next(self) -> Xid {
+        Xid(self.0.saturating_add(1)).or_next_normal()
+    }
+
+    pub(crate) fn or_next_normal(self) -> Xid {
+        Xid(self.0 + u64::from(FIRST_NORMAL_XID.saturating_sub(self.narrow())))
+    }
+}
+
+impl fmt::Display for Xid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed,
+    Aborted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum XidStatus {
+    Ended(Outcome),
+    /// Running, prepared, not yet begun, or lost with its primary: the log holds no end for it.
+    Undecided,
+    /// So old that vacuum has frozen or removed all that it wrote.
+    Forgotten,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Transactions {
+    pub next: Xid,
+    pub oldest: Xid,
+    pub oldest_database: Oid,
+    statuses: Slru<{ (PAGE_BYTES * STATUSES_PER_BYTE) as u32 }>,
+    /// The body of each prepared transaction's record.
+    pub prepared: BTreeMap<Xid, Bytes>,
+}
+
+impl Transactions {
+    pub fn load(checkpoint: &Checkpoint, files: &BTreeMap<String, Bytes>) -> Transactions {
+        let next = Xid(checkpoint.next_xid);
+        let oldest = Xid(widen(checkpoint.oldest_xid, next.0));
+        let mut statuses = Slru::default();
+        statuses.load(STATUS_DIRECTORY, oldest.0..=next.0, files);
+        let oldest_database = checkpoint.oldest_xid_database;
+        Transactions { next, oldest, oldest_database, statuses, prepared: BTreeMap::new() }
+    }
+
+    /// `None` for the special ids: invalid, bootstrap and frozen.
+    pub fn widen(&self, narrow: u32) -> Option<Xid> {
+        (narrow >= FIRST_NORMAL_XID).then(|| Xid(widen(narrow, self.next.0)))
+    }
+
+    pub fn status(&self, xid: Xid) -> XidStatus {
+        if xid < self.oldest {
+            return XidStatus::Forgotten;
+        }
+        let (page, index) = self.statuses.page(xid.0);
+        match page[index / STATUSES_PER_BYTE] >> status_shift(index) & 0b11 {
+            COMMITTED => XidStatus::Ended(Outcome::Committed),
+            ABORTED => XidStatus::Ended(Outcome::Aborted),
+            _ => XidStatus::Undecided,
+        }
+    }
+
+    pub fn end(&mut self, xid: Xid, outcome: Outcome) {
+        let status = match outcome {
+            Outcome::Committed => COMMITTED,
+            Outcome::Aborted => ABORTED,
+        };
+        let (page, index) = self.statuses.page_mut(xid.0);
+        let (byte, shift) = (&mut page[index / STATUSES_PER_BYTE], status_shift(index));
+        *byte = *byte & !(0b11 << shift) | status << shift;
+        self.prepared.remove(&xid);
+    }
+
+    pub fn forget_before(&mut self, oldest: u32, database: Oid) {
+        if let Some(oldest) = self.widen(oldest).filter(|oldest| *oldest >= self.oldest) {
+            (self.oldest, self.oldest_database) = (oldest, database);
+            self.statuses.forget_before(oldest.0);
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.statuses.memory_bytes() + self.prepared.values().map(Bytes::len).sum::<usize>()
+    }
+
+    pub fn files(&self) -> Vec<File> {
+        let mut files = self.statuses.files(STATUS_DIRECTORY, self.oldest.0..=self.next.0);
+        files.extend(self.prepared.iter().map(|(xid, body)| {
+            let contents = [body, &crc32c::crc32c(body).to_le_bytes()[..]].concat();
+            File::new(format!("{PREPARED_DIRECTORY}/{:08X}", xid.narrow()), contents)
+        }));
+        files
+    }
+}
+
+fn status_shift(index: usize) -> usize {
+    index % STATUSES_PER_BYTE * 2
+}
