@@ -1,0 +1,54 @@
+//! Compiles the C library against PostgreSQL's own headers, so that the crate can embed it.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+#[path = "src/layout.rs"]
+#[allow(dead_code)]
+mod layout;
+
+/// Names the directory of the server's headers, where it is not the distribution's.
+const INCLUDE_DIR_VARIABLE: &str = "TIDEMARK_PG_INCLUDE";
+
+fn main() {
+    println!("cargo::rerun-if-changed=c");
+    println!("cargo::rerun-if-env-changed={INCLUDE_DIR_VARIABLE}");
+    let version = pgformat::MAJOR_VERSION;
+    let headers = env::var(INCLUDE_DIR_VARIABLE)
+        .unwrap_or(format!("/usr/include/postgresql/{version}/server"));
+    assert!(
+        Path::new(&headers).join("fmgr.h").is_file(),
+        "PostgreSQL's headers are not in {headers}; run `make build`, which installs postgresql-server-dev-{version}"
+    );
+
+    let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
+    fs::write(out.join("layout.h"), layout::c_header()).expect("cannot write layout.h");
+    let sources = fs::read_dir("c")
+        .expect("cannot list c/")
+        .map(|entry| entry.expect("cannot list c/").path());
+
+    let mut compiler = cc::Build::new().opt_level(2).pic(true).get_compiler().to_command();
+    compiler
+        .args([
+            "-std=gnu11",
+            "-shared",
+            "-Wall",
+            "-Wextra",
+            "-Werror=implicit-function-declaration",
+        ])
+        // PostgreSQL's headers are written for these.
+        .args(["-D_GNU_SOURCE", "-fno-strict-aliasing", "-fwrapv"])
+        // Fortified headers define the very functions that the library replaces.
+        .arg("-U_FORTIFY_SOURCE")
+        .args(["-isystem", &headers, "-I"])
+        .arg(&out)
+        .args(sources.filter(|path| path.extension().is_some_and(|extension| extension == "c")))
+        .args(["-ldl", "-o"])
+        .arg(out.join("tidemark.so"));
+    let output = compiler.output().expect("cannot run the C compiler");
+    let messages = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "the shim does not compile:\n{messages}");
+    for line in messages.lines() {
+        println!("cargo::warning={line}");
+    }
+}

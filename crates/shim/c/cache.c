@@ -1,0 +1,441 @@
+/*
+ * The bounded cache of pages on local disk, shared by all of PostgreSQL's processes.
+ *
+ * It is one file of page-sized slots and a hash table, cut into partitions that each have their
+ * own lock, slots and share of the bound. README.md explains when a page may be evicted.
+ */
+#include "shim.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "common/hashfn.h"
+#include "port/pg_bitutils.h"
+#include "port/pg_crc32c.h"
+#include "storage/bufpage.h"
+#include "storage/ipc.h"
+#include "storage/lwlock.h"
+
+#define TRANCHE "tidemark_cache"
+#define PARTITIONS_MAX 1024
+#define PARTITION_PAGES_MIN 64
+
+/* Pinned pages may exceed the bound by this much, 1 TB. Unused slots take no memory or disk. */
+#define EXTRA_SLOTS (1u << 27)
+#define BUCKETS_MIN (1u << 20)
+
+/* How many pages are unpinned or trimmed under one hold of a lock. */
+#define BATCH_PAGES 32
+
+#define SEQUENCE_MAGIC 0x1717
+
+/* Slot 0 is never used, so that zeroed memory is an empty cache. */
+typedef uint32 SlotNumber;
+
+typedef enum {
+    EVICTABLE, /* the pageservers can give it back */
+    WRITTEN,   /* pinned until the transactions of its epoch have ended */
+    KEPT,      /* pinned for good */
+    SPARE,     /* unused, and still on disk */
+    HOLE,      /* unused, and given back to the file system */
+    QUEUES
+} QueueName;
+
+typedef struct {
+    PageKey key;
+    uint64 epoch;
+    XLogRecPtr logged_through;
+    SlotNumber next_in_bucket;
+    SlotNumber older, newer;
+    pg_crc32c checksum;
+    uint8 queue;
+    _Atomic bool recently_read;
+} Slot;
+
+typedef struct {
+    SlotNumber oldest, newest;
+    uint32 length;
+} Queue;
+
+typedef struct {
+    _Alignas(64) Queue queues[QUEUES];
+    uint32 slots_made;
+} Partition;
+
+typedef struct {
+    SlotNumber first;
+    /* Grows when a page of this bucket is written or forgotten, which outdates fetches in flight. */
+    uint32 version;
+} Bucket;
+
+static struct {
+    _Atomic uint64 epoch;
+    _Atomic bool epoch_has_writes;
+    _Atomic uint64 evicted_through;
+    Partition partitions[PARTITIONS_MAX];
+} *cache;
+
+static Bucket *buckets;
+static Slot *slots;
+static LWLockPadded *locks;
+static uint32 bucket_count, slot_count, partition_count, partition_pages_max;
+static int cache_fd;
+
+static shmem_request_hook_type next_request_hook;
+static shmem_startup_hook_type next_startup_hook;
+
+/* Both counts are powers of two, so a bucket lies in one partition, as a slot does. */
+static Partition *partition_of(uint32 bucket_or_slot)
+{
+    return &cache->partitions[bucket_or_slot % partition_count];
+}
+
+static LWLock *lock_of(uint32 bucket_or_slot)
+{
+    return &locks[bucket_or_slot % partition_count].lock;
+}
+
+static uint32 bucket_of(PageKey key)
+{
+    return hash_bytes((const unsigned char *) &key, sizeof(key)) % bucket_count;
+}
+
+static off_t offset_of(SlotNumber slot)
+{
+    return (off_t) slot * BLCKSZ;
+}
+
+static pg_crc32c checksum_of(const char *page)
+{
+    pg_crc32c checksum;
+
+    INIT_CRC32C(checksum);
+    COMP_CRC32C(checksum, page, BLCKSZ);
+    return checksum;
+}
+
+static uint32 pinned_pages(const Partition *partition)
+{
+    return partition->queues[WRITTEN].length + partition->queues[KEPT].length;
+}
+
+static uint32 cached_pages(const Partition *partition)
+{
+    return partition->queues[EVICTABLE].length + pinned_pages(partition);
+}
+
+/* Pinned pages leave a quarter of the bound to the others, or read-ahead would evict itself. */
+static bool lacks_room(const Partition *partition, uint32 pages_to_add)
+{
+    return cached_pages(partition) + pages_to_add > partition_pages_max &&
+           partition->queues[EVICTABLE].length > partition_pages_max / 4;
+}
+
+static void enqueue(SlotNumber slot, QueueName name)
+{
+    Queue *queue = &partition_of(slot)->queues[name];
+
+    slots[slot].queue = name;
+    slots[slot].older = queue->newest;
+    slots[slot].newer = 0;
+    *(queue->newest ? &slots[queue->newest].newer : &queue->oldest) = slot;
+    queue->newest = slot;
+    queue->length++;
+}
+
+static void move_to(SlotNumber slot, QueueName name)
+{
+    Queue *queue = &partition_of(slot)->queues[slots[slot].queue];
+    SlotNumber older = slots[slot].older, newer = slots[slot].newer;
+
+    *(older ? &slots[older].newer : &queue->oldest) = newer;
+    *(newer ? &slots[newer].older : &queue->newest) = older;
+    queue->length--;
+    enqueue(slot, name);
+}
+
+/* The link that points to the key's slot, or the empty one at the end of its bucket. */
+static SlotNumber *link_to(uint32 bucket, PageKey key)
+{
+    SlotNumber *link = &buckets[bucket].first;
+
+    while (*link && memcmp(&slots[*link].key, &key, sizeof(key)) != 0)
+        link = &slots[*link].next_in_bucket;
+    return link;
+}
+
+static void release(SlotNumber slot)
+{
+    raise_to(&cache->evicted_through, slots[slot].logged_through);
+    *link_to(bucket_of(slots[slot].key), slots[slot].key) = slots[slot].next_in_bucket;
+    move_to(slot, SPARE);
+}
+
+/* The oldest evictable page goes, but one that was read since its last turn gets another. */
+static void evict_one(Partition *partition)
+{
+    SlotNumber slot;
+
+    while (slot = partition->queues[EVICTABLE].oldest, atomic_exchange(&slots[slot].recently_read, false))
+        move_to(slot, EVICTABLE);
+    release(slot);
+}
+
+/* A slot in the SPARE queue, or 0 if there can be no more. */
+static SlotNumber find_spare(uint32 bucket)
+{
+    Partition *partition = partition_of(bucket);
+    uint64 unmade = (uint64) (partition->slots_made + 1) * partition_count + bucket % partition_count;
+
+    if (lacks_room(partition, 1))
+        evict_one(partition);
+    if (partition->queues[SPARE].length == 0) {
+        if (partition->queues[HOLE].length > 0) {
+            move_to(partition->queues[HOLE].oldest, SPARE);
+        } else if (unmade < slot_count) {
+            partition->slots_made++;
+            enqueue(unmade, SPARE);
+        }
+    }
+    return partition->queues[SPARE].newest;
+}
+
+/* Puts the page in its slot, or in a new one that the caller must move out of SPARE. 0 on failure. */
+static SlotNumber store(uint32 bucket, PageKey key, const char *page)
+{
+    SlotNumber slot = *link_to(bucket, key);
+    bool is_new = slot == 0;
+
+    errno = ENOSPC;
+    if (is_new)
+        slot = find_spare(bucket);
+    if (slot == 0 || REAL(pwrite)(cache_fd, page, BLCKSZ, offset_of(slot)) != BLCKSZ)
+        return 0;
+    slots[slot].checksum = checksum_of(page);
+    if (is_new) {
+        slots[slot].key = key;
+        slots[slot].logged_through = InvalidXLogRecPtr;
+        slots[slot].recently_read = false;
+        slots[slot].next_in_bucket = buckets[bucket].first;
+        buckets[bucket].first = slot;
+    }
+    return slot;
+}
+
+/* A damaged page is fetched again. If it exists nowhere else, the incarnation has to end. */
+static void discard_damaged(uint32 bucket, PageKey key)
+{
+    SlotNumber slot;
+
+    LWLockAcquire(lock_of(bucket), LW_EXCLUSIVE);
+    slot = *link_to(bucket, key);
+    if (slot != 0) {
+        elog(slots[slot].queue == EVICTABLE ? LOG : PANIC, "block %u of relation file %u/%u is damaged in %s",
+             key.block, key.database, key.number, CACHE_FILE);
+        release(slot);
+    }
+    LWLockRelease(lock_of(bucket));
+}
+
+bool cache_read(PageKey key, char *page)
+{
+    uint32 bucket = bucket_of(key);
+    SlotNumber slot;
+    bool intact = false;
+
+    LWLockAcquire(lock_of(bucket), LW_SHARED);
+    slot = *link_to(bucket, key);
+    if (slot != 0) {
+        intact = REAL(pread)(cache_fd, page, BLCKSZ, offset_of(slot)) == BLCKSZ &&
+                 checksum_of(page) == slots[slot].checksum;
+        atomic_store_explicit(&slots[slot].recently_read, true, memory_order_relaxed);
+    }
+    LWLockRelease(lock_of(bucket));
+    if (slot != 0 && !intact)
+        discard_damaged(bucket, key);
+    return intact;
+}
+
+/* The log runs 32 values ahead of a sequence's page, so evicting it would make the sequence skip. */
+static bool is_sequence(const char *page)
+{
+    const uint32 magic = SEQUENCE_MAGIC;
+    uint16 special = ((const PageHeaderData *) page)->pd_special;
+
+    return special == BLCKSZ - MAXALIGN(sizeof(magic)) && memcmp(page + special, &magic, sizeof(magic)) == 0;
+}
+
+bool cache_write(PageKey key, const char *page)
+{
+    uint32 bucket = bucket_of(key);
+    SlotNumber slot;
+
+    LWLockAcquire(lock_of(bucket), LW_EXCLUSIVE);
+    buckets[bucket].version++;
+    slot = store(bucket, key, page);
+    if (slot != 0) {
+        slots[slot].epoch = cache->epoch;
+        move_to(slot, is_sequence(page) ? KEPT : WRITTEN);
+        if (!cache->epoch_has_writes)
+            cache->epoch_has_writes = true;
+    }
+    LWLockRelease(lock_of(bucket));
+    return slot != 0;
+}
+
+/* Whether the page needs fetching. If so, cache_fill wants `version` back with the answer. */
+bool cache_lacks(PageKey key, uint32 *version)
+{
+    uint32 bucket = bucket_of(key);
+    bool lacks;
+
+    LWLockAcquire(lock_of(bucket), LW_SHARED);
+    lacks = *link_to(bucket, key) == 0;
+    *version = buckets[bucket].version;
+    LWLockRelease(lock_of(bucket));
+    return lacks;
+}
+
+/* While the page was on its way, a newer one may have been written, and even evicted again. */
+void cache_fill(PageKey key, const char *page, uint32 version)
+{
+    uint32 bucket = bucket_of(key);
+    SlotNumber slot;
+
+    LWLockAcquire(lock_of(bucket), LW_EXCLUSIVE);
+    if (buckets[bucket].version == version && *link_to(bucket, key) == 0 && (slot = store(bucket, key, page)) != 0)
+        move_to(slot, EVICTABLE);
+    LWLockRelease(lock_of(bucket));
+}
+
+void cache_forget(PageKey key)
+{
+    uint32 bucket = bucket_of(key);
+    SlotNumber slot;
+
+    LWLockAcquire(lock_of(bucket), LW_EXCLUSIVE);
+    buckets[bucket].version++;
+    if ((slot = *link_to(bucket, key)) != 0)
+        release(slot);
+    LWLockRelease(lock_of(bucket));
+}
+
+/* A page that the cache lacked before this call has no change in the log after this position. */
+XLogRecPtr cache_evicted_through(void)
+{
+    return cache->evicted_through;
+}
+
+/* Starts a new epoch, unless nothing was written in this one. */
+bool cache_end_epoch(uint64 *ended)
+{
+    if (!atomic_exchange(&cache->epoch_has_writes, false))
+        return false;
+    *ended = cache->epoch++;
+    return true;
+}
+
+/* Returns whether the partition may have more to unpin. */
+static bool unpin_batch(uint32 number, uint64 epoch, XLogRecPtr logged_through)
+{
+    Queue *written = &partition_of(number)->queues[WRITTEN];
+    int done = 0;
+
+    LWLockAcquire(lock_of(number), LW_EXCLUSIVE);
+    for (SlotNumber slot; done < BATCH_PAGES && (slot = written->oldest) != 0 && slots[slot].epoch <= epoch; done++) {
+        slots[slot].logged_through = logged_through;
+        /* Not known when the page was written: an index gets its init fork after it is built. */
+        move_to(slot, is_unlogged(slots[slot].key) ? KEPT : EVICTABLE);
+    }
+    LWLockRelease(lock_of(number));
+    return done == BATCH_PAGES;
+}
+
+void cache_unpin(uint64 epoch, XLogRecPtr logged_through)
+{
+    for (uint32 number = 0; number < partition_count; number++)
+        while (unpin_batch(number, epoch, logged_through))
+            ;
+}
+
+static bool takes_too_much_disk(const Partition *partition)
+{
+    uint32 spare = partition->queues[SPARE].length;
+
+    return spare > 0 && cached_pages(partition) + spare > partition_pages_max;
+}
+
+/* Takes one step back to the bound, and reports the cache's size. Returns whether more are needed. */
+bool cache_trim(void)
+{
+    uint64 cached = 0, pinned = 0;
+    bool more = false;
+
+    for (uint32 number = 0; number < partition_count; number++) {
+        Partition *partition = partition_of(number);
+
+        LWLockAcquire(lock_of(number), LW_EXCLUSIVE);
+        for (int done = 0; done < BATCH_PAGES && lacks_room(partition, 0); done++)
+            evict_one(partition);
+        for (int done = 0; done < BATCH_PAGES && takes_too_much_disk(partition); done++) {
+            SlotNumber slot = partition->queues[SPARE].oldest;
+
+            fallocate(cache_fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset_of(slot), BLCKSZ);
+            move_to(slot, HOLE);
+        }
+        more |= lacks_room(partition, 0) || takes_too_much_disk(partition);
+        cached += cached_pages(partition);
+        pinned += pinned_pages(partition);
+        LWLockRelease(lock_of(number));
+    }
+    channel->cache_pages = cached;
+    channel->cache_pages_pinned = pinned;
+    return more;
+}
+
+static void request_locks(void)
+{
+    if (next_request_hook)
+        next_request_hook();
+    RequestNamedLWLockTranche(TRANCHE, partition_count);
+}
+
+static void find_locks(void)
+{
+    if (next_startup_hook)
+        next_startup_hook();
+    locks = GetNamedLWLockTranche(TRANCHE);
+}
+
+static void *map_zeros(size_t bytes)
+{
+    void *memory = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+
+    if (memory == MAP_FAILED)
+        elog(FATAL, "cannot map %zu bytes for the page cache: %m", bytes);
+    /* A core dump would touch every page of it. */
+    madvise(memory, bytes, MADV_DONTDUMP);
+    return memory;
+}
+
+void cache_init(void)
+{
+    uint32 pages_max = Max(Min(channel->cache_pages_max, 1u << 30), PARTITION_PAGES_MIN);
+
+    partition_count = Min(pg_prevpower2_32(pages_max / PARTITION_PAGES_MIN), PARTITIONS_MAX);
+    partition_pages_max = pages_max / partition_count;
+    bucket_count = Max(pg_nextpower2_32(pages_max), BUCKETS_MIN);
+    slot_count = pages_max + EXTRA_SLOTS;
+    cache = map_zeros(sizeof(*cache));
+    buckets = map_zeros(bucket_count * sizeof(Bucket));
+    slots = map_zeros(slot_count * sizeof(Slot));
+    if ((cache_fd = open(CACHE_FILE, O_RDWR | O_CLOEXEC)) < 0)
+        elog(FATAL, "cannot open %s: %m", CACHE_FILE);
+    /* Neighbouring slots hold unrelated pages. */
+    posix_fadvise(cache_fd, 0, 0, POSIX_FADV_RANDOM);
+
+    next_request_hook = shmem_request_hook;
+    shmem_request_hook = request_locks;
+    next_startup_hook = shmem_startup_hook;
+    shmem_startup_hook = find_locks;
+}

@@ -1,0 +1,194 @@
+/* Asks the supervisor for the pages that the cache lacks, and for those that will be read next. */
+#include "shim.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#define POLL_MS 100
+#define MESSAGE_BYTES_MAX 4096
+
+/* A scan skips the blocks that are in shared buffers, and is still a scan. */
+#define SCAN_GAP_BLOCKS_MAX 4
+
+/* How many windows a scan keeps on their way. */
+#define WINDOWS_AHEAD 3
+
+typedef struct {
+    PageKey first;
+    uint32 count;
+    uint32 versions[REQUEST_PAGES_MAX];
+} Request;
+
+/* Each process has a connection of its own, on which answers come in order. */
+static int supervisor = -1;
+static Request in_flight[REQUESTS_IN_FLIGHT_MAX];
+static uint32 sent_count, answered_count;
+
+/* Still set on entry if an error or a cancel cut an exchange short. */
+static bool out_of_step;
+
+static void pg_attribute_noreturn() lose_supervisor(void)
+{
+    out_of_step = true;
+    exit_if_fenced();
+    ereport(ERROR, errcode(ERRCODE_IO_ERROR), errmsg("cannot reach the primary's supervisor for a page: %m"));
+}
+
+static void connect_if_needed(void)
+{
+    const struct sockaddr_un address = {.sun_family = AF_UNIX, .sun_path = PAGE_SOCKET};
+
+    if (supervisor >= 0 && !out_of_step)
+        return;
+    if (supervisor >= 0)
+        close(supervisor);
+    answered_count = sent_count;
+    supervisor = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    while (connect(supervisor, (const struct sockaddr *) &address, sizeof(address)) < 0)
+        if (errno != EINTR)
+            lose_supervisor();
+    out_of_step = false;
+}
+
+static void receive(void *bytes, size_t length)
+{
+    while (length > 0) {
+        struct pollfd readable = {.fd = supervisor, .events = POLLIN};
+        ssize_t received = recv(supervisor, bytes, length, MSG_DONTWAIT);
+
+        if (received > 0) {
+            bytes = (char *) bytes + received;
+            length -= received;
+        } else if (received == 0) {
+            errno = ECONNRESET;
+            lose_supervisor();
+        } else if (errno != EAGAIN && errno != EINTR) {
+            lose_supervisor();
+        } else if (poll(&readable, 1, POLL_MS) <= 0) {
+            exit_if_fenced();
+            /* Only those that end the statement: others could close the file that is being read. */
+            if ((QueryCancelPending || ProcDiePending) && INTERRUPTS_CAN_BE_PROCESSED())
+                ProcessInterrupts();
+        }
+    }
+}
+
+/*
+ * Puts the oldest request's pages in the cache, and its first in `wanted` too if that is given.
+ * A request that nobody waits for may fail: its relation may have been dropped since.
+ */
+static void collect_answer(char *wanted)
+{
+    const Request *request = &in_flight[answered_count++ % REQUESTS_IN_FLIGHT_MAX];
+    PageKey key = request->first;
+    PGAlignedBlock page;
+    uint32 message_bytes;
+
+    out_of_step = true;
+    receive(&message_bytes, sizeof(message_bytes));
+    if (message_bytes > MESSAGE_BYTES_MAX)
+        lose_supervisor();
+    receive(page.data, message_bytes);
+    if (message_bytes > 0 && wanted != NULL)
+        ereport(ERROR, errcode(ERRCODE_IO_ERROR), errmsg("%s", page.data));
+    for (uint32 i = 0; message_bytes == 0 && i < request->count; i++, key.block++) {
+        char *destination = i == 0 && wanted != NULL ? wanted : page.data;
+
+        receive(destination, BLCKSZ);
+        cache_fill(key, destination, request->versions[i]);
+    }
+    out_of_step = false;
+}
+
+/* Asks for the run of missing pages that starts at `first`, and returns its length. */
+static uint32 request_missing(PageKey first, uint32 count_max)
+{
+    Request request = {.first = first};
+    PageRequest message = {first.database, first.number, first.fork, first.block, 0, 0};
+
+    for (PageKey key = first; request.count < count_max && cache_lacks(key, &request.versions[request.count]); key.block++)
+        request.count++;
+    if (request.count == 0)
+        return 0;
+    message.count = request.count;
+    /* Read after the cache was searched, so that it covers the eviction of each of these pages. */
+    message.not_before = cache_evicted_through();
+
+    if (sent_count - answered_count == REQUESTS_IN_FLIGHT_MAX)
+        collect_answer(NULL);
+    if (REAL(send)(supervisor, &message, sizeof(message), MSG_NOSIGNAL) != sizeof(message))
+        lose_supervisor();
+    in_flight[sent_count++ % REQUESTS_IN_FLIGHT_MAX] = request;
+    return request.count;
+}
+
+static bool is_in_flight(PageKey key)
+{
+    for (uint32 i = answered_count; i != sent_count; i++) {
+        const Request *request = &in_flight[i % REQUESTS_IN_FLIGHT_MAX];
+
+        if (memcmp(&request->first, &key, offsetof(PageKey, block)) == 0 &&
+            key.block - request->first.block < request->count)
+            return true;
+    }
+    return false;
+}
+
+/* Told of every read. The window grows by a page with each step of a scan, and shuts at a jump. */
+void read_ahead_note(ReadAhead *ahead, PageKey key)
+{
+    uint32 window_max = Min(channel->cache_pages_max / 32, REQUEST_PAGES_MAX);
+
+    if (key.block - ahead->last_block - 1 < SCAN_GAP_BLOCKS_MAX)
+        ahead->window = Min(ahead->window + 1, window_max);
+    else
+        ahead->window = ahead->requested_to = 0;
+    ahead->last_block = key.block;
+}
+
+static void read_ahead(ReadAhead *ahead, PageKey key, uint32 end_block)
+{
+    uint32 horizon = Min((uint64) key.block + WINDOWS_AHEAD * ahead->window, end_block);
+
+    /* Two neighbours in a row are common by chance. */
+    if (ahead->window < 2)
+        return;
+    for (key.block = Max(key.block + 1, ahead->requested_to); key.block < horizon;) {
+        uint32 requested = request_missing(key, Min(ahead->window, end_block - key.block));
+
+        key.block += Max(requested, 1);
+    }
+    ahead->requested_to = key.block;
+}
+
+/* Reads a page that the cache did not have. `end_block` is where its file ends. */
+void fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page)
+{
+    connect_if_needed();
+    for (;;) {
+        while (is_in_flight(key))
+            collect_answer(NULL);
+        /* An earlier answer is good only by way of the cache, which knows if it is outdated. */
+        if (request_missing(key, 1) == 1) {
+            while (sent_count - answered_count > 1)
+                collect_answer(NULL);
+            collect_answer(page);
+            break;
+        }
+        if (cache_read(key, page))
+            break;
+    }
+    read_ahead(ahead, key, end_block);
+}
+
+void prefetch_page(PageKey key)
+{
+    uint32 version;
+
+    if (!cache_lacks(key, &version))
+        return;
+    connect_if_needed();
+    if (!is_in_flight(key))
+        request_missing(key, 1);
+}

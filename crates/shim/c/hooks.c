@@ -1,0 +1,138 @@
+/* PostgreSQL's hooks: every commit reaches the log, and what could not survive a failover is refused. */
+#include "shim.h"
+
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "access/xloginsert.h"
+#include "catalog/objectaccess.h"
+#include "catalog/pg_control.h"
+#include "storage/fd.h"
+#include "storage/lwlock.h"
+#include "tcop/utility.h"
+#include "utils/fmgroids.h"
+#include "utils/guc.h"
+
+/* The pageservers know the record by this, and give the file to the next primary. */
+static const char AUTO_CONF_TAG[] = "tidemark.auto.conf";
+
+static const char NO_SERVER_FILES[] =
+    "It would let data out before it is saved by a majority. Use the client's form, such as psql's \\copy.";
+static const char NO_REPLICATION[] = "The log is kept by the safekeepers and in the object store.";
+
+static ProcessUtility_hook_type next_utility_hook;
+static object_access_hook_type next_access_hook;
+
+static bool used_sequence;
+
+static void pg_attribute_noreturn() refuse(const char *what, const char *why)
+{
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("Tidemark does not support %s", what),
+            errdetail("%s", why));
+}
+
+/*
+ * The gate waits for the log that is written. So a commit must write its record before it becomes
+ * visible, whatever synchronous_commit says, and also if it logged nothing else, as NOTIFY does.
+ */
+static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
+{
+    if (event == XACT_EVENT_PRE_COMMIT && !channel->read_only) {
+        /* Its values may rest on a record that another transaction has not written out yet. */
+        if (used_sequence)
+            GetTopTransactionId();
+        if (TransactionIdIsValid(GetTopTransactionIdIfAny()))
+            ForceSyncCommit();
+    }
+    used_sequence = false;
+}
+
+static void on_object_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
+{
+    if (next_access_hook)
+        next_access_hook(access, class, object, part, argument);
+    if (access != OAT_FUNCTION_EXECUTE)
+        return;
+    switch (object) {
+    case F_NEXTVAL:
+        used_sequence = true;
+        break;
+    case F_LO_EXPORT:
+        refuse("lo_export on the server", NO_SERVER_FILES);
+    case F_PG_BACKUP_START:
+        refuse("base backups", "The primary's files hold no data. Use pg_dump.");
+    case F_PG_CREATE_PHYSICAL_REPLICATION_SLOT:
+    case F_PG_CREATE_LOGICAL_REPLICATION_SLOT:
+    case F_PG_REPLICATION_ORIGIN_CREATE:
+        refuse("replication slots and origins", NO_REPLICATION);
+    case F_PG_PROMOTE:
+        refuse("promotion", "The safekeepers choose the primary.");
+    }
+}
+
+static void refuse_if_unsafe(Node *statement)
+{
+    if (IsA(statement, CreateTableSpaceStmt))
+        refuse("tablespaces", "A directory of this primary would not be there after a failover.");
+    if (IsA(statement, CreateSubscriptionStmt))
+        refuse("subscriptions", "Their progress would not survive a failover.");
+    if (IsA(statement, CopyStmt) && !((CopyStmt *) statement)->is_from && ((CopyStmt *) statement)->filename)
+        refuse("COPY to a file or program on the server", NO_SERVER_FILES);
+    if (IsA(statement, CreateExtensionStmt) && strcmp(((CreateExtensionStmt *) statement)->extname, "adminpack") == 0)
+        refuse("adminpack", "The files that it writes would not be there after a failover.");
+    if (IsA(statement, AlterSystemStmt))
+        PreventCommandDuringRecovery("ALTER SYSTEM");
+}
+
+/* Read and logged under the file's lock, so that the last record always has the newest file. */
+static void log_auto_conf(void)
+{
+    StringInfoData record;
+    char piece[1024];
+    FILE *file;
+    XLogRecPtr end;
+
+    initStringInfo(&record);
+    appendBinaryStringInfo(&record, AUTO_CONF_TAG, sizeof(AUTO_CONF_TAG));
+    LWLockAcquire(AutoFileLock, LW_EXCLUSIVE);
+    file = AllocateFile(PG_AUTOCONF_FILENAME, "r");
+    for (size_t length; file != NULL && (length = fread(piece, 1, sizeof(piece), file)) > 0;)
+        appendBinaryStringInfo(&record, piece, length);
+    if (file == NULL || ferror(file))
+        ereport(ERROR, errcode_for_file_access(), errmsg("could not read %s: %m", PG_AUTOCONF_FILENAME));
+    FreeFile(file);
+    XLogBeginInsert();
+    XLogRegisterData(record.data, record.len);
+    end = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+    LWLockRelease(AutoFileLock);
+    XLogFlush(end);
+}
+
+static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree, ProcessUtilityContext context,
+                       ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *destination,
+                       QueryCompletion *completion)
+{
+    bool alters_system = IsA(plan->utilityStmt, AlterSystemStmt);
+
+    refuse_if_unsafe(plan->utilityStmt);
+    (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
+                                                                      environment, destination, completion);
+    if (alters_system)
+        log_auto_conf();
+}
+
+/* COPY and file_fdw run programs through here. The one exception lists collations. */
+FILE *popen(const char *command, const char *mode)
+{
+    if (strcmp(command, "locale -a") != 0)
+        refuse("running programs on the server", NO_SERVER_FILES);
+    return REAL(popen)(command, mode);
+}
+
+void hooks_init(void)
+{
+    RegisterXactCallback(on_transaction_event, NULL);
+    next_utility_hook = ProcessUtility_hook;
+    ProcessUtility_hook = on_utility;
+    next_access_hook = object_access_hook;
+    object_access_hook = on_object_access;
+}

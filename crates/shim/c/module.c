@@ -1,0 +1,77 @@
+/* Loading: joins the supervisor's channel, and pins the settings that safety rests on. */
+#include "shim.h"
+
+#include <sys/mman.h>
+#include <sys/shm.h>
+
+#include "fmgr.h"
+#include "utils/guc_tables.h"
+
+PG_MODULE_MAGIC;
+
+void _PG_init(void);
+
+Channel *channel;
+static char *pinned_names;
+
+/* Runs before main, which overwrites the environment to make room for the process title. */
+__attribute__((constructor)) static void join_supervisor(void)
+{
+    const char *pinned = getenv(PINNED_VARIABLE);
+    void *memory = mmap(NULL, RING_OFFSET + RING_BYTES, PROT_READ | PROT_WRITE, MAP_SHARED, CHANNEL_FD, 0);
+
+    if (pinned == NULL || memory == MAP_FAILED) {
+        fputs("tidemark: this library works only in a PostgreSQL that `tidemark` has started\n", stderr);
+        _exit(1);
+    }
+    channel = memory;
+    pinned_names = strdup(pinned);
+    unsetenv("LD_PRELOAD");
+}
+
+/*
+ * Every route to a setting (SET, ALTER ROLE, ALTER DATABASE, ALTER SYSTEM, a function's own
+ * settings, connection options, a reload) checks its context, and all refuse an internal one.
+ */
+static void pin(const char *name)
+{
+    struct config_generic **settings = get_guc_variables();
+
+    for (int i = 0; i < GetNumConfigOptions(); i++) {
+        if (pg_strcasecmp(settings[i]->name, name) == 0) {
+            settings[i]->context = PGC_INTERNAL;
+            return;
+        }
+    }
+    elog(FATAL, "cannot pin the unknown setting %s", name);
+}
+
+void _PG_init(void)
+{
+    for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)
+        pin(name);
+    cache_init();
+    hooks_init();
+    unpinner_init();
+}
+
+/*
+ * PostgreSQL's small System V segment outlives a killed postmaster, and the next incarnation has
+ * another directory and so never reclaims it. Removed at once, it goes with its last user.
+ */
+void *shmat(int id, const void *address, int flags)
+{
+    void *attached = REAL(shmat)(id, address, flags);
+    struct shmid_ds segment;
+
+    if (attached != (void *) -1 && shmctl(id, IPC_STAT, &segment) == 0 && segment.shm_cpid == getpid())
+        shmctl(id, IPC_RMID, NULL);
+    return attached;
+}
+
+int shmctl(int id, int command, struct shmid_ds *segment)
+{
+    int result = REAL(shmctl)(id, command, segment);
+
+    return command == IPC_RMID && result < 0 && errno == EINVAL ? 0 : result;
+}

@@ -1,0 +1,82 @@
+/* What the shim's files offer each other. */
+#ifndef TIDEMARK_SHIM_H
+#define TIDEMARK_SHIM_H
+
+#include "postgres.h"
+
+#include <dlfcn.h>
+#include <stdatomic.h>
+#include <unistd.h>
+
+#include "access/xlogdefs.h"
+#include "layout.h"
+#include "miscadmin.h"
+
+/* The C library's own version of a function that the shim replaces. */
+#define REAL(name) \
+    ({ \
+        static __typeof__(name) *next; \
+        next ? next : (next = (__typeof__(name) *) dlsym(RTLD_NEXT, #name)); \
+    })
+
+/* A preloaded library's names win over all others', so only the replacements may be visible. */
+#pragma GCC visibility push(hidden)
+
+typedef struct {
+    Oid database;
+    Oid number;
+    uint32 fork;
+    uint32 block;
+} PageKey;
+
+static inline void raise_to(_Atomic uint64 *word, uint64 value)
+{
+    uint64 seen = *word;
+
+    while (seen < value && !atomic_compare_exchange_weak(word, &seen, value))
+        ;
+}
+
+/* module.c */
+extern Channel *channel;
+
+/* gate.c */
+void ring_write(const char *bytes, size_t length, XLogRecPtr start);
+XLogRecPtr ring_publish(void);
+void exit_if_fenced(void);
+
+/* cache.c */
+void cache_init(void);
+bool cache_read(PageKey key, char *page);
+bool cache_write(PageKey key, const char *page);
+bool cache_lacks(PageKey key, uint32 *version);
+void cache_fill(PageKey key, const char *page, uint32 version);
+void cache_forget(PageKey key);
+XLogRecPtr cache_evicted_through(void);
+bool cache_end_epoch(uint64 *ended);
+void cache_unpin(uint64 epoch, XLogRecPtr logged_through);
+bool cache_trim(void);
+
+/* fetch.c */
+typedef struct {
+    uint32 last_block;
+    uint32 window;
+    uint32 requested_to;
+} ReadAhead;
+
+void read_ahead_note(ReadAhead *ahead, PageKey key);
+void fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page);
+void prefetch_page(PageKey key);
+
+/* files.c */
+bool is_unlogged(PageKey key);
+
+/* hooks.c */
+void hooks_init(void);
+
+/* unpinner.c */
+void unpinner_init(void);
+
+#pragma GCC visibility pop
+
+#endif

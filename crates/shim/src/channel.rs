@@ -1,0 +1,204 @@
+//! The memory shared with one incarnation of PostgreSQL: the log ring and the reply gate.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::SeqCst;
+
+use base::Lsn;
+use memmap2::MmapRaw;
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use nix::sys::memfd::{MFdFlags, memfd_create};
+use node::clock::BootTime;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use crate::layout::{GATE_BIT_SHIFT, RING_BYTES, RING_OFFSET, Word, Words};
+
+const ALL_WAITERS: u32 = u32::MAX;
+
+pub struct Channel {
+    memory: MmapRaw,
+    file: File,
+    doorbell: OwnedFd,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CacheUse {
+    pub bytes: u64,
+    pub pinned_bytes: u64,
+}
+
+impl Channel {
+    /// For a primary whose log goes on from `log_end`. The gate starts shut.
+    pub fn for_primary(log_end: Lsn, cache_bytes: u64) -> io::Result<Channel> {
+        let channel = Channel::create(cache_bytes)?;
+        channel.words().written.set(log_end.0);
+        channel.words().consumed.set(log_end.0);
+        Ok(channel)
+    }
+
+    pub fn read_only(cache_bytes: u64) -> io::Result<Channel> {
+        let channel = Channel::create(cache_bytes)?;
+        channel.words().read_only.set(1);
+        Ok(channel)
+    }
+
+    fn create(cache_bytes: u64) -> io::Result<Channel> {
+        let file = File::from(memfd_create(c"tidemark-channel", MFdFlags::MFD_CLOEXEC)?);
+        file.set_len((RING_OFFSET + RING_BYTES) as u64)?;
+        let doorbell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?.into();
+        let channel = Channel { memory: MmapRaw::map_raw(&file)?, file, doorbell };
+        channel.words().cache_pages_max.set(cache_bytes / pgformat::PAGE_BYTES as u64);
+        Ok(channel)
+    }
+
+    /// Moves the ring's new bytes to the end of `out`, and returns the position that they reach.
+    ///
+    /// Only one task may drain a channel.
+    pub fn drain(&self, out: &mut Vec<u8>) -> Lsn {
+        let words = self.words();
+        let mut at = words.consumed.get();
+        let end = words.written.get().min(at + RING_BYTES as u64);
+        while at < end {
+            let offset = at as usize % RING_BYTES;
+            let length = (RING_BYTES - offset).min((end - at) as usize);
+            // SAFETY: the range is within the mapping, and the shim does not change the bytes
+            // between `consumed` and `written`.
+            out.extend(unsafe {
+                std::slice::from_raw_parts(self.memory.as_ptr().add(RING_OFFSET + offset), length)
+            });
+            at += length as u64;
+        }
+        words.consumed.set(at);
+        if words.ring_full.0.swap(0, SeqCst) != 0 {
+            words.consumed.wake(ALL_WAITERS);
+        }
+        Lsn(at)
+    }
+
+    /// Lets out the replies that reflect no log past `position`, until `lease_until`.
+    pub fn open_gate(&self, position: Lsn, lease_until: BootTime) {
+        let words = self.words();
+        let old_position = words.open_to.0.fetch_max(position.0, SeqCst);
+        let old_lease_ns = words.lease_until_ns.0.swap(lease_until.0.as_nanos() as u64, SeqCst);
+        let had_lapsed = u128::from(old_lease_ns) <= BootTime::now().0.as_nanos();
+        self.wake_gate(if had_lapsed {
+            ALL_WAITERS
+        } else {
+            waiters_between(old_position, position.0)
+        });
+    }
+
+    /// Shuts the gate for good. Whoever reaches it tells its client so, and exits.
+    pub fn fence(&self) {
+        self.words().fenced.set(1);
+        self.wake_gate(ALL_WAITERS);
+        self.words().consumed.wake(ALL_WAITERS);
+    }
+
+    pub fn cache_use(&self) -> CacheUse {
+        let bytes = |pages: &Word| pages.get() * pgformat::PAGE_BYTES as u64;
+        CacheUse {
+            bytes: bytes(&self.words().cache_pages),
+            pinned_bytes: bytes(&self.words().cache_pages_pinned),
+        }
+    }
+
+    /// Must be called on the runtime that is to wait for it.
+    pub fn doorbell(&self) -> io::Result<Doorbell<'_>> {
+        Ok(Doorbell {
+            channel: self,
+            fd: AsyncFd::with_interest(self.doorbell.as_fd(), Interest::READABLE)?,
+        })
+    }
+
+    pub(crate) fn descriptors(&self) -> (BorrowedFd<'_>, BorrowedFd<'_>) {
+        (self.file.as_fd(), self.doorbell.as_fd())
+    }
+
+    fn wake_gate(&self, waiters: u32) {
+        if waiters != 0 {
+            self.words().gate_changes.0.fetch_add(1, SeqCst);
+            self.words().gate_changes.wake(waiters);
+        }
+    }
+
+    fn words(&self) -> &Words {
+        // SAFETY: the mapping is page-aligned, large enough and lives as long as `self`. `Words`
+        // is all atomics, for which any bytes are valid and other processes' writes are expected.
+        unsafe { &*self.memory.as_ptr().cast() }
+    }
+}
+
+/// Tells the supervisor that there is something to drain.
+pub struct Doorbell<'a> {
+    channel: &'a Channel,
+    fd: AsyncFd<BorrowedFd<'a>>,
+}
+
+impl Doorbell<'_> {
+    /// Returns once the ring has new bytes.
+    pub async fn rung(&self) -> io::Result<()> {
+        let words = self.channel.words();
+        loop {
+            // Armed before the look, so that a writer either is seen or rings.
+            words.doorbell_armed.set(1);
+            if words.written.get() > words.consumed.get() {
+                words.doorbell_armed.set(0);
+                return Ok(());
+            }
+            // Each ring is a new edge, so the counter behind the descriptor never needs reading.
+            self.fd.readable().await?.clear_ready();
+        }
+    }
+}
+
+/// The futex bits of the replies that wait for a position in `(after, up_to]`.
+fn waiters_between(after: u64, up_to: u64) -> u32 {
+    if up_to <= after {
+        return 0;
+    }
+    ((after + 1) >> GATE_BIT_SHIFT..=up_to >> GATE_BIT_SHIFT)
+        .take(32)
+        .fold(0, |bits, step| bits | 1 << (step % 32))
+}
+
+impl Word {
+    fn get(&self) -> u64 {
+        self.0.load(SeqCst)
+    }
+
+    fn set(&self, value: u64) {
+        self.0.store(value, SeqCst);
+    }
+
+    fn wake(&self, waiters: u32) {
+        // SAFETY: the address is valid, and waking reads and writes no memory.
+        unsafe {
+            libc::syscall(
+                libc::SYS_futex,
+                self.0.as_ptr(),
+                libc::FUTEX_WAKE_BITSET,
+                i32::MAX,
+                0,
+                0,
+                waiters,
+            )
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_replies_that_may_leave_are_woken() {
+        let step = 1 << GATE_BIT_SHIFT;
+        assert_eq!(waiters_between(step, step), 0);
+        assert_eq!(waiters_between(step - 1, step), 0b10);
+        assert_eq!(waiters_between(31 * step, 33 * step), 1 << 31 | 0b11);
+        assert_eq!(waiters_between(0, u64::MAX), ALL_WAITERS);
+    }
+}

@@ -1,0 +1,86 @@
+//! Puts the shim into a data directory, and into the command that starts PostgreSQL there.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use nix::sys::prctl;
+use nix::sys::signal::Signal;
+
+use crate::Channel;
+use crate::layout::{
+    CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, LIBRARY_FILE, PAGE_SOCKET, PINNED_VARIABLE,
+};
+
+/// A placeholder cannot be opened for reading, so a read that bypasses the shim fails.
+pub const PLACEHOLDER_MODE: u32 = 0o200;
+
+const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/tidemark.so"));
+
+/// PostgreSQL without the shim reads this as the directory's version, and refuses to start.
+const VERSION_WITHOUT_SHIM: &str = "0-tidemark-placeholders\n";
+
+/// A data directory that is ready for the shim.
+///
+/// It is reached through a descriptor: PostgreSQL's user may not be allowed through the
+/// directories above it, and its path may be too long for a socket's address.
+pub struct DataDirectory(File);
+
+impl DataDirectory {
+    pub fn equip(path: &Path) -> io::Result<DataDirectory> {
+        fs::write(path.join(LIBRARY_FILE), LIBRARY)?;
+        fs::write(path.join(CACHE_FILE), [])?;
+        fs::write(path.join("PG_VERSION"), VERSION_WITHOUT_SHIM)?;
+        File::open(path).map(DataDirectory)
+    }
+
+    /// Where the supervisor is to listen for [`crate::PageRequest`]s.
+    pub fn page_socket(&self) -> PathBuf {
+        format!("/proc/self/fd/{}/{PAGE_SOCKET}", self.0.as_raw_fd()).into()
+    }
+
+    /// The shim's entry in `shared_preload_libraries`.
+    pub fn library() -> String {
+        format!("/proc/self/fd/{DIRECTORY_FD}/{LIBRARY_FILE}")
+    }
+
+    /// Makes `postgres` run in this directory under the shim, with `pinned` beyond anyone's reach.
+    ///
+    /// The directory and the channel must live until the command is spawned, and PostgreSQL dies
+    /// with the thread that spawns it.
+    pub fn launch(&self, postgres: &mut Command, channel: &Channel, pinned: &[(&str, String)]) {
+        postgres.arg("-D").arg(format!("/proc/self/fd/{DIRECTORY_FD}"));
+        postgres.args(pinned.iter().map(|(name, value)| format!("--{name}={value}")));
+        postgres.env("LD_PRELOAD", DataDirectory::library());
+        postgres.env(
+            PINNED_VARIABLE,
+            pinned.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(","),
+        );
+
+        let (memory, doorbell) = channel.descriptors();
+        let inherited = [
+            (self.0.as_raw_fd(), DIRECTORY_FD),
+            (memory.as_raw_fd(), CHANNEL_FD),
+            (doorbell.as_raw_fd(), DOORBELL_FD),
+        ];
+        // SAFETY: the closure makes only system calls that are allowed between fork and exec.
+        unsafe { postgres.pre_exec(move || inherit(inherited)) };
+    }
+}
+
+fn inherit(mut descriptors: [(RawFd, usize); 3]) -> io::Result<()> {
+    let checked = |result| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) };
+    // A source may have the number that another is to get, so all move out of the way first.
+    for (source, _) in &mut descriptors {
+        // SAFETY: duplicating a descriptor touches no memory.
+        *source = checked(unsafe { libc::fcntl(*source, libc::F_DUPFD_CLOEXEC, DOORBELL_FD + 1) })?;
+    }
+    for (source, target) in descriptors {
+        // SAFETY: what this closes belongs to the parent's copy of the process, which exec discards.
+        checked(unsafe { libc::dup2(source, target as RawFd) })?;
+    }
+    Ok(prctl::set_pdeathsig(Signal::SIGKILL)?)
+}

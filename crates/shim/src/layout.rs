@@ -1,0 +1,101 @@
+//! All that the shim and the supervisor must agree on. The build writes the C header from this file.
+
+use std::sync::atomic::AtomicU64;
+
+/// Small, because every backend pays a page fault for each 4 KB of it that it touches.
+pub const RING_BYTES: usize = 4 << 20;
+pub const RING_OFFSET: usize = 4096;
+
+/// A reply waits on one of a futex's 32 bits, chosen by its position shifted by this much.
+pub const GATE_BIT_SHIFT: usize = 11;
+
+pub const REQUEST_PAGES_MAX: usize = 32;
+pub const REQUESTS_IN_FLIGHT_MAX: usize = 32;
+
+/// The descriptors that the postmaster inherits.
+pub const DIRECTORY_FD: usize = 3;
+pub const CHANNEL_FD: usize = 4;
+pub const DOORBELL_FD: usize = 5;
+
+/// In the data directory.
+pub const PAGE_SOCKET: &str = "tidemark.pages";
+pub const CACHE_FILE: &str = "tidemark.cache";
+pub const LIBRARY_FILE: &str = "tidemark.so";
+
+/// The environment variable that lists the settings which nobody may change.
+pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
+
+/// A shared counter with a cache line to itself. A futex on it uses the low half.
+#[repr(C, align(64))]
+pub struct Word(pub AtomicU64);
+
+macro_rules! channel_words {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// The start of the shared memory. The ring follows at `RING_OFFSET`.
+        #[repr(C)]
+        pub struct Words {
+            $($(#[$doc])* pub $name: Word,)*
+        }
+
+        const WORD_NAMES: &[&str] = &[$(stringify!($name)),*];
+    };
+}
+
+channel_words! {
+    /// The ring holds the log's final bytes up to here.
+    written,
+    /// The supervisor has copied the ring out up to here. A futex.
+    consumed,
+    /// 1 while a writer waits for room in the ring.
+    ring_full,
+    /// 1 while the supervisor wants the doorbell rung when `written` moves.
+    doorbell_armed,
+    /// Every whole record that ends at or before here is on a majority.
+    open_to,
+    /// On the boot clock. Nothing may leave after it.
+    lease_until_ns,
+    /// 1 once this incarnation is over.
+    fenced,
+    /// Grows after any of the three above has changed. A futex.
+    gate_changes,
+    /// 1 for a row store at an old position, which has no log and no gate.
+    read_only,
+    cache_pages_max,
+    /// The pages in the cache, and how many of them cannot be evicted.
+    cache_pages,
+    cache_pages_pinned,
+}
+
+const _: () = assert!(size_of::<Words>() <= RING_OFFSET && cfg!(target_endian = "little"));
+
+/// A request on the page socket is these fields, 64 bits each. The answer is the length of an error
+/// message in 32 bits, then that message, or the pages if the length is 0.
+pub const REQUEST_FIELDS: [&str; 6] =
+    ["database", "number", "fork", "first_block", "count", "not_before"];
+
+#[allow(dead_code, reason = "the build script calls it")]
+pub fn c_header() -> String {
+    macro_rules! defines {
+        ($($name:ident),*) => { [$(format!("#define {} {:?}\n", stringify!($name), $name)),*].concat() };
+    }
+    let constants = defines!(
+        RING_BYTES,
+        RING_OFFSET,
+        GATE_BIT_SHIFT,
+        REQUEST_PAGES_MAX,
+        REQUESTS_IN_FLIGHT_MAX,
+        DIRECTORY_FD,
+        CHANNEL_FD,
+        DOORBELL_FD,
+        PAGE_SOCKET,
+        CACHE_FILE,
+        LIBRARY_FILE,
+        PINNED_VARIABLE
+    );
+    let words: String =
+        WORD_NAMES.iter().map(|name| format!("_Alignas(64) _Atomic uint64 {name}; ")).collect();
+    let fields = REQUEST_FIELDS.join(", ");
+    format!(
+        "{constants}typedef struct {{ {words}}} Channel;\ntypedef struct {{ uint64 {fields}; }} PageRequest;\n"
+    )
+}

@@ -1,0 +1,15 @@
+//! The library that is loaded into stock PostgreSQL (`c/`), and the supervisor's end of it.
+//!
+//! README.md argues why the gate and the cache are right. This is the only crate with unsafe code.
+
+#![allow(unsafe_code)]
+
+mod channel;
+mod launch;
+mod layout;
+mod request;
+
+pub use channel::{CacheUse, Channel, Doorbell};
+pub use launch::{DataDirectory, PLACEHOLDER_MODE};
+pub use layout::REQUESTS_IN_FLIGHT_MAX;
+pub use request::PageRequest;
