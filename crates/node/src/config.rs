@@ -36,6 +36,8 @@ pub struct ClusterConfig {
     #[serde(default, with = "humantime_serde")]
     pub ack_delay: Duration,
     pub shards: u32,
+    #[serde(default)]
+    pub pageserver: PageserverConfig,
     pub postgres: PostgresConfig,
     pub store: StoreConfig,
     pub members: Vec<Member>,
@@ -51,6 +53,21 @@ pub struct PostgresConfig {
     /// PostgreSQL settings, on top of Tidemark's defaults.
     #[serde(default)]
     pub settings: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PageserverConfig {
+    /// The bound on a pageserver's layers on local disk.
+    pub disk_bytes: u64,
+    /// How much a pageserver gathers in memory before it writes a layer.
+    pub memory_table_bytes: u64,
+}
+
+impl Default for PageserverConfig {
+    fn default() -> PageserverConfig {
+        PageserverConfig { disk_bytes: 16 << 30, memory_table_bytes: 64 << 20 }
+    }
 }
 
 /// An S3 bucket. What is left out comes from the usual `AWS_` environment variables.
