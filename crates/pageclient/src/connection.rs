@@ -1,0 +1,101 @@
+//! Many requests at once over one connection to one pageserver, which is opened when needed.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+use wire::Credentials;
+
+use crate::protocol::{Answer, PROTOCOL, Question, Refusal, Reply, Request};
+
+/// Callers beyond this many wait for their turn.
+const REQUESTS_IN_FLIGHT_MAX: usize = 1024;
+
+/// Many heartbeats. Reads do not wait for this: it only clears away a connection whose peer is gone.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+type Outcome = Result<Answer, Refusal>;
+type Call = (Question, oneshot::Sender<Outcome>);
+
+pub struct Connection {
+    address: String,
+    credentials: Credentials,
+    calls: OnceLock<mpsc::Sender<Call>>,
+}
+
+impl Connection {
+    pub fn new(address: &str, credentials: Credentials) -> Connection {
+        Connection { address: address.to_owned(), credentials, calls: OnceLock::new() }
+    }
+
+    /// Asks once.
+    pub async fn ask(&self, question: Question) -> Outcome {
+        let calls = self.calls.get_or_init(|| {
+            let (sender, receiver) = mpsc::channel(REQUESTS_IN_FLIGHT_MAX);
+            tokio::spawn(drive(self.address.clone(), self.credentials.clone(), receiver));
+            sender
+        });
+        let (caller, outcome) = oneshot::channel();
+        // If the task is gone, so is `caller`, and the wait below says so.
+        let _ = calls.send((question, caller)).await;
+        outcome.await.unwrap_or_else(|_| Err(Refusal::Unavailable("the client stopped".into())))
+    }
+}
+
+async fn drive(address: String, credentials: Credentials, mut calls: mpsc::Receiver<Call>) {
+    while let Some(first) = calls.recv().await {
+        let mut callers = HashMap::new();
+        let Err(error) = converse(&address, &credentials, first, &mut calls, &mut callers).await;
+        let queued = std::iter::from_fn(|| calls.try_recv().ok()).map(|(_, caller)| caller);
+        for caller in callers.into_values().chain(queued) {
+            let _ = caller.send(Err(Refusal::Unavailable(error.to_string())));
+        }
+    }
+}
+
+async fn converse(
+    address: &str,
+    credentials: &Credentials,
+    (question, caller): Call,
+    calls: &mut mpsc::Receiver<Call>,
+    callers: &mut HashMap<u64, oneshot::Sender<Outcome>>,
+) -> Result<Infallible, wire::Error> {
+    let mut id = 0;
+    callers.insert(id, caller);
+    let (mut sender, mut receiver) = wire::connect(address, credentials, PROTOCOL).await?;
+    sender.queue(&Request { id, question })?;
+
+    let mut silence_check = tokio::time::interval_at(Instant::now() + SILENCE_MAX, SILENCE_MAX);
+    silence_check.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut heard = false;
+    loop {
+        tokio::select! {
+            biased;
+            reply = receiver.receive() => {
+                heard = true;
+                if let Reply::To { id, outcome } = reply?
+                    && let Some(caller) = callers.remove(&id)
+                {
+                    let _ = caller.send(outcome);
+                }
+            }
+            call = calls.recv(), if callers.len() < REQUESTS_IN_FLIGHT_MAX => {
+                let (question, caller) = call.ok_or(wire::Error::Closed)?;
+                if !caller.is_closed() {
+                    id += 1;
+                    callers.insert(id, caller);
+                    sender.queue(&Request { id, question })?;
+                }
+            }
+            flushed = sender.flush(), if sender.queued_bytes() > 0 => flushed?,
+            _ = silence_check.tick() => {
+                if !std::mem::take(&mut heard) {
+                    return Err(std::io::Error::from(std::io::ErrorKind::TimedOut).into());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The way to the pageservers: pages and boot state at a position, from whichever replica answers.
+//!
+//! Every call waits for as long as no replica can answer, and may be cancelled by dropping it.
+
+mod connection;
+pub mod protocol;
+mod replicas;
+mod stripe;
+
+use std::sync::Arc;
+
+use base::Lsn;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use node::ClusterConfig;
+use pgformat::boot::BootState;
+use pgformat::relation::{BlockNumber, RelFork};
+
+use protocol::{Answer, PAGES_PER_REQUEST_MAX, Question};
+pub use protocol::{Error, ReadAt};
+use replicas::Replicas;
+pub use stripe::{STRIPE_BLOCKS, Stripe};
+
+pub const PAGE_BYTES: usize = 8192;
+
+/// How many requests one long read has under way.
+const REQUESTS_PER_READ_MAX: usize = 8;
+
+#[derive(Clone)]
+pub struct PageClient {
+    shards: Arc<[Replicas]>,
+}
+
+impl PageClient {
+    /// Connections are opened on first use, and run on the runtime of that call.
+    pub fn new(cluster: &ClusterConfig) -> PageClient {
+        let shards = (0..cluster.shards.max(1)).map(|shard| Replicas::new(cluster, shard));
+        PageClient { shards: shards.collect() }
+    }
+
+    /// `count` consecutive pages. Blocks that were never logged, or are past the end, are zeros,
+    /// and so is a missing fork of a relation that exists.
+    pub async fn pages(
+        &self,
+        relation: RelFork,
+        first_block: BlockNumber,
+        count: u32,
+        at: ReadAt,
+    ) -> Result<Vec<Bytes>, Error> {
+        let end = first_block.checked_add(count);
+        let end = end.ok_or_else(|| Error::Failed("no relation has so many blocks".into()))?;
+        let mut reads = Vec::new();
+        let mut block = first_block;
+        while block < end {
+            let stripe = Stripe::of(relation.page(block));
+            let count = (stripe.blocks(end).end - block).min(PAGES_PER_REQUEST_MAX);
+            reads.push(self.pages_of_one_stripe(relation, block, count, at));
+            block += count;
+        }
+        futures::stream::iter(reads).buffered(REQUESTS_PER_READ_MAX).try_concat().await
+    }
+
+    async fn pages_of_one_stripe(
+        &self,
+        relation: RelFork,
+        first_block: BlockNumber,
+        count: u32,
+        at: ReadAt,
+    ) -> Result<Vec<Bytes>, Error> {
+        let shard = Stripe::of(relation.page(first_block)).shard(self.shards.len() as u32);
+        let question = Question::Pages { relation, first_block, count, at };
+        match self.shards[shard as usize].ask(question).await? {
+            Answer::Pages(pages)
+                if pages.len() == count as usize
+                    && pages.iter().all(|page| page.len() == PAGE_BYTES) =>
+            {
+                Ok(pages)
+            }
+            _ => Err(unexpected(question)),
+        }
+    }
+
+    /// All that a boot needs, at the last record end at or before `at`. Waits until `at` is applied.
+    pub async fn boot_state(&self, at: Lsn) -> Result<BootState, Error> {
+        let question = Question::BootState { at };
+        match self.shards[0].ask(question).await? {
+            Answer::BootState(bytes) => {
+                BootState::decode(&bytes).map_err(|error| Error::Failed(error.to_string()))
+            }
+            _ => Err(unexpected(question)),
+        }
+    }
+
+    /// A position that some replica of every shard has applied.
+    pub async fn applied(&self) -> Result<Lsn, Error> {
+        self.ask_every_shard(Question::Applied).await?.into_iter().try_fold(
+            Lsn::MAX,
+            |least, answer| match answer {
+                Answer::Applied(applied) => Ok(least.min(applied)),
+                _ => Err(unexpected(Question::Applied)),
+            },
+        )
+    }
+
+    /// Returns once the bucket alone holds everything up to `at`. With `compact`, every changed
+    /// stripe has also been imaged, and what retention no longer needs has been deleted.
+    pub async fn checkpoint(&self, at: Lsn, compact: bool) -> Result<(), Error> {
+        let question = Question::Checkpoint { at, compact };
+        let answers = self.ask_every_shard(question).await?;
+        let done = answers.iter().all(|answer| matches!(answer, Answer::Checkpointed));
+        if done { Ok(()) } else { Err(unexpected(question)) }
+    }
+
+    async fn ask_every_shard(&self, question: Question) -> Result<Vec<Answer>, Error> {
+        try_join_all(self.shards.iter().map(|shard| shard.ask(question))).await
+    }
+}
+
+fn unexpected(question: Question) -> Error {
+    Error::Failed(format!("a pageserver's answer does not fit {question:?}"))
+}

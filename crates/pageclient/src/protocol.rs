@@ -1,0 +1,100 @@
+//! What clients and pageservers say to each other. Replies come in any order.
+
+use std::time::Duration;
+
+use base::Lsn;
+use bytes::Bytes;
+use pgformat::relation::{BlockNumber, RelFork};
+use serde::{Deserialize, Serialize};
+
+/// The largest frame is a boot state, which holds two bits for each transaction not yet frozen.
+pub const PROTOCOL: wire::Protocol =
+    wire::Protocol { name: "pages", version: 1, frame_bytes_max: 1 << 30 };
+
+pub const PAGES_PER_REQUEST_MAX: u32 = 128;
+
+/// How often a pageserver shows that it is there, so that a long wait is not taken for a dead peer.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The positions at which a reader accepts a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadAt {
+    /// The pageserver waits until it has applied this much.
+    pub not_before: Lsn,
+    /// It then answers at what it has applied, or at this position if that is less.
+    pub not_after: Lsn,
+}
+
+impl ReadAt {
+    pub fn exactly(position: Lsn) -> ReadAt {
+        ReadAt { not_before: position, not_after: position }
+    }
+
+    pub fn at_least(position: Lsn) -> ReadAt {
+        ReadAt { not_before: position, not_after: Lsn::MAX }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub id: u64,
+    pub question: Question,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// Consecutive pages of one stripe.
+    Pages {
+        relation: RelFork,
+        first_block: BlockNumber,
+        count: u32,
+        at: ReadAt,
+    },
+    BootState {
+        at: Lsn,
+    },
+    Applied,
+    Checkpoint {
+        at: Lsn,
+        compact: bool,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Heartbeat,
+    To { id: u64, outcome: Result<Answer, Refusal> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Pages(Vec<Bytes>),
+    /// An encoded `BootState`.
+    BootState(Bytes),
+    Applied(Lsn),
+    Checkpointed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Not here or not yet: ask again, and ask the other replica.
+    Unavailable(String),
+    Error(Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("{relation} does not exist at {at}")]
+    NoSuchRelation { relation: RelFork, at: Lsn },
+    #[error("position {at} is no longer retained; the oldest readable position is {oldest}")]
+    OutsideRetention { at: Lsn, oldest: Lsn },
+    /// Waiting will not help. A client reports this only when every replica has said so.
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Refusal {
+        Refusal::Error(error)
+    }
+}

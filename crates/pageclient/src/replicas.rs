@@ -1,0 +1,98 @@
+//! One shard's replicas, asked so that one that is dead, paused or behind costs a moment.
+//!
+//! A question goes to the replica that last served a page. If that refuses, or is silent for a
+//! moment, the others are asked as well and the first answer counts. Nothing decides that a replica
+//! is dead, so nothing can decide it wrongly.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use node::{ClusterConfig, Role};
+use tokio::sync::Notify;
+
+use crate::connection::Connection;
+use crate::protocol::{Answer, Error, Question, Refusal};
+
+const HEAD_START: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
+
+pub struct Replicas {
+    shard: u32,
+    replicas: Vec<Replica>,
+    preferred: AtomicUsize,
+}
+
+struct Replica {
+    name: String,
+    pages: Connection,
+    /// A large boot state must not hold up the pages behind it.
+    others: Connection,
+}
+
+impl Replicas {
+    pub fn new(cluster: &ClusterConfig, shard: u32) -> Replicas {
+        let members = cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard);
+        let replicas = members.map(|member| Replica {
+            name: member.name.clone(),
+            pages: Connection::new(&member.address, cluster.credentials()),
+            others: Connection::new(&member.address, cluster.credentials()),
+        });
+        Replicas { shard, replicas: replicas.collect(), preferred: AtomicUsize::new(0) }
+    }
+
+    pub async fn ask(&self, question: Question) -> Result<Answer, Error> {
+        let preferred = self.preferred.load(Ordering::Relaxed);
+        let refused = &Notify::new();
+        let attempts = self.replicas.iter().enumerate().map(|(index, replica)| async move {
+            if index != preferred {
+                let _ = tokio::time::timeout(HEAD_START, refused.notified()).await;
+            }
+            (index, replica.insist(question, refused).await)
+        });
+        let mut attempts: FuturesUnordered<_> = attempts.collect();
+
+        let mut failure = format!("the cluster has no pageserver for shard {}", self.shard);
+        while let Some((index, outcome)) = attempts.next().await {
+            match outcome {
+                Err(Error::Failed(why)) => {
+                    failure = format!("{}: {why}", self.replicas[index].name)
+                }
+                outcome => {
+                    if let Ok(Answer::Pages(_) | Answer::BootState(_)) = outcome {
+                        self.preferred.store(index, Ordering::Relaxed);
+                    }
+                    return outcome;
+                }
+            }
+        }
+        Err(Error::Failed(failure))
+    }
+}
+
+impl Replica {
+    /// Asks until the replica answers or reports an error.
+    async fn insist(&self, question: Question, refused: &Notify) -> Result<Answer, Error> {
+        let is_read = matches!(question, Question::Pages { .. });
+        let connection = if is_read { &self.pages } else { &self.others };
+        let mut quiet_since = Instant::now();
+        loop {
+            let refusal = match connection.ask(question).await {
+                Ok(answer) => return Ok(answer),
+                Err(refusal) => refusal,
+            };
+            refused.notify_one();
+            match refusal {
+                Refusal::Error(error) => return Err(error),
+                Refusal::Unavailable(why) if quiet_since.elapsed() > COMPLAINT_INTERVAL => {
+                    tracing::warn!("{} has not yet answered {question:?}: {why}", self.name);
+                    quiet_since = Instant::now();
+                }
+                Refusal::Unavailable(_) => {}
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}
