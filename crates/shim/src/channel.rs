@@ -107,10 +107,10 @@ impl Channel {
 
     /// Must be called on the runtime that is to wait for it.
     pub fn doorbell(&self) -> io::Result<Doorbell<'_>> {
-        Ok(Doorbell {
-            channel: self,
-            fd: AsyncFd::with_interest(self.doorbell.as_fd(), Interest::READABLE)?,
-        })
+        // SAFETY: the descriptor is borrowed, so it stays open and the same for as long as this does.
+        let fd =
+            unsafe { AsyncFd::register_with_interest(self.doorbell.as_fd(), Interest::READABLE) }?;
+        Ok(Doorbell { channel: self, fd })
     }
 
     pub(crate) fn descriptors(&self) -> (BorrowedFd<'_>, BorrowedFd<'_>) {

@@ -27,14 +27,14 @@ const VERSION_WITHOUT_SHIM: &str = "0-tidemark-placeholders\n";
 ///
 /// It is reached through a descriptor: PostgreSQL's user may not be allowed through the
 /// directories above it, and its path may be too long for a socket's address.
-pub struct DataDirectory(File);
+pub struct ShimDirectory(File);
 
-impl DataDirectory {
-    pub fn equip(path: &Path) -> io::Result<DataDirectory> {
+impl ShimDirectory {
+    pub fn equip(path: &Path) -> io::Result<ShimDirectory> {
         fs::write(path.join(LIBRARY_FILE), LIBRARY)?;
         fs::write(path.join(CACHE_FILE), [])?;
         fs::write(path.join("PG_VERSION"), VERSION_WITHOUT_SHIM)?;
-        File::open(path).map(DataDirectory)
+        File::open(path).map(ShimDirectory)
     }
 
     /// Where the supervisor is to listen for [`crate::PageRequest`]s.
@@ -54,7 +54,7 @@ impl DataDirectory {
     pub fn launch(&self, postgres: &mut Command, channel: &Channel, pinned: &[(&str, String)]) {
         postgres.arg("-D").arg(format!("/proc/self/fd/{DIRECTORY_FD}"));
         postgres.args(pinned.iter().map(|(name, value)| format!("--{name}={value}")));
-        postgres.env("LD_PRELOAD", DataDirectory::library());
+        postgres.env("LD_PRELOAD", ShimDirectory::library());
         postgres.env(
             PINNED_VARIABLE,
             pinned.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(","),

@@ -10,6 +10,6 @@ mod layout;
 mod request;
 
 pub use channel::{CacheUse, Channel, Doorbell};
-pub use launch::{DataDirectory, PLACEHOLDER_MODE};
+pub use launch::{PLACEHOLDER_MODE, ShimDirectory};
 pub use layout::REQUESTS_IN_FLIGHT_MAX;
 pub use request::PageRequest;
