@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, getrlimit};
 use node::{NodeConfig, State, Status};
-use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{self, Handle};
 use tokio::sync::Semaphore;
@@ -41,7 +41,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     node::admin::serve(&config, status).await?;
 
     // A session takes two descriptors.
-    let files_max = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let sessions_max = (files_max.saturating_sub(3 * NEWCOMERS_MAX) / 2).clamp(1, SESSIONS_MAX);
     metrics::SESSIONS_MAX.set(sessions_max as i64);
     let sessions = Arc::new(Semaphore::new(sessions_max as usize));

@@ -13,9 +13,15 @@ use crate::config::StoreConfig;
 pub const GENESIS: &str = "genesis";
 
 pub fn open(config: &StoreConfig) -> Result<Arc<dyn ObjectStore>> {
-    let mut builder = AmazonS3Builder::from_env()
-        .with_bucket_name(&config.bucket)
-        .with_conditional_put(S3ConditionalPut::ETagMatch);
+    // The environment's credentials, endpoints and proxies are meant for a cloud.
+    let mut builder = match config.local {
+        Some(_) => AmazonS3Builder::new()
+            .with_proxy_url("http://unused")
+            .with_proxy_excludes("*,0.0.0.0/0,::/0"),
+        None => AmazonS3Builder::from_env(),
+    };
+    builder =
+        builder.with_bucket_name(&config.bucket).with_conditional_put(S3ConditionalPut::ETagMatch);
     if let Some(endpoint) = &config.endpoint {
         builder = builder.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http://"));
     }

@@ -6,6 +6,7 @@ pub mod clock;
 pub mod config;
 pub mod genesis;
 pub mod postgres;
+pub mod processes;
 
 pub use admin::{State, Status};
 pub use config::{ClusterConfig, Member, NodeConfig, Role};

@@ -1,0 +1,72 @@
+//! Whole clusters for tests and benchmarks, driven through the real `tidemark` command.
+//!
+//! ```no_run
+//! # async fn example() {
+//! let cluster = testkit::Cluster::start().await;
+//! cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+//! cluster.failover().await;
+//! assert_eq!(cluster.psql("SELECT n FROM t").await, "1");
+//! # }
+//! ```
+//!
+//! Everything here panics on failure. A test that panics prints the end of every node's log, and
+//! with `TIDEMARK_KEEP=1` leaves its directory behind.
+
+mod cluster;
+mod faults;
+mod ports;
+mod sql;
+mod status;
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use tokio::process::Command;
+
+pub use cluster::Cluster;
+pub use ports::Ports;
+pub use sql::{RowsAt, connect, postgres_program, psql, try_connect};
+pub use status::{NodeStatus, Status, StoreStatus};
+
+/// How long a test waits for what must happen. It tells a hang from a busy machine, and no more.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Waits until `condition` holds.
+pub async fn wait_until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    wait_for(what, async || condition().await.then_some(())).await
+}
+
+/// Waits until `attempt` gives something.
+pub async fn wait_for<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let keep_trying = async {
+        loop {
+            match attempt().await {
+                Some(found) => return found,
+                None => tokio::time::sleep(Duration::from_millis(25)).await,
+            }
+        }
+    };
+    patiently(what, keep_trying).await
+}
+
+/// Turns a hang into a failure.
+pub async fn patiently<T>(what: &str, future: impl Future<Output = T>) -> T {
+    let outcome = tokio::time::timeout(PATIENCE, future).await;
+    outcome.unwrap_or_else(|_| panic!("gave up after {PATIENCE:?} waiting for: {what}"))
+}
+
+/// Runs a program to its end, however long that takes. Gives its stdout, or on failure its stderr.
+pub async fn try_run(command: &mut Command) -> Result<String, String> {
+    let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
+    let output = output
+        .unwrap_or_else(|error| panic!("cannot run {:?}: {error}", command.as_std().get_program()));
+    let text = |bytes| String::from_utf8_lossy(bytes).trim_end().to_owned();
+    if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
+}
+
+/// As [`try_run`], for a program that must succeed.
+pub async fn run(command: &mut Command) -> String {
+    try_run(command)
+        .await
+        .unwrap_or_else(|stderr| panic!("{:?} failed:\n{stderr}", command.as_std()))
+}
