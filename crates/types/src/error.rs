@@ -1,0 +1,102 @@
+//! Errors as a PostgreSQL client sees them.
+
+/// A five-character error code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SqlState(pub &'static str);
+
+impl SqlState {
+    pub const PROTOCOL_VIOLATION: Self = Self("08P01");
+    pub const FEATURE_NOT_SUPPORTED: Self = Self("0A000");
+    pub const CARDINALITY_VIOLATION: Self = Self("21000");
+    pub const OUT_OF_RANGE: Self = Self("22003");
+    pub const NULL_NOT_ALLOWED: Self = Self("22004");
+    pub const INVALID_DATETIME_FORMAT: Self = Self("22007");
+    pub const DATETIME_OVERFLOW: Self = Self("22008");
+    pub const INVALID_ZONE_DISPLACEMENT: Self = Self("22009");
+    pub const SUBSTRING_ERROR: Self = Self("22011");
+    pub const DIVISION_BY_ZERO: Self = Self("22012");
+    pub const INVALID_FRAME_OFFSET: Self = Self("22013");
+    pub const INVALID_NTILE_ARGUMENT: Self = Self("22014");
+    pub const INTERVAL_FIELD_OVERFLOW: Self = Self("22015");
+    pub const INVALID_NTH_VALUE_ARGUMENT: Self = Self("22016");
+    pub const INVALID_REGULAR_EXPRESSION: Self = Self("2201B");
+    pub const INVALID_LOGARITHM_ARGUMENT: Self = Self("2201E");
+    pub const INVALID_POWER_ARGUMENT: Self = Self("2201F");
+    pub const INVALID_WIDTH_BUCKET_ARGUMENT: Self = Self("2201G");
+    pub const INVALID_LIMIT: Self = Self("2201W");
+    pub const INVALID_OFFSET: Self = Self("2201X");
+    pub const NOT_IN_REPERTOIRE: Self = Self("22021");
+    pub const INVALID_PARAMETER_VALUE: Self = Self("22023");
+    pub const INVALID_ESCAPE_SEQUENCE: Self = Self("22025");
+    pub const ARRAY_SUBSCRIPT_ERROR: Self = Self("2202E");
+    pub const INVALID_TEXT: Self = Self("22P02");
+    pub const INVALID_BINARY: Self = Self("22P03");
+    pub const UNTRANSLATABLE_CHARACTER: Self = Self("22P05");
+    pub const READ_ONLY: Self = Self("25006");
+    pub const SYNTAX_ERROR: Self = Self("42601");
+    pub const DUPLICATE_COLUMN: Self = Self("42701");
+    pub const AMBIGUOUS_COLUMN: Self = Self("42702");
+    pub const UNDEFINED_COLUMN: Self = Self("42703");
+    pub const UNDEFINED_OBJECT: Self = Self("42704");
+    pub const DUPLICATE_ALIAS: Self = Self("42712");
+    pub const AMBIGUOUS_FUNCTION: Self = Self("42725");
+    pub const GROUPING_ERROR: Self = Self("42803");
+    pub const DATATYPE_MISMATCH: Self = Self("42804");
+    pub const WRONG_OBJECT_TYPE: Self = Self("42809");
+    pub const CANNOT_COERCE: Self = Self("42846");
+    pub const UNDEFINED_FUNCTION: Self = Self("42883");
+    pub const UNDEFINED_TABLE: Self = Self("42P01");
+    pub const UNDEFINED_PARAMETER: Self = Self("42P02");
+    pub const INVALID_COLUMN_REFERENCE: Self = Self("42P10");
+    pub const INDETERMINATE_DATATYPE: Self = Self("42P18");
+    pub const INVALID_RECURSION: Self = Self("42P19");
+    pub const WINDOWING_ERROR: Self = Self("42P20");
+    pub const OUT_OF_MEMORY: Self = Self("53200");
+    pub const PROGRAM_LIMIT_EXCEEDED: Self = Self("54000");
+    pub const STATEMENT_TOO_COMPLEX: Self = Self("54001");
+    pub const INTERNAL_ERROR: Self = Self("XX000");
+
+    /// An error with this code.
+    #[cold]
+    pub fn error(self, message: impl Into<String>) -> Error {
+        Error { code: self, message: message.into() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub code: SqlState,
+    pub message: String,
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl Error {
+    /// Refuses something that PostgreSQL would answer.
+    pub fn unsupported(construct: impl std::fmt::Display) -> Error {
+        SqlState::FEATURE_NOT_SUPPORTED
+            .error(format!("{construct} is not supported on the analytic endpoint"))
+    }
+
+    pub fn internal(message: impl std::fmt::Display) -> Error {
+        SqlState::INTERNAL_ERROR.error(message.to_string())
+    }
+
+    pub fn division_by_zero() -> Error {
+        SqlState::DIVISION_BY_ZERO.error("division by zero")
+    }
+
+    pub fn out_of_range(type_name: &str) -> Error {
+        SqlState::OUT_OF_RANGE.error(format!("{type_name} out of range"))
+    }
+
+    pub fn datetime_out_of_range(type_name: &str) -> Error {
+        SqlState::DATETIME_OVERFLOW.error(format!("{type_name} out of range"))
+    }
+
+    pub fn invalid_text(type_name: &str, text: &str) -> Error {
+        SqlState::INVALID_TEXT
+            .error(format!("invalid input syntax for type {type_name}: \"{text}\""))
+    }
+}

@@ -1,0 +1,24 @@
+//! PostgreSQL's types and values, and their form in Arrow. Pure.
+//!
+//! Every value that PostgreSQL can store has an exact form here, and the common types have one
+//! that Arrow's own kernels compare in PostgreSQL's order. [`PgType`] lists the forms.
+
+mod column;
+mod error;
+mod numeric;
+mod pg_type;
+pub mod text;
+pub mod time;
+mod value;
+
+pub use column::ColumnBuilder;
+pub use error::{Error, Result, SqlState};
+pub use numeric::{DECIMAL_NAN, Numeric, Rounding, big_power_of_ten};
+pub use pg_type::{ArrayType, EnumType, NamedType, NumericShape, PgType};
+pub use time::{Interval, TimeTz, Zone};
+pub use value::{Array, Dimension, Value};
+
+/// White space as C's `isspace` has it, which is what PostgreSQL's input functions skip.
+pub fn is_space(character: char) -> bool {
+    matches!(character, ' ' | '\t'..='\r')
+}

@@ -1,0 +1,134 @@
+//! Numerics as decimal text, and as the digits in base 10,000 of the disk and the wire.
+
+use std::fmt;
+use std::str::FromStr;
+
+use num_bigint::BigInt;
+
+use super::Numeric;
+use super::arithmetic::{big_power_of_ten, overflow};
+use crate::{Error, Result};
+
+impl Numeric {
+    /// The number whose first digit counts `10,000^weight`. Digits beyond `scale` are dropped.
+    pub fn from_groups(
+        negative: bool,
+        weight: i16,
+        scale: u16,
+        groups: impl ExactSizeIterator<Item = u16>,
+    ) -> Numeric {
+        let count = groups.len() as i64;
+        let shift = (i64::from(weight) + 1 - count) * 4 + i64::from(scale);
+        let sign = if negative { -1 } else { 1 };
+        if count * 4 + shift.max(0) <= 36 && shift >= -36 {
+            let units = groups.fold(0i128, |units, group| units * 10_000 + i128::from(group));
+            let power = 10i128.pow(shift.unsigned_abs() as u32);
+            let units = if shift >= 0 { units * power } else { units / power };
+            return Numeric::Small { units: units * sign, scale };
+        }
+        let units = groups.fold(BigInt::ZERO, |units, group| units * 10_000u32 + group) * sign;
+        let power = big_power_of_ten(shift.unsigned_abs() as u32);
+        Numeric::new(if shift >= 0 { units * power } else { units / power }, scale)
+    }
+
+    /// The weight and the digits of a finite number, with no zero at either end.
+    pub fn to_groups(&self) -> (i16, Vec<u16>) {
+        let (Some((units, scale)), Some(exponent)) = (self.parts(), self.exponent()) else {
+            return (0, vec![]);
+        };
+        let leading_zeros = "0".repeat(3 - exponent.rem_euclid(4) as usize);
+        let trailing_zeros =
+            "0".repeat(usize::from(scale).next_multiple_of(4) - usize::from(scale));
+        let digits = format!("{leading_zeros}{}{trailing_zeros}", units.magnitude());
+        let group =
+            |four: &[u8]| four.iter().fold(0, |sum, digit| sum * 10 + u16::from(digit - b'0'));
+        let mut groups: Vec<u16> = digits.as_bytes().chunks(4).map(group).collect();
+        while groups.last() == Some(&0) {
+            groups.pop();
+        }
+        (exponent.div_euclid(4) as i16, groups)
+    }
+
+    /// The cast from a float, which keeps `digits` significant digits.
+    pub fn from_float(float: f64, digits: usize) -> Numeric {
+        let precision = digits - 1;
+        let parsed = format!("{float:.precision$e}").parse::<Numeric>();
+        parsed.map_or(Numeric::NaN, |number| number.trim_scale())
+    }
+
+    /// The nearest `f64`, which may be infinite or zero where the number is not.
+    pub fn to_f64(&self) -> f64 {
+        match self {
+            // Both operands are exact, so the one division rounds correctly.
+            Numeric::Small { units, scale } if units.unsigned_abs() < 1 << 53 && *scale <= 18 => {
+                *units as i64 as f64 / 10i64.pow((*scale).into()) as f64
+            }
+            _ => self.to_string().parse().unwrap_or(f64::NAN),
+        }
+    }
+}
+
+impl fmt::Display for Numeric {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (digits, scale) = match self {
+            Numeric::Small { units, scale: 0 } => return write!(f, "{units}"),
+            Numeric::Small { units, scale } => (units.unsigned_abs().to_string(), *scale),
+            Numeric::Big { units, scale } => (units.magnitude().to_string(), *scale),
+            Numeric::NaN => return f.write_str("NaN"),
+            Numeric::Infinity => return f.write_str("Infinity"),
+            Numeric::NegativeInfinity => return f.write_str("-Infinity"),
+        };
+        let scale = usize::from(scale);
+        let sign = if self.is_negative() { "-" } else { "" };
+        match digits.split_at(digits.len().saturating_sub(scale)) {
+            (whole, "") => write!(f, "{sign}{whole}"),
+            ("", fraction) => write!(f, "{sign}0.{fraction:0>scale$}"),
+            (whole, fraction) => write!(f, "{sign}{whole}.{fraction}"),
+        }
+    }
+}
+
+impl FromStr for Numeric {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Numeric> {
+        let invalid = || Error::invalid_text("numeric", text);
+        let lower = text.trim_matches(crate::is_space).to_ascii_lowercase();
+        match lower.as_str() {
+            "nan" => return Ok(Numeric::NaN),
+            "infinity" | "+infinity" | "inf" | "+inf" => return Ok(Numeric::Infinity),
+            "-infinity" | "-inf" => return Ok(Numeric::NegativeInfinity),
+            _ => {}
+        }
+        let (mantissa, exponent) = lower.split_once('e').unwrap_or((&lower, "0"));
+        let exponent = exponent.trim_start_matches(crate::is_space).parse::<i64>();
+        let exponent = exponent.map_err(|error| match error.kind() {
+            std::num::IntErrorKind::PosOverflow | std::num::IntErrorKind::NegOverflow => overflow(),
+            _ => invalid(),
+        })?;
+        let unsigned = mantissa.strip_prefix(['+', '-']).unwrap_or(mantissa);
+        let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+        let digits = [whole, fraction].concat();
+        if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err(invalid());
+        }
+        let significant = digits.trim_start_matches('0').len() as i64;
+        let scale = (fraction.len() as i64).saturating_sub(exponent);
+        let too_large =
+            significant > 0 && significant.saturating_sub(scale) > Self::WHOLE_DIGITS_MAX;
+        if too_large || scale > Self::SCALE_MAX.into() || exponent >= i64::from(i32::MAX / 2) {
+            return Err(overflow());
+        }
+        let mut units = match digits.parse::<i128>() {
+            Ok(units) => BigInt::from(units),
+            Err(_) => digits.parse().map_err(|_| invalid())?,
+        };
+        if scale < 0 && significant > 0 {
+            units *= big_power_of_ten(-scale as u32);
+        }
+        Ok(Numeric::new(
+            if mantissa.starts_with('-') { -units } else { units },
+            scale.max(0) as u16,
+        ))
+    }
+}
