@@ -203,3 +203,22 @@ impl ControlFile {
 fn checksum(file: &[u8]) -> u32 {
     crc32c::crc32c(&file[..at::CHECKSUM])
 }
+
+#[cfg(test)]
+impl ControlFile {
+    /// Enough of a control file to hold a checkpoint. PostgreSQL would not start on it.
+    pub(crate) fn imagined(checkpoint: Checkpoint) -> ControlFile {
+        let mut bytes = vec![0; at::CHECKSUM + 4];
+        for (at, value) in [
+            (at::VERSION, CONTROL_VERSION),
+            (at::STATE, STATE_SHUT_DOWN),
+            (at::PAGE_BYTES, PAGE_BYTES as u32),
+            (at::BLOCKS_PER_FILE, BLOCKS_PER_FILE),
+            (at::LOG_PAGE_BYTES, LOG_PAGE_BYTES as u32),
+            (at::SEGMENT_BYTES, SEGMENT_BYTES as u32),
+        ] {
+            bytes[at..at + 4].copy_from_slice(&value.to_le_bytes());
+        }
+        ControlFile(bytes).after_shutdown(checkpoint, Limits::default()).try_into().unwrap()
+    }
+}

@@ -8,6 +8,8 @@ mod multixacts;
 mod records;
 mod relations;
 mod slru;
+#[cfg(test)]
+mod tests;
 mod transactions;
 
 use std::collections::BTreeMap;

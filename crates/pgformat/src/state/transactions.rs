@@ -36,7 +36,7 @@ impl Xid {
         Xid(self.0.saturating_add(1)).or_next_normal()
     }
 
-    pub(crate) fn or_next_normal(self) -> Xid {
+    pub(super) fn or_next_normal(self) -> Xid {
         Xid(self.0 + u64::from(FIRST_NORMAL_XID.saturating_sub(self.narrow())))
     }
 }
