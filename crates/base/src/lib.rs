@@ -75,6 +75,15 @@ impl<'de> Deserialize<'de> for Lsn {
     }
 }
 
+/// All that is needed to go on writing a log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEnd {
+    /// The end of the last whole record.
+    pub end: Lsn,
+    /// The start of that record, which the next one points back to.
+    pub last_record: Lsn,
+}
+
 /// One primary's right to write the log. A greater term fences every lesser one.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

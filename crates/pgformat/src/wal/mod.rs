@@ -6,8 +6,8 @@ mod encoder;
 mod scanner;
 
 use base::Lsn;
-use serde::{Deserialize, Serialize};
 
+pub use base::LogEnd;
 pub use encoder::{Encoder, page_header};
 pub use scanner::{ScanError, Scanner};
 
@@ -27,15 +27,6 @@ const CHECKSUM_OFFSET: usize = 20;
 const RM_XLOG: u8 = 0;
 const XLOG_NOOP: u8 = 0x20;
 const XLOG_SWITCH: u8 = 0x40;
-
-/// All that is needed to go on writing a log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogEnd {
-    /// The end of the last whole record.
-    pub end: Lsn,
-    /// The start of that record, which the next one points back to.
-    pub last_record: Lsn,
-}
 
 /// A whole record whose checksum is right.
 #[derive(Clone, Copy, Debug)]

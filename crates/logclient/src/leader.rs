@@ -1,0 +1,141 @@
+//! Winning the right to write the log, and using it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use base::{LogEnd, Lsn, Term};
+use bytes::Bytes;
+use futures::future::join_all;
+use node::clock::BootTime;
+use node::{ClusterConfig, NodeConfig};
+use parking_lot::Mutex;
+use pgformat::wal::Encoder;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::proposer::{Proposer, Role};
+use crate::protocol::{group, now};
+
+/// How long a pageserver that does not answer can hold up an election, and how often all are asked.
+const WITNESS_INTERVAL: Duration = Duration::from_millis(400);
+
+/// Time to send the resignation. If it is lost, the successor only waits for the lease to end.
+const RESIGNATION_WAIT: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The log up to here is on a majority, and will never be lost.
+    pub commit: Lsn,
+    /// Until then no other primary can win a term. A lease that has lapsed may be renewed.
+    pub lease_until: BootTime,
+    /// The term is over: nothing more will be committed.
+    pub deposed: bool,
+}
+
+/// The one writer of the log. It runs on the runtime that it was won on, until it is dropped.
+pub struct Leader {
+    proposer: Arc<Proposer>,
+    term: Term,
+    inherited: LogEnd,
+    _tasks: JoinSet<()>,
+}
+
+/// Waits as long as another primary leads, wins a term, and commits the log that it inherits.
+///
+/// Cancelling this is safe.
+pub async fn campaign(config: &NodeConfig) -> Result<Leader> {
+    let cluster = &config.cluster;
+    ensure!(group(cluster).size > 0, "the cluster's configuration has no safekeeper");
+    loop {
+        let candidate = Mutex::new(Role::candidate(group(cluster)));
+        ask_pageservers(cluster, &candidate).await;
+        let mut tasks = JoinSet::new();
+        let proposer = Proposer::start(cluster, candidate.into_inner(), &mut tasks);
+        let mut progress = proposer.progress.subscribe();
+
+        // The no-op is this term's first record, and commits all that is before it.
+        let append_noop = |leader: &mut quorum::Leader| {
+            let mut encoder = Encoder::new(cluster.id, leader.inherited());
+            let note = format!("{} leads term {}", config.name, leader.term());
+            leader.append(encoder.noop(note.as_bytes()).into());
+            (leader.term(), encoder.log_end())
+        };
+        let (term, inherited) = loop {
+            if let Some(begun) = proposer.with_leader(append_noop) {
+                break begun;
+            }
+            tokio::select! {
+                _ = progress.changed() => {}
+                () = keep_asking_pageservers(cluster, &proposer.role) => {}
+            }
+        };
+
+        let outcome = *progress.wait_for(|now| now.deposed || now.commit >= inherited.end).await?;
+        let leader = Leader { proposer, term, inherited, _tasks: tasks };
+        if !outcome.deposed {
+            tracing::info!("won term {term}, and the log is committed up to {}", inherited.end);
+            return Ok(leader);
+        }
+        tracing::info!("won term {term}, but could not commit in it");
+        leader.resign().await;
+    }
+}
+
+/// Pageservers witness what was committed, in case the safekeepers that had it were rolled back.
+async fn ask_pageservers(cluster: &ClusterConfig, role: &Mutex<Role>) {
+    let ask = |pageserver| async move {
+        if let Ok(status) = node::admin::status_of(cluster, pageserver, WITNESS_INTERVAL).await
+            && let (Some(consumed), Role::Candidate(candidate)) =
+                (status.consumed, &mut *role.lock())
+        {
+            candidate.witness_consumed(status.term.unwrap_or_default(), consumed);
+        }
+    };
+    join_all(cluster.with_role(node::Role::Pageserver).map(ask)).await;
+}
+
+async fn keep_asking_pageservers(cluster: &ClusterConfig, role: &Mutex<Role>) {
+    let mut reported = None;
+    loop {
+        tokio::join!(sleep(WITNESS_INTERVAL), ask_pageservers(cluster, role));
+        if let Role::Candidate(candidate) = &*role.lock()
+            && let Some(missing) = candidate.missing_log(now())
+            && reported.replace(missing) != Some(missing)
+        {
+            tracing::warn!(
+                "a pageserver has read the log up to {}, which the safekeepers that answer lack: \
+                 a disk has been rolled back; start the other safekeepers",
+                missing.end
+            );
+        }
+    }
+}
+
+impl Leader {
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// The end of the log, all of it committed, when the campaign returned.
+    pub fn inherited(&self) -> LogEnd {
+        self.inherited
+    }
+
+    /// Continues the log with bytes that end where a record ends. It does not wait, so the caller
+    /// must bound how far it runs ahead of the commit position.
+    pub fn append(&self, bytes: Bytes) {
+        self.proposer.with_leader(|leader| leader.append(bytes));
+    }
+
+    pub fn progress(&self) -> watch::Receiver<Progress> {
+        self.proposer.progress.subscribe()
+    }
+
+    /// Frees the lease, so that a successor need not wait. Nothing may rely on it any more.
+    pub async fn resign(self) {
+        self.proposer.with_leader(quorum::Leader::resign);
+        sleep(RESIGNATION_WAIT).await;
+    }
+}

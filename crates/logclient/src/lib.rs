@@ -1,0 +1,14 @@
+//! The safekeepers' log as other nodes use it: [`campaign`] to write it, [`LogReader`] to follow
+//! it, and [`committed_position`] to learn how far it has come.
+
+mod latest;
+mod leader;
+mod link;
+mod proposer;
+pub mod protocol;
+mod reader;
+
+pub use latest::committed_position;
+pub use leader::{Leader, Progress, campaign};
+pub use link::Link;
+pub use reader::{ArchiveReporter, Chunk, LogReader, Trimmed};

@@ -1,0 +1,187 @@
+//! Connects the quorum's candidate, and then its leader, to the safekeepers.
+//!
+//! Each safekeeper has a task of its own, which takes a request from the state machine only when
+//! its socket has room. So nothing waits for a slow safekeeper, and nothing piles up for it.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use base::Lsn;
+use node::ClusterConfig;
+use node::clock::BootTime;
+use parking_lot::Mutex;
+use prometheus::{IntGauge, register_int_gauge};
+use quorum::{Candidate, Group, Limits, MemberId, Reply, Request};
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use wire::{Receiver, Sender};
+
+use crate::protocol::{Call, group, now};
+use crate::{Link, Progress};
+
+const LIMITS: Limits =
+    Limits { append_bytes_max: 256 << 10, in_flight_bytes_max: 2 << 20, kept_bytes_max: 32 << 20 };
+
+const TICK: Duration = Duration::from_millis(10);
+
+/// A connection that a partition has hit can take TCP minutes to notice or to revive.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+
+static BACKLOG_BYTES: LazyLock<IntGauge> = LazyLock::new(|| {
+    register_int_gauge!("tidemark_log_backlog_bytes", "Log that the primary keeps for safekeepers")
+        .expect("the metric's name is its own")
+});
+
+pub enum Role {
+    Candidate(Box<Candidate>),
+    Leader(Box<quorum::Leader>),
+}
+
+impl Role {
+    pub fn candidate(group: Group) -> Role {
+        Role::Candidate(Box::new(Candidate::new(group, LIMITS, rand::random())))
+    }
+}
+
+pub struct Proposer {
+    pub role: Mutex<Role>,
+    /// Also signalled when an election is won.
+    pub progress: watch::Sender<Progress>,
+    may_have_request: Vec<Notify>,
+}
+
+impl Proposer {
+    /// It runs, at first as a candidate, until `tasks` is dropped.
+    pub fn start(cluster: &ClusterConfig, role: Role, tasks: &mut JoinSet<()>) -> Arc<Proposer> {
+        let group = group(cluster);
+        let proposer = Arc::new(Proposer {
+            role: Mutex::new(role),
+            progress: watch::Sender::default(),
+            may_have_request: group.members().map(|_| Notify::new()).collect(),
+        });
+        for (member, link) in group.members().zip(Link::to_each(cluster)) {
+            tasks.spawn(proposer.clone().keep_connected(member, link));
+        }
+        tasks.spawn(proposer.clone().tick());
+        proposer
+    }
+
+    /// Changes the leader, if this is one, and sends whatever follows from that.
+    pub fn with_leader<T>(&self, change: impl FnOnce(&mut quorum::Leader) -> T) -> Option<T> {
+        let Role::Leader(leader) = &mut *self.role.lock() else { return None };
+        self.wake_senders();
+        Some(change(leader))
+    }
+
+    fn wake_senders(&self) {
+        self.may_have_request.iter().for_each(Notify::notify_one);
+    }
+
+    async fn tick(self: Arc<Self>) {
+        loop {
+            sleep(TICK).await;
+            self.wake_senders();
+            if let Role::Leader(leader) = &*self.role.lock() {
+                BACKLOG_BYTES.set(leader.backlog_bytes() as i64);
+                self.publish(leader);
+            }
+        }
+    }
+
+    /// Wakes the primary only for what it must act on: the lease moves with every acknowledgement.
+    fn publish(&self, leader: &quorum::Leader) {
+        let new = Progress {
+            commit: leader.commit().unwrap_or(Lsn::ZERO),
+            lease_until: BootTime(Duration::from_micros(leader.lease_until().0)),
+            deposed: leader.is_deposed(),
+        };
+        self.progress.send_if_modified(|old| {
+            let is_news = (new.commit, new.deposed) != (old.commit, old.deposed)
+                || new.lease_until > old.lease_until + TICK;
+            if is_news {
+                *old = new;
+            }
+            is_news
+        });
+    }
+
+    async fn keep_connected(self: Arc<Self>, member: MemberId, mut link: Link) {
+        loop {
+            let Ok((sender, receiver)) = link.connect().await else { continue };
+            self.with_leader(|leader| leader.reconnected(member));
+            let has_answered = AtomicBool::new(false);
+            let Err(error) = tokio::select! {
+                biased;
+                ended = self.receive_replies(member, receiver, &has_answered) => ended,
+                ended = self.send_requests(member, sender) => ended,
+                ended = watch_for_silence(&has_answered) => ended,
+            };
+            link.failed(error);
+        }
+    }
+
+    async fn send_requests(&self, member: MemberId, mut sender: Sender) -> Result<Infallible> {
+        loop {
+            let Some(request) = self.next_request(member) else {
+                self.may_have_request[member.0].notified().await;
+                continue;
+            };
+            let is_full = matches!(&request, Request::Append(append) if append.bytes.len() == LIMITS.append_bytes_max);
+            sender.send(&Call::Quorum(request)).await?;
+            if is_full {
+                // One member's backlog must not hold up commits by the others.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn next_request(&self, member: MemberId) -> Option<Request> {
+        match &mut *self.role.lock() {
+            Role::Candidate(candidate) => candidate.next_request(now(), member),
+            Role::Leader(leader) => leader.next_request(now(), member),
+        }
+    }
+
+    async fn receive_replies(
+        &self,
+        member: MemberId,
+        mut receiver: Receiver,
+        has_answered: &AtomicBool,
+    ) -> Result<Infallible> {
+        loop {
+            let reply = receiver.receive().await?;
+            has_answered.store(true, Ordering::Relaxed);
+            self.take_reply(member, reply);
+        }
+    }
+
+    fn take_reply(&self, member: MemberId, reply: Reply) {
+        let role = &mut *self.role.lock();
+        match role {
+            Role::Candidate(candidate) => {
+                if let Some(leader) = candidate.reply(now(), member, reply) {
+                    *role = Role::Leader(Box::new(leader));
+                    self.progress.send_replace(Progress::default());
+                }
+            }
+            Role::Leader(leader) => {
+                leader.reply(now(), member, reply);
+                self.publish(leader);
+            }
+        }
+        self.wake_senders();
+    }
+}
+
+async fn watch_for_silence(has_answered: &AtomicBool) -> Result<Infallible> {
+    loop {
+        sleep(SILENCE_MAX).await;
+        if !has_answered.swap(false, Ordering::Relaxed) {
+            bail!("it was silent for {SILENCE_MAX:?}");
+        }
+    }
+}

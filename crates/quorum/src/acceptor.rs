@@ -1,0 +1,543 @@
+//! A safekeeper's side of the protocol.
+//!
+//! Whoever runs an acceptor gives it any number of events, carries out its effects in order, syncs
+//! the log, calls [`Acceptor::synced`], and carries out the effects of that. So one sync and one
+//! acknowledgement serve all the appends that arrived together.
+
+use std::collections::BTreeSet;
+
+use base::{LogEnd, Lsn, Term};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::rejoin::{Canvass, Rejoin};
+use crate::rules::Rule;
+use crate::{
+    Ack, Address, Append, Fetch, Fetched, Group, Incarnation, Lead, Mark, Marks, MemberId, Offer,
+    Poll, Reply, Report, Request, Standing, TermHistory, Time,
+};
+
+/// What must be on disk before anything that depends on it is said.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    pub incarnation: Incarnation,
+    pub rejoining: bool,
+    pub promised: Term,
+    pub history: TermHistory,
+    /// Saved for the incarnations in them.
+    pub marks: Marks,
+}
+
+impl Saved {
+    /// A member of a new cluster, whose log has the same beginning as the others'.
+    pub fn founder(group: Group) -> Saved {
+        Saved {
+            incarnation: Incarnation(0),
+            rejoining: false,
+            promised: Term(0),
+            history: TermHistory::default(),
+            marks: Marks::new(group),
+        }
+    }
+
+    /// A member that finds its disk empty.
+    pub fn wiped(group: Group) -> Saved {
+        Saved { rejoining: true, ..Saved::founder(group) }
+    }
+}
+
+/// What a starting safekeeper found on its disk, all of it synced.
+#[derive(Clone, Debug)]
+pub struct Recovered {
+    pub saved: Saved,
+    pub flushed: LogEnd,
+    /// These two are written without waiting, so they may be older than what was known.
+    pub commit: Lsn,
+    pub marks: Marks,
+}
+
+/// Each effect but an append must be durable before the next one is carried out.
+#[derive(Debug)]
+pub enum Effect {
+    Save(Saved),
+    Append {
+        start: Lsn,
+        bytes: Bytes,
+    },
+    Truncate(LogEnd),
+    /// Drop the whole log, and begin it again further on.
+    Restart {
+        start: LogEnd,
+        preamble: Bytes,
+    },
+    Reply(Address, Reply),
+    Poll(MemberId, Poll),
+    Fetch(MemberId, Fetch),
+    /// Something that an operator should know.
+    Warn(String),
+}
+
+enum Phase {
+    Starting { unheard: BTreeSet<MemberId>, until: Time },
+    Rejoining(Rejoin),
+    Member,
+}
+
+/// What has been heard from the leader of the followed term.
+struct Session {
+    address: Address,
+    heard: Time,
+    lease_from: Option<Time>,
+    gap_at: Option<Time>,
+    kept_from: Lsn,
+    ack_is_due: bool,
+}
+
+pub struct Acceptor {
+    group: Group,
+    me: MemberId,
+    run: u64,
+    saved: Saved,
+    marks: Marks,
+    phase: Phase,
+    damaged: bool,
+    flushed: LogEnd,
+    received: Lsn,
+    /// It may be beyond this member's log.
+    leader_commit: Lsn,
+    session: Option<Session>,
+    no_vote_until: Time,
+    next_poll: Time,
+    /// The peer to catch up from, and while it is being asked, when to give up on it.
+    donor: MemberId,
+    fetch_deadline: Option<Time>,
+    effects: Vec<Effect>,
+}
+
+impl Acceptor {
+    /// `run` must differ from that of each earlier start of this member, so draw it at random.
+    pub fn new(group: Group, me: MemberId, run: u64, disk: Recovered, now: Time) -> Acceptor {
+        let phase = if disk.saved.rejoining {
+            Phase::Rejoining(Rejoin::new())
+        } else {
+            let unheard = group.members().filter(|member| *member != me).collect();
+            Phase::Starting { unheard, until: now + group.lease }
+        };
+        let mut acceptor = Acceptor {
+            group,
+            me,
+            run,
+            marks: disk.saved.marks.clone(),
+            saved: disk.saved,
+            phase,
+            damaged: false,
+            flushed: disk.flushed,
+            received: disk.flushed.end,
+            leader_commit: disk.commit,
+            session: None,
+            // Leases are not on disk, so one may have been granted just before the crash.
+            no_vote_until: if Rule::NoVoteJustAfterStart.holds() { now + group.lease } else { now },
+            next_poll: now,
+            donor: me,
+            fetch_deadline: None,
+            effects: Vec::new(),
+        };
+        acceptor.try_next_donor();
+        acceptor.learn(&disk.marks);
+        acceptor
+    }
+
+    pub fn standing(&self) -> Standing {
+        match self.phase {
+            Phase::Starting { .. } => Standing::Starting,
+            Phase::Rejoining(_) => Standing::Rejoining,
+            Phase::Member if self.damaged => Standing::Damaged,
+            Phase::Member => Standing::Voting,
+        }
+    }
+
+    pub fn promised(&self) -> Term {
+        self.saved.promised
+    }
+
+    pub fn history(&self) -> &TermHistory {
+        &self.saved.history
+    }
+
+    pub fn flushed(&self) -> LogEnd {
+        self.flushed
+    }
+
+    /// How much of this member's log it knows to be committed.
+    pub fn commit(&self) -> Lsn {
+        self.leader_commit.min(self.flushed.end)
+    }
+
+    pub fn marks(&self) -> &Marks {
+        &self.marks
+    }
+
+    /// Whether the leader has dropped log that this member has yet to get.
+    pub fn is_behind(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| self.received < session.kept_from)
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.effects)
+    }
+
+    /// Says whether part of the log cannot be read. Nobody should adopt it until it is repaired.
+    pub fn set_damaged(&mut self, damaged: bool) {
+        self.damaged = damaged;
+    }
+
+    pub fn request(&mut self, now: Time, from: Address, request: Request) {
+        match request {
+            Request::Poll(poll) => {
+                self.learn(&poll.marks);
+                self.reply(from, Reply::Report(self.report(now, poll.token)));
+            }
+            Request::Vote { term, marks } => {
+                self.learn(&marks);
+                self.vote(now, from, term);
+            }
+            Request::Follow { lead, history } => {
+                if self.admits(from, lead) {
+                    self.follow(history);
+                    self.hear_leader(now, from, lead);
+                }
+            }
+            Request::Append(append) => {
+                if self.admits(from, append.lead) && self.hear_leader(now, from, append.lead) {
+                    self.append(append);
+                }
+            }
+            Request::Commit { term, commit } if term == self.followed() => {
+                self.leader_commit = self.leader_commit.max(commit);
+            }
+            // The leases of earlier terms had ended before this one was won.
+            Request::Resign { term } if term == self.saved.promised => self.no_vote_until = now,
+            Request::Commit { .. } | Request::Resign { .. } => {}
+        }
+    }
+
+    /// A peer's answer to an [`Effect::Poll`].
+    pub fn polled(&mut self, peer: MemberId, report: Report) {
+        self.learn(&report.marks);
+        if report.token != self.run {
+            return;
+        }
+        match &mut self.phase {
+            Phase::Starting { unheard, .. } => {
+                unheard.remove(&peer);
+            }
+            Phase::Rejoining(Rejoin::Surveying(canvass)) => {
+                if canvass.add(self.group, &self.marks, peer, report).is_some() {
+                    let last = self.marks.of(self.me).incarnation;
+                    self.saved.incarnation = Incarnation(last.0.saturating_add(1));
+                    self.phase = Phase::Rejoining(Rejoin::Registering(Canvass::default()));
+                    self.save();
+                }
+            }
+            Phase::Rejoining(Rejoin::Registering(canvass)) => {
+                if report.marks.of(self.me).incarnation == self.saved.incarnation
+                    && let Some(promised) = canvass.add(self.group, &self.marks, peer, report)
+                {
+                    if Rule::RejoinerLearnsPromises.holds() {
+                        self.saved.promised = self.saved.promised.max(promised);
+                    }
+                    self.phase = Phase::Rejoining(Rejoin::CatchingUp { goal: None });
+                    self.save();
+                }
+            }
+            Phase::Rejoining(Rejoin::CatchingUp { .. }) | Phase::Member => {}
+        }
+    }
+
+    /// A peer's answer to an [`Effect::Fetch`].
+    pub fn fetched(&mut self, now: Time, peer: MemberId, fetched: Fetched) {
+        if fetched.term != self.followed() {
+            return;
+        }
+        match fetched.offer {
+            Offer::Log { start, bytes, more } => {
+                self.extend_log(start, bytes);
+                self.donor = peer;
+                self.fetch_deadline = more.then(|| now + self.group.heartbeat() * 4);
+            }
+            Offer::Trimmed { start, preamble } if start.end > self.flushed.end => {
+                self.effects.push(Effect::Restart { start, preamble });
+                (self.flushed, self.received) = (start, start.end);
+                self.leader_commit = self.leader_commit.max(start.end);
+                self.fetch_deadline = None;
+            }
+            // Soon, but not at once, or two members that both lack it would ask in a tight loop.
+            Offer::Nothing if peer == self.donor => self.fetch_deadline = Some(now),
+            Offer::Nothing | Offer::Trimmed { .. } => {}
+        }
+    }
+
+    /// The log is on disk: whole records up to `flushed`, and bytes up to `received`.
+    ///
+    /// This is also the acceptor's tick, so call it at least once in each heartbeat.
+    pub fn synced(&mut self, now: Time, flushed: LogEnd, received: Lsn) {
+        let has_grown = flushed != self.flushed;
+        (self.flushed, self.received) = (flushed, received);
+        self.note_own_mark();
+        self.advance_phase(now);
+        self.acknowledge(has_grown);
+        self.catch_up(now);
+        if now >= self.next_poll {
+            self.next_poll = now + self.group.heartbeat();
+            for peer in self.group.members().filter(|peer| *peer != self.me) {
+                let poll = Poll { token: self.run, marks: self.marks.clone() };
+                self.effects.push(Effect::Poll(peer, poll));
+            }
+        }
+    }
+
+    fn followed(&self) -> Term {
+        self.saved.history.leader_term()
+    }
+
+    /// None while this member has no incarnation of its own.
+    fn own_mark(&self) -> Option<Mark> {
+        let Saved { incarnation, promised, .. } = self.saved;
+        match self.phase {
+            Phase::Rejoining(Rejoin::Surveying(_)) => None,
+            Phase::Rejoining(Rejoin::Registering(_)) => {
+                Some(Mark { incarnation, ..Mark::default() })
+            }
+            _ if promised > self.followed() => {
+                Some(Mark { incarnation, promised, flushed: Lsn(0) })
+            }
+            _ => Some(Mark { incarnation, promised, flushed: self.flushed.end }),
+        }
+    }
+
+    fn note_own_mark(&mut self) {
+        if let Some(mark) = self.own_mark() {
+            self.marks.raise(self.me, mark);
+        }
+    }
+
+    fn learn(&mut self, marks: &Marks) {
+        self.marks.merge(marks);
+        self.face_witness(marks.of(self.me));
+        if self.marks.has_incarnation_unknown_to(&self.saved.marks) {
+            self.save();
+        }
+    }
+
+    fn face_witness(&mut self, witnessed: Mark) {
+        if let Some(own) = self.own_mark()
+            && witnessed > own
+            && Rule::WitnessesAreBelieved.holds()
+        {
+            self.effects.push(Effect::Warn(format!(
+                "this disk has been rolled back: it was seen at {witnessed:?} and is at {own:?}; \
+                 it will not vote or count until it has caught up"
+            )));
+            self.marks.raise(self.me, witnessed);
+            self.phase = Phase::Rejoining(Rejoin::new());
+            self.session = None;
+            self.saved.rejoining = true;
+            self.save();
+        }
+    }
+
+    fn advance_phase(&mut self, now: Time) {
+        match &self.phase {
+            Phase::Starting { unheard, until } if unheard.is_empty() || now >= *until => {
+                self.phase = Phase::Member;
+            }
+            Phase::Rejoining(rejoin)
+                if rejoin.has_caught_up(self.followed(), self.flushed.end)
+                    || matches!(rejoin, Rejoin::CatchingUp { .. })
+                        && !Rule::RejoinerCatchesUp.holds() =>
+            {
+                self.phase = Phase::Member;
+                self.saved.rejoining = false;
+                self.save();
+            }
+            _ => {}
+        }
+    }
+
+    fn would_vote(&self, now: Time) -> bool {
+        self.standing() == Standing::Voting && now >= self.no_vote_until
+    }
+
+    fn report(&self, now: Time, token: u64) -> Report {
+        Report {
+            token,
+            standing: self.standing(),
+            would_vote: self.would_vote(now),
+            promised: self.saved.promised,
+            flushed: self.flushed,
+            last_term: self.history().tip(self.flushed.end).term,
+            commit: self.history().tip(self.commit()),
+            marks: self.marks.clone(),
+        }
+    }
+
+    fn vote(&mut self, now: Time, candidate: Address, term: Term) {
+        let is_new = term > self.saved.promised
+            || term == self.saved.promised && !Rule::OneVoteForEachTerm.holds();
+        if !is_new || !self.would_vote(now) {
+            return;
+        }
+        self.promise(term);
+        if Rule::VoteIsSavedFirst.holds() {
+            self.save();
+        }
+        // Time for the winner to show up, so that a rival does not start another election at once.
+        self.no_vote_until = now + self.group.lease / 4;
+        let (report, history) = (self.report(now, 0), self.history().clone());
+        self.reply(candidate, Reply::Voted { report, history });
+    }
+
+    fn promise(&mut self, term: Term) {
+        self.saved.promised = term;
+        self.session = None;
+    }
+
+    /// Whether to listen to this leader. If not, it is told why.
+    fn admits(&mut self, leader: Address, lead: Lead) -> bool {
+        self.face_witness(lead.witnessed);
+        if !matches!(self.phase, Phase::Member | Phase::Rejoining(Rejoin::CatchingUp { .. })) {
+            self.reply(leader, Reply::NotFollowing);
+            return false;
+        }
+        if lead.term < self.saved.promised && Rule::OldTermsAreRefused.holds() {
+            self.reply(leader, Reply::Superseded(self.saved.promised));
+            return false;
+        }
+        true
+    }
+
+    fn follow(&mut self, history: TermHistory) {
+        let term = history.leader_term();
+        if term <= self.followed() {
+            return;
+        }
+        let shared = self.history().shared_with(&history, self.flushed);
+        if shared.end < self.commit() {
+            return self.effects.push(Effect::Warn(format!(
+                "the leader of term {term} lacks the committed log from {} to {}, and is not \
+                 followed: a disk was rolled back while no witness could be reached",
+                shared.end,
+                self.commit()
+            )));
+        }
+        // The promise is saved before the cut, so that the mark never falls. The cut is made before
+        // the history is saved, so that a crash never leaves old records under a new term's name.
+        if term > self.saved.promised {
+            self.promise(term);
+            self.save();
+        }
+        if Rule::DivergentLogIsCut.holds() {
+            self.effects.push(Effect::Truncate(shared));
+            (self.flushed, self.received) = (shared, shared.end);
+        }
+        self.saved.history = history;
+        self.fetch_deadline = None;
+        self.save();
+    }
+
+    /// Notes a message of the leader's, and says whether that is the one being followed.
+    fn hear_leader(&mut self, now: Time, address: Address, lead: Lead) -> bool {
+        if lead.term != self.followed() {
+            self.reply(address, Reply::NotFollowing);
+            return false;
+        }
+        let session = self.session.get_or_insert(Session {
+            address,
+            heard: lead.sent,
+            lease_from: None,
+            gap_at: None,
+            kept_from: Lsn::ZERO,
+            ack_is_due: true,
+        });
+        if lead.sent >= session.heard {
+            (session.address, session.heard) = (address, lead.sent);
+        }
+        session.ack_is_due = true;
+        if lead.claims_lease {
+            session.lease_from = session.lease_from.max(Some(lead.sent));
+            if Rule::NoVoteDuringLease.holds() {
+                self.no_vote_until = now + self.group.lease;
+            }
+        }
+        true
+    }
+
+    fn append(&mut self, append: Append) {
+        self.leader_commit = self.leader_commit.max(append.commit);
+        if let Phase::Rejoining(rejoin) = &mut self.phase {
+            rejoin.note_append(&append, self.saved.incarnation);
+        }
+        if let Some(session) = &mut self.session {
+            session.kept_from = session.kept_from.max(append.kept_from);
+            if append.start > self.received {
+                session.gap_at = session.gap_at.max(Some(append.lead.sent));
+            }
+        }
+        self.extend_log(append.start, append.bytes);
+        if !Rule::OnlySyncedLogIsAcknowledged.holds() {
+            self.flushed.end = self.received.min(append.end);
+            self.acknowledge(true);
+        }
+    }
+
+    /// Takes the part of `bytes` that continues the log, if any does.
+    fn extend_log(&mut self, start: Lsn, bytes: Bytes) {
+        let end = start + bytes.len() as u64;
+        if start <= self.received && self.received < end {
+            let bytes = bytes.slice(self.received.bytes_since(start) as usize..);
+            self.effects.push(Effect::Append { start: self.received, bytes });
+            self.received = end;
+        }
+    }
+
+    fn acknowledge(&mut self, has_news: bool) {
+        let (counts, mark) = (self.standing() == Standing::Voting, self.marks.of(self.me));
+        if let Some(session) = &mut self.session
+            && (std::mem::take(&mut session.ack_is_due) || has_news)
+        {
+            let Session { address, heard, lease_from, gap_at, .. } = *session;
+            let (received, flushed) = (self.received, self.flushed.end);
+            let term = self.followed();
+            let ack = Ack { term, heard, lease_from, gap_at, received, flushed, counts, mark };
+            self.reply(address, Reply::Ack(ack));
+        }
+    }
+
+    fn catch_up(&mut self, now: Time) {
+        if !self.is_behind() || self.fetch_deadline.is_some_and(|deadline| now <= deadline) {
+            return;
+        }
+        if self.fetch_deadline.is_some() {
+            self.try_next_donor();
+        }
+        self.fetch_deadline = Some(now + self.group.heartbeat() * 4);
+        let fetch = Fetch { from: self.flushed, history: self.history().clone() };
+        self.effects.push(Effect::Fetch(self.donor, fetch));
+    }
+
+    fn try_next_donor(&mut self) {
+        let after = |member: MemberId| MemberId((member.0 + 1) % self.group.size);
+        let next = after(self.donor);
+        self.donor = if next == self.me { after(next) } else { next };
+    }
+
+    fn save(&mut self) {
+        self.note_own_mark();
+        self.saved.marks = self.marks.clone();
+        self.effects.push(Effect::Save(self.saved.clone()));
+    }
+
+    fn reply(&mut self, to: Address, reply: Reply) {
+        self.effects.push(Effect::Reply(to, reply));
+    }
+}

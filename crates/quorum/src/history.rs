@@ -1,0 +1,101 @@
+//! Which term wrote which part of a log.
+
+use std::sync::Arc;
+
+use base::{LogEnd, Lsn, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::rules::Rule;
+
+/// A position with the term of the record that ends there. It identifies all of the log before it.
+///
+/// The order of the fields is the order in which elections rank logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tip {
+    pub term: Term,
+    pub end: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Reign {
+    term: Term,
+    /// The end of the log that this term's leader inherited.
+    from: LogEnd,
+}
+
+/// The terms of one leader's log, oldest first. The log before the first of them is term 0's.
+///
+/// A follower holds its leader's history, which may reach further than its own log does so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TermHistory(Arc<[Reign]>);
+
+impl TermHistory {
+    /// The term of the leader whose history this is.
+    pub fn leader_term(&self) -> Term {
+        self.0.last().map_or(Term(0), |reign| reign.term)
+    }
+
+    pub fn tip(&self, end: Lsn) -> Tip {
+        let reign = self.0.iter().rfind(|reign| reign.from.end < end);
+        Tip { term: reign.map_or(Term(0), |reign| reign.term), end }
+    }
+
+    /// The history of a leader that inherits this log up to `end`.
+    pub(crate) fn continued(&self, term: Term, end: LogEnd) -> TermHistory {
+        let inherited = self.0.iter().copied().filter(|reign| reign.from.end < end.end);
+        TermHistory(inherited.chain([Reign { term, from: end }]).collect())
+    }
+
+    /// How much of a log with this history, which ends at `end`, is also part of `other`'s.
+    pub(crate) fn shared_with(&self, other: &TermHistory, end: LogEnd) -> LogEnd {
+        let common =
+            self.0.iter().zip(other.0.iter()).take_while(|(ours, theirs)| ours == theirs).count();
+        let partings = [self, other].into_iter().filter_map(|history| history.0.get(common));
+        let earlier = |a: LogEnd, b: LogEnd| if b.end < a.end { b } else { a };
+        partings.map(|reign| reign.from).fold(end, earlier)
+    }
+
+    /// How much of its log a member with this history may give to a peer with the history `other`.
+    pub fn fetchable_by(&self, other: &TermHistory, flushed: LogEnd) -> Lsn {
+        if !Rule::OnlyAgreedLogIsFetched.holds() {
+            return flushed.end;
+        }
+        self.shared_with(other, flushed).end
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(end: u64) -> LogEnd {
+        LogEnd { end: Lsn(end), last_record: Lsn(end - 1) }
+    }
+
+    fn history(reigns: &[(u64, u64)]) -> TermHistory {
+        let continued =
+            |history: TermHistory, &(term, from)| history.continued(Term(term), at(from));
+        reigns.iter().fold(TermHistory::default(), continued)
+    }
+
+    #[test]
+    fn a_term_counts_only_once_it_has_a_record() {
+        let history = history(&[(1, 10), (3, 20)]);
+        let terms = [10, 11, 20, 21].map(|end| history.tip(Lsn(end)).term.0);
+        assert_eq!(terms, [0, 1, 1, 3]);
+    }
+
+    #[test]
+    fn a_term_that_wrote_nothing_is_forgotten() {
+        assert_eq!(history(&[(1, 10), (2, 20), (3, 20)]), history(&[(1, 10), (3, 20)]));
+    }
+
+    #[test]
+    fn logs_part_where_the_first_of_them_changes_term() {
+        let (ours, theirs) = (history(&[(1, 10), (2, 30)]), history(&[(1, 10), (3, 20)]));
+        assert_eq!(ours.shared_with(&theirs, at(40)), at(20));
+        assert_eq!(theirs.shared_with(&ours, at(40)), at(20));
+        assert_eq!(ours.shared_with(&theirs, at(15)), at(15));
+        assert_eq!(ours.shared_with(&ours, at(40)), at(40));
+    }
+}

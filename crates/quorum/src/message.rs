@@ -1,0 +1,165 @@
+//! What is said to a safekeeper, and what it answers. Any of it may be lost, late or repeated.
+
+use base::{LogEnd, Lsn, Term};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Mark, Marks, TermHistory, Time, Tip};
+
+/// Where a request came from. It means something only to whoever runs the acceptor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Address(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Poll(Poll),
+    Vote {
+        term: Term,
+        marks: Marks,
+    },
+    /// A leader's first message: cut what is not in this history.
+    Follow {
+        lead: Lead,
+        history: TermHistory,
+    },
+    Append(Append),
+    /// News of the commit position when there is no log to carry it. It is not answered.
+    Commit {
+        term: Term,
+        commit: Lsn,
+    },
+    /// The leader will never rely on its lease again.
+    Resign {
+        term: Term,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Report(Report),
+    /// A vote for the term `report.promised`. A vote that is refused is not answered.
+    Voted {
+        report: Report,
+        history: TermHistory,
+    },
+    Ack(Ack),
+    /// The member has promised this later term.
+    Superseded(Term),
+    /// The member is there, but cannot follow this leader yet.
+    NotFollowing,
+}
+
+/// Asks for a report and promises nothing. From a candidate, this is the pre-vote.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Poll {
+    /// Repeated in the report, by which the asker knows that it is fresh.
+    pub token: u64,
+    pub marks: Marks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It is asking its peers whether its disk has been rolled back.
+    Starting,
+    /// It has lost its memory, and has not yet caught up.
+    Rejoining,
+    /// It remembers all that it promised, but some of its log must be fetched again.
+    Damaged,
+    /// It votes, and its acknowledgements count.
+    Voting,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub token: u64,
+    pub standing: Standing,
+    pub would_vote: bool,
+    pub promised: Term,
+    pub flushed: LogEnd,
+    pub last_term: Term,
+    pub commit: Tip,
+    pub marks: Marks,
+}
+
+impl Report {
+    pub fn tip(&self) -> Tip {
+        Tip { term: self.last_term, end: self.flushed.end }
+    }
+
+    /// Whether the member still knows everything that it has ever answered.
+    pub(crate) fn remembers(&self) -> bool {
+        matches!(self.standing, Standing::Voting | Standing::Damaged)
+    }
+}
+
+/// What a leader says with each message that is answered.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Lead {
+    pub term: Term,
+    pub sent: Time,
+    pub claims_lease: bool,
+    /// The highest mark that the leader knows of the receiver.
+    pub witnessed: Mark,
+}
+
+/// A piece of the log, which may begin and end inside a record. An empty one is a heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub lead: Lead,
+    pub start: Lsn,
+    pub bytes: Bytes,
+    pub commit: Lsn,
+    /// The leader does not have the log before this: a member that lacks it asks a peer.
+    pub kept_from: Lsn,
+    /// The end of the leader's log.
+    pub end: Lsn,
+}
+
+/// Answers all of the leader's messages so far. The times are the leader's own.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ack {
+    pub term: Term,
+    /// When the latest message that has arrived was sent.
+    pub heard: Time,
+    /// When the latest claim of a lease was sent.
+    pub lease_from: Option<Time>,
+    /// When the latest append that did not fit onto the log was sent.
+    pub gap_at: Option<Time>,
+    /// The end of the bytes that have arrived, which may be inside a record.
+    pub received: Lsn,
+    /// The end of the last whole record on disk.
+    pub flushed: Lsn,
+    pub counts: bool,
+    pub mark: Mark,
+}
+
+/// One safekeeper asks another for the log that follows `from`, as far as it is in `history`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    pub from: LogEnd,
+    pub history: TermHistory,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetched {
+    /// The leader's term of the history that was asked with.
+    pub term: Term,
+    pub offer: Offer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Offer {
+    Nothing,
+    /// One piece of a run of whole records.
+    Log {
+        start: Lsn,
+        bytes: Bytes,
+        more: bool,
+    },
+    /// What was asked for is in the object store, and the peer's log now begins at `start`.
+    /// `preamble` is whatever its storage keeps in front of that.
+    Trimmed {
+        start: LogEnd,
+        preamble: Bytes,
+    },
+}
