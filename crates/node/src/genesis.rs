@@ -69,7 +69,7 @@ struct NewCluster {
 impl NewCluster {
     fn command(&self, program: &str, arguments: &[&str]) -> Command {
         let mut command = self.postgres.server_command(program);
-        command.args(arguments).env("PGDATA", &self.data).env("TZ", "UTC");
+        command.args(arguments).arg("-D").arg(&self.data).env("TZ", "UTC");
         command
     }
 
@@ -115,8 +115,8 @@ impl NewCluster {
             self.postgres.hand_over(&path)?;
         }
         for database in ["template0", "template1", "postgres"] {
-            let arguments = ["--single", "-F", "-c", "exit_on_error=on", database];
-            run(&mut self.command("postgres", &arguments), "VACUUM FREEZE\n")?;
+            let mut server = self.command("postgres", &["--single", "-F", "--exit_on_error=on"]);
+            run(server.arg(database), "VACUUM FREEZE\n")?;
         }
         Ok(())
     }

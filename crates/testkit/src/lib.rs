@@ -9,14 +9,16 @@
 //! # }
 //! ```
 //!
-//! Everything here panics on failure. A test that panics prints the end of every node's log, and
+//! All that concerns a cluster panics on failure. A test that panics prints the end of every node's log, and
 //! with `TIDEMARK_KEEP=1` leaves its directory behind.
 
 mod cluster;
 mod faults;
+pub mod oracle;
 mod ports;
 mod sql;
 mod status;
+pub mod stock;
 
 use std::process::Stdio;
 use std::time::Duration;
