@@ -1,0 +1,228 @@
+//! A safekeeper's directory, and getting its state back after a crash.
+//!
+//! | File | Holds | Written |
+//! |---|---|---|
+//! | `control` | the promise, the term history, the incarnations | before each vote or new leader |
+//! | `start` | where the log begins | when it is trimmed |
+//! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
+//! | `progress` | how far the log was synced and committed, and the peers' marks | before each acknowledgement, and synced later |
+
+mod files;
+mod segments;
+mod store;
+mod writer;
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use base::{ClusterId, LogEnd, Lsn};
+use logclient::protocol::group;
+use node::NodeConfig;
+use pgformat::wal::{ScanError, segment_start};
+use quorum::{Marks, Recovered, Saved};
+use serde::{Deserialize, Serialize};
+
+pub use store::{BATCH_BYTES, Records, Store, Unreadable, View};
+use writer::Writer;
+
+#[derive(Serialize, Deserialize)]
+struct Control {
+    cluster: ClusterId,
+    name: String,
+    saved: Saved,
+}
+
+/// All of it is true whenever it is written, so an old copy is merely less useful.
+///
+/// It is what tells damage from a torn tail: log before `flushed` may have been acknowledged.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Progress {
+    flushed: LogEnd,
+    commit: Lsn,
+    marks: Marks,
+}
+
+/// The writing side of the directory. After any error, the process must end.
+pub struct Disk {
+    control: Control,
+    control_path: PathBuf,
+    store: Arc<Store>,
+    writer: Writer,
+    progress: Progress,
+    _lock: File,
+}
+
+impl Disk {
+    pub fn format(config: &NodeConfig, start: Lsn, bytes: &[u8]) -> Result<()> {
+        ensure!(start == segment_start(start), "the log must begin where a segment does");
+        let lock = lock_directory(config)?;
+        ensure!(!config.dir.join("control").exists(), "it is a safekeeper's directory already");
+        let mut disk = Disk::empty(config, lock)?;
+        disk.restart(LogEnd { end: start, last_record: Lsn::ZERO }, &[])?;
+        disk.writer.append(bytes)?;
+        let (flushed, received) = disk.sync()?;
+        ensure!(flushed.end == received, "the log's first bytes end inside a record");
+        disk.note_progress(flushed, flushed.end, &disk.progress.marks.clone())?;
+        disk.store.sync_progress()?;
+        disk.save(Saved::founder(group(&config.cluster)))
+    }
+
+    pub fn open(config: &NodeConfig) -> Result<(Disk, Recovered)> {
+        let lock = lock_directory(config)?;
+        let mut disk = match files::load::<Control>(&config.dir.join("control"))? {
+            Some(control) => Disk::recover(config, lock, control)?,
+            None => {
+                tracing::warn!("the directory is empty: joining as a new member");
+                Disk::empty(config, lock)?
+            }
+        };
+        // The last run may have died between writing this and syncing it.
+        let saved = disk.control.saved.clone();
+        disk.save(saved.clone())?;
+        let Progress { flushed, commit, marks } = disk.progress.clone();
+        Ok((disk, Recovered { saved, flushed, commit, marks }))
+    }
+
+    /// Clears away whatever is left: without the control file it means nothing.
+    fn empty(config: &NodeConfig, lock: File) -> Result<Disk> {
+        files::replace(&config.dir.join("start"), &LogEnd::default())?;
+        let saved = Saved::wiped(group(&config.cluster));
+        let control = Control { cluster: config.cluster.id, name: config.name.clone(), saved };
+        let mut disk = Disk::new(config, lock, control)?;
+        disk.cut(LogEnd::default(), Lsn::MAX)?;
+        Ok(disk)
+    }
+
+    fn recover(config: &NodeConfig, lock: File, control: Control) -> Result<Disk> {
+        ensure!(
+            (control.cluster, &control.name) == (config.cluster.id, &config.name),
+            "{} belongs to {} of cluster {}; check the configuration",
+            config.dir.display(),
+            control.name,
+            control.cluster
+        );
+        ensure!(
+            config.dir.join("start").exists(),
+            "{} has lost its file \"start\"; if the other safekeepers are well, empty it",
+            config.dir.display()
+        );
+        let mut disk = Disk::new(config, lock, control)?;
+        let view = disk.store.view();
+        if let Some(noted) = files::unseal::<Progress>(&fs::read(config.dir.join("progress"))?)? {
+            let flushed =
+                if noted.flushed.end > view.start.end { noted.flushed } else { view.start };
+            disk.progress = Progress { flushed, commit: noted.commit.max(view.commit), ..noted };
+        }
+
+        // What follows was perhaps never synced. After a failed sync it can even be in the kernel's
+        // cache alone and count as clean, so it is written again.
+        let mut end = disk.progress.flushed;
+        loop {
+            match disk.store.read(end, end.end + BATCH_BYTES, Lsn::MAX) {
+                Ok(records) => {
+                    disk.store.rewrite(&view, end.end, &records.bytes)?;
+                    end = records.end;
+                }
+                Err(Unreadable::Invalid(_)) => break,
+                Err(error) => return Err(error).context("cannot read the end of the log"),
+            }
+        }
+        disk.cut(end, Lsn::MAX)?;
+        tracing::info!("the log runs from {} to {}", view.start.end, end.end);
+        Ok(disk)
+    }
+
+    fn new(config: &NodeConfig, lock: File, control: Control) -> Result<Disk> {
+        let store = Arc::new(Store::open(config)?);
+        let start = store.view().start;
+        Ok(Disk {
+            progress: Progress {
+                flushed: start,
+                commit: start.end,
+                marks: control.saved.marks.clone(),
+            },
+            control,
+            control_path: config.dir.join("control"),
+            writer: Writer::new(store.clone(), start),
+            store,
+            _lock: lock,
+        })
+    }
+
+    pub fn store(&self) -> Arc<Store> {
+        self.store.clone()
+    }
+
+    pub fn save(&mut self, saved: Saved) -> Result<()> {
+        self.control.saved = saved;
+        files::replace(&self.control_path, &self.control)
+    }
+
+    /// The inner error means that the bytes were not valid log, and were dropped. So are the
+    /// bytes that were meant to follow them.
+    pub fn append(&mut self, start: Lsn, bytes: &[u8]) -> Result<Result<(), ScanError>> {
+        if start != self.writer.received() {
+            return Ok(Ok(()));
+        }
+        let appended = self.writer.append(bytes);
+        if appended.is_err() {
+            self.truncate(self.writer.log_end())?;
+        }
+        Ok(appended)
+    }
+
+    pub fn pending_bytes(&self) -> usize {
+        self.writer.pending_bytes()
+    }
+
+    /// Gives the end of the whole records on disk, and the end of the bytes.
+    pub fn sync(&mut self) -> Result<(LogEnd, Lsn)> {
+        self.writer.sync()?;
+        Ok((self.writer.log_end(), self.writer.received()))
+    }
+
+    pub fn truncate(&mut self, end: LogEnd) -> Result<()> {
+        let (_, written) = self.sync()?;
+        if end.end < written {
+            self.cut(end, written)?;
+        }
+        Ok(())
+    }
+
+    pub fn restart(&mut self, start: LogEnd, preamble: &[u8]) -> Result<()> {
+        self.truncate(self.writer.log_end())?;
+        self.writer = Writer::begin(self.store.clone(), start, preamble)?;
+        self.store.trim(start)
+    }
+
+    /// Costs a write to the kernel's cache, which outlives this process, and no sync.
+    pub fn note_progress(&mut self, flushed: LogEnd, commit: Lsn, marks: &Marks) -> Result<()> {
+        let noted = &self.progress;
+        if (noted.flushed, noted.commit, &noted.marks) != (flushed, commit, marks) {
+            self.progress = Progress { flushed, commit, marks: marks.clone() };
+            self.store.progress.write_at(0, &files::seal(&self.progress))?;
+        }
+        Ok(())
+    }
+
+    fn cut(&mut self, end: LogEnd, written: Lsn) -> Result<()> {
+        // First, or after a crash the cut would be taken for damage.
+        self.progress.flushed = end;
+        self.store.progress.write_at(0, &files::seal(&self.progress))?;
+        self.store.sync_progress()?;
+        self.store.cut(end, written)?;
+        self.writer = Writer::new(self.store.clone(), end);
+        Ok(())
+    }
+}
+
+fn lock_directory(config: &NodeConfig) -> Result<File> {
+    let dir = std::path::absolute(&config.dir)?;
+    let opened = fs::create_dir_all(&dir).and_then(|()| File::create(dir.join("lock")));
+    let lock = opened.with_context(|| format!("cannot write in {}", dir.display()))?;
+    lock.try_lock().with_context(|| format!("another safekeeper is using {}", dir.display()))?;
+    files::sync_directory(dir.parent().unwrap_or(&dir))?;
+    Ok(lock)
+}

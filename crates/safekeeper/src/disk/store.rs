@@ -1,0 +1,233 @@
+//! The log on disk as all threads share it: checked reads, repair and trimming.
+
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use base::{ClusterId, LogEnd, Lsn, Term};
+use bytes::Bytes;
+use node::NodeConfig;
+use parking_lot::Mutex;
+use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_start};
+use quorum::{Standing, TermHistory};
+use tokio::sync::watch;
+
+use super::files::{self, NamedFile};
+use super::segments::Segments;
+
+/// How much log is handled at a time by all that reads it.
+pub const BATCH_BYTES: u64 = 1 << 20;
+
+/// The state of the log as of the last sync.
+#[derive(Clone, Debug, PartialEq)]
+pub struct View {
+    pub start: LogEnd,
+    pub flushed: LogEnd,
+    pub commit: Lsn,
+    pub history: TermHistory,
+    pub promised: Term,
+    pub standing: Standing,
+    pub is_behind: bool,
+    /// Raised before any log is cut or trimmed. A read is good only if it is the same afterwards.
+    pub generation: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unreadable {
+    #[error("{0}")]
+    Invalid(&'static str),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Whole records whose checksums are right.
+pub struct Records {
+    pub bytes: Bytes,
+    pub end: LogEnd,
+}
+
+pub struct Store {
+    pub(super) cluster: ClusterId,
+    pub(super) segments: Segments,
+    pub(super) progress: NamedFile,
+    start_path: PathBuf,
+    view: watch::Sender<View>,
+    /// Held while segments are created, cut, patched or retired.
+    layout: Mutex<()>,
+    /// The segment that the writer will need next. Its lock is never held while waiting for disk.
+    prepared: Mutex<Option<(Lsn, NamedFile)>>,
+    /// The segment that the writer is in.
+    pub(super) writing: watch::Sender<Lsn>,
+}
+
+impl Store {
+    pub(super) fn open(config: &NodeConfig) -> Result<Store> {
+        let start_path = config.dir.join("start");
+        let start = files::load(&start_path)?.unwrap_or_default();
+        Ok(Store {
+            cluster: config.cluster.id,
+            segments: Segments::open(config.cluster.id, &config.dir)?,
+            progress: NamedFile::open(&config.dir.join("progress"))?,
+            start_path,
+            view: watch::Sender::new(View {
+                start,
+                flushed: start,
+                commit: start.end,
+                history: TermHistory::default(),
+                promised: Term(0),
+                standing: Standing::Starting,
+                is_behind: false,
+                generation: 0,
+            }),
+            layout: Mutex::new(()),
+            prepared: Mutex::new(None),
+            writing: watch::Sender::default(),
+        })
+    }
+
+    pub fn view(&self) -> View {
+        self.view.borrow().clone()
+    }
+
+    pub fn views(&self) -> watch::Receiver<View> {
+        self.view.subscribe()
+    }
+
+    /// Changes the view. Readers are woken only if there is more committed log for them.
+    pub fn publish(&self, change: impl FnOnce(&mut View)) {
+        self.view.send_if_modified(|view| {
+            let before = view.commit;
+            change(view);
+            view.commit != before
+        });
+    }
+
+    /// The records that follow `from`, up to the first that ends at or after `enough`.
+    ///
+    /// It stops early at `until` or before damage, and fails only if not one record is whole.
+    pub fn read(&self, from: LogEnd, enough: Lsn, until: Lsn) -> Result<Records, Unreadable> {
+        let mut scanner = Scanner::new(self.cluster, from);
+        let mut bytes = Vec::new();
+        let scanned = self.scan(&mut scanner, &mut bytes, enough.min(until), until);
+        let end = scanner.log_end();
+        if end.end == from.end {
+            scanned?;
+        }
+        bytes.truncate(end.end.bytes_since(from.end) as usize);
+        Ok(Records { bytes: bytes.into(), end })
+    }
+
+    fn scan(
+        &self,
+        scanner: &mut Scanner,
+        bytes: &mut Vec<u8>,
+        enough: Lsn,
+        until: Lsn,
+    ) -> Result<(), Unreadable> {
+        const STEP_BYTES: u64 = 128 << 10;
+        while scanner.fed() < until {
+            let (at, known) = (scanner.fed(), bytes.len());
+            let step_end = (at + STEP_BYTES).min(segment_start(at) + SEGMENT_BYTES).min(until);
+            bytes.resize(known + step_end.bytes_since(at) as usize, 0);
+            self.segments.read(at, &mut bytes[known..])?;
+            let mut input = &bytes[known..];
+            while let Some(record) =
+                scanner.next(&mut input).map_err(|error| Unreadable::Invalid(error.problem))?
+            {
+                if record.end >= enough {
+                    return Ok(());
+                }
+            }
+        }
+        Err(Unreadable::Invalid("a record runs past the end of the log"))
+    }
+
+    /// What lies before `start` in its segment. With it, `pg_waldump` reads the whole file.
+    pub fn preamble(&self, start: Lsn) -> io::Result<Bytes> {
+        let mut bytes = vec![0; (start.0 % SEGMENT_BYTES) as usize];
+        self.segments.read(segment_start(start), &mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    /// Durably writes log over itself, unless the log has been cut or trimmed since `view`.
+    pub fn rewrite(&self, view: &View, start: Lsn, bytes: &[u8]) -> Result<()> {
+        let _layout = self.layout.lock();
+        if self.view.borrow().generation == view.generation {
+            for (at, piece) in by_segment(start, bytes) {
+                let file = self.segments.install(at)?;
+                file.write_at(at.0 % SEGMENT_BYTES, piece)?;
+                file.sync()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the log before `start`, which is committed and archived.
+    pub fn trim(&self, start: LogEnd) -> Result<()> {
+        let _layout = self.layout.lock();
+        if start.end > self.view.borrow().start.end {
+            files::replace(&self.start_path, &start)?;
+            self.publish(|view| {
+                (view.start, view.commit) = (start, view.commit.max(start.end));
+                view.flushed = if view.flushed.end < start.end { start } else { view.flushed };
+                view.generation += 1;
+            });
+            self.segments.retire_before(start.end)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the log end at `end`. Bytes may have been written up to `written`.
+    pub(super) fn cut(&self, end: LogEnd, written: Lsn) -> Result<()> {
+        let _layout = self.layout.lock();
+        self.publish(|view| (view.flushed, view.generation) = (end, view.generation + 1));
+        self.prepared.lock().take();
+        self.segments.erase(end.end, written)
+    }
+
+    /// The writer's segment for `position`.
+    pub(super) fn enter_segment(&self, position: Lsn) -> Result<NamedFile> {
+        let segment = segment_start(position);
+        let prepared = self.prepared.lock().take_if(|(prepared, _)| *prepared == segment);
+        let file = match prepared {
+            Some((_, file)) => file,
+            None => {
+                crate::metrics::METRICS.unprepared_segments.inc();
+                let _layout = self.layout.lock();
+                self.segments.install(segment)?
+            }
+        };
+        self.writing.send_replace(segment);
+        Ok(file)
+    }
+
+    /// Changes whenever the writer enters a segment.
+    pub fn segment_switches(&self) -> watch::Receiver<Lsn> {
+        self.writing.subscribe()
+    }
+
+    /// Gets the segment after the writer's ready, so that entering it costs nothing.
+    pub fn prepare_next_segment(&self) -> Result<()> {
+        self.segments.stock_spare()?;
+        let _layout = self.layout.lock();
+        let next = *self.writing.borrow() + SEGMENT_BYTES;
+        let file = self.segments.install(next)?;
+        *self.prepared.lock() = Some((next, file));
+        Ok(())
+    }
+
+    pub fn sync_progress(&self) -> Result<()> {
+        self.progress.sync()
+    }
+}
+
+/// Splits log bytes where segments end, and gives each piece with its position.
+pub(super) fn by_segment(mut at: Lsn, mut bytes: &[u8]) -> impl Iterator<Item = (Lsn, &[u8])> {
+    std::iter::from_fn(move || {
+        let room = (SEGMENT_BYTES - at.0 % SEGMENT_BYTES) as usize;
+        let piece = bytes.split_off(..room.min(bytes.len())).filter(|piece| !piece.is_empty())?;
+        let start = at;
+        at = at + piece.len() as u64;
+        Some((start, piece))
+    })
+}

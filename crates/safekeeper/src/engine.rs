@@ -1,0 +1,197 @@
+//! The commit path: one thread that reads the leader's socket, writes, syncs and answers.
+//!
+//! It blocks in the sync on purpose. What arrives meanwhile waits in the socket and becomes the
+//! next group, and no commit is ever handed from one thread to another.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use logclient::protocol::{group, now, safekeepers};
+use node::NodeConfig;
+use quorum::{Acceptor, Address, Effect, Fetched, MemberId, Recovered, Reply, Report, Request};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
+
+use crate::disk::{Disk, Store};
+use crate::janitor::Chores;
+use crate::metrics::METRICS;
+use crate::peers::Peers;
+use crate::serve::Server;
+
+const QUEUED_EVENTS_MAX: usize = 256;
+
+/// A larger group would keep heartbeats waiting.
+const GROUP_BYTES_MAX: usize = 4 << 20;
+
+const TICK: Duration = Duration::from_millis(10);
+
+pub enum Event {
+    /// Replies come with the time at which they were made.
+    Connected(Address, mpsc::Sender<(Instant, Reply)>),
+    Request(Address, Request),
+    Polled(MemberId, Report),
+    Fetched(MemberId, Fetched),
+    Damaged(bool),
+}
+
+struct Engine {
+    acceptor: Acceptor,
+    disk: Disk,
+    store: Arc<Store>,
+    peers: Peers,
+    connections: BTreeMap<Address, mpsc::Sender<(Instant, Reply)>>,
+    last_warning: String,
+}
+
+/// Starts the thread. It ends when `tasks` is dropped, and one of them fails when it does.
+pub fn start(
+    config: &NodeConfig,
+    disk: Disk,
+    recovered: Recovered,
+    listener: TcpListener,
+    chores: Arc<Chores>,
+    tasks: &mut JoinSet<Result<()>>,
+) -> Result<mpsc::Sender<Event>> {
+    let me = member_id(config)?;
+    let (events, inbox) = mpsc::channel(QUEUED_EVENTS_MAX);
+    let server = Server::new(config, disk.store(), chores, events.clone(), Handle::current());
+    let engine = Engine {
+        acceptor: Acceptor::new(group(&config.cluster), me, rand::random(), recovered, now()),
+        store: disk.store(),
+        disk,
+        peers: Peers::start(&config.cluster, &events, tasks),
+        connections: BTreeMap::new(),
+        last_warning: String::new(),
+    };
+
+    let listener = listener.into_std()?;
+    let (mut outcome, ended) = oneshot::channel();
+    let work = async move || {
+        tokio::spawn(server.serve(TcpListener::from_std(listener)?));
+        tokio::spawn(engine.run(inbox)).await?
+    };
+    std::thread::Builder::new().name("engine".into()).spawn(move || {
+        let runtime = Builder::new_current_thread().enable_all().build();
+        let result = runtime.map_err(Into::into).and_then(|runtime| {
+            runtime.block_on(async {
+                tokio::select! {
+                    result = work() => result,
+                    () = outcome.closed() => Ok(()),
+                }
+            })
+        });
+        outcome.send(result).ok();
+    })?;
+    tasks.spawn(async { ended.await? });
+    Ok(events)
+}
+
+pub fn member_id(config: &NodeConfig) -> Result<MemberId> {
+    let index = safekeepers(&config.cluster).iter().position(|member| member.name == config.name);
+    index.map(MemberId).with_context(|| format!("{} is not a safekeeper", config.name))
+}
+
+impl Engine {
+    async fn run(mut self, mut inbox: mpsc::Receiver<Event>) -> Result<()> {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            self.finish_group()?;
+            if !inbox.is_empty() {
+                // Let the acknowledgement leave before the next sync begins.
+                tokio::task::yield_now().await;
+            }
+            tokio::select! {
+                biased;
+                Some(event) = inbox.recv() => self.handle(event)?,
+                _ = ticks.tick() => {}
+            }
+            METRICS.queued_events.set(inbox.len() as i64);
+            while self.disk.pending_bytes() < GROUP_BYTES_MAX
+                && let Ok(event) = inbox.try_recv()
+            {
+                self.handle(event)?;
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) -> Result<()> {
+        match event {
+            Event::Connected(address, replies) => {
+                self.connections.retain(|_, replies| !replies.is_closed());
+                self.connections.insert(address, replies);
+            }
+            Event::Request(from, request) => self.acceptor.request(now(), from, request),
+            Event::Polled(peer, report) => self.acceptor.polled(peer, report),
+            Event::Fetched(peer, fetched) => self.acceptor.fetched(now(), peer, fetched),
+            Event::Damaged(damaged) => self.acceptor.set_damaged(damaged),
+        }
+        self.carry_out_effects()
+    }
+
+    fn finish_group(&mut self) -> Result<()> {
+        self.carry_out_effects()?;
+        let (flushed, received) = self.disk.sync()?;
+        self.acceptor.synced(now(), flushed, received);
+        let acceptor = &self.acceptor;
+        self.disk.note_progress(flushed, acceptor.commit(), acceptor.marks())?;
+        self.carry_out_effects()?;
+
+        let acceptor = &self.acceptor;
+        self.store.publish(|view| {
+            if view.standing != acceptor.standing() || view.promised != acceptor.promised() {
+                let (standing, term) = (acceptor.standing(), acceptor.promised());
+                tracing::info!("{standing:?} in term {term}, with the log up to {}", flushed.end);
+            }
+            (view.flushed, view.commit) = (flushed, acceptor.commit());
+            (view.promised, view.standing) = (acceptor.promised(), acceptor.standing());
+            (view.history, view.is_behind) = (acceptor.history().clone(), acceptor.is_behind());
+            METRICS.retained_bytes.set(flushed.end.bytes_since(view.start.end) as i64);
+        });
+        Ok(())
+    }
+
+    fn carry_out_effects(&mut self) -> Result<()> {
+        for effect in self.acceptor.take_effects() {
+            match effect {
+                Effect::Save(saved) => self.disk.save(saved)?,
+                Effect::Append { start, bytes } => {
+                    if let Err(error) = self.disk.append(start, &bytes)? {
+                        self.warn(format!("refused what was sent as log: {error}"));
+                    }
+                }
+                Effect::Truncate(end) => self.disk.truncate(end)?,
+                Effect::Restart { start, preamble } => {
+                    tracing::info!(
+                        "a peer has trimmed what is missing: going on from {}",
+                        start.end
+                    );
+                    self.disk.restart(start, &preamble)?;
+                }
+                Effect::Reply(to, reply) => {
+                    // The protocol copes with loss, so a client that does not read loses replies.
+                    if let Some(replies) = self.connections.get(&to) {
+                        replies.try_send((Instant::now(), reply)).ok();
+                    }
+                }
+                Effect::Poll(peer, poll) => self.peers.poll(peer, poll),
+                Effect::Fetch(peer, fetch) => self.peers.fetch(peer, fetch),
+                Effect::Warn(warning) => self.warn(warning),
+            }
+        }
+        Ok(())
+    }
+
+    /// A leader sends again what was refused, many times a second.
+    fn warn(&mut self, warning: String) {
+        if warning != self.last_warning {
+            tracing::warn!("{warning}");
+            self.last_warning = warning;
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Work that no commit waits for: checking the log, repairing it, trimming it, preparing segments.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use base::{LogEnd, Lsn};
+use logclient::Link;
+use node::NodeConfig;
+use pgformat::wal::{SEGMENT_BYTES, segment_start};
+use quorum::{Fetch, MemberId, Offer};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::disk::{BATCH_BYTES, Store, Unreadable, View};
+use crate::engine::{Event, member_id};
+use crate::metrics::METRICS;
+use crate::peers;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The most of `progress` that a loss of power takes with it.
+const PROGRESS_SYNC_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Archived log that is kept, so that a reader which is slightly behind need not go to the store.
+const SLACK_BYTES: u64 = SEGMENT_BYTES;
+
+/// What the janitor is told by other tasks.
+#[derive(Default)]
+pub struct Chores {
+    archived: AtomicU64,
+    suspects_damage: AtomicBool,
+}
+
+impl Chores {
+    pub fn archived(&self) -> Lsn {
+        Lsn(self.archived.load(Ordering::Relaxed))
+    }
+
+    pub fn note_archived(&self, position: Lsn) {
+        self.archived.fetch_max(position.0, Ordering::Relaxed);
+    }
+
+    pub fn suspect_damage(&self) {
+        self.suspects_damage.store(true, Ordering::Relaxed);
+    }
+}
+
+pub struct Janitor {
+    config: NodeConfig,
+    store: Arc<Store>,
+    chores: Arc<Chores>,
+    events: mpsc::Sender<Event>,
+}
+
+impl Janitor {
+    pub fn new(
+        config: &NodeConfig,
+        store: Arc<Store>,
+        chores: Arc<Chores>,
+        events: mpsc::Sender<Event>,
+    ) -> Janitor {
+        Janitor { config: config.clone(), store, chores, events }
+    }
+
+    pub async fn run(self) -> Result<()> {
+        self.scrub().await?;
+        let mut trimmed_for = Lsn::ZERO;
+        loop {
+            sleep(ROUND_INTERVAL).await;
+            if self.chores.suspects_damage.swap(false, Ordering::Relaxed) {
+                self.scrub().await?;
+            }
+            // Beyond its commit position, this member's log may not be the one that was archived.
+            let limit = self.chores.archived().min(self.store.view().commit);
+            if std::mem::replace(&mut trimmed_for, limit) != limit {
+                self.trim(limit).await?;
+            }
+        }
+    }
+
+    /// Checks every record, and does not return until each is right.
+    async fn scrub(&self) -> Result<()> {
+        let mut view = self.store.view();
+        let (mut good, mut goal) = (view.start, view.flushed.end);
+        let (mut damaged_at, mut peers) = (None, self.links_to_peers()?);
+        loop {
+            let now = self.store.view();
+            if now.generation != view.generation {
+                // What was checked may have been cut, and what replaced it was checked on receipt.
+                (good, goal, view) = (now.start, now.flushed.end, now);
+            }
+            if good.end >= goal {
+                break;
+            }
+            match self.skim(good, good.end + BATCH_BYTES, goal).await? {
+                Ok(end) => good = end,
+                Err(_) if self.store.view().generation != view.generation => {}
+                Err(problem) => {
+                    if damaged_at.replace(good) == Some(good) {
+                        sleep(ROUND_INTERVAL).await;
+                    } else {
+                        tracing::warn!("the log is damaged after {}: {problem}", good.end);
+                        self.events.send(Event::Damaged(true)).await.ok();
+                    }
+                    self.repair(&mut peers, good).await?;
+                }
+            }
+        }
+        if damaged_at.is_some() {
+            tracing::info!("the log is whole again");
+            self.events.send(Event::Damaged(false)).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Asks the first peer for the log after `good`. If it has none, another is first next time.
+    async fn repair(&self, peers: &mut [Link], good: LogEnd) -> Result<()> {
+        let Some(link) = peers.first_mut() else { return Ok(()) };
+        let view = self.store.view();
+        let mut answer =
+            peers::fetch(link, Fetch { from: good, history: view.history.clone() }).await;
+        loop {
+            match answer.map(|fetched| fetched.offer) {
+                Ok(Offer::Log { start, mut bytes, more }) => {
+                    bytes.truncate(view.flushed.end.bytes_since(start) as usize);
+                    self.blocking(&view, move |store, view| store.rewrite(view, start, &bytes))
+                        .await?;
+                    if !more {
+                        METRICS.repairs.inc();
+                        return Ok(());
+                    }
+                }
+                // The damaged log is in the object store, so it is no longer needed here.
+                Ok(Offer::Trimmed { start, .. }) if start.end <= view.commit => {
+                    return self.blocking(&view, move |store, _| store.trim(start)).await;
+                }
+                _ => {
+                    peers.rotate_left(1);
+                    return Ok(());
+                }
+            }
+            answer = peers::next_piece(link).await;
+        }
+    }
+
+    /// Moves the start of the log to the first record's end in a later segment, before `limit`.
+    async fn trim(&self, limit: Lsn) -> Result<()> {
+        let view = self.store.view();
+        let goal = segment_start(Lsn(limit.0.saturating_sub(SLACK_BYTES)));
+        let mut start = view.start;
+        while start.end < goal {
+            match self.skim(start, goal.min(start.end + BATCH_BYTES), view.commit).await? {
+                Ok(end) if end.end <= limit => start = end,
+                Ok(_) => break,
+                Err(_) => {
+                    self.chores.suspect_damage();
+                    break;
+                }
+            }
+        }
+        self.blocking(&view, move |store, _| store.trim(start)).await
+    }
+
+    async fn skim(
+        &self,
+        from: LogEnd,
+        enough: Lsn,
+        until: Lsn,
+    ) -> Result<Result<LogEnd, Unreadable>> {
+        let store = self.store.clone();
+        Ok(spawn_blocking(move || store.read(from, enough, until).map(|read| read.end)).await?)
+    }
+
+    async fn blocking(
+        &self,
+        view: &View,
+        work: impl FnOnce(&Store, &View) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let (store, view) = (self.store.clone(), view.clone());
+        spawn_blocking(move || work(&store, &view)).await?
+    }
+
+    fn links_to_peers(&self) -> Result<Vec<Link>> {
+        let MemberId(me) = member_id(&self.config)?;
+        let mut links = Link::to_each(&self.config.cluster);
+        links.remove(me);
+        Ok(links)
+    }
+}
+
+pub async fn prepare_segments(store: Arc<Store>) -> Result<()> {
+    let mut switches = store.segment_switches();
+    switches.wait_for(|segment| *segment > Lsn::ZERO).await?;
+    loop {
+        let store = store.clone();
+        spawn_blocking(move || store.prepare_next_segment()).await??;
+        switches.changed().await?;
+    }
+}
+
+pub async fn sync_progress(store: Arc<Store>) -> Result<()> {
+    loop {
+        sleep(PROGRESS_SYNC_INTERVAL).await;
+        let store = store.clone();
+        spawn_blocking(move || store.sync_progress()).await??;
+    }
+}

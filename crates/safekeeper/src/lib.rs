@@ -1,0 +1,70 @@
+//! A safekeeper: the quorum's acceptor, given a disk and sockets. See `README.md`.
+
+mod disk;
+mod engine;
+mod janitor;
+mod metrics;
+mod peers;
+mod serve;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use base::Lsn;
+use node::{NodeConfig, State, Status};
+use quorum::Standing;
+use tokio::task::{JoinSet, spawn_blocking};
+
+use crate::disk::{Disk, Store};
+use crate::janitor::{Chores, Janitor};
+
+/// Makes a voting member of a new cluster, whose log begins with `bytes` at the segment `start`.
+///
+/// Nothing else does: a safekeeper that finds its directory empty takes itself for wiped.
+pub fn format(config: &NodeConfig, start: Lsn, bytes: impl AsRef<[u8]>) -> Result<()> {
+    Disk::format(config, start, bytes.as_ref())
+        .with_context(|| format!("cannot create {} in {}", config.name, config.dir.display()))
+}
+
+/// Serves until the disk fails.
+pub async fn run(config: NodeConfig) -> Result<()> {
+    let stopped = format!("{} has stopped, and nothing that it acknowledged is lost", config.name);
+    serve_until_failure(config).await.context(stopped)
+}
+
+async fn serve_until_failure(config: NodeConfig) -> Result<()> {
+    let opening = config.clone();
+    let (disk, recovered) = spawn_blocking(move || Disk::open(&opening)).await??;
+    let store = disk.store();
+    let listener = node::config::listen(&config.me()?.address).await?;
+    let chores = Arc::new(Chores::default());
+
+    let mut tasks = JoinSet::new();
+    let events = engine::start(&config, disk, recovered, listener, chores.clone(), &mut tasks)?;
+    tasks.spawn(Janitor::new(&config, store.clone(), chores.clone(), events).run());
+    tasks.spawn(janitor::prepare_segments(store.clone()));
+    tasks.spawn(janitor::sync_progress(store.clone()));
+    node::admin::serve(&config, move || status(&store, &chores)).await?;
+    tasks.join_next().await.context("no task was started")??
+}
+
+fn status(store: &Store, chores: &Chores) -> Status {
+    let view = store.view();
+    let problem = match view.standing {
+        Standing::Starting | Standing::Voting => None,
+        Standing::Rejoining => Some(
+            "its disk was empty or rolled back; rejoining takes a primary and a majority without it",
+        ),
+        Standing::Damaged => Some("part of its log is damaged, and is being fetched from a peer"),
+    };
+    let is_up = view.standing == Standing::Voting && !view.is_behind;
+    Status {
+        state: if is_up { State::Up } else { State::CatchingUp },
+        term: Some(view.promised),
+        commit: Some(view.commit),
+        flushed: Some(view.flushed.end),
+        archived: Some(chores.archived()).filter(|archived| *archived > Lsn::ZERO),
+        problem: problem.map(str::to_owned),
+        ..Status::default()
+    }
+}

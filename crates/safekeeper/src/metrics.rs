@@ -1,0 +1,50 @@
+//! What a safekeeper measures.
+
+use std::sync::LazyLock;
+
+use prometheus::{
+    Histogram, IntCounter, IntGauge, exponential_buckets, register_histogram, register_int_counter,
+    register_int_gauge,
+};
+
+pub struct Metrics {
+    pub sync_seconds: Histogram,
+    pub written_bytes: IntCounter,
+    pub queued_events: IntGauge,
+    pub retained_bytes: IntGauge,
+    pub repairs: IntCounter,
+    pub unprepared_segments: IntCounter,
+}
+
+pub static METRICS: LazyLock<Metrics> =
+    LazyLock::new(|| register().expect("the metrics' names are their own"));
+
+fn register() -> prometheus::Result<Metrics> {
+    Ok(Metrics {
+        sync_seconds: register_histogram!(
+            "tidemark_safekeeper_sync_seconds",
+            "Time to write and sync one group of appends",
+            exponential_buckets(50e-6, 2.0, 16)?
+        )?,
+        written_bytes: register_int_counter!(
+            "tidemark_safekeeper_written_bytes_total",
+            "Log written to disk"
+        )?,
+        queued_events: register_int_gauge!(
+            "tidemark_safekeeper_queued_events",
+            "Messages that were waiting when the last group was begun"
+        )?,
+        retained_bytes: register_int_gauge!(
+            "tidemark_safekeeper_retained_bytes",
+            "Log on disk that has not been trimmed"
+        )?,
+        repairs: register_int_counter!(
+            "tidemark_safekeeper_repairs_total",
+            "Damaged stretches of log that were fetched again from a peer"
+        )?,
+        unprepared_segments: register_int_counter!(
+            "tidemark_safekeeper_unprepared_segments_total",
+            "Segments that the writer had to open itself, because none was ready"
+        )?,
+    })
+}

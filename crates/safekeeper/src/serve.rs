@@ -1,0 +1,231 @@
+//! Connections to a safekeeper. Those of the quorum stay on the engine's thread, and those that
+//! ask for log are moved off it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use base::{LogEnd, Lsn};
+use bytes::Bytes;
+use logclient::protocol::{Call, Committed, LogCall, PROTOCOL};
+use node::NodeConfig;
+use quorum::{Address, Fetch, Fetched, Offer, Reply, Request};
+use serde::Serialize;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+use wire::{Credentials, Receiver, Sender};
+
+use crate::disk::{BATCH_BYTES, Records, Store, View};
+use crate::engine::Event;
+use crate::janitor::Chores;
+
+const QUEUED_REPLIES_MAX: usize = 1024;
+
+/// How long a reader at the end of the log is kept waiting before it is told that there is nothing.
+const READ_WAIT: Duration = Duration::from_millis(500);
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A peer that vanished without closing its connection is dropped after this long.
+const IDLE_MAX: Duration = Duration::from_secs(600);
+
+pub struct Server {
+    credentials: Credentials,
+    ack_delay: Duration,
+    store: Arc<Store>,
+    chores: Arc<Chores>,
+    events: mpsc::Sender<Event>,
+    background: Handle,
+    connections: AtomicU64,
+}
+
+impl Server {
+    pub fn new(
+        config: &NodeConfig,
+        store: Arc<Store>,
+        chores: Arc<Chores>,
+        events: mpsc::Sender<Event>,
+        background: Handle,
+    ) -> Arc<Server> {
+        let (credentials, ack_delay) = (config.cluster.credentials(), config.cluster.ack_delay);
+        let connections = AtomicU64::new(0);
+        Arc::new(Server { credentials, ack_delay, store, chores, events, background, connections })
+    }
+
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let credentials = self.credentials.clone();
+        let handle = move |sender, receiver| self.clone().connection(sender, receiver);
+        wire::serve(listener, credentials, PROTOCOL, handle).await;
+    }
+
+    async fn connection(self: Arc<Self>, sender: Sender, mut receiver: Receiver) -> Result<()> {
+        let ended = match receiver.receive().await? {
+            Call::Quorum(first) => self.serve_quorum(sender, receiver, first).await,
+            Call::Log(first) => {
+                self.background.spawn(self.clone().serve_log(sender, receiver, first)).await?
+            }
+        };
+        match ended {
+            Err(error) if matches!(error.downcast_ref(), Some(wire::Error::Closed)) => Ok(()),
+            ended => ended,
+        }
+    }
+
+    async fn serve_quorum(
+        &self,
+        sender: Sender,
+        mut receiver: Receiver,
+        mut request: Request,
+    ) -> Result<()> {
+        let address = Address(self.connections.fetch_add(1, Ordering::Relaxed));
+        let (replies, outbox) = mpsc::channel(QUEUED_REPLIES_MAX);
+        self.events.send(Event::Connected(address, replies)).await?;
+        let requests = async {
+            loop {
+                self.events.send(Event::Request(address, request)).await?;
+                let Call::Quorum(next) = receiver.receive().await? else {
+                    bail!("it asks for log on a connection of the quorum");
+                };
+                request = next;
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = self.send_replies(sender, outbox) => ended,
+            ended = requests => ended,
+        }
+    }
+
+    async fn send_replies(
+        &self,
+        mut sender: Sender,
+        mut outbox: mpsc::Receiver<(Instant, Reply)>,
+    ) -> Result<()> {
+        if self.ack_delay.is_zero() {
+            while let Some((_, reply)) = outbox.recv().await {
+                sender.send(&reply).await?;
+            }
+            return Ok(());
+        }
+        // On a thread, because tokio's timer counts whole milliseconds and the engine blocks.
+        let (delay, runtime) = (self.ack_delay, self.background.clone());
+        let (delayed, mut due) = mpsc::channel::<(Instant, Reply)>(QUEUED_REPLIES_MAX);
+        let mut line = self.background.spawn_blocking(move || {
+            nix::sys::prctl::set_timerslack(1)?;
+            while let Some((made, reply)) = due.blocking_recv() {
+                std::thread::sleep(delay.saturating_sub(made.elapsed()));
+                runtime.block_on(sender.send(&reply))?;
+            }
+            Ok(())
+        });
+        while let Some(reply) = outbox.recv().await
+            && delayed.send(reply).await.is_ok()
+        {}
+        drop(delayed);
+        (&mut line).await?
+    }
+
+    async fn serve_log(
+        self: Arc<Self>,
+        mut sender: Sender,
+        mut receiver: Receiver,
+        mut call: LogCall,
+    ) -> Result<()> {
+        loop {
+            match call {
+                LogCall::Read { from } => self.answer_read(&mut sender, from).await?,
+                LogCall::Fetch(fetch) => self.answer_fetch(&mut sender, fetch).await?,
+                LogCall::Archived(position) => {
+                    self.chores.note_archived(position);
+                    sender.send(&()).await?;
+                }
+            }
+            let Ok(next) = timeout(IDLE_MAX, receiver.receive()).await else { return Ok(()) };
+            let Call::Log(next) = next? else { bail!("it votes on a connection for log") };
+            call = next;
+        }
+    }
+
+    async fn answer_read(&self, sender: &mut Sender, from: Lsn) -> Result<()> {
+        timeout(READ_WAIT, self.store.views().wait_for(|view| view.commit > from)).await.ok();
+        let view = self.store.view();
+        if from < view.start.end {
+            return Ok(sender.send(&Committed::Trimmed { start: view.start.end }).await?);
+        }
+        let piece = |end, bytes, more| Committed::Log {
+            bytes,
+            more,
+            term: view.history.tip(end).term,
+            commit: view.commit,
+        };
+        let from = LogEnd { end: from, last_record: Lsn::ZERO };
+        if !self.send_records(sender, &view, from, view.commit, piece).await? {
+            sender.send(&Committed::Nothing).await?;
+        }
+        Ok(())
+    }
+
+    async fn answer_fetch(&self, sender: &mut Sender, fetch: Fetch) -> Result<()> {
+        let view = self.store.view();
+        let until = view.history.fetchable_by(&fetch.history, view.flushed);
+        let answer = |offer| Fetched { term: fetch.history.leader_term(), offer };
+        let mut offer = Offer::Nothing;
+        if fetch.from.end >= view.start.end {
+            let piece = |end: Lsn, bytes: Bytes, more| {
+                answer(Offer::Log { start: Lsn(end.0 - bytes.len() as u64), bytes, more })
+            };
+            if self.send_records(sender, &view, fetch.from, until, piece).await? {
+                return Ok(());
+            }
+        } else if view.start.end <= until {
+            let (store, start) = (self.store.clone(), view.start);
+            let preamble = spawn_blocking(move || store.preamble(start.end)).await??;
+            if self.store.view().generation == view.generation {
+                offer = Offer::Trimmed { start, preamble };
+            }
+        }
+        Ok(sender.send(&answer(offer)).await?)
+    }
+
+    /// Sends checked records, as pieces that are made from their end, their bytes and whether more
+    /// follow. Says whether there were any.
+    async fn send_records<T: Serialize>(
+        &self,
+        sender: &mut Sender,
+        view: &View,
+        from: LogEnd,
+        until: Lsn,
+        piece: impl Fn(Lsn, Bytes, bool) -> T,
+    ) -> Result<bool> {
+        if from.end >= until {
+            return Ok(false);
+        }
+        let store = self.store.clone();
+        let mut reading = spawn_blocking(move || store.read(from, from.end + BATCH_BYTES, until));
+        let read = loop {
+            match timeout(KEEPALIVE_INTERVAL, &mut reading).await {
+                Ok(read) => break read?,
+                Err(_) => sender.send(&piece(from.end, Bytes::new(), true)).await?,
+            }
+        };
+        if self.store.view().generation != view.generation {
+            return Ok(false);
+        }
+        let Ok(Records { mut bytes, .. }) = read else {
+            // Perhaps it is only the caller's position that is wrong. The janitor will know.
+            self.chores.suspect_damage();
+            return Ok(false);
+        };
+        let mut end = from.end;
+        while !bytes.is_empty() {
+            let next = bytes.split_to(bytes.len().min(2 * BATCH_BYTES as usize));
+            end = end + next.len() as u64;
+            sender.send(&piece(end, next, !bytes.is_empty())).await?;
+        }
+        Ok(true)
+    }
+}
