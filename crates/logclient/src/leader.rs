@@ -134,7 +134,7 @@ impl Leader {
     }
 
     /// Frees the lease, so that a successor need not wait. Nothing may rely on it any more.
-    pub async fn resign(self) {
+    pub async fn resign(&self) {
         self.proposer.with_leader(quorum::Leader::resign);
         sleep(RESIGNATION_WAIT).await;
     }

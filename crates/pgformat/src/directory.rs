@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::relation::{BlockNumber, Oid, RelFork};
 
-pub(crate) const AUTO_CONF_PATH: &str = "postgresql.auto.conf";
+pub const AUTO_CONF_PATH: &str = "postgresql.auto.conf";
 
 #[derive(Clone, Debug, Default)]
 pub struct DataDirectory {

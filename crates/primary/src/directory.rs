@@ -1,0 +1,102 @@
+//! One incarnation's data directory. Nothing in it is synced, and nothing outlives the incarnation.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use pgformat::directory::{AUTO_CONF_PATH, DataDirectory};
+use shim::PLACEHOLDER_MODE;
+
+use crate::settings::Settings;
+
+const NAME_PREFIX: &str = "pgdata-";
+
+pub struct Directory {
+    path: PathBuf,
+}
+
+impl Directory {
+    /// Makes a directory with a new name under `parent`, so that no boot waits for a deletion.
+    pub async fn write(
+        parent: &Path,
+        contents: DataDirectory,
+        settings: &Settings,
+    ) -> Result<Directory> {
+        let (parent, settings) = (parent.to_owned(), settings.clone());
+        tokio::task::spawn_blocking(move || {
+            let write = || {
+                DirBuilder::new().recursive(true).mode(0o700).create(&parent)?;
+                let path = tempfile::Builder::new().prefix(NAME_PREFIX).tempdir_in(&parent)?.keep();
+                let directory = Directory { path };
+                directory.fill(&contents, &settings).map(|()| directory)
+            };
+            write()
+                .with_context(|| format!("cannot write a data directory in {}", parent.display()))
+        })
+        .await?
+    }
+
+    fn fill(&self, contents: &DataDirectory, settings: &Settings) -> io::Result<()> {
+        fs::set_permissions(&self.path, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
+        for path in &contents.directories {
+            DirBuilder::new().mode(0o700).create(self.path.join(path))?;
+        }
+        for file in contents
+            .files
+            .iter()
+            .filter(|file| !(settings.ignore_stored && file.path == AUTO_CONF_PATH))
+        {
+            write_sparsely(&self.create(&file.path, 0o600)?, &file.contents)?;
+        }
+        for placeholder in &contents.placeholders {
+            self.create(&placeholder.path, PLACEHOLDER_MODE)?.set_len(placeholder.length)?;
+        }
+        for (path, text) in settings.files() {
+            write_sparsely(&self.create(path, 0o600)?, text.as_bytes())?;
+        }
+        Ok(())
+    }
+
+    fn create(&self, path: &str, mode: u32) -> io::Result<File> {
+        OpenOptions::new().write(true).create_new(true).mode(mode).open(self.path.join(path))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Removes what killed supervisors have left under `parent`.
+    pub fn discard_leftovers(parent: &Path) {
+        for entry in parent.read_dir().into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with(NAME_PREFIX) {
+                drop(Directory { path: entry.path() });
+            }
+        }
+    }
+}
+
+impl Drop for Directory {
+    fn drop(&mut self) {
+        let path = std::mem::take(&mut self.path);
+        tokio::task::spawn_blocking(move || match fs::remove_dir_all(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                tracing::warn!("cannot remove {}: {error}", path.display());
+            }
+            _ => {}
+        });
+    }
+}
+
+/// The log segment that a boot needs is 16 MB, and nearly all zeros.
+fn write_sparsely(file: &File, contents: &[u8]) -> io::Result<()> {
+    const PIECE_BYTES: usize = 64 << 10;
+    static ZEROS: [u8; PIECE_BYTES] = [0; PIECE_BYTES];
+    for (number, piece) in contents.chunks(PIECE_BYTES).enumerate() {
+        if piece != &ZEROS[..piece.len()] {
+            std::os::unix::fs::FileExt::write_all_at(file, piece, (number * PIECE_BYTES) as u64)?;
+        }
+    }
+    file.set_len(contents.len() as u64)
+}

@@ -1,0 +1,214 @@
+//! One term as the primary, from the election to the fence.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use logclient::{Leader, Progress};
+use node::clock::BootTime;
+use node::postgres::Postgres;
+use node::{NodeConfig, State, Status};
+use pageclient::{PageClient, ReadAt};
+use pgformat::boot::Mode;
+use shim::Channel;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::directory::Directory;
+use crate::server::{Server, StartError};
+use crate::settings::Settings;
+use crate::throttle::Throttle;
+use crate::{metrics, pump};
+
+/// How long replies are held for a majority to come back, before clients are told that it is lost.
+const LAPSE_MAX: Duration = Duration::from_secs(5);
+
+/// After this another primary gets its turn, as it may reach a pageserver that this one cannot.
+const BOOT_STATE_WAIT_MAX: Duration = Duration::from_secs(10);
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct Supervisor {
+    config: NodeConfig,
+    postgres: Postgres,
+    pages: PageClient,
+    throttle: Throttle,
+    commit_thread: Handle,
+    status: watch::Sender<Status>,
+    /// Set when PostgreSQL has refused to start with what ALTER SYSTEM had stored.
+    distrust_stored_settings: bool,
+}
+
+/// What must be taken down, in order, however far the boot got.
+#[derive(Default)]
+struct Incarnation {
+    channel: Option<Arc<Channel>>,
+    server: Option<Server>,
+    has_served: bool,
+}
+
+impl Supervisor {
+    pub fn new(
+        config: NodeConfig,
+        commit_thread: Handle,
+        status: watch::Sender<Status>,
+    ) -> Result<Supervisor> {
+        crate::settings::check(&config.cluster.postgres.settings)?;
+        Directory::discard_leftovers(&config.dir);
+        let pages = PageClient::new(&config.cluster);
+        Ok(Supervisor {
+            postgres: Postgres::find()?,
+            throttle: Throttle::start(pages.clone()),
+            pages,
+            config,
+            commit_thread,
+            status,
+            distrust_stored_settings: false,
+        })
+    }
+
+    /// Waits to be elected, and leads until the term is over. Returns whether it served clients.
+    pub async fn lead_one_term(&mut self) -> Result<bool> {
+        let config = self.config.clone();
+        let campaign = self.commit_thread.spawn(async move { logclient::campaign(&config).await });
+        let leader = Arc::new(campaign.await??);
+        let term = leader.term();
+        tracing::info!("won term {term} at {}", leader.inherited().end);
+        metrics::TERMS.inc();
+
+        let mut incarnation = Incarnation::default();
+        let reason = tokio::select! {
+            Err(reason) = self.boot_and_serve(&leader, &mut incarnation) => reason,
+            reason = until_leadership_is_lost(leader.progress()) => reason,
+        };
+        tracing::warn!("term {term} is over: {reason:#}");
+
+        // A successor may commit as soon as the lease is given up, so the gate is shut first.
+        if let Some(channel) = &incarnation.channel {
+            channel.fence();
+        }
+        leader.resign().await;
+        let problem = (!incarnation.has_served).then(|| format!("could not boot: {reason:#}"));
+        self.status.send_replace(Status { state: State::Waiting, problem, ..Status::default() });
+        if let Some(server) = incarnation.server {
+            server.stop().await;
+        }
+        Ok(incarnation.has_served)
+    }
+
+    async fn boot_and_serve(
+        &mut self,
+        leader: &Arc<Leader>,
+        incarnation: &mut Incarnation,
+    ) -> Result<Infallible> {
+        let started = Instant::now();
+        let cluster = &self.config.cluster;
+        let inherited = leader.inherited();
+        let state = tokio::time::timeout(BOOT_STATE_WAIT_MAX, self.pages.boot_state(inherited.end))
+            .await
+            .map_err(|_| anyhow!("no pageserver has reached {}", inherited.end))??;
+        anyhow::ensure!(
+            state.log_end == inherited,
+            "a pageserver's log ends at {:?}, not {inherited:?}",
+            state.log_end
+        );
+        let boot = state.boot(Mode::Primary, crate::server::unix_seconds());
+        leader.append(boot.checkpoint);
+
+        let channel =
+            Arc::new(Channel::for_primary(boot.log_end.end, cluster.postgres.cache_bytes)?);
+        incarnation.channel = Some(channel.clone());
+        let pump = pump::run(
+            cluster.id,
+            boot.log_end,
+            channel.clone(),
+            leader.clone(),
+            self.throttle.clone(),
+        );
+        let pump = AbortOnDropHandle::new(self.commit_thread.spawn(pump));
+
+        let mut settings = Settings::for_primary(&cluster.postgres, &self.config.me()?.address)?;
+        settings.ignore_stored = std::mem::take(&mut self.distrust_stored_settings);
+        let problem = settings.ignore_stored.then(|| {
+            "PostgreSQL did not start with the settings from ALTER SYSTEM, and runs without them".to_owned()
+        });
+        let directory = Directory::write(&self.config.dir, boot.directory, &settings).await?;
+        // A page that the cache lacks is the same at every position since it was evicted. The upper
+        // limit keeps a deposed primary from being handed its successor's pages.
+        let (booted_at, progress) = (inherited.end, leader.progress());
+        let read_at = move |evicted_through: base::Lsn| {
+            let not_before = evicted_through.max(booted_at);
+            ReadAt { not_before, not_after: not_before.max(progress.borrow().commit) }
+        };
+        let server = Server::spawn(
+            &self.postgres,
+            directory,
+            &settings,
+            &channel,
+            self.pages.clone(),
+            read_at,
+        )?;
+        let server = incarnation.server.insert(server);
+        self.status.send_modify(|status| status.postmaster_pid = Some(server.pid()));
+
+        if let Err(error) = server.ready().await {
+            self.distrust_stored_settings =
+                matches!(error, StartError::Refused) && server.has_stored_settings();
+            return Err(error.into());
+        }
+        incarnation.has_served = true;
+        tracing::info!("leading, {:?} after the election", started.elapsed());
+        metrics::BOOT_SECONDS.set(started.elapsed().as_secs_f64());
+        let postmaster_pid = server.pid();
+        tokio::select! {
+            stopped = pump => stopped?.context("the log cannot be sent"),
+            reason = server.until_gone() => Err(reason),
+            never = self.report(leader, &channel, postmaster_pid, problem) => match never {},
+        }
+    }
+
+    async fn report(
+        &self,
+        leader: &Leader,
+        channel: &Channel,
+        postmaster_pid: u32,
+        problem: Option<String>,
+    ) -> Infallible {
+        loop {
+            let Progress { commit, lease_until, .. } = *leader.progress().borrow();
+            let no_lease = (lease_until < BootTime::now()).then(|| {
+                "replies are held because no majority of the safekeepers answers".to_owned()
+            });
+            self.status.send_replace(Status {
+                state: State::Leading,
+                term: Some(leader.term()),
+                commit: Some(commit),
+                postmaster_pid: Some(postmaster_pid),
+                problem: no_lease
+                    .or_else(|| self.throttle.complaint(commit))
+                    .or_else(|| problem.clone()),
+                ..Status::default()
+            });
+            let cache = channel.cache_use();
+            metrics::CACHE_BYTES.set(cache.bytes as i64);
+            metrics::CACHE_PINNED_BYTES.set(cache.pinned_bytes as i64);
+            tokio::time::sleep(WATCH_INTERVAL).await;
+        }
+    }
+}
+
+/// Polls, so that the commit thread does not have to wake this one with every acknowledgement.
+async fn until_leadership_is_lost(progress: watch::Receiver<Progress>) -> anyhow::Error {
+    loop {
+        let Progress { lease_until, deposed, .. } = *progress.borrow();
+        if deposed {
+            return anyhow!("another primary has been elected");
+        }
+        if BootTime::now().since(lease_until) > LAPSE_MAX {
+            return anyhow!("no majority of the safekeepers has answered for {LAPSE_MAX:?}");
+        }
+        tokio::time::sleep(WATCH_INTERVAL).await;
+    }
+}

@@ -1,0 +1,50 @@
+//! The supervisor of a stateless PostgreSQL.
+//!
+//! A primary waits until it wins a term, then runs one *incarnation*: a PostgreSQL that is booted
+//! from nothing at the log's end and thrown away when the term is over. Then it waits again.
+
+mod directory;
+mod incarnation;
+mod metrics;
+mod pages;
+mod pump;
+mod rows_at;
+mod server;
+mod settings;
+mod throttle;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use node::{NodeConfig, State, Status};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::watch;
+
+use incarnation::Supervisor;
+pub use rows_at::{RowsAt, rows_at};
+pub use settings::check as check_settings;
+
+/// A primary that could not boot lets the others try first.
+const PAUSE_AFTER_FAILED_BOOT: Duration = Duration::from_millis(500);
+
+pub async fn run(config: NodeConfig) -> Result<()> {
+    let (status, current) = watch::channel(Status { state: State::Waiting, ..Status::default() });
+    let mut supervisor = Supervisor::new(config.clone(), commit_thread()?, status)?;
+    node::admin::serve(&config, move || current.borrow().clone()).await?;
+    loop {
+        if !supervisor.lead_one_term().await? {
+            tokio::time::sleep(PAUSE_AFTER_FAILED_BOOT).await;
+        }
+    }
+}
+
+/// All that a commit waits for runs on one thread, so that it never queues behind page reads, and
+/// goes from the ring to the sockets and back to the gate without waking another.
+fn commit_thread() -> Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new()
+        .name("commit".into())
+        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(handle)
+}

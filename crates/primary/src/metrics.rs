@@ -1,0 +1,45 @@
+//! What a primary tells Prometheus.
+
+use std::sync::LazyLock;
+
+use prometheus::*;
+
+macro_rules! metric {
+    ($name:ident: $kind:ty = $register:ident($($argument:expr),*)) => {
+        pub static $name: LazyLock<$kind> =
+            LazyLock::new(|| $register!($($argument),*).expect("each metric has a name of its own"));
+    };
+}
+
+metric!(TERMS: IntCounter = register_int_counter("tidemark_primary_terms_total", "Elections won"));
+metric!(BOOT_SECONDS: Gauge = register_gauge(
+    "tidemark_primary_boot_seconds",
+    "From the last election won until PostgreSQL accepted connections"
+));
+metric!(LOG_BYTES: IntCounter = register_int_counter("tidemark_primary_log_bytes_total", "Log sent to the safekeepers"));
+metric!(UNCOMMITTED_BYTES: IntGauge = register_int_gauge(
+    "tidemark_primary_uncommitted_bytes",
+    "Log that is sent and not yet on a majority"
+));
+metric!(PAGESERVER_LAG_BYTES: IntGauge = register_int_gauge(
+    "tidemark_primary_pageserver_lag_bytes",
+    "Committed log that the pageservers had not applied at the last write"
+));
+metric!(THROTTLED_SECONDS: Counter = register_counter(
+    "tidemark_primary_throttled_seconds_total",
+    "Delay put on the log because the pageservers were behind"
+));
+metric!(CACHE_BYTES: IntGauge = register_int_gauge("tidemark_primary_cache_bytes", "Pages in the local cache"));
+metric!(CACHE_PINNED_BYTES: IntGauge = register_int_gauge(
+    "tidemark_primary_cache_pinned_bytes",
+    "Pages in the local cache that cannot be evicted, and may exceed its bound"
+));
+metric!(FETCHED_PAGES: IntCounter = register_int_counter(
+    "tidemark_primary_fetched_pages_total",
+    "Pages read from the pageservers"
+));
+metric!(FETCH_SECONDS: Histogram = register_histogram(
+    "tidemark_primary_fetch_seconds",
+    "Time for one request to the pageservers",
+    exponential_buckets(62.5e-6, 2.0, 18).expect("the buckets grow")
+));

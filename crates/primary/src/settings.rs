@@ -1,0 +1,140 @@
+//! PostgreSQL's settings: those that nobody may change, and the defaults for the rest.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use node::config::PostgresConfig;
+use shim::ShimDirectory;
+
+const PINNED: &[(&str, &str)] = &[
+    // What the log holds. One committed record that pageservers cannot read would stop them all.
+    ("wal_level", "replica"),
+    ("wal_compression", "lz4"),
+    ("wal_log_hints", "off"),
+    ("full_page_writes", "off"),
+    ("track_commit_timestamp", "off"),
+    // The local disk is a cache, and a crash ends the incarnation.
+    ("fsync", "off"),
+    ("wal_sync_method", "fdatasync"),
+    ("wal_recycle", "off"),
+    ("restart_after_crash", "off"),
+    ("zero_damaged_pages", "off"),
+    ("ignore_invalid_pages", "off"),
+    ("allow_in_place_tablespaces", "off"),
+    // Other ways out for the log, and ways in.
+    ("archive_mode", "off"),
+    ("max_wal_senders", "0"),
+    ("max_replication_slots", "0"),
+    ("max_logical_replication_workers", "0"),
+    ("synchronous_standby_names", ""),
+    // A killed PostgreSQL must leave nothing outside its directory.
+    ("dynamic_shared_memory_type", "mmap"),
+    ("shared_memory_type", "mmap"),
+    ("unix_socket_directories", ""),
+    ("hba_file", "/proc/self/cwd/pg_hba.conf"),
+];
+
+/// Pinned too, with values that depend on the node. The cluster's configuration may add libraries.
+const WAL_CONSISTENCY_CHECKING: &str = "wal_consistency_checking";
+const PRELOAD: &str = "shared_preload_libraries";
+const LISTEN_ADDRESSES: &str = "listen_addresses";
+const PORT: &str = "port";
+
+const DEFAULTS: &[(&str, &str)] = &[
+    ("max_connections", "1000"),
+    ("max_prepared_transactions", "200"),
+    ("max_worker_processes", "16"),
+    ("min_dynamic_shared_memory", "256MB"),
+    // A local checkpoint saves nothing, and only frees the local copy of the log.
+    ("max_wal_size", "4GB"),
+    ("checkpoint_timeout", "15min"),
+    ("log_checkpoints", "off"),
+    // A miss is a round trip, and several can be under way.
+    ("effective_io_concurrency", "16"),
+    ("maintenance_io_concurrency", "16"),
+    ("timezone", "UTC"),
+    ("log_timezone", "UTC"),
+    ("datestyle", "iso, mdy"),
+    ("default_text_search_config", "pg_catalog.english"),
+];
+
+const SHARED_BUFFERS_BYTES_MIN: u64 = 16 << 20;
+
+#[derive(Clone)]
+pub struct Settings {
+    pub pinned: Vec<(&'static str, String)>,
+    /// In order: a later line overrides an earlier one, and ALTER SYSTEM overrides all.
+    adjustable: Vec<(String, String)>,
+    /// Leave out what ALTER SYSTEM has stored.
+    pub ignore_stored: bool,
+}
+
+/// Refuses a cluster's configuration that names a pinned setting.
+pub fn check(settings: &BTreeMap<String, String>) -> Result<()> {
+    let pinned = PINNED.iter().map(|(name, _)| *name).chain([
+        WAL_CONSISTENCY_CHECKING,
+        LISTEN_ADDRESSES,
+        PORT,
+    ]);
+    for name in pinned {
+        anyhow::ensure!(
+            !settings.keys().any(|key| key.eq_ignore_ascii_case(name)),
+            "the PostgreSQL setting {name} cannot be changed, because Tidemark's safety rests on it"
+        );
+    }
+    Ok(())
+}
+
+impl Settings {
+    pub fn for_primary(config: &PostgresConfig, address: &str) -> Result<Settings> {
+        let (host, port) =
+            address.rsplit_once(':').with_context(|| format!("{address} has no port"))?;
+        let libraries = [Some(ShimDirectory::library()), config.settings.get(PRELOAD).cloned()];
+        let mut pinned: Vec<_> =
+            PINNED.iter().map(|&(name, value)| (name, value.to_owned())).collect();
+        pinned.extend([
+            (WAL_CONSISTENCY_CHECKING, pgformat::redo::IMAGE_LOGGED.to_owned()),
+            (PRELOAD, libraries.into_iter().flatten().collect::<Vec<_>>().join(",")),
+            (LISTEN_ADDRESSES, host.trim_matches(['[', ']']).to_owned()),
+            (PORT, port.to_owned()),
+        ]);
+
+        let mut settings = Settings { pinned, adjustable: Vec::new(), ignore_stored: false };
+        DEFAULTS.iter().for_each(|(name, value)| settings.set(name, value));
+        let memory_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
+        let shared_bytes = config.cache_bytes.min(memory_bytes / 8).max(SHARED_BUFFERS_BYTES_MIN);
+        settings.set("shared_buffers", format!("{}kB", shared_bytes >> 10));
+        config.settings.iter().for_each(|(name, value)| settings.set(name, value));
+        Ok(settings)
+    }
+
+    /// For a row store at an old position, in which `prepared_count` transactions are prepared.
+    pub fn for_standby(
+        config: &PostgresConfig,
+        address: &str,
+        prepared_count: usize,
+    ) -> Result<Settings> {
+        let mut settings = Settings::for_primary(config, address)?;
+        settings.ignore_stored = true;
+        settings.set("hot_standby", "on");
+        settings.set("max_prepared_transactions", prepared_count);
+        // It would warn, rightly, that it has nowhere to get more log from.
+        settings.set("log_min_messages", "error");
+        Ok(settings)
+    }
+
+    fn set(&mut self, name: &str, value: impl ToString) {
+        self.adjustable.push((name.to_owned(), value.to_string()));
+    }
+
+    pub fn files(&self) -> [(&'static str, String); 3] {
+        let line = |(name, value): &(String, String)| {
+            format!("{name} = '{}'\n", value.replace('\\', "\\\\").replace('\'', "''"))
+        };
+        [
+            ("postgresql.conf", self.adjustable.iter().map(line).collect()),
+            ("pg_hba.conf", "host all all all scram-sha-256\n".to_owned()),
+            ("pg_ident.conf", String::new()),
+        ]
+    }
+}

@@ -1,0 +1,95 @@
+//! Slows writers, smoothly, when they outrun the pageservers.
+//!
+//! A successor cannot boot, and an evicted page cannot be read, until a pageserver has caught up. So
+//! their lag is what a failover will cost. Pageservers that do not answer at all are not waited for.
+
+use std::time::Duration;
+
+use base::Lsn;
+use pageclient::PageClient;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::metrics;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// The price of a byte of log rises in a straight line between these two lags.
+const LAG_BYTES_FREE: u64 = 128 << 20;
+const LAG_BYTES_SLOWEST: u64 = 1024 << 20;
+const BYTES_PER_SECOND_SLOWEST: f64 = 8e6;
+
+/// Timers cannot keep a shorter delay, so small debts are let run up to this.
+const DEBT_UNCOLLECTED: Duration = Duration::from_millis(2);
+
+#[derive(Clone)]
+pub struct Throttle {
+    applied: watch::Receiver<Option<Lsn>>,
+    paid_at: Option<Instant>,
+}
+
+impl Throttle {
+    pub fn start(pages: PageClient) -> Throttle {
+        let (sender, applied) = watch::channel(None);
+        tokio::spawn(async move {
+            while sender
+                .send(timeout(ANSWER_WAIT_MAX, pages.applied()).await.ok().and_then(Result::ok))
+                .is_ok()
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+        });
+        Throttle { applied, paid_at: None }
+    }
+
+    pub fn charge(&mut self, bytes: usize, commit: Lsn) {
+        let lag_bytes = self.lag_bytes(commit);
+        metrics::PAGESERVER_LAG_BYTES.set(lag_bytes as i64);
+        self.paid_at = (lag_bytes > LAG_BYTES_FREE).then(|| {
+            let (now, delay) = (Instant::now(), delay(bytes, lag_bytes));
+            metrics::THROTTLED_SECONDS.inc_by(delay.as_secs_f64());
+            self.paid_at.map_or(now, |paid_at| paid_at.max(now)) + delay
+        });
+    }
+
+    pub async fn wait(&self) {
+        if let Some(paid_at) =
+            self.paid_at.filter(|&paid_at| paid_at > Instant::now() + DEBT_UNCOLLECTED)
+        {
+            sleep_until(paid_at).await;
+        }
+    }
+
+    /// Why writers are being slowed, if they are.
+    pub fn complaint(&self, commit: Lsn) -> Option<String> {
+        let lag_bytes = self.lag_bytes(commit);
+        (lag_bytes > LAG_BYTES_FREE).then(|| {
+            format!("writers are slowed because the pageservers are {} MB behind", lag_bytes >> 20)
+        })
+    }
+
+    fn lag_bytes(&self, commit: Lsn) -> u64 {
+        self.applied.borrow().map_or(0, |applied| commit.bytes_since(applied))
+    }
+}
+
+fn delay(bytes: usize, lag_bytes: u64) -> Duration {
+    let severity = lag_bytes.saturating_sub(LAG_BYTES_FREE) as f64
+        / (LAG_BYTES_SLOWEST - LAG_BYTES_FREE) as f64;
+    // One huge record has already been sent when it is charged, and must not stop all others for long.
+    Duration::from_secs_f64((severity.min(1.0) * bytes as f64 / BYTES_PER_SECOND_SLOWEST).min(1.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_delay_grows_with_the_lag_and_has_a_limit() {
+        let delay_ms = |lag_bytes| delay(800_000, lag_bytes).as_millis();
+        assert_eq!(delay_ms(LAG_BYTES_FREE), 0);
+        assert_eq!(delay_ms((LAG_BYTES_FREE + LAG_BYTES_SLOWEST) / 2), 50);
+        assert_eq!(delay_ms(u64::MAX), 100);
+    }
+}
