@@ -75,11 +75,13 @@ pub enum Answer {
     Checkpointed,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     /// Not here or not yet: ask again, and ask the other replica.
+    #[error("{0}")]
     Unavailable(String),
-    Error(Error),
+    #[error(transparent)]
+    Error(#[from] Error),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -91,10 +93,4 @@ pub enum Error {
     /// Waiting will not help. A client reports this only when every replica has said so.
     #[error("{0}")]
     Failed(String),
-}
-
-impl From<Error> for Refusal {
-    fn from(error: Error) -> Refusal {
-        Refusal::Error(error)
-    }
 }

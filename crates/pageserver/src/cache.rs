@@ -1,0 +1,155 @@
+//! Local disk as a bounded cache of the bucket: fetching, warming up, and eviction.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Weak};
+
+use base::Lsn;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use pageclient::Error;
+use pageclient::protocol::Refusal;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::layer::{Layer, LayerId, LayerReader};
+use crate::layer_map::LayerMap;
+use crate::manifest::Published;
+use crate::metrics::METRICS;
+use crate::shard::Shard;
+
+/// A layer is held in memory while it is fetched.
+const FETCHES_MAX: usize = 12;
+
+/// Warming up leaves some fetches to reads, and some disk to new layers.
+const WARMING_FETCHES_MAX: usize = 8;
+const WARM_PERCENT_OF_DISK: u64 = 75;
+
+pub struct Fetches {
+    permits: Semaphore,
+    /// Reads that miss the same layer take turns, so that only the first fetches it.
+    turns: Mutex<HashMap<LayerId, Weak<tokio::sync::Mutex<()>>>>,
+}
+
+impl Default for Fetches {
+    fn default() -> Fetches {
+        Fetches { permits: Semaphore::new(FETCHES_MAX), turns: Mutex::default() }
+    }
+}
+
+impl Fetches {
+    fn turn(&self, id: LayerId) -> Arc<tokio::sync::Mutex<()>> {
+        let mut turns = self.turns.lock();
+        turns.retain(|_, turn| turn.strong_count() > 0);
+        let turn = turns.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+        turns.insert(id, Arc::downgrade(&turn));
+        turn
+    }
+}
+
+/// Brings layers to local disk, where they stay for as long as the readers are held.
+pub async fn fetch_for_read(
+    shard: &Arc<Shard>,
+    layers: &[Arc<Layer>],
+) -> Result<Vec<Arc<LayerReader>>, Refusal> {
+    let map = shard.layers();
+    if layers.iter().any(|layer| map.is_own(layer.id) && !shard.disk.has(layer)) {
+        shard.rebuild("a layer that is not in the bucket yet is missing");
+        return Err(Refusal::Unavailable("it is rebuilding".into()));
+    }
+    // A layer that is in the map no more has been replaced since the read began.
+    let published = layers.iter().filter_map(|layer| map.published(layer));
+    let readers = try_join_all(published.map(|published| fetch(shard, published))).await?;
+    Ok(readers.into_iter().flatten().collect())
+}
+
+/// Fetches the layers that the newest pages need, as far as they fit.
+pub async fn warm_up(shard: &Arc<Shard>, map: &LayerMap) {
+    let current = map.current(&shard.view().lifetimes);
+    let budget = shard.config.cluster.pageserver.disk_bytes / 100 * WARM_PERCENT_OF_DISK;
+    let (here, mut absent): (Vec<_>, Vec<_>) =
+        map.layers().filter(|layer| current.contains(&layer.id)).partition(|it| shard.disk.has(it));
+    absent.sort_by_key(|layer| std::cmp::Reverse(layer.span.end));
+
+    let mut bytes: u64 = here.iter().map(|layer| layer.bytes).sum();
+    absent.retain(|layer| {
+        bytes += layer.bytes;
+        bytes <= budget
+    });
+    let wanted: Vec<_> = absent.into_iter().filter_map(|layer| map.published(layer)).collect();
+    let warm = |published| async move {
+        if let Err(refusal) = fetch(shard, published).await {
+            tracing::warn!("cannot warm up: {refusal}");
+        }
+    };
+    futures::stream::iter(wanted).for_each_concurrent(WARMING_FETCHES_MAX, warm).await;
+}
+
+async fn fetch(
+    shard: &Arc<Shard>,
+    published: Published,
+) -> Result<Option<Arc<LayerReader>>, Refusal> {
+    let turn = shard.fetches.turn(published.layer.id);
+    let _turn = turn.lock().await;
+    let _permit = shard.fetches.permits.acquire().await;
+    let bytes = match shard.disk.has(&published.layer) {
+        true => None,
+        false => Some(download(shard, &published).await?),
+    };
+    let keep = move |shard: &Shard| {
+        let layer = &published.layer;
+        if let Some(bytes) = bytes {
+            let path = shard.bucket.layer_path(&published);
+            anyhow::ensure!(layer.is_intact(&bytes), "{path} in the bucket is damaged");
+            shard.disk.store_fetched(layer, &bytes)?;
+            METRICS.fetches.inc();
+        }
+        // Should it be damaged, the read that follows finds out.
+        let reader = shard.disk.reader(layer).ok().flatten();
+        evict(shard);
+        Ok(reader)
+    };
+    shard.blocking(keep).await.map_err(|error| Error::Failed(format!("{error:#}")).into())
+}
+
+async fn download(shard: &Shard, published: &Published) -> Result<bytes::Bytes, Refusal> {
+    let path = shard.bucket.layer_path(published);
+    if let Some(bytes) = shard.bucket.get(&path).await {
+        return Ok(bytes);
+    }
+    match shard.bucket.manifest(shard.number).await {
+        Ok(latest) if !latest.manifest.layers.contains(published) => Err(Refusal::Unavailable(
+            format!("{path} was replaced; a newer manifest is on its way"),
+        )),
+        _ => Err(Error::Failed(format!("{path} is missing from the bucket")).into()),
+    }
+}
+
+/// Removes published layers until the disk is within its bound: first those that serve only old
+/// positions, and among equals the one unused for longest. What a restart needs stays.
+pub fn evict(shard: &Shard) {
+    let mut residents = shard.disk.residents();
+    let bytes: u64 = residents.iter().map(|resident| resident.layer.bytes).sum();
+    let mut excess = bytes.saturating_sub(shard.config.cluster.pageserver.disk_bytes);
+    if excess == 0 {
+        return;
+    }
+    let view = shard.view();
+    let current = view.layers.current(&view.lifetimes);
+    let for_restart: HashSet<_> =
+        view.layers.ledger_layers(Lsn::MAX).iter().map(|it| it.id).collect();
+    residents.retain(|resident| {
+        let id = resident.layer.id;
+        // One that is not in the map was either fetched, or is about to become an own layer.
+        let is_in_bucket = resident.was_fetched || view.layers.generation(id).is_some();
+        is_in_bucket && !resident.is_in_use && !for_restart.contains(&id)
+    });
+    residents.sort_by_key(|resident| (current.contains(&resident.layer.id), resident.used));
+    for resident in residents {
+        if excess == 0 {
+            break;
+        }
+        shard.disk.remove(&resident.layer);
+        METRICS.evictions.inc();
+        excess = excess.saturating_sub(resident.layer.bytes);
+    }
+}

@@ -1,0 +1,232 @@
+//! A replica's directory: the catalog, and whichever layers are here.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use base::ClusterId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use crate::layer::{Damage, Layer, LayerId, LayerReader, LayerWriter};
+use crate::layer_map::{Catalog, LayerMap};
+use crate::metrics::METRICS;
+use crate::sealed::{seal, unseal};
+
+/// An open layer costs a descriptor, and memory for its index.
+const OPEN_LAYERS_MAX: usize = 512;
+const OPEN_INDEX_BYTES_MAX: usize = 256 << 20;
+
+/// Whose directory this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub cluster: ClusterId,
+    pub shard: u32,
+    pub shards: u32,
+}
+
+pub struct Disk {
+    owner: Owner,
+    catalog_path: PathBuf,
+    layers_dir: PathBuf,
+    files: Mutex<HashMap<LayerId, LocalFile>>,
+}
+
+struct LocalFile {
+    layer: Arc<Layer>,
+    used: Instant,
+    was_fetched: bool,
+    reader: Option<Arc<LayerReader>>,
+}
+
+impl LocalFile {
+    fn is_in_use(&self) -> bool {
+        self.reader.as_ref().is_some_and(|reader| Arc::strong_count(reader) > 1)
+    }
+}
+
+/// What eviction goes by.
+pub struct Residence {
+    pub layer: Arc<Layer>,
+    pub used: Instant,
+    pub was_fetched: bool,
+    pub is_in_use: bool,
+}
+
+impl Disk {
+    pub fn open(dir: &Path, owner: Owner) -> Result<Disk> {
+        let layers_dir = dir.join("layers");
+        fs::create_dir_all(&layers_dir)
+            .with_context(|| format!("cannot create {}", layers_dir.display()))?;
+        Ok(Disk { owner, catalog_path: dir.join("catalog"), layers_dir, files: Mutex::default() })
+    }
+
+    /// `None` if there is no usable catalog: everything here can be rebuilt, so damage is no error.
+    pub fn load_catalog(&self) -> Result<Option<Catalog>> {
+        let path = self.catalog_path.display();
+        let bytes = match fs::read(&self.catalog_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.map_err(anyhow::Error::from),
+        };
+        match bytes.and_then(|bytes| unseal::<(Owner, Catalog)>(&bytes)) {
+            Ok((owner, catalog)) => {
+                ensure!(
+                    owner == self.owner,
+                    "{path} belongs to {owner:?}, not {:?}; check the configuration, or empty the directory",
+                    self.owner
+                );
+                Ok(Some(catalog))
+            }
+            Err(error) => {
+                tracing::warn!("cannot use {path}, so rebuilding from the bucket: {error:#}");
+                Ok(None)
+            }
+        }
+    }
+
+    /// The files of the catalog's own layers are durable once this returns.
+    pub fn save_catalog(&self, catalog: &Catalog) -> io::Result<()> {
+        File::open(&self.layers_dir)?.sync_all()?;
+        self.write(&self.catalog_path, &seal(&(self.owner, catalog)))?;
+        self.catalog_path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+    }
+
+    /// Notes which of the map's layers are here, and deletes every other file.
+    pub fn take_stock(&self, map: &LayerMap) -> io::Result<()> {
+        let known: HashMap<_, _> = map.layers().map(|layer| (self.path(layer), layer)).collect();
+        for entry in fs::read_dir(&self.layers_dir)? {
+            let entry = entry?;
+            match known.get(&entry.path()) {
+                Some(layer) if entry.metadata()?.len() == layer.bytes => self.admit(layer),
+                _ => fs::remove_file(entry.path())?,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn create_layer(&self) -> io::Result<LayerWriter> {
+        LayerWriter::create(&self.layers_dir)
+    }
+
+    /// Notes that a layer's file is here.
+    pub fn admit(&self, layer: &Arc<Layer>) {
+        self.insert(layer, false);
+    }
+
+    fn insert(&self, layer: &Arc<Layer>, was_fetched: bool) {
+        let file =
+            LocalFile { layer: layer.clone(), used: Instant::now(), was_fetched, reader: None };
+        let mut files = self.files.lock();
+        files.insert(layer.id, file);
+        measure(&files);
+    }
+
+    pub fn store_fetched(&self, layer: &Arc<Layer>, bytes: &[u8]) -> io::Result<()> {
+        self.write(&self.path(layer), bytes)?;
+        self.insert(layer, true);
+        Ok(())
+    }
+
+    pub fn has(&self, layer: &Layer) -> bool {
+        self.files.lock().contains_key(&layer.id)
+    }
+
+    pub fn residents(&self) -> Vec<Residence> {
+        let residence = |file: &LocalFile| Residence {
+            layer: file.layer.clone(),
+            used: file.used,
+            was_fetched: file.was_fetched,
+            is_in_use: file.is_in_use(),
+        };
+        self.files.lock().values().map(residence).collect()
+    }
+
+    /// `None` if the layer is not here.
+    pub fn reader(&self, layer: &Arc<Layer>) -> Result<Option<Arc<LayerReader>>, Damage> {
+        {
+            let mut files = self.files.lock();
+            let Some(file) = files.get_mut(&layer.id) else { return Ok(None) };
+            file.used = Instant::now();
+            if file.reader.is_some() {
+                return Ok(file.reader.clone());
+            }
+        }
+        let file = match File::open(self.path(layer)) {
+            Err(_) if !self.has(layer) => return Ok(None),
+            file => file.map_err(|error| Damage::new(layer, error))?,
+        };
+        let reader = Arc::new(LayerReader::open(layer, file)?);
+        let mut files = self.files.lock();
+        if let Some(file) = files.get_mut(&layer.id) {
+            file.reader = Some(reader.clone());
+        }
+        close_idle(&mut files);
+        Ok(Some(reader))
+    }
+
+    pub fn read_whole(&self, layer: &Arc<Layer>) -> Result<Vec<u8>, Damage> {
+        let bytes = fs::read(self.path(layer)).map_err(|error| Damage::new(layer, error))?;
+        if layer.is_intact(&bytes) {
+            Ok(bytes)
+        } else {
+            Err(Damage::new(layer, "its checksum is wrong"))
+        }
+    }
+
+    /// Reads under way are not disturbed: they have the file open.
+    pub fn remove(&self, layer: &Layer) {
+        let removed = {
+            let mut files = self.files.lock();
+            let removed = files.remove(&layer.id);
+            measure(&files);
+            removed
+        };
+        if removed.is_some()
+            && let Err(error) = fs::remove_file(self.path(layer))
+        {
+            tracing::warn!("cannot delete {}: {error}", self.path(layer).display());
+        }
+    }
+
+    fn path(&self, layer: &Layer) -> PathBuf {
+        self.layers_dir.join(layer.file_name())
+    }
+
+    fn write(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let mut file = NamedTempFile::new_in(&self.layers_dir)?;
+        file.write_all(bytes)?;
+        persist(file, path)
+    }
+}
+
+/// Gives a file its name once its contents are on disk.
+pub fn persist(file: NamedTempFile, path: &Path) -> io::Result<()> {
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
+}
+
+fn close_idle(files: &mut HashMap<LayerId, LocalFile>) {
+    let mut open: Vec<_> = files.values_mut().filter(|file| file.reader.is_some()).collect();
+    open.sort_unstable_by_key(|file| std::cmp::Reverse(file.used));
+    let mut kept_bytes = 0;
+    for (kept, file) in open.into_iter().enumerate() {
+        let bytes = file.reader.as_ref().map_or(0, |reader| reader.memory_bytes());
+        let fits = kept < OPEN_LAYERS_MAX && kept_bytes + bytes <= OPEN_INDEX_BYTES_MAX;
+        if fits || file.is_in_use() {
+            kept_bytes += bytes;
+        } else {
+            file.reader = None;
+        }
+    }
+    METRICS.index_bytes.set(kept_bytes as i64);
+}
+
+fn measure(files: &HashMap<LayerId, LocalFile>) {
+    METRICS.disk_bytes.set(files.values().map(|file| file.layer.bytes as i64).sum());
+}

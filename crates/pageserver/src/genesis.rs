@@ -1,0 +1,48 @@
+//! A shard's first layers, from the database as it was created.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Result, ensure};
+use node::ClusterConfig;
+use pageclient::{PAGE_BYTES, Stripe};
+use pgformat::genesis::Genesis;
+
+use crate::disk::Disk;
+use crate::layer::{Entry, EntryKind, Key, Layer, LayerKind, Span};
+use crate::ledger::Ledger;
+use crate::relations::{RelationChange, Relations};
+
+pub fn write_layers(
+    encoded: &[u8],
+    cluster: &ClusterConfig,
+    shard: u32,
+    disk: &Disk,
+) -> Result<Vec<Arc<Layer>>> {
+    let genesis = Genesis::decode(encoded)?;
+    ensure!(
+        genesis.cluster_id() == cluster.id,
+        "the bucket belongs to cluster {}, not {}; check the configuration",
+        genesis.cluster_id(),
+        cluster.id
+    );
+    let log_end = genesis.log_end();
+    let span = Span { start: log_end.end, end: log_end.end, ended_by: SystemTime::now() };
+
+    let mut forks: Vec<_> = genesis.relations().collect();
+    forks.sort_by_key(|(fork, _)| *fork);
+    let mut relations = Relations::default();
+    let mut images = disk.create_layer()?;
+    for (fork, contents) in forks {
+        let blocks = (contents.len() / PAGE_BYTES).try_into()?;
+        relations.apply(&RelationChange::Extend { fork, blocks }, span.end);
+        for (block, bytes) in (0..).zip(contents.chunks_exact(PAGE_BYTES)) {
+            let key = Key { page: fork.page(block), lsn: span.end };
+            if Stripe::of(key.page).shard(cluster.shards) == shard {
+                images.add(Entry { key, kind: EntryKind::Page, bytes })?;
+            }
+        }
+    }
+    let ledger = Ledger { log_end, state: genesis.state(), relations };
+    Ok(vec![Arc::new(images.finish(LayerKind::Images, span)?), ledger.write_snapshot(disk, span)?])
+}

@@ -1,0 +1,130 @@
+//! From the committed log to change layers, in three threads that each may be one step behind:
+//!
+//! ```text
+//! apply ──▶ fold ──▶ flush
+//! ```
+//!
+//! *Apply* files each record's changes in the memory table, and only then shows its position to
+//! readers. *Fold* keeps the redo chains of hot pages short. *Flush* writes full tables as layers.
+//! None of them waits for the bucket, unless unpublished layers have filled the disk.
+
+mod apply;
+mod flush;
+mod fold;
+
+use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
+use std::time::Duration;
+
+use anyhow::Result;
+use base::Lsn;
+use logclient::{Chunk, LogReader};
+use parking_lot::Mutex;
+use pgformat::boot::BootState;
+use tokio::sync::mpsc;
+
+use crate::ledger::Ledger;
+use crate::metrics::METRICS;
+use crate::shard::Shard;
+
+const CHUNKS_QUEUED_MAX: usize = 4;
+const FOLD_BATCHES_QUEUED_MAX: usize = 4096;
+
+/// Besides the one that is being filled.
+const FULL_TABLES_MAX: usize = 2;
+
+/// A table that does not fill is flushed after this long, or a quarter of the retention.
+const TABLE_AGE_MAX: Duration = Duration::from_secs(30);
+const TABLE_AGE_MIN: Duration = Duration::from_secs(1);
+
+enum Input {
+    Log(Chunk),
+    Flush,
+}
+
+/// The threads end when this is dropped or the shard closes.
+pub struct Ingest {
+    shard: Arc<Shard>,
+    inputs: mpsc::Sender<Input>,
+    ledger: Arc<Mutex<Ledger>>,
+}
+
+impl Ingest {
+    /// Goes on from the ledger's position. The future ends only if a layer cannot be written.
+    pub fn start(
+        shard: &Arc<Shard>,
+        ledger: Ledger,
+    ) -> (Ingest, impl Future<Output = Result<()>> + use<>) {
+        shard.advance(ledger.position(), &ledger.relations.lifetimes);
+        shard
+            .health
+            .update(|status| (status.consumed, status.term) = (Some(ledger.position()), None));
+        let ledger = Arc::new(Mutex::new(ledger));
+        let (inputs, to_apply) = mpsc::channel(CHUNKS_QUEUED_MAX);
+        let (fold_jobs, to_fold) = sync_channel(FOLD_BATCHES_QUEUED_MAX);
+        let (flush_jobs, to_flush) = sync_channel(FULL_TABLES_MAX);
+        let (take_room, free_room) = sync_channel(FULL_TABLES_MAX);
+
+        let applier = apply::Applier::new(shard.clone(), ledger.clone(), fold_jobs, take_room);
+        shard.work.spawn_blocking(move || applier.run(to_apply));
+        let folded = shard.clone();
+        shard.work.spawn_blocking(move || fold::run(&folded, to_fold, flush_jobs));
+        let flushed = shard.clone();
+        let flusher = shard.work.spawn_blocking(move || flush::run(&flushed, to_flush, free_room));
+
+        let failure = async {
+            flusher.await??;
+            std::future::pending().await
+        };
+        (Ingest { shard: shard.clone(), inputs, ledger }, failure)
+    }
+
+    /// Feeds the log to the threads. Ends only if the safekeepers no longer have what is needed.
+    pub async fn follow_log(&self) {
+        let mut log = LogReader::new(&self.shard.config, self.shard.applied());
+        loop {
+            match log.next().await {
+                Ok(chunk) => {
+                    METRICS.lag_bytes.set(chunk.commit.bytes_since(self.shard.applied()) as i64);
+                    self.shard
+                        .health
+                        .update(|status| status.commit = status.commit.max(Some(chunk.commit)));
+                    if self.inputs.send(Input::Log(chunk)).await.is_err() {
+                        // Ingest has stopped and said why. What was applied is still served.
+                        std::future::pending::<()>().await;
+                    }
+                }
+                Err(trimmed) => return self.shard.rebuild(&trimmed.to_string()),
+            }
+        }
+    }
+
+    /// Flushes now and then, so that a quiet database reaches the bucket too. While earlier layers
+    /// wait to be published it does not, so a backlog makes layers larger rather than more.
+    pub async fn flush_by_age(&self) {
+        let age = (self.shard.config.cluster.retention / 4).clamp(TABLE_AGE_MIN, TABLE_AGE_MAX);
+        loop {
+            let flushed = self.shard.layers().position();
+            tokio::time::sleep(age).await;
+            self.shard.until_layers(|layers| layers.own_changes().next().is_none()).await;
+            if self.shard.layers().position() == flushed {
+                self.flush(self.shard.applied()).await;
+            }
+        }
+    }
+
+    /// Returns once layers reach `position`.
+    pub async fn flush(&self, position: Lsn) {
+        self.shard.until_applied(position).await;
+        if self.shard.layers().position() < position {
+            let _ = self.inputs.send(Input::Flush).await;
+            self.shard.until_layers(|layers| layers.position() >= position).await;
+        }
+    }
+
+    /// The boot state at the newest position, if that is not past `at`. Blocks.
+    pub fn newest_boot_state(&self, at: Lsn) -> Option<BootState> {
+        let ledger = self.ledger.lock();
+        (ledger.position() <= at).then(|| ledger.boot_state())
+    }
+}

@@ -1,0 +1,129 @@
+//! Reads a layer's local file, checking every byte.
+
+use std::fs::File;
+use std::ops::ControlFlow;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use super::*;
+use crate::sealed::unseal;
+
+/// The local file cannot be trusted. A disk that fails a read counts the same as one that lies.
+#[derive(Debug, thiserror::Error)]
+#[error("layer {} is damaged: {problem}", layer.file_name())]
+pub struct Damage {
+    pub layer: Arc<Layer>,
+    pub problem: String,
+}
+
+impl Damage {
+    pub fn new(layer: &Arc<Layer>, problem: impl ToString) -> Damage {
+        Damage { layer: layer.clone(), problem: problem.to_string() }
+    }
+}
+
+pub struct LayerReader {
+    layer: Arc<Layer>,
+    file: File,
+    index: Index,
+}
+
+impl LayerReader {
+    pub fn open(layer: &Arc<Layer>, file: File) -> Result<LayerReader, Damage> {
+        let mut reader = LayerReader { layer: layer.clone(), file, index: Index::default() };
+        reader.index = unseal(&reader.read(layer.index)?).map_err(|error| reader.damage(error))?;
+        Ok(reader)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.index.blocks[..]) + size_of_val(&self.index.notes[..])
+    }
+
+    pub fn notes(&self) -> &[Note] {
+        &self.index.notes
+    }
+
+    pub fn read_note(&self, note: &Note) -> Result<Vec<u8>, Damage> {
+        self.decompress(note.extent)
+    }
+
+    fn decompress(&self, extent: Extent) -> Result<Vec<u8>, Damage> {
+        lz4_flex::decompress_size_prepended(&self.read(extent)?).map_err(|error| self.damage(error))
+    }
+
+    fn read(&self, extent: Extent) -> Result<Vec<u8>, Damage> {
+        let mut bytes = vec![0; extent.bytes as usize];
+        self.file.read_exact_at(&mut bytes, extent.offset).map_err(|error| self.damage(error))?;
+        if crc32c::crc32c(&bytes) != extent.checksum {
+            return Err(self.damage(format!("the checksum at offset {} is wrong", extent.offset)));
+        }
+        Ok(bytes)
+    }
+
+    fn damage(&self, problem: impl ToString) -> Damage {
+        Damage::new(&self.layer, problem)
+    }
+}
+
+/// A reader that keeps the block it read last, which neighbouring pages often share.
+pub struct Cursor {
+    reader: Arc<LayerReader>,
+    loaded: Option<usize>,
+    block: Vec<u8>,
+    /// Where each entry of the loaded block begins.
+    offsets: Vec<usize>,
+}
+
+impl Cursor {
+    pub fn new(reader: Arc<LayerReader>) -> Cursor {
+        Cursor { reader, loaded: None, block: Vec::new(), offsets: Vec::new() }
+    }
+
+    /// Visits the entries of `newest.page`, from `newest.lsn` back in time.
+    pub fn walk_back(
+        &mut self,
+        newest: Key,
+        mut visit: impl FnMut(Entry) -> ControlFlow<()>,
+    ) -> Result<(), Damage> {
+        let blocks = self.reader.index.blocks.partition_point(|(first, _)| *first <= newest);
+        for number in (0..blocks).rev() {
+            self.load(number)?;
+            let older = self.offsets.partition_point(|&at| self.entry_at(at).key <= newest);
+            for &at in self.offsets[..older].iter().rev() {
+                let entry = self.entry_at(at);
+                if entry.key.page != newest.page || visit(entry).is_break() {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the block current, and says whether there is one of that number.
+    pub(super) fn load(&mut self, number: usize) -> Result<bool, Damage> {
+        let Some(&(_, extent)) = self.reader.index.blocks.get(number) else { return Ok(false) };
+        if self.loaded != Some(number) {
+            self.loaded = None;
+            self.block = self.reader.decompress(extent)?;
+            self.offsets.clear();
+            let mut at = 0;
+            while at < self.block.len() {
+                let entry = Entry::decode(&self.block[at..]);
+                let entry = entry.ok_or_else(|| self.reader.damage("an entry is malformed"))?;
+                self.offsets.push(at);
+                at += entry.encoded_bytes();
+            }
+            self.loaded = Some(number);
+        }
+        Ok(true)
+    }
+
+    /// An entry of the current block.
+    pub(super) fn entry(&self, number: usize) -> Option<Entry<'_>> {
+        self.offsets.get(number).map(|&at| self.entry_at(at))
+    }
+
+    fn entry_at(&self, offset: usize) -> Entry<'_> {
+        Entry::decode(&self.block[offset..]).expect("it was decoded when its block was loaded")
+    }
+}

@@ -1,0 +1,85 @@
+//! The ledger is everything at one position that is not a page. The journal is how it moves on.
+//!
+//! The journal has an entry for every record, most of them three bytes long. So the ledger at any
+//! position is a snapshot and the journal since, and knows exactly where the log ends there.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use base::Lsn;
+use pgformat::boot::BootState;
+use pgformat::state::{ClusterState, StateChange};
+use pgformat::wal::{self, LogEnd};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::Disk;
+use crate::layer::{Layer, LayerKind, Span};
+use crate::relations::{RelationChange, Relations};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ledger {
+    pub log_end: LogEnd,
+    pub state: ClusterState,
+    pub relations: Relations,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct JournalEntry {
+    /// From the end of the record before to the end of this one.
+    pub log_bytes: u64,
+    pub state: Option<StateChange>,
+    pub relations: Vec<RelationChange>,
+}
+
+impl JournalEntry {
+    pub fn append_to(&self, journal: &mut Vec<u8>) {
+        postcard::to_io(self, journal).expect("journal entries are plain data");
+    }
+}
+
+impl Ledger {
+    pub fn position(&self) -> Lsn {
+        self.log_end.end
+    }
+
+    /// Applies the records up to `at` from a piece of the journal that begins at `start`.
+    /// Pieces may overlap, so records that were applied before are passed over.
+    pub fn replay(&mut self, start: Lsn, mut journal: &[u8], at: Lsn) -> Result<()> {
+        ensure!(
+            start <= self.position(),
+            "the journal from {} to {start} is missing",
+            self.position()
+        );
+        let mut end = start;
+        while !journal.is_empty() {
+            let entry: JournalEntry;
+            (entry, journal) = postcard::take_from_bytes(journal)?;
+            let last_record = wal::next_record_start(end);
+            end = end + entry.log_bytes;
+            if end > at {
+                break;
+            }
+            if end > self.position() {
+                entry.state.iter().for_each(|change| self.state.apply(change));
+                entry.relations.iter().for_each(|change| self.relations.apply(change, end));
+                self.log_end = LogEnd { end, last_record };
+            }
+        }
+        Ok(())
+    }
+
+    pub fn write_snapshot(&self, disk: &Disk, span: Span) -> Result<Arc<Layer>> {
+        assert_eq!(self.position(), span.end, "a snapshot is of the end of a record");
+        let mut writer = disk.create_layer()?;
+        writer.add_note(span.end, span.end, &postcard::to_stdvec(self)?)?;
+        Ok(Arc::new(writer.finish(LayerKind::Snapshot, span)?))
+    }
+
+    pub fn boot_state(&self) -> BootState {
+        BootState {
+            log_end: self.log_end,
+            relations: self.relations.list(),
+            state: self.state.clone(),
+        }
+    }
+}

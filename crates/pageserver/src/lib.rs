@@ -1,0 +1,62 @@
+//! A pageserver: one replica of one shard. It follows the committed log, serves any page at any
+//! retained position, and puts its layers and the log in the bucket.
+//!
+//! The README beside this crate has the map, and argues why the answers are right.
+
+pub mod archive;
+mod cache;
+mod disk;
+mod genesis;
+mod health;
+mod imaging;
+mod ingest;
+mod layer;
+mod layer_map;
+mod ledger;
+mod manifest;
+mod memtable;
+mod metrics;
+mod read;
+mod relations;
+mod remote;
+mod replica;
+mod retention;
+mod sealed;
+mod service;
+mod shard;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use node::NodeConfig;
+use pageclient::protocol::PROTOCOL;
+
+use health::Health;
+use remote::Bucket;
+use replica::{Serving, Source};
+
+/// Between two rebuilds, should the first not have helped.
+const REBUILD_PAUSE: Duration = Duration::from_millis(500);
+
+pub async fn run(config: NodeConfig) -> Result<()> {
+    let me = config.me()?;
+    let health = Arc::new(Health::new());
+    let bucket = Bucket::new(node::bucket::open(&config.cluster.store)?, me.shard, health.clone());
+    // Listening first keeps a second process for this node away from its directory.
+    let listener = node::config::listen(&me.address).await?;
+    let reported = health.clone();
+    node::admin::serve(&config, move || reported.status()).await?;
+
+    let serving = Serving::default();
+    let served = serving.subscribe();
+    let converse = move |sender, receiver| service::converse(served.clone(), sender, receiver);
+    tokio::spawn(wire::serve(listener, config.cluster.credentials(), PROTOCOL, converse));
+
+    let mut source = Source::Disk;
+    loop {
+        replica::live(&config, &bucket, &health, &serving, source).await?;
+        source = Source::Bucket;
+        tokio::time::sleep(REBUILD_PAUSE).await;
+    }
+}

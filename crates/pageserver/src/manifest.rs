@@ -1,0 +1,42 @@
+//! The manifest: what the bucket holds of one shard, and who may add to it.
+
+use std::sync::Arc;
+
+use base::Lsn;
+use serde::{Deserialize, Serialize};
+
+use crate::layer::{Layer, LayerKind};
+
+/// One replica's turn as its shard's uploader. A greater generation fences every lesser one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u64);
+
+/// Its layers alone answer any read from its first snapshot to `position`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Counts the writes, so that no two have the same bytes and so the same entity tag.
+    pub revision: u64,
+    pub generation: Generation,
+    pub uploader: String,
+    /// How many shards the stripes were spread over.
+    pub shards: u32,
+    /// For shard 0, the archived log reaches this far too.
+    pub position: Lsn,
+    /// Empty until the first uploader has published the cluster's genesis.
+    pub layers: Vec<Published>,
+}
+
+impl Manifest {
+    /// The oldest readable position.
+    pub fn oldest(&self) -> Lsn {
+        let snapshots = self.layers.iter().filter(|it| it.layer.kind == LayerKind::Snapshot);
+        snapshots.map(|it| it.layer.span.end).min().unwrap_or(Lsn::ZERO)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Published {
+    /// Of the uploader that put it in the bucket. It is part of the object's name.
+    pub generation: Generation,
+    pub layer: Arc<Layer>,
+}

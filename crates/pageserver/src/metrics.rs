@@ -1,0 +1,89 @@
+//! A metric for every bound, and for the work that is done.
+
+use std::sync::LazyLock;
+
+use prometheus::core::Collector;
+use prometheus::{Histogram, HistogramOpts, IntCounter, IntGauge, IntGaugeVec, Opts};
+
+pub struct Metrics {
+    pub ingested_bytes: IntCounter,
+    pub lag_bytes: IntGauge,
+    pub table_bytes: IntGauge,
+    pub ledger_bytes: IntGauge,
+    pub folds: IntCounter,
+    pub folds_skipped: IntCounter,
+    pub folds_queued: IntGauge,
+
+    pub requests_in_flight: IntGauge,
+    pub read_seconds: Histogram,
+    pub chain_length: Histogram,
+
+    pub layers: IntGaugeVec,
+    pub index_bytes: IntGauge,
+    pub disk_bytes: IntGauge,
+    pub unpublished_bytes: IntGauge,
+    pub imaged_stripes: IntCounter,
+    pub evictions: IntCounter,
+    pub fetches: IntCounter,
+    pub damaged_layers: IntCounter,
+    pub rebuilds: IntCounter,
+
+    pub generation: IntGauge,
+    pub oldest_position: IntGauge,
+    pub uploaded_bytes: IntCounter,
+    pub deleted_objects: IntCounter,
+    pub store_errors: IntCounter,
+}
+
+pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
+    ingested_bytes: counter("ingested_bytes_total", "Log applied"),
+    lag_bytes: gauge("lag_bytes", "Committed log not yet applied"),
+    table_bytes: gauge("table_bytes", "Changes in memory tables"),
+    ledger_bytes: gauge("ledger_bytes", "Commit status and multixacts in memory"),
+    folds: counter("folds_total", "Redo chains that were cut short with a whole page"),
+    folds_skipped: counter("folds_skipped_total", "Redo chains left long for want of a layer"),
+    folds_queued: gauge("folds_queued", "Pages waiting to be folded"),
+
+    requests_in_flight: gauge("requests_in_flight", "Requests being answered"),
+    read_seconds: histogram("read_seconds", "Time to answer a request for pages", 16e-6, 20),
+    chain_length: histogram("chain_length", "Versions that a served page was made from", 1.0, 16),
+
+    layers: register(IntGaugeVec::new(options("layers", "Layers retained"), &["kind"])),
+    index_bytes: gauge("index_bytes", "Indexes of open layers in memory"),
+    disk_bytes: gauge("disk_bytes", "Layers on local disk"),
+    unpublished_bytes: gauge("unpublished_bytes", "Layers that cannot be evicted yet"),
+    imaged_stripes: counter("imaged_stripes_total", "Stripe images made"),
+    evictions: counter("evictions_total", "Layers removed from local disk to make room"),
+    fetches: counter("fetches_total", "Layers fetched from the bucket"),
+    damaged_layers: counter("damaged_layers_total", "Local layers found damaged"),
+    rebuilds: counter("rebuilds_total", "Fresh starts from the bucket"),
+
+    generation: gauge("generation", "This replica's generation as the uploader, or 0"),
+    oldest_position: gauge("oldest_position", "The oldest readable position"),
+    uploaded_bytes: counter("uploaded_bytes_total", "Layers and log put in the bucket"),
+    deleted_objects: counter("deleted_objects_total", "Objects deleted from the bucket"),
+    store_errors: counter("store_errors_total", "Requests to the object store that failed"),
+});
+
+fn options(name: &str, help: &str) -> Opts {
+    Opts::new(format!("tidemark_pageserver_{name}"), help)
+}
+
+fn counter(name: &str, help: &str) -> IntCounter {
+    register(IntCounter::with_opts(options(name, help)))
+}
+
+fn gauge(name: &str, help: &str) -> IntGauge {
+    register(IntGauge::with_opts(options(name, help)))
+}
+
+fn histogram(name: &str, help: &str, first_bucket: f64, buckets: i32) -> Histogram {
+    let buckets = (0..buckets).map(|doublings| first_bucket * 2f64.powi(doublings)).collect();
+    register(Histogram::with_opts(HistogramOpts::from(options(name, help)).buckets(buckets)))
+}
+
+fn register<M: Collector + Clone + 'static>(metric: prometheus::Result<M>) -> M {
+    let metric = metric.expect("the metric's name is valid");
+    prometheus::register(Box::new(metric.clone())).expect("each metric is registered once");
+    metric
+}

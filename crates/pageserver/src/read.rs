@@ -1,0 +1,222 @@
+//! Answers from what is in memory and on local disk: a page, or the ledger, at a position.
+//!
+//! Nothing here waits for the bucket. A read that lacks layers names them, and
+//! [`crate::shard::Shard::read`] fetches them and tries again.
+
+use std::collections::hash_map::Entry as Slot;
+use std::io;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow};
+use base::Lsn;
+use pageclient::{PAGE_BYTES, Stripe};
+use pgformat::redo;
+use pgformat::relation::PageId;
+use rustc_hash::FxHashMap;
+
+use crate::disk::Disk;
+use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader};
+use crate::layer_map::{LayerMap, StripeLayers};
+use crate::ledger::Ledger;
+use crate::memtable::MemTable;
+use crate::relations::{Lifetimes, Origin};
+
+pub type Page = [u8; PAGE_BYTES];
+
+/// One consistent sight of a shard. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct View {
+    /// Everything up to here is in the tables and layers.
+    pub applied: Lsn,
+    /// Newest first, each beginning where the next ends.
+    pub tables: Arc<[Arc<MemTable>]>,
+    pub layers: Arc<LayerMap>,
+    pub lifetimes: Lifetimes,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("{} layers are not on local disk", .0.len())]
+    Absent(Vec<Arc<Layer>>),
+    #[error(transparent)]
+    Damaged(#[from] Damage),
+    #[error(transparent)]
+    Refused(#[from] pageclient::Error),
+    #[error("{0:#}")]
+    Failed(#[from] anyhow::Error),
+}
+
+impl From<io::Error> for ReadError {
+    fn from(error: io::Error) -> ReadError {
+        ReadError::Failed(error.into())
+    }
+}
+
+pub struct Reader<'a> {
+    pub view: &'a View,
+    disk: &'a Disk,
+    cursors: FxHashMap<LayerId, Cursor>,
+    chain: Chain,
+}
+
+/// A page's versions from the one that is wanted back to one that needs no earlier.
+#[derive(Default)]
+struct Chain {
+    links: Vec<(Lsn, EntryKind, Range<usize>)>,
+    bytes: Vec<u8>,
+    is_whole: bool,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(view: &'a View, disk: &'a Disk) -> Reader<'a> {
+        Reader { view, disk, cursors: FxHashMap::default(), chain: Chain::default() }
+    }
+
+    /// Makes the page as it was at `at`, and returns how many versions that took.
+    pub fn page(&mut self, page: PageId, at: Lsn, out: &mut Page) -> Result<usize, ReadError> {
+        self.require_readable(at)?;
+        if !self.view.lifetimes.exists(page.relation.file, at) {
+            return Err(pageclient::Error::NoSuchRelation { relation: page.relation, at }.into());
+        }
+        self.chain.clear();
+        let mut next = Some(Key { page, lsn: at });
+        while let Some(key) = next {
+            let Some(origin) = self.view.lifetimes.origin(key.page, key.lsn) else { break };
+            next = self.gather(key, origin)?;
+        }
+        self.chain.redo(page, out)?;
+        Ok(self.chain.links.len())
+    }
+
+    /// Adds one page's versions to the chain. If they lead back to a copy, returns its source.
+    fn gather(&mut self, wanted: Key, origin: Origin) -> Result<Option<Key>, ReadError> {
+        let (view, Key { page, lsn: at }) = (self.view, wanted);
+        let no_layers = StripeLayers::default();
+        let layers = view.layers.stripe(Stripe::of(page)).unwrap_or(&no_layers);
+        let image = layers.image(origin.since, at).map(|(image, _)| image);
+        let first = image.map_or(origin.since, |image| image.span.end + 1);
+        let needed = || layers.needed(origin.since, at);
+
+        // Layers that two replicas made may overlap, so each is read only below the one before.
+        let mut newest = wanted;
+        for table in view.tables.iter() {
+            if table.start < newest.lsn && first <= newest.lsn && !self.chain.is_whole {
+                table.read().walk_back(newest, |entry| self.chain.add_since(first, entry));
+                newest.lsn = table.start;
+            }
+        }
+        for (layer, _) in layers.changes(origin.since, at).rev() {
+            if layer.span.start < newest.lsn && first <= newest.lsn && !self.chain.is_whole {
+                self.gather_from(layer, newest, first, needed())?;
+                newest.lsn = layer.span.start;
+            }
+        }
+        match image {
+            _ if self.chain.is_whole => Ok(None),
+            Some(image) => self.gather_from(image, wanted, Lsn::ZERO, needed()).map(|()| None),
+            None => Ok(origin.copy_of.map(|page| Key { page, lsn: origin.since })),
+        }
+    }
+
+    fn gather_from<'l>(
+        &mut self,
+        layer: &Arc<Layer>,
+        newest: Key,
+        first: Lsn,
+        needed: impl Iterator<Item = &'l Arc<Layer>>,
+    ) -> Result<(), ReadError> {
+        let cursor = match self.cursors.entry(layer.id) {
+            Slot::Occupied(cursor) => cursor.into_mut(),
+            Slot::Vacant(slot) => slot.insert(Cursor::new(open(self.disk, layer, needed)?)),
+        };
+        Ok(cursor.walk_back(newest, |entry| self.chain.add_since(first, entry))?)
+    }
+
+    /// The ledger at the last record end at or before `at`.
+    pub fn ledger(&self, at: Lsn) -> Result<Ledger, ReadError> {
+        self.require_readable(at)?;
+        let layers = self.view.layers.ledger_layers(at);
+        let (snapshot, journals) = layers.split_first().context("there is no snapshot")?;
+        let reader = open(self.disk, snapshot, layers.iter())?;
+        let note = reader.notes().first().context("a snapshot is empty")?;
+        let mut ledger: Ledger =
+            postcard::from_bytes(&reader.read_note(note)?).context("a snapshot is malformed")?;
+
+        for layer in journals {
+            let reader = open(self.disk, layer, layers.iter())?;
+            for note in reader.notes() {
+                if ledger.position() < note.end && note.start < at {
+                    ledger.replay(note.start, &reader.read_note(note)?, at)?;
+                }
+            }
+        }
+        for table in self.view.tables.iter().rev() {
+            let mut replayed = ledger.position();
+            // Each piece is copied, so that ingest does not wait while it is replayed.
+            let next_piece = |after| table.read().journal_after(after).cloned();
+            while replayed < at
+                && let Some(piece) = next_piece(replayed).filter(|it| it.start < at)
+            {
+                ledger.replay(piece.start, &piece.bytes, at)?;
+                replayed = piece.end;
+            }
+        }
+        Ok(ledger)
+    }
+
+    fn require_readable(&self, at: Lsn) -> Result<(), ReadError> {
+        let (oldest, applied) = (self.view.layers.oldest(), self.view.applied);
+        if at > applied {
+            return Err(anyhow!("{at} is past the applied position, {applied}").into());
+        }
+        if at < oldest {
+            return Err(pageclient::Error::OutsideRetention { at, oldest }.into());
+        }
+        Ok(())
+    }
+}
+
+/// If the layer is not here, names all the absent ones among `needed`, to be fetched side by side.
+pub fn open<'l>(
+    disk: &Disk,
+    layer: &Arc<Layer>,
+    needed: impl Iterator<Item = &'l Arc<Layer>>,
+) -> Result<Arc<LayerReader>, ReadError> {
+    disk.reader(layer)?
+        .ok_or_else(|| ReadError::Absent(needed.filter(|it| !disk.has(it)).cloned().collect()))
+}
+
+impl Chain {
+    fn clear(&mut self) {
+        self.links.clear();
+        self.bytes.clear();
+        self.is_whole = false;
+    }
+
+    fn add_since(&mut self, first: Lsn, entry: Entry) -> ControlFlow<()> {
+        if entry.key.lsn < first {
+            return ControlFlow::Break(());
+        }
+        let offset = self.bytes.len();
+        self.bytes.extend(entry.bytes);
+        self.links.push((entry.key.lsn, entry.kind, offset..self.bytes.len()));
+        self.is_whole = !entry.kind.needs_earlier_version();
+        if self.is_whole { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn redo(&self, page: PageId, out: &mut Page) -> anyhow::Result<()> {
+        out.fill(0);
+        for (lsn, kind, range) in self.links.iter().rev() {
+            let bytes = &self.bytes[range.clone()];
+            match kind {
+                EntryKind::Page => {
+                    *out = bytes.try_into().context("a stored page has the wrong size")?
+                }
+                EntryKind::Modify | EntryKind::Replace => redo::apply(bytes, page.block, *lsn, out)
+                    .with_context(|| format!("cannot redo the change to {page} at {lsn}"))?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,216 @@
+//! Which relations exist, how large they are, and since when their blocks mean what they do.
+//!
+//! Layers are never edited when a relation is truncated or dropped, or its file number is used
+//! again. Instead a read asks [`Lifetimes`] for its page's [`Origin`], and ignores all that is older.
+
+use base::Lsn;
+use pageclient::Stripe;
+use pgformat::relation::{BlockNumber, Fork, Oid, PageId, RelFile, RelFork};
+use pgformat::state::RelationEvent;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// By fork; `None` for one that does not exist.
+type Sizes = [Option<BlockNumber>; Fork::ALL.len()];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RelationChange {
+    Event(RelationEvent),
+    /// A change to a page past the end, or of a fork that did not exist.
+    Extend {
+        fork: RelFork,
+        blocks: BlockNumber,
+    },
+}
+
+/// The relations at one position, and how they came to be.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Relations {
+    sizes: FxHashMap<RelFile, Sizes>,
+    pub lifetimes: Lifetimes,
+}
+
+/// Each file number's turning points, oldest first. Cheap to clone.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Lifetimes(imbl::OrdMap<RelFile, Vec<(Lsn, Turn)>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Turn {
+    Created(Fork),
+    Truncated(Fork, BlockNumber),
+    Copied { from: Oid, sizes: Sizes },
+    Dropped,
+}
+
+/// Where a page's history begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// Changes and images before this position belong to an earlier life of the block.
+    pub since: Lsn,
+    /// It began as this page was at `since`, rather than as zeros.
+    pub copy_of: Option<PageId>,
+}
+
+impl Relations {
+    pub fn size(&self, relation: RelFork) -> Option<BlockNumber> {
+        self.sizes.get(&relation.file)?[relation.fork as usize]
+    }
+
+    pub fn list(&self) -> Vec<(RelFork, BlockNumber)> {
+        let mut list: Vec<_> =
+            self.sizes.iter().flat_map(|(file, sizes)| forks(*file, *sizes)).collect();
+        list.sort_unstable();
+        list
+    }
+
+    pub fn apply(&mut self, change: &RelationChange, at: Lsn) {
+        match *change {
+            RelationChange::Extend { fork, blocks } => self.extend(fork, blocks, at),
+            RelationChange::Event(RelationEvent::Create(fork)) => self.extend(fork, 0, at),
+            RelationChange::Event(RelationEvent::Truncate { fork, blocks }) => {
+                if self.size(fork).is_some_and(|size| blocks < size) {
+                    self.lifetimes.add(fork.file, at, Turn::Truncated(fork.fork, blocks));
+                    self.resize(fork, blocks);
+                }
+            }
+            RelationChange::Event(RelationEvent::Drop(file)) => self.drop_file(file, at),
+            RelationChange::Event(RelationEvent::DropDatabase(database)) => {
+                self.drop_database(database, at)
+            }
+            RelationChange::Event(RelationEvent::CopyDatabase { from, to }) => {
+                self.drop_database(to, at);
+                for (source, sizes) in self.files_of(from) {
+                    let copy = RelFile { database: to, ..source };
+                    self.lifetimes.add(copy, at, Turn::Copied { from, sizes });
+                    self.sizes.insert(copy, sizes);
+                }
+            }
+        }
+    }
+
+    fn extend(&mut self, relation: RelFork, blocks: BlockNumber, at: Lsn) {
+        let size = self.size(relation);
+        if size.is_none() {
+            self.lifetimes.add(relation.file, at, Turn::Created(relation.fork));
+        }
+        self.resize(relation, blocks.max(size.unwrap_or(0)));
+    }
+
+    fn resize(&mut self, relation: RelFork, blocks: BlockNumber) {
+        self.sizes.entry(relation.file).or_default()[relation.fork as usize] = Some(blocks);
+    }
+
+    fn drop_file(&mut self, file: RelFile, at: Lsn) {
+        if self.sizes.remove(&file).is_some() {
+            self.lifetimes.add(file, at, Turn::Dropped);
+        }
+    }
+
+    fn drop_database(&mut self, database: Oid, at: Lsn) {
+        self.files_of(database).into_iter().for_each(|(file, _)| self.drop_file(file, at));
+    }
+
+    fn files_of(&self, database: Oid) -> Vec<(RelFile, Sizes)> {
+        let files = self.sizes.iter().filter(|(file, _)| file.database == database);
+        files.map(|(file, sizes)| (*file, *sizes)).collect()
+    }
+}
+
+impl Lifetimes {
+    pub fn exists(&self, file: RelFile, at: Lsn) -> bool {
+        self.turns_back_from(file, at).next().is_some_and(|(_, turn)| turn != Turn::Dropped)
+    }
+
+    /// `None` if the page's fork does not exist at `at`.
+    pub fn origin(&self, page: PageId, at: Lsn) -> Option<Origin> {
+        let RelFork { file, fork } = page.relation;
+        for (since, turn) in self.turns_back_from(file, at) {
+            let blank = Origin { since, copy_of: None };
+            match turn {
+                Turn::Created(created) if created == fork => return Some(blank),
+                Turn::Truncated(cut, blocks) if cut == fork && blocks <= page.block => {
+                    return Some(blank);
+                }
+                Turn::Created(_) | Turn::Truncated(..) => {}
+                Turn::Copied { from, sizes } => {
+                    let source = RelFile { database: from, ..file }.fork(fork).page(page.block);
+                    let copy_of = (page.block < sizes[fork as usize]?).then_some(source);
+                    return Some(Origin { since, copy_of });
+                }
+                Turn::Dropped => return None,
+            }
+        }
+        None
+    }
+
+    /// The origin of the stripe's first block. No other block of it has an earlier one.
+    pub fn stripe_origin(&self, stripe: Stripe, at: Lsn) -> Option<Origin> {
+        self.origin(stripe.relation.page(stripe.blocks(BlockNumber::MAX).start), at)
+    }
+
+    /// The stripes that at `at` still descend from a copy: each with the copy's position, and the
+    /// size that its fork was given.
+    pub fn copied_stripes(&self, at: Lsn) -> Vec<(Stripe, Lsn, BlockNumber)> {
+        let mut stripes = Vec::new();
+        for (file, turns) in &self.0 {
+            for &(since, turn) in turns {
+                let Turn::Copied { sizes, .. } = turn else { continue };
+                for (fork, blocks) in forks(*file, sizes) {
+                    let descends = |stripe: &Stripe| {
+                        self.stripe_origin(*stripe, at).is_some_and(|origin| origin.since == since)
+                    };
+                    let copied = Stripe::all(fork, blocks).filter(descends);
+                    stripes.extend(copied.map(|stripe| (stripe, since, blocks)));
+                }
+            }
+        }
+        stripes
+    }
+
+    /// Forgets what changes no answer at `oldest` or later.
+    pub fn forget_before(&mut self, oldest: Lsn) {
+        let shortened =
+            self.0.iter().filter(|(_, turns)| turns.len() > 1).filter_map(|(file, turns)| {
+                let kept = still_needed(turns, oldest);
+                (kept.len() < turns.len()).then_some((*file, kept))
+            });
+        for (file, turns) in shortened.collect::<Vec<_>>() {
+            if turns.is_empty() {
+                self.0.remove(&file)
+            } else {
+                self.0.insert(file, turns)
+            };
+        }
+    }
+
+    fn add(&mut self, file: RelFile, at: Lsn, turn: Turn) {
+        self.0.entry(file).or_default().push((at, turn));
+    }
+
+    fn turns_back_from(&self, file: RelFile, at: Lsn) -> impl Iterator<Item = (Lsn, Turn)> {
+        let turns = self.0.get(&file).map_or(&[][..], Vec::as_slice);
+        turns[..turns.partition_point(|(lsn, _)| *lsn <= at)].iter().rev().copied()
+    }
+}
+
+fn still_needed(turns: &[(Lsn, Turn)], oldest: Lsn) -> Vec<(Lsn, Turn)> {
+    let mut kept = Vec::new();
+    for &(lsn, turn) in turns {
+        match turn {
+            Turn::Dropped if lsn <= oldest => {
+                kept.clear();
+                continue;
+            }
+            Turn::Truncated(fork, blocks) if lsn <= oldest => kept.retain(|(_, earlier)| {
+                !matches!(*earlier, Turn::Truncated(cut, left) if cut == fork && left >= blocks)
+            }),
+            _ => {}
+        }
+        kept.push((lsn, turn));
+    }
+    kept
+}
+
+fn forks(file: RelFile, sizes: Sizes) -> impl Iterator<Item = (RelFork, BlockNumber)> {
+    Fork::ALL.into_iter().zip(sizes).filter_map(move |(fork, size)| Some((file.fork(fork), size?)))
+}

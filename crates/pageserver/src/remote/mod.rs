@@ -1,0 +1,224 @@
+//! A replica's dealings with the bucket: it follows the manifest, or it is the one that writes it.
+//!
+//! Who uploads is decided by the conditional write alone. Asking whether the other replica is alive
+//! only chooses the moment to try, so a wrong guess costs time and nothing else.
+
+mod bucket;
+mod publish;
+mod sweep;
+mod trim;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use base::Lsn;
+use node::{Member, Role, State, Status};
+use pageclient::protocol::Refusal;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+pub use bucket::Bucket;
+use bucket::{Deposed, Stored};
+
+use crate::health::Concern;
+use crate::layer_map::LayerMap;
+use crate::manifest::{Generation, Manifest};
+use crate::metrics::METRICS;
+use crate::shard::Shard;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long the uploader may be silent. It doubles whenever this replica is deposed, or two that
+/// cannot reach each other would take turns too quickly for either to finish an upload.
+const PATIENCE_MIN: Duration = Duration::from_secs(3);
+
+/// Also how long an uploader that does answer may publish nothing while there is a backlog.
+const PATIENCE_MAX: Duration = Duration::from_secs(300);
+
+const CHECKPOINTS_QUEUED_MAX: usize = 64;
+
+/// A wish that all up to `position` be published. Dropping it unanswered refuses it.
+struct Checkpoint {
+    position: Lsn,
+    compact: bool,
+    done: oneshot::Sender<()>,
+}
+
+pub struct Remote {
+    shard: Arc<Shard>,
+    /// There only while this replica is the uploader.
+    checkpoints: Mutex<Option<mpsc::Sender<Checkpoint>>>,
+}
+
+impl Remote {
+    pub fn new(shard: Arc<Shard>) -> Remote {
+        Remote { shard, checkpoints: Mutex::default() }
+    }
+
+    pub fn is_uploader(&self) -> bool {
+        self.checkpoints.lock().is_some()
+    }
+
+    /// Publishes the layers up to `position`, which must have been flushed.
+    pub async fn checkpoint(&self, position: Lsn, compact: bool) -> Result<(), Refusal> {
+        let checkpoints = self.checkpoints.lock().clone().ok_or_else(not_the_uploader)?;
+        let (done, published) = oneshot::channel();
+        let _ = checkpoints.send(Checkpoint { position, compact, done }).await;
+        published.await.map_err(|_| not_the_uploader())
+    }
+
+    pub async fn run(&self) {
+        let mut patience = PATIENCE_MIN;
+        loop {
+            let Err(error) = self.follow_then_upload(&mut patience).await;
+            *self.checkpoints.lock() = None;
+            METRICS.generation.set(0);
+            if error.is::<Deposed>() {
+                tracing::info!("{error}");
+                patience = (patience * 2).min(PATIENCE_MAX);
+            } else {
+                self.shard.health.report(Concern::Upload, format!("cannot upload: {error:#}"));
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn follow_then_upload(&self, patience: &mut Duration) -> Result<Infallible> {
+        let shard = &self.shard;
+        let previous = self.follow(patience).await?;
+        let generation = Generation(previous.manifest.generation.0 + 1);
+        let claim = Manifest {
+            revision: previous.manifest.revision + 1,
+            generation,
+            uploader: shard.config.name.clone(),
+            shards: shard.config.cluster.shards,
+            ..Manifest::clone(&previous.manifest)
+        };
+        let claimed = shard.bucket.publish(&previous, claim).await?;
+        tracing::info!("uploading for shard {} in generation {}", shard.number, generation.0);
+        METRICS.generation.set(generation.0 as i64);
+
+        let (sender, checkpoints) = mpsc::channel(CHECKPOINTS_QUEUED_MAX);
+        *self.checkpoints.lock() = Some(sender);
+        tokio::select! {
+            ended = publish::run(shard, claimed, checkpoints) => ended,
+            ended = sweep::run(shard, generation) => ended,
+            ended = trim::run(shard) => ended,
+        }
+    }
+
+    /// Adopts each new manifest, and returns the last one when it is time to take over.
+    async fn follow(&self, patience: &mut Duration) -> Result<Stored> {
+        let shard = &self.shard;
+        let mut latest = Stored::default();
+        let (mut heard, mut progressed) = (Instant::now(), Instant::now());
+        loop {
+            let found = shard.bucket.manifest_after(shard.number, &latest).await?;
+            check_fit(&found.manifest, shard.config.cluster.shards)?;
+            if found.manifest.revision != latest.manifest.revision {
+                if latest.manifest.revision > 0 {
+                    heard = Instant::now();
+                }
+                progressed = Instant::now();
+            }
+            latest = found;
+
+            let uploader = self.uploader(&latest.manifest);
+            let is_ours = uploader.is_none_or(|member| member.name == shard.config.name);
+            if let Some(member) = uploader.filter(|_| !is_ours)
+                && status_of(shard, member).await.is_some_and(|status| status.state == State::Up)
+            {
+                (heard, *patience) = (Instant::now(), PATIENCE_MIN);
+                shard.health.clear(Concern::Upload);
+            }
+            if shard.layers().own_changes().next().is_none() {
+                progressed = Instant::now();
+            }
+            let takes_over =
+                is_ours || heard.elapsed() > *patience || progressed.elapsed() > PATIENCE_MAX;
+            if self.adopt(&latest.manifest, !takes_over).await? && takes_over {
+                return Ok(latest);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Before anyone has claimed a shard, it is its first replica's.
+    fn uploader(&self, manifest: &Manifest) -> Option<&Member> {
+        replicas(&self.shard)
+            .find(|member| manifest.revision == 0 || member.name == manifest.uploader)
+    }
+
+    /// Reads from the manifest's layers in place of own ones. False if ingest is not there yet.
+    async fn adopt(&self, manifest: &Arc<Manifest>, warm_up_first: bool) -> Result<bool> {
+        let shard = &self.shard;
+        let mut catalog = shard.layers().catalog.clone();
+        ensure!(
+            manifest.revision >= catalog.manifest.revision,
+            "the bucket's manifest is older than one that was in it before; is this the right bucket?"
+        );
+        if manifest.revision == catalog.manifest.revision {
+            return Ok(true);
+        }
+        if timeout(POLL_INTERVAL, shard.until_applied(manifest.position)).await.is_err() {
+            if shard.is_backlog_full(&shard.layers()) {
+                shard.rebuild("the disk is full, and the bucket is ahead");
+            }
+            return Ok(false);
+        }
+        if warm_up_first {
+            catalog.adopt(manifest.clone());
+            crate::cache::warm_up(shard, &LayerMap::new(catalog)).await;
+        }
+        let manifest = manifest.clone();
+        shard
+            .blocking(|shard| shard.change_layers(None, |catalog| catalog.adopt(manifest)))
+            .await?;
+        Ok(true)
+    }
+}
+
+pub fn check_fit(manifest: &Manifest, shards: u32) -> Result<()> {
+    ensure!(
+        manifest.revision == 0 || manifest.shards == shards,
+        "the bucket holds {} shards, and the configuration says {shards}",
+        manifest.shards
+    );
+    Ok(())
+}
+
+pub fn not_the_uploader() -> Refusal {
+    Refusal::Unavailable("it is not the uploader".into())
+}
+
+fn replicas(shard: &Shard) -> impl Iterator<Item = &Member> {
+    shard.config.cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard.number)
+}
+
+async fn status_of(shard: &Shard, member: &Member) -> Option<Status> {
+    node::admin::status_of(&shard.config.cluster, member, STATUS_TIMEOUT).await.ok()
+}
+
+/// Follows the manifests of all shards but this one.
+struct OtherShards(Vec<(u32, Stored)>);
+
+impl OtherShards {
+    fn new(shard: &Shard) -> OtherShards {
+        let others = (0..shard.config.cluster.shards).filter(|number| *number != shard.number);
+        OtherShards(others.map(|number| (number, Stored::default())).collect())
+    }
+
+    /// The least value among every shard's newest manifest, this one's included.
+    async fn least(&mut self, shard: &Shard, value: fn(&Manifest) -> Lsn) -> Result<Lsn> {
+        let refreshed = self.0.iter_mut().map(|(number, stored)| async {
+            *stored = shard.bucket.manifest_after(*number, stored).await?;
+            anyhow::Ok(value(&stored.manifest))
+        });
+        let values = futures::future::try_join_all(refreshed).await?;
+        Ok(values.into_iter().fold(value(&shard.layers().catalog.manifest), Lsn::min))
+    }
+}

@@ -1,0 +1,226 @@
+//! The uploader's rounds. Each puts new layers and log in the bucket, then writes one manifest.
+//!
+//! A round takes all that has gathered since the last, and merges it first. So the slower the
+//! store is, the larger the files.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use base::Lsn;
+use futures::{StreamExt, TryStreamExt};
+use logclient::LogReader;
+use pgformat::wal::segment_start;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+
+use super::{Checkpoint, POLL_INTERVAL, Stored, sweep};
+use crate::health::Concern;
+use crate::layer::{self, Layer, LayerKind, Span};
+use crate::layer_map::{Catalog, LayerMap};
+use crate::manifest::{Manifest, Published};
+use crate::shard::Shard;
+use crate::{archive, read, retention};
+
+/// Between the starts of two rounds, unless a checkpoint waits or the retention is short.
+const ROUND_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A long backlog is published in steps, so that a failure does not cost all of the work.
+const ROUND_CHANGE_BYTES_MAX: u64 = 2 << 30;
+
+/// An object is held in memory while it is sent, so these bound a round's memory.
+const MERGED_BYTES_MAX: u64 = 128 << 20;
+const LAYER_UPLOADS_MAX: usize = 8;
+const LOG_RUN_BYTES_MAX: u64 = 128 << 20;
+const LOG_UPLOADS_MAX: usize = 4;
+
+/// A snapshot is due once the change layers since the last are this many times its size...
+const CHANGE_BYTES_PER_SNAPSHOT_BYTE: u64 = 32;
+/// ...and this often within the retention, because the oldest position moves from one to the next.
+const SNAPSHOTS_PER_RETENTION: u32 = 16;
+
+pub async fn run(
+    shard: &Arc<Shard>,
+    mut stored: Stored,
+    mut requests: mpsc::Receiver<Checkpoint>,
+) -> Result<Infallible> {
+    let interval = ROUND_INTERVAL.min(shard.config.cluster.retention);
+    let mut next_round = Instant::now();
+    let mut waiting: Vec<Checkpoint> = Vec::new();
+    loop {
+        waiting.extend(std::iter::from_fn(|| requests.try_recv().ok()));
+        waiting.retain(|checkpoint| !checkpoint.done.is_closed());
+        let compact = waiting.iter().any(|checkpoint| checkpoint.compact);
+        if !waiting.is_empty() || Instant::now() >= next_round {
+            next_round = Instant::now() + interval;
+            stored = round(shard, stored, compact).await?;
+            shard.health.clear(Concern::Upload);
+        }
+        if compact {
+            sweep::now(shard, stored.manifest.generation).await?;
+        }
+        for checkpoint in waiting.extract_if(.., |it| it.position <= stored.manifest.position) {
+            let _ = checkpoint.done.send(());
+        }
+        let has_room = !shard.is_backlog_full(&shard.layers());
+        if waiting.is_empty() && has_room {
+            waiting.extend(timeout(POLL_INTERVAL, requests.recv()).await.ok().flatten());
+        } else {
+            next_round = Instant::now();
+        }
+    }
+}
+
+async fn round(shard: &Arc<Shard>, previous: Stored, compact: bool) -> Result<Stored> {
+    let tip = merge_backlog(shard).await?;
+    if is_snapshot_due(shard, tip, compact) {
+        snapshot(shard, tip).await?;
+    }
+    let layers = shard.layers();
+    let mut settled = layers.catalog.own.clone();
+    settled.retain(|layer| layer.span.end <= tip.end);
+    let manifest = next_manifest(shard, &previous.manifest, &settled, tip.end);
+    if settled.is_empty() && manifest.layers == previous.manifest.layers {
+        return Ok(previous);
+    }
+
+    let new_layers =
+        manifest.layers.iter().filter(|it| layers.is_own(it.layer.id)).cloned().collect();
+    let log_start = previous.manifest.position.max(segment_start(layers.oldest()));
+    tokio::try_join!(upload_layers(shard, new_layers), upload_log(shard, log_start..tip.end))?;
+    let stored = shard.bucket.publish(&previous, manifest).await?;
+
+    let manifest = stored.manifest.clone();
+    let adopt = move |catalog: &mut Catalog| {
+        catalog.own.retain(|own| settled.iter().all(|layer| layer.id != own.id));
+        catalog.manifest = manifest;
+    };
+    shard.blocking(|shard| shard.change_layers(None, adopt)).await?;
+    Ok(stored)
+}
+
+/// Merges the change layers of this round, and returns the instant that the round reaches.
+async fn merge_backlog(shard: &Arc<Shard>) -> Result<Span> {
+    let layers = shard.layers();
+    let mut tip = layers.tip().context("there are no layers")?;
+    let mut groups: Vec<Vec<Arc<Layer>>> = Vec::new();
+    let mut round_bytes = 0;
+    for layer in layers.own_changes() {
+        match groups.last_mut() {
+            Some(group) if bytes_of(group) + layer.bytes <= MERGED_BYTES_MAX => {
+                group.push(layer.clone())
+            }
+            _ => groups.push(vec![layer.clone()]),
+        }
+        round_bytes += layer.bytes;
+        if round_bytes >= ROUND_CHANGE_BYTES_MAX {
+            tip = layer.span.last_instant();
+            break;
+        }
+    }
+    for group in groups.into_iter().filter(|group| group.len() > 1) {
+        shard.read(move |shard, _| merge(shard, &group)).await?;
+    }
+    Ok(tip)
+}
+
+fn merge(shard: &Shard, group: &[Arc<Layer>]) -> Result<(), read::ReadError> {
+    let is_contiguous = group.windows(2).all(|pair| pair[0].span.end == pair[1].span.start);
+    assert!(is_contiguous, "own change layers follow one another");
+    let open = |layer| read::open(&shard.disk, layer, group.iter());
+    let inputs: Vec<_> = group.iter().map(open).collect::<Result<_, _>>()?;
+    let mut writer = shard.disk.create_layer()?;
+    layer::merge::<read::ReadError>(&inputs, &mut writer)?;
+    let span = Span { start: group[0].span.start, ..group[group.len() - 1].span };
+    let merged = Arc::new(writer.finish(LayerKind::Changes, span)?);
+    Ok(shard.change_layers(Some(merged.clone()), |catalog| catalog.replace(group, merged))?)
+}
+
+fn is_snapshot_due(shard: &Shard, tip: Span, compact: bool) -> bool {
+    let layers = shard.layers().ledger_layers(tip.end);
+    let Some((snapshot, journals)) = layers.split_first() else { return false };
+    let age = snapshot.span.ended_by.elapsed().unwrap_or_default();
+    snapshot.span.end < tip.end
+        && (compact
+            || bytes_of(journals) >= snapshot.bytes * CHANGE_BYTES_PER_SNAPSHOT_BYTE
+            || age >= shard.config.cluster.retention / SNAPSHOTS_PER_RETENTION)
+}
+
+async fn snapshot(shard: &Arc<Shard>, tip: Span) -> Result<()> {
+    let write = move |shard: &Shard, reader: &mut read::Reader| {
+        let mut ledger = reader.ledger(tip.end)?;
+        ledger.relations.lifetimes.forget_before(reader.view.layers.oldest());
+        Ok(shard.add_layer(ledger.write_snapshot(&shard.disk, tip)?)?)
+    };
+    Ok(shard.read(write).await?)
+}
+
+/// The previous manifest with the new layers, less what retention no longer needs.
+fn next_manifest(
+    shard: &Shard,
+    previous: &Arc<Manifest>,
+    new: &[Arc<Layer>],
+    position: Lsn,
+) -> Manifest {
+    let all = LayerMap::new(Catalog { manifest: previous.clone(), own: new.to_vec() });
+    let lifetimes = shard.view().lifetimes;
+    let expired = SystemTime::now().checked_sub(shard.config.cluster.retention);
+    let expired = expired.unwrap_or(SystemTime::UNIX_EPOCH);
+    let oldest =
+        retention::oldest_position(&all, &lifetimes, expired, |stripe| shard.holds(stripe));
+    let needed = retention::needed_layers(&all, &lifetimes, oldest);
+
+    let generation = previous.generation;
+    let added = new.iter().map(|layer| Published { generation, layer: layer.clone() });
+    let layers = previous.layers.iter().cloned().chain(added);
+    Manifest {
+        revision: previous.revision + 1,
+        generation,
+        uploader: previous.uploader.clone(),
+        shards: previous.shards,
+        position,
+        layers: layers.filter(|it| needed.contains(&it.layer.id)).collect(),
+    }
+}
+
+async fn upload_layers(shard: &Arc<Shard>, layers: Vec<Published>) -> Result<()> {
+    let upload = |published: Published| async move {
+        let path = shard.bucket.layer_path(&published);
+        let read = shard.blocking(move |shard| shard.disk.read_whole(&published.layer));
+        let bytes = read.await.inspect_err(|damage| shard.discard(damage))?;
+        shard.bucket.put(&path, bytes.into()).await;
+        Ok(())
+    };
+    futures::stream::iter(layers).map(Ok).try_for_each_concurrent(LAYER_UPLOADS_MAX, upload).await
+}
+
+/// Shard 0 archives the log. It reads it afresh, so that it does not matter who ingested it.
+async fn upload_log(shard: &Arc<Shard>, range: Range<Lsn>) -> Result<()> {
+    if shard.number != 0 || range.is_empty() {
+        return Ok(());
+    }
+    let next_run = |(mut reader, start): (LogReader, Lsn)| async move {
+        let mut log = Vec::new();
+        let left = range.end.bytes_since(start);
+        while (log.len() as u64) < left.min(LOG_RUN_BYTES_MAX) {
+            log.extend(&reader.next().await?.bytes[..]);
+        }
+        log.truncate(left as usize);
+        let end = start + log.len() as u64;
+        anyhow::Ok((start < end).then_some(((start..end, log), (reader, end))))
+    };
+    let upload = |(run, log): (Range<Lsn>, Vec<u8>)| async move {
+        let compressed = shard.blocking(move |_| archive::compress(&log)).await?;
+        shard.bucket.put(&archive::path(&run), compressed.into()).await;
+        Ok(())
+    };
+    let reader = LogReader::new(&shard.config, range.start);
+    let runs = futures::stream::try_unfold((reader, range.start), next_run);
+    runs.try_for_each_concurrent(LOG_UPLOADS_MAX, upload).await
+}
+
+fn bytes_of(layers: &[Arc<Layer>]) -> u64 {
+    layers.iter().map(|layer| layer.bytes).sum()
+}

@@ -1,0 +1,36 @@
+//! Tells the safekeepers how much log they may drop. Shard 0's uploader does so for all shards.
+//!
+//! The position comes only from manifests, and this replica's moves only by a conditional write
+//! that succeeded. A deposed uploader therefore cannot let anything be trimmed.
+
+use std::convert::Infallible;
+
+use anyhow::Result;
+use base::Lsn;
+use futures::future::join_all;
+use logclient::ArchiveReporter;
+use node::Role;
+
+use super::{OtherShards, POLL_INTERVAL, status_of};
+use crate::shard::Shard;
+
+/// A replica that is catching up holds back this much log at most. Without that, a slow store
+/// could have the log after each manifest trimmed before the replica had loaded that manifest.
+const HELD_BACK_BYTES_MAX: u64 = 4 << 30;
+
+pub async fn run(shard: &Shard) -> Result<Infallible> {
+    if shard.number != 0 {
+        return std::future::pending().await;
+    }
+    let safekeepers = ArchiveReporter::new(&shard.config);
+    let mut others = OtherShards::new(shard);
+    loop {
+        let published = others.least(shard, |manifest| manifest.position).await?;
+        let pageservers = shard.config.cluster.with_role(Role::Pageserver);
+        let statuses = join_all(pageservers.map(|member| status_of(shard, member))).await;
+        let consumed = statuses.into_iter().flatten().map(|it| it.consumed.unwrap_or(Lsn::ZERO));
+        let floor = Lsn(published.0.saturating_sub(HELD_BACK_BYTES_MAX));
+        safekeepers.report(consumed.fold(published, Lsn::min).max(floor));
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

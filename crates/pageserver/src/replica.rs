@@ -1,0 +1,158 @@
+//! One life of a replica: from opening its layers until it must be built again from the bucket.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use base::Lsn;
+use node::{NodeConfig, State};
+use tokio::sync::watch;
+
+use crate::disk::{Disk, Owner};
+use crate::health::{Concern, Health};
+use crate::imaging::Imager;
+use crate::ingest::Ingest;
+use crate::layer_map::{Catalog, LayerMap};
+use crate::metrics::METRICS;
+use crate::remote::{self, Bucket, Remote};
+use crate::shard::Shard;
+use crate::{cache, genesis};
+
+const TICK: Duration = Duration::from_millis(200);
+
+/// The parts that requests are answered with.
+pub struct Replica {
+    pub shard: Arc<Shard>,
+    pub ingest: Ingest,
+    pub imager: Imager,
+    pub remote: Remote,
+}
+
+/// Holds the replica while it may answer.
+pub type Serving = watch::Sender<Option<Arc<Replica>>>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Source {
+    /// The local catalog, if there is one. The bucket is then not waited for.
+    Disk,
+    Bucket,
+}
+
+/// Returns when the replica must be rebuilt, once all of its work has ended.
+pub async fn live(
+    config: &NodeConfig,
+    bucket: &Bucket,
+    health: &Arc<Health>,
+    serving: &Serving,
+    source: Source,
+) -> Result<()> {
+    health.update(|status| {
+        (status.state, status.consumed, status.term) = (State::CatchingUp, None, None)
+    });
+    let number = config.me()?.shard;
+    let owner = Owner { cluster: config.cluster.id, shard: number, shards: config.cluster.shards };
+    let disk = Disk::open(&config.dir, owner)?;
+    let (layers, source) = match disk.load_catalog()?.map(LayerMap::new) {
+        Some(layers) if source == Source::Disk => (layers, Source::Disk),
+        _ => (LayerMap::new(catalog_from_bucket(config, bucket, &disk).await?), Source::Bucket),
+    };
+    disk.take_stock(&layers).context("cannot list the local layers")?;
+    let is_whole = layers.catalog.own.iter().all(|layer| disk.has(layer));
+    let shard =
+        Arc::new(Shard::new(config.clone(), number, disk, bucket.clone(), health.clone(), layers));
+    if !is_whole {
+        shard.rebuild("a layer that is not in the bucket yet is missing");
+    }
+
+    // The threads must end even if this future is dropped.
+    let close = shard.closing.clone().drop_guard();
+    let outcome = shard.closing.run_until_cancelled(work(&shard, serving, source)).await;
+    serving.send_replace(None);
+    drop(close);
+    shard.work.close();
+    shard.work.wait().await;
+    outcome.unwrap_or(Ok(()))
+}
+
+async fn catalog_from_bucket(config: &NodeConfig, bucket: &Bucket, disk: &Disk) -> Result<Catalog> {
+    METRICS.rebuilds.inc();
+    let shard = config.me()?.shard;
+    let genesis_path = node::bucket::GENESIS.into();
+    let (stored, genesis) = tokio::join!(bucket.manifest(shard), bucket.get(&genesis_path));
+    let manifest = stored?.manifest;
+    remote::check_fit(&manifest, config.cluster.shards)?;
+    let mut own = Vec::new();
+    if manifest.layers.is_empty() {
+        let genesis = genesis.context("the bucket holds no database; check the configuration")?;
+        own = genesis::write_layers(&genesis, &config.cluster, shard, disk)?;
+    }
+    let catalog = Catalog { manifest, own };
+    disk.save_catalog(&catalog).context("cannot write the catalog")?;
+    Ok(catalog)
+}
+
+async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<()> {
+    let ledger = match shard.read(|_, reader| reader.ledger(reader.view.applied)).await {
+        Ok(ledger) => ledger,
+        Err(why) => {
+            shard.health.report(Concern::Rebuild, format!("cannot load the ledger: {why}"));
+            return Ok(());
+        }
+    };
+    shard.health.clear(Concern::Rebuild);
+    tracing::info!("following the log from {}", ledger.position());
+    let (ingest, ingest_failure) = Ingest::start(shard, ledger);
+    let (imager, remote) = (Imager::new(shard.clone()), Remote::new(shard.clone()));
+    let replica = Arc::new(Replica { shard: shard.clone(), ingest, imager, remote });
+
+    let serve = async {
+        // Every read names the position that it needs, so old layers can answer at once. A replica
+        // that has none would only keep its clients from the one that has.
+        if source == Source::Bucket {
+            cache::warm_up(shard, &shard.layers()).await;
+            catch_up(shard).await;
+        }
+        serving.send_replace(Some(replica.clone()));
+        if source == Source::Disk {
+            catch_up(shard).await;
+        }
+        tracing::info!("caught up at {}", shard.applied());
+        shard.health.update(|status| status.state = State::Up);
+        loop {
+            tokio::time::sleep(TICK).await;
+            // Layers that were in use at the last eviction may be free by now.
+            shard.blocking(cache::evict).await;
+        }
+    };
+    tokio::select! {
+        failed = ingest_failure => failed,
+        () = replica.ingest.follow_log() => Ok(()),
+        () = replica.ingest.flush_by_age() => Ok(()),
+        () = replica.imager.run(|| replica.remote.is_uploader()) => Ok(()),
+        () = replica.remote.run() => Ok(()),
+        () = serve => Ok(()),
+    }
+}
+
+/// Waits until all that is committed now has been applied.
+async fn catch_up(shard: &Shard) {
+    let asked = async {
+        loop {
+            match logclient::committed_position(&shard.config.cluster).await {
+                Ok(committed) => return committed,
+                Err(_) => tokio::time::sleep(TICK).await,
+            }
+        }
+    };
+    // That takes a majority, but any one safekeeper that sends log says how much there is.
+    let first = shard.applied();
+    let told = async {
+        shard.until_applied(first + 1).await;
+        shard.health.status().commit.unwrap_or(Lsn::ZERO)
+    };
+    let committed = tokio::select! {
+        committed = asked => committed,
+        committed = told => committed,
+    };
+    shard.until_applied(committed).await;
+}

@@ -1,0 +1,151 @@
+//! Answers clients' questions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::Lsn;
+use bytes::Bytes;
+use pageclient::protocol::{
+    Answer, HEARTBEAT_INTERVAL, PAGES_PER_REQUEST_MAX, Question, Refusal, Reply, Request,
+};
+use pageclient::{Error, PAGE_BYTES, ReadAt, Stripe};
+use pgformat::relation::{BlockNumber, RelFork};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::metrics::METRICS;
+use crate::remote::not_the_uploader;
+use crate::replica::Replica;
+
+/// Beyond either of these, a connection's further requests are not read for the time being.
+const REQUESTS_IN_FLIGHT_MAX: usize = 256;
+const UNSENT_BYTES_MAX: usize = 16 << 20;
+
+/// A client that still wants its answer asks again, so requests that were given up do not pile up.
+const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
+
+pub async fn converse(
+    serving: watch::Receiver<Option<Arc<Replica>>>,
+    mut sender: wire::Sender,
+    mut receiver: wire::Receiver,
+) -> Result<(), wire::Error> {
+    let mut in_flight = JoinSet::new();
+    let mut heartbeat = tokio::time::interval(HEARTBEAT_INTERVAL);
+    heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        let has_room =
+            in_flight.len() < REQUESTS_IN_FLIGHT_MAX && sender.queued_bytes() < UNSENT_BYTES_MAX;
+        tokio::select! {
+            request = receiver.receive(), if has_room => match request {
+                Ok(request) => drop(in_flight.spawn(reply(serving.borrow().clone(), request))),
+                Err(wire::Error::Closed) => return Ok(()),
+                Err(error) => return Err(error),
+            },
+            Some(Ok(reply)) = in_flight.join_next() => sender.queue(&reply)?,
+            flushed = sender.flush(), if sender.queued_bytes() > 0 => flushed?,
+            _ = heartbeat.tick(), if sender.queued_bytes() == 0 => sender.queue(&Reply::Heartbeat)?,
+        }
+    }
+}
+
+struct InFlight;
+
+impl Drop for InFlight {
+    fn drop(&mut self) {
+        METRICS.requests_in_flight.dec();
+    }
+}
+
+async fn reply(replica: Option<Arc<Replica>>, Request { id, question }: Request) -> Reply {
+    METRICS.requests_in_flight.inc();
+    let _in_flight = InFlight;
+    let outcome = match &replica {
+        Some(replica) => replica.shard.closing.run_until_cancelled(answer(replica, question)).await,
+        None => None,
+    };
+    Reply::To {
+        id,
+        outcome: outcome.unwrap_or_else(|| Err(Refusal::Unavailable("it is catching up".into()))),
+    }
+}
+
+async fn answer(replica: &Arc<Replica>, question: Question) -> Result<Answer, Refusal> {
+    match question {
+        Question::Pages { relation, first_block, count, at } => {
+            pages(replica, relation, first_block, count, at).await.map(Answer::Pages)
+        }
+        Question::BootState { at } => boot_state(replica, at).await.map(Answer::BootState),
+        Question::Applied => Ok(Answer::Applied(replica.shard.applied())),
+        Question::Checkpoint { at, compact } => {
+            checkpoint(replica, at, compact).await.map(|()| Answer::Checkpointed)
+        }
+    }
+}
+
+async fn pages(
+    replica: &Replica,
+    relation: RelFork,
+    first_block: BlockNumber,
+    count: u32,
+    at: ReadAt,
+) -> Result<Vec<Bytes>, Refusal> {
+    let _timer = METRICS.read_seconds.start_timer();
+    let stripe = Stripe::of(relation.page(first_block));
+    let end = first_block.saturating_add(count);
+    if count > PAGES_PER_REQUEST_MAX
+        || stripe.blocks(end).end != end
+        || !replica.shard.holds(stripe)
+    {
+        let problem = format!("{count} blocks from {first_block} are too many, or another shard's");
+        return Err(Error::Failed(problem).into());
+    }
+    reach(replica, at.not_before).await?;
+    let read = replica.shard.read(move |_, reader| {
+        let position = reader.view.applied.min(at.not_after);
+        let mut page = [0; PAGE_BYTES];
+        let read_page = |block| {
+            let chain_length = reader.page(relation.page(block), position, &mut page)?;
+            METRICS.chain_length.observe(chain_length as f64);
+            Ok(Bytes::copy_from_slice(&page))
+        };
+        (first_block..end).map(read_page).collect()
+    });
+    read.await
+}
+
+async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {
+    reach(replica, at).await?;
+    let reading = replica.clone();
+    let read = replica.shard.read(move |_, reader| {
+        let state = match reading.ingest.newest_boot_state(at) {
+            Some(state) => state,
+            None => reader.ledger(at)?.boot_state(),
+        };
+        Ok(state.encode().into())
+    });
+    read.await
+}
+
+async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Refusal> {
+    if !compact && replica.shard.layers().catalog.manifest.position >= at {
+        return Ok(());
+    }
+    if !replica.remote.is_uploader() {
+        return Err(not_the_uploader());
+    }
+    reach(replica, at).await?;
+    replica.ingest.flush(at).await;
+    if !compact {
+        return replica.remote.checkpoint(at, false).await;
+    }
+    replica.imager.image_all().await?;
+    replica.remote.checkpoint(replica.shard.layers().position(), true).await
+}
+
+async fn reach(replica: &Replica, position: Lsn) -> Result<(), Refusal> {
+    let shard = &replica.shard;
+    tokio::time::timeout(POSITION_WAIT_MAX, shard.until_applied(position)).await.map_err(|_| {
+        let behind = || format!("it has applied {}, not yet {position}", shard.applied());
+        Refusal::Unavailable(shard.health.status().problem.unwrap_or_else(behind))
+    })
+}

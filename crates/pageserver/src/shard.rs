@@ -1,0 +1,226 @@
+//! This replica's copy of its shard: the view that readers take, and the ways in which it moves on.
+
+use std::io;
+use std::sync::Arc;
+
+use base::Lsn;
+use node::NodeConfig;
+use pageclient::protocol::Refusal;
+use pageclient::{Error, Stripe};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::cache::Fetches;
+use crate::disk::Disk;
+use crate::health::Health;
+use crate::layer::{Damage, Layer, LayerKind};
+use crate::layer_map::{Catalog, LayerMap};
+use crate::memtable::MemTable;
+use crate::metrics::METRICS;
+use crate::read::{ReadError, Reader, View};
+use crate::relations::Lifetimes;
+use crate::remote::Bucket;
+
+/// A layer that is damaged again as soon as it is fetched points to the disk, or to a bug.
+const DAMAGE_PER_READ_MAX: usize = 64;
+
+pub struct Shard {
+    pub config: NodeConfig,
+    pub number: u32,
+    pub disk: Disk,
+    pub bucket: Bucket,
+    pub health: Arc<Health>,
+    pub fetches: Fetches,
+    /// Cancelled when this copy is given up, to be built again from the bucket.
+    pub closing: CancellationToken,
+    /// All work on the directory, which must end before the next copy begins.
+    pub work: TaskTracker,
+    view: RwLock<View>,
+    applied: watch::Sender<Lsn>,
+    /// Held from reading the catalog until its successor is in the view.
+    catalog_turn: Mutex<()>,
+    layers: watch::Sender<Arc<LayerMap>>,
+}
+
+impl Shard {
+    pub fn new(
+        config: NodeConfig,
+        number: u32,
+        disk: Disk,
+        bucket: Bucket,
+        health: Arc<Health>,
+        layers: LayerMap,
+    ) -> Shard {
+        let (applied, layers) = (layers.position(), Arc::new(layers));
+        let tables = [Arc::new(MemTable::new(applied))].into();
+        let view =
+            View { applied, tables, layers: layers.clone(), lifetimes: Lifetimes::default() };
+        let shard = Shard {
+            config,
+            number,
+            disk,
+            bucket,
+            health,
+            fetches: Fetches::default(),
+            closing: CancellationToken::new(),
+            work: TaskTracker::new(),
+            view: RwLock::new(view),
+            applied: watch::Sender::new(applied),
+            catalog_turn: Mutex::default(),
+            layers: watch::Sender::new(layers),
+        };
+        shard.announce(&shard.layers());
+        shard
+    }
+
+    pub fn holds(&self, stripe: Stripe) -> bool {
+        stripe.shard(self.config.cluster.shards) == self.number
+    }
+
+    pub fn view(&self) -> View {
+        self.view.read().clone()
+    }
+
+    pub fn layers(&self) -> Arc<LayerMap> {
+        self.view.read().layers.clone()
+    }
+
+    pub fn applied(&self) -> Lsn {
+        *self.applied.borrow()
+    }
+
+    pub async fn until_applied(&self, position: Lsn) {
+        let _ = self.applied.subscribe().wait_for(|applied| *applied >= position).await;
+    }
+
+    pub async fn until_layers(&self, are_ready: impl Fn(&LayerMap) -> bool) {
+        let _ = self.layers.subscribe().wait_for(|layers| are_ready(layers)).await;
+    }
+
+    /// Shows readers all that ingest has put in the newest table.
+    pub fn advance(&self, applied: Lsn, lifetimes: &Lifetimes) {
+        {
+            let mut view = self.view.write();
+            (view.applied, view.lifetimes) = (applied, lifetimes.clone());
+        }
+        self.applied.send_replace(applied);
+    }
+
+    pub fn begin_table(&self, table: Arc<MemTable>) {
+        let mut view = self.view.write();
+        view.tables = std::iter::once(table).chain(view.tables.iter().cloned()).collect();
+    }
+
+    /// Forgets a table whose changes are in layers.
+    pub fn end_table(&self, table: &Arc<MemTable>) {
+        let mut view = self.view.write();
+        view.tables = view.tables.iter().filter(|it| !Arc::ptr_eq(it, table)).cloned().collect();
+    }
+
+    /// Adds a layer that was just written. Blocks.
+    pub fn add_layer(&self, layer: Arc<Layer>) -> io::Result<()> {
+        self.change_layers(Some(layer.clone()), |catalog| catalog.add(layer))
+    }
+
+    /// Edits the catalog, and deletes the files that it then does not name. Blocks.
+    pub fn change_layers(
+        &self,
+        written: Option<Arc<Layer>>,
+        edit: impl FnOnce(&mut Catalog),
+    ) -> io::Result<()> {
+        let _turn = self.catalog_turn.lock();
+        let old = self.layers();
+        let mut catalog = old.catalog.clone();
+        written.iter().for_each(|layer| self.disk.admit(layer));
+
+        edit(&mut catalog);
+        self.disk.save_catalog(&catalog)?;
+
+        let new = Arc::new(LayerMap::new(catalog));
+        self.view.write().layers = new.clone();
+        self.announce(&new);
+        self.layers.send_replace(new.clone());
+        for layer in old.layers().chain(&written).filter(|layer| !new.contains(layer.id)) {
+            self.disk.remove(layer);
+        }
+        crate::cache::evict(self);
+        Ok(())
+    }
+
+    fn announce(&self, layers: &LayerMap) {
+        for kind in LayerKind::ALL {
+            let count = layers.layers().filter(|layer| layer.kind == kind).count();
+            METRICS.layers.with_label_values(&[kind.name()]).set(count as i64);
+        }
+        METRICS.unpublished_bytes.set(layers.own_bytes() as i64);
+        METRICS.oldest_position.set(layers.oldest().0 as i64);
+        self.health.update(|status| status.archived = Some(layers.catalog.manifest.position));
+    }
+
+    /// Whether layers that cannot be evicted have filled the disk.
+    pub fn is_backlog_full(&self, layers: &LayerMap) -> bool {
+        layers.own_bytes() > self.config.cluster.pageserver.disk_bytes
+    }
+
+    /// Runs work that blocks.
+    pub async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Shard) -> T + Send + 'static,
+    ) -> T {
+        let shard = self.clone();
+        match self.work.spawn_blocking(move || work(&shard)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Runs a read, again and again if need be, fetching the layers that it lacks or finds damaged.
+    pub async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl Fn(&Shard, &mut Reader) -> Result<T, ReadError> + Send + Sync + 'static,
+    ) -> Result<T, Refusal> {
+        let read = Arc::new(read);
+        // Open layers are not evicted, so every attempt gets further than the last.
+        let mut held = Vec::new();
+        let mut damaged = 0;
+        loop {
+            let read = read.clone();
+            let attempt = move |shard: &Shard| {
+                let view = shard.view();
+                read(shard, &mut Reader::new(&view, &shard.disk))
+            };
+            match self.blocking(attempt).await {
+                Ok(answer) => return Ok(answer),
+                Err(ReadError::Absent(layers)) => {
+                    held.extend(crate::cache::fetch_for_read(self, &layers).await?)
+                }
+                Err(ReadError::Damaged(damage)) if damaged < DAMAGE_PER_READ_MAX => {
+                    damaged += 1;
+                    self.discard(&damage);
+                }
+                Err(ReadError::Refused(error)) => return Err(error.into()),
+                Err(error) => return Err(Error::Failed(error.to_string()).into()),
+            }
+        }
+    }
+
+    /// Deletes a damaged file. A published layer is fetched when it is next needed.
+    pub fn discard(&self, damage: &Damage) {
+        tracing::warn!("{damage}");
+        METRICS.damaged_layers.inc();
+        self.disk.remove(&damage.layer);
+        if self.layers().is_own(damage.layer.id) {
+            self.rebuild("a damaged layer is not in the bucket yet");
+        }
+    }
+
+    /// Gives up all that is not published, to start again from the bucket's manifest and the log.
+    pub fn rebuild(&self, why: &str) {
+        tracing::warn!("rebuilding from the bucket and the log: {why}");
+        self.closing.cancel();
+    }
+}
