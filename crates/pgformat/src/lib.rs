@@ -1,15 +1,18 @@
 //! PostgreSQL's bytes. This crate does no I/O, and is the only Rust that knows PostgreSQL's version.
 
 pub mod boot;
+pub mod catalog;
 pub mod control;
 pub mod directory;
 pub mod genesis;
+pub mod heap;
 pub mod page;
 pub mod record;
 pub mod redo;
 pub mod relation;
 mod sealed;
 pub mod state;
+pub mod toast;
 pub mod wal;
 
 pub use sealed::DecodeError;

@@ -55,6 +55,8 @@ pub enum Effect {
         xid: Xid,
         subxids: Vec<Xid>,
         outcome: Outcome,
+        /// The transaction's database, if it commits changes to any catalog.
+        changed_catalogs_of: Option<Oid>,
     },
     Prepare {
         xid: Xid,
@@ -215,9 +217,9 @@ fn checkpoint(data: &mut Reader, xids: &mut Mentions) -> Result<Checkpoint, Prob
 
 fn xact_effect(record: &Record, xids: &mut Mentions) -> Result<Option<Effect>, Problem> {
     Ok(match records::xact(record)? {
-        XactRecord::End { xid, subxids, outcome, .. } => {
+        XactRecord::End { xid, subxids, outcome, changed_catalogs_of, .. } => {
             let (xid, subxids) = (xids.transaction(xid)?, xids.transactions(subxids)?);
-            Some(Effect::End { xid, subxids, outcome })
+            Some(Effect::End { xid, subxids, outcome, changed_catalogs_of })
         }
         XactRecord::Prepare { xid, subxids } => {
             xids.transactions(subxids)?;

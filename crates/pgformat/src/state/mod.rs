@@ -3,6 +3,7 @@
 //! [`ClusterState::follow`] reads a record and applies it. The [`StateChange`] that it returns does the
 //! same to an older snapshot, so a snapshot and the changes after it give the state at any position.
 
+mod catalogs;
 mod change;
 mod multixacts;
 mod records;
@@ -18,6 +19,7 @@ use base::{ClusterId, Lsn};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use catalogs::CatalogVersion;
 pub use change::{AUTO_CONF_TAG, Effect, StateChange};
 pub use multixacts::{Member, RowLock};
 pub use records::StateError;
@@ -33,6 +35,7 @@ use crate::directory::{AUTO_CONF_PATH, File, relation_map_path};
 use crate::record::Record;
 use crate::relation::Oid;
 use crate::sealed::{DecodeError, Seal};
+use catalogs::CatalogVersions;
 use multixacts::MultiXacts;
 use transactions::Transactions;
 
@@ -52,6 +55,7 @@ pub struct ClusterState {
     multixacts: MultiXacts,
     /// Each database's relation map, and under 0 the shared one. It is empty while being created.
     databases: BTreeMap<Oid, Bytes>,
+    catalogs: CatalogVersions,
     auto_conf: Bytes,
 }
 
@@ -70,6 +74,7 @@ impl ClusterState {
             transactions: Transactions::load(&checkpoint, files),
             multixacts: MultiXacts::load(&checkpoint, files),
             databases: files.iter().filter_map(relation_map).collect(),
+            catalogs: CatalogVersions::default(),
             auto_conf: files.get(AUTO_CONF_PATH).cloned().unwrap_or_default(),
         }
     }
@@ -86,7 +91,8 @@ impl ClusterState {
         self.transactions.next = change.next_xid;
         let Some(effect) = &change.effect else { return };
         match effect {
-            Effect::End { xid, subxids, outcome } => {
+            Effect::End { xid, subxids, outcome, changed_catalogs_of } => {
+                changed_catalogs_of.iter().for_each(|&database| self.catalogs.changed(database));
                 for &xid in subxids.iter().chain([xid]) {
                     self.transactions.end(xid, *outcome);
                 }
@@ -108,6 +114,7 @@ impl ClusterState {
             Effect::ShutdownCheckpoint(checkpoint) => {
                 // Only this kind has the last word. An online one may be older than the last NextOid.
                 self.next_oid = checkpoint.next_oid;
+                self.transactions.abandon_running();
                 self.catch_up_with(checkpoint);
             }
             Effect::Limits(limits) => self.limits = *limits,
@@ -117,9 +124,11 @@ impl ClusterState {
             Effect::CreateDatabase { database, copy_of } => {
                 let map = copy_of.and_then(|source| self.databases.get(&source).cloned());
                 self.databases.insert(*database, map.unwrap_or_default());
+                self.catalogs.created(*database);
             }
             Effect::DropDatabase(database) => {
                 self.databases.remove(database);
+                self.catalogs.dropped(*database);
             }
             Effect::AutoConf(contents) => self.auto_conf = contents.clone(),
         }
@@ -159,6 +168,11 @@ impl ClusterState {
         self.transactions.status(xid)
     }
 
+    /// Whether a transaction, if it is undecided, is known to have been lost with its primary.
+    pub fn is_abandoned(&self, xid: Xid) -> bool {
+        xid < self.transactions.abandoned_before
+    }
+
     /// `None` if no such multixact has been logged, or vacuum has removed all uses of it.
     pub fn multixact_members(&self, id: u32) -> Option<Vec<Member>> {
         self.multixacts.members(id)
@@ -176,6 +190,16 @@ impl ClusterState {
     /// Those that have a directory, which one whose creation was cut short also has.
     pub fn databases(&self) -> impl Iterator<Item = Oid> {
         self.databases.keys().copied().filter(|&database| database != 0)
+    }
+
+    /// Of a database's own catalogs, or for 0 of the shared ones.
+    pub fn catalog_version(&self, database: Oid) -> CatalogVersion {
+        self.catalogs.get(database)
+    }
+
+    /// A database's relation map, or for 0 the shared one.
+    pub fn relation_map(&self, database: Oid) -> Option<&Bytes> {
+        self.databases.get(&database)
     }
 
     /// What ALTER SYSTEM has set.

@@ -69,9 +69,20 @@ impl Problem {
 }
 
 pub(super) enum XactRecord<'a> {
-    End { xid: u32, subxids: &'a [[u8; 4]], outcome: Outcome, dropped_files: &'a [[u8; 12]] },
-    Prepare { xid: u32, subxids: &'a [[u8; 4]] },
-    Assignment { subxids: &'a [[u8; 4]] },
+    End {
+        xid: u32,
+        subxids: &'a [[u8; 4]],
+        outcome: Outcome,
+        dropped_files: &'a [[u8; 12]],
+        changed_catalogs_of: Option<Oid>,
+    },
+    Prepare {
+        xid: u32,
+        subxids: &'a [[u8; 4]],
+    },
+    Assignment {
+        subxids: &'a [[u8; 4]],
+    },
     Invalidations,
 }
 
@@ -95,9 +106,8 @@ fn end<'a>(record: &Record<'a>, outcome: Outcome) -> Result<XactRecord<'a>, Prob
     let _time = data.u64()?;
     let flags = if record.info & XACT_HAS_FLAGS == 0 { 0 } else { data.u32()? };
     let has = |flag| flags & flag != 0;
-    if has(END_HAS_DATABASE) {
-        data.skip(8)?;
-    }
+    let (database, _tablespace) =
+        if has(END_HAS_DATABASE) { (data.u32()?, data.u32()?) } else { (0, 0) };
     let subxids = if has(END_HAS_SUBXIDS) { counted(data)? } else { &[] };
     let dropped_files = if has(END_HAS_DROPPED_FILES) { counted(data)? } else { &[] };
     if has(END_HAS_DROPPED_STATISTICS) {
@@ -107,7 +117,8 @@ fn end<'a>(record: &Record<'a>, outcome: Outcome) -> Result<XactRecord<'a>, Prob
         counted::<16>(data)?;
     }
     let xid = if has(END_HAS_PREPARED_XID) { data.u32()? } else { record.xid };
-    Ok(XactRecord::End { xid, subxids, outcome, dropped_files })
+    let changed_catalogs_of = has(END_HAS_INVALIDATIONS).then_some(database);
+    Ok(XactRecord::End { xid, subxids, outcome, dropped_files, changed_catalogs_of })
 }
 
 fn prepare<'a>(data: &mut Reader<'a>) -> Result<XactRecord<'a>, Problem> {

@@ -67,6 +67,8 @@ pub(super) struct Transactions {
     pub next: Xid,
     pub oldest: Xid,
     pub oldest_database: Oid,
+    /// No transaction before this can still end.
+    pub abandoned_before: Xid,
     statuses: Slru<{ (PAGE_BYTES * STATUSES_PER_BYTE) as u32 }>,
     /// The body of each prepared transaction's record.
     pub prepared: BTreeMap<Xid, Bytes>,
@@ -79,7 +81,8 @@ impl Transactions {
         let mut statuses = Slru::default();
         statuses.load(STATUS_DIRECTORY, oldest.0..=next.0, files);
         let oldest_database = checkpoint.oldest_xid_database;
-        Transactions { next, oldest, oldest_database, statuses, prepared: BTreeMap::new() }
+        let prepared = BTreeMap::new();
+        Transactions { next, oldest, oldest_database, abandoned_before: next, statuses, prepared }
     }
 
     /// `None` for the special ids: invalid, bootstrap and frozen.
@@ -108,6 +111,11 @@ impl Transactions {
         let (byte, shift) = (&mut page[index / STATUSES_PER_BYTE], status_shift(index));
         *byte = *byte & !(0b11 << shift) | status << shift;
         self.prepared.remove(&xid);
+    }
+
+    /// A new primary carries on only the prepared transactions, and their later subtransactions.
+    pub fn abandon_running(&mut self) {
+        self.abandoned_before = self.prepared.keys().next().copied().unwrap_or(self.next);
     }
 
     pub fn forget_before(&mut self, oldest: u32, database: Oid) {

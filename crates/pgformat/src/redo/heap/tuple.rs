@@ -1,19 +1,14 @@
 //! The header of a heap tuple, as far as redo changes it.
 
 use super::Xmax;
+use crate::heap::{self, COLUMNS_OFFSET, FIXED_BYTES, INFOMASK, INFOMASK2, XMAX, XMIN};
 use crate::page::{self, LineState, PageError, PageMut};
 use crate::record::Reader;
 use crate::redo::{Problem, Result};
 
-// Offsets of the header's fields. The null bitmap follows them.
-const XMIN: usize = 0;
-const XMAX: usize = 4;
+// Offsets of the header's fields that only redo looks at.
 const COMMAND: usize = 8;
 const NEXT_VERSION: usize = 12;
-const INFOMASK2: usize = 18;
-const INFOMASK: usize = 20;
-const COLUMNS_OFFSET: usize = 22;
-const FIXED_BYTES: usize = 23;
 
 /// The log keeps the last three fields. The others follow from the record.
 pub(super) const LOGGED_HEADER_BYTES: usize = FIXED_BYTES - INFOMASK2;
@@ -26,7 +21,6 @@ const LOCK_ONLY: u16 = 0x0080;
 const XMAX_HINTS: u16 = 0x0C00;
 const XMAX_IS_MULTI: u16 = 0x1000;
 const MOVED: u16 = 0xC000;
-const LOCK_KIND: u16 = XMAX_IS_MULTI | KEY_SHARE_LOCK | EXCLUSIVE_LOCK;
 
 // In the second infomask.
 const KEYS_UPDATED: u16 = 0x2000;
@@ -120,8 +114,7 @@ impl<'a> Tuple<'a> {
 
     /// Whether xmax holds locks and has neither updated nor deleted the tuple.
     pub fn is_only_locked(&self) -> bool {
-        let infomask = page::get_u16(self.0, INFOMASK);
-        infomask & LOCK_ONLY != 0 || infomask & LOCK_KIND == EXCLUSIVE_LOCK
+        heap::is_only_locked(page::get_u16(self.0, INFOMASK))
     }
 
     pub fn freeze(&mut self, plan: &FreezePlan) {

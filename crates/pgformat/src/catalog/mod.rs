@@ -1,0 +1,43 @@
+//! The rows of the system catalogs that say what a table is and who may read it.
+//!
+//! Each struct reads its catalog's columns in order, and keeps those that a reader of tables needs.
+
+mod objects;
+mod row;
+mod shared;
+
+pub use objects::{
+    PgAttribute, PgClass, PgCollation, PgEnum, PgIndex, PgInherits, PgNamespace, PgRange,
+    PgRewrite, PgType,
+};
+pub use row::{Grant, Privilege, Row};
+pub use shared::{PgAuthId, PgAuthMembers, PgDatabase, PgDbRoleSetting};
+
+use crate::heap::Malformed;
+use crate::record::Reader;
+use crate::relation::Oid;
+
+/// All that initdb makes has a lower oid.
+pub const FIRST_USER_OID: Oid = 16384;
+
+/// The predefined role that may read every table.
+pub const READ_ALL_DATA_ROLE: Oid = 6181;
+/// The predefined role whose one member is the current database's owner.
+pub const DATABASE_OWNER_ROLE: Oid = 6171;
+
+pub trait CatalogRow: Sized {
+    const NAME: &str;
+    const RELATION: Oid;
+    /// The catalog's TOAST relation and that one's index.
+    const TOAST: Option<(Oid, Oid)> = None;
+
+    fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E>;
+}
+
+/// Finds the file of a catalog that cannot be looked up in `pg_class`, such as `pg_class`.
+pub fn mapped_file(relation_map: &[u8], relation: Oid) -> Option<Oid> {
+    let mut map = Reader::new(relation_map);
+    let (_magic, count) = (map.u32().ok()?, map.u32().ok()?);
+    let mut mappings = (0..count).map_while(|_| Some((map.u32().ok()?, map.u32().ok()?)));
+    mappings.find_map(|(mapped, file)| (mapped == relation).then_some(file))
+}
