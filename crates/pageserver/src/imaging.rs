@@ -13,8 +13,9 @@ use pageclient::protocol::Refusal;
 use pageclient::{PAGE_BYTES, Stripe};
 use pgformat::relation::BlockNumber;
 
+use crate::disk::Disk;
 use crate::health::Concern;
-use crate::layer::{Entry, EntryKind, Key, LayerId, LayerKind, Span};
+use crate::layer::{Entry, EntryKind, Key, Layer, LayerId, LayerKind, Span};
 use crate::layer_map::{LayerMap, StripeLayers};
 use crate::metrics::METRICS;
 use crate::read::{ReadError, Reader};
@@ -222,21 +223,24 @@ impl Imager {
         let files: Vec<_> = chosen.chunk_by(share_a_file).map(<[_]>::to_vec).collect();
         for stripes in files {
             self.shard.until_layers(|layers| !self.shard.is_backlog_full(layers)).await;
-            self.shard
-                .read(move |shard, reader| write_images(shard, reader, &stripes, span))
-                .await?;
+            let write = move |shard: &Shard, reader: &mut Reader| {
+                shard.add_layer(write_images(&shard.disk, reader, &stripes, span)?)?;
+                METRICS.imaged_stripes.inc_by(stripes.len() as u64);
+                Ok(())
+            };
+            self.shard.read(write).await?;
         }
         Ok(())
     }
 }
 
-fn write_images(
-    shard: &Shard,
+pub fn write_images(
+    disk: &Disk,
     reader: &mut Reader,
     stripes: &[Candidate],
     span: Span,
-) -> Result<(), ReadError> {
-    let mut writer = shard.disk.create_layer()?;
+) -> Result<Arc<Layer>, ReadError> {
+    let mut writer = disk.create_layer()?;
     let mut page = [0; PAGE_BYTES];
     for &Candidate { stripe, blocks_end, .. } in stripes {
         writer.begin_stripe(stripe);
@@ -248,7 +252,5 @@ fn write_images(
             }
         }
     }
-    shard.add_layer(Arc::new(writer.finish(LayerKind::Images, span)?))?;
-    METRICS.imaged_stripes.inc_by(stripes.len() as u64);
-    Ok(())
+    Ok(Arc::new(writer.finish(LayerKind::Images, span)?))
 }

@@ -172,10 +172,20 @@ impl LayerMap {
         let Some(snapshot) = self.snapshots.iter().rfind(|layer| layer.span.end <= at) else {
             return Vec::new();
         };
-        let journals = self.changes.iter().filter(|layer| {
-            snapshot.span.end < at && snapshot.span.end < layer.span.end && layer.span.start < at
-        });
-        std::iter::once(snapshot).chain(journals).cloned().collect()
+        std::iter::once(snapshot)
+            .chain(self.changes_between(snapshot.span.end, at))
+            .cloned()
+            .collect()
+    }
+
+    /// The change layers that hold some of (after, up_to].
+    pub fn changes_between(
+        &self,
+        after: Lsn,
+        up_to: Lsn,
+    ) -> impl Iterator<Item = &Arc<Layer>> + Clone {
+        let newer = &self.changes[self.changes.partition_point(|layer| layer.span.end <= after)..];
+        newer.iter().filter(move |layer| after.max(layer.span.start) < up_to)
     }
 
     /// The layers that a restart, or a read of the newest pages, may need. The rest serve only old

@@ -75,11 +75,7 @@ impl Ledger {
         Ok(Arc::new(writer.finish(LayerKind::Snapshot, span)?))
     }
 
-    pub fn boot_state(&self) -> BootState {
-        BootState {
-            log_end: self.log_end,
-            relations: self.relations.list(),
-            state: self.state.clone(),
-        }
+    pub fn into_boot_state(self) -> BootState {
+        BootState { log_end: self.log_end, relations: self.relations.list(), state: self.state }
     }
 }

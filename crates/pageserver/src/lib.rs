@@ -35,6 +35,7 @@ use pageclient::protocol::PROTOCOL;
 use health::Health;
 use remote::Bucket;
 use replica::{Serving, Source};
+pub use {read::Reader, replica::Replica};
 
 /// Between two rebuilds, should the first not have helped.
 const REBUILD_PAUSE: Duration = Duration::from_millis(500);

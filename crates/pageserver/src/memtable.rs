@@ -45,7 +45,7 @@ struct Head {
 }
 
 struct Link {
-    lsn: Lsn,
+    key: Key,
     offset: usize,
     length: u32,
     older: Option<u32>,
@@ -124,7 +124,7 @@ impl Contents {
         let is_due = extends_chain && head.chain_length == 0;
 
         let (offset, length) = (self.bytes.len(), entry.bytes.len() as u32);
-        self.links.push(Link { lsn: entry.key.lsn, offset, length, older, kind: entry.kind });
+        self.links.push(Link { key: entry.key, offset, length, older, kind: entry.kind });
         self.bytes.extend(entry.bytes);
         is_due
     }
@@ -132,7 +132,7 @@ impl Contents {
     /// Puts the page as it is after the change at `key` in that change's place.
     pub fn fold(&mut self, key: Key, page: &[u8]) {
         let newest = self.heads.get(&key.page).map(|head| head.link);
-        let found = self.chain(newest).find(|&at| self.links[at].lsn == key.lsn);
+        let found = self.chain(newest).find(|&at| self.links[at].key == key);
         if let Some(number) = found {
             let link = &mut self.links[number];
             (link.kind, link.offset) = (EntryKind::Page, self.bytes.len());
@@ -163,19 +163,25 @@ impl Contents {
     /// Visits the entries of `newest.page`, from `newest.lsn` back in time.
     pub fn walk_back(&self, newest: Key, visit: impl FnMut(Entry) -> ControlFlow<()>) {
         let chain = self.chain(self.heads.get(&newest.page).map(|head| head.link));
-        let _ = (chain.skip_while(|&number| self.links[number].lsn > newest.lsn))
-            .map(|number| self.entry(newest.page, number))
+        let _ = (chain.skip_while(|&number| self.links[number].key > newest))
+            .map(|number| self.entry(number))
             .try_for_each(visit);
+    }
+
+    /// The page of each change in (after, up_to].
+    pub fn changed_pages(&self, after: Lsn, up_to: Lsn) -> impl Iterator<Item = PageId> {
+        let newer = &self.links[self.links.partition_point(|link| link.key.lsn <= after)..];
+        newer.iter().take_while(move |link| link.key.lsn <= up_to).map(|link| link.key.page)
     }
 
     pub fn write_to(&self, writer: &mut LayerWriter) -> io::Result<()> {
         let mut heads: Vec<_> = self.heads.iter().map(|(page, head)| (*page, head.link)).collect();
         heads.sort_unstable();
         let mut newest_first = Vec::new();
-        for (page, newest) in heads {
+        for (_, newest) in heads {
             newest_first.extend(self.chain(Some(newest)));
             for number in newest_first.drain(..).rev() {
-                writer.add(self.entry(page, number))?;
+                writer.add(self.entry(number))?;
             }
         }
         self.journal
@@ -188,8 +194,8 @@ impl Contents {
             .map(|number| number as usize)
     }
 
-    fn entry(&self, page: PageId, number: usize) -> Entry<'_> {
-        let Link { lsn, offset, length, kind, .. } = self.links[number];
-        Entry { key: Key { page, lsn }, kind, bytes: &self.bytes[offset..][..length as usize] }
+    fn entry(&self, number: usize) -> Entry<'_> {
+        let Link { key, offset, length, kind, .. } = self.links[number];
+        Entry { key, kind, bytes: &self.bytes[offset..][..length as usize] }
     }
 }

@@ -3,6 +3,7 @@
 //! Nothing here waits for the bucket. A read that lacks layers names them, and
 //! [`crate::shard::Shard::read`] fetches them and tries again.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry as Slot;
 use std::io;
 use std::ops::{ControlFlow, Range};
@@ -16,7 +17,7 @@ use pgformat::relation::PageId;
 use rustc_hash::FxHashMap;
 
 use crate::disk::Disk;
-use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader};
+use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader, Scan};
 use crate::layer_map::{LayerMap, StripeLayers};
 use crate::ledger::Ledger;
 use crate::memtable::MemTable;
@@ -133,18 +134,49 @@ impl<'a> Reader<'a> {
         Ok(cursor.walk_back(newest, |entry| self.chain.add_since(first, entry))?)
     }
 
+    /// This shard's pages that a record in (after, up_to] changed. Truncating, dropping and copying
+    /// change none: those show in the view's lifetimes.
+    pub fn changed_pages(&self, after: Lsn, up_to: Lsn) -> Result<BTreeSet<PageId>, ReadError> {
+        self.require_readable(after)?;
+        self.require_readable(up_to)?;
+        let mut pages = BTreeSet::new();
+        for table in self.view.tables.iter() {
+            pages.extend(table.read().changed_pages(after, up_to));
+        }
+        let layers = self.view.layers.changes_between(after, up_to);
+        for layer in layers.clone() {
+            let mut scan = Scan::new(open(self.disk, layer, layers.clone())?);
+            while let Some(Entry { key, .. }) = scan.peek()? {
+                if after < key.lsn && key.lsn <= up_to {
+                    pages.insert(key.page);
+                }
+                scan.advance();
+            }
+        }
+        Ok(pages)
+    }
+
     /// The ledger at the last record end at or before `at`.
     pub fn ledger(&self, at: Lsn) -> Result<Ledger, ReadError> {
         self.require_readable(at)?;
         let layers = self.view.layers.ledger_layers(at);
-        let (snapshot, journals) = layers.split_first().context("there is no snapshot")?;
-        let reader = open(self.disk, snapshot, layers.iter())?;
+        let reader =
+            open(self.disk, layers.first().context("there is no snapshot")?, layers.iter())?;
         let note = reader.notes().first().context("a snapshot is empty")?;
-        let mut ledger: Ledger =
+        let mut ledger =
             postcard::from_bytes(&reader.read_note(note)?).context("a snapshot is malformed")?;
+        self.advance_ledger(&mut ledger, at)?;
+        Ok(ledger)
+    }
 
-        for layer in journals {
-            let reader = open(self.disk, layer, layers.iter())?;
+    /// Moves a ledger forward to the last record end at or before `at`, at the cost of the records
+    /// in between. After an error it is somewhere on the way.
+    pub fn advance_ledger(&self, ledger: &mut Ledger, at: Lsn) -> Result<(), ReadError> {
+        self.require_readable(ledger.position())?;
+        self.require_readable(at)?;
+        let layers = self.view.layers.changes_between(ledger.position(), at);
+        for layer in layers.clone() {
+            let reader = open(self.disk, layer, layers.clone())?;
             for note in reader.notes() {
                 if ledger.position() < note.end && note.start < at {
                     ledger.replay(note.start, &reader.read_note(note)?, at)?;
@@ -162,7 +194,7 @@ impl<'a> Reader<'a> {
                 replayed = piece.end;
             }
         }
-        Ok(ledger)
+        Ok(())
     }
 
     fn require_readable(&self, at: Lsn) -> Result<(), ReadError> {

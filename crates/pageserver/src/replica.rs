@@ -46,6 +46,7 @@ pub async fn live(
     serving: &Serving,
     source: Source,
 ) -> Result<()> {
+    METRICS.generation.set(0);
     health.update(|status| {
         (status.state, status.consumed, status.term) = (State::CatchingUp, None, None)
     });

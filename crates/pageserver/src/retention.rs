@@ -10,12 +10,13 @@ use crate::layer::LayerId;
 use crate::layer_map::LayerMap;
 use crate::relations::Lifetimes;
 
-/// The newest snapshot that was reached by `expired`, and at which no copied stripe still reads
-/// through to its source's past.
+/// The newest snapshot that was reached by `expired` and is not past `held`, and at which no copied
+/// stripe still reads through to its source's past.
 pub fn oldest_position(
     layers: &LayerMap,
     lifetimes: &Lifetimes,
     expired: SystemTime,
+    held: Lsn,
     holds: impl Fn(Stripe) -> bool,
 ) -> Lsn {
     let stands_alone = |at: &Lsn| {
@@ -24,7 +25,7 @@ pub fn oldest_position(
         })
     };
     let newer = layers.snapshots.iter().skip(1).rev();
-    let old_enough = newer.filter(|snapshot| snapshot.span.ended_by <= expired);
+    let old_enough = newer.filter(|it| it.span.ended_by <= expired && it.span.end <= held);
     old_enough.map(|snapshot| snapshot.span.end).find(stands_alone).unwrap_or(layers.oldest())
 }
 

@@ -117,11 +117,9 @@ async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {
     reach(replica, at).await?;
     let reading = replica.clone();
     let read = replica.shard.read(move |_, reader| {
-        let state = match reading.ingest.newest_boot_state(at) {
-            Some(state) => state,
-            None => reader.ledger(at)?.boot_state(),
-        };
-        Ok(state.encode().into())
+        let newest = reading.ingest.newest_ledger();
+        let ledger = if newest.position() <= at { newest } else { reader.ledger(at)? };
+        Ok(ledger.into_boot_state().encode().into())
     });
     read.await
 }

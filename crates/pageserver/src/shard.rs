@@ -37,6 +37,8 @@ pub struct Shard {
     pub closing: CancellationToken,
     /// All work on the directory, which must end before the next copy begins.
     pub work: TaskTracker,
+    /// The oldest readable position does not move past this while this replica uploads.
+    pub retention_hold: Mutex<Lsn>,
     view: RwLock<View>,
     applied: watch::Sender<Lsn>,
     /// Held from reading the catalog until its successor is in the view.
@@ -66,6 +68,7 @@ impl Shard {
             fetches: Fetches::default(),
             closing: CancellationToken::new(),
             work: TaskTracker::new(),
+            retention_hold: Mutex::new(Lsn::MAX),
             view: RwLock::new(view),
             applied: watch::Sender::new(applied),
             catalog_turn: Mutex::default(),

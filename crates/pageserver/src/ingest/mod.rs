@@ -20,7 +20,7 @@ use anyhow::Result;
 use base::Lsn;
 use logclient::{Chunk, LogReader};
 use parking_lot::Mutex;
-use pgformat::boot::BootState;
+
 use tokio::sync::mpsc;
 
 use crate::ledger::Ledger;
@@ -122,9 +122,8 @@ impl Ingest {
         }
     }
 
-    /// The boot state at the newest position, if that is not past `at`. Blocks.
-    pub fn newest_boot_state(&self, at: Lsn) -> Option<BootState> {
-        let ledger = self.ledger.lock();
-        (ledger.position() <= at).then(|| ledger.boot_state())
+    /// The ledger at the applied position. Blocks while a batch of records is applied.
+    pub fn newest_ledger(&self) -> Ledger {
+        self.ledger.lock().clone()
     }
 }

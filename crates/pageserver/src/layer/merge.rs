@@ -25,7 +25,7 @@ where
                 break;
             }
             output.add(entry)?;
-            scan.entry += 1;
+            scan.advance();
         }
     }
     for input in inputs {
@@ -34,26 +34,4 @@ where
         }
     }
     Ok(())
-}
-
-struct Scan {
-    cursor: Cursor,
-    block: usize,
-    entry: usize,
-}
-
-impl Scan {
-    fn new(reader: Arc<LayerReader>) -> Scan {
-        Scan { cursor: Cursor::new(reader), block: 0, entry: 0 }
-    }
-
-    fn peek(&mut self) -> Result<Option<Entry<'_>>, Damage> {
-        while self.cursor.load(self.block)? {
-            if self.cursor.entry(self.entry).is_some() {
-                return Ok(self.cursor.entry(self.entry));
-            }
-            (self.block, self.entry) = (self.block + 1, 0);
-        }
-        Ok(None)
-    }
 }

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use entry::{Entry, EntryKind, Key};
 pub use merge::merge;
-pub use reader::{Cursor, Damage, LayerReader};
+pub use reader::{Cursor, Damage, LayerReader, Scan};
 pub use writer::LayerWriter;
 
 /// Random, so that no two files anywhere share a name.

@@ -100,7 +100,7 @@ impl Cursor {
     }
 
     /// Makes the block current, and says whether there is one of that number.
-    pub(super) fn load(&mut self, number: usize) -> Result<bool, Damage> {
+    fn load(&mut self, number: usize) -> Result<bool, Damage> {
         let Some(&(_, extent)) = self.reader.index.blocks.get(number) else { return Ok(false) };
         if self.loaded != Some(number) {
             self.loaded = None;
@@ -118,12 +118,34 @@ impl Cursor {
         Ok(true)
     }
 
-    /// An entry of the current block.
-    pub(super) fn entry(&self, number: usize) -> Option<Entry<'_>> {
-        self.offsets.get(number).map(|&at| self.entry_at(at))
-    }
-
     fn entry_at(&self, offset: usize) -> Entry<'_> {
         Entry::decode(&self.block[offset..]).expect("it was decoded when its block was loaded")
+    }
+}
+
+/// Goes through all of a layer's entries in order.
+pub struct Scan {
+    cursor: Cursor,
+    block: usize,
+    entry: usize,
+}
+
+impl Scan {
+    pub fn new(reader: Arc<LayerReader>) -> Scan {
+        Scan { cursor: Cursor::new(reader), block: 0, entry: 0 }
+    }
+
+    pub fn peek(&mut self) -> Result<Option<Entry<'_>>, Damage> {
+        while self.cursor.load(self.block)? {
+            if let Some(&offset) = self.cursor.offsets.get(self.entry) {
+                return Ok(Some(self.cursor.entry_at(offset)));
+            }
+            (self.block, self.entry) = (self.block + 1, 0);
+        }
+        Ok(None)
+    }
+
+    pub fn advance(&mut self) {
+        self.entry += 1;
     }
 }

@@ -16,8 +16,7 @@ use anyhow::{Result, ensure};
 use base::Lsn;
 use node::{Member, Role, State, Status};
 use pageclient::protocol::Refusal;
-use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use bucket::Bucket;
@@ -51,21 +50,33 @@ struct Checkpoint {
 pub struct Remote {
     shard: Arc<Shard>,
     /// There only while this replica is the uploader.
-    checkpoints: Mutex<Option<mpsc::Sender<Checkpoint>>>,
+    tenure: watch::Sender<Option<Tenure>>,
+}
+
+/// One replica's time as the uploader. It may have been deposed without knowing it yet.
+#[derive(Clone)]
+pub struct Tenure {
+    pub generation: Generation,
+    checkpoints: mpsc::Sender<Checkpoint>,
 }
 
 impl Remote {
     pub fn new(shard: Arc<Shard>) -> Remote {
-        Remote { shard, checkpoints: Mutex::default() }
+        Remote { shard, tenure: watch::Sender::new(None) }
+    }
+
+    pub fn tenure(&self) -> watch::Receiver<Option<Tenure>> {
+        self.tenure.subscribe()
     }
 
     pub fn is_uploader(&self) -> bool {
-        self.checkpoints.lock().is_some()
+        self.tenure.borrow().is_some()
     }
 
     /// Publishes the layers up to `position`, which must have been flushed.
     pub async fn checkpoint(&self, position: Lsn, compact: bool) -> Result<(), Refusal> {
-        let checkpoints = self.checkpoints.lock().clone().ok_or_else(not_the_uploader)?;
+        let Tenure { checkpoints, .. } =
+            self.tenure.borrow().clone().ok_or_else(not_the_uploader)?;
         let (done, published) = oneshot::channel();
         let _ = checkpoints.send(Checkpoint { position, compact, done }).await;
         published.await.map_err(|_| not_the_uploader())
@@ -75,7 +86,7 @@ impl Remote {
         let mut patience = PATIENCE_MIN;
         loop {
             let Err(error) = self.follow_then_upload(&mut patience).await;
-            *self.checkpoints.lock() = None;
+            self.tenure.send_replace(None);
             METRICS.generation.set(0);
             if error.is::<Deposed>() {
                 tracing::info!("{error}");
@@ -103,7 +114,7 @@ impl Remote {
         METRICS.generation.set(generation.0 as i64);
 
         let (sender, checkpoints) = mpsc::channel(CHECKPOINTS_QUEUED_MAX);
-        *self.checkpoints.lock() = Some(sender);
+        self.tenure.send_replace(Some(Tenure { generation, checkpoints: sender }));
         tokio::select! {
             ended = publish::run(shard, claimed, checkpoints) => ended,
             ended = sweep::run(shard, generation) => ended,
