@@ -1,6 +1,7 @@
 //! A cluster's life: a directory and ports of its own, the command, and cleaning up.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
@@ -58,6 +59,8 @@ impl Cluster {
         let dir =
             tempfile::Builder::new().prefix("tidemark-").tempdir().expect("a temporary directory");
         let dir = dir.keep().canonicalize().expect("it exists");
+        // As root, this is the hard case: PostgreSQL's user cannot reach its directory by name.
+        fs::set_permissions(&dir, fs::Permissions::from_mode(0o700)).expect("it is ours");
         let janitor = std::process::Command::new("sh")
             .args(["-c", r#"read word; "$0" down --dir "$1"; [ "$word" = keep ] || rm -rf "$1""#])
             .args([Cluster::binary(), dir.clone()])

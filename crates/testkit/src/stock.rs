@@ -15,10 +15,13 @@ use tokio_postgres::{Client, Config, NoTls};
 
 use crate::PATIENCE;
 
+const ACCESS: &str = "local all all trust\nhost all,replication all all scram-sha-256";
+
 /// Dropping it stops the server and deletes the directory.
 pub struct StockServer {
     root: TempDir,
     superuser: String,
+    tcp_port: Option<u16>,
     postmaster: Option<Child>,
 }
 
@@ -26,10 +29,17 @@ impl StockServer {
     /// A server that is not running, with an empty data directory.
     pub fn new(superuser: &str) -> Result<StockServer> {
         let root = tempfile::Builder::new().prefix("tidemark-stock-").tempdir()?;
-        let server = StockServer { root, superuser: superuser.to_owned(), postmaster: None };
+        let server =
+            StockServer { root, superuser: superuser.to_owned(), tcp_port: None, postmaster: None };
         fs::create_dir(server.data())?;
         fs::set_permissions(server.data(), Permissions::from_mode(0o700))?;
         Ok(server)
+    }
+
+    /// Also takes clients and standbys that have a password, on this port of the loopback address.
+    pub fn listening_on(mut self, port: u16) -> StockServer {
+        self.tcp_port = Some(port);
+        self
     }
 
     pub fn data(&self) -> PathBuf {
@@ -39,9 +49,11 @@ impl StockServer {
     /// Starts with `settings` as all of `postgresql.conf`, and waits until `ready` selects true.
     pub async fn start(&mut self, settings: &str, ready: &str) -> Result<()> {
         let socket_dir = self.root.path().display();
-        let own = format!("listen_addresses = ''\nunix_socket_directories = '{socket_dir}'");
+        let tcp =
+            self.tcp_port.map_or("''".to_owned(), |port| format!("'127.0.0.1'\nport = {port}"));
+        let own = format!("listen_addresses = {tcp}\nunix_socket_directories = '{socket_dir}'");
         fs::write(self.data().join("postgresql.conf"), format!("{own}\nfsync = off\n{settings}"))?;
-        fs::write(self.data().join("pg_hba.conf"), "local all all trust")?;
+        fs::write(self.data().join("pg_hba.conf"), ACCESS)?;
         fs::write(self.data().join("pg_ident.conf"), "")?;
         let postgres = Postgres::find()?;
         postgres.hand_over(self.root.path())?;
@@ -75,6 +87,10 @@ impl StockServer {
     pub fn config(&self) -> Config {
         let mut config = Config::new();
         config.host_path(self.root.path()).user(&self.superuser).dbname("postgres");
+        // The port names the socket too.
+        if let Some(port) = self.tcp_port {
+            config.port(port);
+        }
         config
     }
 

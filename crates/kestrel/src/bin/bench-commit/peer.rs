@@ -1,0 +1,92 @@
+//! What Kestrel would otherwise run: stock PostgreSQL that commits on itself and one of two standbys.
+//!
+//! Like Tidemark it is reached over TCP, on the same disk and with the same memory. It is given room
+//! for so much log that no checkpoint, and so no burst of full-page writes, falls into a run.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use node::Secret;
+use node::genesis::{self, InitOptions};
+use testkit::Ports;
+use testkit::stock::StockServer;
+
+use crate::SETTINGS;
+
+const USER: &str = "postgres";
+const DURABLE: &str = "
+    fsync = on
+    synchronous_commit = on
+    max_wal_size = 32GB
+    checkpoint_timeout = 1h
+    min_wal_size = 2GB
+    wal_keep_size = 128MB
+";
+
+pub struct Peer {
+    url: String,
+    servers: Vec<StockServer>,
+    _ports: Ports,
+}
+
+impl Peer {
+    pub async fn start() -> Result<Peer> {
+        let (ports, password) = (Ports::reserve(), Secret::generate());
+        let url =
+            format!("postgresql://{USER}:{}@127.0.0.1:{}/postgres", password.reveal(), ports.base);
+        let common = format!("{DURABLE}\n{}", SETTINGS.join("\n"));
+
+        let genesis = genesis::create(USER, password.reveal(), &InitOptions::default())?;
+        let mut primary = StockServer::new(USER)?.listening_on(ports.base);
+        genesis::unpack(&genesis, &primary.data())?;
+        primary
+            .start(
+                &format!("{common}\nsynchronous_standby_names = 'ANY 1 (s1, s2)'"),
+                "SELECT true",
+            )
+            .await?;
+
+        let mut servers = vec![primary];
+        for name in ["s1", "s2"] {
+            let mut standby = StockServer::new(USER)?;
+            genesis::unpack(&genesis, &standby.data())?;
+            fs::write(standby.data().join("standby.signal"), "")?;
+            let follow = format!("primary_conninfo = '{url}?application_name={name}'");
+            standby.start(&format!("{common}\n{follow}"), "SELECT true").await?;
+            servers.push(standby);
+        }
+        let peer = Peer { url, servers, _ports: ports };
+        peer.catch_up().await;
+        let durable = testkit::psql(&peer.url, "SHOW fsync; SHOW full_page_writes").await;
+        ensure!(durable == "on\non", "the peer is not durable");
+        Ok(peer)
+    }
+
+    pub fn url(&self) -> String {
+        self.url.clone()
+    }
+
+    /// A server that has run for a while reuses its log files. A new one has to fill each with zeros
+    /// first, while commits wait.
+    pub async fn age(&self) -> Result<()> {
+        let fill_a_file = "SELECT pg_logical_emit_message(false, '', ''); SELECT pg_switch_wal();";
+        testkit::psql(&self.url, &fill_a_file.repeat(80)).await;
+        for server in &self.servers {
+            self.catch_up().await;
+            server.connect("postgres").await?.batch_execute("CHECKPOINT").await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until both standbys are in the quorum and have replayed what has been written so far.
+    pub async fn catch_up(&self) {
+        let end = testkit::psql(&self.url, "SELECT pg_current_wal_flush_lsn()").await;
+        let query = format!(
+            "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum' AND replay_lsn >= '{end}'"
+        );
+        testkit::wait_until("the standbys to catch up", async || {
+            testkit::psql(&self.url, &query).await == "2"
+        })
+        .await
+    }
+}

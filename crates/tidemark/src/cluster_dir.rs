@@ -1,0 +1,174 @@
+//! Where a cluster on one machine keeps its files.
+//!
+//! ```text
+//! cluster.toml       the cluster and its secrets; it exists once the cluster does
+//! config/NAME.toml   made from it whenever a node starts
+//! logs/NAME.log
+//! nodes/NAME/        a node's own; may be deleted while the node is down
+//! bucket/            the local store's objects
+//! scratch/           for rows-at
+//! creating/          only until the cluster exists
+//! ```
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use node::{ClusterConfig, NodeConfig};
+
+/// For directories that nobody else has any business in.
+pub const PRIVATE: u32 = 0o700;
+/// For directories on the way to PostgreSQL's, since it may run as another user.
+pub const PASSABLE: u32 = 0o711;
+
+pub struct ClusterDir {
+    root: PathBuf,
+}
+
+impl ClusterDir {
+    /// The directory need not exist. Its name is made canonical all the same, because the cluster's
+    /// processes are recognised by it.
+    pub fn at(path: &Path) -> Result<ClusterDir> {
+        let absolute = std::path::absolute(path).context("--dir is not a usable path")?;
+        let resolve = |known: &Path| {
+            Some(known.canonicalize().ok()?.join(absolute.strip_prefix(known).ok()?))
+        };
+        let root = absolute.ancestors().find_map(resolve).unwrap_or_else(|| absolute.clone());
+        Ok(ClusterDir { root: root.components().collect() })
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn cluster_file(&self) -> PathBuf {
+        self.root.join("cluster.toml")
+    }
+
+    pub fn configs(&self) -> PathBuf {
+        self.root.join("config")
+    }
+
+    pub fn config_file(&self, name: &str) -> PathBuf {
+        self.configs().join(format!("{name}.toml"))
+    }
+
+    pub fn logs(&self) -> PathBuf {
+        self.root.join("logs")
+    }
+
+    pub fn log_file(&self, name: &str) -> PathBuf {
+        self.logs().join(format!("{name}.log"))
+    }
+
+    pub fn nodes(&self) -> PathBuf {
+        self.root.join("nodes")
+    }
+
+    pub fn node_dir(&self, name: &str) -> PathBuf {
+        self.nodes().join(name)
+    }
+
+    pub fn bucket(&self) -> PathBuf {
+        self.root.join("bucket")
+    }
+
+    pub fn scratch(&self) -> PathBuf {
+        self.root.join("scratch")
+    }
+
+    pub fn creating(&self) -> PathBuf {
+        self.root.join("creating")
+    }
+
+    /// The paths by which a node's processes are recognised.
+    pub fn homes_of(&self, name: &str) -> [PathBuf; 2] {
+        [self.config_file(name), self.node_dir(name)]
+    }
+
+    /// The paths by which all the cluster's processes are recognised.
+    pub fn homes(&self) -> [PathBuf; 3] {
+        [self.configs(), self.nodes(), self.scratch()]
+    }
+
+    /// Keeps other commands from starting or stopping nodes until it is dropped.
+    pub async fn lock(&self) -> Result<File> {
+        let root = self.root.clone();
+        let lock = move || File::open(root).and_then(|root| root.lock().map(|()| root));
+        let locked = tokio::task::spawn_blocking(lock).await?;
+        locked.with_context(|| format!("cannot lock {}", self.root.display()))
+    }
+
+    pub fn load(&self) -> Result<ClusterConfig> {
+        self.load_if_created()?.with_context(|| {
+            format!("there is no cluster in {}; \"tidemark up\" creates one", self.root.display())
+        })
+    }
+
+    pub fn load_if_created(&self) -> Result<Option<ClusterConfig>> {
+        let path = self.cluster_file();
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        // The parser's full message quotes the line, which may hold a secret.
+        let mut cluster: ClusterConfig = toml::from_str(&text).map_err(|error| {
+            anyhow::anyhow!("{} is damaged: {}", path.display(), error.message())
+        })?;
+        // A cluster that was moved or copied must not reach back to where it was.
+        if let Some(local) = &mut cluster.store.local {
+            local.dir = self.bucket();
+        }
+        Ok(Some(cluster))
+    }
+
+    pub fn save(&self, cluster: &ClusterConfig) -> Result<()> {
+        write_private(&self.cluster_file(), toml::to_string(cluster)?.as_bytes())
+    }
+
+    pub fn node_config(&self, cluster: &ClusterConfig, name: &str) -> NodeConfig {
+        NodeConfig { name: name.to_owned(), dir: self.node_dir(name), cluster: cluster.clone() }
+    }
+}
+
+/// Makes the directory with `mode`, whatever the umask. One that exists is left as it is.
+pub fn ensure_dir(path: &Path, mode: u32) -> Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    fs::create_dir_all(path)
+        .and_then(|()| fs::set_permissions(path, Permissions::from_mode(mode)))
+        .and_then(|()| sync_parent(path))
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
+pub fn remove_dir(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome
+            .and_then(|()| sync_parent(path))
+            .with_context(|| format!("cannot delete {}", path.display())),
+    }
+}
+
+/// Replaces a file atomically and durably. Only its owner can read it.
+pub fn write_private(path: &Path, contents: &[u8]) -> Result<()> {
+    let write = || {
+        if fs::read(path).is_ok_and(|existing| existing == contents) {
+            return Ok(());
+        }
+        let mut file =
+            tempfile::NamedTempFile::new_in(path.parent().ok_or(ErrorKind::InvalidInput)?)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        sync_parent(path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.parent().unwrap_or(path))?.sync_all()
+}

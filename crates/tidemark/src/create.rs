@@ -1,0 +1,100 @@
+//! Makes a new cluster, in a way that can be interrupted anywhere and started again.
+//!
+//! Formatting a safekeeper makes a voter that knows nothing, so it must never happen to a cluster
+//! that has run. The cluster exists from the moment that `cluster.toml` does, and no node but the
+//! store starts before then. Until then `creating/` marks all else in the directory as unfinished.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use node::{ClusterConfig, Role, Secret, processes};
+use object_store::path::Path as Key;
+use object_store::{ObjectStoreExt, PutMode};
+use pgformat::genesis::Genesis;
+
+use crate::cluster_dir::{ClusterDir, PRIVATE, ensure_dir, remove_dir, write_private};
+use crate::nodes::{self, Started};
+use crate::options::{SUPERUSER, UpOptions};
+
+/// The caller holds the lock, has found no `cluster.toml`, and removes `creating/` afterwards.
+/// The local store is left running, in `started`.
+pub async fn create(
+    dir: &ClusterDir,
+    options: &UpOptions,
+    started: &mut Vec<Started>,
+) -> Result<ClusterConfig> {
+    let has_files = |path: &Path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    ensure!(
+        dir.creating().is_dir()
+            || !dir.homes().iter().chain([&dir.bucket()]).any(|path| has_files(path)),
+        "{} holds data but no cluster.toml; put that file back, or use an empty directory",
+        dir.root().display()
+    );
+    ensure_dir(&dir.creating(), PRIVATE)?;
+    processes::end(&dir.homes()).await?;
+    remove_dir(&dir.nodes())?;
+    remove_dir(&dir.bucket())?;
+
+    let (password, encoded) = make_or_reuse_genesis(dir, options)?;
+    let genesis = Genesis::decode(&encoded)?;
+    let cluster = options.new_cluster(dir, genesis.cluster_id(), password)?;
+    for member in &cluster.members {
+        nodes::await_free_ports(member).await?;
+    }
+
+    for store in cluster.with_role(Role::Store) {
+        started.push(Started::spawn(dir, &cluster, store).await?);
+    }
+    for safekeeper in cluster.with_role(Role::Safekeeper) {
+        nodes::ensure_node_dir(dir, safekeeper)?;
+        let (start, bytes) = genesis.first_log();
+        safekeeper::format(&dir.node_config(&cluster, &safekeeper.name), start, &bytes)
+            .with_context(|| format!("cannot format {}", safekeeper.name))?;
+    }
+    for store in started {
+        store.await_answer(&cluster).await?;
+    }
+    claim_bucket(&cluster, encoded).await?;
+    dir.save(&cluster)?;
+    Ok(cluster)
+}
+
+/// An earlier attempt may have put its genesis in a bucket that is not ours to empty. With the
+/// same one, this attempt knows that bucket for its own.
+fn make_or_reuse_genesis(dir: &ClusterDir, options: &UpOptions) -> Result<(Secret, Bytes)> {
+    let (password_file, genesis_file) =
+        (dir.creating().join("password"), dir.creating().join("genesis"));
+    if genesis_file.exists() {
+        return Ok((
+            Secret::new(fs::read_to_string(password_file)?),
+            fs::read(genesis_file)?.into(),
+        ));
+    }
+    let password = Secret::generate();
+    let genesis = Bytes::from(
+        node::genesis::create(SUPERUSER, password.reveal(), &options.init_options())?.encode(),
+    );
+    write_private(&password_file, password.reveal().as_bytes())?;
+    write_private(&genesis_file, &genesis)?;
+    Ok((password, genesis))
+}
+
+async fn claim_bucket(cluster: &ClusterConfig, genesis: Bytes) -> Result<()> {
+    let bucket = node::bucket::open(&cluster.store)?;
+    let (name, key) = (&cluster.store.bucket, Key::from(node::bucket::GENESIS));
+    match bucket.put_opts(&key, genesis.clone().into(), PutMode::Create.into()).await {
+        Ok(_) => Ok(()),
+        Err(object_store::Error::AlreadyExists { .. }) => {
+            let existing = async { bucket.get(&key).await?.bytes().await }.await;
+            let existing = existing.with_context(|| format!("cannot read the bucket {name}"))?;
+            ensure!(
+                existing == genesis,
+                "the bucket {name} already holds a cluster; give --store another prefix"
+            );
+            Ok(())
+        }
+        Err(error) => anyhow::bail!("cannot write to the bucket {name}: {error}"),
+    }
+}

@@ -1,0 +1,186 @@
+//! The `tidemark` command: its arguments, and which module answers each.
+
+mod cluster_dir;
+mod create;
+mod nodes;
+mod options;
+mod positions;
+mod role;
+mod status;
+mod up;
+
+use std::io::{IsTerminal, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use base::Lsn;
+use clap::{Args, Parser, Subcommand};
+use node::Role;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::cluster_dir::ClusterDir;
+use crate::options::{Latency, UpOptions};
+use crate::role::RoleOptions;
+
+/// PostgreSQL whose commits are saved by a quorum, and whose pages live in an object store.
+#[derive(Parser)]
+#[command(name = "tidemark", version)]
+struct Arguments {
+    /// Where the cluster on this machine keeps everything
+    #[arg(long, global = true, default_value = ".tidemark")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create or resume a cluster on this machine
+    Up(Box<UpOptions>),
+    /// Stop every process of the cluster
+    Down,
+    /// Show the cluster's address and each node's state
+    Status {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start or stop one node
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// Wait until all that is committed is in the object store
+    Checkpoint {
+        /// Also image every changed stripe, and delete what retention no longer needs
+        #[arg(long)]
+        compact: bool,
+    },
+    /// Run a read-only PostgreSQL at a position in the log, until interrupted
+    RowsAt {
+        /// A position, such as 0/5A3C1D8
+        lsn: Lsn,
+    },
+    /// Change how the local object store misbehaves
+    StoreFaults(FaultOptions),
+    /// Run a safekeeper in the foreground
+    Safekeeper(RoleOptions),
+    /// Run a pageserver in the foreground
+    Pageserver(RoleOptions),
+    /// Run a primary in the foreground
+    Primary(RoleOptions),
+    /// Run a gateway in the foreground
+    Gateway(RoleOptions),
+    /// Run the local object store in the foreground
+    Store(RoleOptions),
+}
+
+#[derive(Subcommand)]
+enum NodeCommand {
+    /// Start a node. A missing or empty directory is rebuilt from the others
+    Start { name: String },
+    /// Stop a node, even a paused one
+    Stop { name: String },
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = true)]
+struct FaultOptions {
+    /// How long each request takes, such as 2s..5s
+    #[arg(long, value_name = "RANGE")]
+    latency: Option<Latency>,
+    /// The share of requests that fail, such as 5%. Half of them take effect first
+    #[arg(long, value_name = "PERCENT", value_parser = options::parse_percent)]
+    errors: Option<f64>,
+    /// Answer nothing until cleared
+    #[arg(long)]
+    stall: bool,
+    /// End all faults, and the latency that `up` set
+    #[arg(long)]
+    clear: bool,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let outcome =
+        tokio::runtime::Runtime::new().context("cannot start threads").and_then(|runtime| {
+            let outcome = runtime.block_on(run(arguments));
+            // A role that has failed must not linger for a thread that is stuck on its disk.
+            runtime.shutdown_background();
+            outcome
+        });
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    let sentence = format!("{error:#}").split_whitespace().collect::<Vec<_>>().join(" ");
+    progress(format_args!("{ERROR_PREFIX}{sentence}"));
+    ExitCode::FAILURE
+}
+
+/// Starts the last line of a process that failed, which is how `up` finds the reason in a node's log.
+const ERROR_PREFIX: &str = "error: ";
+
+async fn run(arguments: Arguments) -> Result<()> {
+    let dir = || ClusterDir::at(&arguments.dir);
+    match arguments.command {
+        Command::Up(options) => up::up(&dir()?, &options).await,
+        Command::Down => nodes::down(&dir()?).await,
+        Command::Status { json } => status::print(&dir()?, json).await,
+        Command::Node(NodeCommand::Start { name }) => nodes::start(&dir()?, &name).await,
+        Command::Node(NodeCommand::Stop { name }) => nodes::stop(&dir()?, &name).await,
+        Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
+        Command::RowsAt { lsn } => positions::rows_at(&dir()?, lsn).await,
+        Command::StoreFaults(options) => store_faults(&dir()?, options).await,
+        Command::Safekeeper(options) => role::run(Role::Safekeeper, options).await,
+        Command::Pageserver(options) => role::run(Role::Pageserver, options).await,
+        Command::Primary(options) => role::run(Role::Primary, options).await,
+        Command::Gateway(options) => role::run(Role::Gateway, options).await,
+        Command::Store(options) => role::run(Role::Store, options).await,
+    }
+}
+
+async fn store_faults(dir: &ClusterDir, options: FaultOptions) -> Result<()> {
+    let cluster = dir.load()?;
+    let member = cluster.with_role(Role::Store).next();
+    let member = member.context("this cluster does not use the local object store")?;
+    anyhow::ensure!(
+        status::ask(&cluster, member).await.is_some(),
+        "{0} is down; \"tidemark node start {0}\" starts it",
+        member.name
+    );
+    let change = store::FaultChange {
+        clear: options.clear,
+        latency: options.latency.map(|latency| (latency.min, latency.max)),
+        error_share: options.errors,
+        stall: options.stall,
+    };
+    store::change_faults(&cluster.store, &change).await
+}
+
+/// Prints a result. Unlike `println!`, it does not panic when the reader has gone.
+fn output(text: impl std::fmt::Display) -> Result<()> {
+    writeln!(std::io::stdout(), "{text}").context("cannot write the result")
+}
+
+fn progress(text: impl std::fmt::Display) {
+    let _ = writeln!(std::io::stderr(), "{text}");
+}
+
+/// Sends the libraries' events to stderr. `RUST_LOG` overrides `filter`.
+fn start_logging(filter: &str) {
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| filter.into()))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .init();
+}
+
+/// From this call on, a request to end no longer kills the process but completes the future.
+fn interruption() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

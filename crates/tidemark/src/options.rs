@@ -1,0 +1,309 @@
+//! The options of `up`, and the cluster that they describe.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use base::ClusterId;
+use bytesize::ByteSize;
+use clap::{Args, value_parser};
+use humantime::parse_duration;
+use node::config::{LocalStoreConfig, PageserverConfig, PostgresConfig, StoreConfig};
+use node::genesis::InitOptions;
+use node::postgres::Postgres;
+use node::{ClusterConfig, Member, Role, Secret};
+
+use crate::cluster_dir::ClusterDir;
+
+pub const SUPERUSER: &str = "postgres";
+const PORT_BASE: u16 = 7400;
+const PORTS: usize = 100;
+const LEASE: Duration = Duration::from_millis(1500);
+const RETENTION: Duration = Duration::from_secs(24 * 3600);
+const PRIMARY_CACHE: ByteSize = ByteSize::gb(4);
+
+/// An option that is left out keeps the value that the cluster has, or else takes its default.
+#[derive(Args)]
+pub struct UpOptions {
+    /// Return once the cluster answers, and leave it running
+    #[arg(long)]
+    pub detach: bool,
+    /// Use the ports BASE to BASE+99 [default: 7400]
+    #[arg(long, value_name = "BASE", value_parser = value_parser!(u16).range(1..=65436))]
+    port: Option<u16>,
+    /// How many safekeepers vote on the log [default: 3]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=9))]
+    safekeepers: Option<u32>,
+    /// How many shards the pages are spread over, each on two pageservers [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=64))]
+    shards: Option<u32>,
+    /// Use this bucket, with credentials from the AWS_ variables [default: a local store]
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    store: Option<BucketUrl>,
+    /// How long each request to the local store takes, such as 2s..5s [default: 0s]
+    #[arg(long, value_name = "RANGE", conflicts_with = "store")]
+    store_latency: Option<Latency>,
+    /// How far back positions stay readable [default: 24h]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    retention: Option<Duration>,
+    /// The bound on each primary's cache of pages on disk [default: 4GB]
+    #[arg(long, value_name = "SIZE")]
+    primary_cache: Option<ByteSize>,
+    /// The bound on each pageserver's layers on disk [default: 16GiB]
+    #[arg(long, value_name = "SIZE")]
+    pageserver_disk: Option<ByteSize>,
+    /// A PostgreSQL setting; may be repeated
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting)]
+    set: Vec<(String, String)>,
+    /// Delay each safekeeper's acknowledgements, as a network would [default: 0s]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    ack_delay: Option<Duration>,
+
+    #[arg(long, hide = true, value_parser = parse_duration)]
+    lease: Option<Duration>,
+    #[arg(long, hide = true, value_parser = value_parser!(u32).range(1..=9))]
+    primaries: Option<u32>,
+    /// Pageservers for each shard.
+    #[arg(long, hide = true, value_parser = value_parser!(u32).range(1..=9))]
+    replicas: Option<u32>,
+    #[arg(long, hide = true)]
+    memory_table: Option<ByteSize>,
+    #[arg(long, hide = true)]
+    first_xid: Option<u64>,
+    #[arg(long, hide = true)]
+    first_multixact: Option<u32>,
+    #[arg(long, hide = true)]
+    first_multixact_offset: Option<u32>,
+}
+
+impl UpOptions {
+    /// Refuses settings with which no primary could start, before they are saved.
+    pub fn check_settings(&self, postgres: &Postgres) -> Result<()> {
+        if self.set.is_empty() {
+            return Ok(());
+        }
+        primary::check_settings(&self.set.iter().cloned().collect())?;
+        let mut show_port = postgres.server_command("postgres");
+        show_port.args(["-C", "port", "-D", "/", "--config-file=/dev/null"]);
+        show_port.args(self.set.iter().map(|(name, value)| format!("--{name}={value}")));
+        let stderr = show_port.output().context("cannot run PostgreSQL")?.stderr;
+        match String::from_utf8_lossy(&stderr).lines().find_map(|line| line.split_once("FATAL:")) {
+            Some((_, complaint)) => bail!("PostgreSQL refuses --set: {complaint}"),
+            None => Ok(()),
+        }
+    }
+
+    pub fn init_options(&self) -> InitOptions {
+        InitOptions {
+            first_xid: self.first_xid,
+            first_multixact: self.first_multixact,
+            first_multixact_offset: self.first_multixact_offset,
+        }
+    }
+
+    pub fn new_cluster(
+        &self,
+        dir: &ClusterDir,
+        id: ClusterId,
+        password: Secret,
+    ) -> Result<ClusterConfig> {
+        let shards = self.shards.unwrap_or(1);
+        let replicas = self.replicas.unwrap_or(2);
+        let mut members = Vec::new();
+        for (role, count) in [
+            (Role::Gateway, 1),
+            (Role::Primary, self.primaries.unwrap_or(2)),
+            (Role::Safekeeper, self.safekeepers.unwrap_or(3)),
+            (Role::Pageserver, shards * replicas),
+            (Role::Store, u32::from(self.store.is_none())),
+        ] {
+            members.extend((0..count).map(|index| Member {
+                name: format!("{role}-{}", index + 1),
+                role,
+                address: String::new(),
+                admin_address: String::new(),
+                shard: if role == Role::Pageserver { index / replicas } else { 0 },
+            }));
+        }
+        ensure!(
+            2 * members.len() <= PORTS,
+            "{} nodes do not fit in {PORTS} ports; use fewer shards",
+            members.len()
+        );
+
+        let store = match self.store.clone() {
+            Some(BucketUrl { bucket, prefix }) => {
+                StoreConfig { bucket, prefix, ..StoreConfig::default() }
+            }
+            None => StoreConfig {
+                bucket: "tidemark".to_owned(),
+                region: Some("us-east-1".to_owned()),
+                access_key: Some("tidemark".to_owned()),
+                secret_key: Some(Secret::generate()),
+                local: Some(LocalStoreConfig {
+                    dir: dir.bucket(),
+                    latency_min: Duration::ZERO,
+                    latency_max: Duration::ZERO,
+                }),
+                ..StoreConfig::default()
+            },
+        };
+        let postgres = PostgresConfig {
+            superuser: SUPERUSER.to_owned(),
+            password,
+            cache_bytes: PRIMARY_CACHE.as_u64(),
+            settings: BTreeMap::new(),
+        };
+        let mut cluster = ClusterConfig {
+            id,
+            secret: Secret::generate(),
+            lease: LEASE,
+            retention: RETENTION,
+            ack_delay: Duration::ZERO,
+            shards,
+            postgres,
+            pageserver: PageserverConfig::default(),
+            store,
+            members,
+        };
+        assign_ports(&mut cluster, PORT_BASE);
+        self.adjust(&mut cluster)?;
+        Ok(cluster)
+    }
+
+    /// Applies the options that can change in a cluster's life, and refuses changes to the others.
+    pub fn adjust(&self, cluster: &mut ClusterConfig) -> Result<()> {
+        let count = |role| cluster.with_role(role).count() as u32;
+        for (option, asked, actual) in [
+            ("safekeepers", self.safekeepers, count(Role::Safekeeper)),
+            ("shards", self.shards, cluster.shards),
+            ("primaries", self.primaries, count(Role::Primary)),
+            ("replicas", self.replicas, count(Role::Pageserver) / cluster.shards.max(1)),
+        ] {
+            ensure!(
+                asked.is_none_or(|asked| asked == actual),
+                "this cluster was created with --{option} {actual}, which cannot be changed"
+            );
+        }
+        let store = &mut cluster.store;
+        if let Some(url) = &self.store {
+            ensure!(
+                store.local.is_none() && url.bucket == store.bucket && url.prefix == store.prefix,
+                "this cluster was created with another object store, which cannot be changed"
+            );
+        }
+        if let Some(latency) = self.store_latency {
+            let local =
+                store.local.as_mut().context("--store-latency applies only to the local store")?;
+            (local.latency_min, local.latency_max) = (latency.min, latency.max);
+        }
+        if let Some(base) = self.port {
+            assign_ports(cluster, base);
+        }
+        cluster.lease = self.lease.unwrap_or(cluster.lease);
+        cluster.retention = self.retention.unwrap_or(cluster.retention);
+        cluster.ack_delay = self.ack_delay.unwrap_or(cluster.ack_delay);
+        for (asked, bytes) in [
+            (self.primary_cache, &mut cluster.postgres.cache_bytes),
+            (self.pageserver_disk, &mut cluster.pageserver.disk_bytes),
+            (self.memory_table, &mut cluster.pageserver.memory_table_bytes),
+        ] {
+            *bytes = asked.map_or(*bytes, |size| size.as_u64());
+        }
+        cluster.postgres.settings.extend(self.set.iter().cloned());
+        Ok(())
+    }
+}
+
+/// Two to each member. The gateway is the first, so applications connect to `base` itself.
+fn assign_ports(cluster: &mut ClusterConfig, base: u16) {
+    for (member, port) in cluster.members.iter_mut().zip((u32::from(base)..).step_by(2)) {
+        member.address = format!("127.0.0.1:{port}");
+        member.admin_address = format!("127.0.0.1:{}", port + 1);
+    }
+    let store =
+        cluster.with_role(Role::Store).next().map(|store| format!("http://{}", store.address));
+    cluster.store.endpoint = store.or(cluster.store.endpoint.take());
+}
+
+/// `2s..5s`, or one duration.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Latency {
+    pub min: Duration,
+    pub max: Duration,
+}
+
+impl FromStr for Latency {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Latency> {
+        let (min, max) = text.split_once("..").unwrap_or((text, text));
+        let latency = Latency { min: parse_duration(min)?, max: parse_duration(max)? };
+        ensure!(latency.min <= latency.max, "the shorter time comes first");
+        Ok(latency)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct BucketUrl {
+    bucket: String,
+    prefix: String,
+}
+
+impl FromStr for BucketUrl {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<BucketUrl> {
+        let path = text.strip_prefix("s3://").context("it must start with s3://")?;
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        ensure!(!bucket.is_empty(), "it must name a bucket");
+        Ok(BucketUrl { bucket: bucket.to_owned(), prefix: prefix.trim_matches('/').to_owned() })
+    }
+}
+
+/// `5%` is 0.05.
+pub fn parse_percent(text: &str) -> Result<f64> {
+    match text.strip_suffix('%').map(str::parse::<f64>) {
+        Some(Ok(percent @ 0.0..=100.0)) => Ok(percent / 100.0),
+        _ if text == "0" => Ok(0.0),
+        _ => bail!("it must be from 0% to 100%"),
+    }
+}
+
+fn parse_setting(text: &str) -> Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("it must look like shared_buffers=1GB")?;
+    let is_name = |letter: char| letter.is_ascii_alphanumeric() || "_.".contains(letter);
+    ensure!(!name.is_empty() && name.chars().all(is_name), "\"{name}\" is not a setting's name");
+    ensure!(!value.contains(char::is_control), "the value has a control character");
+    Ok((name.to_ascii_lowercase(), value.to_owned()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_are_read_as_they_are_documented() {
+        let (min, max) = (Duration::from_millis(200), Duration::from_secs(5));
+        assert_eq!("200ms..5s".parse::<Latency>().unwrap(), Latency { min, max });
+        assert_eq!("5s".parse::<Latency>().unwrap(), Latency { min: max, max });
+        assert_eq!(parse_percent("5%").unwrap(), 0.05);
+        assert_eq!("s3://lake/a/b/".parse::<BucketUrl>().unwrap().prefix, "a/b");
+        assert_eq!(parse_setting("Search_Path=a=b").unwrap(), ("search_path".into(), "a=b".into()));
+    }
+
+    #[test]
+    fn doubtful_values_are_refused() {
+        assert!(["5s..2s", "2..5s", "..", ""].iter().all(|text| text.parse::<Latency>().is_err()));
+        assert!(
+            ["5", "0.05", "101%", "-1%", "NaN%"].iter().all(|text| parse_percent(text).is_err())
+        );
+        assert!(["lake", "s3://", "s3:///a"].iter().all(|text| text.parse::<BucketUrl>().is_err()));
+        assert!(
+            ["fsync", "=1", "a b=1", "a=1\nfsync=off"]
+                .iter()
+                .all(|text| parse_setting(text).is_err())
+        );
+    }
+}

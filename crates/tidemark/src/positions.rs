@@ -1,0 +1,74 @@
+//! The commands that work on a position in the log: `checkpoint` and `rows-at`.
+
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use base::Lsn;
+use node::{ClusterConfig, Member, Role, State, Status};
+use pageclient::PageClient;
+
+use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
+use crate::{interruption, output, progress, start_logging, status};
+
+/// How long a checkpoint waits for nodes that are down: enough for a restart.
+const OUTAGE_MAX: Duration = Duration::from_secs(15);
+
+pub async fn checkpoint(dir: &ClusterDir, compact: bool) -> Result<()> {
+    start_logging("error");
+    let cluster = dir.load()?;
+    let position = logclient::committed_position(&cluster).await?;
+    progress(format_args!("Waiting for the object store to hold all up to {position}."));
+    let pages = PageClient::new(&cluster);
+    tokio::select! {
+        outcome = pages.checkpoint(position, compact) => outcome?,
+        error = lasting_outage(&cluster) => return Err(error),
+    }
+    output(position)
+}
+
+/// Completes when a checkpoint has long been impossible. The page client would wait for ever.
+async fn lasting_outage(cluster: &ClusterConfig) -> anyhow::Error {
+    let mut possible_at = Instant::now();
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let nodes: Vec<(&Member, Status)> =
+            cluster.members.iter().zip(status::ask_all(cluster).await).collect();
+        let has_stand_in = |member: &Member| {
+            let is_peer = |peer: &Member| (peer.role, peer.shard) == (member.role, member.shard);
+            nodes.iter().any(|(peer, status)| is_peer(peer) && status.state != State::Down)
+        };
+        let mut needed = cluster.with_role(Role::Pageserver).chain(cluster.with_role(Role::Store));
+        match needed.find(|member| !has_stand_in(member)) {
+            None => possible_at = Instant::now(),
+            Some(member) if possible_at.elapsed() > OUTAGE_MAX => {
+                return anyhow!(
+                    "{} is down, and no other node can do its part of a checkpoint",
+                    member.name
+                );
+            }
+            Some(_) => {}
+        }
+    }
+}
+
+pub async fn rows_at(dir: &ClusterDir, position: Lsn) -> Result<()> {
+    start_logging("error");
+    let (cluster, scratch) = (dir.load()?, dir.scratch());
+    ensure_dir(&scratch, PASSABLE)?;
+    let mut interrupted = pin!(interruption()?);
+    let mut rows = tokio::select! {
+        biased;
+        () = &mut interrupted => return Ok(()),
+        rows = primary::rows_at(&cluster, &scratch, position) => rows?,
+    };
+    output(rows.url())?;
+    progress(format_args!("Serving the rows at {position} until interrupted."));
+    tokio::select! {
+        biased;
+        () = interrupted => {}
+        outcome = rows.wait() => outcome?,
+    }
+    rows.stop().await;
+    Ok(())
+}

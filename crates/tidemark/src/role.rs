@@ -1,0 +1,41 @@
+//! Runs one node in the foreground: what a service manager starts, and what `up` starts too.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use node::{NodeConfig, Role};
+
+#[derive(Args)]
+pub struct RoleOptions {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Leave the terminal's session, and with it the terminal's signals
+    #[arg(long, hide = true)]
+    own_session: bool,
+}
+
+pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
+    if options.own_session {
+        nix::unistd::setsid().context("cannot start a session")?;
+    }
+    let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max)
+        .context("cannot raise the limit on open files")?;
+    // s3s reports every "no such key" as an error.
+    crate::start_logging("info,s3s=off");
+
+    let config = NodeConfig::load(&options.config)?;
+    let (name, configured) = (config.name.clone(), config.me()?.role);
+    anyhow::ensure!(configured == role, "{name} is a {configured}, not a {role}");
+    tracing::info!("{name} starts, version {}", env!("CARGO_PKG_VERSION"));
+    match role {
+        Role::Store => store::run(config).await,
+        Role::Safekeeper => safekeeper::run(config).await,
+        Role::Pageserver => pageserver::run(config).await,
+        Role::Primary => primary::run(config).await,
+        Role::Gateway => gateway::run(config).await,
+    }
+}

@@ -1,0 +1,198 @@
+//! `tidemark up`: starts the nodes that are not running, and waits for the cluster to answer.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use node::postgres::Postgres;
+use node::processes::Processes;
+use node::{ClusterConfig, Member, Role, State};
+use tokio::time::{sleep, timeout};
+use tokio_postgres::NoTls;
+
+use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir};
+use crate::nodes::{self, POLL_EVERY, Started};
+use crate::options::UpOptions;
+use crate::{create, interruption, output, progress, status};
+
+/// How long the cluster may go without answering while no pageserver gets any further.
+const STALL_MAX: Duration = Duration::from_secs(60);
+/// Each boot that fails uses up a term, and adds to the log, which must not pass for progress.
+const FAILED_BOOTS_MAX: usize = 5;
+/// Once the cluster answers, how long to wait for the nodes that it can do without.
+const SETTLE_MAX: Duration = Duration::from_secs(10);
+
+pub async fn up(dir: &ClusterDir, options: &UpOptions) -> Result<()> {
+    let began = Instant::now();
+    let mut interrupted = pin!(interruption()?);
+    let mut started = Vec::new();
+    let outcome = tokio::select! {
+        biased;
+        () = &mut interrupted => Err(anyhow!("interrupted before the cluster was up")),
+        outcome = bring_up(dir, options, &mut started) => outcome,
+    };
+    let url = match outcome {
+        Ok(url) => url,
+        Err(error) => {
+            nodes::abandon(dir, &mut started).await?;
+            return Err(error);
+        }
+    };
+    progress(format_args!("The cluster is up, after {:.1} s.", began.elapsed().as_secs_f64()));
+    output(url)?;
+    if options.detach {
+        return Ok(());
+    }
+    progress("Interrupt this command to stop it.");
+    tokio::select! {
+        () = interrupted => nodes::down(dir).await,
+        () = watch(dir, started) => Ok(()),
+    }
+}
+
+/// Returns the URL for applications.
+async fn bring_up(
+    dir: &ClusterDir,
+    options: &UpOptions,
+    started: &mut Vec<Started>,
+) -> Result<String> {
+    options.check_settings(&Postgres::find()?)?;
+    ensure_dir(dir.root(), PASSABLE)?;
+    let lock = dir.lock().await?;
+    let cluster = match dir.load_if_created()? {
+        Some(cluster) => {
+            progress(format_args!("Resuming the cluster in {}.", dir.root().display()));
+            adjust(dir, options, cluster)?
+        }
+        None => {
+            progress(format_args!("Creating a cluster in {}.", dir.root().display()));
+            create::create(dir, options, started).await?
+        }
+    };
+    remove_dir(&dir.creating())?;
+
+    let running = Processes::scan();
+    let mut members: Vec<_> = cluster
+        .members
+        .iter()
+        .filter(|member| running.started_with(&dir.config_file(&member.name)).is_none())
+        .collect();
+    // Roles are ordered so that each comes after those that it needs.
+    members.sort_by_key(|member| member.role);
+    for member in members {
+        started.push(Started::spawn(dir, &cluster, member).await?);
+    }
+    drop(lock);
+
+    let url = status::oltp_url(&cluster)?;
+    tokio::select! {
+        () = await_answer(&url) => {}
+        error = await_failure(&cluster, started) => return Err(error),
+    }
+    let _ = timeout(SETTLE_MAX, settle(&cluster, started)).await;
+    Ok(url)
+}
+
+fn adjust(
+    dir: &ClusterDir,
+    options: &UpOptions,
+    mut cluster: ClusterConfig,
+) -> Result<ClusterConfig> {
+    let before = toml::to_string(&cluster)?;
+    options.adjust(&mut cluster)?;
+    if toml::to_string(&cluster)? != before {
+        ensure!(
+            Processes::scan().belonging_to(&dir.homes()).is_empty(),
+            "the cluster is running with other options; run \"tidemark down\" first"
+        );
+        dir.save(&cluster)?;
+    }
+    Ok(cluster)
+}
+
+async fn await_answer(url: &str) {
+    let query = async || {
+        let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
+        tokio::spawn(connection);
+        client.batch_execute("SELECT").await
+    };
+    while let Err(error) = query().await {
+        // PostgreSQL's own verdict on a login, such as a password that its owner has changed,
+        // is an answer too.
+        if error.code().is_some_and(|code| matches!(&code.code()[..2], "28" | "3D")) {
+            return;
+        }
+        sleep(POLL_EVERY).await;
+    }
+}
+
+/// Completes when there is no more hope of an answer.
+async fn await_failure(cluster: &ClusterConfig, started: &mut [Started]) -> anyhow::Error {
+    let mut lost = Vec::new();
+    let mut terms = BTreeSet::new();
+    let (mut furthest, mut moved_at) = (Vec::new(), Instant::now());
+    loop {
+        sleep(10 * POLL_EVERY).await;
+        for node in started.iter_mut() {
+            if let Err(error) = node.check()
+                && !lost.contains(&node.member.name)
+            {
+                lost.push(node.member.name.clone());
+                if !can_do_without(cluster, &lost, &node.member) {
+                    return error;
+                }
+            }
+        }
+
+        let statuses = status::ask_all(cluster).await;
+        let positions: Vec<_> = statuses.iter().map(|status| status.consumed).collect();
+        if positions > furthest {
+            (furthest, moved_at) = (positions, Instant::now());
+        }
+        terms.extend(statuses.iter().filter_map(|status| status.term).max());
+        if moved_at.elapsed() > STALL_MAX || terms.len() > FAILED_BOOTS_MAX {
+            let complaints = cluster.members.iter().zip(statuses).filter_map(|(member, status)| {
+                let problem = status
+                    .problem
+                    .or((status.state == State::Down).then(|| "it is down".to_owned()))?;
+                Some(format!("; {}: {problem}", member.name))
+            });
+            return anyhow!("the cluster does not come up{}", complaints.collect::<String>());
+        }
+    }
+}
+
+/// Whether enough nodes are left for the job that `member` had.
+fn can_do_without(cluster: &ClusterConfig, lost: &[String], member: &Member) -> bool {
+    let peers: Vec<_> =
+        cluster.with_role(member.role).filter(|peer| peer.shard == member.shard).collect();
+    let needed = if member.role == Role::Safekeeper { peers.len() / 2 + 1 } else { 1 };
+    peers.iter().filter(|peer| !lost.contains(&peer.name)).count() >= needed
+}
+
+/// Waits for each node to catch up, and reports those that stop instead.
+async fn settle(cluster: &ClusterConfig, started: &mut [Started]) {
+    for node in started {
+        while status::ask(cluster, &node.member)
+            .await
+            .is_none_or(|status| status.state == State::CatchingUp)
+        {
+            if let Err(error) = node.check() {
+                progress(format_args!("{error:#}."));
+                break;
+            }
+            sleep(POLL_EVERY).await;
+        }
+    }
+}
+
+/// Reports nodes as they end, and completes when the whole cluster has.
+async fn watch(dir: &ClusterDir, mut started: Vec<Started>) {
+    while !started.is_empty() || !Processes::scan().belonging_to(&dir.homes()).is_empty() {
+        sleep(25 * POLL_EVERY).await;
+        started.retain_mut(|node| {
+            node.check().inspect_err(|error| progress(format_args!("{error:#}."))).is_ok()
+        });
+    }
+}
