@@ -12,3 +12,8 @@ lint:
 	@scripts/install-dependencies --linters
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
+
+# About ten minutes, on a quiet machine. ARGS picks parts and sizes: ARGS="hot-row pauses --seconds 5".
+.PHONY: bench-commit
+bench-commit: build
+	target/release/bench-commit $(ARGS)

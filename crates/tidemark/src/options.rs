@@ -19,7 +19,7 @@ use crate::cluster_dir::ClusterDir;
 pub const SUPERUSER: &str = "postgres";
 const PORT_BASE: u16 = 7400;
 const PORTS: usize = 100;
-const LEASE: Duration = Duration::from_millis(1500);
+const LEASE: Duration = Duration::from_secs(1);
 const RETENTION: Duration = Duration::from_secs(24 * 3600);
 const PRIMARY_CACHE: ByteSize = ByteSize::gb(4);
 
