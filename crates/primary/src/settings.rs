@@ -18,7 +18,6 @@ const PINNED: &[(&str, &str)] = &[
     ("wal_sync_method", "fdatasync"),
     ("wal_recycle", "off"),
     ("restart_after_crash", "off"),
-    ("zero_damaged_pages", "off"),
     ("ignore_invalid_pages", "off"),
     ("allow_in_place_tablespaces", "off"),
     // Other ways out for the log, and ways in.
