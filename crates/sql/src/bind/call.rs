@@ -1,0 +1,120 @@
+//! Calls of functions, aggregates and set-returning functions.
+
+use super::resolve::{Resolved, Syntax, concrete};
+use super::*;
+use crate::functions::aggregate::{Aggregator, Definition, Input};
+use crate::functions::{Body, TABLE, cast, compare, statistics};
+use crate::plan::{Direction, SortKey};
+
+/// The parameters' names of the functions that are commonly called with them.
+const PARAMETER_NAMES: [(&str, &[&str]); 1] =
+    [("make_interval", &["years", "months", "weeks", "days", "hours", "mins", "secs"])];
+
+impl Binder<'_> {
+    pub(super) fn call(&mut self, call: &pb::FuncCall) -> Result<Scalar> {
+        let name = builtin_name(&call.funcname)?;
+        if call.func_variadic {
+            return Err(Error::unsupported("VARIADIC"));
+        }
+        let mut arguments = self.arguments(name, &call.args)?;
+        if window::is_window_function(name) && !call.agg_within_group {
+            return self.window_function(name, arguments, call);
+        }
+        if call.agg_within_group != statistics::ORDERED_SET.contains(&name) {
+            return Err(Error::unsupported(format!("{name} with or without WITHIN GROUP as here")));
+        }
+        if let (None, Some(ty), [_]) = (TABLE.named(name), PgType::builtin_named(name), &arguments[..]) {
+            return self.cast(arguments.remove(0), &ty);
+        }
+        let mut order = vec![];
+        for node in &call.agg_order {
+            let (key, direction) = query::sort_by(node)?;
+            let key = self.expr(key)?;
+            order.push((self.settle(key)?, direction));
+        }
+        if call.agg_within_group {
+            arguments.extend(order.iter().map(|(key, _)| key.clone()));
+        }
+        let resolved = self.resolve(name, arguments, Syntax::Function)?;
+        if let Body::Aggregate(definition) = resolved.function.body {
+            return self.aggregate(call, resolved, definition, order);
+        }
+        if call.agg_star || call.agg_distinct || call.agg_filter.is_some() || call.over.is_some() || !order.is_empty() {
+            return Err(SqlState::WRONG_OBJECT_TYPE.error(format!("{name} is not an aggregate or window function")));
+        }
+        returning_set(resolved)
+    }
+
+    fn arguments(&mut self, function: &str, nodes: &[AstNode]) -> Result<Vec<Scalar>> {
+        let Some((_, known)) = PARAMETER_NAMES.iter().find(|(name, _)| *name == function) else {
+            return self.exprs(nodes);
+        };
+        let mut arguments = vec![Scalar::constant(Value::Int4(0), PgType::Int4); known.len().max(nodes.len())];
+        for (place, node) in nodes.iter().enumerate() {
+            let (place, node) = match ast(node)? {
+                Ast::NamedArgExpr(named) => (known.iter().position(|name| *name == named.name), child(&named.arg)?),
+                _ => (Some(place), node),
+            };
+            let place = place.ok_or_else(|| SqlState::UNDEFINED_FUNCTION.error(format!("{function} has no such parameter")))?;
+            arguments[place] = self.expr(node)?;
+        }
+        Ok(arguments)
+    }
+
+    fn aggregate(&mut self, call: &pb::FuncCall, resolved: Resolved, definition: Definition, mut order: Vec<(Scalar, Direction)>) -> Result<Scalar> {
+        let Resolved { name, arguments, result, .. } = resolved;
+        if arguments.is_empty() && !call.agg_star {
+            return Err(SqlState::WRONG_OBJECT_TYPE.error("count(*) must be used to call a parameterless aggregate function"));
+        }
+        let filter = call.agg_filter.as_deref().map(|filter| repeatable(self.condition(filter, "FILTER")?, "FILTER")).transpose()?;
+        for part in arguments.iter().chain(&filter).chain(order.iter().map(|(key, _)| key)) {
+            let check = if call.over.is_some() { without_windows } else { only_plain };
+            check(part.clone(), "the arguments of an aggregate")?;
+        }
+        if !order.is_empty() && !call.agg_within_group && matches!(result, PgType::Float4 | PgType::Float8) {
+            return Err(Error::unsupported(format!("ORDER BY in {name} of floats")));
+        }
+        let mut input = Input { arguments, filter, order: vec![] };
+        if call.agg_distinct {
+            if call.over.is_some() {
+                return Err(Error::unsupported("DISTINCT in a window function"));
+            }
+            let keys = input.arguments.iter().map(|value| compare::equality_key(value.clone()));
+            let mut keys = keys.collect::<Result<Vec<_>>>()?;
+            if name == "count" {
+                return Ok(input.native(Aggregator::CountDistinct, keys.remove(0), result));
+            }
+            order.extend(input.arguments.iter().map(|value| (value.clone(), Direction::default())));
+            let keys = keys.into_iter().map(|key| repeatable(input.masked(key), "DISTINCT"));
+            let keys = keys.chain(input.filter.clone().map(Ok)).collect::<Result<_>>()?;
+            input = input.narrowed(Scalar::new(Op::FirstOccurrence, keys, PgType::Bool));
+        }
+        for (key, direction) in order {
+            input.order.push(SortKey { key: compare::order_key(key)?, direction });
+        }
+        let Some(window) = call.over.as_deref() else {
+            input.order.extend(self.scope().order.clone());
+            return definition(&input, &result);
+        };
+        if !input.order.is_empty() {
+            return Err(Error::unsupported("an aggregate's ORDER BY in a window function"));
+        }
+        let over = self.over(window)?;
+        let mut value = definition(&input, &result)?;
+        window::aggregate_over(&mut value, &over);
+        Ok(value)
+    }
+}
+
+/// A call, which for a set-returning function is an `Unnest` of its array.
+fn returning_set(mut resolved: Resolved) -> Result<Scalar> {
+    let Some(columns) = resolved.function.set_columns else { return resolved.call() };
+    let fields = columns.iter().map(|(name, ty)| Ok(((*name).to_owned(), concrete(ty, &resolved.element)?)));
+    let ty = match &fields.collect::<Result<Vec<_>>>()?[..] {
+        [] => resolved.result.clone(),
+        [(_, only)] => only.clone(),
+        several => PgType::Record(several.into()),
+    };
+    resolved.result = cast::internal_array(&ty);
+    Ok(Scalar::new(Op::Unnest, vec![resolved.call()?], ty))
+}

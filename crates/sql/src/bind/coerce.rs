@@ -1,0 +1,128 @@
+//! Gives literals and parameters their types, and finds the type that several values share.
+
+use types::{Error, PgType, Result, SqlState, Value};
+
+use super::Binder;
+use crate::functions::{cast, decimal};
+use crate::plan::{Op, Scalar, fold::fold};
+
+/// PostgreSQL's `typcategory`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Category {
+    Boolean,
+    Number,
+    String,
+    Moment,
+    Timespan,
+    Array,
+    Other,
+    Pseudo,
+}
+
+pub fn category(ty: &PgType) -> Category {
+    use PgType::*;
+    match ty {
+        Bool => Category::Boolean,
+        Int2 | Int4 | Int8 | Oid | Float4 | Float8 | Numeric(_) => Category::Number,
+        Text | Varchar(_) | Bpchar(_) | Name => Category::String,
+        Date | Time(_) | TimeTz(_) | Timestamp(_) | Timestamptz(_) => Category::Moment,
+        Interval(_) => Category::Timespan,
+        Array(_) => Category::Array,
+        _ => Category::Other,
+    }
+}
+
+pub fn is_preferred(ty: &PgType) -> bool {
+    use PgType::*;
+    matches!(ty, Bool | Float8 | Oid | Text | Timestamptz(_) | Interval(_))
+}
+
+/// The type that `CASE`, `UNION` and their like give these types, without a modifier.
+pub fn common_type<'a>(types: impl IntoIterator<Item = &'a PgType>, construct: &str) -> Result<PgType> {
+    let known: Vec<&PgType> = types.into_iter().filter(|ty| **ty != PgType::Unknown).collect();
+    let Some(mut common) = known.first().copied() else { return Ok(PgType::Text) };
+    for ty in &known {
+        if category(ty) != category(common) {
+            return Err(SqlState::DATATYPE_MISMATCH.error(format!("{construct} types {common} and {ty} cannot be matched")));
+        }
+        if !is_preferred(common) && cast::is_implicit(common, ty) && !cast::is_implicit(ty, common) {
+            common = ty;
+        }
+    }
+    match known.iter().find(|ty| !cast::is_implicit(ty, common)) {
+        Some(ty) => Err(SqlState::CANNOT_COERCE.error(format!("{construct} could not convert type {ty} to {common}"))),
+        None => Ok(common.plain()),
+    }
+}
+
+/// A constant in the fastest form that holds it.
+pub fn literal(value: Value, ty: &PgType) -> Scalar {
+    let ty = match (&value, ty) {
+        (Value::Numeric(number), PgType::Numeric(None)) => decimal::type_of(number),
+        _ => ty.clone(),
+    };
+    Scalar::constant(value, ty)
+}
+
+impl Binder<'_> {
+    /// A cast that is written out, or already known to be allowed.
+    pub(super) fn cast(&mut self, mut value: Scalar, to: &PgType) -> Result<Scalar> {
+        if value.ty != PgType::Unknown {
+            return cast::convert(value, to);
+        }
+        match value.op {
+            Op::Parameter(index) => {
+                if self.parameter_types[index] == PgType::Unknown {
+                    self.parameter_types[index] = to.plain();
+                }
+                value.ty = self.parameter_types[index].clone();
+                cast::convert(value, to)
+            }
+            Op::Constant(_) => {
+                value = cast::convert(value, to)?;
+                if let PgType::Interval(Some(_)) = to {
+                    value = cast::convert(value.relabel(PgType::INTERVAL), to)?;
+                }
+                fold(&mut value, self.session)?;
+                Ok(value.value().map_or(value.clone(), |constant| literal(constant.clone(), to)))
+            }
+            _ => cast::convert(value, to),
+        }
+    }
+
+    /// An implicit cast.
+    pub(super) fn coerce(&mut self, value: Scalar, to: &PgType, construct: &str) -> Result<Scalar> {
+        if !cast::is_implicit(&value.ty, to) {
+            let message = format!("argument of {construct} must be type {to}, not type {}", value.ty);
+            return Err(SqlState::DATATYPE_MISMATCH.error(message));
+        }
+        self.cast(value, to)
+    }
+
+    /// Makes it text if nothing has given it a type.
+    pub(super) fn settle(&mut self, value: Scalar) -> Result<Scalar> {
+        if value.ty == PgType::Unknown { self.cast(value, &PgType::Text) } else { Ok(value) }
+    }
+
+    /// Gives all values one type, in one form. It keeps a modifier that they all have.
+    pub(super) fn unify(&mut self, values: Vec<Scalar>, construct: &str) -> Result<Vec<Scalar>> {
+        if values.iter().all(|value| value.ty == values[0].ty && value.ty != PgType::Unknown) {
+            return Ok(values);
+        }
+        let mut ty = common_type(values.iter().map(|value| &value.ty), construct)?;
+        let values = values.into_iter().map(|value| self.cast(value, &ty)).collect::<Result<Vec<_>>>()?;
+        if matches!(ty.element().unwrap_or(&ty), PgType::Record(_)) && values.iter().any(|v| v.ty != ty) {
+            return Err(Error::unsupported(format!("{construct} of different row types")));
+        }
+        let is_null = |value: &Scalar| value.value() == Some(&Value::Null);
+        let mut shapes = values.iter().filter(|value| !is_null(value)).map(|value| &value.ty);
+        if let (PgType::Numeric(_), Some(first)) = (&ty, shapes.next()) {
+            let scale = |ty: &PgType| ty.decimal().map(|(_, scale)| scale);
+            // In `Decimal128` they would all print with one scale.
+            ty = shapes.fold(decimal::covering(first, first, 0), |all, next| {
+                if scale(&all) == scale(next) { decimal::covering(&all, next, 0) } else { PgType::NUMERIC }
+            });
+        }
+        Ok(values.into_iter().map(|value| if is_null(&value) { Scalar::null(ty.clone()) } else { cast::reform(value, &ty) }).collect())
+    }
+}

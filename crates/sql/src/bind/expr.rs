@@ -1,0 +1,320 @@
+//! Expressions other than operators, calls and subqueries.
+
+use types::{Array, Error, Numeric, PgType, Result, SqlState, Value};
+
+use super::coerce::literal;
+use super::*;
+use crate::functions::aggregate::record;
+use crate::functions::{Call, array, cast, compare, kernel};
+use crate::plan::Comparison;
+
+/// The most that the wire protocol can carry.
+const PARAMETERS_MAX: usize = 65_535;
+
+impl Binder<'_> {
+    pub(super) fn expr(&mut self, node: &AstNode) -> Result<Scalar> {
+        self.deeper(|binder| binder.expr_of(ast(node)?))
+    }
+
+    pub(super) fn exprs(&mut self, nodes: &[AstNode]) -> Result<Vec<Scalar>> {
+        nodes.iter().map(|node| self.expr(node)).collect()
+    }
+
+    pub(super) fn condition(&mut self, node: &AstNode, construct: &str) -> Result<Scalar> {
+        let value = self.expr(node)?;
+        self.coerce(value, &PgType::Bool, construct)
+    }
+
+    fn expr_of(&mut self, node: &Ast) -> Result<Scalar> {
+        match node {
+            Ast::AConst(constant) => constant_of(constant),
+            Ast::ParamRef(parameter) => self.parameter(parameter.number),
+            Ast::ColumnRef(column) => match names(&column.fields) {
+                path if path.len() < column.fields.len() => self.whole_row(&path),
+                path => self.column(&path),
+            },
+            Ast::TypeCast(cast) => self.type_cast(cast),
+            Ast::AExpr(operator) => self.operator_expr(operator),
+            Ast::FuncCall(call) => self.call(call),
+            Ast::SubLink(link) => self.sublink(link),
+            Ast::BoolExpr(logic) => {
+                let (op, word) = match logic.boolop() {
+                    pb::BoolExprType::AndExpr => (Op::And, "AND"),
+                    pb::BoolExprType::OrExpr => (Op::Or, "OR"),
+                    _ => (Op::Not, "NOT"),
+                };
+                let operands = logic.args.iter().map(|arg| self.condition(arg, word));
+                Ok(Scalar::new(op, operands.collect::<Result<_>>()?, PgType::Bool))
+            }
+            Ast::NullTest(test) => self.null_test(test),
+            Ast::BooleanTest(test) => self.boolean_test(test),
+            Ast::CaseExpr(case) => self.case(case),
+            Ast::CoalesceExpr(coalesce) => {
+                let values = self.exprs(&coalesce.args)?;
+                self.coalesce(values, "COALESCE")
+            }
+            Ast::MinMaxExpr(pick) => self.greatest_or_least(pick),
+            Ast::SqlvalueFunction(function) => {
+                let value = self.function(&naming::keyword(function.op()), vec![])?;
+                let ty = value.ty.with_modifier(function.typmod.min(6));
+                self.cast(value, &ty)
+            }
+            Ast::AArrayExpr(array) => self.array(&array.elements, None),
+            Ast::RowExpr(row) => {
+                let mut fields = vec![];
+                for value in self.row_fields(&row.args)? {
+                    fields.push((format!("f{}", fields.len() + 1), self.settle(value)?));
+                }
+                Ok(record(fields))
+            }
+            Ast::AIndirection(access) => self.indirection(access),
+            Ast::CollateClause(collate) => self.collate(collate),
+            Ast::GroupingFunc(grouping) => Ok(Scalar::new(Op::Grouping, self.exprs(&grouping.args)?, PgType::Int4)),
+            other => Err(Error::unsupported(node_name(other))),
+        }
+    }
+
+    pub(super) fn row_fields(&mut self, nodes: &[AstNode]) -> Result<Vec<Scalar>> {
+        let mut values = vec![];
+        for node in nodes {
+            match self.star(node)? {
+                Some(fields) => values.extend(fields.into_iter().map(|field| field.value)),
+                None => values.push(self.expr(node)?),
+            }
+        }
+        Ok(values)
+    }
+
+    fn parameter(&mut self, number: i32) -> Result<Scalar> {
+        let count = self.parameter_values.map_or(PARAMETERS_MAX, <[Value]>::len);
+        let index = usize::try_from(number - 1).ok().filter(|index| *index < count);
+        let index = index.ok_or_else(|| SqlState::UNDEFINED_PARAMETER.error(format!("there is no parameter ${number}")))?;
+        if index >= self.parameter_types.len() {
+            self.parameter_types.resize(index + 1, PgType::Unknown);
+        }
+        let ty = &self.parameter_types[index];
+        Ok(match self.parameter_values {
+            Some(values) => literal(values[index].clone(), ty),
+            None => Scalar::new(Op::Parameter(index), vec![], ty.clone()),
+        })
+    }
+
+    fn type_cast(&mut self, cast: &pb::TypeCast) -> Result<Scalar> {
+        let ty = self.named_type(cast.type_name.as_ref().ok_or_else(incomplete)?)?;
+        let value = match (ast(child(&cast.arg)?)?, ty.element()) {
+            (Ast::AArrayExpr(array), Some(element)) => self.array(&array.elements, Some(element))?,
+            _ => self.expr(child(&cast.arg)?)?,
+        };
+        self.cast(value, &ty)
+    }
+
+    fn null_test(&mut self, test: &pb::NullTest) -> Result<Scalar> {
+        let value = self.expr(child(&test.arg)?)?;
+        let parts = match (&value.ty, &value.op) {
+            (PgType::Record(_), Op::Call(callee)) if callee.name == "row" => value.args,
+            (PgType::Record(_), _) => return Err(Error::unsupported("IS NULL of a record")),
+            // A composite whose fields are all null counts as null.
+            (PgType::Printed(ty), _) if ty.oid >= 16_384 => {
+                return Err(Error::unsupported(format!("IS NULL of type {}", ty.name)));
+            }
+            _ => vec![value],
+        };
+        let is_null = test.nulltesttype() == pb::NullTestType::IsNull;
+        let tests = parts.into_iter().map(Scalar::null_test);
+        Ok(Scalar::and(tests.map(|test| if is_null { test } else { test.negated() }).collect()))
+    }
+
+    fn boolean_test(&mut self, test: &pb::BooleanTest) -> Result<Scalar> {
+        use pb::BoolTestType::*;
+        let (value, kind) = (self.condition(child(&test.arg)?, "IS")?, test.booltesttype());
+        let holds = match kind {
+            IsTrue | IsNotTrue => value.compare(Comparison::NotDistinct, Scalar::bool(true)),
+            IsFalse | IsNotFalse => value.compare(Comparison::NotDistinct, Scalar::bool(false)),
+            _ => value.null_test(),
+        };
+        Ok(if matches!(kind, IsTrue | IsFalse | IsUnknown) { holds } else { holds.negated() })
+    }
+
+    fn case(&mut self, case: &pb::CaseExpr) -> Result<Scalar> {
+        let subject = case.arg.as_deref().map(|arg| self.expr(arg).and_then(|value| self.settle(value)));
+        let subject = subject.map(|subject| repeatable(subject?, "CASE")).transpose()?;
+        let default = case.defresult.as_deref().map(|default| self.expr(default)).transpose()?;
+        // The default comes first when the type is chosen.
+        let (mut conditions, mut results) = (vec![], vec![default.unwrap_or(Scalar::null(PgType::Unknown))]);
+        for branch in &case.args {
+            let Ast::CaseWhen(branch) = ast(branch)? else { return Err(incomplete()) };
+            let test = self.expr(child(&branch.expr)?)?;
+            conditions.push(match &subject {
+                Some(subject) => self.operator("=", vec![subject.clone(), test])?,
+                None => self.coerce(test, &PgType::Bool, "CASE/WHEN")?,
+            });
+            results.push(self.expr(child(&branch.result)?)?);
+        }
+        let mut results = self.unify(results, "CASE")?;
+        let default = results.remove(0);
+        without_sets(branches(conditions.into_iter().zip(results), default), "CASE")
+    }
+
+    pub(super) fn coalesce(&mut self, values: Vec<Scalar>, construct: &str) -> Result<Scalar> {
+        let mut values = self.unify(values, construct)?;
+        let last = values.pop().ok_or_else(incomplete)?;
+        let values = values.into_iter().map(|value| repeatable(value, construct)).collect::<Result<Vec<_>>>()?;
+        let tested = values.into_iter().map(|value| (value.clone().null_test().negated(), value));
+        without_sets(branches(tested, last), construct)
+    }
+
+    fn greatest_or_least(&mut self, pick: &pb::MinMaxExpr) -> Result<Scalar> {
+        let values = self.exprs(&pick.args)?;
+        let values = self.unify(values, "GREATEST or LEAST")?;
+        compare::compare(Comparison::Less, vec![values[0].clone().collated_as(&values); 2])?;
+        let ty = values[0].ty.clone();
+        Ok(match pick.op() {
+            pb::MinMaxOp::IsGreatest => Scalar::total("greatest", |call| extreme(call, true), values, ty),
+            _ => Scalar::total("least", |call| extreme(call, false), values, ty),
+        })
+    }
+
+    fn array(&mut self, nodes: &[AstNode], element: Option<&PgType>) -> Result<Scalar> {
+        let mut values = vec![];
+        for node in nodes {
+            values.push(match ast(node)? {
+                Ast::AArrayExpr(inner) => self.deeper(|binder| binder.array(&inner.elements, element))?,
+                _ => self.expr(node)?,
+            });
+        }
+        let nested = values.iter().any(|value| value.ty.element().is_some());
+        let ty = match element {
+            Some(element) if nested => cast::array_of(element)?,
+            Some(element) => element.clone(),
+            None if values.is_empty() => {
+                return Err(SqlState::INDETERMINATE_DATATYPE.error("cannot determine type of empty array"));
+            }
+            None => coerce::common_type(values.iter().map(|value| &value.ty), "ARRAY")?,
+        };
+        let values = values.into_iter().map(|value| self.cast(value, &ty)).collect::<Result<_>>()?;
+        Ok(if nested {
+            Scalar::call("array", |call| call.each_row(|rows| array::stack(rows).map(Value::Array)), values, ty)
+        } else {
+            Scalar::total("array", |call| call.each_row(|all| Ok(Value::Array(Array::list(all)))), values, cast::array_of(&ty)?)
+        })
+    }
+
+    fn indirection(&mut self, access: &pb::AIndirection) -> Result<Scalar> {
+        let mut value = self.expr(child(&access.arg)?)?;
+        let is_subscript = |node: &AstNode| matches!(node.node, Some(Ast::AIndices(_)));
+        for steps in access.indirection.chunk_by(|a, b| is_subscript(a) && is_subscript(b)) {
+            value = match (names(steps).pop(), &value.ty) {
+                (Some(name), PgType::Record(fields)) => {
+                    let place = fields.iter().position(|(own, _)| own == name);
+                    let place = place.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("could not identify column \"{name}\" in record data type")))?;
+                    field_of(value, place)
+                }
+                (None, PgType::Array(_)) if is_subscript(&steps[0]) => self.subscript(value, steps)?,
+                (None, PgType::Jsonb) if is_subscript(&steps[0]) => self.json_subscript(value, steps)?,
+                (_, ty) => return Err(Error::unsupported(format!("taking apart a value of type {ty}"))),
+            };
+        }
+        Ok(value)
+    }
+
+    fn json_subscript(&mut self, json: Scalar, steps: &[AstNode]) -> Result<Scalar> {
+        steps.iter().try_fold(json, |json, step| match ast(step)? {
+            Ast::AIndices(index) if !index.is_slice => {
+                let key = self.expr(child(&index.uidx)?)?;
+                let key = self.cast(key, &PgType::Text)?;
+                let path = |call: &Call| call.each_row(|keys| Ok(Value::Array(Array::list(keys))));
+                self.operator("#>", vec![json, Scalar::total("array", path, vec![key], cast::array_of(&PgType::Text)?)])
+            }
+            _ => Err(SqlState::DATATYPE_MISMATCH.error("jsonb subscript does not support slices")),
+        })
+    }
+
+    fn subscript(&mut self, array: Scalar, steps: &[AstNode]) -> Result<Scalar> {
+        let indices = steps.iter().filter_map(|step| if let Some(Ast::AIndices(index)) = &step.node { Some(index) } else { None });
+        let is_slice = indices.clone().any(|index| index.is_slice);
+        let ty = array.ty.element().filter(|_| !is_slice).unwrap_or(&array.ty).clone();
+        let mut arguments = vec![array];
+        for index in indices {
+            let lowest = if index.is_slice { i32::MIN } else { 1 };
+            for (bound, default) in [(&index.lidx, lowest), (&index.uidx, i32::MAX)].into_iter().skip((!is_slice).into()) {
+                let bound = bound.as_deref().map(|bound| self.expr(bound)).transpose()?;
+                let bound = bound.unwrap_or(Scalar::constant(Value::Int4(default), PgType::Int4));
+                arguments.push(self.assign(bound, &PgType::Int4, "a subscript")?);
+            }
+        }
+        Ok(match is_slice {
+            true => Scalar::total("slice", |call| call.each_row(|all| Ok(array::slice(all))), arguments, ty),
+            false => Scalar::total("element", |call| call.each_row(|all| Ok(array::element(all))), arguments, ty),
+        })
+    }
+
+    /// To an integer type, from any number.
+    pub(super) fn assign(&mut self, value: Scalar, to: &PgType, construct: &str) -> Result<Scalar> {
+        match coerce::category(&value.ty) {
+            coerce::Category::Number => self.cast(value, to),
+            _ => self.coerce(value, to, construct),
+        }
+    }
+
+    fn collate(&mut self, collate: &pb::CollateClause) -> Result<Scalar> {
+        let value = self.expr(child(&collate.arg)?)?;
+        let value = self.settle(value)?;
+        match names(&collate.collname).pop().unwrap_or_default() {
+            _ if !value.is_collatable() => Err(SqlState::DATATYPE_MISMATCH.error(format!("collations are not supported by type {}", value.ty))),
+            // The database's default need not be one that we have.
+            "default" => Ok(value),
+            name if crate::plan::sorts_by_bytes(name) => Ok(value.collate(name, true)),
+            name => Err(Error::unsupported(format!("collation \"{name}\""))),
+        }
+    }
+}
+
+pub(super) fn field_of(record: Scalar, place: usize) -> Scalar {
+    let PgType::Record(fields) = record.ty.clone() else { return record };
+    let kernel = kernel!(|call| (record: Any, place: Int8) match record {
+        Value::Record(fields) => fields.into_iter().nth(place as usize),
+        _ => None,
+    });
+    Scalar::total("field", kernel, vec![record, Scalar::int8(place as i64)], fields[place].1.clone())
+}
+
+fn branches(pairs: impl Iterator<Item = (Scalar, Scalar)>, default: Scalar) -> Scalar {
+    let ty = default.ty.clone();
+    Scalar::new(Op::Case, pairs.flat_map(<[Scalar; 2]>::from).chain([default]).collect(), ty)
+}
+
+fn without_sets(scalar: Scalar, construct: &str) -> Result<Scalar> {
+    match scalar.has(|op| *op == Op::Unnest) {
+        true => Err(Error::unsupported(format!("a set-returning function in {construct}"))),
+        false => Ok(scalar),
+    }
+}
+
+fn extreme(call: &Call, greatest: bool) -> Result<datafusion::arrow::array::ArrayRef> {
+    call.each_row(|values| {
+        let mut best: Option<(Vec<u8>, Value)> = None;
+        for value in values.into_iter().filter(|value| !value.is_null()) {
+            let key = compare::sortable(&value, call.result)?;
+            if best.as_ref().is_none_or(|(best, _)| if greatest { key > *best } else { key < *best }) {
+                best = Some((key, value));
+            }
+        }
+        Ok(best.map_or(Value::Null, |(_, value)| value))
+    })
+}
+
+fn constant_of(constant: &pb::AConst) -> Result<Scalar> {
+    use pb::a_const::Val;
+    Ok(match &constant.val {
+        None => Scalar::null(PgType::Unknown),
+        Some(Val::Ival(number)) => Scalar::constant(Value::Int4(number.ival), PgType::Int4),
+        Some(Val::Boolval(truth)) => Scalar::bool(truth.boolval),
+        Some(Val::Sval(text)) => Scalar::constant(Value::Text(text.sval.clone()), PgType::Unknown),
+        Some(Val::Fval(number)) => match (number.fval.parse(), number.fval.parse()) {
+            (Ok(small), _) => Scalar::constant(Value::Int4(small), PgType::Int4),
+            (_, Ok(large)) => Scalar::int8(large),
+            _ => literal(Value::Numeric(number.fval.parse::<Numeric>()?), &PgType::NUMERIC),
+        },
+        Some(Val::Bsval(_)) => return Err(Error::unsupported("a bit string")),
+    })
+}

@@ -1,0 +1,269 @@
+//! The `FROM` clause: tables, views, subqueries, functions and joins.
+
+use datafusion::common::Constraint;
+use types::Array;
+
+use super::scope::{Field, Source, find, visible_fields};
+use super::*;
+use crate::functions::{Call, TABLE, cast};
+use crate::plan::subquery::has_subquery;
+use crate::plan::{Column, JoinKind, Named, Node, Rel, Scan, SortKey};
+use crate::{Relation, Statement, TableColumn};
+
+struct Item {
+    rel: Rel,
+    sources: Vec<Source>,
+    order: Vec<SortKey>,
+}
+
+impl Item {
+    fn new(bound: Bound, mut source: Source, alias: Option<&pb::Alias>) -> Result<Item> {
+        source.fields = bound.fields;
+        if let Some(alias) = alias {
+            rename(&mut source.fields, &alias.colnames, &alias.aliasname)?;
+            (source.name, source.schema) = (Some(alias.aliasname.clone()), None);
+        }
+        Ok(Item { rel: bound.rel, sources: vec![source], order: bound.order })
+    }
+}
+
+pub fn rename(fields: &mut [Field], aliases: &[AstNode], table: &str) -> Result<()> {
+    if aliases.len() > fields.len() {
+        let message = format!("\"{table}\" has {} columns available but {} columns specified", fields.len(), aliases.len());
+        return Err(SqlState::INVALID_COLUMN_REFERENCE.error(message));
+    }
+    fields.iter_mut().zip(names(aliases)).for_each(|(field, name)| field.name = name.to_owned());
+    Ok(())
+}
+
+impl Binder<'_> {
+    pub(super) fn from(&mut self, nodes: &[AstNode]) -> Result<Rel> {
+        let mut all: Option<Rel> = None;
+        for node in nodes {
+            let Item { rel, sources, order } = self.item(node)?;
+            self.enter(sources)?;
+            self.scope().order = if nodes.len() == 1 { order } else { vec![] };
+            all = Some(match all {
+                Some(left) => left.lateral_join(JoinKind::Inner, rel, vec![])?,
+                None => rel,
+            });
+        }
+        Ok(all.unwrap_or_else(Rel::unit))
+    }
+
+    fn enter(&mut self, sources: Vec<Source>) -> Result<()> {
+        for source in sources {
+            let clashes = |known: &Source| known.name == source.name && (known.schema == source.schema || known.schema.is_none() || source.schema.is_none());
+            if let Some(name) = source.name.as_ref().filter(|_| self.scope().sources.iter().any(clashes)) {
+                return Err(SqlState::DUPLICATE_ALIAS.error(format!("table name \"{name}\" specified more than once")));
+            }
+            self.scope().sources.push(source);
+        }
+        Ok(())
+    }
+
+    /// Binds with other sources in place of this query's own.
+    fn seeing<T>(&mut self, sources: Vec<Source>, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let own = std::mem::replace(&mut self.scope().sources, sources);
+        let result = bind(self);
+        self.scope().sources = own;
+        result
+    }
+
+    fn item(&mut self, node: &AstNode) -> Result<Item> {
+        self.deeper(|binder| match ast(node)? {
+            Ast::RangeVar(table) => binder.table(table),
+            Ast::JoinExpr(join) => binder.join(join),
+            Ast::RangeFunction(function) => binder.table_function(function),
+            Ast::RangeSubselect(subquery) => {
+                let visible = if subquery.lateral { binder.scope().sources.clone() } else { vec![] };
+                let select = select_statement(child(&subquery.subquery)?)?;
+                Item::new(binder.seeing(visible, |binder| binder.subquery(select))?, Source::default(), subquery.alias.as_ref())
+            }
+            other => Err(Error::unsupported(node_name(other))),
+        })
+    }
+
+    fn table(&mut self, table: &pb::RangeVar) -> Result<Item> {
+        let name = &table.relname;
+        let mut source = Source { name: Some(name.clone()), ..Source::default() };
+        let common = self.common_tables.iter().rev().find(|common| common.name == *name);
+        if let Some(common) = common.filter(|_| table.schemaname.is_empty()) {
+            return Item::new(common.bound.clone().projected(), source, table.alias.as_ref());
+        }
+        if !table.catalogname.is_empty() && table.catalogname != self.session.database {
+            return Err(Error::unsupported("a reference to another database"));
+        }
+        let mut found = self.schemas(&table.schemaname).into_iter().filter_map(|schema| {
+            self.catalog.relation(schema, name).map(|found| Some((schema.to_owned(), found?))).transpose()
+        });
+        let Some((schema, relation)) = found.next().transpose()? else {
+            let is_system = name.starts_with("pg_") || table.schemaname == "information_schema";
+            return Err(match is_system {
+                true => Error::unsupported(format!("system catalog \"{name}\"")),
+                false => SqlState::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")),
+            });
+        };
+        source.schema = Some(schema);
+        let bound = match relation {
+            Relation::View { sql } => self.view(&sql)?,
+            Relation::Table { parts, .. } if !table.inh && parts.len() > 1 => return Err(Error::unsupported("ONLY")),
+            Relation::Table { columns, parts } => {
+                let constraints = parts.first().and_then(|part| part.constraints()).into_iter().flat_map(|all| all.iter());
+                let key = constraints.filter_map(|c| if let Constraint::PrimaryKey(key) = c { Some(key.clone()) } else { None }).next();
+                let bound = scan(name, &columns, parts);
+                source.primary_key = key.iter().flatten().filter_map(|at| Some(bound.fields.get(*at)?.value.clone())).collect();
+                bound
+            }
+        };
+        Item::new(bound, source, table.alias.as_ref())
+    }
+
+    fn view(&mut self, sql: &str) -> Result<Bound> {
+        let Some(Statement::Query(query)) = crate::parse(sql)?.pop() else { return Err(incomplete()) };
+        let mut inside = Binder { depth: self.depth, ..Binder::new(self.catalog, self.session, vec![], Some(&[])) };
+        inside.subquery(query.tree())
+    }
+
+    fn table_function(&mut self, item: &pb::RangeFunction) -> Result<Item> {
+        if !item.coldeflist.is_empty() {
+            return Err(Error::unsupported("a column definition list"));
+        }
+        let mut calls = vec![];
+        for function in &item.functions {
+            let node = list(function)?.first().ok_or_else(incomplete)?;
+            match ast(node)? {
+                Ast::FuncCall(call) if call.args.len() > 1 && builtin_name(&call.funcname)? == "unnest" => {
+                    for array in &call.args {
+                        calls.push(("unnest".to_owned(), self.call(&pb::FuncCall { args: vec![array.clone()], ..(**call).clone() })?));
+                    }
+                }
+                _ => calls.push((naming::column_name(node), self.expr(node)?)),
+            }
+        }
+        let source = Source { name: calls.first().map(|(name, _)| name.clone()), ..Source::default() };
+        let alias = item.alias.as_ref().filter(|_| calls.len() == 1);
+        let (mut arrays, mut elements, mut fields) = (vec![], vec![], vec![]);
+        for (name, call) in calls {
+            let mut call = self.settle(call)?;
+            let element = Named::fresh(call.clone());
+            let array = match call.op {
+                Op::Unnest => call.args.remove(0),
+                _ => {
+                    let ty = cast::internal_array(&call.ty);
+                    Scalar::total("array", |call| call.each_row(|one| Ok(Value::Array(Array::list(one)))), vec![call], ty)
+                }
+            };
+            let declared = TABLE.named(&name).and_then(|(_, functions)| functions[0].set_columns?.first());
+            match &element.column.ty {
+                PgType::Record(parts) => fields.extend(parts.iter().enumerate().map(|(at, (name, _))| Field { name: name.clone(), value: expr::field_of(element.reference(), at) })),
+                _ => {
+                    let name = declared.map(|(name, _)| (*name).to_owned()).or(alias.map(|alias| alias.aliasname.clone())).unwrap_or(name);
+                    fields.push(Field { name, value: element.reference() });
+                }
+            }
+            arrays.push(Named::fresh(only_plain(array, "FROM")?));
+            elements.push(Named { value: arrays[arrays.len() - 1].reference(), ..element });
+        }
+        if item.ordinality {
+            let numbers = Scalar::total("ordinality", ordinality, arrays.iter().map(Named::reference).collect(), cast::internal_array(&PgType::Int8));
+            let column = Column::fresh(PgType::Int8);
+            fields.push(Field { name: "ordinality".to_owned(), value: column.scalar() });
+            elements.push(Named { column, value: numbers });
+        }
+        let input = Rel::unit().subqueries(arrays.iter_mut().map(|array| &mut array.value))?.project(arrays);
+        let bound = Bound { rel: Node::Unnest(elements).over([input]), fields, order: vec![] };
+        Item::new(bound.projected(), source, item.alias.as_ref())
+    }
+
+    fn join(&mut self, join: &pb::JoinExpr) -> Result<Item> {
+        let left = self.item(child(&join.larg)?)?;
+        let lateral = [self.scope().sources.clone(), left.sources.clone()].concat();
+        let right = self.seeing(lateral, |binder| binder.item(child(&join.rarg)?))?;
+        let [mut left_fields, mut right_fields] = [&left, &right].map(|side| visible_fields(&side.sources).cloned().collect::<Vec<_>>());
+        let mut sources = self.seeing(left.sources, |binder| binder.enter(right.sources).map(|()| binder.scope().sources.clone()))?;
+
+        let mut using: Vec<String> = names(&join.using_clause).into_iter().map(str::to_owned).collect();
+        if join.is_natural {
+            using.extend(left_fields.iter().map(|field| field.name.clone()).filter(|name| right_fields.iter().any(|field| field.name == *name)));
+        }
+        let (mut conditions, mut merged) = (vec![], vec![]);
+        for name in using {
+            let pair = vec![take_field(&mut left_fields, &name)?, take_field(&mut right_fields, &name)?];
+            conditions.push(self.operator("=", pair.clone())?);
+            let value = match join.jointype() {
+                pb::JoinType::JoinFull => self.coalesce(pair, "JOIN/USING")?,
+                kind => self.unify(pair, "JOIN/USING")?.remove((kind == pb::JoinType::JoinRight).into()),
+            };
+            merged.push(Field { name, value });
+        }
+        if let Some(on) = &join.quals {
+            conditions.push(only_plain(self.seeing(sources.clone(), |binder| binder.condition(on, "JOIN/ON"))?, "JOIN conditions")?);
+        }
+        let mut rel = combine(join.jointype(), left.rel, right.rel, Scalar::and(conditions))?;
+        // An enclosing outer join must be able to make them null.
+        let mut computed = vec![];
+        for field in merged.iter_mut().filter(|field| !matches!(field.value.op, Op::Column(_))) {
+            field.value = Named::intern(&mut computed, &field.value);
+        }
+        if !computed.is_empty() {
+            rel = rel.extend(computed);
+        }
+
+        sources.iter_mut().for_each(|source| source.joined = true);
+        let named = |alias: &pb::Alias| Source { name: Some(alias.aliasname.clone()), fields: merged.clone(), joined: true, ..Source::default() };
+        sources.extend(join.join_using_alias.as_ref().map(named));
+        let bound = Bound { rel, fields: [merged, left_fields, right_fields].concat(), order: vec![] };
+        let mut item = Item::new(bound, Source::default(), join.alias.as_ref())?;
+        if join.alias.is_none() {
+            item.sources.splice(0..0, sources);
+        }
+        Ok(item)
+    }
+}
+
+fn scan(name: &str, columns: &[TableColumn], parts: Vec<std::sync::Arc<dyn datafusion::catalog::TableProvider>>) -> Bound {
+    let fresh = || columns.iter().map(|column| Column::fresh(column.ty.clone())).collect::<Vec<_>>();
+    let part = |source| Node::Scan(Scan { name: name.to_owned(), source, columns: fresh().into_iter().enumerate().collect(), hints: vec![] }).over([]);
+    let mut parts: Vec<Rel> = parts.into_iter().map(part).collect();
+    let rel = if parts.len() == 1 { parts.remove(0) } else { Rel::union(fresh(), parts) };
+    let field = |(declared, column): (&TableColumn, Column)| Field {
+        name: declared.name.clone(),
+        value: declared.collation.as_ref().map_or(column.scalar(), |name| column.scalar().collate(name, false)),
+    };
+    Bound { fields: columns.iter().zip(rel.columns()).map(field).collect(), rel, order: vec![] }
+}
+
+fn take_field(fields: &mut Vec<Field>, name: &str) -> Result<Scalar> {
+    let missing = || SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" specified in USING clause does not exist in both tables"));
+    let value = find(fields.iter(), name)?.ok_or_else(missing)?.read()?;
+    fields.retain(|field| field.name != name);
+    Ok(value)
+}
+
+fn combine(kind: pb::JoinType, left: Rel, right: Rel, mut on: Scalar) -> Result<Rel> {
+    let (kind, mut kept, mut optional) = match kind {
+        pb::JoinType::JoinLeft => (JoinKind::Left, left, right),
+        pb::JoinType::JoinFull => (JoinKind::Full, left, right),
+        pb::JoinType::JoinRight if right.outer_columns().iter().any(|c| left.columns().contains(c)) => {
+            return Err(SqlState::INVALID_COLUMN_REFERENCE.error("a LATERAL reference needs an INNER or LEFT join"));
+        }
+        pb::JoinType::JoinRight => (JoinKind::Left, right, left),
+        _ => return left.lateral_join(JoinKind::Inner, right, vec![])?.restrict(on),
+    };
+    if has_subquery(&on) {
+        let passes = |columns: Vec<Column>| on.any(&mut |part| matches!(part.op, Op::Subquery(_)) && part.reads_any(&columns));
+        match passes(optional.columns()) {
+            true => optional = optional.subqueries([&mut on])?,
+            false => kept = kept.subqueries([&mut on])?,
+        }
+    }
+    kept.lateral_join(kind, optional, on.conjuncts())
+}
+
+fn ordinality(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
+    call.each_row(|arrays| {
+        let length = |value: &Value| if let Value::Array(array) = value { array.elements.len() as i64 } else { 0 };
+        Ok(Value::Array(Array::list((1..=arrays.iter().map(length).max().unwrap_or(0)).map(Value::Int8).collect())))
+    })
+}

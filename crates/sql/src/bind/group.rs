@@ -1,0 +1,185 @@
+//! `GROUP BY`, grouping sets and `DISTINCT`.
+
+use super::scope::{Field, Source};
+use super::*;
+use crate::functions::aggregate::Input;
+use crate::functions::compare;
+use crate::plan::{Column, Comparison, Named, Over, Rel};
+
+/// Each set reads the input once more.
+const SETS_MAX: usize = 256;
+
+type Sets = Vec<Vec<Scalar>>;
+
+pub struct Grouping {
+    pub sets: Sets,
+    pub sources: Vec<Source>,
+}
+
+impl Binder<'_> {
+    pub(super) fn grouping_sets(&mut self, select: &pb::SelectStmt, fields: &[Field]) -> Result<Sets> {
+        let mut sets = vec![vec![]];
+        for node in &select.group_clause {
+            sets = product(&sets, &self.grouping_element(node, fields)?)?;
+        }
+        if select.group_distinct {
+            let within = |a: &[Scalar], b: &[Scalar]| a.iter().all(|key| b.contains(key));
+            for set in std::mem::take(&mut sets) {
+                if !sets.iter().any(|known: &Vec<Scalar>| within(known, &set) && within(&set, known)) {
+                    sets.push(set);
+                }
+            }
+        }
+        Ok(sets)
+    }
+
+    fn grouping_element(&mut self, node: &AstNode, fields: &[Field]) -> Result<Sets> {
+        let set = match ast(node)? {
+            Ast::GroupingSet(set) => set,
+            Ast::RowExpr(row) if row.row_format() == pb::CoercionForm::CoerceImplicitCast => {
+                return row.args.iter().try_fold(vec![vec![]], |sets, node| product(&sets, &self.grouping_element(node, fields)?));
+            }
+            _ => return Ok(vec![vec![only_plain(self.output_or_expr(node, fields, "GROUP BY")?, "GROUP BY")?]]),
+        };
+        let parts = set.content.iter().map(|node| self.deeper(|binder| binder.grouping_element(node, fields)));
+        let parts = parts.collect::<Result<Vec<Sets>>>()?.concat();
+        match set.kind() {
+            pb::GroupingSetKind::GroupingSetRollup => Ok((0..=parts.len()).rev().map(|count| parts[..count].concat()).collect()),
+            pb::GroupingSetKind::GroupingSetCube => parts.into_iter().try_fold(vec![vec![]], |sets, part| product(&sets, &vec![part, vec![]])),
+            pb::GroupingSetKind::GroupingSetSets => Ok(parts),
+            _ => Ok(vec![vec![]]),
+        }
+    }
+}
+
+fn product(left: &Sets, right: &Sets) -> Result<Sets> {
+    if left.len() * right.len() > SETS_MAX {
+        return Err(Error::unsupported(format!("more than {SETS_MAX} grouping sets")));
+    }
+    Ok(left.iter().flat_map(|a| right.iter().map(|b| [a.clone(), b.clone()].concat())).collect())
+}
+
+impl Grouping {
+    /// Aggregates `input`, and rewrites `scalars` to read the result.
+    pub fn apply(mut self, input: Rel, scalars: Vec<&mut Scalar>) -> Result<Rel> {
+        let mut keys = vec![];
+        for key in self.sets.iter().flatten() {
+            if !keys.iter().any(|known: &Named| known.value == *key) {
+                keys.push(Named::fresh(key.clone()));
+            }
+        }
+        let own = input.columns();
+        let (mut aggregates, mut groupings) = (vec![], vec![]);
+        for scalar in scalars {
+            drop_inherited_order(scalar);
+            let mut failure = None;
+            scalar.replace(&mut |part| {
+                let outcome = match &part.op {
+                    _ if let Some(key) = keys.iter().find(|key| key.value == *part) => Ok(key.reference()),
+                    Op::Aggregate(_) if !part.reads_any(&own) && !part.columns().is_empty() => {
+                        Err(Error::unsupported("an aggregate of only an outer query's columns"))
+                    }
+                    Op::Aggregate(_) => Ok(Named::intern(&mut aggregates, part)),
+                    Op::Grouping if part.args.iter().all(|arg| keys.iter().any(|key| key.value == *arg)) => {
+                        Ok(Named::intern(&mut groupings, part))
+                    }
+                    Op::Grouping => Err(SqlState::GROUPING_ERROR.error("arguments to GROUPING must be grouping expressions")),
+                    Op::Column(_) if part.reads_any(&own) => self.depend_on_key(part).map(|()| Named::intern(&mut keys, part)),
+                    _ => return None,
+                };
+                Some(outcome.unwrap_or_else(|error| {
+                    failure.get_or_insert(error);
+                    part.clone()
+                }))
+            });
+            failure.map_or(Ok(()), Err)?;
+        }
+
+        let originals: Vec<Scalar> = keys.iter().map(|key| key.value.clone()).collect();
+        let mut input = input.subqueries(keys.iter_mut().chain(&mut aggregates).map(|named| &mut named.value))?;
+        if self.sets.len() > 1 {
+            input = input.repeatable();
+        }
+        let branch = |set: &Vec<Scalar>| {
+            let present = |index: &usize| set.contains(&originals[*index]);
+            let used: Vec<Named> = (0..keys.len()).filter(present).map(|index| keys[index].clone()).collect();
+            let key = |index: usize| match present(&index) {
+                true => Named::kept(&keys[index].column),
+                false => Named::fresh(Scalar::null(keys[index].column.ty.clone())),
+            };
+            let bits = |call: &Named| {
+                let bits = call.value.args.iter().fold(0, |bits, arg| bits << 1 | i32::from(!set.contains(arg)));
+                Named::fresh(Scalar::constant(Value::Int4(bits), PgType::Int4))
+            };
+            let results = aggregates.iter().map(|aggregate| Named::kept(&aggregate.column));
+            let outputs = (0..keys.len()).map(key).chain(results).chain(groupings.iter().map(bits)).collect();
+            Ok(group(input.clone(), used, aggregates.clone())?.project(outputs))
+        };
+        let columns: Vec<Column> = [&keys, &aggregates, &groupings].into_iter().flat_map(|list| Named::columns(list)).collect();
+        Ok(Rel::union(columns, self.sets.iter().map(branch).collect::<Result<_>>()?))
+    }
+
+    /// A column that is not grouped by may be used if its table's primary key is.
+    fn depend_on_key(&mut self, column: &Scalar) -> Result<()> {
+        let holds = |field: &&Field| field.value.columns() == column.columns();
+        let owner = self.sources.iter().find_map(|source| Some((source, source.fields.iter().find(holds)?)));
+        match owner {
+            Some((Source { primary_key, .. }, _))
+                if !primary_key.is_empty() && self.sets.iter().all(|set| primary_key.iter().all(|key| set.contains(key))) =>
+            {
+                self.sets.iter_mut().for_each(|set| set.push(column.clone()));
+                Ok(())
+            }
+            _ => Err(SqlState::GROUPING_ERROR.error(format!(
+                "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                owner.map_or("?", |(_, field)| &field.name)
+            ))),
+        }
+    }
+}
+
+/// A window that took its order from the input cannot keep it once the rows are grouped.
+fn drop_inherited_order(scalar: &mut Scalar) {
+    scalar.args.iter_mut().for_each(drop_inherited_order);
+    if let Op::Window(call) = &mut scalar.op
+        && call.inherits_order
+    {
+        scalar.args.truncate(scalar.args.len() - call.order.len());
+        let call = std::sync::Arc::make_mut(call);
+        call.order.clear();
+        call.inherits_order = false;
+    }
+}
+
+/// Groups by PostgreSQL's equality. Where that is not Arrow's, a group shows its first value.
+pub fn group(mut input: Rel, values: Vec<Named>, mut aggregates: Vec<Named>) -> Result<Rel> {
+    let mut keys = vec![];
+    for Named { column, value } in values {
+        if compare::is_own_key(&value.ty) {
+            keys.push(Named { column, value: compare::equality_key(value)? });
+        } else {
+            let value = repeatable(value, "GROUP BY")?;
+            keys.push(Named::fresh(compare::equality_key(value.clone())?));
+            aggregates.push(Named { column, value: Input::default().first(value) });
+        }
+    }
+    for aggregate in &mut aggregates {
+        aggregate.value.replace(&mut |part| {
+            (part.op == Op::FirstOccurrence).then(|| {
+                let partition = keys.iter().map(|key| &key.value).chain(&part.args).cloned().collect();
+                Over::row_number(partition, vec![]).compare(Comparison::Equal, Scalar::int8(1))
+            })
+        });
+    }
+    input = input.windows(aggregates.iter_mut().map(|aggregate| &mut aggregate.value));
+    Ok(input.aggregate(keys, aggregates))
+}
+
+/// One row for each combination of `values`, which are rewritten to read it.
+pub fn distinct(input: Rel, values: Vec<&mut Scalar>) -> Result<Rel> {
+    let mut keys = vec![];
+    for value in values {
+        *value = Named::intern(&mut keys, value);
+    }
+    group(input, keys, vec![])
+}

@@ -1,0 +1,172 @@
+//! From PostgreSQL's parse tree to a typed plan, by PostgreSQL's rules for names and types.
+//!
+//! Whatever is not recognised here is refused by name; nothing is passed on in the hope that it
+//! means the same to DataFusion.
+
+mod call;
+mod coerce;
+mod expr;
+mod from;
+mod group;
+mod naming;
+mod operator;
+mod query;
+mod resolve;
+mod scope;
+mod select;
+mod set_operation;
+mod sublink;
+pub mod type_name;
+mod window;
+mod with;
+
+use pg_query::NodeEnum as Ast;
+use pg_query::protobuf::{self as pb, Node as AstNode};
+use types::{Error, PgType, Result, SqlState, Value};
+
+pub use query::Bound;
+
+use crate::plan::{Op, Scalar, fold::fold};
+use crate::{Catalog, Session};
+
+/// How deep expressions, joins, subqueries and views may nest.
+const DEPTH_MAX: usize = 500;
+
+pub struct Binder<'a> {
+    catalog: &'a dyn Catalog,
+    session: &'a Session,
+    /// The types of `$1` and on, `Unknown` until a use settles them.
+    pub parameter_types: Vec<PgType>,
+    /// `None` while a statement is only described.
+    parameter_values: Option<&'a [Value]>,
+    /// The innermost query's is last.
+    scopes: Vec<scope::Scope>,
+    common_tables: Vec<with::CommonTable>,
+    depth: usize,
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(catalog: &'a dyn Catalog, session: &'a Session, parameter_types: Vec<PgType>, parameter_values: Option<&'a [Value]>) -> Binder<'a> {
+        let (scopes, common_tables) = (vec![], vec![]);
+        Binder { catalog, session, parameter_types, parameter_values, scopes, common_tables, depth: 0 }
+    }
+
+    fn deeper<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth >= DEPTH_MAX {
+            return Err(SqlState::STATEMENT_TOO_COMPLEX.error("the statement is nested too deeply"));
+        }
+        self.depth += 1;
+        let result = bind(self);
+        self.depth -= 1;
+        result
+    }
+
+    /// The value of an expression that must be constant. While describing it may not be known.
+    fn evaluate(&self, mut scalar: Scalar, what: &str) -> Result<Option<Value>> {
+        fold(&mut scalar, self.session)?;
+        match scalar.op {
+            Op::Constant(value) => Ok(Some(value)),
+            _ if scalar.has(|op| matches!(op, Op::Parameter(_))) => Ok(None),
+            _ => Err(Error::unsupported(format!("{what} that is not constant"))),
+        }
+    }
+
+    /// The schemas in which a name is looked for.
+    fn schemas<'s>(&'s self, given: &'s str) -> Vec<&'s str> {
+        let path = self.session.search_path.iter().map(String::as_str);
+        match given {
+            "" if path.clone().any(|schema| schema == "pg_catalog") => path.collect(),
+            "" => ["pg_catalog"].into_iter().chain(path).collect(),
+            _ => vec![given],
+        }
+    }
+}
+
+pub fn ast(node: &AstNode) -> Result<&Ast> {
+    node.node.as_ref().ok_or_else(incomplete)
+}
+
+pub fn child(node: &Option<Box<AstNode>>) -> Result<&AstNode> {
+    node.as_deref().ok_or_else(incomplete)
+}
+
+pub fn incomplete() -> Error {
+    Error::internal("the parse tree lacks a part")
+}
+
+/// The parts of a dotted name, without a final `*`.
+pub fn names(nodes: &[AstNode]) -> Vec<&str> {
+    nodes.iter().filter_map(|node| if let Some(Ast::String(name)) = &node.node { Some(name.sval.as_str()) } else { None }).collect()
+}
+
+/// The name of a function or operator, which must be a built-in one.
+fn builtin_name(nodes: &[AstNode]) -> Result<&str> {
+    match names(nodes)[..] {
+        [name] | ["pg_catalog", name] => Ok(name),
+        ref parts => Err(Error::unsupported(format!("function {}", parts.join(".")))),
+    }
+}
+
+fn list(node: &AstNode) -> Result<&[AstNode]> {
+    match ast(node)? {
+        Ast::List(list) => Ok(&list.items),
+        _ => Err(incomplete()),
+    }
+}
+
+pub fn select_statement(node: &AstNode) -> Result<&pb::SelectStmt> {
+    match ast(node)? {
+        Ast::SelectStmt(select) => Ok(select),
+        other => Err(read_only(&node_name(other))),
+    }
+}
+
+pub fn read_only(statement: &str) -> Error {
+    let statement = statement.trim_end_matches(" STMT");
+    SqlState::READ_ONLY.error(format!("cannot execute {statement} on the analytic endpoint, which is read-only"))
+}
+
+/// A node's kind in words, such as `XML EXPR`.
+pub fn node_name(node: &Ast) -> String {
+    let mut words = String::new();
+    for letter in format!("{node:?}").chars().take_while(char::is_ascii_alphanumeric) {
+        words.extend((letter.is_ascii_uppercase() && !words.is_empty()).then_some(' '));
+        words.push(letter.to_ascii_uppercase());
+    }
+    words
+}
+
+/// Refuses aggregates, windows and sets where they cannot be computed.
+fn only_plain(scalar: Scalar, place: &str) -> Result<Scalar> {
+    if scalar.has(|op| matches!(op, Op::Aggregate(_) | Op::Grouping)) {
+        return Err(SqlState::GROUPING_ERROR.error(format!("aggregate functions are not allowed in {place}")));
+    }
+    without_windows(scalar, place)
+}
+
+fn without_windows(scalar: Scalar, place: &str) -> Result<Scalar> {
+    if scalar.has(|op| matches!(op, Op::Window(_))) {
+        return Err(SqlState::WINDOWING_ERROR.error(format!("window functions are not allowed in {place}")));
+    }
+    if scalar.has(|op| matches!(op, Op::Unnest)) {
+        return Err(Error::unsupported(format!("a set-returning function in {place}")));
+    }
+    Ok(scalar)
+}
+
+/// For an expression that is about to be computed more than once.
+fn repeatable(scalar: Scalar, place: &str) -> Result<Scalar> {
+    /// Nested repeats would double a plan's size at each level.
+    const PARTS_MAX: usize = 5000;
+    let mut parts = 0;
+    if scalar.is_volatile() {
+        return Err(Error::unsupported(format!("a volatile function in {place}")));
+    }
+    if scalar.any(&mut |_| {
+        parts += 1;
+        parts > PARTS_MAX
+    }) {
+        return Err(SqlState::STATEMENT_TOO_COMPLEX.error(format!("an argument of {place} is too large")));
+    }
+    Ok(scalar)
+}

@@ -1,0 +1,172 @@
+//! Operators, and the constructs that stand for them: `IN`, `BETWEEN`, `ANY` and row comparisons.
+
+use pb::AExprKind as Kind;
+use types::Array;
+
+use super::*;
+use crate::functions::{Call, cast};
+use crate::plan::{Column, Comparison};
+
+/// The one value of an operand, or the fields of `(a, b)`.
+pub type Operand = Vec<Scalar>;
+
+impl Binder<'_> {
+    pub(super) fn operand(&mut self, node: &AstNode) -> Result<Operand> {
+        match ast(node)? {
+            Ast::RowExpr(row) if row.args.len() > 1 => self.row_fields(&row.args),
+            _ => Ok(vec![self.expr(node)?]),
+        }
+    }
+
+    pub(super) fn operator_expr(&mut self, expr: &pb::AExpr) -> Result<Scalar> {
+        let (name, right) = (builtin_name(&expr.name)?, child(&expr.rexpr)?);
+        let Some(left) = expr.lexpr.as_deref() else {
+            let operand = self.expr(right)?;
+            return self.operator(name, vec![operand]);
+        };
+        match expr.kind() {
+            Kind::AexprOp | Kind::AexprLike | Kind::AexprIlike | Kind::AexprSimilar => {
+                let (left, right) = (self.operand(left)?, self.operand(right)?);
+                self.apply(name, left, right)
+            }
+            Kind::AexprDistinct => Ok(self.not_distinct(left, right)?.negated()),
+            Kind::AexprNotDistinct => self.not_distinct(left, right),
+            Kind::AexprNullif => self.nullif(left, right),
+            Kind::AexprIn => self.in_list(name, left, list(right)?),
+            Kind::AexprOpAny | Kind::AexprOpAll => {
+                let (left, array) = (self.expr(left)?, self.expr(right)?);
+                self.quantified(name, left, array, expr.kind() == Kind::AexprOpAny)
+            }
+            kind => self.between(kind, left, list(right)?),
+        }
+    }
+
+    /// A binary operator, of values or of rows.
+    pub(super) fn apply(&mut self, name: &str, left: Operand, right: Operand) -> Result<Scalar> {
+        let mut pairs = paired(left, right)?;
+        if pairs.len() == 1 {
+            return self.operator(name, pairs.remove(0));
+        }
+        match name {
+            "=" | "<>" => {
+                let tests = pairs.into_iter().map(|pair| self.operator(name, pair)).collect::<Result<_>>()?;
+                Ok(if name == "=" { Scalar::and(tests) } else { Scalar::or(tests) })
+            }
+            "<" | "<=" | ">" | ">=" => {
+                let last = self.operator(name, pairs.pop().ok_or_else(incomplete)?)?;
+                pairs.into_iter().rev().try_fold(last, |rest, pair| {
+                    let equal = repeatable(self.operator("=", pair.clone())?, "a row comparison")?;
+                    Ok(equal.choose(rest, self.operator(name, pair)?))
+                })
+            }
+            _ => Err(Error::unsupported(format!("operator {name} of rows"))),
+        }
+    }
+
+    fn not_distinct(&mut self, left: &AstNode, right: &AstNode) -> Result<Scalar> {
+        let mut tests = vec![];
+        for mut pair in paired(self.operand(left)?, self.operand(right)?)? {
+            if let Some(null) = pair.iter().position(|side| *side == Scalar::null(PgType::Unknown)) {
+                tests.push(pair.remove(1 - null).null_test());
+            } else {
+                tests.push(Scalar { op: Op::Compare(Comparison::NotDistinct), ..self.operator("=", pair)? });
+            }
+        }
+        Ok(Scalar::and(tests))
+    }
+
+    fn nullif(&mut self, left: &AstNode, right: &AstNode) -> Result<Scalar> {
+        let operands = vec![repeatable(self.expr(left)?, "NULLIF")?, self.expr(right)?];
+        let original = operands[0].clone();
+        let equality = self.resolve("=", operands, resolve::Syntax::Operator)?;
+        let converted = equality.arguments[0].clone();
+        let value = if cast::same_type(&original.ty, &converted.ty) { original } else { converted };
+        Ok(equality.call()?.choose(Scalar::null(value.ty.clone()), value))
+    }
+
+    fn between(&mut self, kind: Kind, subject: &AstNode, bounds: &[AstNode]) -> Result<Scalar> {
+        let [low, high] = bounds else { return Err(incomplete()) };
+        let (subject, low, high) = (self.operand(subject)?, self.operand(low)?, self.operand(high)?);
+        let mut within = |low: &Operand, high: &Operand| -> Result<Scalar> {
+            let above = self.apply(">=", subject.clone(), low.clone())?;
+            Ok(Scalar::and(vec![above, self.apply("<=", subject.clone(), high.clone())?]))
+        };
+        let test = match kind {
+            Kind::AexprBetween | Kind::AexprNotBetween => within(&low, &high)?,
+            _ => Scalar::or(vec![within(&low, &high)?, within(&high, &low)?]),
+        };
+        Ok(if matches!(kind, Kind::AexprBetween | Kind::AexprBetweenSym) { test } else { test.negated() })
+    }
+
+    fn in_list(&mut self, name: &str, subject: &AstNode, items: &[AstNode]) -> Result<Scalar> {
+        let subject = self.operand(subject)?.into_iter().map(|value| repeatable(value, "IN"));
+        let subject = subject.collect::<Result<Operand>>()?;
+        let mut items = items.iter().map(|item| self.operand(item)).collect::<Result<Vec<_>>>()?;
+        // Two or more items that read no column are first given one type, if they have one.
+        let constants: Vec<&mut Scalar> = items.iter_mut().flatten().filter(|item| item.columns().is_empty()).collect();
+        let types = subject.iter().map(|value| &value.ty).chain(constants.iter().map(|item| &item.ty));
+        if let (Ok(common), 1, 2..) = (coerce::common_type(types, "IN"), subject.len(), constants.len()) {
+            for item in constants {
+                *item = self.cast(item.clone(), &common)?;
+            }
+        }
+        let tests = items.into_iter().map(|item| self.apply("=", subject.clone(), item));
+        let any = Scalar::or(tests.collect::<Result<_>>()?);
+        Ok(if name == "=" { any } else { any.negated() })
+    }
+
+    /// `subject op ANY (array)`, or `ALL`.
+    fn quantified(&mut self, name: &str, subject: Scalar, array: Scalar, any: bool) -> Result<Scalar> {
+        let element = match (array.ty.element(), &array.ty) {
+            (Some(element), _) | (_, element @ PgType::Unknown) => element.clone(),
+            _ => return Err(SqlState::WRONG_OBJECT_TYPE.error("op ANY/ALL (array) requires array on right side")),
+        };
+        let mut resolved = self.resolve(name, vec![subject, Scalar::null(element)], resolve::Syntax::Operator)?;
+        let element = resolved.arguments[1].ty.plain();
+        let subject = repeatable(resolved.arguments.remove(0), "ANY or ALL")?;
+        let mut array = self.cast(array, &cast::array_of(&element)?)?;
+        fold(&mut array, self.session)?;
+
+        if let Some(Value::Array(Array { elements, .. })) = array.value() {
+            let test = |value: &Value| self.operator(name, vec![subject.clone(), coerce::literal(value.clone(), &element)]);
+            let tests = elements.iter().map(test).collect::<Result<_>>()?;
+            return Ok(if any { Scalar::or(tests) } else { Scalar::and(tests) });
+        }
+        // The kernel resolves the operator again, so see now that it can.
+        self.operator(name, vec![subject.clone(), Scalar::null(element)])?;
+        let name = Scalar::constant(Value::Text(name.to_owned()), PgType::Text);
+        Ok(Scalar::call("quantified", quantify, vec![subject, array, name, Scalar::bool(any)], PgType::Bool))
+    }
+}
+
+fn paired(left: Operand, right: Operand) -> Result<Vec<Vec<Scalar>>> {
+    match (left.len(), right.len()) {
+        (a, b) if a == b => Ok(left.into_iter().zip(right).map(|(a, b)| vec![a, b]).collect()),
+        (1, _) | (_, 1) => Err(Error::unsupported("comparing a row with a single value")),
+        _ => Err(SqlState::SYNTAX_ERROR.error("unequal number of entries in row expressions")),
+    }
+}
+
+/// `ANY` or `ALL` over an array that differs from row to row.
+fn quantify(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
+    let [subject, element] = [&call.types[0], call.types[1].element().ok_or_else(incomplete)?].map(|ty| Column::fresh(ty.clone()));
+    let mut test = None;
+    call.each_row(|values| {
+        let [value, Value::Array(array), Value::Text(name), Value::Bool(any)] = &values[..] else {
+            return Ok(Value::Null);
+        };
+        if test.is_none() {
+            let mut binder = Binder::new(&crate::catalog::Empty, call.session, vec![], None);
+            test = Some(binder.operator(name, vec![subject.scalar(), element.scalar()])?);
+        }
+        let tests = array.elements.iter().zip(test.iter().cycle()).map(|(item, test)| {
+            let constant = |column: &Column, value: &Value| (column.id, Scalar::constant(value.clone(), column.ty.clone()));
+            let mut test = test.clone();
+            test.substitute(&[constant(&subject, value), constant(&element, item)].into());
+            test
+        });
+        let mut outcome = if *any { Scalar::or(tests.collect()) } else { Scalar::and(tests.collect()) };
+        fold(&mut outcome, call.session)?;
+        Ok(outcome.value().cloned().unwrap_or(Value::Null))
+    })
+}

@@ -1,0 +1,161 @@
+//! A whole query: its `WITH`, its body, and its `ORDER BY` and `LIMIT`.
+
+use super::scope::{Field, Scope, Source};
+use super::*;
+use crate::plan::{Comparison, Direction, Named, Node, Over, Rel, SortKey, WindowFunction};
+
+/// A query's plan and its result columns, which are expressions over the plan.
+#[derive(Clone, Debug)]
+pub struct Bound {
+    pub rel: Rel,
+    pub fields: Vec<Field>,
+    /// The sort is left to whoever needs it.
+    pub order: Vec<SortKey>,
+}
+
+impl Bound {
+    /// The same, over a plan that gives exactly its fields and sort keys, in new columns.
+    pub fn projected(mut self) -> Bound {
+        let mut outputs = vec![];
+        for field in &mut self.fields {
+            // An untyped literal stays one, for a set operation to give it a type.
+            if field.value.ty != PgType::Unknown {
+                field.value = Named::intern(&mut outputs, &field.value);
+            }
+        }
+        for sort in &mut self.order {
+            sort.key = Named::intern(&mut outputs, &sort.key);
+        }
+        Bound { rel: self.rel.project(outputs), ..self }
+    }
+}
+
+pub fn sort_by(node: &AstNode) -> Result<(&AstNode, Direction)> {
+    let Ast::SortBy(sort) = ast(node)? else { return Err(incomplete()) };
+    let descending = match (sort.sortby_dir(), &names(&sort.use_op)[..]) {
+        (direction, []) => direction == pb::SortByDir::SortbyDesc,
+        (_, [operator @ ("<" | ">")]) => *operator == ">",
+        _ => return Err(Error::unsupported("ORDER BY with this USING operator")),
+    };
+    let nulls_first = match sort.sortby_nulls() {
+        pb::SortByNulls::SortbyNullsFirst => true,
+        pb::SortByNulls::SortbyNullsLast => false,
+        _ => descending,
+    };
+    Ok((child(&sort.node)?, Direction { descending, nulls_first }))
+}
+
+impl Binder<'_> {
+    /// A query whose result columns all have types.
+    pub fn subquery(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
+        let mut bound = self.query(select)?;
+        if bound.fields.iter().all(|field| field.value.ty != PgType::Unknown) {
+            return Ok(bound);
+        }
+        for field in &mut bound.fields {
+            field.value = self.settle(field.value.clone())?;
+        }
+        Ok(bound.projected())
+    }
+
+    pub(super) fn query(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
+        if select.into_clause.is_some() {
+            return Err(read_only("SELECT INTO"));
+        }
+        if !select.locking_clause.is_empty() {
+            return Err(read_only("SELECT FOR UPDATE or FOR SHARE"));
+        }
+        let (scopes, common_tables) = (self.scopes.len(), self.common_tables.len());
+        let bound = self.deeper(|binder| {
+            select.with_clause.iter().try_for_each(|with| binder.with(with))?;
+            binder.scopes.push(Scope::default());
+            let bound = binder.body(select)?;
+            *binder.scope() = Scope::default();
+            binder.limit(bound, select)
+        });
+        self.scopes.truncate(scopes);
+        self.common_tables.truncate(common_tables);
+        bound
+    }
+
+    fn body(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
+        let Bound { rel, fields, .. } = match (&select.larg, &select.rarg) {
+            (Some(left), Some(right)) => {
+                let (left, right) = (self.query(left)?, self.query(right)?);
+                self.set_operation(select.op(), select.all, left, right)?
+            }
+            _ if !select.values_lists.is_empty() => self.values(&select.values_lists)?,
+            _ => return self.select(select),
+        };
+        self.scope().sources.push(Source { fields: fields.clone(), ..Source::default() });
+        let mut order = vec![];
+        for (key, direction) in self.order_by(&select.sort_clause, &fields)? {
+            let key = crate::functions::compare::order_key(only_plain(key, "this ORDER BY")?)?;
+            order.push(SortKey { key, direction });
+        }
+        let rel = rel.subqueries(order.iter_mut().map(|sort| &mut sort.key))?;
+        Ok(Bound { rel, fields, order }.projected())
+    }
+
+    fn values(&mut self, lists: &[AstNode]) -> Result<Bound> {
+        let mut columns: Vec<Vec<Scalar>> = vec![vec![]; list(&lists[0])?.len()];
+        for row in lists {
+            if list(row)?.len() != columns.len() {
+                return Err(SqlState::SYNTAX_ERROR.error("VALUES lists must all be the same length"));
+            }
+            for (column, value) in columns.iter_mut().zip(self.exprs(list(row)?)?) {
+                column.push(only_plain(value, "VALUES")?);
+            }
+        }
+        let mut rows: Vec<Vec<Named>> = vec![vec![]; lists.len()];
+        let mut fields = vec![];
+        let mut outputs = vec![];
+        for column in columns {
+            let column = self.unify(column, "VALUES")?;
+            let output = crate::plan::Column::fresh(column[0].ty.clone());
+            fields.push(Field { name: format!("column{}", fields.len() + 1), value: output.scalar().collated_as(&column) });
+            outputs.push(output);
+            for (row, mut value) in rows.iter_mut().zip(column) {
+                fold(&mut value, self.session)?;
+                row.push(Named::fresh(value));
+            }
+        }
+        let constants = rows.iter().map(|row| row.iter().map(|cell| cell.value.value().cloned()).collect());
+        let rel = match constants.collect() {
+            Some(rows) => Node::Values { columns: outputs, rows }.over([]),
+            None => {
+                let one = |mut row: Vec<Named>| Ok(Rel::unit().subqueries(row.iter_mut().map(|cell| &mut cell.value))?.project(row));
+                Rel::union(outputs, rows.into_iter().map(one).collect::<Result<_>>()?)
+            }
+        };
+        Ok(Bound { rel, fields, order: vec![] })
+    }
+
+    fn limit(&mut self, mut bound: Bound, select: &pb::SelectStmt) -> Result<Bound> {
+        let skip = self.row_count(&select.limit_offset, "OFFSET", SqlState::INVALID_OFFSET)?.unwrap_or(0);
+        let mut fetch = self.row_count(&select.limit_count, "LIMIT", SqlState::INVALID_LIMIT)?;
+        if let (pb::LimitOption::WithTies, Some(rows @ 1..)) = (select.limit_option(), fetch) {
+            let over = Over::whole(vec![], bound.order.clone());
+            let rank = over.apply(WindowFunction::Rank, vec![], PgType::Int8);
+            bound.rel = bound.rel.qualify(rank.compare(Comparison::LessOrEqual, Scalar::int8((skip + rows) as i64)));
+            fetch = None;
+        }
+        if skip > 0 || fetch.is_some() {
+            bound.rel = Node::Limit { skip, fetch }.over([bound.rel.sort(bound.order.clone())]);
+        }
+        Ok(bound)
+    }
+
+    fn row_count(&mut self, node: &Option<Box<AstNode>>, clause: &str, code: SqlState) -> Result<Option<usize>> {
+        /// More than any result, and safe to add to.
+        const ROWS_MAX: i64 = 1 << 48;
+        let Some(node) = node else { return Ok(None) };
+        let count = only_plain(self.expr(node)?, clause)?;
+        let count = self.assign(count, &PgType::Int8, clause)?;
+        match self.evaluate(count, clause)? {
+            Some(Value::Int8(rows @ 0..)) => Ok(Some(rows.min(ROWS_MAX) as usize)),
+            Some(Value::Int8(_)) => Err(code.error(format!("{clause} must not be negative"))),
+            _ => Ok(None),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Chooses among a function's or an operator's signatures, as chapter 10 of PostgreSQL's manual says.
+
+use types::{Error, PgType, Result, SqlState};
+
+use super::Binder;
+use super::coerce::{Category, category, common_type, is_preferred};
+use crate::functions::{Body, Declared, Function, TABLE, cast};
+use crate::plan::{Callee, Op, Scalar};
+
+/// A function, with arguments of the types that it takes.
+pub struct Resolved {
+    pub name: &'static str,
+    pub function: &'static Function,
+    pub arguments: Vec<Scalar>,
+    pub result: PgType,
+    /// What its polymorphic types stand for.
+    pub element: PgType,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Syntax {
+    Function,
+    Operator,
+}
+
+impl Binder<'_> {
+    pub(super) fn operator(&mut self, name: &str, operands: Vec<Scalar>) -> Result<Scalar> {
+        self.resolve(name, operands, Syntax::Operator)?.call()
+    }
+
+    pub(super) fn function(&mut self, name: &str, arguments: Vec<Scalar>) -> Result<Scalar> {
+        self.resolve(name, arguments, Syntax::Function)?.call()
+    }
+
+    pub(super) fn resolve(&mut self, name: &str, given: Vec<Scalar>, syntax: Syntax) -> Result<Resolved> {
+        let types: Vec<&PgType> = given.iter().map(|argument| &argument.ty).collect();
+        let describe = || {
+            let types: Vec<String> = types.iter().map(ToString::to_string).collect();
+            match (syntax, &types[..]) {
+                (Syntax::Operator, [left, right]) => format!("operator {left} {name} {right}"),
+                (Syntax::Operator, _) => format!("operator {name} {}", types.concat()),
+                (Syntax::Function, _) => format!("function {name}({})", types.join(", ")),
+            }
+        };
+        let (name, candidates) = TABLE.named(name).ok_or_else(|| Error::unsupported(describe()))?;
+        let function = match choose(candidates, &types, syntax)[..] {
+            [only] => only,
+            [] if is_surely_undefined(name, &types) => {
+                return Err(SqlState::UNDEFINED_FUNCTION.error(format!("{} does not exist", describe())));
+            }
+            [] => return Err(Error::unsupported(describe())),
+            _ => return Err(SqlState::AMBIGUOUS_FUNCTION.error(format!("{} is not unique", describe()))),
+        };
+        if let Some((collation, _)) = Scalar::collation(&given)
+            && function.collated
+            && !matches!(collation, "C.utf8" | "C.UTF-8" | "default")
+        {
+            return Err(Error::unsupported(format!("{name} with collation \"{collation}\"")));
+        }
+        let element = element_type(function, &types).unwrap_or(PgType::Text);
+        let array = types.iter().find(|ty| ty.element().is_some_and(|own| cast::same_type(own, &element)));
+        let array = array.map(|ty| ty.plain());
+        let actual = |declared: &Declared| match (declared, &array) {
+            (Declared::AnyArray, Some(array)) => Ok(array.clone()),
+            _ => concrete(declared, &element),
+        };
+        let result = actual(&function.result)?;
+        let mut arguments = vec![];
+        for (argument, declared) in given.into_iter().zip(parameters(function)) {
+            arguments.push(match declared {
+                Declared::Any | Declared::NonArray => self.settle(argument)?,
+                _ => self.cast(argument, &actual(declared)?)?,
+            });
+        }
+        Ok(Resolved { name, function, arguments, result, element })
+    }
+}
+
+impl Resolved {
+    pub fn call(self) -> Result<Scalar> {
+        let Resolved { name, function, arguments, result, .. } = self;
+        match function.body {
+            Body::Kernel(kernel) => {
+                Ok(Scalar::new(Op::Call(Callee { name, kernel, traits: function.traits }), arguments, result))
+            }
+            Body::Expansion(expand) => expand(arguments, &result),
+            Body::Aggregate(_) => Err(Error::internal(format!("{name} is an aggregate"))),
+        }
+    }
+}
+
+pub fn concrete(declared: &Declared, element: &PgType) -> Result<PgType> {
+    match declared {
+        Declared::Exact(ty) => Ok(ty.clone()),
+        Declared::ArrayOf(ty) => cast::array_of(ty),
+        Declared::AnyArray => cast::array_of(element),
+        _ => Ok(element.clone()),
+    }
+}
+
+/// The table has all of these for the types that are computed on, so PostgreSQL has no more.
+fn is_surely_undefined(name: &str, types: &[&PgType]) -> bool {
+    let complete = ["=", "<>", "<", "<=", ">", ">=", "+", "*", "/", "%", "sum", "avg", "min", "max", "round"];
+    let is_foreign = |ty: &&PgType| matches!(ty, PgType::Printed(_) | PgType::Record(_) | PgType::TimeTz(_) | PgType::Unknown);
+    complete.contains(&name) && !types.iter().any(is_foreign)
+}
+
+fn parameters(function: &Function) -> impl Iterator<Item = &Declared> {
+    let repeated = function.parameters.last().filter(|_| function.variadic);
+    function.parameters.iter().chain(repeated.into_iter().cycle())
+}
+
+fn exact(declared: &Declared) -> Option<PgType> {
+    matches!(declared, Declared::Exact(_) | Declared::ArrayOf(_)).then(|| concrete(declared, &PgType::Text).ok())?
+}
+
+fn element_type(function: &Function, types: &[&PgType]) -> Option<PgType> {
+    let elements = parameters(function).zip(types).filter_map(|(declared, ty)| match declared {
+        Declared::Element | Declared::Constructed => Some(*ty),
+        Declared::AnyArray => ty.element(),
+        _ => None,
+    });
+    let elements: Vec<&PgType> = elements.filter(|ty| **ty != PgType::Unknown).collect();
+    let common = common_type(elements.iter().copied(), "argument").ok()?;
+    let is_strict = function.parameters.contains(&Declared::Constructed);
+    let differs = |ty: &&PgType| ty.plain() != common;
+    (!is_strict || !elements.is_empty() && !elements.iter().any(differs)).then_some(common)
+}
+
+fn accepts(function: &Function, types: &[&PgType]) -> bool {
+    let count = function.parameters.len();
+    let fits = |(declared, ty): (&Declared, &&PgType)| match declared {
+        _ if **ty == PgType::Unknown => true,
+        Declared::AnyArray => ty.element().is_some(),
+        Declared::NonArray => ty.element().is_none(),
+        Declared::Constructed => matches!(ty, PgType::Enum(_) | PgType::Array(_) | PgType::Record(_)),
+        Declared::Element | Declared::Any => true,
+        Declared::Exact(wanted) => cast::is_implicit(ty, wanted),
+        Declared::ArrayOf(wanted) => ty.element().is_some_and(|own| cast::is_implicit(own, wanted)),
+    };
+    (types.len() == count || function.variadic && types.len() > count)
+        && parameters(function).zip(types).all(fits)
+        && element_type(function, types).is_some()
+}
+
+/// Keeps the candidates with the highest score.
+fn keep_best(candidates: &mut Vec<&Function>, score: impl Fn(&Function) -> usize) {
+    let best = candidates.iter().map(|function| score(function)).max();
+    candidates.retain(|function| Some(score(function)) == best);
+}
+
+fn choose<'a>(all: &'a [Function], types: &[&PgType], syntax: Syntax) -> Vec<&'a Function> {
+    let count = |function: &Function, types: &[&PgType], test: &dyn Fn(&PgType, &PgType) -> bool| {
+        let pairs = parameters(function).zip(types);
+        pairs.filter(|(declared, ty)| exact(declared).is_some_and(|wanted| test(ty, &wanted))).count()
+    };
+    let mut candidates: Vec<&Function> = all.iter().filter(|f| accepts(f, types)).collect();
+    let mut known = types.iter().filter(|ty| ***ty != PgType::Unknown);
+    let sole_type = known.next().filter(|first| known.all(|ty| cast::same_type(ty, first)));
+    let all_alike = sole_type.map(|ty| vec![*ty; types.len()]);
+    if let (Syntax::Operator, Some(alike)) = (syntax, &all_alike)
+        && let Some(found) = candidates.iter().find(|f| count(f, alike, &cast::same_type) == types.len())
+    {
+        return vec![found];
+    }
+
+    keep_best(&mut candidates, |function| count(function, types, &cast::same_type));
+    let is_good = |ty: &PgType, wanted: &PgType| {
+        cast::same_type(ty, wanted) || is_preferred(wanted) && category(ty) == category(wanted)
+    };
+    keep_best(&mut candidates, |function| count(function, types, &is_good));
+    if let Some(narrowed) = by_category_of_unknowns(&candidates, types) {
+        candidates = narrowed;
+    }
+    if let Some(alike) = all_alike.filter(|_| candidates.len() > 1)
+        && let [only] = candidates.iter().filter(|f| accepts(f, &alike)).collect::<Vec<_>>()[..]
+    {
+        return vec![only];
+    }
+    candidates
+}
+
+/// An untyped literal is a string if any candidate takes one, or else what they all agree on.
+fn by_category_of_unknowns<'a>(candidates: &[&'a Function], types: &[&PgType]) -> Option<Vec<&'a Function>> {
+    let mut kept = candidates.to_vec();
+    for place in (0..types.len()).filter(|place| *types[*place] == PgType::Unknown) {
+        let kind = |function: &Function| {
+            let wanted = parameters(function).nth(place).and_then(exact);
+            wanted.map_or((Category::Pseudo, false), |ty| (category(&ty), is_preferred(&ty)))
+        };
+        let kinds: Vec<_> = candidates.iter().map(|function| kind(function)).collect();
+        let chosen = match kinds.first()?.0 {
+            _ if kinds.iter().any(|kind| kind.0 == Category::String) => Category::String,
+            first if kinds.iter().all(|kind| kind.0 == first) => first,
+            _ => return None,
+        };
+        let wanted = (chosen, kinds.contains(&(chosen, true)));
+        kept.retain(|function| kind(function) == wanted);
+    }
+    Some(kept).filter(|kept| !kept.is_empty())
+}

@@ -1,0 +1,104 @@
+//! What the names in an expression refer to.
+
+use types::{Error, PgType, Result, SqlState};
+
+use super::{Binder, pb};
+use crate::functions::aggregate::record;
+use crate::plan::{Scalar, SortKey};
+
+#[derive(Clone, Debug)]
+pub struct Field {
+    pub name: String,
+    pub value: Scalar,
+}
+
+/// A table, subquery or join of a `FROM` clause.
+#[derive(Clone, Debug, Default)]
+pub struct Source {
+    /// `None` for a join without an alias.
+    pub name: Option<String>,
+    pub schema: Option<String>,
+    pub fields: Vec<Field>,
+    /// Inside a join, whose own fields stand for these unless they are qualified.
+    pub joined: bool,
+    /// Its fields' values, if it is a table with a primary key.
+    pub primary_key: Vec<Scalar>,
+}
+
+#[derive(Clone, Default)]
+pub struct Scope {
+    pub sources: Vec<Source>,
+    /// The `WINDOW` clause.
+    pub windows: Vec<pb::WindowDef>,
+    /// The order of the only source, if it is a sorted subquery. PostgreSQL does not promise to
+    /// keep it, but it does, and queries rely on that.
+    pub order: Vec<SortKey>,
+}
+
+pub fn find<'a>(fields: impl IntoIterator<Item = &'a Field>, name: &str) -> Result<Option<&'a Field>> {
+    let mut matching = fields.into_iter().filter(|field| field.name == name);
+    match (matching.next(), matching.next()) {
+        (_, Some(_)) => Err(SqlState::AMBIGUOUS_COLUMN.error(format!("column reference \"{name}\" is ambiguous"))),
+        (found, None) => Ok(found),
+    }
+}
+
+pub fn visible_fields(sources: &[Source]) -> impl Iterator<Item = &Field> {
+    sources.iter().filter(|source| !source.joined).flat_map(|source| &source.fields)
+}
+
+impl Field {
+    /// Its value, for a query that touches it.
+    pub fn read(&self) -> Result<Scalar> {
+        match &self.value.ty {
+            PgType::Opaque(ty) => Err(Error::unsupported(format!("column \"{}\" of type {}", self.name, ty.name))),
+            _ => Ok(self.value.clone()),
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn scope(&mut self) -> &mut Scope {
+        if self.scopes.is_empty() {
+            self.scopes.push(Scope::default());
+        }
+        let innermost = self.scopes.len() - 1;
+        &mut self.scopes[innermost]
+    }
+
+    pub(super) fn column(&self, path: &[&str]) -> Result<Scalar> {
+        let undefined = || SqlState::UNDEFINED_COLUMN.error(format!("column \"{}\" does not exist", path.join(".")));
+        let (name, table) = path.split_last().ok_or_else(undefined)?;
+        let field = if table.is_empty() {
+            let mut each = self.scopes.iter().rev().map(|scope| find(visible_fields(&scope.sources), name));
+            each.find_map(Result::transpose).transpose()?
+        } else {
+            find(&self.source(table)?.fields, name)?
+        };
+        match field {
+            Some(field) => field.read(),
+            None if ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"].contains(name) => {
+                Err(Error::unsupported(format!("system column \"{name}\"")))
+            }
+            None if self.source(path).is_ok() => self.whole_row(path),
+            None => Err(undefined()),
+        }
+    }
+
+    pub(super) fn whole_row(&self, path: &[&str]) -> Result<Scalar> {
+        let source = self.source(path)?;
+        if source.joined {
+            // An outer join would make it null, not a row of nulls.
+            return Err(Error::unsupported("a whole row of a joined table"));
+        }
+        let fields = source.fields.iter().map(|field| Ok((field.name.clone(), field.read()?)));
+        Ok(record(fields.collect::<Result<_>>()?))
+    }
+
+    pub(super) fn source(&self, path: &[&str]) -> Result<&Source> {
+        let (name, schema) = (path.last().copied(), path.iter().rev().nth(1).copied());
+        let mut sources = self.scopes.iter().rev().flat_map(|scope| &scope.sources);
+        let found = sources.find(|s| s.name.as_deref() == name && (schema.is_none() || s.schema.as_deref() == schema));
+        found.ok_or_else(|| SqlState::UNDEFINED_TABLE.error(format!("missing FROM-clause entry for table \"{}\"", path.join("."))))
+    }
+}

@@ -1,0 +1,180 @@
+//! A plain `SELECT`, clause by clause in the order in which they take effect.
+
+use super::group::{Grouping, distinct};
+use super::scope::{self, Field};
+use super::*;
+use crate::functions::compare;
+use crate::plan::{Comparison, Direction, Named, Node, Over, Rel, SortKey};
+
+impl Binder<'_> {
+    pub(super) fn select(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
+        let mut rel = self.from(&select.from_clause)?;
+        for node in &select.window_clause {
+            let Ast::WindowDef(window) = ast(node)? else { return Err(incomplete()) };
+            let window = self.inherit((**window).clone())?;
+            self.scope().windows.push(window);
+        }
+        let is_grouped = !select.group_clause.is_empty() || select.having_clause.is_some();
+        let mut fields = self.targets(&select.target_list)?;
+        if let Some(condition) = &select.where_clause {
+            rel = rel.restrict(only_plain(self.condition(condition, "WHERE")?, "WHERE")?)?;
+        }
+        let having = select.having_clause.as_deref().map(|having| without_windows(self.condition(having, "HAVING")?, "HAVING"));
+        let mut having = having.transpose()?;
+        let is_distinct = select.distinct_clause.first().is_some_and(|first| first.node.is_none());
+        if is_distinct || is_grouped || !select.sort_clause.is_empty() {
+            for field in &mut fields {
+                field.value = self.settle(field.value.clone())?;
+            }
+        }
+        let (mut sorted, directions): (Vec<_>, Vec<_>) = self.order_by(&select.sort_clause, &fields)?.into_iter().unzip();
+        let on = select.distinct_clause.iter().filter(|_| !is_distinct);
+        let mut distinct_on = on.map(|node| self.output_or_expr(node, &fields, "DISTINCT ON")).collect::<Result<Vec<_>>>()?;
+        check_distinct(is_distinct, &distinct_on, &fields, &sorted)?;
+        let grouping = Grouping { sets: self.grouping_sets(select, &fields)?, sources: self.scope().sources.clone() };
+
+        // Everything that is computed from here on, each expression once.
+        let mut outputs: Vec<Named> = vec![];
+        let typed = fields.iter_mut().map(|field| &mut field.value).filter(|value| value.ty != PgType::Unknown);
+        for value in typed {
+            outputs.push(Named::fresh(value.clone()));
+            *value = outputs[outputs.len() - 1].reference();
+        }
+        for value in sorted.iter_mut().chain(&mut distinct_on) {
+            let known = outputs.iter().find(|output| output.value == *value).map(Named::reference);
+            *value = known.unwrap_or_else(|| Named::intern(&mut outputs, value));
+        }
+
+        let aggregates = |value: &Scalar| value.has(|op| matches!(op, Op::Aggregate(_) | Op::Grouping));
+        let is_grouped = is_grouped || outputs.iter().any(|output| aggregates(&output.value));
+        let mut inherited = std::mem::take(&mut self.scope().order);
+        if is_grouped {
+            rel = grouping.apply(rel, values(&mut outputs).chain(&mut having).collect())?;
+            rel = rel.restrict(having.unwrap_or(Scalar::bool(true)))?;
+        }
+        rel = rel.subqueries(values(&mut outputs))?.windows(values(&mut outputs));
+        let has_sets = outputs.iter().any(|output| output.value.has(|op| *op == Op::Unnest));
+        if is_grouped || is_distinct || has_sets || !sorted.is_empty() || !distinct_on.is_empty() {
+            inherited.clear();
+        }
+        for sort in &mut inherited {
+            sort.key = Named::intern(&mut outputs, &sort.key);
+        }
+        rel = unnest(rel, &mut outputs).project(outputs);
+
+        if is_distinct {
+            rel = distinct(rel, fields.iter_mut().map(|field| &mut field.value).chain(&mut sorted).collect())?;
+        }
+        let key = |(key, direction)| Ok(SortKey { key: compare::order_key(key)?, direction });
+        let mut order = sorted.into_iter().zip(directions).map(key).collect::<Result<Vec<_>>>()?;
+        if !distinct_on.is_empty() {
+            let keys = distinct_on.into_iter().map(compare::order_key).collect::<Result<Vec<_>>>()?;
+            rel = rel.qualify(Over::row_number(keys.clone(), order.clone()).compare(Comparison::Equal, Scalar::int8(1)));
+            order.extend(keys.into_iter().map(|key| SortKey { key, direction: Direction::default() }));
+        }
+        order.extend(inherited);
+        Ok(Bound { rel, fields, order }.projected())
+    }
+
+    fn targets(&mut self, targets: &[AstNode]) -> Result<Vec<Field>> {
+        let mut fields = vec![];
+        for target in targets {
+            let Ast::ResTarget(target) = ast(target)? else { return Err(incomplete()) };
+            let node = child(&target.val)?;
+            if let Some(all) = self.star(node)? {
+                fields.extend(all);
+                continue;
+            }
+            let name = if target.name.is_empty() { naming::column_name(node) } else { target.name.clone() };
+            fields.push(Field { name, value: self.expr(node)? });
+        }
+        Ok(fields)
+    }
+
+    /// The fields that `*` or `table.*` stands for.
+    pub(super) fn star(&mut self, node: &AstNode) -> Result<Option<Vec<Field>>> {
+        let Ast::ColumnRef(column) = ast(node)? else { return Ok(None) };
+        let fields: Vec<Field> = match names(&column.fields) {
+            path if path.len() == column.fields.len() => return Ok(None),
+            path if !path.is_empty() => self.source(&path)?.fields.clone(),
+            _ if self.scope().sources.is_empty() => {
+                return Err(SqlState::SYNTAX_ERROR.error("SELECT * with no tables specified is not valid"));
+            }
+            _ => scope::visible_fields(&self.scope().sources).cloned().collect(),
+        };
+        fields.iter().try_for_each(|field| field.read().map(drop))?;
+        Ok(Some(fields))
+    }
+
+    pub(super) fn order_by(&mut self, nodes: &[AstNode], fields: &[Field]) -> Result<Vec<(Scalar, Direction)>> {
+        let key = |node| {
+            let (key, direction) = query::sort_by(node)?;
+            Ok((self.output_or_expr(key, fields, "ORDER BY")?, direction))
+        };
+        nodes.iter().map(key).collect()
+    }
+
+    /// A result column by its number or its name, or else an expression.
+    pub(super) fn output_or_expr(&mut self, node: &AstNode, fields: &[Field], clause: &str) -> Result<Scalar> {
+        match ast(node)? {
+            Ast::AConst(pb::AConst { val: Some(pb::a_const::Val::Ival(place)), .. }) => {
+                let field = usize::try_from(i64::from(place.ival) - 1).ok().and_then(|index| fields.get(index));
+                let missing = || SqlState::INVALID_COLUMN_REFERENCE.error(format!("{clause} position {} is not in select list", place.ival));
+                return Ok(field.ok_or_else(missing)?.value.clone());
+            }
+            Ast::AConst(_) => return Err(SqlState::SYNTAX_ERROR.error(format!("non-integer constant in {clause}"))),
+            Ast::ColumnRef(column) if column.fields.len() == 1 => {
+                let name = names(&column.fields).pop().unwrap_or_default();
+                let is_input = scope::visible_fields(&self.scope().sources).any(|field| field.name == name);
+                let mut outputs = fields.iter().filter(|field| field.name == name);
+                if let Some(first) = outputs.next().filter(|_| !(is_input && clause == "GROUP BY")) {
+                    return match outputs.all(|other| other.value == first.value) {
+                        true => Ok(first.value.clone()),
+                        false => Err(SqlState::AMBIGUOUS_COLUMN.error(format!("{clause} \"{name}\" is ambiguous"))),
+                    };
+                }
+            }
+            _ => {}
+        }
+        let value = self.expr(node)?;
+        self.settle(value)
+    }
+}
+
+fn values(outputs: &mut [Named]) -> impl Iterator<Item = &mut Scalar> {
+    outputs.iter_mut().map(|output| &mut output.value)
+}
+
+fn check_distinct(is_distinct: bool, on: &[Scalar], fields: &[Field], sorted: &[Scalar]) -> Result<()> {
+    let leading = sorted.iter().take_while(|key| on.contains(key)).count();
+    let problem = if is_distinct && !sorted.iter().all(|key| fields.iter().any(|field| field.value == *key)) {
+        "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+    } else if leading < sorted.len() && !on.iter().all(|key| sorted[..leading].contains(key)) {
+        "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
+    } else {
+        return Ok(());
+    };
+    Err(SqlState::INVALID_COLUMN_REFERENCE.error(problem))
+}
+
+/// Runs the set-returning functions of a select list side by side, innermost first.
+fn unnest(mut rel: Rel, outputs: &mut [Named]) -> Rel {
+    let is_set = |op: &Op| *op == Op::Unnest;
+    loop {
+        let mut arrays = vec![];
+        for value in values(outputs) {
+            value.replace(&mut |part| {
+                (is_set(&part.op) && !part.args[0].has(is_set)).then(|| {
+                    let element = Named::fresh(part.clone());
+                    let reference = element.reference();
+                    arrays.push(Named { value: part.args[0].clone(), ..element });
+                    reference
+                })
+            });
+        }
+        if arrays.is_empty() {
+            return rel;
+        }
+        rel = Node::Unnest(arrays).over([rel]);
+    }
+}

@@ -1,0 +1,70 @@
+//! `UNION`, `INTERSECT` and `EXCEPT`: all are `UNION ALL`, and then counting.
+
+use pb::SetOperation;
+
+use super::group::{distinct, group};
+use super::scope::Field;
+use super::*;
+use crate::functions::aggregate::Input;
+use crate::functions::compare;
+use crate::plan::{Column, Comparison, Named, Over, Rel};
+
+/// Both sides of a set operation with the same types, and the fields that read the result.
+pub struct Aligned {
+    pub sides: [Rel; 2],
+    pub columns: Vec<Column>,
+    pub fields: Vec<Field>,
+}
+
+impl Binder<'_> {
+    pub(super) fn align(&mut self, left: Bound, right: Bound, construct: &str) -> Result<Aligned> {
+        if left.fields.len() != right.fields.len() {
+            return Err(SqlState::SYNTAX_ERROR.error(format!("each {construct} query must have the same number of columns")));
+        }
+        let (mut outputs, mut columns, mut fields) = ([vec![], vec![]], vec![], vec![]);
+        for (a, b) in left.fields.into_iter().zip(right.fields) {
+            let pair = self.unify(vec![a.value, b.value], construct)?;
+            let column = Column::fresh(pair[0].ty.clone());
+            fields.push(Field { name: a.name, value: column.scalar().collated_as(&pair) });
+            columns.push(column);
+            outputs.iter_mut().zip(pair).for_each(|(side, value)| side.push(Named::fresh(value)));
+        }
+        let [left_outputs, right_outputs] = outputs;
+        Ok(Aligned { sides: [left.rel.project(left_outputs), right.rel.project(right_outputs)], columns, fields })
+    }
+
+    pub(super) fn set_operation(&mut self, operation: SetOperation, all: bool, left: Bound, right: Bound) -> Result<Bound> {
+        let construct = operation.as_str_name().trim_start_matches("SETOP_");
+        let Aligned { sides: [left, right], mut columns, mut fields } = self.align(left, right, construct)?;
+        if fields.is_empty() {
+            return Err(Error::unsupported(format!("{construct} of no columns")));
+        }
+        if operation == SetOperation::SetopUnion {
+            let mut rel = Rel::union(columns, vec![left, right]);
+            if !all {
+                rel = distinct(rel, fields.iter_mut().map(|field| &mut field.value).collect())?;
+            }
+            return Ok(Bound { rel, fields, order: vec![] });
+        }
+
+        // With ALL, the nth copy of a row on one side is matched with the nth on the other.
+        let tag = |side: Rel, is_left: bool| -> Result<Rel> {
+            let keys = side.columns().iter().map(|column| compare::equality_key(column.scalar())).collect::<Result<_>>()?;
+            let mut copy = if all { Over::row_number(keys, vec![]) } else { Scalar::int8(1) };
+            let own = side.columns();
+            let side = side.windows([&mut copy]);
+            Ok(side.project(own.iter().map(Named::kept).chain([copy, Scalar::bool(is_left)].map(Named::fresh)).collect()))
+        };
+        let (copy, is_left) = (Column::fresh(PgType::Int8), Column::fresh(PgType::Bool));
+        columns.extend([copy.clone(), is_left.clone()]);
+        let both = Rel::union(columns, vec![tag(left, true)?, tag(right, false)?]);
+        let mut keys = vec![Named::kept(&copy)];
+        for field in &mut fields {
+            field.value = Named::intern(&mut keys, &field.value);
+        }
+        let counts = [is_left.scalar(), is_left.scalar().negated()].map(|side| Named::fresh(Input::default().narrowed(side).count_rows()));
+        let [in_left, in_right] = counts.each_ref().map(|count| count.reference().compare(Comparison::Greater, Scalar::int8(0)));
+        let wanted = vec![in_left, if operation == SetOperation::SetopIntersect { in_right } else { in_right.negated() }];
+        Ok(Bound { rel: group(both, keys, counts.to_vec())?.filter(wanted), fields, order: vec![] })
+    }
+}

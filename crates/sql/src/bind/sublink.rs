@@ -1,0 +1,99 @@
+//! Subqueries in expressions.
+
+use pb::SubLinkType as Kind;
+use types::Array;
+
+use super::*;
+use crate::functions::aggregate::{Input, array_agg};
+use crate::functions::Call;
+use crate::plan::subquery::Subquery;
+use crate::plan::{Comparison, Named, Node, Rel};
+
+impl Binder<'_> {
+    pub(super) fn sublink(&mut self, link: &pb::SubLink) -> Result<Scalar> {
+        let mut inner = self.subquery(select_statement(child(&link.subselect)?)?)?;
+        if link.sub_link_type() == Kind::ExistsSublink {
+            return Ok(Subquery::exists(inner.rel));
+        }
+        if let Some(subject) = link.testexpr.as_deref() {
+            let name = if link.oper_name.is_empty() { "=" } else { builtin_name(&link.oper_name)? };
+            let subject = self.operand(subject)?;
+            return self.quantified_subquery(name, subject, inner, link.sub_link_type() == Kind::AnySublink);
+        }
+        if inner.fields.len() != 1 {
+            return Err(SqlState::SYNTAX_ERROR.error("subquery must return only one column"));
+        }
+        let value = inner.fields.remove(0).value;
+        if link.sub_link_type() == Kind::ArraySublink {
+            let array = array_agg(&Input { order: inner.order, ..Input::of(value) })?;
+            let empty = Scalar::constant(Value::Array(Array::default()), array.ty.clone());
+            return Ok(aggregated(inner.rel, array.or_else(empty)));
+        }
+        if is_one_row(&inner.rel) {
+            return Ok(Subquery::value(inner.rel, value));
+        }
+        let (input, ty) = (Input::default(), value.ty.clone());
+        Ok(aggregated(inner.rel, Scalar::call("only_row", only_row, vec![input.count_rows(), input.first(value)], ty)))
+    }
+
+    /// `ANY` is true if some row passes the test, and null if none does but some test is null.
+    /// `ALL` is `NOT ANY` of the opposite test.
+    fn quantified_subquery(&mut self, name: &str, subject: Vec<Scalar>, inner: Bound, any: bool) -> Result<Scalar> {
+        if subject.len() != inner.fields.len() {
+            return Err(SqlState::SYNTAX_ERROR.error("subquery has the wrong number of columns"));
+        }
+        let values: Vec<Scalar> = inner.fields.into_iter().map(|field| field.value).collect();
+        let (name, inverted) = if !any && name == "<>" { ("=", false) } else { (name, !any) };
+
+        // The subject belongs to the outer query, which passes it in as a parameter.
+        let mut stand_ins = vec![];
+        let mut inside = vec![];
+        for value in subject {
+            inside.push(match value.op {
+                Op::Constant(_) | Op::Parameter(_) => value,
+                _ => Named::intern(&mut stand_ins, &repeatable(value, "IN, ANY or ALL")?),
+            });
+        }
+        let test = self.apply(name, inside.clone(), values.clone())?;
+        let test = if inverted { test.negated() } else { test };
+        let rel = inner.rel.repeatable();
+        let found = Subquery::exists(rel.clone().filter(vec![test.clone()]));
+        let doubtful = match (&inside[..], &values[..]) {
+            ([subject], [value]) => {
+                let (rows, known) = (Input::default().count_rows(), Input::default().count(value.clone()));
+                let has_rows = rows.clone().compare(Comparison::Greater, Scalar::int8(0));
+                let has_null = known.compare(Comparison::Less, rows);
+                let state = aggregated(rel, has_null.choose(Scalar::int8(2), has_rows.choose(Scalar::int8(1), Scalar::int8(0))));
+                let needed = subject.clone().null_test().choose(Scalar::int8(1), Scalar::int8(2));
+                state.compare(Comparison::GreaterOrEqual, needed)
+            }
+            _ => Subquery::exists(rel.filter(vec![test.null_test()])),
+        };
+        let mut outcome = Scalar::or(vec![found, Scalar::and(vec![doubtful, Scalar::null(PgType::Bool)])]);
+        outcome.substitute(&Named::substitution(&stand_ins));
+        Ok(if any { outcome } else { outcome.negated() })
+    }
+}
+
+/// An expression over aggregates of all of `rel`.
+fn aggregated(rel: Rel, mut result: Scalar) -> Scalar {
+    let mut aggregates = vec![];
+    result.replace(&mut |part| matches!(part.op, Op::Aggregate(_)).then(|| Named::intern(&mut aggregates, part)));
+    Subquery::value(rel.aggregate(vec![], aggregates), result)
+}
+
+fn is_one_row(rel: &Rel) -> bool {
+    match &rel.node {
+        Node::Project(_) => is_one_row(&rel.inputs[0]),
+        Node::Aggregate { keys, .. } => keys.is_empty(),
+        Node::Values { rows, .. } => rows.len() == 1,
+        _ => false,
+    }
+}
+
+fn only_row(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
+    call.each_row(|mut count_and_value| match count_and_value[0] {
+        Value::Int8(2..) => Err(SqlState::CARDINALITY_VIOLATION.error("more than one row returned by a subquery used as an expression")),
+        _ => Ok(count_and_value.remove(1)),
+    })
+}

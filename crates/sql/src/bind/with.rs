@@ -1,0 +1,86 @@
+//! `WITH`, recursive or not.
+
+use super::from::rename;
+use super::scope::Field;
+use super::*;
+use crate::functions::{cast, compare};
+use crate::plan::{Column, Id, Named, Node, Rel};
+
+pub struct CommonTable {
+    pub name: String,
+    pub bound: Bound,
+}
+
+impl Binder<'_> {
+    pub(super) fn with(&mut self, with: &pb::WithClause) -> Result<()> {
+        let first = self.common_tables.len();
+        for node in &with.ctes {
+            let Ast::CommonTableExpr(table) = ast(node)? else { return Err(incomplete()) };
+            if table.search_clause.is_some() || table.cycle_clause.is_some() {
+                return Err(Error::unsupported("SEARCH or CYCLE"));
+            }
+            if self.common_tables[first..].iter().any(|known| known.name == table.ctename) {
+                return Err(SqlState::DUPLICATE_ALIAS.error(format!("WITH query name \"{}\" specified more than once", table.ctename)));
+            }
+            let select = select_statement(child(&table.ctequery)?)?;
+            let recursive = if with.recursive { self.recursive(table, select)? } else { None };
+            let mut bound = recursive.map_or_else(|| self.subquery(select), Ok)?;
+            rename(&mut bound.fields, &table.aliascolnames, &table.ctename)?;
+            bound.rel = bound.rel.copyable();
+            self.common_tables.push(CommonTable { name: table.ctename.clone(), bound });
+        }
+        Ok(())
+    }
+
+    /// `None` if it does not refer to itself.
+    fn recursive(&mut self, table: &pb::CommonTableExpr, select: &pb::SelectStmt) -> Result<Option<Bound>> {
+        let (pb::SetOperation::SetopUnion, Some(first), Some(step), None) = (select.op(), &select.larg, &select.rarg, &select.with_clause) else {
+            return Ok(None);
+        };
+        let first = self.subquery(first)?;
+        // Later rows may be of any length or scale.
+        let columns: Vec<Column> = first.fields.iter().map(|field| Column::fresh(field.value.ty.plain())).collect();
+        let read = |(field, column): (&Field, &Column)| Field { name: field.name.clone(), value: column.scalar().collated_as(std::slice::from_ref(&field.value)) };
+        let fields: Vec<Field> = first.fields.iter().zip(&columns).map(read).collect();
+        let id = Id::fresh();
+        let mut work = Bound { rel: Node::WorkTable { id, columns: columns.clone() }.over([]), fields: fields.clone(), order: vec![] };
+        rename(&mut work.fields, &table.aliascolnames, &table.ctename)?;
+        self.common_tables.push(CommonTable { name: table.ctename.clone(), bound: work });
+        let step = self.query(step);
+        self.common_tables.pop();
+        let step = step?;
+        if !step.rel.any(&|node| matches!(node, Node::WorkTable { id: own, .. } if *own == id)) {
+            return Ok(None);
+        }
+
+        let is_plain = select.sort_clause.is_empty() && select.limit_count.is_none() && select.limit_offset.is_none();
+        if !is_plain || !reads_work_once(&step.rel) || !select.all && !columns.iter().all(|column| compare::is_own_key(&column.ty)) {
+            return Err(Error::unsupported("this form of recursive query"));
+        }
+        if step.fields.len() != columns.len() {
+            return Err(SqlState::SYNTAX_ERROR.error("each UNION query must have the same number of columns"));
+        }
+        let mut sides = vec![];
+        for side in [first, step] {
+            let mut outputs = vec![];
+            for (field, column) in side.fields.into_iter().zip(&columns) {
+                let value = self.coerce(field.value, &column.ty, "a recursive query's column")?;
+                outputs.push(Named::fresh(cast::reform(value, &column.ty)));
+            }
+            sides.push(side.rel.project(outputs));
+        }
+        Ok(Some(Bound { rel: Node::Recursive { id, columns, distinct: !select.all }.over(sides), fields, order: vec![] }))
+    }
+}
+
+/// DataFusion hands each round's rows to one reader, and a shared plan would not be run again.
+fn reads_work_once(step: &Rel) -> bool {
+    fn readers(rel: &Rel) -> usize {
+        match rel.node {
+            Node::WorkTable { .. } => 1,
+            Node::Shared(_) | Node::Recursive { .. } => 2 * rel.inputs.iter().map(readers).sum::<usize>(),
+            _ => rel.inputs.iter().map(readers).sum(),
+        }
+    }
+    readers(step) == 1
+}

@@ -1,0 +1,123 @@
+//! The output of `COPY TO`, as text, CSV or binary.
+
+use datafusion::arrow::array::RecordBatch;
+use types::{Error, Result, SqlState, Zone};
+
+use crate::statement::is_on;
+use crate::{Field, Format, encode};
+
+#[derive(Clone, Debug)]
+pub struct CopyFormat {
+    /// How each value is written.
+    pub format: Format,
+    csv: bool,
+    header: bool,
+    delimiter: u8,
+    quote: u8,
+    escape: u8,
+    force_quote: bool,
+    null: String,
+}
+
+/// The signature, no flags, and no extension.
+const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+
+impl CopyFormat {
+    pub(crate) fn new(options: &[(&str, String)]) -> Result<CopyFormat> {
+        const KNOWN: [&str; 7] = ["format", "header", "delimiter", "quote", "escape", "force_quote", "null"];
+        let is_utf8 = |name: &str, value: &str| name == "encoding" && value.replace('-', "").eq_ignore_ascii_case("utf8");
+        if let Some((name, _)) = options.iter().find(|(name, value)| !KNOWN.contains(name) && !is_utf8(name, value)) {
+            return Err(Error::unsupported(format!("COPY's option {name}")));
+        }
+        let option = |wanted: &str| options.iter().find(|(name, _)| *name == wanted).map(|(_, value)| value.as_str());
+        let byte = |name: &str, default: u8| match option(name).map(str::as_bytes) {
+            None => Ok(default),
+            Some([byte]) => Ok(*byte),
+            Some(_) => Err(SqlState::FEATURE_NOT_SUPPORTED.error(format!("COPY {name} must be a single one-byte character"))),
+        };
+        let (format, csv) = match option("format").unwrap_or("text") {
+            "text" => (Format::Text, false),
+            "csv" => (Format::Text, true),
+            "binary" => (Format::Binary, false),
+            other => return Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("COPY format \"{other}\" not recognized"))),
+        };
+        let quote = byte("quote", b'"')?;
+        Ok(CopyFormat {
+            format,
+            csv,
+            header: option("header").is_some_and(is_on),
+            delimiter: byte("delimiter", if csv { b',' } else { b'\t' })?,
+            quote,
+            escape: byte("escape", quote)?,
+            force_quote: option("force_quote").is_some(),
+            null: option("null").unwrap_or(if csv { "" } else { "\\N" }).to_owned(),
+        })
+    }
+
+    /// Appends what comes before the first row, if anything does.
+    pub fn header(&self, columns: &[Field], out: &mut Vec<u8>) {
+        if self.format == Format::Binary {
+            out.extend_from_slice(BINARY_HEADER);
+        } else if self.header {
+            for (index, column) in columns.iter().enumerate() {
+                out.extend((index > 0).then_some(self.delimiter));
+                self.write_text(column.name.as_bytes(), false, columns.len(), out);
+            }
+            out.push(b'\n');
+        }
+    }
+
+    pub fn row(&self, batch: &RecordBatch, row: usize, columns: &[Field], zone: &Zone, out: &mut Vec<u8>) -> Result<()> {
+        if self.format == Format::Binary {
+            out.extend((columns.len() as i16).to_be_bytes());
+        }
+        let mut value = vec![];
+        for (index, (values, column)) in batch.columns().iter().zip(columns).enumerate() {
+            value.clear();
+            let present = encode(values, row, &column.ty, self.format, zone, &mut value)?;
+            if self.format == Format::Binary {
+                out.extend(if present { value.len() as i32 } else { -1 }.to_be_bytes());
+                out.extend_from_slice(&value);
+                continue;
+            }
+            out.extend((index > 0).then_some(self.delimiter));
+            match present {
+                true => self.write_text(&value, self.force_quote, columns.len(), out),
+                false => out.extend_from_slice(self.null.as_bytes()),
+            }
+        }
+        out.extend((self.format == Format::Text).then_some(b'\n'));
+        Ok(())
+    }
+
+    /// Appends what comes after the last row, if anything does.
+    pub fn trailer(&self, out: &mut Vec<u8>) {
+        if self.format == Format::Binary {
+            out.extend((-1i16).to_be_bytes());
+        }
+    }
+
+    fn write_text(&self, text: &[u8], force_quote: bool, columns: usize, out: &mut Vec<u8>) {
+        if !self.csv {
+            for &byte in text {
+                match byte {
+                    8..=13 => out.extend([b'\\', b"btnvfr"[usize::from(byte - 8)]]),
+                    _ if byte == b'\\' || byte == self.delimiter => out.extend([b'\\', byte]),
+                    _ => out.push(byte),
+                }
+            }
+            return;
+        }
+        let is_ambiguous = text == self.null.as_bytes() || columns == 1 && text == b"\\.";
+        let special = [self.delimiter, self.quote, b'\n', b'\r'];
+        if !force_quote && !is_ambiguous && !text.iter().any(|byte| special.contains(byte)) {
+            return out.extend_from_slice(text);
+        }
+        out.push(self.quote);
+        for &byte in text {
+            out.extend((byte == self.quote || byte == self.escape).then_some(self.escape));
+            out.push(byte);
+        }
+        out.push(self.quote);
+    }
+}

@@ -1,0 +1,20 @@
+//! Carries our errors through DataFusion, and gives its own a SQLSTATE.
+
+use datafusion::common::DataFusionError;
+use types::{Error, SqlState};
+
+pub fn external(error: Error) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
+}
+
+pub fn from_datafusion(error: DataFusionError) -> Error {
+    let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |e| e.source());
+    if let Some(ours) = causes.find_map(|cause| cause.downcast_ref::<Error>()) {
+        return ours.clone();
+    }
+    match error.find_root() {
+        DataFusionError::NotImplemented(what) => Error::unsupported(format!("this query ({what})")),
+        DataFusionError::ResourcesExhausted(what) => SqlState::OUT_OF_MEMORY.error(what),
+        _ => Error::internal(error.strip_backtrace()),
+    }
+}

@@ -1,0 +1,249 @@
+//! The everyday aggregates, each as an expression over a few [`Aggregator`]s.
+
+use types::{Array, Error, PgType, Result, SqlState, Value};
+
+use super::folds::{self, AnyFold, Fold};
+use super::{Body, Call, Declared, Function, Table, cast, compare, decimal, kernel};
+use crate::plan::{Direction, Op, Scalar, SortKey};
+
+/// DataFusion's own are used only where they are exact.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Aggregator {
+    Count,
+    CountDistinct,
+    /// Of 32-bit integers held in 64 bits.
+    Sum,
+    Min,
+    Max,
+    Fold(AnyFold),
+}
+
+impl Aggregator {
+    pub fn depends_on_order(self) -> bool {
+        matches!(self, Aggregator::Fold(fold) if fold.depends_on_order)
+    }
+
+    pub fn of(self, args: Vec<Scalar>, ty: PgType) -> Scalar {
+        Scalar::new(Op::Aggregate(self), args, ty)
+    }
+}
+
+/// A call of an aggregate function.
+#[derive(Clone, Default)]
+pub struct Input {
+    pub arguments: Vec<Scalar>,
+    /// Which rows count: `FILTER`, and `DISTINCT`.
+    pub filter: Option<Scalar>,
+    pub order: Vec<SortKey>,
+}
+
+impl Input {
+    pub fn of(value: Scalar) -> Input {
+        Input { arguments: vec![value], ..Input::default() }
+    }
+
+    /// Null in the rows that do not count, where it is not even computed.
+    pub fn masked(&self, value: Scalar) -> Scalar {
+        match &self.filter {
+            Some(filter) => filter.clone().only(value),
+            None => value,
+        }
+    }
+
+    /// The same call over the rows in which `condition` holds too.
+    pub fn narrowed(&self, condition: Scalar) -> Input {
+        let filter = Some(self.masked(condition));
+        Input { filter, ..self.clone() }
+    }
+
+    /// The same call over the rows in which `value` is not null.
+    pub fn skipping_nulls(&self, value: &Scalar) -> Result<Input> {
+        if value.is_volatile() {
+            return Err(Error::unsupported("a volatile argument of this aggregate"));
+        }
+        Ok(self.narrowed(value.clone().null_test().negated()))
+    }
+
+    pub fn native(&self, aggregator: Aggregator, value: Scalar, ty: PgType) -> Scalar {
+        aggregator.of(vec![self.masked(value)], ty)
+    }
+
+    pub fn fold<F: Fold>(&self, args: Vec<Scalar>, ty: PgType) -> Scalar {
+        let args = args.into_iter().map(|arg| self.masked(arg)).collect();
+        Aggregator::Fold(AnyFold::of::<F>()).of(args, ty)
+    }
+
+    pub fn count(&self, value: Scalar) -> Scalar {
+        self.native(Aggregator::Count, value, PgType::Int8)
+    }
+
+    pub fn count_rows(&self) -> Scalar {
+        self.count(Scalar::int8(1))
+    }
+
+    pub fn first(&self, value: Scalar) -> Scalar {
+        let ty = value.ty.clone();
+        self.fold::<folds::First>(vec![value], ty)
+    }
+
+    /// An array of `value` in every row, nulls too, in the call's order. Null if there is no row.
+    pub fn collect(&self, value: Scalar) -> Scalar {
+        let ty = cast::internal_array(&value.ty);
+        self.fold::<folds::Collect>(vec![compare::combined_key(&self.order), value], ty)
+    }
+
+    pub fn sum(&self, value: Scalar) -> Result<Scalar> {
+        let ty = value.ty.plain();
+        Ok(match (&value.ty, value.ty.decimal()) {
+            (PgType::Int2 | PgType::Int4, _) => self.native(Aggregator::Sum, cast::convert(value, &PgType::Int8)?, PgType::Int8),
+            (PgType::Int8, _) => self.sum(cast::convert(value, &PgType::NUMERIC)?)?,
+            (PgType::Float4, _) => self.fold::<folds::Float4Sum>(vec![value], ty),
+            (PgType::Float8, _) => self.fold::<folds::Float8Sum>(vec![value], ty),
+            (PgType::Interval(_), _) => self.fold::<folds::IntervalSum>(vec![value], ty),
+            (_, Some((precision, scale))) if precision <= folds::DecimalSum::INPUT_DIGITS_MAX => {
+                self.fold::<folds::DecimalSum>(vec![value], decimal::shaped(38, scale.into()))
+            }
+            _ => self.fold::<folds::NumericSum>(vec![value], ty),
+        })
+    }
+
+    fn value(&self) -> Scalar {
+        self.arguments[0].clone()
+    }
+}
+
+pub type Definition = fn(&Input, &PgType) -> Result<Scalar>;
+
+pub fn aggregate(parameters: &[PgType], result: &PgType, definition: Definition) -> Function {
+    let parameters = parameters.iter().cloned().map(Declared::Exact).collect();
+    Function::with_body(parameters, Declared::Exact(result.clone()), Body::Aggregate(definition))
+}
+
+pub fn generic(parameters: &[Declared], result: Declared, definition: Definition) -> Function {
+    Function::with_body(parameters.to_vec(), result, Body::Aggregate(definition))
+}
+
+pub fn register(table: &mut Table) {
+    use PgType::*;
+    const NUMERIC: PgType = PgType::NUMERIC;
+    const INTERVAL: PgType = PgType::INTERVAL;
+
+    table.add(&["count"], aggregate(&[], &Int8, |input, _| Ok(input.count_rows())));
+    table.add(&["count"], generic(&[Declared::Any], Declared::Exact(Int8), |input, _| Ok(input.count(input.value()))));
+    for (argument, sum, average) in [
+        (Int2, Int8, NUMERIC),
+        (Int4, Int8, NUMERIC),
+        (Int8, NUMERIC, NUMERIC),
+        (NUMERIC, NUMERIC, NUMERIC),
+        (Float4, Float4, Float8),
+        (Float8, Float8, Float8),
+        (INTERVAL, INTERVAL, INTERVAL),
+    ] {
+        let parameters = [argument];
+        table.add(&["sum"], aggregate(&parameters, &sum, |input, _| input.sum(input.value())));
+        table.add(&["avg"], aggregate(&parameters, &average, avg));
+    }
+
+    let numbers = [Int2, Int4, Int8, Oid, NUMERIC, Float4, Float8];
+    let others = [Text, Bpchar(None), Date, PgType::TIME, TimeTz(None), PgType::TIMESTAMP, PgType::TIMESTAMPTZ, INTERVAL];
+    for ty in numbers.into_iter().chain(others).map(Declared::Exact).chain([Declared::Constructed]) {
+        let parameters = [ty.clone()];
+        table.add(&["min"], generic(&parameters, ty.clone(), |input, ty| extreme(input, ty, false)));
+        table.add(&["max"], generic(&parameters, ty, |input, ty| extreme(input, ty, true)));
+    }
+    table.add(&["bool_and", "every"], aggregate(&[Bool], &Bool, |input, ty| extreme(input, ty, false)));
+    table.add(&["bool_or"], aggregate(&[Bool], &Bool, |input, ty| extreme(input, ty, true)));
+    for ty in [[Int2], [Int4], [Int8]] {
+        table.add(&["bit_and"], aggregate(&ty, &ty[0], bitwise::<folds::BitAnd>));
+        table.add(&["bit_or"], aggregate(&ty, &ty[0], bitwise::<folds::BitOr>));
+        table.add(&["bit_xor"], aggregate(&ty, &ty[0], bitwise::<folds::BitXor>));
+    }
+
+    table.add(&["array_agg"], generic(&[Declared::Any], Declared::Exact(Unknown), |input, _| array_agg(input)));
+    table.add(&["string_agg"], aggregate(&[Text, Text], &Text, |input, _| string_agg(input)));
+}
+
+fn avg(input: &Input, ty: &PgType) -> Result<Scalar> {
+    let value = input.value();
+    if *ty == PgType::Float8 {
+        return super::statistics::of_floats(input, "avg", kernel!(|call| (m: AnyArray) {
+            let moments = folds::Moments::from_array(&m);
+            moments.x / moments.count
+        }));
+    }
+    let (sum, count) = (input.sum(value.clone())?, input.count(value));
+    if *ty == PgType::INTERVAL {
+        let kernel = kernel!(|call| (sum: Interval, count: Int8) super::interval::divide(sum, count as f64)?);
+        return Ok(Scalar::call("avg", kernel, vec![sum, count], ty.clone()));
+    }
+    let kernel = kernel!(|call| (sum: Numeric, count: Int8) sum.divide(&count.into())?);
+    Ok(Scalar::total("avg", kernel, vec![cast::convert(sum, ty)?, count], ty.clone()))
+}
+
+fn extreme(input: &Input, ty: &PgType, greatest: bool) -> Result<Scalar> {
+    let value = input.value();
+    let (key, held) = (compare::order_key(value.clone())?, value.ty.clone());
+    let result = match held {
+        _ if compare::is_own_key(&held) => input.native(if greatest { Aggregator::Max } else { Aggregator::Min }, value, held),
+        PgType::Float4 | PgType::Float8 => {
+            let wide = vec![cast::convert(value, &PgType::Float8)?];
+            let fold = if greatest { Input::fold::<folds::FloatMax> } else { Input::fold::<folds::FloatMin> };
+            fold(input, wide, PgType::Float8)
+        }
+        _ => {
+            let direction = Direction { descending: greatest, nulls_first: false };
+            let key = compare::combined_key(&[SortKey { key, direction }]);
+            input.skipping_nulls(&value)?.fold::<folds::Least>(vec![key, value], held)
+        }
+    };
+    cast::convert(result, ty)
+}
+
+fn bitwise<F: Fold>(input: &Input, ty: &PgType) -> Result<Scalar> {
+    cast::convert(input.fold::<F>(vec![cast::convert(input.value(), &PgType::Int8)?], PgType::Int8), ty)
+}
+
+pub fn array_agg(input: &Input) -> Result<Scalar> {
+    let value = input.value();
+    if value.ty.element().is_none() {
+        let ty = cast::array_of(&value.ty)?;
+        return Ok(input.collect(value).relabel(ty));
+    }
+    let ty = value.ty.plain();
+    let kernel = kernel!(|call| (arrays: AnyArray) {
+        if arrays.elements.iter().any(Value::is_null) {
+            return Err(SqlState::NULL_NOT_ALLOWED.error("cannot accumulate null arrays"));
+        }
+        if arrays.elements[0] == Value::Array(Array::default()) {
+            return Err(SqlState::ARRAY_SUBSCRIPT_ERROR.error("cannot accumulate empty arrays"));
+        }
+        super::array::stack(arrays.elements)?
+    });
+    Ok(Scalar::call("array_agg", kernel, vec![input.collect(value)], ty))
+}
+
+/// `ROW(...)`.
+pub fn record(fields: Vec<(String, Scalar)>) -> Scalar {
+    let ty = PgType::Record(fields.iter().map(|(name, value)| (name.clone(), value.ty.clone())).collect());
+    let kernel = |call: &Call| call.each_row(|values| Ok(Value::Record(values)));
+    Scalar::total("row", kernel, fields.into_iter().map(|(_, value)| value).collect(), ty)
+}
+
+fn string_agg(input: &Input) -> Result<Scalar> {
+    let pair = record(input.arguments.iter().map(|value| (String::new(), value.clone())).collect());
+    let kernel = kernel!(|call| (pairs: AnyArray) {
+        let mut joined: Option<String> = None;
+        for pair in &pairs.elements {
+            if let Value::Record(pair) = pair
+                && let [Value::Text(text), separator] = &pair[..]
+            {
+                if let (Some(joined), Value::Text(separator)) = (&mut joined, separator) {
+                    joined.push_str(separator);
+                }
+                joined.get_or_insert_default().push_str(text);
+            }
+        }
+        joined
+    });
+    Ok(Scalar::total("string_agg", kernel, vec![input.collect(pair)], PgType::Text))
+}

@@ -1,0 +1,304 @@
+//! The running states of the aggregates that DataFusion's own would get wrong.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use datafusion::arrow::array::AsArray;
+use datafusion::arrow::datatypes::Decimal128Type;
+use datafusion::logical_expr::AggregateUDF;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use types::{Array, DECIMAL_NAN, Error, Interval, Numeric, PgType, Result, Value};
+
+use super::arithmetic::{add_floats, checked_float};
+use super::compare::float_key;
+use super::{Call, Form, form};
+use crate::Session;
+
+/// The state of one group. Rows whose first argument is null are skipped, and a group with no
+/// other rows gives null.
+pub trait Fold: Clone + Debug + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+    const NAME: &'static str;
+    const DEPENDS_ON_ORDER: bool = false;
+    const KEEPS_ROWS: bool = false;
+
+    /// Adds row `n` of the arguments to `states[groups[n]]`.
+    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()>;
+    fn merge(&mut self, later: Self) -> Result<()>;
+    fn finish(&self, ty: &PgType) -> Result<Value>;
+}
+
+/// A [`Fold`] with its type erased.
+#[derive(Clone, Copy, Debug)]
+pub struct AnyFold {
+    pub name: &'static str,
+    pub depends_on_order: bool,
+    pub function: fn(Vec<PgType>, PgType, Arc<Session>) -> AggregateUDF,
+}
+
+impl AnyFold {
+    pub fn of<F: Fold>() -> AnyFold {
+        let function = crate::lower::fold_function::<F>;
+        AnyFold { name: F::NAME, depends_on_order: F::DEPENDS_ON_ORDER, function }
+    }
+}
+
+impl PartialEq for AnyFold {
+    fn eq(&self, other: &AnyFold) -> bool {
+        self.name == other.name
+    }
+}
+
+#[inline]
+fn each_row<F>(states: &mut [F], groups: &[usize], call: &Call, mut add: impl FnMut(&mut F, usize) -> Result<()>) -> Result<()> {
+    match call.arguments[0].nulls() {
+        None => groups.iter().enumerate().try_for_each(|(row, group)| add(&mut states[*group], row)),
+        Some(nulls) => nulls.valid_indices().try_for_each(|row| add(&mut states[groups[row]], row)),
+    }
+}
+
+/// A fold whose state is one value of its argument's type.
+macro_rules! reduction {
+    ($(#[$doc:meta])* $fold:ident($item:ty), $form:ident, $name:literal, ordered: $ordered:literal,
+     |$a:ident, $b:ident| $combine:expr) => {
+        $(#[$doc])*
+        #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+        pub struct $fold(Option<$item>);
+
+        impl Fold for $fold {
+            const NAME: &'static str = $name;
+            const DEPENDS_ON_ORDER: bool = $ordered;
+
+            fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+                let values = call.argument::<form::$form>(0);
+                each_row(states, groups, call, |state, row| state.merge(Self(Some(values.get(row)?))))
+            }
+
+            #[inline]
+            fn merge(&mut self, later: Self) -> Result<()> {
+                self.0 = match (self.0.take(), later.0) {
+                    (Some($a), Some($b)) => Some($combine),
+                    (a, b) => a.or(b),
+                };
+                Ok(())
+            }
+
+            fn finish(&self, _: &PgType) -> Result<Value> {
+                Ok(Clone::clone(&self.0).map_or(Value::Null, Value::$form))
+            }
+        }
+    };
+}
+
+reduction!(NumericSum(Numeric), Numeric, "sum_numeric", ordered: false, |a, b| a.add(&b)?);
+reduction!(IntervalSum(Interval), Interval, "sum_interval", ordered: false, |a, b| a.plus(b)?);
+reduction!(Float4Sum(f32), Float4, "sum_float4", ordered: true, |a, b| add_floats(a, b)?);
+reduction!(Float8Sum(f64), Float8, "sum_float8", ordered: true, |a, b| add_floats(a, b)?);
+reduction!(FloatMin(f64), Float8, "min_float", ordered: true, |a, b| if float_key(a) < float_key(b) { a } else { b });
+reduction!(FloatMax(f64), Float8, "max_float", ordered: true, |a, b| if float_key(a) > float_key(b) { a } else { b });
+reduction!(BitAnd(i64), Int8, "bit_and", ordered: false, |a, b| a & b);
+reduction!(BitOr(i64), Int8, "bit_or", ordered: false, |a, b| a | b);
+reduction!(BitXor(i64), Int8, "bit_xor", ordered: false, |a, b| a ^ b);
+
+/// The sum of a `Decimal128` column that is short enough never to overflow in practice.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DecimalSum(Option<i128>);
+
+impl DecimalSum {
+    /// It then takes 10^12 rows of the greatest value to pass 38 digits.
+    pub const INPUT_DIGITS_MAX: u8 = 26;
+}
+
+impl Fold for DecimalSum {
+    const NAME: &'static str = "sum_decimal";
+
+    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+        let units = call.arguments[0].as_primitive::<Decimal128Type>().values();
+        each_row(states, groups, call, |state, row| state.merge(Self(Some(units[row]))))
+    }
+
+    #[inline]
+    fn merge(&mut self, later: Self) -> Result<()> {
+        self.0 = match (self.0, later.0) {
+            (Some(DECIMAL_NAN), _) | (_, Some(DECIMAL_NAN)) => Some(DECIMAL_NAN),
+            (Some(a), Some(b)) => Some(a.checked_add(b).ok_or_else(|| Error::unsupported("a sum this long"))?),
+            (a, b) => a.or(b),
+        };
+        Ok(())
+    }
+
+    fn finish(&self, ty: &PgType) -> Result<Value> {
+        let scale = ty.decimal().map_or(0, |(_, scale)| scale);
+        Ok(self.0.map_or(Value::Null, |units| Value::Numeric(Numeric::from_decimal(units, scale))))
+    }
+}
+
+/// The first value that is not null.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct First(Option<Value>);
+
+impl Fold for First {
+    const NAME: &'static str = "first";
+    const DEPENDS_ON_ORDER: bool = true;
+
+    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+        let values = call.argument::<form::Any>(0);
+        each_row(states, groups, call, |state, row| match state.0 {
+            Some(_) => Ok(()),
+            None => state.merge(Self(Some(values.get(row)?))),
+        })
+    }
+
+    fn merge(&mut self, later: Self) -> Result<()> {
+        self.0 = self.0.take().or(later.0);
+        Ok(())
+    }
+
+    fn finish(&self, _: &PgType) -> Result<Value> {
+        Ok(self.0.clone().unwrap_or(Value::Null))
+    }
+}
+
+/// Of pairs of a key of bytes and a value, the value with the least key.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Least(Option<(Vec<u8>, Value)>);
+
+impl Fold for Least {
+    const NAME: &'static str = "least";
+    const DEPENDS_ON_ORDER: bool = true;
+
+    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+        let (keys, values) = (call.argument::<form::Bytea>(0), call.argument::<form::Any>(1));
+        each_row(states, groups, call, |state, row| match (&state.0, keys.get(row)?) {
+            (Some((least, _)), key) if &least[..] < key => Ok(()),
+            (_, key) => state.merge(Self(Some((key.to_vec(), values.get(row)?)))),
+        })
+    }
+
+    fn merge(&mut self, later: Self) -> Result<()> {
+        self.0 = later.0.into_iter().chain(self.0.take()).min_by(|a, b| a.0.cmp(&b.0));
+        Ok(())
+    }
+
+    fn finish(&self, _: &PgType) -> Result<Value> {
+        Ok(self.0.as_ref().map_or(Value::Null, |(_, value)| value.clone()))
+    }
+}
+
+/// Of pairs of a key of bytes and a value, an array of the values in the keys' order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Collect(Vec<(Vec<u8>, Value)>);
+
+impl Fold for Collect {
+    const NAME: &'static str = "collect";
+    const DEPENDS_ON_ORDER: bool = true;
+    const KEEPS_ROWS: bool = true;
+
+    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+        let (keys, values) = (call.argument::<form::Bytea>(0), call.argument::<form::Any>(1));
+        each_row(states, groups, call, |state, row| {
+            state.0.push((keys.get(row)?.to_vec(), values.get(row)?));
+            Ok(())
+        })
+    }
+
+    fn merge(&mut self, later: Self) -> Result<()> {
+        self.0.extend(later.0);
+        Ok(())
+    }
+
+    fn finish(&self, _: &PgType) -> Result<Value> {
+        let mut pairs: Vec<_> = self.0.iter().collect();
+        pairs.sort_by_key(|(key, _)| key);
+        let values = pairs.into_iter().map(|(_, value)| value.clone()).collect();
+        Ok(if self.0.is_empty() { Value::Null } else { Value::Array(Array::list(values)) })
+    }
+}
+
+/// Sums and sums of squared deviations of pairs of floats, by Youngs and Cramer's method.
+/// It finishes as an array of its fields.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Moments {
+    pub count: f64,
+    pub x: f64,
+    pub y: f64,
+    pub xx: f64,
+    pub yy: f64,
+    pub xy: f64,
+}
+
+impl Moments {
+    pub fn from_array(array: &Array) -> Moments {
+        let [count, x, y, xx, yy, xy] = std::array::from_fn(|at| match array.elements.get(at) {
+            Some(Value::Float8(number)) => *number,
+            _ => f64::NAN,
+        });
+        Moments { count, x, y, xx, yy, xy }
+    }
+
+    fn add(&mut self, y: f64, x: f64) -> Result<()> {
+        let before = *self;
+        (self.count, self.x, self.y) = (self.count + 1.0, self.x + x, self.y + y);
+        let (dx, dy) = (x * self.count - self.x, y * self.count - self.y);
+        let (x_finite, y_finite) = (before.x.is_finite() && x.is_finite(), before.y.is_finite() && y.is_finite());
+        let scale = 1.0 / (self.count * before.count);
+        let step = |sum: f64, a: f64, b: f64, finite: bool| match finite {
+            true if before.count == 0.0 => Ok(0.0),
+            true => checked_float(sum + a * b * scale, false, true),
+            false => Ok(f64::NAN),
+        };
+        checked_float(self.x, !x_finite, true)?;
+        checked_float(self.y, !y_finite, true)?;
+        self.xx = step(self.xx, dx, dx, x_finite)?;
+        self.yy = step(self.yy, dy, dy, y_finite)?;
+        self.xy = step(self.xy, dx, dy, x_finite && y_finite)?;
+        Ok(())
+    }
+
+    /// With one variable PostgreSQL divides, where with two it multiplies by the inverse.
+    fn add_single(&mut self, x: f64) -> Result<()> {
+        let (count, finite) = (self.count, self.x.is_finite() && x.is_finite());
+        (self.count, self.x) = (count + 1.0, checked_float(self.x + x, !finite, true)?);
+        let deviation = x * self.count - self.x;
+        if !finite {
+            self.xx = f64::NAN;
+        } else if count > 0.0 {
+            self.xx = checked_float(self.xx + deviation * deviation / (self.count * count), false, true)?;
+        }
+        Ok(())
+    }
+}
+
+impl Fold for Moments {
+    const NAME: &'static str = "moments";
+    const DEPENDS_ON_ORDER: bool = true;
+
+    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+        let columns: Vec<&[f64]> = call.arguments.iter().map(|a| form::Float8::open(a, &PgType::Float8)).collect();
+        match columns[..] {
+            [y, x] => each_row(states, groups, call, |state, row| state.add(y[row], x[row])),
+            _ => each_row(states, groups, call, |state, row| state.add_single(columns[0][row])),
+        }
+    }
+
+    fn merge(&mut self, b: Self) -> Result<()> {
+        let a = *self;
+        if a.count == 0.0 || b.count == 0.0 {
+            *self = if a.count == 0.0 { b } else { a };
+            return Ok(());
+        }
+        let count = a.count + b.count;
+        let (dx, dy) = (a.x / a.count - b.x / b.count, a.y / a.count - b.y / b.count);
+        let combine = |first: f64, second: f64, p: f64, q: f64| {
+            checked_float(first + second + a.count * b.count * p * q / count, false, true)
+        };
+        let (xx, yy, xy) = (combine(a.xx, b.xx, dx, dx)?, combine(a.yy, b.yy, dy, dy)?, combine(a.xy, b.xy, dx, dy)?);
+        *self = Moments { count, x: add_floats(a.x, b.x)?, y: add_floats(a.y, b.y)?, xx, yy, xy };
+        Ok(())
+    }
+
+    fn finish(&self, _: &PgType) -> Result<Value> {
+        let fields = [self.count, self.x, self.y, self.xx, self.yy, self.xy].map(Value::Float8);
+        Ok(if self.count == 0.0 { Value::Null } else { Value::Array(Array::list(fields.to_vec())) })
+    }
+}

@@ -1,0 +1,286 @@
+//! Turns a function of one row's values into a loop over Arrow columns: see [`functions!`].
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use datafusion::arrow::array::*;
+use datafusion::arrow::buffer::NullBuffer;
+use datafusion::arrow::datatypes::*;
+use types::{ColumnBuilder, Error, Interval, Numeric, PgType, Result, TimeTz, Value};
+
+use crate::Session;
+
+pub type Kernel = fn(&Call) -> Result<ArrayRef>;
+
+/// One evaluation of a function over a batch.
+pub struct Call<'a> {
+    /// Each has `rows` values, or one that stands for all.
+    pub arguments: &'a [ArrayRef],
+    pub types: &'a [PgType],
+    pub result: &'a PgType,
+    pub rows: usize,
+    pub session: &'a Session,
+}
+
+impl<'a> Call<'a> {
+    pub fn argument<F: Form>(&self, index: usize) -> Argument<'a, F> {
+        let column = &self.arguments[index];
+        let row_mask = if column.len() == self.rows { usize::MAX } else { 0 };
+        Argument { column: F::open(column, &self.types[index]), row_mask }
+    }
+
+    /// The rows in which some argument is null.
+    pub fn nulls(&self) -> Option<NullBuffer> {
+        let mut nulls = None;
+        for column in self.arguments.iter().filter(|column| column.null_count() > 0) {
+            if column.len() != self.rows {
+                return Some(NullBuffer::new_null(self.rows));
+            }
+            nulls = NullBuffer::union(nulls.as_ref(), column.nulls());
+        }
+        nulls
+    }
+
+    /// The slow way, for functions that take nulls or any number of arguments.
+    pub fn each_row(&self, mut body: impl FnMut(Vec<Value>) -> Result<Value>) -> Result<ArrayRef> {
+        let arguments: Vec<_> = (0..self.types.len()).map(|i| self.argument::<form::Any>(i)).collect();
+        let mut out = ColumnBuilder::new(self.result, self.rows);
+        for row in 0..self.rows {
+            out.push(&body(arguments.iter().map(|a| a.get(row)).collect::<Result<_>>()?)?)?;
+        }
+        Ok(out.finish())
+    }
+}
+
+pub struct Argument<'a, F: Form> {
+    column: F::Column<'a>,
+    row_mask: usize,
+}
+
+impl<'a, F: Form> Argument<'a, F> {
+    #[inline]
+    pub fn get(&self, row: usize) -> Result<F::Item<'a>> {
+        F::get(&self.column, row & self.row_mask)
+    }
+}
+
+/// A type as a signature names it.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Declared {
+    Exact(PgType),
+    /// Any type. All such arguments, and the elements of `AnyArray` ones, are made the same.
+    Element,
+    AnyArray,
+    ArrayOf(&'static PgType),
+    /// Like `Element`, but only an enum, an array or a record.
+    Constructed,
+    /// Any type, whatever the other arguments are.
+    Any,
+    NonArray,
+}
+
+/// A SQL type, and the Rust type that a function's body sees it as.
+pub trait Form {
+    const DECLARED: Declared;
+    type Column<'a>;
+    type Item<'a>;
+    fn open<'a>(column: &'a ArrayRef, ty: &'a PgType) -> Self::Column<'a>;
+    fn get<'a>(column: &Self::Column<'a>, row: usize) -> Result<Self::Item<'a>>;
+}
+
+macro_rules! forms {
+    ($item:ty, $column:ty, |$array:ident, $ty:pat_param| $open:expr, |$c:pat_param, $row:ident| $get:expr;
+     $($name:ident = $declared:expr),+) => {$(
+        pub struct $name;
+        impl Form for $name {
+            const DECLARED: Declared = $declared;
+            type Column<'a> = $column;
+            type Item<'a> = $item;
+            fn open<'a>($array: &'a ArrayRef, $ty: &'a PgType) -> $column {
+                $open
+            }
+            #[inline]
+            fn get<'a>($c: &Self::Column<'a>, $row: usize) -> Result<Self::Item<'a>> {
+                $get
+            }
+        }
+    )+};
+    ($item:ty, $arrow:ty; $($name:ident = $declared:expr),+) => {
+        forms!($item, &'a [$item], |array, _| array.as_primitive::<$arrow>().values(),
+            |values, row| Ok(values[row]); $($name = $declared),+);
+    };
+}
+
+/// The names that [`functions!`] takes for types.
+pub mod form {
+    use super::Declared::{ArrayOf, Exact};
+    use super::*;
+    use PgType as T;
+
+    forms!(i16, Int16Type; Int2 = Exact(T::Int2));
+    forms!(i32, Int32Type; Int4 = Exact(T::Int4), Date = Exact(T::Date));
+    forms!(i64, Int64Type; Int8 = Exact(T::Int8), Time = Exact(T::TIME),
+        Timestamp = Exact(T::TIMESTAMP), Timestamptz = Exact(T::TIMESTAMPTZ));
+    forms!(u32, UInt32Type; Oid = Exact(T::Oid));
+    forms!(f32, Float32Type; Float4 = Exact(T::Float4));
+    forms!(f64, Float64Type; Float8 = Exact(T::Float8));
+    forms!(bool, &'a BooleanArray, |array, _| array.as_boolean(), |array, row| Ok(array.value(row));
+        Bool = Exact(T::Bool));
+    forms!(&'a str, &'a StringViewArray, |array, _| array.as_string_view(),
+        |array, row| Ok(array.value(row));
+        Text = Exact(T::Text), Bpchar = Exact(T::Bpchar(None)), Name = Exact(T::Name),
+        Json = Exact(T::Json), Jsonb = Exact(T::Jsonb));
+    forms!(&'a [u8], &'a BinaryViewArray, |array, _| array.as_binary_view(),
+        |array, row| Ok(array.value(row)); Bytea = Exact(T::Bytea));
+    forms!(types::Interval, &'a [[u8; 16]],
+        |array, _| array.as_fixed_size_binary().value_data().as_chunks().0,
+        |values, row| Ok(types::Interval::from_bytes(values[row])); Interval = Exact(T::INTERVAL));
+    forms!(types::TimeTz, &'a [[u8; 12]],
+        |array, _| array.as_fixed_size_binary().value_data().as_chunks().0,
+        |values, row| Ok(types::TimeTz::from_bytes(values[row])); TimeTz = Exact(T::TimeTz(None)));
+    forms!([u8; 16], &'a [[u8; 16]],
+        |array, _| array.as_fixed_size_binary().value_data().as_chunks().0,
+        |values, row| Ok(values[row]); Uuid = Exact(T::Uuid));
+    forms!(types::Numeric, Numerics<'a>, |array, _| Numerics::new(array),
+        |numerics, row| Ok(numerics.get(row)); Numeric = Exact(T::NUMERIC));
+    forms!(Value, (&'a ArrayRef, &'a PgType), |array, ty| (array, ty),
+        |(array, ty), row| Value::at(*array, row, ty); Element = Declared::Element, Any = Declared::Any,
+        NonArray = Declared::NonArray);
+    forms!(types::Array, &'a BinaryViewArray, |array, _| array.as_binary_view(),
+        |array, row| match Value::unpack(array.value(row))? {
+            Value::Array(array) => Ok(array),
+            _ => Err(Error::internal("an array column holds something else")),
+        };
+        AnyArray = Declared::AnyArray, TextArray = ArrayOf(&T::Text), Int4Array = ArrayOf(&T::Int4),
+        Float8Array = ArrayOf(&T::Float8));
+}
+
+/// A column of numerics in either of their forms.
+pub enum Numerics<'a> {
+    Decimal { units: &'a [i128], scale: u8 },
+    General(&'a BinaryViewArray),
+}
+
+impl<'a> Numerics<'a> {
+    pub fn new(column: &'a ArrayRef) -> Numerics<'a> {
+        match column.as_primitive_opt::<Decimal128Type>() {
+            Some(array) => Self::Decimal { units: array.values(), scale: array.scale() as u8 },
+            None => Self::General(column.as_binary_view()),
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, row: usize) -> Numeric {
+        match self {
+            Self::Decimal { units, scale } => Numeric::from_decimal(units[row], *scale),
+            Self::General(array) => Numeric::read(array.value(row)),
+        }
+    }
+}
+
+/// What a function's body may evaluate to. `None` is null.
+pub trait Output {
+    fn push_to(self, column: &mut ColumnBuilder) -> Result<()>;
+}
+
+macro_rules! outputs {
+    ($($ty:ty => $variant:ident),+) => {$(
+        impl Output for $ty {
+            #[inline]
+            fn push_to(self, column: &mut ColumnBuilder) -> Result<()> {
+                let ColumnBuilder::$variant(builder) = column else {
+                    return Err(Error::internal("a function's result is not of its declared type"));
+                };
+                builder.append_value(self);
+                Ok(())
+            }
+        }
+    )+};
+    ($($ty:ty as $variant:path),+) => {$(
+        impl Output for $ty {
+            fn push_to(self, column: &mut ColumnBuilder) -> Result<()> {
+                column.push(&$variant(self))
+            }
+        }
+    )+};
+}
+
+outputs!(bool => Bool, i16 => Int2, i32 => Int4, i64 => Int8, u32 => Oid, f32 => Float4,
+    f64 => Float8, &str => Text, String => Text, Cow<'_, str> => Text, &[u8] => Bytes,
+    Vec<u8> => Bytes);
+outputs!(Interval as Value::Interval, TimeTz as Value::TimeTz, [u8; 16] as Value::Uuid,
+    types::Array as Value::Array, Value as std::convert::identity);
+
+impl Output for Numeric {
+    #[inline]
+    fn push_to(self, column: &mut ColumnBuilder) -> Result<()> {
+        column.push_numeric(&self)
+    }
+}
+
+impl<T: Output> Output for Option<T> {
+    #[inline]
+    fn push_to(self, column: &mut ColumnBuilder) -> Result<()> {
+        match self {
+            Some(value) => return value.push_to(column),
+            None => column.push_null(),
+        }
+        Ok(())
+    }
+}
+
+/// A column of `Decimal128` in the result's type, null where any argument is.
+pub fn decimals(call: &Call, units: Vec<i128>) -> ArrayRef {
+    Arc::new(Decimal128Array::new(units.into(), call.nulls()).with_data_type(call.result.arrow()))
+}
+
+/// A [`Kernel`] that gives null if any argument is null, and otherwise its body's value.
+/// The body may use `?`, and the name between the bars is the [`Call`].
+macro_rules! kernel {
+    (|$call:ident| ($($argument:ident: $form:ident),*) $body:expr) => {
+        |$call: &$crate::functions::Call| {
+            let mut _indexes = 0..;
+            $(let $argument =
+                $call.argument::<$crate::functions::form::$form>(_indexes.next().unwrap_or(0));)*
+            let nulls = $call.nulls();
+            let mut out = types::ColumnBuilder::new($call.result, $call.rows);
+            for row in 0..$call.rows {
+                if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+                    out.push_null();
+                    continue;
+                }
+                $(let $argument = $argument.get(row)?;)*
+                $crate::functions::Output::push_to($body, &mut out)?;
+            }
+            Ok(out.finish())
+        }
+    };
+}
+
+/// Adds functions and operators to the table, each as a [`kernel!`] with its signature:
+///
+/// ```text
+/// functions! { table, call;
+///     "+"(a: Int4, b: Int4) -> Int4 = a.checked_add(b).ok_or_else(overflow)?;
+///     #[total] "length" | "char_length"(text: Text) -> Int4 = text.chars().count() as i32;
+/// }
+/// ```
+///
+/// The attributes are methods of [`super::Function`].
+macro_rules! functions {
+    ($table:ident, $call:ident; $(
+        $(#[$attribute:ident $(($($setting:expr),*))?])*
+        $($name:literal)|+ ($($argument:ident: $form:ident),*) -> $result:ident = $body:expr;
+    )*) => {$(
+        $table.add(
+            &[$($name),+],
+            $crate::functions::Function::new(
+                vec![$(<$crate::functions::form::$form as $crate::functions::Form>::DECLARED),*],
+                <$crate::functions::form::$result as $crate::functions::Form>::DECLARED,
+                $crate::functions::kernel!(|$call| ($($argument: $form),*) $body),
+            )$(.$attribute($($($setting),*)?))*,
+        );
+    )*};
+}
+
+pub(crate) use {functions, kernel};

@@ -1,0 +1,53 @@
+//! Functions of the session, and of no table.
+
+use types::time::{MICROS_PER_DAY, split_timestamp};
+use types::{Array, Error, PgType, Result, TimeTz, Value};
+
+use super::{Call, Declared, Function, Table, functions};
+use crate::plan::Scalar;
+
+pub fn register(table: &mut Table) {
+    functions! { table, call;
+        "tidemark_position"() -> Text = call.session.position.as_str();
+        "now" | "transaction_timestamp" | "current_timestamp"() -> Timestamptz = call.session.transaction_start;
+        "statement_timestamp"() -> Timestamptz = call.session.statement_start;
+        "localtimestamp"() -> Timestamp = local_now(call);
+        "localtime"() -> Time = local_now(call).rem_euclid(MICROS_PER_DAY);
+        "current_date"() -> Date = split_timestamp(local_now(call)).0 as i32;
+        "current_time"() -> TimeTz = TimeTz {
+            micros: local_now(call).rem_euclid(MICROS_PER_DAY),
+            seconds_west: -call.session.zone.offset_at(call.session.transaction_start),
+        };
+        "current_user" | "current_role" | "session_user" | "user"() -> Name = call.session.user.as_str();
+        "current_database" | "current_catalog"() -> Name = call.session.database.as_str();
+        "current_schema"() -> Name = call.session.search_path.first().map(String::as_str);
+        "version"() -> Text = format!("PostgreSQL {} (Tidemark's analytic endpoint)", setting(call, "server_version")?);
+        "current_setting"(name: Text) -> Text = setting(call, name)?;
+        "current_setting"(name: Text, missing_ok: Bool) -> Text = match setting(call, name) {
+            Err(_) if missing_ok && name.contains('.') => None,
+            found => Some(found?),
+        };
+        "pg_is_in_recovery"() -> Bool = false;
+    }
+    let schemas = super::kernel!(|call| (with_implicit: Bool) {
+        let path = &call.session.search_path;
+        let implicit = (with_implicit && !path.iter().any(|s| s == "pg_catalog")).then(|| "pg_catalog".to_owned());
+        Array::list(implicit.into_iter().chain(path.iter().cloned()).map(Value::Text).collect())
+    });
+    table.add(&["current_schemas"], Function::new(vec![Declared::Exact(PgType::Bool)], Declared::ArrayOf(&PgType::Name), schemas));
+    table.add(&["pg_typeof"], Function::expanding(vec![Declared::Any], Declared::Exact(PgType::Text), |arguments, _| {
+        let regtype = types::NamedType { oid: 2206, name: "regtype".to_owned(), zoned: false };
+        Ok(Scalar::constant(Value::Text(arguments[0].ty.to_string()), PgType::Printed(regtype.into())))
+    }));
+}
+
+fn local_now(call: &Call) -> i64 {
+    call.session.zone.to_local(call.session.transaction_start)
+}
+
+fn setting<'a>(call: &Call<'a>, name: &str) -> Result<&'a str> {
+    match (name.to_lowercase().as_str(), &call.session.settings) {
+        ("timezone", _) => Ok(call.session.zone.name()),
+        (name, all) => all.get(name).map(String::as_str).ok_or_else(|| Error::unsupported(format!("the setting \"{name}\""))),
+    }
+}

@@ -1,0 +1,30 @@
+//! PostgreSQL's SQL, with PostgreSQL's answers, as DataFusion plans.
+//!
+//! A statement is parsed by PostgreSQL's own grammar, bound to names and types by its rules
+//! (`bind`), improved (`plan`), and handed to DataFusion with our own kernels for whatever it would
+//! compute differently (`functions`, `lower`). This crate knows no storage and no socket.
+//!
+//! Plans are walked recursively: call it on threads with [`STACK_BYTES`] of stack.
+
+mod bind;
+mod catalog;
+mod copy;
+mod encode;
+mod error;
+mod functions;
+mod lower;
+mod plan;
+mod query;
+mod session;
+mod statement;
+
+pub use catalog::{Catalog, Relation, TableColumn};
+pub use copy::CopyFormat;
+pub use encode::{Format, decode, encode};
+pub use error::from_datafusion;
+pub use query::{Description, Field, Plan, Query, configure};
+pub use session::Session;
+pub use statement::{Statement, parse};
+
+/// Enough for the most deeply nested statement that is accepted.
+pub const STACK_BYTES: usize = 16 << 20;

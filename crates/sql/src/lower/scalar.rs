@@ -1,0 +1,233 @@
+//! Our expressions as DataFusion's, with our kernels as its user-defined functions.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, ListArray};
+use datafusion::arrow::buffer::OffsetBuffer;
+use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::functions_aggregate::{count, min_max, sum};
+use datafusion::functions_window::{cume_dist, lead_lag, nth_value, ntile, rank, row_number};
+use datafusion::logical_expr::expr::{AggregateFunction, Case, WindowFunction as WindowExpr};
+use datafusion::logical_expr::{
+    AggregateUDF, ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, SortExpr, Volatility, WindowFunctionDefinition, binary_expr, lit,
+};
+use types::{ColumnBuilder, Error, PgType};
+
+use super::Lowering;
+use crate::Session;
+use crate::error::external;
+use crate::functions::aggregate::Aggregator;
+use crate::functions::{Call, Traits, form};
+use crate::plan::{Callee, Comparison, Direction, Op, Scalar, WindowCall, WindowFunction};
+
+impl Lowering {
+    pub(super) fn scalar(&mut self, scalar: &Scalar) -> Result<Expr> {
+        let args = &scalar.args[..];
+        Ok(match &scalar.op {
+            Op::Column(id) => self.column(*id),
+            Op::Constant(value) => {
+                let column = ColumnBuilder::collect(&scalar.ty, [value]).map_err(external)?;
+                lit(ScalarValue::try_from_array(&column, 0)?)
+            }
+            Op::Call(callee) => self.call(*callee, args, &scalar.ty, scalar.ty.arrow())?,
+            Op::Relabel => self.scalar(&args[0])?,
+            Op::Compare(comparison) => {
+                binary_expr(self.scalar(&args[0])?, operator(*comparison), self.scalar(&args[1])?)
+            }
+            Op::In => self.scalar(&args[0])?.in_list(self.scalars(&args[1..])?, false),
+            Op::And => self.junction(args, false)?,
+            Op::Or => self.junction(args, true)?,
+            Op::Not if args[0].op == Op::IsNull => self.scalar(&args[0].args[0])?.is_not_null(),
+            Op::Not => Expr::Not(Box::new(self.scalar(&args[0])?)),
+            Op::IsNull => self.scalar(&args[0])?.is_null(),
+            Op::Case => {
+                let mut parts = self.scalars(args)?.into_iter().map(Box::new);
+                let default = parts.next_back();
+                let branches = std::iter::from_fn(|| parts.next().zip(parts.next())).collect();
+                Expr::Case(Case::new(None, branches, default))
+            }
+            Op::Aggregate(aggregator) => Expr::AggregateFunction(AggregateFunction::new_udf(
+                self.aggregator(*aggregator, args, &scalar.ty),
+                self.scalars(args)?,
+                *aggregator == Aggregator::CountDistinct,
+                None,
+                vec![],
+                None,
+            )),
+            Op::Window(call) => self.window(call, args, &scalar.ty)?,
+            other => return internal_err!("{other:?} was left in a plan"),
+        })
+    }
+
+    fn scalars(&mut self, scalars: &[Scalar]) -> Result<Vec<Expr>> {
+        scalars.iter().map(|scalar| self.scalar(scalar)).collect()
+    }
+
+    pub(super) fn sort_key(&mut self, key: &Scalar, direction: Direction) -> Result<SortExpr> {
+        Ok(self.scalar(key)?.sort(!direction.descending, direction.nulls_first))
+    }
+
+    /// Whether all conditions hold. DataFusion's `AND` would try `b / a` where `a <> 0` is false.
+    pub(super) fn predicate(&mut self, conditions: &[Scalar]) -> Result<Expr> {
+        let (risky, safe): (Vec<_>, Vec<_>) = conditions.iter().cloned().partition(Scalar::may_fail);
+        let mut guards = self.scalars(&risky)?;
+        if !safe.is_empty() || guards.is_empty() {
+            guards.insert(0, self.junction(&safe, false)?);
+        }
+        let last = guards.pop().unwrap_or(lit(true));
+        if guards.is_empty() {
+            return Ok(last);
+        }
+        let rejections = guards.into_iter().map(|guard| (guard.is_not_true().into(), lit(false).into()));
+        Ok(Expr::Case(Case::new(None, rejections.collect(), Some(last.into()))))
+    }
+
+    /// `OR` if `decisive`, else `AND`, as a balanced tree that skips what may fail once it is decided.
+    fn junction(&mut self, operands: &[Scalar], decisive: bool) -> Result<Expr> {
+        let (first, second) = match operands {
+            [] => return Ok(lit(!decisive)),
+            [only] => return self.scalar(only),
+            _ => operands.split_at(operands.len() / 2),
+        };
+        let (a, mut b) = (self.junction(first, decisive)?, self.junction(second, decisive)?);
+        if second.iter().any(Scalar::may_fail) && !first.iter().any(Scalar::is_volatile) {
+            let open = if decisive { a.clone().is_not_true() } else { a.clone().is_not_false() };
+            b = Expr::Case(Case::new(None, vec![(open.into(), b.into())], Some(lit(decisive).into())));
+        }
+        Ok(if decisive { a.or(b) } else { a.and(b) })
+    }
+
+    fn call(&mut self, callee: Callee, args: &[Scalar], result: &PgType, arrow: DataType) -> Result<Expr> {
+        let volatility = if callee.traits.volatile { Volatility::Volatile } else { Volatility::Stable };
+        let function = KernelFunction {
+            callee,
+            signature: Signature::exact(args.iter().map(|arg| arg.ty.arrow()).collect(), volatility),
+            types: args.iter().map(|arg| arg.ty.clone()).collect(),
+            result: result.clone(),
+            arrow,
+            session: self.session.clone(),
+        };
+        Ok(ScalarUDF::new_from_impl(function).call(self.scalars(args)?))
+    }
+
+    /// An array as one of Arrow's lists, which is what DataFusion can unnest.
+    pub(super) fn list(&mut self, array: &Scalar, element: &PgType) -> Result<Expr> {
+        let callee = Callee { name: "list", kernel: to_list, traits: Traits::default() };
+        self.call(callee, std::slice::from_ref(array), element, DataType::new_list(element.arrow(), true))
+    }
+
+    fn aggregator(&self, aggregator: Aggregator, args: &[Scalar], ty: &PgType) -> Arc<AggregateUDF> {
+        match aggregator {
+            Aggregator::Count | Aggregator::CountDistinct => count::count_udaf(),
+            Aggregator::Sum => sum::sum_udaf(),
+            Aggregator::Min => min_max::min_udaf(),
+            Aggregator::Max => min_max::max_udaf(),
+            Aggregator::Fold(fold) => {
+                let types = args.iter().map(|arg| arg.ty.clone()).collect();
+                Arc::new((fold.function)(types, ty.clone(), self.session.clone()))
+            }
+        }
+    }
+
+    fn window(&mut self, call: &WindowCall, all: &[Scalar], ty: &PgType) -> Result<Expr> {
+        let (rest, order) = all.split_at(all.len() - call.order.len());
+        let (args, partition) = rest.split_at(rest.len() - call.partition_keys);
+        let function: WindowFunctionDefinition = match call.function {
+            WindowFunction::Aggregate(aggregator) => self.aggregator(aggregator, args, ty).into(),
+            WindowFunction::RowNumber => row_number::row_number_udwf().into(),
+            WindowFunction::Rank => rank::rank_udwf().into(),
+            WindowFunction::DenseRank => rank::dense_rank_udwf().into(),
+            WindowFunction::PercentRank => rank::percent_rank_udwf().into(),
+            WindowFunction::CumeDist => cume_dist::cume_dist_udwf().into(),
+            WindowFunction::Ntile => ntile::ntile_udwf().into(),
+            WindowFunction::Lag => lead_lag::lag_udwf().into(),
+            WindowFunction::Lead => lead_lag::lead_udwf().into(),
+            WindowFunction::NthValue => nth_value::nth_value_udwf().into(),
+            WindowFunction::LastValue => nth_value::last_value_udwf().into(),
+        };
+        let mut expr = WindowExpr::new(function, self.scalars(args)?);
+        expr.params.partition_by = self.scalars(partition)?;
+        let keys = order.iter().zip(&call.order).map(|(key, direction)| self.sort_key(key, *direction));
+        expr.params.order_by = keys.collect::<Result<_>>()?;
+        expr.params.window_frame = call.frame.clone();
+        Ok(expr.into())
+    }
+}
+
+fn operator(comparison: Comparison) -> Operator {
+    match comparison {
+        Comparison::Equal => Operator::Eq,
+        Comparison::NotEqual => Operator::NotEq,
+        Comparison::Less => Operator::Lt,
+        Comparison::LessOrEqual => Operator::LtEq,
+        Comparison::Greater => Operator::Gt,
+        Comparison::GreaterOrEqual => Operator::GtEq,
+        Comparison::NotDistinct => Operator::IsNotDistinctFrom,
+    }
+}
+
+fn to_list(call: &Call) -> types::Result<ArrayRef> {
+    let (arrays, nulls) = (call.argument::<form::AnyArray>(0), call.nulls());
+    let mut elements = ColumnBuilder::new(call.result, call.rows);
+    let mut lengths = vec![0; call.rows];
+    for row in (0..call.rows).filter(|row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*row))) {
+        let array = arrays.get(row)?;
+        lengths[row] = array.elements.len();
+        array.elements.iter().try_for_each(|element| elements.push(element))?;
+    }
+    let field = Arc::new(Field::new_list_field(call.result.arrow(), true));
+    let list = ListArray::try_new(field, OffsetBuffer::from_lengths(lengths), elements.finish(), None);
+    Ok(Arc::new(list.map_err(Error::internal)?))
+}
+
+#[derive(Debug)]
+struct KernelFunction {
+    callee: Callee,
+    signature: Signature,
+    types: Vec<PgType>,
+    result: PgType,
+    arrow: DataType,
+    session: Arc<Session>,
+}
+
+impl PartialEq for KernelFunction {
+    fn eq(&self, other: &Self) -> bool {
+        (self.callee, &self.types, &self.result) == (other.callee, &other.types, &other.result)
+    }
+}
+
+impl Eq for KernelFunction {}
+
+impl Hash for KernelFunction {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.callee.name.hash(state)
+    }
+}
+
+impl ScalarUDFImpl for KernelFunction {
+    fn name(&self) -> &str {
+        self.callee.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.arrow.clone())
+    }
+
+    fn invoke_with_args(&self, given: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let column = |value: ColumnarValue| match value {
+            ColumnarValue::Array(array) => Ok(array),
+            ColumnarValue::Scalar(constant) => constant.to_array(),
+        };
+        let arguments = &given.args.into_iter().map(column).collect::<Result<Vec<_>>>()?;
+        let (types, result, session) = (&self.types[..], &self.result, &*self.session);
+        let call = Call { arguments, types, result, rows: given.number_rows, session };
+        (self.callee.kernel)(&call).map(ColumnarValue::Array).map_err(external)
+    }
+}

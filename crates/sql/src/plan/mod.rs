@@ -1,0 +1,315 @@
+//! Relational plans: what the binder makes, and what is improved before DataFusion runs it.
+//!
+//! There are few operators, and they compare values only as Arrow does. PostgreSQL's meaning is
+//! all in the expressions, so no rewrite here needs to know about types.
+
+mod filters;
+pub mod fold;
+mod joins;
+mod prune;
+mod scalar;
+pub mod subquery;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::catalog::TableProvider;
+use types::{Result, Value};
+
+pub use joins::estimate_rows;
+pub use scalar::*;
+
+use crate::Session;
+
+/// Whether a collation's order is that of the bytes.
+pub fn sorts_by_bytes(collation: &str) -> bool {
+    matches!(collation, "C" | "POSIX" | "ucs_basic" | "C.utf8" | "C.UTF-8" | "default")
+}
+
+#[derive(Clone, Debug)]
+pub struct Rel {
+    pub node: Node,
+    pub inputs: Vec<Rel>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Node {
+    Scan(Scan),
+    Values { columns: Vec<Column>, rows: Vec<Vec<Value>> },
+    Project(Vec<Named>),
+    /// No condition is tried on a row that an earlier one rejects, unless it cannot fail.
+    Filter(Vec<Scalar>),
+    Join { kind: JoinKind, conditions: Vec<Scalar> },
+    /// Without keys it gives exactly one row.
+    Aggregate { keys: Vec<Named>, aggregates: Vec<Named> },
+    /// Adds columns, whose windows have the same keys.
+    Window(Vec<Named>),
+    /// Adds columns that run through their arrays side by side.
+    Unnest(Vec<Named>),
+    Sort(Vec<SortKey>),
+    Limit { skip: usize, fetch: Option<usize> },
+    /// `UNION ALL`, by position.
+    Union(Vec<Column>),
+    /// Its input is computed once for all nodes with this id.
+    Shared(Id),
+    /// A first input, and a second that is repeated over the `WorkTable` of the same id.
+    Recursive { id: Id, columns: Vec<Column>, distinct: bool },
+    WorkTable { id: Id, columns: Vec<Column> },
+}
+
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub name: String,
+    pub source: Arc<dyn TableProvider>,
+    /// With their places in the source.
+    pub columns: Vec<(usize, Column)>,
+    /// Conditions that the source may use to skip rows.
+    pub hints: Vec<Scalar>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+    Semi,
+    Anti,
+    /// Every left row, with whether it has a match.
+    Mark(Column),
+}
+
+/// An expression, and the column that holds it.
+#[derive(Clone, Debug)]
+pub struct Named {
+    pub column: Column,
+    pub value: Scalar,
+}
+
+impl Named {
+    pub fn fresh(value: Scalar) -> Named {
+        Named { column: Column::fresh(value.ty.clone()), value }
+    }
+
+    pub fn kept(column: &Column) -> Named {
+        Named { column: column.clone(), value: column.scalar() }
+    }
+
+    /// The expression, as later operators see it.
+    pub fn reference(&self) -> Scalar {
+        self.column.scalar().collated_as(std::slice::from_ref(&self.value))
+    }
+
+    /// A reference to `value`, which is added to the list unless it is there.
+    pub fn intern(list: &mut Vec<Named>, value: &Scalar) -> Scalar {
+        let known = list.iter().position(|named| named.value == *value && !value.is_volatile());
+        let index = known.unwrap_or_else(|| {
+            list.push(Named::fresh(value.clone()));
+            list.len() - 1
+        });
+        list[index].reference()
+    }
+
+    pub fn columns(list: &[Named]) -> Vec<Column> {
+        list.iter().map(|named| named.column.clone()).collect()
+    }
+
+    pub fn substitution(list: &[Named]) -> Substitution {
+        list.iter().map(|named| (named.column.id, named.value.clone())).collect()
+    }
+}
+
+/// The expressions of a node, by shared or by mutable reference.
+macro_rules! scalars_of {
+    ($node:expr, $iter:ident, $($borrow:tt)+) => {
+        match $node {
+            Node::Project(list) | Node::Window(list) | Node::Unnest(list) => {
+                list.$iter().map(|named| $($borrow)+ named.value).collect()
+            }
+            Node::Filter(conditions) | Node::Join { conditions, .. } => conditions.$iter().collect(),
+            Node::Aggregate { keys, aggregates } => {
+                keys.$iter().chain(aggregates).map(|named| $($borrow)+ named.value).collect()
+            }
+            Node::Sort(keys) => keys.$iter().map(|sort| $($borrow)+ sort.key).collect(),
+            _ => vec![],
+        }
+    };
+}
+
+impl Node {
+    pub fn scalars(&self) -> Vec<&Scalar> {
+        scalars_of!(self, iter, &)
+    }
+
+    pub fn scalars_mut(&mut self) -> Vec<&mut Scalar> {
+        scalars_of!(self, iter_mut, &mut)
+    }
+
+    pub fn over(self, inputs: impl Into<Vec<Rel>>) -> Rel {
+        Rel { node: self, inputs: inputs.into() }
+    }
+}
+
+impl Rel {
+    /// One row of no columns.
+    pub fn unit() -> Rel {
+        Node::Values { columns: vec![], rows: vec![vec![]] }.over([])
+    }
+
+    pub fn project(self, outputs: Vec<Named>) -> Rel {
+        Node::Project(outputs).over([self])
+    }
+
+    /// Keeps its columns and adds more.
+    pub fn extend(self, more: Vec<Named>) -> Rel {
+        let outputs = self.columns().iter().map(Named::kept).chain(more).collect();
+        self.project(outputs)
+    }
+
+    pub fn filter(self, conditions: Vec<Scalar>) -> Rel {
+        if conditions.is_empty() { self } else { Node::Filter(conditions).over([self]) }
+    }
+
+    pub fn join(self, kind: JoinKind, right: Rel, conditions: Vec<Scalar>) -> Rel {
+        Node::Join { kind, conditions }.over([self, right])
+    }
+
+    pub fn aggregate(self, keys: Vec<Named>, aggregates: Vec<Named>) -> Rel {
+        if keys.is_empty() && aggregates.is_empty() {
+            return Rel::unit();
+        }
+        Node::Aggregate { keys, aggregates }.over([self])
+    }
+
+    pub fn union(columns: Vec<Column>, mut inputs: Vec<Rel>) -> Rel {
+        match inputs.len() {
+            0 => Node::Values { columns, rows: vec![] }.over([]),
+            1 => {
+                let pairs = columns.into_iter().zip(inputs[0].columns());
+                inputs.remove(0).project(pairs.map(|(column, own)| Named { column, value: own.scalar() }).collect())
+            }
+            _ => Node::Union(columns).over(inputs),
+        }
+    }
+
+    pub fn sort(self, keys: Vec<SortKey>) -> Rel {
+        if keys.is_empty() { self } else { Node::Sort(keys).over([self]) }
+    }
+
+    /// Computes the window functions in `scalars`, and leaves their columns there instead.
+    pub fn windows<'a>(mut self, scalars: impl IntoIterator<Item = &'a mut Scalar>) -> Rel {
+        let mut calls = vec![];
+        for scalar in scalars {
+            scalar.replace(&mut |part| {
+                matches!(part.op, Op::Window(_)).then(|| Named::intern(&mut calls, part))
+            });
+        }
+        let keys = |named: &Named| match &named.value {
+            Scalar { op: Op::Window(call), args, .. } => {
+                let keys = &args[args.len() - call.partition_keys - call.order.len()..];
+                Some((keys.to_vec(), call.order.clone()))
+            }
+            _ => None,
+        };
+        while let Some(first) = calls.first().map(keys) {
+            self = Node::Window(calls.extract_if(.., |call| keys(call) == first).collect()).over([self]);
+        }
+        self
+    }
+
+    /// Filters by a condition that holds window functions.
+    pub fn qualify(self, mut condition: Scalar) -> Rel {
+        self.windows([&mut condition]).filter(vec![condition])
+    }
+
+    pub fn columns(&self) -> Vec<Column> {
+        let input = |index: usize| self.inputs[index].columns();
+        match &self.node {
+            Node::Scan(scan) => scan.columns.iter().map(|(_, column)| column.clone()).collect(),
+            Node::Values { columns, .. }
+            | Node::Union(columns)
+            | Node::Recursive { columns, .. }
+            | Node::WorkTable { columns, .. } => columns.clone(),
+            Node::Project(outputs) => Named::columns(outputs),
+            Node::Window(more) | Node::Unnest(more) => [input(0), Named::columns(more)].concat(),
+            Node::Aggregate { keys, aggregates } => {
+                [Named::columns(keys), Named::columns(aggregates)].concat()
+            }
+            Node::Join { kind: JoinKind::Semi | JoinKind::Anti, .. } => input(0),
+            Node::Join { kind: JoinKind::Mark(mark), .. } => [input(0), vec![mark.clone()]].concat(),
+            Node::Join { .. } => [input(0), input(1)].concat(),
+            Node::Filter(_) | Node::Sort(_) | Node::Limit { .. } | Node::Shared(_) => input(0),
+        }
+    }
+
+    /// The columns of an enclosing query that it reads.
+    pub fn outer_columns(&self) -> Vec<Column> {
+        let own: Vec<Column> = self.inputs.iter().flat_map(Rel::columns).collect();
+        let read = self.node.scalars().into_iter().flat_map(Scalar::columns);
+        let mut outer: Vec<Column> = read.filter(|c| !own.iter().any(|own| own.id == c.id)).collect();
+        outer.extend(self.inputs.iter().flat_map(Rel::outer_columns));
+        outer.sort_by_key(|column| column.id);
+        outer.dedup_by_key(|column| column.id);
+        outer
+    }
+
+    /// Replaces columns of an enclosing query.
+    pub fn substitute_outer(&mut self, substitution: &Substitution) {
+        // Copies of one plan share their inner ids, so an outer id may mean something else here.
+        let mut visible = substitution.clone();
+        for own in self.inputs.iter().flat_map(Rel::columns) {
+            visible.remove(&own.id);
+        }
+        self.node.scalars_mut().into_iter().for_each(|scalar| scalar.substitute(&visible));
+        self.inputs.iter_mut().for_each(|input| input.substitute_outer(substitution));
+    }
+
+    pub fn any(&self, test: &impl Fn(&Node) -> bool) -> bool {
+        test(&self.node) || self.inputs.iter().any(|input| input.any(test))
+    }
+
+    pub fn any_scalar(&self, test: &impl Fn(&Scalar) -> bool) -> bool {
+        self.any(&|node| node.scalars().into_iter().any(test))
+    }
+
+    pub fn size(&self) -> usize {
+        1 + self.inputs.iter().map(Rel::size).sum::<usize>()
+    }
+
+    /// A plan whose copies all give the same rows.
+    pub fn repeatable(self) -> Rel {
+        let varies = |node: &Node| {
+            let depends_on_order = |op: &Op| matches!(op, Op::Aggregate(a) if a.depends_on_order());
+            matches!(node, Node::Limit { .. } | Node::Window(_))
+                || node.scalars().iter().any(|s| s.is_volatile() || s.has(depends_on_order))
+        };
+        let is_shared = matches!(self.node, Node::Shared(_));
+        if !is_shared && self.any(&varies) { Node::Shared(Id::fresh()).over([self]) } else { self }
+    }
+
+    pub fn count_shared(&self, uses: &mut HashMap<Id, usize>) {
+        if let Node::Shared(id) = self.node {
+            let count = uses.entry(id).or_default();
+            *count += 1;
+            if *count > 1 {
+                return;
+            }
+        }
+        self.inputs.iter().for_each(|input| input.count_shared(uses));
+    }
+
+    pub fn optimize(mut self, session: &Session) -> Result<Rel> {
+        let mut uses = HashMap::new();
+        self.count_shared(&mut uses);
+        self.simplify(&uses, session)?;
+        let wanted = self.columns().iter().map(|column| column.id).collect();
+        Ok(prune::keep(filters::push(self, vec![]), &wanted))
+    }
+
+    fn simplify(&mut self, uses: &HashMap<Id, usize>, session: &Session) -> Result<()> {
+        while matches!(&self.node, Node::Shared(id) if uses.get(id) == Some(&1)) {
+            *self = self.inputs.remove(0);
+        }
+        self.inputs.iter_mut().try_for_each(|input| input.simplify(uses, session))?;
+        self.node.scalars_mut().into_iter().try_for_each(|scalar| fold::fold(scalar, session))
+    }
+}

@@ -1,0 +1,351 @@
+//! Typed expressions, in which every conversion is spelled out.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use datafusion::logical_expr::WindowFrame;
+use types::{PgType, Result, Value};
+
+use super::subquery::Subquery;
+use crate::functions::aggregate::Aggregator;
+use crate::functions::{Kernel, Traits};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Id(pub u64);
+
+impl Id {
+    pub fn fresh() -> Id {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Id(NEXT.fetch_add(1, Ordering::Relaxed))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Column {
+    pub id: Id,
+    pub ty: PgType,
+}
+
+impl Column {
+    pub fn fresh(ty: PgType) -> Column {
+        Column { id: Id::fresh(), ty }
+    }
+
+    pub fn scalar(&self) -> Scalar {
+        Scalar::new(Op::Column(self.id), vec![], self.ty.clone())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scalar {
+    pub op: Op,
+    pub args: Vec<Scalar>,
+    pub ty: PgType,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Op {
+    Column(Id),
+    Constant(Value),
+    Call(Callee),
+    /// The same bits as another type.
+    Relabel,
+    /// Arrow's own comparison, of arguments in one Arrow type.
+    Compare(Comparison),
+    /// Whether the first argument is one of the others, which are constants.
+    In,
+    And,
+    Or,
+    Not,
+    IsNull,
+    /// Pairs of a condition and a result, then the default.
+    Case,
+    Aggregate(Aggregator),
+    /// The function's arguments, then the partition's keys, then the order's.
+    Window(Arc<WindowCall>),
+
+    // The binder leaves none of the following in a finished plan.
+    /// Only while a statement is described.
+    Parameter(usize),
+    Collate { name: String, explicit: bool },
+    /// Its arguments are the values of its parameters.
+    Subquery(Arc<Subquery>),
+    /// `GROUPING(...)`.
+    Grouping,
+    /// True in one row of each group for each combination of its arguments: `DISTINCT`.
+    FirstOccurrence,
+    /// A row for each element of its argument.
+    Unnest,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Callee {
+    /// With the types, this identifies the kernel.
+    pub name: &'static str,
+    pub kernel: Kernel,
+    pub traits: Traits,
+}
+
+impl PartialEq for Callee {
+    fn eq(&self, other: &Callee) -> bool {
+        self.name == other.name && self.traits == other.traits
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+    NotDistinct,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Direction {
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct SortKey {
+    /// In a form that Arrow sorts as PostgreSQL does.
+    pub key: Scalar,
+    pub direction: Direction,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct WindowCall {
+    pub function: WindowFunction,
+    pub partition_keys: usize,
+    pub order: Vec<Direction>,
+    /// The order is not its own but that of a sorted subquery.
+    pub inherits_order: bool,
+    pub frame: WindowFrame,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum WindowFunction {
+    Aggregate(Aggregator),
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile,
+    Lag,
+    Lead,
+    NthValue,
+    LastValue,
+}
+
+/// What a window function's rows are.
+#[derive(Clone, Debug)]
+pub struct Over {
+    pub partition: Vec<Scalar>,
+    pub order: Vec<SortKey>,
+    pub inherits_order: bool,
+    pub frame: WindowFrame,
+}
+
+impl Over {
+    pub fn apply(&self, function: WindowFunction, mut args: Vec<Scalar>, ty: PgType) -> Scalar {
+        args.extend(self.partition.iter().chain(self.order.iter().map(|sort| &sort.key)).cloned());
+        let order = self.order.iter().map(|sort| sort.direction).collect();
+        let (partition_keys, frame) = (self.partition.len(), self.frame.clone());
+        Scalar::new(Op::Window(Arc::new(WindowCall { function, partition_keys, order, inherits_order: self.inherits_order, frame })), args, ty)
+    }
+
+    pub fn whole(partition: Vec<Scalar>, order: Vec<SortKey>) -> Over {
+        Over { partition, order, inherits_order: false, frame: WindowFrame::new(None) }
+    }
+
+    pub fn row_number(partition: Vec<Scalar>, order: Vec<SortKey>) -> Scalar {
+        Over::whole(partition, order).apply(WindowFunction::RowNumber, vec![], PgType::Int8)
+    }
+}
+
+pub type Substitution = HashMap<Id, Scalar>;
+
+impl Scalar {
+    pub fn new(op: Op, args: Vec<Scalar>, ty: PgType) -> Scalar {
+        Scalar { op, args, ty }
+    }
+
+    pub fn constant(value: Value, ty: PgType) -> Scalar {
+        Scalar::new(Op::Constant(value), vec![], ty)
+    }
+
+    pub fn null(ty: PgType) -> Scalar {
+        Scalar::constant(Value::Null, ty)
+    }
+
+    pub fn bool(value: bool) -> Scalar {
+        Scalar::constant(Value::Bool(value), PgType::Bool)
+    }
+
+    pub fn int8(value: i64) -> Scalar {
+        Scalar::constant(Value::Int8(value), PgType::Int8)
+    }
+
+    pub fn call(name: &'static str, kernel: Kernel, args: Vec<Scalar>, ty: PgType) -> Scalar {
+        Scalar::new(Op::Call(Callee { name, kernel, traits: Traits::default() }), args, ty)
+    }
+
+    /// A call that cannot fail.
+    pub fn total(name: &'static str, kernel: Kernel, args: Vec<Scalar>, ty: PgType) -> Scalar {
+        let traits = Traits { total: true, volatile: false };
+        Scalar::new(Op::Call(Callee { name, kernel, traits }), args, ty)
+    }
+
+    pub fn relabel(self, ty: PgType) -> Scalar {
+        if self.ty == ty { self } else { Scalar::new(Op::Relabel, vec![self], ty) }
+    }
+
+    pub fn compare(self, comparison: Comparison, other: Scalar) -> Scalar {
+        Scalar::new(Op::Compare(comparison), vec![self, other], PgType::Bool)
+    }
+
+    pub fn and(conditions: Vec<Scalar>) -> Scalar {
+        Scalar::new(Op::And, conditions, PgType::Bool)
+    }
+
+    pub fn or(conditions: Vec<Scalar>) -> Scalar {
+        Scalar::new(Op::Or, conditions, PgType::Bool)
+    }
+
+    pub fn negated(self) -> Scalar {
+        Scalar::new(Op::Not, vec![self], PgType::Bool)
+    }
+
+    pub fn null_test(self) -> Scalar {
+        Scalar::new(Op::IsNull, vec![self], PgType::Bool)
+    }
+
+    /// `CASE WHEN self THEN then ELSE otherwise END`.
+    pub fn choose(self, then: Scalar, otherwise: Scalar) -> Scalar {
+        let ty = then.ty.clone();
+        Scalar::new(Op::Case, vec![self, then, otherwise], ty)
+    }
+
+    /// `then` where `self` is true, and null elsewhere.
+    pub fn only(self, then: Scalar) -> Scalar {
+        let null = Scalar::null(then.ty.clone());
+        self.choose(then, null)
+    }
+
+    pub fn or_else(self, otherwise: Scalar) -> Scalar {
+        self.clone().null_test().negated().choose(self, otherwise)
+    }
+
+    pub fn value(&self) -> Option<&Value> {
+        match &self.op {
+            Op::Constant(value) => Some(value),
+            _ => None,
+        }
+    }
+
+    pub fn any(&self, test: &mut impl FnMut(&Scalar) -> bool) -> bool {
+        test(self) || self.args.iter().any(|arg| arg.any(test))
+    }
+
+    pub fn has(&self, test: impl Fn(&Op) -> bool) -> bool {
+        self.any(&mut |part| test(&part.op))
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.has(|op| match op {
+            Op::Call(callee) => callee.traits.volatile,
+            Op::Subquery(subquery) => subquery.rel.any_scalar(&|scalar| scalar.is_volatile()),
+            _ => false,
+        })
+    }
+
+    pub fn may_fail(&self) -> bool {
+        self.has(|op| matches!(op, Op::Call(callee) if !callee.traits.total))
+    }
+
+    /// The columns that it reads, with repeats.
+    pub fn columns(&self) -> Vec<Column> {
+        let mut columns = vec![];
+        self.any(&mut |part| {
+            if let Op::Column(id) = part.op {
+                columns.push(Column { id, ty: part.ty.clone() });
+            }
+            false
+        });
+        columns
+    }
+
+    pub fn reads_only(&self, columns: &[Column]) -> bool {
+        !self.has(|op| matches!(op, Op::Column(id) if !columns.iter().any(|c| c.id == *id)))
+    }
+
+    pub fn reads_any(&self, columns: &[Column]) -> bool {
+        self.has(|op| matches!(op, Op::Column(id) if columns.iter().any(|c| c.id == *id)))
+    }
+
+    /// Replaces the outermost parts for which `replacement` gives something.
+    pub fn replace(&mut self, replacement: &mut impl FnMut(&Scalar) -> Option<Scalar>) {
+        match replacement(self) {
+            Some(new) => *self = new,
+            None => self.args.iter_mut().for_each(|arg| arg.replace(replacement)),
+        }
+    }
+
+    /// Changes every part, innermost first.
+    pub fn rewrite(&mut self, change: &mut impl FnMut(&mut Scalar) -> Result<()>) -> Result<()> {
+        self.args.iter_mut().try_for_each(|arg| arg.rewrite(change))?;
+        change(self)
+    }
+
+    pub fn substitute(&mut self, substitution: &Substitution) {
+        self.replace(&mut |part| match &part.op {
+            Op::Column(id) => substitution.get(id).cloned(),
+            _ => None,
+        })
+    }
+
+    /// The conditions that must all be true for it to be.
+    pub fn conjuncts(self) -> Vec<Scalar> {
+        match self.op {
+            Op::And => self.args.into_iter().flat_map(Scalar::conjuncts).collect(),
+            Op::Constant(Value::Bool(true)) => vec![],
+            _ => vec![self],
+        }
+    }
+
+    /// The collation that these operands have together, and whether it is explicit.
+    /// `None` is C.UTF-8.
+    pub fn collation(operands: &[Scalar]) -> Option<(&str, bool)> {
+        let each = operands.iter().filter_map(|operand| match &operand.op {
+            Op::Collate { name, explicit } => Some((name.as_str(), *explicit)),
+            Op::Subquery(subquery) => Scalar::collation(std::slice::from_ref(&subquery.result)),
+            _ if operand.is_collatable() => Scalar::collation(&operand.args),
+            _ => None,
+        });
+        each.max_by_key(|(name, explicit)| (*explicit, !super::sorts_by_bytes(name)))
+    }
+
+    pub fn is_collatable(&self) -> bool {
+        use PgType::*;
+        let ty = self.ty.element().unwrap_or(&self.ty);
+        matches!(ty, Text | Varchar(_) | Bpchar(_) | Name | Unknown | Record(_))
+    }
+
+    pub fn collate(self, name: &str, explicit: bool) -> Scalar {
+        let ty = self.ty.clone();
+        Scalar::new(Op::Collate { name: name.to_owned(), explicit }, vec![self], ty)
+    }
+
+    /// Gives it the collation of the expression that it stands for.
+    pub fn collated_as(self, original: &[Scalar]) -> Scalar {
+        match Scalar::collation(original) {
+            Some((name, _)) => self.collate(name, false),
+            None => self,
+        }
+    }
+}

@@ -1,0 +1,365 @@
+//! Turns subqueries into joins.
+//!
+//! A correlated subquery is run once for all outer rows, as in Neumann and Kemper's "Unnesting
+//! Arbitrary Queries". The *domain* is the distinct values of its parameters. It is joined to the
+//! subquery's tables, carried through every operator as extra keys, and joined back to the outer rows.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use types::{Error, Result, SqlState};
+
+use super::*;
+use crate::functions::aggregate::Aggregator;
+
+/// Copies of the outer plan multiply with each correlated subquery, up to this many operators.
+const PLAN_SIZE_MAX: usize = 20_000;
+/// An outer plan that is larger than this is computed once rather than copied.
+const COPIED_SIZE_MAX: usize = 40;
+
+#[derive(Debug)]
+pub struct Subquery {
+    pub rel: Rel,
+    parameters: Vec<Column>,
+    /// An expression over the one row of `rel`, or the constant true for `EXISTS`.
+    pub result: Scalar,
+    exists: bool,
+}
+
+impl PartialEq for Subquery {
+    fn eq(&self, other: &Subquery) -> bool {
+        std::ptr::eq(self, other)
+    }
+}
+
+impl Subquery {
+    pub fn exists(rel: Rel) -> Scalar {
+        Subquery::enclose(rel, Scalar::bool(true), true)
+    }
+
+    /// An expression over a plan that gives exactly one row.
+    pub fn value(rel: Rel, result: Scalar) -> Scalar {
+        Subquery::enclose(rel, result, false)
+    }
+
+    fn enclose(mut rel: Rel, result: Scalar, exists: bool) -> Scalar {
+        let arguments = rel.outer_columns();
+        let parameters = parameterize(&mut rel, &arguments);
+        let ty = result.ty.clone();
+        let subquery = Arc::new(Subquery { rel, parameters, result, exists });
+        Scalar::new(Op::Subquery(subquery), arguments.iter().map(Column::scalar).collect(), ty)
+    }
+}
+
+fn parameterize(rel: &mut Rel, arguments: &[Column]) -> Vec<Column> {
+    let parameters: Vec<Column> = arguments.iter().map(|a| Column::fresh(a.ty.clone())).collect();
+    rel.substitute_outer(&renaming(arguments, &parameters));
+    parameters
+}
+
+fn renaming(from: &[Column], to: &[Column]) -> Substitution {
+    from.iter().zip(to).map(|(from, to)| (from.id, to.scalar())).collect()
+}
+
+fn same_values(a: &[Column], b: &[Column]) -> Vec<Scalar> {
+    a.iter().zip(b).map(|(a, b)| a.scalar().compare(Comparison::NotDistinct, b.scalar())).collect()
+}
+
+pub fn has_subquery(scalar: &Scalar) -> bool {
+    scalar.has(|op| matches!(op, Op::Subquery(_)))
+}
+
+impl Rel {
+    /// Joins in the subqueries of `scalars`, and leaves their columns there instead.
+    pub fn subqueries<'a>(mut self, scalars: impl IntoIterator<Item = &'a mut Scalar>) -> Result<Rel> {
+        let mut scalars: Vec<&mut Scalar> = scalars.into_iter().collect();
+        // One subquery may be another's argument, as in `(SELECT ...) IN (SELECT ...)`.
+        while scalars.iter().any(|scalar| has_subquery(scalar)) {
+            self = self.innermost_subqueries(&mut scalars)?;
+        }
+        Ok(self)
+    }
+
+    fn innermost_subqueries(self, scalars: &mut [&mut Scalar]) -> Result<Rel> {
+        let mut calls: Vec<Named> = vec![];
+        for scalar in scalars {
+            scalar.replace(&mut |part| {
+                if !matches!(part.op, Op::Subquery(_)) || part.args.iter().any(has_subquery) {
+                    return None;
+                }
+                let known = calls.iter().find(|call| call.value == *part).map(Named::reference);
+                known.or_else(|| Some(Named::intern(&mut calls, part)))
+            });
+        }
+        let correlated = calls.iter().any(|call| !call.value.args.is_empty());
+        let outer = if correlated { self.copyable() } else { self };
+        let (mut joined, mut results) = (outer.clone(), vec![]);
+        for Named { column, value } in calls {
+            let Op::Subquery(subquery) = &value.op else { continue };
+            // The same subquery may be joined in again further up, so its columns are renamed.
+            let result = Named::fresh(subquery.result.clone());
+            let (kind, inner) = if subquery.exists {
+                (JoinKind::Mark(column), subquery.rel.clone())
+            } else {
+                let rel = subquery.rel.clone();
+                let raw: Vec<Named> = rel.columns().iter().map(|c| Named::fresh(c.scalar())).collect();
+                // It is finished after the join, so that it fails only if an outer row uses it.
+                let mut value = result.value;
+                value.substitute(&renaming(&rel.columns(), &Named::columns(&raw)));
+                results.push(Named { column, value });
+                (JoinKind::Inner, rel.project(raw))
+            };
+            let (inner, on) = correlate(&outer, inner, &subquery.parameters, value.args, &kind)?;
+            joined = joined.join(kind, inner, on);
+        }
+        Ok(joined.extend(results))
+    }
+
+    /// Filters by conditions that may hold subqueries.
+    pub fn restrict(self, condition: Scalar) -> Result<Rel> {
+        let (nested, plain): (Vec<_>, _) = condition.conjuncts().into_iter().partition(has_subquery);
+        let mut rel = self.filter(plain);
+        for mut condition in nested.into_iter().map(without_nulls) {
+            let (kind, test) = match &condition.op {
+                Op::Not => (JoinKind::Anti, &condition.args[0]),
+                _ => (JoinKind::Semi, &condition),
+            };
+            rel = match &test.op {
+                Op::Subquery(subquery) if subquery.exists && !test.args.iter().any(has_subquery) => {
+                    let outer = if test.args.is_empty() { rel } else { rel.copyable() };
+                    let (inner, arguments) = (subquery.rel.clone(), test.args.clone());
+                    let (inner, on) = correlate(&outer, inner, &subquery.parameters, arguments, &kind)?;
+                    outer.join(kind, inner, on)
+                }
+                _ => rel.subqueries([&mut condition])?.filter(vec![condition]),
+            };
+        }
+        Ok(rel)
+    }
+
+    /// An inner or left join whose right side may read the left side's columns.
+    pub fn lateral_join(self, kind: JoinKind, mut right: Rel, mut on: Vec<Scalar>) -> Result<Rel> {
+        let own = self.columns();
+        let mut arguments = right.outer_columns();
+        arguments.retain(|outer| own.iter().any(|own| own.id == outer.id));
+        if arguments.is_empty() {
+            return Ok(self.join(kind, right, on));
+        }
+        if kind == JoinKind::Full {
+            return Err(Error::unsupported("a full join that is lateral or has a subquery"));
+        }
+        let parameters = parameterize(&mut right, &arguments);
+        let outer = self.copyable();
+        let arguments = arguments.iter().map(Column::scalar).collect();
+        let (right, same) = correlate(&outer, right, &parameters, arguments, &kind)?;
+        on.splice(0..0, same);
+        Ok(outer.join(kind, right, on))
+    }
+
+    /// A plan that may be copied: its copies agree, and are small.
+    pub fn copyable(self) -> Rel {
+        if self.size() > COPIED_SIZE_MAX && self.outer_columns().is_empty() {
+            return Node::Shared(Id::fresh()).over([self]);
+        }
+        self.repeatable()
+    }
+}
+
+/// Drops the alternatives of a filter that can only be null or false, as `IN` has one.
+fn without_nulls(mut condition: Scalar) -> Scalar {
+    if condition.op == Op::Or {
+        let null = Scalar::null(types::PgType::Bool);
+        condition.args.retain(|alternative| alternative.op != Op::And || !alternative.args.contains(&null));
+        if condition.args.len() == 1 {
+            return condition.args.remove(0);
+        }
+    }
+    condition
+}
+
+/// `inner` without its parameters, and the conditions on which to join it to `outer`.
+fn correlate(
+    outer: &Rel,
+    mut inner: Rel,
+    parameters: &[Column],
+    arguments: Vec<Scalar>,
+    kind: &JoinKind,
+) -> Result<(Rel, Vec<Scalar>)> {
+    let tests_existence = matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_));
+    if tests_existence && let Some((rel, mut on)) = lift_conditions(inner.clone(), parameters) {
+        let values = parameters.iter().map(|p| p.id).zip(arguments).collect();
+        let renamed: Vec<Named> = rel.columns().iter().map(|c| Named::fresh(c.scalar())).collect();
+        let names = renaming(&rel.columns(), &Named::columns(&renamed));
+        for condition in &mut on {
+            condition.substitute(&names);
+            condition.substitute(&values);
+        }
+        return Ok((rel.project(renamed), on));
+    }
+    if parameters.is_empty() {
+        return Ok((inner, vec![]));
+    }
+    if inner.any_scalar(&Scalar::is_volatile) {
+        return Err(Error::unsupported("a volatile function in a correlated subquery"));
+    }
+    if outer.size() * inner.size() > PLAN_SIZE_MAX {
+        return Err(SqlState::STATEMENT_TOO_COMPLEX.error("too many correlated subqueries"));
+    }
+    let keys = arguments.iter().cloned().map(Named::fresh).collect();
+    let mut domain = Domain { rel: outer.clone().aggregate(keys, vec![]), parameters, uses: HashMap::new() };
+    inner.count_shared(&mut domain.uses);
+    let mut carried;
+    (inner, carried) = domain.carry(inner)?;
+    if tests_existence {
+        let renamed: Vec<Named> = carried.iter().map(|c| Named::fresh(c.scalar())).collect();
+        carried = Named::columns(&renamed);
+        inner = inner.project(renamed);
+    }
+    let same = |(argument, column): (Scalar, &Column)| argument.compare(Comparison::NotDistinct, column.scalar());
+    Ok((inner, arguments.into_iter().zip(&carried).map(same).collect()))
+}
+
+/// Splits a plan that reads its parameters only in its last filters, which then need no domain.
+fn lift_conditions(rel: Rel, parameters: &[Column]) -> Option<(Rel, Vec<Scalar>)> {
+    if !reads(&rel, parameters) {
+        return Some((rel, vec![]));
+    }
+    let Rel { node, mut inputs } = rel;
+    let (input, mut lifted) = lift_conditions(inputs.pop().filter(|_| inputs.is_empty())?, parameters)?;
+    match node {
+        Node::Filter(mut conditions) => {
+            lifted.extend(conditions.extract_if(.., |c| c.reads_any(parameters)));
+            Some((input.filter(conditions), lifted))
+        }
+        Node::Project(mut outputs) if !outputs.iter().any(|o| o.value.reads_any(parameters)) => {
+            let own = input.columns();
+            outputs.retain(|output| !own.contains(&output.column));
+            Some((input.extend(outputs), lifted))
+        }
+        _ => None,
+    }
+}
+
+fn reads(rel: &Rel, parameters: &[Column]) -> bool {
+    rel.any_scalar(&|scalar| scalar.reads_any(parameters))
+}
+
+struct Domain<'a> {
+    rel: Rel,
+    parameters: &'a [Column],
+    uses: HashMap<Id, usize>,
+}
+
+impl Domain<'_> {
+    fn copy(&self) -> (Rel, Vec<Column>) {
+        let renamed: Vec<Named> = self.rel.columns().iter().map(|c| Named::fresh(c.scalar())).collect();
+        let columns = Named::columns(&renamed);
+        (self.rel.clone().project(renamed), columns)
+    }
+
+    /// The rows of `rel` for every row of the domain, and the columns that say for which.
+    fn carry(&self, rel: Rel) -> Result<(Rel, Vec<Column>)> {
+        if !reads(&rel, self.parameters) {
+            let (domain, carried) = self.copy();
+            return Ok((rel.join(JoinKind::Inner, domain, vec![]), carried));
+        }
+        let Rel { mut node, mut inputs } = rel;
+        match node {
+            Node::Join { kind, conditions } => return self.carry_join(kind, conditions, inputs),
+            Node::Union(columns) => return self.carry_union(columns, inputs),
+            Node::Recursive { .. } => return Err(Error::unsupported("a correlated recursive query")),
+            Node::Shared(id) if self.uses.get(&id) != Some(&1) => {
+                return Err(Error::unsupported("this nesting of correlated subqueries"));
+            }
+            Node::Limit { skip, fetch } => return self.carry_limit(inputs.remove(0), skip, fetch),
+            _ => {}
+        }
+        let (input, carried) = self.carry(inputs.remove(0))?;
+        let values = renaming(self.parameters, &carried);
+        node.scalars_mut().into_iter().for_each(|scalar| scalar.substitute(&values));
+        match &mut node {
+            Node::Shared(_) | Node::Sort(_) => return Ok((input, carried)),
+            Node::Project(outputs) => outputs.extend(carried.iter().map(Named::kept)),
+            Node::Window(calls) => calls.iter_mut().for_each(|call| partition_by(&mut call.value, &carried)),
+            Node::Aggregate { keys, aggregates } if keys.is_empty() => {
+                return Ok(self.aggregate_each(input, &carried, std::mem::take(aggregates)));
+            }
+            Node::Aggregate { keys, .. } => keys.extend(carried.iter().map(Named::kept)),
+            _ => {}
+        }
+        Ok((node.over([input]), carried))
+    }
+
+    /// An aggregate without keys gives a row even for values of the domain that have no input.
+    fn aggregate_each(&self, input: Rel, carried: &[Column], all: Vec<Named>) -> (Rel, Vec<Column>) {
+        let (domain, columns) = self.copy();
+        let mut outputs: Vec<Named> = columns.iter().map(Named::kept).collect();
+        let mut aggregates = vec![];
+        for Named { column, value } in all {
+            let counts = matches!(value.op, Op::Aggregate(Aggregator::Count | Aggregator::CountDistinct));
+            let result = Named::intern(&mut aggregates, &value);
+            outputs.push(Named { column, value: if counts { result.or_else(Scalar::int8(0)) } else { result } });
+        }
+        let groups = input.aggregate(carried.iter().map(Named::kept).collect(), aggregates);
+        (domain.join(JoinKind::Left, groups, same_values(&columns, carried)).project(outputs), columns)
+    }
+
+    fn carry_join(&self, kind: JoinKind, mut on: Vec<Scalar>, mut inputs: Vec<Rel>) -> Result<(Rel, Vec<Column>)> {
+        if kind == JoinKind::Inner && !reads(&inputs[0], self.parameters) {
+            inputs.swap(0, 1);
+        }
+        let mut right = inputs.remove(1);
+        let (left, mut carried) = self.carry(inputs.remove(0))?;
+        let values = renaming(self.parameters, &carried);
+        on.iter_mut().for_each(|condition| condition.substitute(&values));
+        if kind != JoinKind::Full && !reads(&right, self.parameters) {
+            return Ok((left.join(kind, right, on), carried));
+        }
+        let right_carried;
+        (right, right_carried) = self.carry(right)?;
+        on.splice(0..0, same_values(&carried, &right_carried));
+        let mut joined = left.join(kind.clone(), right, on);
+        if kind == JoinKind::Full {
+            let either = |(a, b): (&Column, &Column)| Named::fresh(a.scalar().or_else(b.scalar()));
+            let merged: Vec<Named> = carried.iter().zip(&right_carried).map(either).collect();
+            carried = Named::columns(&merged);
+            joined = joined.extend(merged);
+        }
+        Ok((joined, carried))
+    }
+
+    fn carry_union(&self, columns: Vec<Column>, inputs: Vec<Rel>) -> Result<(Rel, Vec<Column>)> {
+        let branch = |input: Rel| {
+            let own = input.columns();
+            let (input, carried) = self.carry(input)?;
+            Ok(input.project(own.iter().chain(&carried).map(Named::kept).collect()))
+        };
+        let branches = inputs.into_iter().map(branch).collect::<Result<Vec<_>>>()?;
+        let carried: Vec<Column> = self.parameters.iter().map(|p| Column::fresh(p.ty.clone())).collect();
+        Ok((Node::Union([columns, carried.clone()].concat()).over(branches), carried))
+    }
+
+    fn carry_limit(&self, mut input: Rel, skip: usize, fetch: Option<usize>) -> Result<(Rel, Vec<Column>)> {
+        let mut order = vec![];
+        if let Node::Sort(keys) = input.node {
+            (order, input) = (keys, input.inputs.remove(0));
+        }
+        let (input, carried) = self.carry(input)?;
+        let mut number = Over::row_number(carried.iter().map(Column::scalar).collect(), order);
+        number.substitute(&renaming(self.parameters, &carried));
+        let bound = |rows: usize| Scalar::int8(rows.try_into().unwrap_or(i64::MAX));
+        let last = skip.saturating_add(fetch.unwrap_or(usize::MAX));
+        let within = Scalar::and(vec![
+            number.clone().compare(Comparison::Greater, bound(skip)),
+            number.compare(Comparison::LessOrEqual, bound(last)),
+        ]);
+        Ok((input.qualify(within), carried))
+    }
+}
+
+fn partition_by(window: &mut Scalar, keys: &[Column]) {
+    let Op::Window(call) = &mut window.op else { return };
+    let end = window.args.len() - call.order.len();
+    window.args.splice(end..end, keys.iter().map(Column::scalar));
+    Arc::make_mut(call).partition_keys += keys.len();
+}

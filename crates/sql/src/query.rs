@@ -1,0 +1,98 @@
+//! A query from its parse tree to something that DataFusion can run.
+
+use std::sync::Arc;
+
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
+use datafusion::prelude::SessionConfig;
+use pg_query::protobuf::SelectStmt;
+use types::{Error, PgType, Result, SqlState, Value};
+
+use crate::bind::{Binder, Bound};
+use crate::lower::Lowering;
+use crate::plan::Named;
+use crate::{Catalog, Session, from_datafusion};
+
+#[derive(Clone, Debug)]
+pub struct Query(Arc<SelectStmt>);
+
+/// A column of a result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Field {
+    pub name: String,
+    pub ty: PgType,
+}
+
+#[derive(Clone, Debug)]
+pub struct Description {
+    pub parameters: Vec<PgType>,
+    pub columns: Vec<Field>,
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    /// To clients these are the description's types, but a numeric's Arrow form may differ.
+    pub columns: Vec<Field>,
+    pub logical: LogicalPlan,
+}
+
+impl Query {
+    pub(crate) fn new(tree: SelectStmt) -> Query {
+        Query(Arc::new(tree))
+    }
+
+    pub(crate) fn tree(&self) -> &SelectStmt {
+        &self.0
+    }
+
+    /// `declared` has the oids that the client gave its parameters, with 0 for "infer it".
+    pub fn describe(&self, catalog: &dyn Catalog, session: &Arc<Session>, declared: &[u32]) -> Result<Description> {
+        let types = declared.iter().map(|oid| match oid {
+            0 => Ok(PgType::Unknown),
+            _ => PgType::builtin(*oid, -1).ok_or_else(|| Error::unsupported(format!("a parameter of type {oid}"))),
+        });
+        let mut binder = Binder::new(catalog, session, types.collect::<Result<_>>()?, None);
+        let columns = fields(&binder.subquery(&self.0)?);
+        if let Some(index) = binder.parameter_types.iter().position(|ty| *ty == PgType::Unknown) {
+            let message = format!("could not determine data type of parameter ${}", index + 1);
+            return Err(SqlState::INDETERMINATE_DATATYPE.error(message));
+        }
+        Ok(Description { parameters: binder.parameter_types, columns })
+    }
+
+    pub fn plan(&self, catalog: &dyn Catalog, session: &Arc<Session>, parameters: &[(PgType, Value)]) -> Result<Plan> {
+        let (types, values): (Vec<_>, Vec<_>) = parameters.iter().cloned().unzip();
+        let bound = Binder::new(catalog, session, types, Some(&values)).subquery(&self.0)?;
+        let columns = fields(&bound);
+        let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
+        let rel = bound.rel.sort(bound.order).project(outputs).optimize(session)?;
+        let logical = Lowering::new(session.clone()).rel(&rel).map_err(from_datafusion)?;
+        Ok(Plan { columns, logical })
+    }
+}
+
+fn fields(bound: &Bound) -> Vec<Field> {
+    bound.fields.iter().map(|field| Field { name: field.name.clone(), ty: field.value.ty.clone() }).collect()
+}
+
+impl Plan {
+    /// `state` must have a configuration from [`configure`].
+    pub async fn physical(&self, state: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
+        physical(&self.logical, state).await.map_err(from_datafusion)
+    }
+}
+
+pub(crate) async fn physical(logical: &LogicalPlan, state: &SessionState) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+    DefaultPhysicalPlanner::default().create_physical_plan(logical, state).await
+}
+
+/// The settings that our plans rely on.
+pub fn configure(mut config: SessionConfig) -> SessionConfig {
+    let options = config.options_mut();
+    // Scans bring their own partitions. A series or an array must keep its order, as in PostgreSQL.
+    options.optimizer.enable_round_robin_repartition = false;
+    options.execution.skip_physical_aggregate_schema_check = true;
+    config
+}

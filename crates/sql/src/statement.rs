@@ -1,0 +1,226 @@
+//! Splits text into statements, and tells queries from those that only concern the session.
+
+use pg_query::NodeEnum as Ast;
+use pg_query::protobuf::{self as pb, Node as AstNode};
+use types::{Error, Result, SqlState};
+
+use crate::bind::{ast, child, incomplete, node_name, read_only, select_statement, type_name};
+use crate::{CopyFormat, Query};
+
+#[derive(Clone, Debug)]
+pub enum Statement {
+    Query(Query),
+    /// No value means the default. The items of a list are joined with commas.
+    Set { name: String, value: Option<String>, local: bool },
+    ResetAll,
+    Show(String),
+    Begin,
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    Declare { name: String, query: Query, binary: bool, hold: bool },
+    /// No count means all. `discard` is `MOVE`.
+    Fetch { name: String, count: Option<u64>, discard: bool },
+    /// No name means all, here and in `Deallocate`.
+    Close(Option<String>),
+    Prepare { name: String, types: Vec<u32>, query: Query },
+    /// The arguments are a query of one row.
+    Execute { name: String, arguments: Query },
+    Deallocate(Option<String>),
+    DiscardAll,
+    Explain { query: Query, analyze: bool },
+    /// `COPY ... TO STDOUT`.
+    Copy { query: Query, format: CopyFormat },
+}
+
+/// The bits of `DeclareCursorStmt::options`.
+const CURSOR_BINARY: i32 = 0x1;
+const CURSOR_HOLD: i32 = 0x20;
+
+pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    check_depth(text)?;
+    let parsed = pg_query::parse(text, pg_query::ParserOptions::DEFAULT).map_err(syntax_error)?;
+    parsed.protobuf.stmts.iter().map(|raw| statement(child(&raw.stmt)?)).collect()
+}
+
+fn syntax_error(error: pg_query::Error) -> Error {
+    match error {
+        pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => SqlState::SYNTAX_ERROR.error(message),
+        other => SqlState::SYNTAX_ERROR.error(other.to_string()),
+    }
+}
+
+/// The parser hands over its tree recursively, so one that is too deep must never be made.
+/// A tree is no deeper than the operators and keywords between commas, summed over open brackets.
+fn check_depth(text: &str) -> Result<()> {
+    use pb::Token::*;
+    const DEPTH_MAX: usize = 1500;
+    if text.len() <= DEPTH_MAX {
+        return Ok(());
+    }
+    // For each open bracket: the depth at its start, and after its last set operation or join.
+    let (mut depth, mut floor, mut open) = (0, 0, vec![]);
+    for token in pg_query::scan(text).map_err(syntax_error)?.tokens {
+        match token.token() {
+            Ascii40 | Ascii91 | Case => {
+                depth += 1;
+                open.push((depth, floor));
+                floor = depth;
+            }
+            Ascii41 | Ascii93 | EndP => (depth, floor) = open.pop().unwrap_or_default(),
+            Ascii59 => (depth, floor) = (0, 0),
+            Ascii44 | And | Or | When => depth = floor,
+            Union | Intersect | Except | Join => (depth, floor) = (floor + 1, floor + 1),
+            Ident | Iconst | Fconst | Sconst | Param | Ascii46 => {}
+            _ => depth += 1,
+        }
+        if depth > DEPTH_MAX {
+            return Err(SqlState::STATEMENT_TOO_COMPLEX.error("the statement is nested too deeply"));
+        }
+    }
+    Ok(())
+}
+
+fn query(node: &Option<Box<AstNode>>) -> Result<Query> {
+    Ok(Query::new(select_statement(child(node)?)?.clone()))
+}
+
+fn statement(node: &AstNode) -> Result<Statement> {
+    let named = |name: &String| Some(name.clone()).filter(|name| !name.is_empty());
+    Ok(match ast(node)? {
+        Ast::SelectStmt(select) => Statement::Query(Query::new((**select).clone())),
+        Ast::VariableSetStmt(set) => set_statement(set)?,
+        Ast::VariableShowStmt(show) => Statement::Show(show.name.clone()),
+        Ast::TransactionStmt(transaction) => transaction_statement(transaction)?,
+        Ast::DeclareCursorStmt(cursor) => Statement::Declare {
+            name: cursor.portalname.clone(),
+            query: query(&cursor.query)?,
+            binary: cursor.options & CURSOR_BINARY != 0,
+            hold: cursor.options & CURSOR_HOLD != 0,
+        },
+        Ast::FetchStmt(fetch) if fetch.direction() == pb::FetchDirection::FetchForward && fetch.how_many > 0 => Statement::Fetch {
+            name: fetch.portalname.clone(),
+            count: (fetch.how_many != i64::MAX).then_some(fetch.how_many.cast_unsigned()),
+            discard: fetch.ismove,
+        },
+        Ast::FetchStmt(_) => return Err(Error::unsupported("moving a cursor other than forward")),
+        Ast::ClosePortalStmt(close) => Statement::Close(named(&close.portalname)),
+        Ast::PrepareStmt(prepare) => {
+            let types = prepare.argtypes.iter().map(|node| match ast(node)? {
+                Ast::TypeName(name) => Ok(type_name::builtin_type(name)?.oid()),
+                _ => Err(incomplete()),
+            });
+            Statement::Prepare { name: prepare.name.clone(), types: types.collect::<Result<_>>()?, query: query(&prepare.query)? }
+        }
+        Ast::ExecuteStmt(execute) => Statement::Execute { name: execute.name.clone(), arguments: select(execute.params.clone(), vec![]) },
+        Ast::DeallocateStmt(deallocate) => Statement::Deallocate(named(&deallocate.name)),
+        Ast::DiscardStmt(discard) if discard.target() == pb::DiscardMode::DiscardAll => Statement::DiscardAll,
+        Ast::ExplainStmt(explain) => {
+            let options = options(&explain.options)?;
+            if options.iter().any(|(name, value)| *name == "format" && value != "text") {
+                return Err(Error::unsupported("EXPLAIN in a format other than text"));
+            }
+            let analyze = options.iter().any(|(name, value)| *name == "analyze" && is_on(value));
+            Statement::Explain { query: query(&explain.query)?, analyze }
+        }
+        Ast::CopyStmt(copy) => copy_statement(copy)?,
+        other @ (Ast::DiscardStmt(_) | Ast::ListenStmt(_) | Ast::UnlistenStmt(_) | Ast::DoStmt(_) | Ast::CallStmt(_) | Ast::LockStmt(_)) => {
+            return Err(Error::unsupported(node_name(other).trim_end_matches(" STMT")));
+        }
+        other => return Err(read_only(&node_name(other))),
+    })
+}
+
+fn node(ast: Ast) -> AstNode {
+    AstNode { node: Some(ast) }
+}
+
+fn select(values: Vec<AstNode>, from_clause: Vec<AstNode>) -> Query {
+    let target = |value| node(Ast::ResTarget(Box::new(pb::ResTarget { val: Some(Box::new(value)), ..Default::default() })));
+    Query::new(pb::SelectStmt { target_list: values.into_iter().map(target).collect(), from_clause, ..Default::default() })
+}
+
+fn copy_statement(copy: &pb::CopyStmt) -> Result<Statement> {
+    if copy.is_from {
+        return Err(read_only("COPY FROM"));
+    }
+    if !copy.filename.is_empty() {
+        return Err(Error::unsupported("COPY to anything but STDOUT"));
+    }
+    let query = match &copy.relation {
+        None => query(&copy.query)?,
+        Some(table) => {
+            let star = [node(Ast::AStar(pb::AStar {}))];
+            let names = if copy.attlist.is_empty() { &star[..] } else { &copy.attlist };
+            let column = |name: &AstNode| node(Ast::ColumnRef(pb::ColumnRef { fields: vec![name.clone()], location: 0 }));
+            select(names.iter().map(column).collect(), vec![node(Ast::RangeVar(pb::RangeVar { inh: false, ..table.clone() }))])
+        }
+    };
+    Ok(Statement::Copy { query, format: CopyFormat::new(&options(&copy.options)?)? })
+}
+
+fn set_statement(set: &pb::VariableSetStmt) -> Result<Statement> {
+    use pb::VariableSetKind::*;
+    let value = match set.kind() {
+        VarResetAll => return Ok(Statement::ResetAll),
+        VarSetDefault | VarReset => None,
+        VarSetValue if set.name == "search_path" => {
+            let schemas = set.args.iter().map(|arg| Ok(quote_name(&text_of(arg)?)));
+            Some(schemas.collect::<Result<Vec<_>>>()?.join(", "))
+        }
+        VarSetValue => Some(set.args.iter().map(text_of).collect::<Result<Vec<_>>>()?.join(", ")),
+        // A transaction here is always read-only, at one position, whatever mode is asked for.
+        VarSetMulti if set.name != "TRANSACTION SNAPSHOT" => {
+            return Ok(Statement::Set { name: "transaction_read_only".to_owned(), value: Some("on".to_owned()), local: true });
+        }
+        _ => return Err(Error::unsupported(format!("this form of SET {}", set.name))),
+    };
+    Ok(Statement::Set { name: set.name.clone(), value, local: set.is_local })
+}
+
+fn quote_name(name: &str) -> String {
+    let is_plain = name.starts_with(|c: char| c.is_ascii_lowercase() || c == '_')
+        && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_');
+    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+fn transaction_statement(transaction: &pb::TransactionStmt) -> Result<Statement> {
+    use pb::TransactionStmtKind::*;
+    let name = transaction.savepoint_name.clone();
+    Ok(match transaction.kind() {
+        _ if transaction.chain => return Err(Error::unsupported("AND CHAIN")),
+        TransStmtBegin | TransStmtStart => Statement::Begin,
+        TransStmtCommit => Statement::Commit,
+        TransStmtRollback => Statement::Rollback,
+        TransStmtSavepoint => Statement::Savepoint(name),
+        TransStmtRelease => Statement::Release(name),
+        TransStmtRollbackTo => Statement::RollbackTo(name),
+        _ => return Err(read_only("a two-phase commit")),
+    })
+}
+
+fn text_of(node: &AstNode) -> Result<String> {
+    use pb::a_const::Val;
+    Ok(match ast(node)? {
+        Ast::String(text) | Ast::AConst(pb::AConst { val: Some(Val::Sval(text)), .. }) => text.sval.clone(),
+        Ast::Integer(number) | Ast::AConst(pb::AConst { val: Some(Val::Ival(number)), .. }) => number.ival.to_string(),
+        Ast::Float(number) | Ast::AConst(pb::AConst { val: Some(Val::Fval(number)), .. }) => number.fval.clone(),
+        Ast::Boolean(truth) => truth.boolval.to_string(),
+        Ast::AStar(_) => "*".to_owned(),
+        other => return Err(Error::unsupported(format!("{} as a setting", node_name(other)))),
+    })
+}
+
+fn options(nodes: &[AstNode]) -> Result<Vec<(&str, String)>> {
+    let option = |node| match ast(node)? {
+        Ast::DefElem(option) => Ok((option.defname.as_str(), option.arg.as_deref().map_or(Ok("true".to_owned()), text_of)?)),
+        _ => Err(incomplete()),
+    };
+    nodes.iter().map(option).collect()
+}
+
+pub(crate) fn is_on(value: &str) -> bool {
+    ["true", "on", "1"].iter().any(|on| on.eq_ignore_ascii_case(value))
+}
