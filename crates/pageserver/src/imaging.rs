@@ -254,3 +254,38 @@ pub fn write_images(
     }
     Ok(Arc::new(writer.finish(LayerKind::Images, span)?))
 }
+
+#[cfg(test)]
+mod tests {
+    use pageclient::STRIPE_BLOCKS;
+    use pgformat::relation::{Fork, RelFile};
+
+    use super::*;
+
+    const STRIPE_BYTES: u64 = STRIPE_BLOCKS as u64 * PAGE_BYTES as u64;
+
+    fn full_stripe(number: u32, depth: u64, change_bytes: u64, since: SystemTime) -> Candidate {
+        let relation = RelFile { database: 1, number: 2 }.fork(Fork::Main);
+        Candidate {
+            stripe: Stripe { relation, number },
+            blocks_end: u32::MAX,
+            depth,
+            change_bytes,
+            since,
+        }
+    }
+
+    #[test]
+    fn the_credit_goes_to_the_best_gain_and_old_changes_need_none() {
+        let (old, now) = (SystemTime::UNIX_EPOCH, SystemTime::now());
+        let mut candidates: Vec<_> =
+            (0..1000).map(|it| full_stripe(it, 20, it.into(), now)).collect();
+        candidates.push(full_stripe(1000, 1, 1, old));
+        candidates.push(full_stripe(1001, 1, STRIPE_BYTES, now));
+
+        let mut credit = STRIPE_BYTES * 2 + 5;
+        let chosen = choose(candidates, old, &mut credit);
+        assert_eq!(chosen.iter().map(|it| it.stripe.number).collect::<Vec<_>>(), [999, 998, 1000]);
+        assert_eq!(credit, 5);
+    }
+}

@@ -61,3 +61,6 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         tokio::time::sleep(REBUILD_PAUSE).await;
     }
 }
+
+#[cfg(test)]
+mod model_test;

@@ -147,3 +147,6 @@ impl Layer {
         file.len() as u64 == self.bytes && crc32c::crc32c(file) == self.checksum
     }
 }
+
+#[cfg(test)]
+mod tests;

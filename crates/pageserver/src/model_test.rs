@@ -1,0 +1,323 @@
+//! Two replicas flush, merge, image, publish and expire at random, and every page at every retained
+//! position is compared with a model that simply keeps every state.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use base::{ClusterId, Lsn};
+use pageclient::{Error, PAGE_BYTES, STRIPE_BLOCKS};
+use pgformat::record::{Record, Rmgr};
+use pgformat::redo::Splitter;
+use pgformat::relation::{DEFAULT_TABLESPACE, Fork, PageId, RelFile, RelFork};
+use pgformat::state::RelationEvent;
+use pgformat::wal::RawRecord;
+use proptest::prelude::*;
+
+use crate::disk::{Disk, Owner};
+use crate::layer::{self, Entry, EntryKind, Key, Layer, LayerKind, Span};
+use crate::layer_map::{Catalog, LayerMap};
+use crate::manifest::{Generation, Manifest, Published};
+use crate::memtable::MemTable;
+use crate::read::{ReadError, Reader, View};
+use crate::relations::{RelationChange, Relations};
+use crate::{imaging, retention};
+
+const DATABASES: [u32; 3] = [1, 2, 3];
+const BLOCKS: [u32; 4] = [0, 2, STRIPE_BLOCKS, STRIPE_BLOCKS + 1];
+
+/// A change writes its position into one of a page's slots, so any that is lost or misplaced shows.
+const SLOTS: usize = 16;
+const SLOTS_OFFSET: usize = 64;
+type Slots = [u64; SLOTS];
+
+#[derive(Clone, Debug)]
+enum Step {
+    Write(PageId, usize),
+    Event(RelationEvent),
+    Flush(usize),
+    Merge(usize),
+    /// Images the candidates whose bit is set.
+    Image(usize, u32),
+    /// Publishes, letting all but so many positions expire.
+    Publish(usize, u64),
+    Adopt(usize),
+}
+
+fn forks() -> Vec<RelFork> {
+    let forks = |database| {
+        [Fork::Main, Fork::Visibility].map(|it| RelFile { database, number: 9 }.fork(it))
+    };
+    DATABASES.into_iter().flat_map(forks).collect()
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let (fork, block) = (|| prop::sample::select(forks()), || prop::sample::select(&BLOCKS[..]));
+    let (database, replica) = (|| prop::sample::select(&DATABASES[..]), || 0..2usize);
+    let copy = (database(), database()).prop_filter("onto itself", |(from, to)| from != to);
+    prop_oneof![
+        24 => (fork(), block(), 0..SLOTS).prop_map(|(fork, block, slot)| Step::Write(fork.page(block), slot)),
+        2 => (fork(), block()).prop_map(|(fork, blocks)| Step::Event(RelationEvent::Truncate { fork, blocks })),
+        1 => fork().prop_map(|fork| Step::Event(RelationEvent::Create(fork))),
+        1 => fork().prop_map(|fork| Step::Event(RelationEvent::Drop(fork.file))),
+        1 => copy.prop_map(|(from, to)| Step::Event(RelationEvent::CopyDatabase { from, to })),
+        6 => replica().prop_map(Step::Flush),
+        1 => replica().prop_map(Step::Merge),
+        3 => (replica(), prop_oneof![Just(u32::MAX), any::<u32>()]).prop_map(|(it, bits)| Step::Image(it, bits)),
+        4 => (replica(), 0..20u64).prop_map(|(it, kept)| Step::Publish(it, kept)),
+        1 => replica().prop_map(Step::Adopt),
+    ]
+}
+
+#[derive(Clone, Default)]
+struct Model(BTreeMap<RelFork, BTreeMap<u32, Slots>>);
+
+impl Model {
+    fn apply(&mut self, event: RelationEvent) {
+        match event {
+            RelationEvent::Create(fork) => drop(self.0.entry(fork).or_default()),
+            RelationEvent::Truncate { fork, blocks } => {
+                self.0.get_mut(&fork).into_iter().for_each(|pages| drop(pages.split_off(&blocks)))
+            }
+            RelationEvent::Drop(file) => self.0.retain(|fork, _| fork.file != file),
+            RelationEvent::DropDatabase(oid) => self.0.retain(|fork, _| fork.file.database != oid),
+            RelationEvent::CopyDatabase { from, to } => {
+                self.apply(RelationEvent::DropDatabase(to));
+                for (fork, pages) in
+                    self.0.clone().into_iter().filter(|(it, _)| it.file.database == from)
+                {
+                    self.0.insert(RelFile { database: to, ..fork.file }.fork(fork.fork), pages);
+                }
+            }
+        }
+    }
+
+    fn page(&self, page: PageId) -> Option<Slots> {
+        let slots = self.0.get(&page.relation).and_then(|pages| pages.get(&page.block));
+        let exists = self.0.keys().any(|fork| fork.file == page.relation.file);
+        exists.then(|| slots.copied().unwrap_or_default())
+    }
+}
+
+struct Replica {
+    catalog: Catalog,
+    table: Arc<MemTable>,
+    relations: Relations,
+}
+
+/// The replicas share a disk, which stands in for the bucket too.
+struct World {
+    disk: Disk,
+    replicas: [Replica; 2],
+    manifest: Arc<Manifest>,
+    /// By position.
+    history: Vec<Model>,
+}
+
+impl World {
+    fn new(dir: &std::path::Path) -> World {
+        let disk = Disk::open(dir, Owner { cluster: ClusterId(1), shard: 0, shards: 1 }).unwrap();
+        let genesis =
+            snapshot(&disk, Span { start: Lsn(0), end: Lsn(0), ended_by: SystemTime::now() });
+        let layers = vec![Published { generation: Generation(1), layer: genesis }];
+        let manifest = Arc::new(Manifest { layers, ..Manifest::default() });
+        let replicas = [(); 2].map(|()| Replica {
+            catalog: Catalog { manifest: manifest.clone(), own: Vec::new() },
+            table: Arc::new(MemTable::new(Lsn(0))),
+            relations: Relations::default(),
+        });
+        World { disk, replicas, manifest, history: vec![Model::default()] }
+    }
+
+    fn applied(&self) -> Lsn {
+        Lsn(self.history.len() as u64 - 1)
+    }
+
+    fn view(&self, replica: usize) -> View {
+        let Replica { catalog, table, relations } = &self.replicas[replica];
+        let (layers, lifetimes) =
+            (Arc::new(LayerMap::new(catalog.clone())), relations.lifetimes.clone());
+        View { applied: self.applied(), tables: [table.clone()].into(), layers, lifetimes }
+    }
+
+    fn take(&mut self, step: Step) {
+        match step {
+            Step::Write(page, slot) => {
+                let extend = RelationChange::Extend { fork: page.relation, blocks: page.block + 1 };
+                self.record(extend, Some((page, slot)))
+            }
+            Step::Event(event) => self.record(RelationChange::Event(event), None),
+            Step::Flush(replica) => self.flush(replica),
+            Step::Merge(replica) => self.merge(replica),
+            Step::Image(replica, bits) => self.image(replica, bits),
+            Step::Publish(replica, kept) => self.publish(replica, kept),
+            Step::Adopt(replica) => self.replicas[replica].catalog.adopt(self.manifest.clone()),
+        }
+    }
+
+    fn record(&mut self, change: RelationChange, write: Option<(PageId, usize)>) {
+        let lsn = self.applied() + 1;
+        let mut model = self.history.last().unwrap().clone();
+        for replica in &mut self.replicas {
+            replica.relations.apply(&change, lsn);
+            if let Some((page, slot)) = write {
+                let bytes = &change_bytes(page, slot, lsn);
+                replica.table.write().add(Entry {
+                    key: Key { page, lsn },
+                    kind: EntryKind::Modify,
+                    bytes,
+                });
+            }
+            replica.table.write().advance(lsn, &[]);
+        }
+        if let RelationChange::Event(event) = change {
+            model.apply(event);
+        }
+        if let Some((page, slot)) = write {
+            model.0.entry(page.relation).or_default().entry(page.block).or_default()[slot] = lsn.0;
+        }
+        self.history.push(model);
+    }
+
+    fn flush(&mut self, replica: usize) {
+        let oldest = self.view(replica).layers.oldest();
+        let Replica { catalog, table, relations } = &mut self.replicas[replica];
+        let span = table.read().span();
+        if span.start < span.end {
+            let mut writer = self.disk.create_layer().unwrap();
+            table.read().write_to(&mut writer).unwrap();
+            catalog.add(admit(&self.disk, writer.finish(LayerKind::Changes, span).unwrap()));
+            *table = Arc::new(table.successor());
+            relations.lifetimes.forget_before(oldest);
+        }
+    }
+
+    fn merge(&mut self, replica: usize) {
+        let inputs: Vec<_> = self.view(replica).layers.own_changes().cloned().collect();
+        let [first, .., last] = &inputs[..] else { return };
+        let readers: Vec<_> =
+            inputs.iter().map(|it| self.disk.reader(it).unwrap().unwrap()).collect();
+        let mut writer = self.disk.create_layer().unwrap();
+        layer::merge::<ReadError>(&readers, &mut writer).unwrap();
+        let merged =
+            writer.finish(LayerKind::Changes, Span { start: first.span.start, ..last.span });
+        self.replicas[replica].catalog.replace(&inputs, admit(&self.disk, merged.unwrap()));
+    }
+
+    fn image(&mut self, replica: usize, bits: u32) {
+        let view = self.view(replica);
+        let mut candidates = imaging::candidates(&view.layers, &view.lifetimes, |_| true);
+        candidates.sort_by_key(|candidate| candidate.stripe);
+        let chosen = (0..).zip(candidates).filter(|(bit, _)| bits >> bit & 1 == 1);
+        let chosen: Vec<_> = chosen.map(|(_, candidate)| candidate).collect();
+        let (reader, tip) = (&mut Reader::new(&view, &self.disk), view.layers.tip().unwrap());
+        let images = imaging::write_images(&self.disk, reader, &chosen, tip).unwrap();
+        self.disk.admit(&images);
+        self.replicas[replica].catalog.add(images);
+    }
+
+    fn publish(&mut self, replica: usize, kept: u64) {
+        if self.replicas[replica].catalog.manifest != self.manifest {
+            self.take(Step::Adopt(replica));
+        }
+        let layers = self.view(replica).layers;
+        let tip = layers.tip().unwrap();
+        if layers.snapshots.last().unwrap().span.end < tip.end {
+            self.replicas[replica].catalog.add(snapshot(&self.disk, tip));
+        }
+        let View { layers, lifetimes, .. } = self.view(replica);
+        let held = Lsn(tip.end.0.saturating_sub(kept));
+        let oldest =
+            retention::oldest_position(&layers, &lifetimes, SystemTime::now(), held, |_| true);
+        let needed = retention::needed_layers(&layers, &lifetimes, oldest);
+        let layers = layers.layers().filter(|layer| needed.contains(&layer.id));
+        let layers =
+            layers.map(|it| Published { generation: Generation(1), layer: it.clone() }).collect();
+        self.manifest = Arc::new(Manifest { position: tip.end, layers, ..Manifest::default() });
+        self.replicas[replica].catalog =
+            Catalog { manifest: self.manifest.clone(), own: Vec::new() };
+    }
+
+    fn check(&self, replica: usize) {
+        let view = self.view(replica);
+        let mut reader = Reader::new(&view, &self.disk);
+        let mut bytes = [0; PAGE_BYTES];
+        for (at, model) in (0..).map(Lsn).zip(&self.history) {
+            for page in forks().into_iter().flat_map(|fork| BLOCKS.map(|block| fork.page(block))) {
+                let found = match reader.page(page, at, &mut bytes) {
+                    Ok(_) => Some(slots_of(&bytes)),
+                    Err(ReadError::Refused(Error::NoSuchRelation { .. })) => None,
+                    Err(ReadError::Refused(Error::OutsideRetention { .. }))
+                        if at < self.manifest.oldest() =>
+                    {
+                        continue;
+                    }
+                    Err(error) => panic!("{page} at {at}: {error}"),
+                };
+                assert_eq!(found, model.page(page), "{page} at {at} on replica {replica}");
+            }
+        }
+    }
+}
+
+fn admit(disk: &Disk, layer: Layer) -> Arc<Layer> {
+    let layer = Arc::new(layer);
+    disk.admit(&layer);
+    layer
+}
+
+/// Only its position matters here.
+fn snapshot(disk: &Disk, span: Span) -> Arc<Layer> {
+    admit(disk, disk.create_layer().unwrap().finish(LayerKind::Snapshot, span).unwrap())
+}
+
+fn slots_of(page: &[u8]) -> Slots {
+    std::array::from_fn(|slot| {
+        u64::from_le_bytes(*page[SLOTS_OFFSET + slot * 8..].first_chunk().unwrap())
+    })
+}
+
+/// The change of a generic record, which overwrites byte ranges: the page's bounds, and a slot.
+fn change_bytes(page: PageId, slot: usize, lsn: Lsn) -> Vec<u8> {
+    let full = PAGE_BYTES as u16;
+    let words = [12, 6, full, full, full, (SLOTS_OFFSET + slot * 8) as u16, 8];
+    let data = [words.map(u16::to_le_bytes).as_flattened(), &lsn.0.to_le_bytes()].concat();
+    let RelFork { file, fork } = page.relation;
+
+    let mut bytes = vec![0; pgformat::wal::RECORD_HEADER_BYTES];
+    bytes[17] = Rmgr::Generic as u8;
+    bytes.extend([0, fork as u8, data.len() as u8, 0]);
+    bytes.extend(
+        [DEFAULT_TABLESPACE, file.database, file.number, page.block]
+            .map(u32::to_le_bytes)
+            .as_flattened(),
+    );
+    bytes.extend(data);
+    let record = Record::parse(&RawRecord { start: lsn, end: lsn, bytes: &bytes }).unwrap();
+    Splitter::default().split(&record).unwrap().next().unwrap().bytes.to_vec()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn every_retained_page_is_the_models(steps in prop::collection::vec(step(), 1..150)) {
+        let dir = tempfile::tempdir().unwrap();
+        let mut world = World::new(dir.path());
+        for step in steps {
+            let publishes = matches!(step, Step::Publish(..));
+            world.take(step);
+            if publishes {
+                (0..2).for_each(|replica| world.check(replica));
+            }
+        }
+
+        // Once all is imaged and has expired, no change is left, and the pages are still right.
+        for step in [Step::Flush(0), Step::Adopt(0), Step::Image(0, u32::MAX), Step::Publish(0, 0)] {
+            world.take(step);
+        }
+        (0..2).for_each(|replica| world.check(replica));
+        prop_assert_eq!(world.manifest.oldest(), world.applied());
+        prop_assert!(world.view(0).layers.changes.is_empty());
+    }
+}
