@@ -40,8 +40,8 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
         /* Its values may rest on a record that another transaction has not written out yet. */
         if (used_sequence)
             GetTopTransactionId();
-        if (TransactionIdIsValid(GetTopTransactionIdIfAny()))
-            ForceSyncCommit();
+        /* Also without an id: NOTIFY takes one after this callback. */
+        ForceSyncCommit();
     }
     used_sequence = false;
 }

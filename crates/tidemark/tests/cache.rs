@@ -1,0 +1,99 @@
+//! The primary's cache keeps to its bound, evicts nothing too early, and believes nothing damaged.
+
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+
+use testkit::{Cluster, wait_until};
+
+const CACHE_BYTES: u64 = 8 << 20;
+const TINY: &[&str] =
+    &["--primary-cache", "8MiB", "--set", "shared_buffers=1MB", "--set", "autovacuum=off"];
+
+/// About 50 MB.
+const FILL: &str =
+    "CREATE TABLE big AS SELECT n, repeat('x', 200) AS padding FROM generate_series(1, 200000) n";
+const SUM: &str = "SELECT sum(n) FROM big";
+const TOTAL: &str = "20000100000";
+
+async fn cache_file(cluster: &Cluster) -> PathBuf {
+    let node_dir = cluster.node_dir(&cluster.leader().await.name);
+    node_dir.read_dir().unwrap().next().unwrap().unwrap().path().join("tidemark.cache")
+}
+
+async fn wait_until_within_bound(cluster: &Cluster) {
+    let file = cache_file(cluster).await;
+    // The file system counts the blocks of its own index too.
+    let is_within =
+        async || file.metadata().unwrap().blocks() * 512 <= CACHE_BYTES + CACHE_BYTES / 8;
+    wait_until("the cache to shrink to its bound", is_within).await;
+}
+
+#[tokio::test]
+async fn pages_of_a_running_transaction_stay_and_then_the_bound_holds_again() {
+    let cluster = Cluster::start_with(TINY).await;
+    let leader = cluster.leader().await.name;
+    let client = cluster.connect().await;
+    // The log has no command ids, so a page that came back from a pageserver would show the cursor
+    // the rows that were inserted after it was opened.
+    let script = format!(
+        "BEGIN; CREATE TABLE t AS SELECT 0 AS n; DECLARE early CURSOR FOR SELECT count(*) FROM t;
+         INSERT INTO t SELECT generate_series(1, 1000); {FILL}"
+    );
+    client.batch_execute(&script).await.unwrap();
+    let is_over_bound = async || {
+        cluster.metric(&leader, "tidemark_primary_cache_pinned_bytes").await > CACHE_BYTES as f64
+    };
+    wait_until("pinned pages to exceed the bound", is_over_bound).await;
+    assert_eq!(client.query_one("FETCH early", &[]).await.unwrap().get::<_, i64>(0), 1);
+    client.batch_execute("COMMIT").await.unwrap();
+
+    wait_until_within_bound(&cluster).await;
+    assert_eq!(cluster.psql(SUM).await, TOTAL);
+    let pages = cluster.metric(&leader, "tidemark_primary_fetched_pages_total").await;
+    let requests = cluster.metric(&leader, "tidemark_primary_fetch_seconds_count").await;
+    assert!(
+        pages > 4000.0 && requests < pages / 4.0,
+        "{pages} pages in {requests} requests is no read-ahead"
+    );
+    wait_until_within_bound(&cluster).await;
+}
+
+#[tokio::test]
+async fn unlogged_tables_and_sequences_are_not_evicted() {
+    let cluster = Cluster::start_with(TINY).await;
+    cluster
+        .psql(
+            "CREATE SEQUENCE s; SELECT nextval('s');
+             CREATE UNLOGGED TABLE scratch AS SELECT generate_series(1, 20000) AS n; CREATE INDEX ON scratch (n)",
+        )
+        .await;
+    cluster.psql(FILL).await;
+    wait_until("the fill to be evicted", async || {
+        cluster.metric(&cluster.leader().await.name, "tidemark_primary_cache_bytes").await
+            <= CACHE_BYTES as f64
+    })
+    .await;
+    assert_eq!(cluster.psql(SUM).await, TOTAL);
+    assert_eq!(
+        cluster.psql("SELECT nextval('s'), count(*) FROM scratch WHERE n < 11").await,
+        "2|10"
+    );
+}
+
+#[tokio::test]
+async fn a_damaged_cache_costs_time_and_not_the_answer() {
+    let cluster =
+        Cluster::start_with(&["--set", "shared_buffers=1MB", "--set", "autovacuum=off"]).await;
+    cluster.psql(&format!("{FILL}; VACUUM FREEZE; CHECKPOINT")).await;
+    let leader = cluster.leader().await.name;
+    assert_eq!(cluster.psql(SUM).await, TOTAL);
+    let is_settled =
+        async || cluster.metric(&leader, "tidemark_primary_cache_pinned_bytes").await == 0.0;
+    wait_until("every page to be evictable", is_settled).await;
+
+    let file = std::fs::OpenOptions::new().write(true).open(cache_file(&cluster).await).unwrap();
+    for offset in (8000..file.metadata().unwrap().len()).step_by(8192) {
+        file.write_all_at(b"damage", offset).unwrap();
+    }
+    assert_eq!(cluster.psql(&format!("{SUM} WHERE padding !~ 'damage'")).await, TOTAL);
+}

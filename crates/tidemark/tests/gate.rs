@@ -1,0 +1,233 @@
+//! With two of three safekeepers frozen, no commit is acknowledged or seen, by any route.
+
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use testkit::{Cluster, connect, patiently, try_connect, wait_until};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{AsyncMessage, Client, NoTls};
+
+/// Promised to clients, so it is a limit and not a guess at the machine's speed.
+const ERROR_WITHIN: Duration = Duration::from_secs(10);
+
+const SCHEMA: &str = "
+    CREATE TABLE t (n int);
+    CREATE SEQUENCE s;
+    CREATE PROCEDURE commit_and_tell() LANGUAGE plpgsql AS
+        $$ BEGIN INSERT INTO t VALUES (1); COMMIT; RAISE NOTICE 'committed'; END $$;
+    CREATE PROCEDURE await_row() LANGUAGE plpgsql AS
+        $$ BEGIN WHILE NOT EXISTS (SELECT FROM t) LOOP PERFORM pg_sleep(0.001); END LOOP; END $$;";
+
+const INSERT: &str = "INSERT INTO t VALUES (1)";
+const ROWS: &str = "SELECT count(*) FROM t";
+
+/// Connections straight to the primary, made before the majority was lost.
+struct Scene {
+    cluster: Cluster,
+    writer: Client,
+    watcher: Client,
+    meddler: Client,
+    writer_pid: i32,
+    postmaster: Pid,
+}
+
+impl Scene {
+    async fn new() -> Scene {
+        let cluster = Cluster::start().await;
+        cluster.psql(SCHEMA).await;
+        let leader = cluster.leader().await;
+        let url = cluster.url_of(&leader.name);
+        let (writer, watcher, meddler) =
+            (connect(&url).await, connect(&url).await, connect(&url).await);
+        let writer_pid = writer.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+        let postmaster = cluster.status_of(&leader.name).await.postmaster_pid.unwrap();
+        Scene {
+            cluster,
+            writer,
+            watcher,
+            meddler,
+            writer_pid,
+            postmaster: Pid::from_raw(postmaster as i32),
+        }
+    }
+
+    async fn lose_majority(&self) {
+        self.cluster.pause("safekeeper-1").await;
+        self.cluster.pause("safekeeper-3").await;
+    }
+
+    /// Loses the majority. Then `write` must fail, and `evidence` must count nothing until it fails
+    /// too, while `meddling` goes on. Afterwards writes must work again.
+    async fn nothing_gets_out(
+        &self,
+        write: &str,
+        evidence: &str,
+        meddling: impl Future<Output = ()>,
+    ) -> Option<SqlState> {
+        self.lose_majority().await;
+        let started = Instant::now();
+        let watching = async {
+            while let Ok(row) = self.watcher.query_one(evidence, &[]).await {
+                assert_eq!(row.get::<_, i64>(0), 0, "another connection has seen {write}");
+            }
+        };
+        let all = async { tokio::join!(self.writer.batch_execute(write), watching, meddling) };
+        let (written, (), ()) = patiently("the clients to get errors", all).await;
+        let error = written.expect_err("a commit was acknowledged without a majority");
+        assert!(started.elapsed() < ERROR_WITHIN, "the error took {:?}", started.elapsed());
+
+        self.cluster.resume("safekeeper-1").await;
+        self.cluster.resume("safekeeper-3").await;
+        let can_write = async || match try_connect(&self.cluster.url()).await {
+            Ok(client) => client.batch_execute("INSERT INTO t VALUES (2)").await.is_ok(),
+            Err(_) => false,
+        };
+        wait_until("writes to resume", can_write).await;
+        error.code().cloned()
+    }
+
+    /// Signals the writer once its commit is visible inside PostgreSQL, and it is at the gate.
+    async fn signal_writer(&self, function: &str) {
+        let signal = format!("CALL await_row(); SELECT {function}({})", self.writer_pid);
+        self.meddler
+            .batch_execute(&signal)
+            .await
+            .expect_err("a reply that follows the commit got out");
+    }
+}
+
+#[tokio::test]
+async fn a_commit_is_held_and_its_client_told_that_the_outcome_is_unknown() {
+    let state = Scene::new().await.nothing_gets_out(INSERT, ROWS, async {}).await;
+    assert_eq!(state, Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN));
+}
+
+#[tokio::test]
+async fn a_cancel_opens_no_hole() {
+    let scene = Scene::new().await;
+    scene.nothing_gets_out(INSERT, ROWS, scene.signal_writer("pg_cancel_backend")).await;
+}
+
+#[tokio::test]
+async fn a_terminate_opens_no_hole() {
+    let scene = Scene::new().await;
+    scene.nothing_gets_out(INSERT, ROWS, scene.signal_writer("pg_terminate_backend")).await;
+}
+
+#[tokio::test]
+async fn asynchronous_commit_opens_no_hole() {
+    let scene = Scene::new().await;
+    scene.writer.batch_execute("SET synchronous_commit = off").await.unwrap();
+    scene.nothing_gets_out(INSERT, ROWS, async {}).await;
+}
+
+#[tokio::test]
+async fn a_procedure_that_commits_opens_no_hole() {
+    let scene = Scene::new().await;
+    scene.writer.batch_execute("SET synchronous_commit = off").await.unwrap();
+    scene.nothing_gets_out("CALL commit_and_tell()", ROWS, async {}).await;
+}
+
+#[tokio::test]
+async fn a_prepared_transaction_is_neither_acknowledged_nor_listed() {
+    let prepare = "BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'held'";
+    Scene::new()
+        .await
+        .nothing_gets_out(prepare, "SELECT count(*) FROM pg_prepared_xacts", async {})
+        .await;
+}
+
+#[tokio::test]
+async fn committing_a_prepared_transaction_opens_no_hole() {
+    let scene = Scene::new().await;
+    scene
+        .writer
+        .batch_execute("BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'held'")
+        .await
+        .unwrap();
+    scene.nothing_gets_out("COMMIT PREPARED 'held'", ROWS, async {}).await;
+}
+
+#[tokio::test]
+async fn a_sequence_value_is_not_given_out_on_another_transactions_unsent_record() {
+    let scene = Scene::new().await;
+    let log_it_and_linger = "SELECT pg_sleep(0.2); SELECT nextval('s'), pg_sleep(60)";
+    let take_the_next =
+        "DO $$ BEGIN WHILE pg_sequence_last_value('s') IS NULL LOOP END LOOP; END $$;
+                         SELECT nextval('s')";
+    let lingering = async { drop(scene.meddler.batch_execute(log_it_and_linger).await) };
+    scene.nothing_gets_out(take_the_next, ROWS, lingering).await;
+}
+
+#[tokio::test]
+async fn a_notification_is_not_delivered() {
+    let scene = Scene::new().await;
+    let url = scene.cluster.url_of(&scene.cluster.leader().await.name);
+    let (listener, mut connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+    let heard = tokio::spawn(async move {
+        let mut messages = stream::poll_fn(|context| connection.poll_message(context));
+        while let Some(Ok(message)) = messages.next().await {
+            assert!(!matches!(message, AsyncMessage::Notification(_)), "a notification got out");
+        }
+    });
+    listener.batch_execute("LISTEN news").await.unwrap();
+    scene.nothing_gets_out("NOTIFY news", ROWS, async { heard.await.unwrap() }).await;
+}
+
+#[tokio::test]
+async fn killing_the_postmaster_opens_no_hole() {
+    let scene = Scene::new().await;
+    let leader = scene.cluster.leader().await.name;
+    let killing = async {
+        let is_held = async || {
+            scene.cluster.metric(&leader, "tidemark_primary_uncommitted_bytes").await > 0.0
+        };
+        wait_until("the commit to reach the gate", is_held).await;
+        kill(scene.postmaster, Signal::SIGKILL).unwrap();
+    };
+    scene.nothing_gets_out(INSERT, ROWS, killing).await;
+}
+
+#[tokio::test]
+async fn dblink_is_gated_too() {
+    let scene = Scene::new().await;
+    let outside = scene.cluster.prepare_another();
+    outside.up(&[]).await;
+    outside.psql("CREATE TABLE leaked (n int)").await;
+    let link = format!("CREATE EXTENSION dblink; SELECT dblink_connect('{}')", outside.url());
+    scene.meddler.batch_execute(&link).await.unwrap();
+    let leaking = async {
+        let leak = "CALL await_row(); SELECT dblink_exec('INSERT INTO leaked VALUES (1)')";
+        scene.meddler.batch_execute(leak).await.unwrap_err();
+    };
+    scene.nothing_gets_out(INSERT, ROWS, leaking).await;
+    assert_eq!(outside.psql("SELECT count(*) FROM leaked").await, "0");
+}
+
+#[tokio::test]
+async fn a_held_commit_is_acknowledged_when_the_majority_is_back_in_time() {
+    let scene = Scene::new().await;
+    let leader = scene.cluster.leader().await.name;
+    scene.lose_majority().await;
+    let healing = async {
+        let is_held = async || {
+            scene.cluster.metric(&leader, "tidemark_primary_uncommitted_bytes").await > 0.0
+        };
+        wait_until("the commit to reach the gate", is_held).await;
+        scene.cluster.resume("safekeeper-1").await;
+    };
+    let (written, ()) = tokio::join!(scene.writer.batch_execute(INSERT), healing);
+    written.unwrap();
+}
+
+#[tokio::test]
+async fn a_frozen_supervisor_gives_errors_and_no_hang() {
+    let scene = Scene::new().await;
+    let supervisor = Pid::from_raw(scene.cluster.leader().await.pids[0] as i32);
+    kill(supervisor, Signal::SIGSTOP).unwrap();
+    let started = Instant::now();
+    patiently("an error", scene.writer.batch_execute(INSERT)).await.unwrap_err();
+    assert!(started.elapsed() < ERROR_WITHIN, "the error took {:?}", started.elapsed());
+}

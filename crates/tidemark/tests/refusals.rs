@@ -1,0 +1,104 @@
+//! What safety rests on cannot be changed, and what could not survive a failover is not accepted.
+
+use testkit::{Cluster, try_connect};
+use tokio_postgres::error::SqlState;
+
+#[tokio::test]
+async fn pinned_settings_cannot_be_changed_by_any_route() {
+    let cluster = Cluster::start().await;
+    let client = cluster.connect().await;
+    let attempts = [
+        ("wal_consistency_checking", "heap"),
+        ("wal_compression", "zstd"),
+        ("wal_level", "minimal"),
+        ("allow_in_place_tablespaces", "on"),
+        ("restart_after_crash", "on"),
+        ("shared_preload_libraries", "auto_explain"),
+    ];
+    for (name, value) in attempts {
+        let show = format!("SHOW {name}");
+        let before = cluster.psql(&show).await;
+        for route in [
+            format!("SET {name} = '{value}'"),
+            format!("SELECT set_config('{name}', '{value}', false)"),
+            format!("UPDATE pg_settings SET setting = '{value}' WHERE name = '{name}'"),
+            format!("ALTER ROLE CURRENT_USER SET {name} = '{value}'"),
+            format!("ALTER DATABASE postgres SET {name} = '{value}'"),
+            format!("ALTER SYSTEM SET {name} = '{value}'"),
+            format!("CREATE FUNCTION f() RETURNS int SET {name} = '{value}' RETURN 1"),
+        ] {
+            let error = client.batch_execute(&route).await.expect_err(&route);
+            assert_eq!(error.code(), Some(&SqlState::CANT_CHANGE_RUNTIME_PARAM), "{route}");
+        }
+        let with_option = format!("{}?options=-c%20{name}%3D{value}", cluster.url());
+        let error = try_connect(&with_option).await.expect_err("a connection option");
+        assert_eq!(error.code(), Some(&SqlState::CANT_CHANGE_RUNTIME_PARAM), "{name}");
+
+        let behind_the_commands = format!(
+            "DELETE FROM pg_db_role_setting; INSERT INTO pg_db_role_setting VALUES (0, 0, '{{{name}={value}}}')"
+        );
+        client.batch_execute(&behind_the_commands).await.unwrap();
+        assert_eq!(cluster.psql(&show).await, before);
+    }
+}
+
+#[tokio::test]
+async fn what_cannot_be_made_safe_is_refused() {
+    let cluster = Cluster::start().await;
+    cluster
+        .psql(
+            "CREATE TABLE t (n int); CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+             CREATE FOREIGN TABLE runs (n int) SERVER files OPTIONS (program 'echo 1')",
+        )
+        .await;
+    let client = cluster.connect().await;
+    for statement in [
+        "CREATE TABLESPACE elsewhere LOCATION '/tmp'",
+        "COPY t TO PROGRAM 'cat'",
+        "COPY t FROM PROGRAM 'echo 1'",
+        "COPY t TO '/tmp/leak'",
+        "DO $$ BEGIN COPY t TO '/tmp/leak'; END $$",
+        "SELECT * FROM runs",
+        "SELECT lo_export(1, '/tmp/leak')",
+        "SELECT pg_create_physical_replication_slot('s')",
+        "SELECT pg_create_logical_replication_slot('s', 'test_decoding')",
+        "SELECT pg_replication_origin_create('o')",
+        "SELECT pg_backup_start('b')",
+        "CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (connect = false)",
+        "CREATE EXTENSION adminpack",
+    ] {
+        let error = client.batch_execute(statement).await.expect_err(statement);
+        assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED), "{statement}: {error:?}");
+    }
+    let mut receiver = testkit::postgres_program("pg_basebackup");
+    receiver.args(["--pgdata=-", "--format=tar", "--wal-method=none", "--dbname", &cluster.url()]);
+    testkit::try_run(&mut receiver).await.expect_err("a replication connection");
+}
+
+#[tokio::test]
+async fn a_stored_setting_that_postgresql_cannot_start_with_does_not_keep_the_cluster_down() {
+    let cluster = Cluster::start().await;
+    cluster.psql("ALTER SYSTEM SET max_worker_processes = 0").await;
+    let leader = cluster.failover().await;
+    assert!(cluster.status_of(&leader.name).await.problem.unwrap().contains("ALTER SYSTEM"));
+    cluster.psql("ALTER SYSTEM RESET max_worker_processes").await;
+    let leader = cluster.failover().await;
+    assert_eq!(cluster.status_of(&leader.name).await.problem, None);
+}
+
+#[tokio::test]
+async fn the_row_store_at_a_position_is_read_only() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let rows = cluster.rows_at(cluster.position().await).await;
+    let client = rows.connect().await;
+    for statement in [
+        "DELETE FROM t",
+        "BEGIN READ WRITE",
+        "SELECT pg_promote()",
+        "ALTER SYSTEM SET work_mem = 64",
+    ] {
+        client.batch_execute(statement).await.expect_err(statement);
+    }
+    assert_eq!(rows.psql("SELECT n FROM t").await, "1");
+}
