@@ -54,13 +54,15 @@ async fn lasting_outage(cluster: &ClusterConfig) -> anyhow::Error {
 
 pub async fn rows_at(dir: &ClusterDir, position: Lsn) -> Result<()> {
     start_logging("error");
-    let (cluster, scratch) = (dir.load()?, dir.scratch());
-    ensure_dir(&scratch, PASSABLE)?;
+    let cluster = dir.load()?;
     let mut interrupted = pin!(interruption()?);
+    ensure_dir(&dir.scratch(), PASSABLE)?;
+    // A primary deletes its files in the background, which would not outlast this process.
+    let scratch = tempfile::tempdir_in(dir.scratch())?;
     let mut rows = tokio::select! {
         biased;
         () = &mut interrupted => return Ok(()),
-        rows = primary::rows_at(&cluster, &scratch, position) => rows?,
+        rows = primary::rows_at(&cluster, scratch.path(), position) => rows?,
     };
     output(rows.url())?;
     progress(format_args!("Serving the rows at {position} until interrupted."));
