@@ -1,0 +1,73 @@
+//! Redo against two oracles, both stock PostgreSQL.
+//!
+//! 1. With `wal_consistency_checking = all`, a record carries an image of each page as the primary
+//!    had it. After every record, our page must equal that image.
+//! 2. A second server replays the same log. Its files must equal our final pages. This covers
+//!    what images cannot: the visibility map's implied changes, page LSNs, and all that
+//!    PostgreSQL's own masks hide.
+//!
+//! On the way, damaged copies of the records and pages must not make redo panic.
+//!
+//! Run with `--nocapture` to see how often each kind of record was exercised.
+
+mod coverage;
+mod mask;
+mod replay;
+mod stock;
+mod vandal;
+
+use std::thread;
+
+use anyhow::{Context, Result};
+use pgformat::record::Record;
+
+use crate::coverage::Coverage;
+use crate::replay::Replay;
+use crate::stock::Stock;
+use crate::vandal::Vandal;
+
+/// A script in `workloads/`, and the settings that it adds to the server's.
+const WORKLOADS: &[(&str, &str)] = &[
+    ("heap", ""),
+    ("visibility", ""),
+    ("btree", ""),
+    ("hash", ""),
+    ("gin", ""),
+    ("gist", ""),
+    ("spgist", ""),
+    ("brin", "wal_compression = zstd"),
+    ("bloom", "wal_compression = off"),
+    ("backup", "wal_compression = pglz"),
+    ("hints", "wal_log_hints = on \n full_page_writes = on"),
+];
+
+#[test]
+fn redo_equals_stock_postgresql_for_every_kind_of_record() -> Result<()> {
+    let coverage = thread::scope(|scope| {
+        let runs = WORKLOADS.iter().map(|&(name, settings)| {
+            scope.spawn(move || check(name, settings).with_context(|| format!("workload {name}")))
+        });
+        let runs: Vec<_> = runs.collect();
+        runs.into_iter().map(|run| run.join().unwrap()).collect::<Result<Vec<_>>>()
+    })?;
+    let coverage: Coverage = coverage.into_iter().collect();
+    println!("{coverage}");
+    assert_eq!(coverage.unexercised(), [""; 0], "the workloads must log these too");
+    Ok(())
+}
+
+fn check(workload: &str, settings: &str) -> Result<Coverage> {
+    let primary = Stock::create(settings)?;
+    let follower = primary.copy()?;
+    let mut replay = Replay::from_files(follower.relation_files()?)?;
+
+    let log = primary.run(workload)?;
+    let mut vandal = Vandal::default();
+    log.for_each_record(|raw| {
+        vandal.redo_damaged_copies(raw, &replay);
+        replay.redo_and_check(&Record::parse(raw)?)
+    })?;
+
+    follower.recover(&log)?;
+    replay.compare_with_files(follower.relation_files()?)
+}
