@@ -31,7 +31,7 @@ INSERT INTO duplicates SELECT i, repeat(md5((i % 2)::text), 6), i FROM generate_
 CREATE TABLE packed (id int, key text);
 :fewer_images;
 INSERT INTO packed SELECT i, repeat(md5((i % 6)::text), 3 + i % 6) FROM generate_series(1, 100000) i;
-DELETE FROM packed WHERE random() < 0.012;
+DELETE FROM packed WHERE id % 4000 < 60;
 VACUUM packed;
 :all_images;
 CREATE INDEX ON packed (key) WITH (fillfactor = 100);
