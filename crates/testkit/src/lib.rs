@@ -19,6 +19,7 @@ mod ports;
 mod sql;
 mod status;
 pub mod stock;
+pub mod workload;
 
 use std::process::Stdio;
 use std::time::Duration;
