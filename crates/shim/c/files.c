@@ -194,6 +194,23 @@ static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offse
     return length;
 }
 
+/*
+ * Every commit queues for this write, so the local file gets only what PostgreSQL reads back: the
+ * record of a prepared transaction, and the first page of its segment.
+ */
+static ssize_t write_log(int fd, const char *pages, size_t length, off_t offset)
+{
+    ssize_t local_length = channel->preparing > 0 ? length : offset == 0 ? XLOG_BLCKSZ : 0;
+
+    if (length % XLOG_BLCKSZ != 0 || offset % XLOG_BLCKSZ != 0)
+        return fail(EINVAL);
+    errno = ENOSPC;
+    if (local_length > 0 && REAL(pwrite)(fd, pages, local_length, offset) != local_length)
+        return -1;
+    ring_write(pages, length, open_files[fd].log_start + offset);
+    return length;
+}
+
 ssize_t pread(int fd, void *bytes, size_t length, off_t offset)
 {
     return file_of_kind(fd, PLACEHOLDER) ? read_pages(fd, bytes, length, offset)
@@ -204,11 +221,8 @@ ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset)
 {
     if (file_of_kind(fd, PLACEHOLDER))
         return write_pages(fd, bytes, length, offset);
-    if (file_of_kind(fd, LOG_SEGMENT)) {
-        if (length % XLOG_BLCKSZ != 0 || offset % XLOG_BLCKSZ != 0)
-            return fail(EINVAL);
-        ring_write(bytes, length, open_files[fd].log_start + offset);
-    }
+    if (file_of_kind(fd, LOG_SEGMENT))
+        return write_log(fd, bytes, length, offset);
     return REAL(pwrite)(fd, bytes, length, offset);
 }
 

@@ -23,6 +23,7 @@ static ProcessUtility_hook_type next_utility_hook;
 static object_access_hook_type next_access_hook;
 
 static bool used_sequence;
+static bool is_preparing;
 
 static void pg_attribute_noreturn() refuse(const char *what, const char *why)
 {
@@ -44,6 +45,12 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
         ForceSyncCommit();
     }
     used_sequence = false;
+
+    /* A prepared transaction's record is written between this event and the next. */
+    if (is_preparing != (event == XACT_EVENT_PRE_PREPARE)) {
+        is_preparing = !is_preparing;
+        channel->preparing += is_preparing ? 1 : -1;
+    }
 }
 
 static void on_object_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
@@ -69,6 +76,11 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
     }
 }
 
+static bool creates_extension(Node *statement, const char *name)
+{
+    return IsA(statement, CreateExtensionStmt) && strcmp(((CreateExtensionStmt *) statement)->extname, name) == 0;
+}
+
 static void refuse_if_unsafe(Node *statement)
 {
     if (IsA(statement, CreateTableSpaceStmt))
@@ -77,8 +89,10 @@ static void refuse_if_unsafe(Node *statement)
         refuse("subscriptions", "Their progress would not survive a failover.");
     if (IsA(statement, CopyStmt) && !((CopyStmt *) statement)->is_from && ((CopyStmt *) statement)->filename)
         refuse("COPY to a file or program on the server", NO_SERVER_FILES);
-    if (IsA(statement, CreateExtensionStmt) && strcmp(((CreateExtensionStmt *) statement)->extname, "adminpack") == 0)
+    if (creates_extension(statement, "adminpack"))
         refuse("adminpack", "The files that it writes would not be there after a failover.");
+    if (creates_extension(statement, "pg_walinspect"))
+        refuse("pg_walinspect", "The primary keeps no log. Run pg_waldump on a safekeeper's directory.");
     if (IsA(statement, AlterSystemStmt))
         PreventCommandDuringRecovery("ALTER SYSTEM");
 }

@@ -60,6 +60,8 @@ channel_words! {
     gate_changes,
     /// 1 for a row store at an old position, which has no log and no gate.
     read_only,
+    /// How many backends are preparing a transaction. The supervisor does not use it.
+    preparing,
     cache_pages_max,
     /// The pages in the cache, and how many of them cannot be evicted.
     cache_pages,
