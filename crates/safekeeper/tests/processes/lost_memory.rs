@@ -1,0 +1,116 @@
+//! Members that come back with an empty disk, or with an old copy of their disk.
+
+use logclient::campaign;
+use node::{NodeConfig, State, Status};
+use testkit::{patiently, wait_until};
+use tokio::time::timeout;
+
+use crate::group::{Group, Written};
+
+/// That nothing happens can only be shown by waiting. An election takes a little over one lease.
+async fn assert_nobody_is_elected(group: &Group) {
+    let elected = timeout(group.config.cluster.lease * 4, campaign(&group.config)).await;
+    assert!(elected.is_err(), "a leader was elected");
+}
+
+#[tokio::test]
+async fn each_member_in_turn_is_wiped_and_rejoins_by_itself() {
+    let mut group = Group::start(3).await;
+    let mut writer = group.lead().await;
+    for member in [0, 1, 2, 0] {
+        group.wipe(member);
+        writer.commit(100, 100_000).await;
+        group.run(member);
+        writer.commit(100, 100).await;
+        group.assert_all_have(&writer.written()).await;
+    }
+}
+
+/// Members 0 and 2 commit without member 1, and then everything stops.
+async fn commit_without_member_1(group: &mut Group) -> Written {
+    let mut writer = group.lead().await;
+    group.wait_until_all_are_level().await;
+    group.back_up(0);
+    group.kill(1);
+    writer.commit(100, 1000).await;
+    group.kill(0);
+    group.kill(2);
+    writer.written()
+}
+
+async fn assert_member_2_is_waited_for(group: &mut Group, written: &Written) {
+    group.run(0);
+    group.run(1);
+    assert_nobody_is_elected(group).await;
+    group.run(2);
+    let _leader = group.lead().await;
+    group.assert_all_have(written).await;
+}
+
+#[tokio::test]
+async fn a_wiped_member_does_not_make_a_majority_with_one_that_lags() {
+    let mut group = Group::start(3).await;
+    let written = commit_without_member_1(&mut group).await;
+    group.wipe(0);
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
+#[tokio::test]
+async fn a_pageserver_witnesses_what_a_rolled_back_member_has_lost() {
+    let mut group = Group::start(3).await;
+    let written = commit_without_member_1(&mut group).await;
+    group.roll_back(0);
+    let pageserver = NodeConfig { name: group.member(3).name.clone(), ..group.config.clone() };
+    let status = Status { consumed: Some(written.end()), ..Status::default() };
+    node::admin::serve(&pageserver, move || status.clone()).await.unwrap();
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
+#[tokio::test]
+async fn a_peer_witnesses_a_rollback_even_after_its_own_restart() {
+    let mut group = Group::start(3).await;
+    group.back_up(0);
+    group.kill(2);
+    let mut writer = group.lead().await;
+    writer.commit(100, 1000).await;
+    let written = writer.written();
+    drop(writer);
+    // The peers poll each other many times in the lease that this election waits for.
+    drop(group.lead().await);
+    group.kill(1);
+    group.roll_back(0);
+
+    group.run(1);
+    group.run(0);
+    group.wait_for_log(0, "this disk has been rolled back").await;
+    assert_nobody_is_elected(&group).await;
+    assert_eq!(group.status(0).await.state, State::CatchingUp);
+    group.run(2);
+    let _leader = group.lead().await;
+    group.assert_all_have(&written).await;
+}
+
+#[tokio::test]
+async fn the_leader_witnesses_a_rollback() {
+    let mut group = Group::start(3).await;
+    let mut writer = group.lead().await;
+    group.back_up(0);
+    group.kill(1);
+    writer.commit(100, 1000).await;
+    let before = writer.end();
+    group.kill(2);
+    group.roll_back(0);
+    group.run(0);
+    group.wait_for_log(0, "this disk has been rolled back").await;
+
+    group.run(2);
+    writer.append(1, 100);
+    let has_it = async || group.status(2).await.flushed == Some(writer.end());
+    wait_until("the intact member has the record", has_it).await;
+    writer.wait_until_lease_lapses().await;
+    assert_eq!(writer.committed(), before);
+
+    group.run(1);
+    patiently("writes resume", writer.commit(1, 100)).await;
+    group.assert_all_have(&writer.written()).await;
+}
