@@ -19,6 +19,8 @@ struct Ballot {
 
 /// It polls for ever, and opens a ballot whenever a majority would vote. So a ballot that is split
 /// or lost needs no timeout: its voters become willing again.
+///
+/// It must never be given a reply that was meant for another candidate.
 pub struct Candidate {
     group: Group,
     limits: Limits,

@@ -92,6 +92,10 @@ impl Leader {
         self.history.leader_term()
     }
 
+    pub fn history(&self) -> &TermHistory {
+        &self.history
+    }
+
     /// The end of the log that was adopted. It is committed only by appending to it.
     pub fn inherited(&self) -> LogEnd {
         self.inherited

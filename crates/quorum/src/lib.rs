@@ -14,6 +14,8 @@ mod marks;
 mod message;
 mod rejoin;
 mod rules;
+#[cfg(test)]
+mod simulation;
 
 pub use acceptor::{Acceptor, Effect, Recovered, Saved};
 pub use candidate::Candidate;

@@ -1,0 +1,39 @@
+//! Runs the real acceptor, candidate and leader on a simulated network, disks and clocks.
+//!
+//! `world` moves the messages, `safekeeper` and `primary` stand in for the processes, and `checker`
+//! watches. `random` draws faults from a seed, `scenarios` scripts them, and `mutations` shows that
+//! the two together notice when a rule is missing.
+
+mod checker;
+mod mutations;
+mod primary;
+mod random;
+mod safekeeper;
+mod scenarios;
+mod world;
+
+use std::time::Duration;
+
+use base::{LogEnd, Lsn};
+
+use crate::Limits;
+
+const LEASE: Duration = Duration::from_secs(1);
+
+/// A record is a number that no other record has.
+type Record = [u8; 8];
+const RECORD_BYTES: usize = size_of::<Record>();
+const FIRST_RECORD: Record = *b"genesis!";
+
+/// So small that appends end inside records, and that a member soon needs a peer to catch up.
+const LIMITS: Limits = Limits { append_bytes_max: 12, in_flight_bytes_max: 60, kept_bytes_max: 40 };
+
+/// The end of the last whole record in so many bytes.
+fn whole_records(bytes: usize) -> LogEnd {
+    let end = (bytes - bytes % RECORD_BYTES) as u64;
+    LogEnd { end: Lsn(end), last_record: Lsn(end.saturating_sub(RECORD_BYTES as u64)) }
+}
+
+fn offset(position: Lsn) -> usize {
+    position.0 as usize
+}

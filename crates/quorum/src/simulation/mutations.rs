@@ -1,0 +1,70 @@
+//! Removes each rule in turn, and expects the scenario that is about it to break a promise.
+
+use std::panic::catch_unwind;
+
+use super::{random, scenarios};
+use crate::rules::{REMOVED, Rule};
+
+const LOST: &str = "lacks committed log";
+const TWO_LEADERS: &str = "has two leaders";
+const TWO_LEASES: &str = "began in the lease of";
+const DIVERGED: &str = "has another log";
+const NOT_DURABLE: &str = "not on a majority's disks";
+
+fn assert_fails_without(rule: Rule, test: fn(), expected: &str) {
+    REMOVED.set(Some(rule));
+    let outcome = catch_unwind(test);
+    REMOVED.set(None);
+    let panic = outcome.expect_err("nothing noticed that the rule was missing");
+    let formatted = panic.downcast_ref::<String>().map(String::as_str);
+    let message = formatted.or(panic.downcast_ref().copied()).unwrap_or_default();
+    assert!(message.contains(expected), "it failed for another reason: {message}");
+}
+
+/// The match is exhaustive, so a new rule does not compile until it has a line here.
+macro_rules! without {
+    ($($rule:ident: $scenario:ident => $failure:expr,)*) => {
+        fn check(rule: Rule) {
+            match rule {
+                $(Rule::$rule => assert_fails_without(rule, scenarios::$scenario, $failure),)*
+            }
+        }
+        $(
+            #[test]
+            #[allow(non_snake_case)]
+            fn $rule() {
+                check(Rule::$rule);
+            }
+        )*
+    };
+}
+
+without! {
+    OneVoteForEachTerm: two_candidates_for_one_term => TWO_LEADERS,
+    VoteIsSavedFirst: voter_restarts_between_two_candidates => TWO_LEADERS,
+    OldTermsAreRefused: stale_primary_writes_between_the_vote_and_the_new_leader => LOST,
+    TermOutranksLength: longer_log_of_an_older_term => LOST,
+    DivergentLogIsCut: stale_primary_returns => DIVERGED,
+    OnlyAgreedLogIsFetched: peer_with_a_divergent_tail => DIVERGED,
+    OnlySyncedLogIsAcknowledged: two_crash_and_one_returns => NOT_DURABLE,
+    OnlyOwnTermCommits: figure_8 => LOST,
+    PollBeforeVote: cut_off_candidate => "the leader was disturbed",
+    NoVoteDuringLease: stale_primary_returns => TWO_LEASES,
+    NoVoteJustAfterStart: member_restarts_during_a_lease => TWO_LEASES,
+    LeaseCountsFromAsking: acknowledgements_arrive_late => TWO_LEASES,
+    LeaseAllowsForDrift: leader_with_a_slow_clock => TWO_LEASES,
+    RejoinerLearnsPromises: wiped_member_has_voted_for_a_leader => LOST,
+    RejoinerCatchesUp: wiped_member_and_a_laggard => LOST,
+    ForgottenVotesAreDiscarded: wiped_member_has_voted_for_a_candidate => LOST,
+    WitnessesAreBelieved: rollback_seen_by_a_peer => LOST,
+    ConsumedLogIsAdopted: rollback_seen_by_a_pageserver => LOST,
+}
+
+#[test]
+fn the_random_search_also_finds_missing_rules_unaided() {
+    let search = || (0..random::SEEDS).for_each(|seed| drop(random::run_seed(seed, false)));
+    assert_fails_without(Rule::OneVoteForEachTerm, search, TWO_LEADERS);
+    assert_fails_without(Rule::TermOutranksLength, search, LOST);
+    assert_fails_without(Rule::OnlyAgreedLogIsFetched, search, DIVERGED);
+    assert_fails_without(Rule::NoVoteJustAfterStart, search, TWO_LEASES);
+}

@@ -1,0 +1,68 @@
+//! A primary's process, around the real candidate and leader.
+
+use bytes::Bytes;
+
+use super::Record;
+use super::checker::Checker;
+use super::world::{Message, Socket};
+use crate::{Candidate, Group, Leader, MemberId, Reply, Time};
+
+pub enum Role {
+    Down,
+    Candidate(Box<Candidate>),
+    Leader(Box<Leader>),
+}
+
+pub struct Primary {
+    /// Each campaign has connections of its own, so replies to an earlier one are lost.
+    pub campaign: u64,
+    pub role: Role,
+}
+
+impl Primary {
+    pub fn leader(&self) -> Option<&Leader> {
+        match &self.role {
+            Role::Leader(leader) => Some(leader),
+            Role::Down | Role::Candidate(_) => None,
+        }
+    }
+
+    /// Gives the leader if this reply wins the election.
+    pub fn receive(&mut self, now: Time, from: MemberId, reply: Reply) -> Option<&Leader> {
+        match &mut self.role {
+            Role::Down => None,
+            Role::Leader(leader) => {
+                leader.reply(now, from, reply);
+                None
+            }
+            Role::Candidate(candidate) => {
+                self.role = Role::Leader(Box::new(candidate.reply(now, from, reply)?));
+                self.leader()
+            }
+        }
+    }
+
+    pub fn append(&mut self, checker: &mut Checker) -> Option<Record> {
+        let Role::Leader(leader) = &mut self.role else { return None };
+        let record = (leader.term().0 << 32 | leader.end().0).to_be_bytes();
+        (!leader.is_deposed()).then(|| {
+            leader.append(Bytes::copy_from_slice(&record));
+            checker.appended(leader.term(), record);
+            record
+        })
+    }
+
+    pub fn requests(&mut self, now: Time, group: Group) -> Vec<(Socket, Message)> {
+        let mut requests = Vec::new();
+        for member in group.members() {
+            while let Some(request) = match &mut self.role {
+                Role::Down => None,
+                Role::Candidate(candidate) => candidate.next_request(now, member),
+                Role::Leader(leader) => leader.next_request(now, member),
+            } {
+                requests.push((member.into(), Message::Request(request)));
+            }
+        }
+        requests
+    }
+}

@@ -1,0 +1,281 @@
+//! A storm of faults drawn from a seed, and then calm, in which the cluster must recover.
+//!
+//! `TIDEMARK_SEED=n cargo test -p tidemark-quorum random` runs one seed and prints its story, and
+//! `TIDEMARK_SEEDS=n` runs the first n in place of the usual number.
+
+use std::panic::catch_unwind;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::safekeeper::Disk;
+use super::world::{Message, Node, Packet, Weather, World};
+use super::{offset, whole_records};
+use crate::{MemberId, Poll, Request};
+
+pub const SEEDS: u64 = 10_000;
+const STORM_STEPS: usize = 400;
+const STEP: Duration = Duration::from_millis(30);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    CrashWhileWriting,
+    CrashAll,
+    Pause,
+    Resign,
+    /// Some members get heartbeats but no log, and each primary loses one member altogether.
+    /// That leaves them with different tails.
+    Starve,
+    Partition,
+    OneWayCut,
+    Heal,
+    ChangeWeather,
+    Wipe,
+    BackUp,
+    RollBack,
+    Trim,
+}
+
+const FAULTS: [Fault; 14] = {
+    use Fault::*;
+    [
+        Crash,
+        CrashWhileWriting,
+        CrashAll,
+        Pause,
+        Resign,
+        Starve,
+        Partition,
+        OneWayCut,
+        Heal,
+        ChangeWeather,
+        Wipe,
+        BackUp,
+        RollBack,
+        Trim,
+    ]
+};
+
+struct Storm {
+    world: World,
+    backups: Vec<Option<Disk>>,
+}
+
+/// Even seeds have three members, and odd ones five.
+pub fn run_seed(seed: u64, trace: bool) -> World {
+    let size = if seed.is_multiple_of(2) { 3 } else { 5 };
+    let mut storm = Storm { world: World::new(size, seed), backups: vec![None; size] };
+    storm.world.trace = trace;
+    for node in storm.world.nodes() {
+        let rate_percent = storm.world.dice.random_range(96..=104);
+        storm.world.set_clock_rate(node, rate_percent);
+    }
+    storm.rage();
+    storm.recover();
+    storm.world
+}
+
+impl Storm {
+    fn rage(&mut self) {
+        // Each seed has faults of its own, because with all of them at once little else happens.
+        let dice = &mut self.world.dice;
+        let mut faults = vec![Fault::Heal, Fault::ChangeWeather, Fault::Resign];
+        faults.extend(FAULTS.iter().filter(|_| dice.random_bool(0.5)));
+        let (fault_rate, revival_rate) =
+            (dice.random_range(0.03..0.4), dice.random_range(0.02..0.3));
+        self.inflict(Fault::ChangeWeather);
+        for _ in 0..STORM_STEPS {
+            for node in self.world.nodes() {
+                if self.world.dice.random_bool(revival_rate) {
+                    self.world.start(node);
+                }
+                while self.world.has_won(node) && self.world.dice.random_bool(0.3) {
+                    self.world.append(node);
+                }
+            }
+            if self.world.dice.random_bool(0.05) {
+                self.world.ask_for_latest_position();
+                let member = self.any_safekeeper();
+                self.world.safekeeper(member).disk.sync_notes();
+            }
+            if self.world.dice.random_bool(fault_rate) {
+                let fault = *faults.choose(&mut self.world.dice).unwrap();
+                self.inflict(fault);
+            }
+            let step = STEP.mul_f64(self.world.dice.random_range(0.0..2.0));
+            self.world.run_for(step);
+        }
+    }
+
+    fn recover(&mut self) {
+        let world = &mut self.world;
+        world.heal();
+        world.weather = Weather::default();
+        for node in world.nodes() {
+            world.start(node);
+        }
+        world.safekeepers.iter_mut().for_each(|safekeeper| safekeeper.writes_left = None);
+        let mut appended = Vec::new();
+        world.run_until("a new record is committed", |world| {
+            world.run_for(STEP);
+            for primary in (0..world.primaries.len()).map(Node::Primary) {
+                appended.extend(world.append(primary));
+            }
+            appended.iter().any(|record| world.checker.is_committed(*record))
+        });
+        world.ask_for_latest_position();
+        world.run_until("all members are level", |world| world.is_level() && world.has_answer());
+    }
+
+    fn any_safekeeper(&mut self) -> Node {
+        MemberId(self.world.dice.random_range(0..self.world.group.size)).into()
+    }
+
+    /// A leader as often as any other node, since that is where the trouble is.
+    fn any_node(&mut self) -> Node {
+        let nodes = self.world.nodes();
+        let leader = nodes.iter().copied().find(|node| self.world.has_won(*node));
+        let other = *nodes.choose(&mut self.world.dice).unwrap();
+        leader.filter(|_| self.world.dice.random_bool(0.4)).unwrap_or(other)
+    }
+
+    fn inflict(&mut self, fault: Fault) {
+        let (node, safekeeper) = (self.any_node(), self.any_safekeeper());
+        let Node::Safekeeper(member) = safekeeper else { unreachable!() };
+        let may_lose_disk = self.majority_remembers_without(member);
+        let world = &mut self.world;
+        if world.trace {
+            println!("{:>9} {fault:?} at {node:?} or {member:?}", world.now.0);
+        }
+        match fault {
+            Fault::Crash => world.crash(node),
+            Fault::CrashWhileWriting => {
+                world.safekeeper(safekeeper).writes_left = Some(world.dice.random_range(0..4));
+            }
+            Fault::CrashAll => world.nodes().into_iter().for_each(|node| world.crash(node)),
+            Fault::Pause => {
+                let duration = Duration::from_millis(world.dice.random_range(0..2500));
+                world.pause(node, duration);
+            }
+            Fault::Resign => {
+                (0..world.primaries.len()).for_each(|index| world.resign(Node::Primary(index)));
+            }
+            Fault::Starve => {
+                world.heal();
+                let mut starved = world.nodes();
+                starved.retain(|_| world.dice.random_bool(0.6));
+                let deaf = (0..world.primaries.len())
+                    .map(|_| world.dice.random_range(0..world.group.size));
+                let deaf: Vec<_> = deaf.map(|member| Node::from(MemberId(member))).collect();
+                world.lose(move |packet| match packet.from {
+                    Node::Primary(index) if packet.to == deaf[index] => true,
+                    _ => packet.carries_log() && starved.contains(&packet.to),
+                });
+            }
+            Fault::Partition => {
+                world.heal();
+                let mut side = world.nodes();
+                side.retain(|_| world.dice.random_bool(0.5));
+                world.lose(move |packet| side.contains(&packet.from) != side.contains(&packet.to));
+            }
+            Fault::OneWayCut => {
+                let ends =
+                    if world.dice.random() { (node, safekeeper) } else { (safekeeper, node) };
+                world.lose(move |packet| (packet.from, packet.to) == ends);
+            }
+            Fault::Heal => world.heal(),
+            Fault::ChangeWeather => {
+                let dice = &mut world.dice;
+                world.weather = Weather {
+                    loss: *[0.0, 0.0, 0.02, 0.3].choose(dice).unwrap(),
+                    duplication: *[0.0, 0.1].choose(dice).unwrap(),
+                    straggling: *[0.0, 0.02, 0.2].choose(dice).unwrap(),
+                    jitter_micros: *[500, 20_000, 200_000].choose(dice).unwrap(),
+                    sync_micros: *[200, 10_000, 100_000].choose(dice).unwrap(),
+                };
+            }
+            Fault::Wipe if may_lose_disk => world.wipe(safekeeper),
+            Fault::BackUp => {
+                self.backups[member.0] = Some(world.safekeeper(safekeeper).disk.clone())
+            }
+            Fault::RollBack if may_lose_disk => self.roll_back_before_a_witness(member),
+            Fault::Trim => {
+                let Some(acceptor) = &world.safekeepers[member.0].acceptor else { return };
+                let archived = acceptor.history().tip(acceptor.commit());
+                world.consumed = world.consumed.max(archived);
+                world.safekeeper(safekeeper).disk.trim(whole_records(offset(archived.end)));
+            }
+            Fault::Wipe | Fault::RollBack => {}
+        }
+    }
+
+    /// Nothing is promised if a majority loses its disks.
+    fn majority_remembers_without(&self, member: MemberId) -> bool {
+        let others = self.world.safekeepers.iter().filter(|other| other.id != member);
+        others.filter(|other| !other.disk.saved.rejoining).count() >= self.world.group.majority()
+    }
+
+    /// Nor is anything promised after a rollback that no reachable node has witnessed.
+    fn roll_back_before_a_witness(&mut self, member: MemberId) {
+        let Some(backup) = &self.backups[member.0] else { return };
+        let testimony = self.world.safekeepers.iter().find_map(|peer| {
+            let marks = peer.acceptor.as_ref()?.marks();
+            let is_witness = peer.id != member && marks.of(member) > backup.mark_at_most();
+            is_witness.then(|| Packet {
+                from: peer.id.into(),
+                to: member.into(),
+                campaign: 0,
+                message: Message::Request(Request::Poll(Poll { token: 0, marks: marks.clone() })),
+            })
+        });
+        if let Some(testimony) = testimony {
+            self.world.swap_disk(member.into(), backup.clone());
+            self.world.deliver(testimony);
+        }
+    }
+}
+
+fn number_from_environment(name: &str) -> Option<u64> {
+    std::env::var(name).ok().map(|text| text.parse().expect("it is a number"))
+}
+
+#[test]
+fn every_seed_keeps_one_history_and_recovers() {
+    if let Some(seed) = number_from_environment("TIDEMARK_SEED") {
+        run_seed(seed, true);
+        return;
+    }
+    let seeds = number_from_environment("TIDEMARK_SEEDS").unwrap_or(SEEDS);
+    let [next, terms, bytes] = [const { AtomicU64::new(0) }; 3];
+    let work = || {
+        while let seed = next.fetch_add(1, Ordering::Relaxed)
+            && seed < seeds
+        {
+            let Ok(world) = catch_unwind(|| run_seed(seed, false)) else {
+                next.store(seeds, Ordering::Relaxed);
+                panic!("run it again with TIDEMARK_SEED={seed}");
+            };
+            terms.fetch_add(world.checker.terms_won() as u64, Ordering::Relaxed);
+            bytes.fetch_add(world.checker.committed.len() as u64, Ordering::Relaxed);
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(work);
+        }
+    });
+    let (terms, records) = (terms.into_inner(), bytes.into_inner() / super::RECORD_BYTES as u64);
+    println!("{seeds} seeds, {terms} terms won, {records} records committed");
+    assert!(terms > 2 * seeds && records > 20 * seeds, "the storms leave nothing to check");
+}
+
+#[test]
+fn a_seed_always_tells_the_same_story() {
+    for seed in 0..20 {
+        let [first, second] = [(); 2].map(|()| run_seed(seed, false));
+        assert_eq!((first.now, first.checker.committed), (second.now, second.checker.committed));
+    }
+}

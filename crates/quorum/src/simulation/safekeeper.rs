@@ -1,0 +1,195 @@
+//! A safekeeper's process and disk, around the real acceptor.
+
+use base::{LogEnd, Lsn};
+use bytes::Bytes;
+
+use super::checker::Checker;
+use super::world::{Message, Node, Socket};
+use super::{FIRST_RECORD, RECORD_BYTES, offset, whole_records};
+use crate::{
+    Acceptor, Effect, Fetch, Fetched, Group, Mark, Marks, MemberId, Offer, Recovered, Reply,
+    Request, Saved, Time,
+};
+
+const FETCH_BYTES_MAX: usize = 8 * RECORD_BYTES;
+const FETCH_PIECE_BYTES: usize = 44;
+
+#[derive(Clone)]
+pub struct Disk {
+    pub saved: Saved,
+    /// Indexed by position. What lies before `start` is trimmed, and zero.
+    pub log: Vec<u8>,
+    pub start: LogEnd,
+    synced: usize,
+    /// The commit position and the marks, as last written and as last synced.
+    noted: (Lsn, Marks),
+    noted_and_synced: (Lsn, Marks),
+}
+
+impl Disk {
+    pub fn formatted(group: Group) -> Disk {
+        Disk::new(Saved::founder(group), FIRST_RECORD.to_vec())
+    }
+
+    pub fn empty(group: Group) -> Disk {
+        Disk::new(Saved::wiped(group), Vec::new())
+    }
+
+    fn new(saved: Saved, log: Vec<u8>) -> Disk {
+        let noted = (Lsn(log.len() as u64), saved.marks.clone());
+        let (start, synced) = (LogEnd::default(), log.len());
+        Disk { saved, log, start, synced, noted_and_synced: noted.clone(), noted }
+    }
+
+    pub fn has_synced(&self, log: &[u8]) -> bool {
+        let start = offset(self.start.end).min(log.len());
+        self.log[..self.synced].get(start..log.len()) == Some(&log[start..])
+    }
+
+    /// No mark that was given while the disk was in this state is higher.
+    pub fn mark_at_most(&self) -> Mark {
+        let Saved { incarnation, promised, .. } = self.saved;
+        Mark { incarnation, promised, flushed: Lsn(self.log.len() as u64) }
+    }
+
+    /// Of what was not synced, only the first `lucky_bytes` of the log survive.
+    pub fn lose_power(&mut self, lucky_bytes: usize) {
+        self.log.truncate(self.synced + lucky_bytes);
+        self.noted = self.noted_and_synced.clone();
+    }
+
+    pub fn sync_notes(&mut self) {
+        self.noted_and_synced = self.noted.clone();
+    }
+
+    pub fn trim(&mut self, start: LogEnd) {
+        if start.end > self.start.end {
+            self.log.resize(self.log.len().max(offset(start.end)), 0);
+            self.log[..offset(start.end)].fill(0);
+            (self.start, self.synced) = (start, self.synced.max(offset(start.end)));
+        }
+    }
+
+    fn truncate(&mut self, end: LogEnd) {
+        self.log.truncate(offset(end.end));
+        self.synced = self.log.len();
+    }
+}
+
+pub struct Safekeeper {
+    pub id: MemberId,
+    pub disk: Disk,
+    pub acceptor: Option<Acceptor>,
+    pub has_lost_a_disk: bool,
+    /// If set, the power fails after so many more writes, in the middle of whatever they are for.
+    pub writes_left: Option<u32>,
+    pub outbox: Vec<(Socket, Message)>,
+}
+
+impl Safekeeper {
+    pub fn new(group: Group, id: MemberId) -> Safekeeper {
+        Safekeeper {
+            id,
+            disk: Disk::formatted(group),
+            acceptor: None,
+            has_lost_a_disk: false,
+            writes_left: None,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn start(&mut self, group: Group, run: u64, now: Time) {
+        let flushed = whole_records(self.disk.log.len());
+        self.disk.truncate(flushed);
+        let (commit, marks) = self.disk.noted.clone();
+        let (saved, commit) = (self.disk.saved.clone(), commit.max(self.disk.start.end));
+        let recovered = Recovered { saved, flushed, commit, marks };
+        self.acceptor = Some(Acceptor::new(group, self.id, run, recovered, now));
+        self.writes_left = None;
+    }
+
+    pub fn receive(&mut self, now: Time, from: Socket, message: Message, checker: &Checker) {
+        let Some(acceptor) = &mut self.acceptor else { return };
+        match (from.0, message) {
+            (_, Message::Request(request)) => acceptor.request(now, from.into(), request),
+            (_, Message::Fetch(fetch)) => self.answer_fetch(from, &fetch),
+            (Node::Safekeeper(peer), Message::Fetched(it)) => acceptor.fetched(now, peer, it),
+            (Node::Safekeeper(peer), Message::Reply(Reply::Report(it))) => {
+                acceptor.polled(peer, it)
+            }
+            (_, other) => unreachable!("{other:?}"),
+        }
+        self.carry_out_effects(checker);
+    }
+
+    pub fn sync(&mut self, now: Time, checker: &Checker) {
+        self.carry_out_effects(checker);
+        let (Some(acceptor), disk) = (&mut self.acceptor, &mut self.disk) else { return };
+        disk.synced = disk.log.len();
+        acceptor.synced(now, whole_records(disk.synced), Lsn(disk.synced as u64));
+        disk.noted = (acceptor.commit(), acceptor.marks().clone());
+        let followed = disk.saved.history.leader_term();
+        checker.holds(followed, &disk.log, disk.start.end, acceptor.commit());
+        self.carry_out_effects(checker);
+    }
+
+    fn carry_out_effects(&mut self, checker: &Checker) {
+        for effect in self.acceptor.as_mut().map(Acceptor::take_effects).unwrap_or_default() {
+            let (to, message) = match effect {
+                Effect::Reply(to, reply) => (to.into(), Message::Reply(reply)),
+                Effect::Poll(peer, poll) => (peer.into(), Message::Request(Request::Poll(poll))),
+                Effect::Fetch(peer, fetch) => (peer.into(), Message::Fetch(fetch)),
+                Effect::Warn(_) => continue,
+                _ if self.writes_left == Some(0) => {
+                    self.acceptor = None;
+                    return self.disk.lose_power(0);
+                }
+                write => {
+                    self.writes_left = self.writes_left.map(|left| left - 1);
+                    self.write(write, checker);
+                    continue;
+                }
+            };
+            self.outbox.push((to, message));
+        }
+    }
+
+    fn write(&mut self, effect: Effect, checker: &Checker) {
+        let disk = &mut self.disk;
+        match effect {
+            Effect::Save(saved) => disk.saved = saved,
+            Effect::Append { start, bytes } => {
+                assert_eq!(offset(start), disk.log.len(), "an append does not continue the log");
+                disk.log.extend_from_slice(&bytes);
+            }
+            Effect::Truncate(end) => {
+                checker.cuts(disk.saved.promised, &disk.log[..disk.synced], end.end);
+                disk.truncate(end);
+            }
+            Effect::Restart { start, .. } => {
+                disk.trim(start);
+                disk.truncate(start);
+            }
+            other => unreachable!("{other:?}"),
+        }
+    }
+
+    fn answer_fetch(&mut self, peer: Socket, fetch: &Fetch) {
+        let (Some(acceptor), disk) = (&self.acceptor, &self.disk) else { return };
+        let until = acceptor.history().fetchable_by(&fetch.history, acceptor.flushed());
+        let (from, term) = (fetch.from.end, fetch.history.leader_term());
+        let mut offer = |offer| self.outbox.push((peer, Message::Fetched(Fetched { term, offer })));
+        if from >= until || disk.start.end > until {
+            return offer(Offer::Nothing);
+        }
+        if from < disk.start.end {
+            return offer(Offer::Trimmed { start: disk.start, preamble: Bytes::new() });
+        }
+        let end = offset(until).min(offset(from) + FETCH_BYTES_MAX);
+        for at in (offset(from)..end).step_by(FETCH_PIECE_BYTES) {
+            let piece = &disk.log[at..end.min(at + FETCH_PIECE_BYTES)];
+            let (bytes, more) = (Bytes::copy_from_slice(piece), at + piece.len() < end);
+            offer(Offer::Log { start: Lsn(at as u64), bytes, more });
+        }
+    }
+}
