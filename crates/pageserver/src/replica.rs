@@ -109,16 +109,14 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
     let serve = async {
         // Every read names the position that it needs, so old layers can answer at once. A replica
         // that has none would only keep its clients from the one that has.
-        if source == Source::Bucket {
-            cache::warm_up(shard, &shard.layers()).await;
-            catch_up(shard).await;
+        match source {
+            Source::Disk => drop(serving.send_replace(Some(replica.clone()))),
+            Source::Bucket => cache::warm_up(shard, &shard.layers()).await,
         }
-        serving.send_replace(Some(replica.clone()));
-        if source == Source::Disk {
-            catch_up(shard).await;
-        }
-        tracing::info!("caught up at {}", shard.applied());
+        catch_up(shard).await;
         shard.health.update(|status| status.state = State::Up);
+        serving.send_replace(Some(replica.clone()));
+        tracing::info!("caught up at {}", shard.applied());
         loop {
             tokio::time::sleep(TICK).await;
             // Layers that were in use at the last eviction may be free by now.

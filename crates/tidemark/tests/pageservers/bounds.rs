@@ -1,0 +1,101 @@
+//! What keeps a pageserver bounded: short redo chains, eviction, and retention.
+
+use pageclient::{Error, PageClient, ReadAt};
+use testkit::{Cluster, patiently, wait_until};
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_hot_page_has_a_short_chain_at_every_position() {
+    let cluster = Cluster::start_with(&["--memory-table", "1MB", "--replicas", "1"]).await;
+    let name = REPLICAS[0];
+    cluster.psql("CREATE TABLE hot AS SELECT 0 AS n").await;
+    let (hot, first) = (main_fork(&cluster, "hot").await, cluster.position().await);
+    let updates =
+        "DO $$ BEGIN FOR i IN 1..30000 LOOP UPDATE hot SET n = i; COMMIT; END LOOP; END $$";
+    cluster.psql(updates).await;
+    let last = cluster.position().await;
+    cluster.checkpoint().await;
+
+    let long_chains = async || {
+        let short = metric(&cluster, name, r#"chain_length_bucket{le="512"}"#).await;
+        metric(&cluster, name, "chain_length_count").await - short
+    };
+    let client = client_of(&cluster, name);
+    for step in 0..=100 {
+        let at = first + last.bytes_since(first) * step / 100;
+        patiently("a page", client.pages(hot, 0, 1, ReadAt::exactly(at))).await.unwrap();
+    }
+    assert_eq!(long_chains().await, 0);
+    cluster.failover().await;
+    assert_eq!(cluster.psql("SELECT n FROM hot").await, "30000");
+}
+
+#[tokio::test]
+async fn a_disk_smaller_than_the_data_evicts_and_fetches() {
+    const DISK_BYTES: u64 = 40_000_000;
+
+    let cluster = start(&["--pageserver-disk", &DISK_BYTES.to_string()]).await;
+    let mut load = Load::start(&cluster).await;
+    let early = cluster.position().await;
+    let expected = Fingerprint::of(&cluster, REPLICAS[0], early).await;
+    write_megabytes(&cluster, 100).await;
+    load.wait_for_progress(&cluster).await;
+    drop(load);
+    cluster.checkpoint().await;
+
+    cluster.failover().await;
+    audit(&cluster).await;
+    assert_eq!(number(&cluster, "SELECT count(*) FROM filler").await, 100_000);
+    for name in REPLICAS {
+        expected.assert_served_by(&cluster, name, early).await;
+        let on_disk =
+            || files(&cluster.node_dir(name).join("layers"), "").into_values().sum::<u64>();
+        wait_until("the disk to be within its bound", async || on_disk() <= DISK_BYTES).await;
+        assert!(metric(&cluster, name, "fetches_total").await > 0);
+    }
+}
+
+#[tokio::test]
+async fn retention_clears_what_no_readable_position_needs() {
+    let cluster = start(&["--retention", "2s"]).await;
+    let pages = PageClient::new(&cluster.config());
+    write_megabytes(&cluster, 50).await;
+    let (filler, expiring) = (main_fork(&cluster, "filler").await, cluster.position().await);
+    cluster.checkpoint().await;
+
+    // The copy must outlive its source's layers. The paused replica still has them in its manifest.
+    let (_, follower) = roles(&cluster).await;
+    cluster.pause(follower).await;
+    let in_database =
+        |name: &str| cluster.url().rsplit_once('/').unwrap().0.to_owned() + "/" + name;
+    cluster.psql("CREATE DATABASE source").await;
+    testkit::psql(&in_database("source"), "CREATE TABLE t AS SELECT generate_series(1, 10000) n")
+        .await;
+    let script = "CREATE DATABASE copy TEMPLATE source STRATEGY FILE_COPY;
+                  DROP DATABASE source; DROP TABLE filler; SELECT pg_switch_wal(); CREATE TABLE last ()";
+    cluster.psql(script).await;
+
+    let bucket = bucket_dir(&cluster).await;
+    let bytes = |dir: &str, prefix| files(&bucket.join(dir), prefix).into_values().sum::<u64>();
+    let is_clear = async || {
+        cluster.tidemark(&["checkpoint", "--compact"]).await;
+        bytes("pages", "changes") + bytes("log", "") < 2 << 20
+            && bytes("pages", "images") < 30 << 20
+    };
+    wait_until("the bucket to be cleared", is_clear).await;
+    let expired = pages.pages(filler, 0, 1, ReadAt::exactly(expiring)).await;
+    assert!(matches!(expired, Err(Error::OutsideRetention { .. })), "{expired:?}");
+    let dropped = pages.pages(filler, 0, 1, ReadAt::at_least(expiring)).await;
+    assert!(matches!(dropped, Err(Error::NoSuchRelation { .. })), "{dropped:?}");
+
+    cluster.resume(follower).await;
+    for name in REPLICAS {
+        cluster.wait_for_state(name, node::State::Up).await;
+        cluster.kill(name).await;
+        cluster.failover().await;
+        audit(&cluster).await;
+        assert_eq!(testkit::psql(&in_database("copy"), "SELECT sum(n) FROM t").await, "50005000");
+        cluster.start_node(name).await;
+    }
+}

@@ -1,0 +1,7 @@
+//! Pageservers in a whole cluster, under load and under faults.
+
+mod bounds;
+mod damage;
+mod replicas;
+mod support;
+mod uploads;

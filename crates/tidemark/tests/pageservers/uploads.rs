@@ -1,0 +1,115 @@
+//! Who uploads, what a checkpoint leaves in the bucket, and a store that is slow, failing or stalled.
+
+use base::Lsn;
+use node::State;
+use pgformat::wal::{LogEnd, Scanner, segment_name};
+use testkit::{Cluster, wait_until};
+
+use crate::support::*;
+
+#[tokio::test]
+async fn the_follower_takes_over_and_the_deposed_uploader_changes_nothing() {
+    let cluster = start(&[]).await;
+    let (old, new) = roles(&cluster).await;
+    let mut load = Load::start(&cluster).await;
+    let bucket = bucket_dir(&cluster).await;
+    slow_down_store(&cluster).await;
+
+    // It is frozen with objects in the bucket that it is about to publish.
+    let runs_before = files(&bucket.join("log"), "").len();
+    write_megabytes(&cluster, 8).await;
+    wait_until("an upload", async || files(&bucket.join("log"), "").len() > runs_before).await;
+    cluster.pause(old).await;
+    wait_until("a takeover", async || metric(&cluster, new, "generation").await > 0).await;
+    let generation = metric(&cluster, new, "generation").await;
+    write_megabytes(&cluster, 8).await;
+    let at = cluster.position().await;
+    cluster.checkpoint().await;
+    let expected = Fingerprint::of(&cluster, new, at).await;
+
+    cluster.resume(old).await;
+    assert_eq!(roles(&cluster).await, (new, old));
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    wait_for_manifest(&cluster, old, at).await;
+    assert_eq!(metric(&cluster, new, "generation").await, generation);
+    expected.assert_served_by(&cluster, old, at).await;
+
+    // What it left behind is deleted, and the bucket is whole.
+    load.wait_for_progress(&cluster).await;
+    drop(load);
+    cluster.tidemark(&["checkpoint", "--compact"]).await;
+    let published = files(&bucket.join("pages"), "changes").len() as u64;
+    assert_eq!(published, metric(&cluster, new, r#"layers{kind="changes"}"#).await);
+    cluster.wipe(old).await;
+    cluster.start_node(old).await;
+    expected.assert_served_by(&cluster, old, at).await;
+}
+
+#[tokio::test]
+async fn after_a_checkpoint_the_bucket_alone_holds_everything() {
+    let cluster = start(&[]).await;
+    cluster.tidemark(&["store-faults", "--latency", "2s..5s", "--errors", "10%"]).await;
+    let load = Load::start(&cluster).await;
+    let at: Lsn = cluster.tidemark(&["checkpoint"]).await.parse().unwrap();
+    let expected = Fingerprint::of(&cluster, REPLICAS[0], at).await;
+    drop(load);
+    for member in cluster.config().members.iter().filter(|it| it.role != node::Role::Store) {
+        cluster.wipe(&member.name).await;
+    }
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    assert!(archived_log_end(&cluster).await.end >= at);
+
+    // With no safekeeper it cannot catch up, so it does not answer until it has been restarted.
+    cluster.start_node(REPLICAS[1]).await;
+    wait_until("a rebuild", async || cluster.status_of(REPLICAS[1]).await.consumed >= Some(at))
+        .await;
+    assert_eq!(cluster.status_of(REPLICAS[1]).await.state, State::CatchingUp);
+    cluster.kill(REPLICAS[1]).await;
+    cluster.start_node(REPLICAS[1]).await;
+    expected.assert_served_by(&cluster, REPLICAS[1], at).await;
+}
+
+/// Checks every record of the archive, from the cluster's first.
+async fn archived_log_end(cluster: &Cluster) -> LogEnd {
+    let (config, dir) = (cluster.config(), tempfile::tempdir().unwrap());
+    let store = node::bucket::open(&config.store).unwrap();
+    let range = pageserver::archive::restore_segments(&store, dir.path()).await.unwrap();
+    let mut scanner = Scanner::new(config.id, LogEnd { end: range.start, last_record: Lsn::ZERO });
+    while scanner.fed() < range.end {
+        let mut segment = std::fs::read(dir.path().join(segment_name(scanner.fed()))).unwrap();
+        segment.truncate(range.end.bytes_since(scanner.fed()) as usize);
+        scanner.skim(&segment).unwrap();
+    }
+    scanner.log_end()
+}
+
+#[tokio::test]
+async fn a_stalled_store_holds_up_nothing_but_uploads_and_trimming() {
+    let cluster = start(&[]).await;
+    cluster.checkpoint().await;
+    let bucket = bucket_dir(&cluster).await;
+    let layers_before = files(&bucket.join("pages"), "changes").len();
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    let unpublished_segment = segment_name(cluster.position().await);
+
+    let load = Load::start(&cluster).await;
+    write_megabytes(&cluster, 60).await;
+    drop(load);
+    for name in REPLICAS {
+        cluster.kill(name).await;
+    }
+    for name in REPLICAS {
+        cluster.start_node(name).await;
+        cluster.wait_for_state(name, State::Up).await;
+    }
+    cluster.failover().await;
+    audit(&cluster).await;
+    assert_eq!(number(&cluster, "SELECT count(*) FROM filler").await, 60_000);
+    assert!(cluster.node_dir("safekeeper-1").join("wal").join(unpublished_segment).exists());
+
+    // The backlog is a dozen layers, and becomes one. The checkpoint itself may add another.
+    assert!(files(&cluster.node_dir(REPLICAS[0]), "changes").len() >= layers_before + 12);
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    cluster.tidemark(&["checkpoint", "--compact"]).await;
+    assert!(files(&bucket.join("pages"), "changes").len() <= layers_before + 3);
+}
