@@ -17,3 +17,8 @@ lint:
 .PHONY: bench-commit
 bench-commit: build
 	target/release/bench-commit $(ARGS)
+
+# rows-at against stock PostgreSQL's archive recovery, at 150 positions instead of 12.
+.PHONY: test-recovery
+test-recovery:
+	TIDEMARK_POSITIONS=50 cargo test --locked -p tidemark --test stock_recovery -- --nocapture

@@ -9,11 +9,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use base::Lsn;
+use object_store::ObjectStoreExt;
 use pgformat::genesis::Genesis;
 use pgformat::wal;
+use tempfile::TempDir;
 use tokio_postgres::{Client, Config};
 
 use crate::stock::{StockServer, connect_to};
+use crate::{Cluster, patiently};
 
 /// Recovery runs as a hot standby, which checks more than plain recovery does but must have limits
 /// no lower than any primary's.
@@ -42,18 +45,49 @@ const SUMMARY_QUERIES: &str = r"
         $$ END, oid::regclass)
     FROM pg_class WHERE relkind IN ('r', 'm', 'S') AND relpersistence = 'p' AND relispopulated";
 
-pub struct Oracle<'a> {
-    pub genesis: &'a Genesis,
-    pub superuser: &'a str,
-    /// A directory with the whole log as plain segments.
-    pub segments: &'a Path,
+pub struct Oracle {
+    genesis: Genesis,
+    superuser: String,
+    segments: TempDir,
 }
 
-impl Oracle<'_> {
+impl Oracle {
+    /// `segments` has the whole log, as PostgreSQL's segment files.
+    pub fn new(genesis: Genesis, superuser: &str, segments: TempDir) -> Oracle {
+        Oracle { genesis, superuser: superuser.to_owned(), segments }
+    }
+
+    /// From the bucket alone, once it has all that the cluster has committed so far.
+    pub async fn of(cluster: &Cluster) -> Result<Oracle> {
+        cluster.checkpoint().await;
+        let config = cluster.config();
+        let bucket = node::bucket::open(&config.store)?;
+        let genesis = bucket.get(&node::bucket::GENESIS.into()).await?.bytes().await?;
+        let segments = TempDir::new()?;
+        pageserver::archive::restore_segments(&bucket, segments.path()).await?;
+        Ok(Oracle::new(Genesis::decode(&genesis)?, &config.postgres.superuser, segments))
+    }
+
+    pub fn first_position(&self) -> Lsn {
+        self.genesis.log_end().end
+    }
+
+    /// Fails if `tidemark rows-at` shows anything else than recovery does.
+    pub async fn check_rows_at(&self, cluster: &Cluster, at: Lsn) -> Result<()> {
+        let ours = async {
+            let rows = cluster.rows_at(at).await;
+            patiently("rows-at to be read", Contents::of(&rows.url.parse()?)).await
+        };
+        let (ours, theirs) = tokio::join!(ours, self.contents_at(at));
+        let ours = ours.with_context(|| format!("cannot read rows-at {at}"))?;
+        let theirs = theirs.with_context(|| format!("stock recovery to {at} failed"))?;
+        ours.ensure_same_as(&theirs).with_context(|| format!("rows-at {at} is wrong"))
+    }
+
     /// A server with every record that ends at or before `at`, and no other.
     pub async fn recover_to(&self, at: Lsn) -> Result<StockServer> {
-        let mut server = StockServer::new(self.superuser)?;
-        node::genesis::unpack(self.genesis, &server.data())?;
+        let mut server = StockServer::new(&self.superuser)?;
+        node::genesis::unpack(&self.genesis, &server.data())?;
         self.copy_log(at, &server.data().join("archive"))?;
         fs::write(server.data().join("recovery.signal"), "")?;
         server.start(RECOVERY_SETTINGS, "SELECT NOT pg_is_in_recovery()").await?;
@@ -79,7 +113,7 @@ impl Oracle<'_> {
         let mut start = self.genesis.first_log().0;
         while start < at {
             let name = wal::segment_name(start);
-            let mut segment = fs::read(self.segments.join(&name)).context(name.clone())?;
+            let mut segment = fs::read(self.segments.path().join(&name)).context(name.clone())?;
             // Zeroing would not do: many records end in zeros.
             segment.iter_mut().skip(at.bytes_since(start) as usize).for_each(|byte| *byte = !*byte);
             fs::write(archive.join(name), segment)?;

@@ -143,8 +143,7 @@ impl Lineage {
         let output = waldump.arg("--path").arg(segments.path()).output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 
-        let oracle =
-            Oracle { genesis: &self.genesis, superuser: SUPERUSER, segments: segments.path() };
+        let oracle = Oracle::new(self.genesis.clone(), SUPERUSER, segments);
         oracle.contents_at(self.log_end.end).await
     }
 
