@@ -118,7 +118,7 @@ impl Workload {
         for (index, activity) in ACTIVITIES.iter().enumerate() {
             for round in 1..=rounds {
                 wait_until(&format!("a round of {}", activity.name), async || {
-                    self.sessions.try_join_next().map(pass_on_panic);
+                    self.sessions.try_join_next().into_iter().for_each(pass_on_panic);
                     self.acknowledged_rounds()[index] >= before[index] + round
                 })
                 .await;
