@@ -101,6 +101,7 @@ struct FaultOptions {
 }
 
 fn main() -> ExitCode {
+    abort_on_panic();
     let arguments = Arguments::parse();
     let outcome =
         tokio::runtime::Runtime::new().context("cannot start threads").and_then(|runtime| {
@@ -153,6 +154,16 @@ async fn store_faults(dir: &ClusterDir, options: FaultOptions) -> Result<()> {
         stall: options.stall,
     };
     store::change_faults(&cluster.store, &change).await
+}
+
+/// A node that has broken an invariant in one thread must not carry on in the others. The
+/// development profile cannot say so: tests unwind, and every dependency would be built twice.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }
 
 /// Prints a result. Unlike `println!`, it does not panic when the reader has gone.

@@ -20,11 +20,12 @@ pub async fn measure(options: &Options) -> Result<Vec<String>> {
     let mut table =
         vec![format!("{title:<29}{:<41}goal: {GOAL_SECONDS} s", "seconds from kill to commit")];
     for bookings in [options.bookings / 10, options.bookings * 5 / 2] {
-        let cluster = start_cluster(&["--store-latency", "2s..5s"]).await;
+        let cluster = start_cluster(&[]).await;
         let url = cluster.url();
         let mut database = Database::create(options, &url, bookings).await?;
         let size = cluster.psql("SELECT pg_size_pretty(pg_database_size('postgres'))").await;
         cluster.checkpoint().await;
+        cluster.tidemark(&["store-faults", "--latency", "2s..5s"]).await;
 
         let mut seconds = Vec::new();
         for _ in 0..options.runs {

@@ -23,7 +23,7 @@ struct Options {
     /// Which parts to run [default: all]
     parts: Vec<Part>,
     /// The length of each measured run
-    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
     /// How often each comparison is repeated
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]

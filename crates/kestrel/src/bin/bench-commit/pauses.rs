@@ -47,14 +47,14 @@ pub async fn measure(options: &Options) -> Result<Vec<String>> {
     let title = format!("Paused 800 ms in 3 s, {}/s", options.rate());
     let goal = format!("goal: {GOAL_P99_RATIO} times, {GOAL_MAX_MS} ms");
     let mut table = vec![format!(
-        "{title:<31}{:<8}{:<8}{:<14}{:<9}{goal}",
-        "p50 ms", "p99 ms", "max ms", "p99 ratio "
+        "{title:<31}{:<8}{:<8}{:<14}{:<11}{goal}",
+        "p50 ms", "p99 ms", "max ms", "p99 ratio"
     )];
     for (victim, outcome) in runs {
         let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| outcome.latency_ms(quantile));
         let ratio = p99 / median(&calm);
         let against_calm = victim.map(|_| {
-            format!("{ratio:<10.2}{}", verdict(ratio <= GOAL_P99_RATIO && max < GOAL_MAX_MS))
+            format!("{ratio:<11.2}{}", verdict(ratio <= GOAL_P99_RATIO && max < GOAL_MAX_MS))
         });
         table.push(format!(
             "  {:<29}{p50:<8.2}{p99:<8.2}{max:<14.1}{}",
