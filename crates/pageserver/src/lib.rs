@@ -6,6 +6,7 @@
 pub mod archive;
 mod cache;
 mod disk;
+mod feed;
 mod genesis;
 mod health;
 mod imaging;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::FutureExt;
 use node::NodeConfig;
 use pageclient::protocol::PROTOCOL;
 
@@ -51,8 +53,12 @@ pub async fn run(config: NodeConfig) -> Result<()> {
 
     let serving = Serving::default();
     let served = serving.subscribe();
-    let converse = move |sender, receiver| service::converse(served.clone(), sender, receiver);
-    tokio::spawn(wire::serve(listener, config.cluster.credentials(), PROTOCOL, converse));
+    let converse = move |sender: wire::Sender, receiver| match sender.protocol() {
+        PROTOCOL => service::converse(served.clone(), sender, receiver).left_future(),
+        _ => feed::converse(served.clone(), sender, receiver).right_future(),
+    };
+    let protocols = [PROTOCOL, ::feed::protocol::PROTOCOL];
+    tokio::spawn(wire::serve_any(listener, config.cluster.credentials(), protocols, converse));
 
     let mut source = Source::Disk;
     loop {

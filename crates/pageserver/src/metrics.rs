@@ -18,6 +18,12 @@ pub struct Metrics {
     pub read_seconds: Histogram,
     pub chain_length: Histogram,
 
+    pub differences_in_flight: IntGauge,
+    pub difference_seconds: Histogram,
+    pub compared_pages: IntCounter,
+    pub recent_pages: IntGauge,
+    pub unreadable_tables: IntCounter,
+
     pub layers: IntGaugeVec,
     pub index_bytes: IntGauge,
     pub disk_bytes: IntGauge,
@@ -48,6 +54,12 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     read_seconds: histogram("read_seconds", "Time to answer a request for pages", 16e-6, 20),
     chain_length: histogram("chain_length", "Versions that a served page was made from", 1.0, 16),
 
+    differences_in_flight: gauge("differences_in_flight", "Differences being streamed"),
+    difference_seconds: histogram("difference_seconds", "Time to stream a difference", 1e-4, 22),
+    compared_pages: counter("compared_pages_total", "Pages read for differences"),
+    recent_pages: gauge("recent_pages", "Pages kept in memory for the next difference"),
+    unreadable_tables: counter("unreadable_tables_total", "Times that a table could not be read"),
+
     layers: register(IntGaugeVec::new(options("layers", "Layers retained"), &["kind"])),
     index_bytes: gauge("index_bytes", "Indexes of open layers in memory"),
     disk_bytes: gauge("disk_bytes", "Layers on local disk"),
@@ -64,6 +76,22 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     deleted_objects: counter("deleted_objects_total", "Objects deleted from the bucket"),
     store_errors: counter("store_errors_total", "Requests to the object store that failed"),
 });
+
+/// Adds one to a gauge for as long as it lives.
+pub struct Counted(&'static IntGauge);
+
+impl Counted {
+    pub fn new(gauge: &'static IntGauge) -> Counted {
+        gauge.inc();
+        Counted(gauge)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
 
 fn options(name: &str, help: &str) -> Opts {
     Opts::new(format!("tidemark_pageserver_{name}"), help)

@@ -3,7 +3,6 @@
 //! Nothing here waits for the bucket. A read that lacks layers names them, and
 //! [`crate::shard::Shard::read`] fetches them and tries again.
 
-use std::collections::BTreeSet;
 use std::collections::hash_map::Entry as Slot;
 use std::io;
 use std::ops::{ControlFlow, Range};
@@ -17,7 +16,7 @@ use pgformat::relation::PageId;
 use rustc_hash::FxHashMap;
 
 use crate::disk::Disk;
-use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader, Scan};
+use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader};
 use crate::layer_map::{LayerMap, StripeLayers};
 use crate::ledger::Ledger;
 use crate::memtable::MemTable;
@@ -42,6 +41,8 @@ pub enum ReadError {
     Absent(Vec<Arc<Layer>>),
     #[error(transparent)]
     Damaged(#[from] Damage),
+    #[error("the shard that holds {0} does not answer")]
+    OtherShardSilent(PageId),
     #[error(transparent)]
     Refused(#[from] pageclient::Error),
     #[error("{0:#}")]
@@ -86,8 +87,31 @@ impl<'a> Reader<'a> {
             let Some(origin) = self.view.lifetimes.origin(key.page, key.lsn) else { break };
             next = self.gather(key, origin)?;
         }
+        out.fill(0);
         self.chain.redo(page, out)?;
         Ok(self.chain.links.len())
+    }
+
+    /// Makes the page as it was at `at`, given that `out` holds it as it was at `earlier`.
+    pub fn advance_page(
+        &mut self,
+        page: PageId,
+        earlier: Lsn,
+        at: Lsn,
+        out: &mut Page,
+    ) -> Result<(), ReadError> {
+        self.require_readable(at)?;
+        let (view, since) = (self.view, earlier + 1);
+        let stripe = view.layers.stripe(Stripe::of(page));
+        let changes_lead_there = earlier >= view.layers.oldest()
+            && view.lifetimes.origin(page, at).is_some_and(|origin| origin.since <= earlier)
+            && stripe.is_none_or(|layers| layers.image(since, at).is_none());
+        if !changes_lead_there {
+            return self.page(page, at, out).map(drop);
+        }
+        self.chain.clear();
+        self.gather(Key { page, lsn: at }, Origin { since, copy_of: None })?;
+        Ok(self.chain.redo(page, out)?)
     }
 
     /// Adds one page's versions to the chain. If they lead back to a copy, returns its source.
@@ -132,28 +156,6 @@ impl<'a> Reader<'a> {
             Slot::Vacant(slot) => slot.insert(Cursor::new(open(self.disk, layer, needed)?)),
         };
         Ok(cursor.walk_back(newest, |entry| self.chain.add_since(first, entry))?)
-    }
-
-    /// This shard's pages that a record in (after, up_to] changed. Truncating, dropping and copying
-    /// change none: those show in the view's lifetimes.
-    pub fn changed_pages(&self, after: Lsn, up_to: Lsn) -> Result<BTreeSet<PageId>, ReadError> {
-        self.require_readable(after)?;
-        self.require_readable(up_to)?;
-        let mut pages = BTreeSet::new();
-        for table in self.view.tables.iter() {
-            pages.extend(table.read().changed_pages(after, up_to));
-        }
-        let layers = self.view.layers.changes_between(after, up_to);
-        for layer in layers.clone() {
-            let mut scan = Scan::new(open(self.disk, layer, layers.clone())?);
-            while let Some(Entry { key, .. }) = scan.peek()? {
-                if after < key.lsn && key.lsn <= up_to {
-                    pages.insert(key.page);
-                }
-                scan.advance();
-            }
-        }
-        Ok(pages)
     }
 
     /// The ledger at the last record end at or before `at`.
@@ -238,7 +240,6 @@ impl Chain {
     }
 
     fn redo(&self, page: PageId, out: &mut Page) -> anyhow::Result<()> {
-        out.fill(0);
         for (lsn, kind, range) in self.links.iter().rev() {
             let bytes = &self.bytes[range.clone()];
             match kind {

@@ -6,9 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use base::Lsn;
 use node::{NodeConfig, State};
+use pageclient::protocol::Refusal;
 use tokio::sync::watch;
 
 use crate::disk::{Disk, Owner};
+use crate::feed::Feed;
 use crate::health::{Concern, Health};
 use crate::imaging::Imager;
 use crate::ingest::Ingest;
@@ -20,12 +22,27 @@ use crate::{cache, genesis};
 
 const TICK: Duration = Duration::from_millis(200);
 
+/// A client that still wants its answer asks again, so requests that were given up do not pile up.
+const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
+
 /// The parts that requests are answered with.
 pub struct Replica {
     pub shard: Arc<Shard>,
     pub ingest: Ingest,
     pub imager: Imager,
     pub remote: Remote,
+    pub feed: Feed,
+}
+
+impl Replica {
+    /// Waits a while for the position to be applied.
+    pub async fn reach(&self, position: Lsn) -> Result<(), Refusal> {
+        let shard = &self.shard;
+        tokio::time::timeout(POSITION_WAIT_MAX, shard.until_applied(position)).await.map_err(|_| {
+            let behind = || format!("it has applied {}, not yet {position}", shard.applied());
+            Refusal::Unavailable(shard.health.status().problem.unwrap_or_else(behind))
+        })
+    }
 }
 
 /// Holds the replica while it may answer.
@@ -104,7 +121,8 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
     tracing::info!("following the log from {}", ledger.position());
     let (ingest, ingest_failure) = Ingest::start(shard, ledger);
     let (imager, remote) = (Imager::new(shard.clone()), Remote::new(shard.clone()));
-    let replica = Arc::new(Replica { shard: shard.clone(), ingest, imager, remote });
+    let feed = Feed::new(&shard.config.cluster);
+    let replica = Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed });
 
     let serve = async {
         // Every read names the position that it needs, so old layers can answer at once. A replica

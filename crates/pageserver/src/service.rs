@@ -1,7 +1,6 @@
 //! Answers clients' questions.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use base::Lsn;
 use bytes::Bytes;
@@ -13,16 +12,13 @@ use pgformat::relation::{BlockNumber, RelFork};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::metrics::METRICS;
+use crate::metrics::{Counted, METRICS};
 use crate::remote::not_the_uploader;
 use crate::replica::Replica;
 
 /// Beyond either of these, a connection's further requests are not read for the time being.
 const REQUESTS_IN_FLIGHT_MAX: usize = 256;
 const UNSENT_BYTES_MAX: usize = 16 << 20;
-
-/// A client that still wants its answer asks again, so requests that were given up do not pile up.
-const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub async fn converse(
     serving: watch::Receiver<Option<Arc<Replica>>>,
@@ -48,17 +44,8 @@ pub async fn converse(
     }
 }
 
-struct InFlight;
-
-impl Drop for InFlight {
-    fn drop(&mut self) {
-        METRICS.requests_in_flight.dec();
-    }
-}
-
 async fn reply(replica: Option<Arc<Replica>>, Request { id, question }: Request) -> Reply {
-    METRICS.requests_in_flight.inc();
-    let _in_flight = InFlight;
+    let _in_flight = Counted::new(&METRICS.requests_in_flight);
     let outcome = match &replica {
         Some(replica) => replica.shard.closing.run_until_cancelled(answer(replica, question)).await,
         None => None,
@@ -99,7 +86,7 @@ async fn pages(
         let problem = format!("{count} blocks from {first_block} are too many, or another shard's");
         return Err(Error::Failed(problem).into());
     }
-    reach(replica, at.not_before).await?;
+    replica.reach(at.not_before).await?;
     let read = replica.shard.read(move |_, reader| {
         let position = reader.view.applied.min(at.not_after);
         let mut page = [0; PAGE_BYTES];
@@ -114,7 +101,7 @@ async fn pages(
 }
 
 async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {
-    reach(replica, at).await?;
+    replica.reach(at).await?;
     let reading = replica.clone();
     let read = replica.shard.read(move |_, reader| {
         let newest = reading.ingest.newest_ledger();
@@ -131,19 +118,11 @@ async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Ref
     if !replica.remote.is_uploader() {
         return Err(not_the_uploader());
     }
-    reach(replica, at).await?;
+    replica.reach(at).await?;
     replica.ingest.flush(at).await;
     if !compact {
         return replica.remote.checkpoint(at, false).await;
     }
     replica.imager.image_all().await?;
     replica.remote.checkpoint(replica.shard.layers().position(), true).await
-}
-
-async fn reach(replica: &Replica, position: Lsn) -> Result<(), Refusal> {
-    let shard = &replica.shard;
-    tokio::time::timeout(POSITION_WAIT_MAX, shard.until_applied(position)).await.map_err(|_| {
-        let behind = || format!("it has applied {}, not yet {position}", shard.applied());
-        Refusal::Unavailable(shard.health.status().problem.unwrap_or_else(behind))
-    })
 }

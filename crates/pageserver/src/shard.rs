@@ -205,6 +205,9 @@ impl Shard {
                     damaged += 1;
                     self.discard(&damage);
                 }
+                Err(error @ ReadError::OtherShardSilent(_)) => {
+                    return Err(Refusal::Unavailable(error.to_string()));
+                }
                 Err(ReadError::Refused(error)) => return Err(error.into()),
                 Err(error) => return Err(Error::Failed(error.to_string()).into()),
             }

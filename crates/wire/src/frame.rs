@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-use crate::Error;
+use crate::{Error, Protocol};
 
 const HEADER_BYTES: usize = 8;
 const READ_BYTES_MIN: usize = 16 << 10;
@@ -15,12 +15,16 @@ pub struct Sender {
     stream: OwnedWriteHalf,
     queued: Vec<u8>,
     written: usize,
-    pub(crate) frame_bytes_max: usize,
+    protocol: Protocol,
 }
 
 impl Sender {
-    pub(crate) fn new(stream: OwnedWriteHalf, frame_bytes_max: usize) -> Sender {
-        Sender { stream, queued: Vec::new(), written: 0, frame_bytes_max }
+    pub(crate) fn new(stream: OwnedWriteHalf, protocol: Protocol) -> Sender {
+        Sender { stream, queued: Vec::new(), written: 0, protocol }
+    }
+
+    pub fn protocol(&self) -> Protocol {
+        self.protocol
     }
 
     pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), Error> {
@@ -34,10 +38,10 @@ impl Sender {
         self.queued.extend([0; HEADER_BYTES]);
         postcard::to_io(message, &mut self.queued).expect("messages are plain data");
         let (header, payload) = self.queued[start..].split_at_mut(HEADER_BYTES);
-        let bytes = payload.len();
-        if bytes > self.frame_bytes_max {
+        let (bytes, bytes_max) = (payload.len(), self.protocol.frame_bytes_max);
+        if bytes > bytes_max {
             self.queued.truncate(start);
-            return Err(Error::Oversized { bytes, bytes_max: self.frame_bytes_max });
+            return Err(Error::Oversized { bytes, bytes_max });
         }
         header[..4].copy_from_slice(&(bytes as u32).to_le_bytes());
         header[4..].copy_from_slice(&crc32c::crc32c(payload).to_le_bytes());

@@ -28,20 +28,33 @@ pub async fn shake(
     stream: TcpStream,
     side: Side,
     credentials: &Credentials,
-    protocol: Protocol,
+    protocols: &[Protocol],
 ) -> Result<(Sender, Receiver), Error> {
     stream.set_nodelay(true)?;
     let (reader, writer) = stream.into_split();
-    let mut sender = Sender::new(writer, HANDSHAKE_FRAME_BYTES_MAX);
     let mut receiver = Receiver::new(reader, HANDSHAKE_FRAME_BYTES_MAX);
 
+    // A server listens first, so that it can answer in the client's protocol.
+    let heard: Option<Hello> = match side {
+        Side::Client => None,
+        Side::Server => Some(receiver.receive().await?),
+    };
+    let describe = |protocol: &Protocol| format!("{} version {}", protocol.name, protocol.version);
+    let is_chosen =
+        |it: &&Protocol| heard.as_ref().is_some_and(|hello| hello.protocol == describe(it));
+    let protocol = *protocols.iter().find(is_chosen).unwrap_or(&protocols[0]);
+    let mut sender = Sender::new(writer, protocol);
+
     let ours = Hello {
-        protocol: format!("{} version {}", protocol.name, protocol.version),
+        protocol: describe(&protocol),
         cluster: credentials.cluster,
         challenge: rand::random(),
     };
     sender.send(&ours).await?;
-    let theirs: Hello = receiver.receive().await?;
+    let theirs = match heard {
+        Some(hello) => hello,
+        None => receiver.receive().await?,
+    };
     if theirs.cluster != ours.cluster {
         return Err(Error::OtherCluster { ours: ours.cluster, theirs: theirs.cluster });
     }
@@ -62,7 +75,6 @@ pub async fn shake(
         .verify_slice(&their_proof)
         .map_err(|_| Error::WrongSecret)?;
 
-    sender.frame_bytes_max = protocol.frame_bytes_max;
     receiver.frame_bytes_max = protocol.frame_bytes_max;
     Ok((sender, receiver))
 }

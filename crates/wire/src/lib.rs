@@ -22,7 +22,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// What a connection is for. Both ends must name the same one.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Protocol {
     pub name: &'static str,
     pub version: u32,
@@ -92,7 +92,7 @@ pub async fn connect(
 ) -> Result<(Sender, Receiver), Error> {
     let connecting = async {
         let stream = TcpStream::connect(address).await?;
-        handshake::shake(stream, handshake::Side::Client, credentials, protocol).await
+        handshake::shake(stream, handshake::Side::Client, credentials, &[protocol]).await
     };
     tokio::time::timeout(HANDSHAKE_TIMEOUT, connecting)
         .await
@@ -104,7 +104,15 @@ pub async fn accept(
     credentials: &Credentials,
     protocol: Protocol,
 ) -> Result<(Sender, Receiver), Error> {
-    let accepting = handshake::shake(stream, handshake::Side::Server, credentials, protocol);
+    accept_any(stream, credentials, &[protocol]).await
+}
+
+async fn accept_any(
+    stream: TcpStream,
+    credentials: &Credentials,
+    protocols: &[Protocol],
+) -> Result<(Sender, Receiver), Error> {
+    let accepting = handshake::shake(stream, handshake::Side::Server, credentials, protocols);
     tokio::time::timeout(HANDSHAKE_TIMEOUT, accepting).await.map_err(|_| Error::HandshakeTimeout)?
 }
 
@@ -119,19 +127,35 @@ pub async fn serve<H, F, E>(
     F: Future<Output = Result<(), E>> + Send,
     E: fmt::Display,
 {
+    serve_any(listener, credentials, [protocol], handle).await
+}
+
+/// Serves several protocols at one address. [`Sender::protocol`] says which one a peer chose.
+pub async fn serve_any<const COUNT: usize, H, F, E>(
+    listener: TcpListener,
+    credentials: Credentials,
+    protocols: [Protocol; COUNT],
+    handle: H,
+) where
+    H: Fn(Sender, Receiver) -> F + Clone + Send + 'static,
+    F: Future<Output = Result<(), E>> + Send,
+    E: fmt::Display,
+{
+    const { assert!(COUNT > 0) };
     loop {
         let (stream, peer) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
-                tracing::warn!("cannot accept a {} connection: {error}", protocol.name);
+                tracing::warn!("cannot accept a connection: {error}");
                 tokio::time::sleep(ACCEPT_RETRY).await;
                 continue;
             }
         };
         let (credentials, handle) = (credentials.clone(), handle.clone());
         tokio::spawn(async move {
-            match accept(stream, &credentials, protocol).await {
+            match accept_any(stream, &credentials, &protocols).await {
                 Ok((sender, receiver)) => {
+                    let protocol = sender.protocol();
                     if let Err(error) = handle(sender, receiver).await {
                         tracing::info!(
                             "the {} connection from {peer} ended: {error:#}",
@@ -141,7 +165,7 @@ pub async fn serve<H, F, E>(
                 }
                 Err(Error::Closed) => {}
                 Err(error) => {
-                    tracing::warn!("refused a {} connection from {peer}: {error}", protocol.name)
+                    tracing::warn!("refused a connection from {peer}: {error}")
                 }
             }
         });

@@ -37,7 +37,9 @@ pub fn run(shard: &Shard, jobs: Receiver<Job>, flush_jobs: SyncSender<Arc<MemTab
                         match error {
                             ReadError::Damaged(damage) => shard.discard(&damage),
                             ReadError::Failed(error) => tracing::error!("{error:#}"),
-                            ReadError::Absent(_) | ReadError::Refused(_) => {}
+                            ReadError::Absent(_)
+                            | ReadError::Refused(_)
+                            | ReadError::OtherShardSilent(_) => {}
                         }
                         out_of_reach.insert(key.page);
                         METRICS.folds_skipped.inc();

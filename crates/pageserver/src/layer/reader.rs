@@ -5,6 +5,8 @@ use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use pgformat::relation::RelFork;
+
 use super::*;
 use crate::sealed::unseal;
 
@@ -95,6 +97,19 @@ impl Cursor {
                     return Ok(());
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Visits the keys of one fork's entries.
+    pub fn keys_of(&mut self, relation: RelFork, mut visit: impl FnMut(Key)) -> Result<(), Damage> {
+        let blocks = &self.reader.index.blocks;
+        let before = blocks.partition_point(|(first, _)| first.page.relation < relation);
+        let end = blocks.partition_point(|(first, _)| first.page.relation <= relation);
+        for number in before.saturating_sub(1)..end {
+            self.load(number)?;
+            let keys = self.offsets.iter().map(|&at| self.entry_at(at).key);
+            keys.filter(|key| key.page.relation == relation).for_each(&mut visit);
         }
         Ok(())
     }

@@ -22,6 +22,8 @@ pub const FIRST_USER_OID: Oid = 16384;
 
 /// The predefined role that may read every table.
 pub const READ_ALL_DATA_ROLE: Oid = 6181;
+/// The predefined role that may write every table, and so use every schema.
+pub const WRITE_ALL_DATA_ROLE: Oid = 6182;
 /// The predefined role whose one member is the current database's owner.
 pub const DATABASE_OWNER_ROLE: Oid = 6171;
 

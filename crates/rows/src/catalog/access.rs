@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pgformat::catalog::{DATABASE_OWNER_ROLE, Grant, Privilege, READ_ALL_DATA_ROLE};
+use pgformat::catalog::{
+    DATABASE_OWNER_ROLE, Grant, Privilege, READ_ALL_DATA_ROLE, WRITE_ALL_DATA_ROLE,
+};
 use pgformat::relation::Oid;
 use serde::{Deserialize, Serialize};
 
@@ -66,7 +68,8 @@ impl Roles {
 
     pub fn may_use(&self, role: Oid, database: &Database, schema: &Schema) -> bool {
         let holder = self.holder(role, database);
-        holder.roles.contains(&READ_ALL_DATA_ROLE) || holder.has(Privilege::Usage, &schema.grants)
+        [READ_ALL_DATA_ROLE, WRITE_ALL_DATA_ROLE].iter().any(|it| holder.roles.contains(it))
+            || holder.has(Privilege::Usage, &schema.grants)
     }
 
     /// Whether the role may read these columns; if none is named, some column. Of a table with

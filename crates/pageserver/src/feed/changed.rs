@@ -1,0 +1,67 @@
+//! Which of this shard's blocks a stretch of the log changed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use base::Lsn;
+use pgformat::relation::{Fork, PageId, RelFile};
+use rows::diff::ChangedBlocks;
+
+use crate::layer::{Cursor, Layer};
+use crate::read::{self, ReadError, View};
+use crate::shard::Shard;
+
+/// The blocks of these files' main forks that a record in (after, up_to] changed. Both positions
+/// must be readable in the view.
+pub fn blocks(
+    shard: &Shard,
+    view: &View,
+    files: &BTreeSet<RelFile>,
+    after: Lsn,
+    up_to: Lsn,
+) -> Result<ChangedBlocks, ReadError> {
+    let is_wanted =
+        |page: &PageId| page.relation.fork == Fork::Main && files.contains(&page.relation.file);
+    let mut changed = ChangedBlocks::new();
+    for table in view.tables.iter() {
+        // They are copied out, so that ingest does not wait while they are sorted in.
+        let pages: Vec<_> = table.read().changed_pages(after, up_to).collect();
+        pages.into_iter().filter(is_wanted).for_each(|page| add(&mut changed, page));
+    }
+
+    let layers: Vec<_> = view.layers.changes_between(after, up_to).collect();
+    let search = |share: &[&Arc<Layer>]| -> Result<ChangedBlocks, ReadError> {
+        let mut changed = ChangedBlocks::new();
+        for layer in share {
+            let relations = layer.stripes.iter().map(|share| share.stripe.relation);
+            let relations: BTreeSet<_> = relations.filter(|it| is_wanted(&it.page(0))).collect();
+            if relations.is_empty() {
+                continue;
+            }
+            let mut cursor = Cursor::new(read::open(&shard.disk, layer, layers.iter().copied())?);
+            for relation in relations {
+                cursor.keys_of(relation, |key| {
+                    if after < key.lsn && key.lsn <= up_to {
+                        add(&mut changed, key.page);
+                    }
+                })?;
+            }
+        }
+        Ok(changed)
+    };
+    let shares = layers.chunks(layers.len().div_ceil(super::large_tasks_max()).max(1));
+    std::thread::scope(|scope| {
+        let searches: Vec<_> = shares.map(|share| scope.spawn(|| search(share))).collect();
+        for search in searches {
+            let found = search.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            found
+                .into_iter()
+                .for_each(|(file, blocks)| *changed.entry(file).or_default() |= blocks);
+        }
+        Ok(changed)
+    })
+}
+
+fn add(changed: &mut ChangedBlocks, page: PageId) {
+    changed.entry(page.relation.file).or_default().insert(page.block);
+}
