@@ -64,7 +64,7 @@ async fn check(cluster: &Cluster, mirrors: &[Mirror]) {
         leaper.advance(feed, ReadAt::exactly(later)).await;
         leaper.assert_same_as_row_store(cluster).await;
     };
-    stream::iter(mirrors).for_each_concurrent(CHECKS_AT_ONCE, |mirror| check(mirror)).await;
+    stream::iter(mirrors).for_each_concurrent(CHECKS_AT_ONCE, check).await;
 }
 
 async fn churn_with_faults(cluster: &Cluster, churn: Churn) {
