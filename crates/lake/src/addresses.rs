@@ -1,0 +1,145 @@
+//! Finds the row of a data file that came from a heap address.
+//!
+//! A file's rows are in heap order, so its addresses are kept as runs of consecutive slots, each
+//! with the number of its first row. A full page is one run.
+
+use std::ops::Range;
+
+use pgformat::heap::HeapAddress;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Gaps", into = "Gaps")]
+pub struct AddressMap {
+    runs: Vec<Run>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Run {
+    first: u64,
+    first_row: u32,
+    rows: u32,
+}
+
+impl Run {
+    fn end(&self) -> u64 {
+        self.first.saturating_add(self.rows.into())
+    }
+
+    fn end_row(&self) -> u32 {
+        self.first_row.saturating_add(self.rows)
+    }
+}
+
+impl AddressMap {
+    /// Adds the next row. Its address must be greater than every earlier one.
+    pub fn push(&mut self, address: HeapAddress) {
+        let (first, first_row) = (address.to_bits(), self.rows());
+        match self.runs.last_mut() {
+            Some(run) if run.end() == first => run.rows += 1,
+            _ => self.runs.push(Run { first, first_row, rows: 1 }),
+        }
+    }
+
+    pub fn rows(&self) -> u32 {
+        self.runs.last().map_or(0, Run::end_row)
+    }
+
+    pub fn first(&self) -> Option<HeapAddress> {
+        self.runs.first().map(|run| HeapAddress::from_bits(run.first))
+    }
+
+    pub fn last(&self) -> Option<HeapAddress> {
+        self.runs.last().map(|run| HeapAddress::from_bits(run.end() - 1))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.runs[..])
+    }
+
+    /// Calls `found` for each of `rows` that came from one of the ascending `addresses`. The time
+    /// follows the smaller of the two.
+    pub fn find(&self, rows: Range<u32>, mut addresses: &[HeapAddress], mut found: impl FnMut(u32)) {
+        let runs = &self.runs[self.runs.partition_point(|run| run.end_row() <= rows.start)..];
+        let mut runs = &runs[..runs.partition_point(|run| run.first_row < rows.end)];
+        while let (Some(run), Some(address)) = (runs.first(), addresses.first()) {
+            let address = address.to_bits();
+            if address < run.first {
+                addresses = skip_while(addresses, |address| address.to_bits() < run.first);
+            } else if address >= run.end() {
+                runs = skip_while(runs, |run| run.end() <= address);
+            } else {
+                let row = run.first_row + (address - run.first) as u32;
+                if rows.contains(&row) {
+                    found(row);
+                }
+                addresses = &addresses[1..];
+            }
+        }
+    }
+}
+
+/// A search in doubling steps, which is quick when there is little to skip.
+fn skip_while<T>(items: &[T], is_skipped: impl Fn(&T) -> bool) -> &[T] {
+    let mut reach = 1;
+    while items.get(reach).is_some_and(&is_skipped) {
+        reach *= 2;
+    }
+    let candidates = &items[reach / 2..reach.min(items.len())];
+    &items[reach / 2 + candidates.partition_point(is_skipped)..]
+}
+
+/// The stored form: for each run, its distance from the one before, and its length. Those repeat
+/// from page to page, and so compress well.
+#[derive(Serialize, Deserialize)]
+struct Gaps(Vec<(u64, u32)>);
+
+impl From<AddressMap> for Gaps {
+    fn from(map: AddressMap) -> Gaps {
+        let mut end = 0;
+        let gap = |run: &Run| (run.first - std::mem::replace(&mut end, run.end()), run.rows);
+        Gaps(map.runs.iter().map(gap).collect())
+    }
+}
+
+impl From<Gaps> for AddressMap {
+    fn from(Gaps(gaps): Gaps) -> AddressMap {
+        let mut last = Run { first: 0, first_row: 0, rows: 0 };
+        let run = |(gap, rows)| {
+            last = Run { first: last.end().saturating_add(gap), first_row: last.end_row(), rows };
+            last
+        };
+        AddressMap { runs: gaps.into_iter().map(run).collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::sealed::{seal, unseal};
+
+    fn addresses() -> impl Strategy<Value = Vec<HeapAddress>> {
+        let block = prop_oneof![0..8u32, Just(u32::MAX - 1)];
+        let address = (block, 1..30u16).prop_map(|(block, slot)| HeapAddress { block, slot });
+        proptest::collection::btree_set(address, 0..200).prop_map(Vec::from_iter)
+    }
+
+    proptest! {
+        #[test]
+        fn finds_what_a_list_would(
+            stored in addresses(), wanted in addresses(), start in 0..100u32, rows in 0..200u32,
+        ) {
+            let mut map = AddressMap::default();
+            stored.iter().for_each(|address| map.push(*address));
+            let map: AddressMap = unseal(&seal(&map)).unwrap();
+            prop_assert_eq!((map.first(), map.last()), (stored.first().copied(), stored.last().copied()));
+
+            let mut found = Vec::new();
+            map.find(start..start + rows, &wanted, |row| found.push(row));
+            let is_wanted = |row: &u32| stored.get(*row as usize).is_some_and(|it| wanted.contains(it));
+            prop_assert_eq!(found, Vec::from_iter((start..start + rows).filter(is_wanted)));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Requests for the lake's unchanging objects, to a store that may be slow, failing or stalled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+
+use crate::extent::Extent;
+use crate::metrics::METRICS;
+
+pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// Bytes may be damaged on the way, so one wrong checksum does not condemn an object.
+const FETCH_ATTEMPTS: usize = 3;
+
+/// Bounds the bytes and the number of requests in flight. Each is slow, so many go at once.
+#[derive(Clone)]
+pub struct InFlight(Arc<Semaphore>);
+
+impl InFlight {
+    const BYTES_MAX: u32 = 256 << 20;
+    const REQUESTS_MAX: u32 = 256;
+
+    pub fn new() -> InFlight {
+        InFlight(Arc::new(Semaphore::new(InFlight::BYTES_MAX as usize)))
+    }
+
+    pub async fn admit(&self, bytes: u64) -> OwnedSemaphorePermit {
+        let least = InFlight::BYTES_MAX / InFlight::REQUESTS_MAX;
+        let weight = bytes.clamp(least.into(), InFlight::BYTES_MAX.into()) as u32;
+        self.0.clone().acquire_many_owned(weight).await.expect("it is never closed")
+    }
+}
+
+pub async fn fetch(store: &dyn ObjectStore, extent: &Extent) -> Result<Bytes> {
+    for _ in 0..FETCH_ATTEMPTS {
+        METRICS.fetches.inc();
+        let contents = store.get_range(&Path::from(&*extent.key), extent.range()).await;
+        let contents = contents.with_context(|| format!("cannot read {extent} in the bucket"))?;
+        if extent.matches(&contents) {
+            return Ok(contents);
+        }
+    }
+    bail!("{extent} in the bucket is damaged: its checksum is wrong")
+}
+
+/// Objects on their way to the bucket. Dropping it abandons them.
+pub struct Uploads {
+    store: Arc<dyn ObjectStore>,
+    in_flight: InFlight,
+    tasks: JoinSet<()>,
+    started: u32,
+}
+
+impl Uploads {
+    pub fn new(store: Arc<dyn ObjectStore>) -> Uploads {
+        Uploads { store, in_flight: InFlight::new(), tasks: JoinSet::new(), started: 0 }
+    }
+
+    /// Waits only for room. No key is ever used for other bytes, so a request whose fate is unknown
+    /// is simply repeated, until it succeeds.
+    pub async fn start(&mut self, key: &str, contents: Bytes) {
+        let room = self.in_flight.admit(contents.len() as u64).await;
+        let (store, path) = (self.store.clone(), Path::from(key));
+        self.started += 1;
+        self.tasks.spawn(async move {
+            while let Err(error) = store.put(&path, contents.clone().into()).await {
+                tracing::warn!("cannot upload {path} yet: {error}");
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            let kind = path.extension().unwrap_or_default();
+            METRICS.files_written.with_label_values(&[kind]).inc();
+            METRICS.bytes_written.with_label_values(&[kind]).inc_by(contents.len() as u64);
+            drop(room);
+        });
+    }
+
+    /// Returns once everything started so far is in the bucket, and says how many objects that is.
+    pub async fn finish(&mut self) -> Result<u32> {
+        while let Some(outcome) = self.tasks.join_next().await {
+            outcome.context("an upload was interrupted")?;
+        }
+        Ok(self.started)
+    }
+}

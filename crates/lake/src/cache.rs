@@ -1,0 +1,341 @@
+//! A bounded cache of extents on local disk. Every byte read from it has been checked.
+//!
+//! An extent is compared with its checksum when it arrives, or when it is first used after a
+//! restart. That pass leaves a checksum of each block in memory, against which every later read is
+//! checked. So nothing needs an fsync, and a damaged file only costs fetching it again.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use object_store::ObjectStore;
+use parking_lot::Mutex;
+
+use crate::bucket::{self, InFlight};
+use crate::extent::{Blob, Extent};
+use crate::metrics::METRICS;
+
+const BLOCK_BYTES: u64 = 16 << 10;
+
+type Load = Shared<BoxFuture<'static, Result<Bytes, Arc<anyhow::Error>>>>;
+
+pub struct Cache {
+    store: Arc<dyn ObjectStore>,
+    dir: PathBuf,
+    bytes_max: u64,
+    in_flight: InFlight,
+    files: Mutex<Files>,
+    loads: Mutex<HashMap<Extent, Load>>,
+}
+
+/// What is on disk, by file name, and in what order it was last used.
+#[derive(Default)]
+struct Files {
+    by_name: HashMap<Arc<str>, CachedFile>,
+    by_use: BTreeMap<u64, Arc<str>>,
+    clock: u64,
+    bytes: u64,
+}
+
+struct CachedFile {
+    bytes: u64,
+    used: u64,
+    /// `None` for a file left by an earlier process, until it has been checked.
+    block_checksums: Option<Arc<[u32]>>,
+}
+
+impl Cache {
+    pub fn open(store: Arc<dyn ObjectStore>, dir: &Path, bytes_max: u64) -> Result<Arc<Cache>> {
+        let cache = Cache {
+            store,
+            dir: dir.to_owned(),
+            bytes_max,
+            in_flight: InFlight::new(),
+            files: Mutex::default(),
+            loads: Mutex::default(),
+        };
+        cache.take_stock().with_context(|| format!("cannot keep a cache in {}", dir.display()))?;
+        Ok(Arc::new(cache))
+    }
+
+    fn take_stock(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.dir)?;
+        let mut found = Vec::new();
+        for entry in fs::read_dir(&self.dir)? {
+            let entry = entry?;
+            let metadata = entry.metadata()?;
+            found.push((metadata.modified()?, entry.file_name(), metadata.len()));
+        }
+        found.sort();
+        for (_, name, bytes) in found {
+            self.admit(name.to_string_lossy().into(), bytes, None);
+        }
+        Ok(())
+    }
+
+    pub fn bytes_max(&self) -> u64 {
+        self.bytes_max
+    }
+
+    pub fn contains(&self, extent: &Extent) -> bool {
+        self.files.lock().by_name.contains_key(&*file_name(extent))
+    }
+
+    /// Brings an extent here, if it is not.
+    pub async fn fetch(self: &Arc<Self>, extent: &Extent) -> Result<()> {
+        if self.files.lock().touch(&file_name(extent)).is_none() {
+            self.load(extent).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn read_blob(self: &Arc<Self>, blob: &Blob) -> Result<Bytes> {
+        self.read(&blob.extent, blob.range.clone()).await
+    }
+
+    pub async fn read(self: &Arc<Self>, extent: &Extent, range: Range<u64>) -> Result<Bytes> {
+        Ok(self.read_ranges(extent, &[range]).await?.remove(0))
+    }
+
+    /// The ranges count from the start of the extent.
+    pub async fn read_ranges(
+        self: &Arc<Self>,
+        extent: &Extent,
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<Bytes>> {
+        let is_inside = |range: &Range<u64>| range.start <= range.end && range.end <= extent.bytes;
+        ensure!(ranges.iter().all(is_inside), "{extent} is too short for {ranges:?}");
+        let name = file_name(extent);
+        let block_checksums = self.files.lock().touch(&name);
+        if let Some(block_checksums) = block_checksums {
+            // Local and mostly in the kernel's cache: not worth a hop to another thread.
+            let read = File::open(self.dir.join(&name)).and_then(|file| {
+                let read = |range| read_checked(&file, extent.bytes, &block_checksums, range);
+                ranges.iter().map(read).collect()
+            });
+            match read {
+                Ok(parts) => return Ok(parts),
+                Err(error) => self.discard(&name, &error),
+            }
+        }
+        let contents = self.load(extent).await?;
+        // Copies, so that a small part does not keep the whole in memory.
+        let part = |range: &Range<u64>| &contents[range.start as usize..range.end as usize];
+        Ok(ranges.iter().map(part).map(Bytes::copy_from_slice).collect())
+    }
+
+    /// Keeps bytes that this node has itself written to the bucket, or has just fetched. A full
+    /// disk is no error: the bucket has them.
+    pub fn insert(&self, extent: &Extent, contents: &[u8]) {
+        let name = file_name(extent);
+        let written = tempfile::NamedTempFile::new_in(&self.dir).and_then(|mut file| {
+            file.write_all(contents)?;
+            Ok(file.persist(self.dir.join(&name))?)
+        });
+        match written {
+            Ok(_) => self.admit(name.into(), extent.bytes, Some(block_checksums(contents))),
+            Err(error) => tracing::warn!("cannot cache {extent}: {error}"),
+        }
+    }
+
+    /// Concurrent misses share one load, which goes on even if they all give up.
+    async fn load(self: &Arc<Self>, extent: &Extent) -> Result<Bytes> {
+        let start = || {
+            let (cache, extent) = (self.clone(), extent.clone());
+            let task = tokio::spawn(async move {
+                let contents = cache.recover_or_fetch(&extent).await;
+                cache.loads.lock().remove(&extent);
+                contents
+            });
+            async move { task.await?}.map(|loaded| loaded.map_err(Arc::new)).boxed().shared()
+        };
+        let load = self.loads.lock().entry(extent.clone()).or_insert_with(start).clone();
+        load.await.map_err(|error| anyhow!("{error:#}"))
+    }
+
+    async fn recover_or_fetch(self: &Arc<Self>, extent: &Extent) -> Result<Bytes> {
+        let (cache, wanted) = (self.clone(), extent.clone());
+        let room = self.in_flight.admit(extent.bytes).await;
+        if let Some(contents) = tokio::task::spawn_blocking(move || cache.recover(&wanted)).await? {
+            return Ok(contents);
+        }
+        let contents = bucket::fetch(&*self.store, extent).await?;
+        let (cache, extent) = (self.clone(), extent.clone());
+        let keep = move || {
+            cache.insert(&extent, &contents);
+            drop(room);
+            contents
+        };
+        Ok(tokio::task::spawn_blocking(keep).await?)
+    }
+
+    /// Takes a file that an earlier process left into use, if it is intact.
+    fn recover(&self, extent: &Extent) -> Option<Bytes> {
+        let name = file_name(extent);
+        let contents = fs::read(self.dir.join(&name)).ok().filter(|found| extent.matches(found))?;
+        self.admit(name.into(), extent.bytes, Some(block_checksums(&contents)));
+        Some(contents.into())
+    }
+
+    fn admit(&self, name: Arc<str>, bytes: u64, block_checksums: Option<Arc<[u32]>>) {
+        let mut evicted = Vec::new();
+        {
+            let mut files = self.files.lock();
+            files.insert(name, bytes, block_checksums);
+            while files.bytes > self.bytes_max
+                && let Some((_, oldest)) = files.by_use.pop_first()
+            {
+                files.remove(&oldest);
+                evicted.push(oldest);
+            }
+            METRICS.cache_bytes.set(files.bytes as i64);
+        }
+        for name in evicted {
+            let _ = fs::remove_file(self.dir.join(&*name));
+        }
+    }
+
+    fn discard(&self, name: &str, error: &io::Error) {
+        if error.kind() != io::ErrorKind::NotFound {
+            tracing::warn!("fetching the cached file {name} again: {error}");
+            METRICS.cache_damaged.inc();
+        }
+        self.files.lock().remove(name);
+        let _ = fs::remove_file(self.dir.join(name));
+    }
+}
+
+impl Files {
+    fn insert(&mut self, name: Arc<str>, bytes: u64, block_checksums: Option<Arc<[u32]>>) {
+        self.remove(&name);
+        self.clock += 1;
+        self.bytes += occupied(bytes);
+        self.by_use.insert(self.clock, name.clone());
+        self.by_name.insert(name, CachedFile { bytes, used: self.clock, block_checksums });
+    }
+
+    fn remove(&mut self, name: &str) {
+        if let Some(file) = self.by_name.remove(name) {
+            self.by_use.remove(&file.used);
+            self.bytes -= occupied(file.bytes);
+        }
+    }
+
+    /// Notes a use, and gives the file's checksums if it is here and checked.
+    fn touch(&mut self, name: &str) -> Option<Arc<[u32]>> {
+        let file = self.by_name.get_mut(name)?;
+        let name = self.by_use.remove(&file.used)?;
+        self.clock += 1;
+        file.used = self.clock;
+        self.by_use.insert(file.used, name);
+        file.block_checksums.clone()
+    }
+}
+
+/// Counting whole blocks bounds the number of files too.
+fn occupied(bytes: u64) -> u64 {
+    bytes.max(1).next_multiple_of(BLOCK_BYTES)
+}
+
+fn file_name(extent: &Extent) -> String {
+    format!("{}.{}.{:08x}", extent.key.replace('/', "_"), extent.offset, extent.checksum)
+}
+
+fn block_checksums(contents: &[u8]) -> Arc<[u32]> {
+    contents.chunks(BLOCK_BYTES as usize).map(crc32c::crc32c).collect()
+}
+
+fn read_checked(
+    file: &File,
+    file_bytes: u64,
+    block_checksums: &[u32],
+    range: &Range<u64>,
+) -> io::Result<Bytes> {
+    let first_block = range.start / BLOCK_BYTES;
+    let start = first_block * BLOCK_BYTES;
+    let end = range.end.next_multiple_of(BLOCK_BYTES).min(file_bytes);
+    let mut blocks = vec![0; (end - start) as usize];
+    file.read_exact_at(&mut blocks, start)?;
+    let expected = &block_checksums[first_block as usize..];
+    let found = blocks.chunks(BLOCK_BYTES as usize).map(crc32c::crc32c);
+    if found.zip(expected).any(|(found, expected)| found != *expected) {
+        return Err(io::Error::other("its checksum is wrong"));
+    }
+    Ok(Bytes::from(blocks).slice((range.start - start) as usize..(range.end - start) as usize))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::ObjectStoreExt;
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    async fn stored(store: &InMemory, key: &str) -> (Extent, Vec<u8>) {
+        let contents: Vec<u8> = (0..3 * BLOCK_BYTES + 100).map(|_| rand::random()).collect();
+        store.put(&key.into(), contents.clone().into()).await.unwrap();
+        (Extent::whole(key, &contents), contents)
+    }
+
+    fn flip_a_bit(path: PathBuf) {
+        let mut contents = fs::read(&path).unwrap();
+        contents[20_000] ^= 1;
+        fs::write(path, contents).unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_cached_extent_needs_no_store_even_after_a_restart() {
+        let (store, dir) = (Arc::new(InMemory::new()), tempfile::tempdir().unwrap());
+        let (extent, contents) = stored(&store, "a/b").await;
+        let cache = Cache::open(store.clone(), dir.path(), 1 << 20).unwrap();
+        cache.fetch(&extent).await.unwrap();
+        store.delete(&"a/b".into()).await.unwrap();
+        for cache in [cache, Cache::open(store, dir.path(), 1 << 20).unwrap()] {
+            for range in [0..0, 5..20_000, 40_000..contents.len(), contents.len()..contents.len()] {
+                let read = cache.read(&extent, range.start as u64..range.end as u64).await;
+                assert_eq!(read.unwrap(), contents[range]);
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn damage_on_disk_is_repaired_and_damage_in_the_bucket_is_named() {
+        let (store, dir) = (Arc::new(InMemory::new()), tempfile::tempdir().unwrap());
+        let (extent, contents) = stored(&store, "a/b").await;
+        let cache = Cache::open(store.clone(), dir.path(), 1 << 20).unwrap();
+        cache.fetch(&extent).await.unwrap();
+        flip_a_bit(dir.path().join(file_name(&extent)));
+        assert_eq!(cache.read(&extent, 19_000..21_000).await.unwrap(), contents[19_000..21_000]);
+
+        flip_a_bit(dir.path().join(file_name(&extent)));
+        stored(&store, "a/b").await;
+        let restarted = Cache::open(store, dir.path(), 1 << 20).unwrap();
+        let error = restarted.read(&extent, 0..1).await.unwrap_err().to_string();
+        assert!(error.contains("a/b in the bucket is damaged"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn the_least_recently_used_extent_makes_room() {
+        let (store, dir) = (Arc::new(InMemory::new()), tempfile::tempdir().unwrap());
+        let cache = Cache::open(store.clone(), dir.path(), 8 * BLOCK_BYTES).unwrap();
+        let (a, b) = (stored(&store, "a").await.0, stored(&store, "b").await.0);
+        let (c, contents) = stored(&store, "c").await;
+        for extent in [&a, &b, &a, &c] {
+            cache.read(extent, 0..1).await.unwrap();
+        }
+        assert_eq!([&a, &b, &c].map(|extent| cache.contains(extent)), [true, false, true]);
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
+
+        let too_small = Cache::open(store, dir.path(), 1).unwrap();
+        assert_eq!(too_small.read(&c, 3..9).await.unwrap(), contents[3..9]);
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+}

@@ -1,0 +1,119 @@
+//! The fields of a data file, in Arrow's terms and in Parquet's, and how each is encoded.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use arrow_schema::{Field as ArrowField, Schema, SchemaRef};
+use parquet::basic::{
+    Compression, Encoding, LogicalType, Repetition, TimeUnit, Type as Physical, ZstdLevel,
+};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::schema::types::{SchemaDescriptor, Type as ParquetType, TypePtr};
+use rows::Column;
+
+use super::form;
+use crate::iceberg::{ColumnFields, Field, Type};
+
+/// A column chunk whose dictionary outgrows this goes on without one.
+const NUMBER_DICTIONARY_BYTES: usize = 8 << 10;
+const TEXT_DICTIONARY_BYTES: usize = 256 << 10;
+
+/// Each field is one column of Parquet, lists too, so one number names both.
+pub struct Layout {
+    fields: Vec<Field>,
+    /// For each of the table's columns.
+    pub places: Vec<Place>,
+    pub arrow: SchemaRef,
+}
+
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub value: usize,
+    pub overflow: Option<usize>,
+}
+
+impl Layout {
+    /// Each column is followed by its overflow field, and the address comes last.
+    pub fn new(columns: &[Column]) -> Layout {
+        let (by_column, address) = Field::of_file(columns);
+        let mut fields = Vec::new();
+        let mut add = |field| {
+            fields.push(field);
+            fields.len() - 1
+        };
+        let place = |ColumnFields { value, overflow }| Place {
+            value: add(value),
+            overflow: overflow.map(&mut add),
+        };
+        let places = by_column.into_iter().map(place).collect();
+        fields.push(address);
+        let arrow = |field: &Field| ArrowField::new(&field.name, form::arrow_type(&field.kind), true);
+        let arrow = Arc::new(Schema::new(fields.iter().map(arrow).collect::<Vec<_>>()));
+        Layout { fields, places, arrow }
+    }
+
+    pub fn parquet(&self) -> Result<(SchemaDescriptor, WriterProperties)> {
+        let fields = self.fields.iter().map(|it| parquet_type(&it.name, it.id, &it.kind));
+        let root = ParquetType::group_type_builder("table");
+        let root = root.with_fields(fields.collect::<Result<_>>()?).build()?;
+        let schema = SchemaDescriptor::new(Arc::new(root));
+
+        let mut properties = WriterProperties::builder()
+            .set_compression(Compression::ZSTD(ZstdLevel::default()))
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_max_row_group_row_count(None)
+            .set_dictionary_page_size_limit(TEXT_DICTIONARY_BYTES);
+        for column in schema.columns() {
+            let path = || column.path().clone();
+            if matches!(column.physical_type(), Physical::INT32 | Physical::INT64) {
+                properties = properties
+                    .set_column_dictionary_page_size_limit(path(), NUMBER_DICTIONARY_BYTES)
+                    .set_column_encoding(path(), Encoding::DELTA_BINARY_PACKED);
+            }
+        }
+        Ok((schema, properties.build()))
+    }
+}
+
+/// As Iceberg's specification maps its types to Parquet.
+fn parquet_type(name: &str, id: i32, kind: &Type) -> Result<TypePtr> {
+    let of = |physical| ParquetType::primitive_type_builder(name, physical);
+    let logical = |physical, logical| of(physical).with_logical_type(Some(logical));
+    let timestamp = |utc| logical(Physical::INT64, LogicalType::timestamp(utc, TimeUnit::MICROS));
+    let primitive = match kind {
+        Type::Boolean => of(Physical::BOOLEAN),
+        Type::Int => of(Physical::INT32),
+        Type::Long => of(Physical::INT64),
+        Type::Float => of(Physical::FLOAT),
+        Type::Double => of(Physical::DOUBLE),
+        Type::Decimal { precision, scale } => {
+            let (precision, scale) = (i32::from(*precision), i32::from(*scale));
+            let bits = 10u128.pow(precision as u32).ilog2() + 2;
+            let builder = match precision {
+                ..=9 => of(Physical::INT32),
+                10..=18 => of(Physical::INT64),
+                _ => of(Physical::FIXED_LEN_BYTE_ARRAY).with_length(bits.div_ceil(8) as i32),
+            };
+            let decimal = Some(LogicalType::decimal(scale, precision));
+            builder.with_logical_type(decimal).with_precision(precision).with_scale(scale)
+        }
+        Type::Date => logical(Physical::INT32, LogicalType::Date),
+        Type::Time => logical(Physical::INT64, LogicalType::time(false, TimeUnit::MICROS)),
+        Type::Timestamp => timestamp(false),
+        Type::Timestamptz => timestamp(true),
+        Type::String => logical(Physical::BYTE_ARRAY, LogicalType::String),
+        Type::Uuid => logical(Physical::FIXED_LEN_BYTE_ARRAY, LogicalType::Uuid).with_length(16),
+        Type::Binary => of(Physical::BYTE_ARRAY),
+        Type::List(element) => {
+            let repeated = ParquetType::group_type_builder("list")
+                .with_repetition(Repetition::REPEATED)
+                .with_fields(vec![parquet_type("element", Field::element_id(id), element)?]);
+            let list = ParquetType::group_type_builder(name)
+                .with_repetition(Repetition::OPTIONAL)
+                .with_logical_type(Some(LogicalType::List))
+                .with_fields(vec![Arc::new(repeated.build()?)]);
+            return Ok(Arc::new(list.with_id(Some(id)).build()?));
+        }
+    };
+    Ok(Arc::new(primitive.with_repetition(Repetition::OPTIONAL).with_id(Some(id)).build()?))
+}

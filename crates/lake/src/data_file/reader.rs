@@ -1,0 +1,233 @@
+//! Reads the live rows of a data file, a row group at a time, as today's columns.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use arrow_array::{ArrayRef, BooleanArray, RecordBatch};
+use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
+use bytes::{Buf, Bytes};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
+    ParquetRecordBatchReaderBuilder,
+};
+use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::file::reader::{ChunkReader, Length};
+use roaring::RoaringBitmap;
+use rows::{Column, HeapAddress};
+
+use super::layout::{Layout, Place};
+use super::{FileIndex, form};
+use crate::cut::DataFile;
+use crate::extent::{Blob, Extent};
+use crate::reader::Lake;
+use crate::statistics::Statistics;
+
+pub struct FileReader {
+    lake: Arc<Lake>,
+    contents: Extent,
+    index: Arc<FileIndex>,
+    footer: Arc<Footer>,
+    deleted: Arc<RoaringBitmap>,
+}
+
+struct Footer {
+    metadata: ArrowReaderMetadata,
+    places: Vec<Place>,
+}
+
+/// Some rows: an array for each wanted column, of which there may be none.
+pub struct Values {
+    pub rows: usize,
+    pub arrays: Vec<ArrayRef>,
+}
+
+impl Lake {
+    /// Waits for the store only if the file or its deletion vector is not in the cache.
+    pub async fn open_file(self: &Arc<Self>, file: &DataFile) -> Result<FileReader> {
+        let part = |range| Blob { extent: file.contents.clone(), range };
+        let index = part(file.index.range());
+        let (index, deleted) = tokio::try_join!(self.file_index(&index), self.deleted_rows(file))?;
+        let parse = |tail: Bytes| {
+            let metadata = ParquetMetaDataReader::new().parse_and_finish(&tail)?;
+            let (bytes, Layout { places, arrow, .. }) =
+                (metadata.memory_size(), Layout::new(&index.columns));
+            let options = ArrowReaderOptions::new().with_schema(arrow);
+            let metadata = ArrowReaderMetadata::try_new(Arc::new(metadata), options)?;
+            Ok((Footer { metadata, places }, bytes))
+        };
+        let footer = self.parse(&part(file.index.range().end..file.contents.bytes), parse).await?;
+        Ok(FileReader { lake: self.clone(), contents: file.contents.clone(), index, footer, deleted })
+    }
+}
+
+impl FileReader {
+    pub fn row_groups(&self) -> &[Statistics] {
+        &self.index.row_groups
+    }
+
+    /// The rows of one row group that are not deleted, and whose addresses are in none of the
+    /// ascending lists `ended`.
+    pub async fn read(
+        &self,
+        row_group: usize,
+        wanted: &Arc<[Column]>,
+        ended: &[impl AsRef<[HeapAddress]>],
+        batch_rows: usize,
+    ) -> Result<LiveRows> {
+        let live = self.live_rows(row_group, ended);
+        let mut fields = Vec::new();
+        let sources = wanted.iter().map(|column| self.source(column, row_group, &mut fields));
+        let sources = sources.collect();
+        fields.sort_unstable();
+        fields.dedup();
+        let is_empty = live.count_set_bits() == 0;
+        let batches = match fields.is_empty() || is_empty {
+            true => None,
+            false => Some(self.decoder(row_group, &fields, batch_rows).await?),
+        };
+        Ok(LiveRows {
+            key: self.contents.key.clone(),
+            own: self.index.columns.clone(),
+            wanted: wanted.clone(),
+            next_row: if is_empty { live.len() } else { 0 },
+            sources,
+            fields,
+            batches,
+            batch_rows,
+            live,
+        })
+    }
+
+    fn live_rows(&self, row_group: usize, ended: &[impl AsRef<[HeapAddress]>]) -> BooleanBuffer {
+        let start = self.row_groups()[..row_group].iter().map(|it| it.rows as u32).sum();
+        let rows = start..start + self.row_groups()[row_group].rows as u32;
+        let mut live = BooleanBufferBuilder::new(rows.len());
+        live.append_n(rows.len(), true);
+        let mut clear = |row: u32| live.set_bit((row - start) as usize, false);
+        self.deleted.range(rows.clone()).for_each(&mut clear);
+        for addresses in ended {
+            self.index.addresses.find(rows.clone(), addresses.as_ref(), &mut clear);
+        }
+        live.finish()
+    }
+
+    /// Where the file has a column, if it is not older than the column. Notes the fields to read.
+    fn source(&self, wanted: &Column, row_group: usize, fields: &mut Vec<usize>) -> Option<Source> {
+        let own = self.index.columns.iter().position(|own| own.number == wanted.number)?;
+        let statistics = self.row_groups()[row_group].column(wanted.number)?;
+        let Place { value, overflow } = self.footer.places[own];
+        let overflow = overflow.filter(|_| statistics.overflowed > 0);
+        fields.extend([value].into_iter().chain(overflow));
+        Some(Source { own, place: Place { value, overflow } })
+    }
+
+    async fn decoder(
+        &self,
+        row_group: usize,
+        fields: &[usize],
+        batch_rows: usize,
+    ) -> Result<ParquetRecordBatchReader> {
+        let metadata = &self.footer.metadata;
+        let range = |field: &usize| {
+            let (start, bytes) = metadata.metadata().row_group(row_group).column(*field).byte_range();
+            start..start + bytes
+        };
+        let ranges: Vec<_> = fields.iter().map(range).collect();
+        let chunks = self.lake.cache.read_ranges(&self.contents, &ranges).await?;
+        let chunks = Chunks(ranges.into_iter().zip(chunks).collect());
+        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks, metadata.clone())
+            .with_projection(ProjectionMask::roots(metadata.parquet_schema(), fields.to_vec()))
+            .with_row_groups(vec![row_group])
+            .with_batch_size(batch_rows);
+        Ok(builder.build()?)
+    }
+}
+
+struct Source {
+    /// Among the file's own columns.
+    own: usize,
+    place: Place,
+}
+
+/// Decodes as it is iterated, and needs no more I/O. A batch may be empty.
+pub struct LiveRows {
+    key: Arc<str>,
+    own: Arc<[Column]>,
+    wanted: Arc<[Column]>,
+    sources: Vec<Option<Source>>,
+    /// Those that `batches` has, in order.
+    fields: Vec<usize>,
+    batches: Option<ParquetRecordBatchReader>,
+    batch_rows: usize,
+    live: BooleanBuffer,
+    next_row: usize,
+}
+
+impl Iterator for LiveRows {
+    type Item = Result<Values>;
+
+    fn next(&mut self) -> Option<Result<Values>> {
+        let rows = self.batch_rows.min(self.live.len() - self.next_row);
+        let live = self.live.slice(self.next_row, rows);
+        self.next_row += rows;
+        (rows > 0).then(|| self.decode(live).with_context(|| format!("cannot read {}", self.key)))
+    }
+}
+
+impl LiveRows {
+    fn decode(&mut self, live: BooleanBuffer) -> Result<Values> {
+        let rows = live.count_set_bits();
+        let mut stored = RecordBatch::new_empty(Arc::new(arrow_schema::Schema::empty()));
+        if let Some(batches) = &mut self.batches {
+            stored = batches.next().context("it has too few rows")??;
+            ensure!(stored.num_rows() == live.len(), "it has another number of rows than its index");
+            let live = BooleanArray::new(live, None);
+            stored = arrow_select::filter::filter_record_batch(&stored, &live)?;
+        }
+        let field = |field| stored.column(self.fields.partition_point(|it| *it < field));
+        let array = |(source, wanted): (&Option<Source>, &Column)| {
+            let Some(Source { own, place }) = source else {
+                return Ok(rows::conform(None, wanted, rows)?);
+            };
+            let own = &self.own[*own];
+            let values = form::restore(field(place.value), place.overflow.map(field), &own.pg_type)?;
+            Ok(rows::conform(Some((own, &values)), wanted, rows)?)
+        };
+        let arrays = self.sources.iter().zip(&*self.wanted).map(array).collect::<Result<_>>()?;
+        Ok(Values { rows, arrays })
+    }
+}
+
+/// The column chunks that are being read, each with its place in the file.
+struct Chunks(Vec<(Range<u64>, Bytes)>);
+
+impl Chunks {
+    fn from(&self, start: u64) -> parquet::errors::Result<Bytes> {
+        let chunk = self.0.get(self.0.partition_point(|(range, _)| range.end <= start));
+        let rest = chunk.and_then(|(range, bytes)| {
+            Some(bytes.slice(start.checked_sub(range.start)? as usize..))
+        });
+        rest.ok_or_else(|| ParquetError::EOF(format!("no column chunk has byte {start}")))
+    }
+}
+
+impl Length for Chunks {
+    fn len(&self) -> u64 {
+        self.0.last().map_or(0, |(range, _)| range.end)
+    }
+}
+
+impl ChunkReader for Chunks {
+    type T = bytes::buf::Reader<Bytes>;
+
+    fn get_read(&self, start: u64) -> parquet::errors::Result<Self::T> {
+        Ok(self.from(start)?.reader())
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
+        self.from(start)?.get_bytes(0, length)
+    }
+}

@@ -1,0 +1,127 @@
+//! Writes one data file, in memory.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use arrow_array::{Array, Int64Array, RecordBatch};
+use base::Lsn;
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::file::metadata::KeyValue;
+use rows::{Batch, Column, HeapAddress};
+
+use super::layout::Layout;
+use super::{FileIndex, form};
+use crate::addresses::AddressMap;
+use crate::cut::DataFile;
+use crate::extent::Extent;
+use crate::sealed::seal;
+use crate::statistics::{ColumnStatistics, Statistics};
+
+/// A row group is what statistics skip, and what one thread of a scan takes at a time.
+pub const ROW_GROUP_ROWS: usize = 128 << 10;
+const ROW_GROUP_BYTES: usize = 16 << 20;
+
+pub struct FileWriter {
+    parquet: ArrowWriter<Vec<u8>>,
+    layout: Layout,
+    index: FileIndex,
+    row_group: Statistics,
+    /// Of the row group's values before they are compressed, which is what a reader must hold.
+    row_group_bytes: usize,
+}
+
+impl FileWriter {
+    pub fn new(columns: Arc<[Column]>) -> Result<FileWriter> {
+        let layout = Layout::new(&columns);
+        let (schema, properties) = layout.parquet()?;
+        let options = ArrowWriterOptions::new()
+            .with_parquet_schema(schema)
+            .with_properties(properties)
+            .with_skip_arrow_metadata(true);
+        let parquet = ArrowWriter::try_new_with_options(Vec::new(), layout.arrow.clone(), options)?;
+        let index = FileIndex { columns, addresses: AddressMap::default(), row_groups: Vec::new() };
+        Ok(FileWriter { parquet, layout, index, row_group: Statistics::default(), row_group_bytes: 0 })
+    }
+
+    pub fn addresses(&self) -> &AddressMap {
+        &self.index.addresses
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.parquet.bytes_written() + self.parquet.in_progress_size()
+    }
+
+    /// The batch has the file's columns, and its addresses go on from the last one.
+    pub fn write(&mut self, batch: &Batch) -> Result<()> {
+        for address in batch.addresses.values().iter().copied().map(HeapAddress::from_bits) {
+            ensure!(self.addresses().last() < Some(address), "{address} is out of heap order");
+            self.index.addresses.push(address);
+        }
+
+        let (mut arrays, mut columns) = (Vec::new(), Vec::new());
+        let places = self.index.columns.iter().zip(&self.layout.places);
+        for ((column, place), values) in places.zip(batch.values.columns()) {
+            let ty = &column.pg_type;
+            let in_column = || format!("cannot store column {}", column.name);
+            let stored = form::store(values, ty).with_context(in_column)?;
+            let overflowed = (stored.null_count() - values.null_count()) as u64;
+            columns.push(ColumnStatistics::of(column.number, values, ty, overflowed));
+            let overflow = place.overflow.map(|_| form::overflow(values, &stored, ty));
+            arrays.extend([stored].into_iter().chain(overflow.transpose().with_context(in_column)?));
+            self.row_group_bytes += long_value_bytes(values);
+        }
+        let addresses: Int64Array = batch.addresses.unary(u64::cast_signed);
+        arrays.push(Arc::new(addresses));
+        self.parquet.write(&RecordBatch::try_new(self.layout.arrow.clone(), arrays)?)?;
+
+        self.row_group.merge(&Statistics { rows: batch.len() as u64, columns });
+        let bytes = self.row_group_bytes.max(self.parquet.in_progress_size());
+        if self.row_group.rows >= ROW_GROUP_ROWS as u64 || bytes >= ROW_GROUP_BYTES {
+            self.end_row_group()?;
+        }
+        Ok(())
+    }
+
+    fn end_row_group(&mut self) -> Result<()> {
+        if self.row_group.rows > 0 {
+            self.parquet.flush()?;
+            self.index.row_groups.push(std::mem::take(&mut self.row_group));
+            self.row_group_bytes = 0;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, key: String, added: Lsn, first_row_id: u64) -> Result<(DataFile, Bytes)> {
+        self.end_row_group()?;
+        let ends = self.addresses().first().zip(self.addresses().last());
+        let (first_address, last_address) = ends.context("a data file must have a row")?;
+        let mut statistics = Statistics::default();
+        self.index.row_groups.iter().for_each(|row_group| statistics.merge(row_group));
+
+        let sealed = seal(&self.index);
+        let index = Extent::part(key, self.parquet.bytes_written() as u64, &sealed);
+        self.parquet.write_all(&sealed)?;
+        let place = format!("{:?}", index.range());
+        self.parquet.append_key_value_metadata(KeyValue::new("tidemark.index".into(), place));
+        let contents = Bytes::from(self.parquet.into_inner()?);
+        let file = DataFile {
+            contents: Extent::whole(index.key.clone(), &contents),
+            index,
+            added,
+            first_address,
+            last_address,
+            first_row_id,
+            statistics: Arc::new(statistics),
+            deleted: None,
+        };
+        Ok((file, contents))
+    }
+}
+
+fn long_value_bytes(values: &dyn Array) -> usize {
+    use arrow_array::cast::AsArray;
+    let text = values.as_string_view_opt().map(|texts| texts.total_buffer_bytes_used());
+    text.or(values.as_binary_view_opt().map(|it| it.total_buffer_bytes_used())).unwrap_or(0)
+}

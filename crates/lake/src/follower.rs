@@ -1,0 +1,88 @@
+//! Follows the head, and hands on each new cut once its files are on local disk.
+
+use std::cmp::Reverse;
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use base::Lsn;
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::watch;
+
+use crate::cut::Cut;
+use crate::extent::Extent;
+use crate::reader::Lake;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const PREFETCHES_MAX: usize = 128;
+
+/// A file that is lost for good must fail the queries that need it, not hold back every later cut.
+const PREFETCH_ATTEMPTS: usize = 3;
+
+type Newest = watch::Sender<Option<Arc<Cut>>>;
+
+impl Lake {
+    /// The newest cut that can be read without waiting for the store, as far as the cache has room.
+    /// It is `None` until the head has been read. The first cut is given at once and fetched
+    /// afterwards, since there is no other to read meanwhile.
+    pub fn follow(self: &Arc<Self>) -> watch::Receiver<Option<Arc<Cut>>> {
+        let (lake, newest) = (self.clone(), Newest::default());
+        let receiver = newest.subscribe();
+        tokio::spawn(async move {
+            while !newest.is_closed() {
+                if let Err(error) = lake.advance(&newest).await {
+                    tracing::warn!("cannot follow the cuts: {error:#}");
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        });
+        receiver
+    }
+
+    async fn advance(&self, newest: &Newest) -> Result<()> {
+        let published = self.refresh().await?.unwrap_or_default();
+        let current = newest.borrow().as_ref().map(|cut| cut.position);
+        if current >= Some(published) {
+            return Ok(());
+        }
+        let cut = self.cut_at_or_before(published).await?;
+        if current.is_none() {
+            newest.send_replace(Some(cut.clone()));
+        }
+        let wanted = self.worth_fetching(&cut, current.unwrap_or_default());
+        for _ in 0..PREFETCH_ATTEMPTS {
+            match self.prefetch(&wanted).await {
+                Ok(()) => break,
+                Err(error) => tracing::warn!("cannot fetch the cut at {published}: {error:#}"),
+            }
+        }
+        if current.is_some() {
+            newest.send_replace(Some(cut));
+        }
+        Ok(())
+    }
+
+    /// What `cut` has added since `previous`, newest first, up to half of the cache. Queries that
+    /// still read the previous cut need the other half.
+    fn worth_fetching(&self, cut: &Cut, previous: Lsn) -> Vec<Extent> {
+        let vectors = cut.files().filter_map(|file| file.deleted.as_ref());
+        let vectors = vectors.map(|vector| (vector.added, &vector.blob.extent));
+        let files = cut.files().map(|file| (file.added, &file.contents));
+        let mut new: Vec<_> = vectors.chain(files).filter(|(added, _)| *added > previous).collect();
+        new.sort_by_key(|(added, _)| Reverse(*added));
+
+        let (mut seen, mut bytes) = (HashSet::new(), 0);
+        let distinct = new.into_iter().map(|(_, extent)| extent).filter(|it| seen.insert(*it));
+        let fits = |extent: &&Extent| {
+            bytes += extent.bytes;
+            bytes <= self.cache.bytes_max() / 2
+        };
+        distinct.take_while(fits).cloned().collect()
+    }
+
+    async fn prefetch(&self, extents: &[Extent]) -> Result<()> {
+        let fetch = |extent| self.cache.fetch(extent);
+        futures::stream::iter(extents).map(Ok).try_for_each_concurrent(PREFETCHES_MAX, fetch).await
+    }
+}

@@ -1,0 +1,30 @@
+//! Iceberg, version 3: what other engines read. Tidemark writes all of it, and reads back only the
+//! deletion vectors.
+//!
+//! A snapshot's id and sequence number are both the position of the cut that made it.
+
+mod manifests;
+pub mod puffin;
+mod schema;
+mod snapshot;
+
+use node::config::StoreConfig;
+
+pub use manifests::{Content, Manifest, ManifestWriter};
+pub use schema::{ColumnFields, Field, Schema, Type};
+pub use snapshot::Snapshot;
+
+/// The bucket as other engines name it.
+#[derive(Clone, Debug)]
+pub struct Warehouse(String);
+
+impl Warehouse {
+    pub fn new(store: &StoreConfig) -> Warehouse {
+        let root = format!("s3://{}/{}", store.bucket, store.prefix.trim_matches('/'));
+        Warehouse(root.trim_end_matches('/').to_owned())
+    }
+
+    pub fn url(&self, key: &str) -> String {
+        format!("{}/{key}", self.0)
+    }
+}

@@ -1,0 +1,75 @@
+//! A table's snapshot, and the metadata file around it.
+//!
+//! The file names one snapshot and one schema, so it does not grow. Older states are reached
+//! through older cuts, each of which names its tables' metadata files.
+
+use base::Lsn;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::{Schema, Warehouse};
+use crate::cut::{DataFile, Table};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub table_uuid: u128,
+    /// The table's directory in the bucket.
+    pub directory: String,
+    /// The last cut that changed the table.
+    pub position: Lsn,
+    pub unix_ms: u64,
+    pub schema: Schema,
+    pub first_row_id: u64,
+    pub next_row_id: u64,
+    pub manifest_list_key: String,
+    pub metadata_key: String,
+}
+
+impl Table {
+    /// The table's metadata file. `cut` is the position of any cut that has this snapshot.
+    pub(crate) fn iceberg_metadata(&self, warehouse: &Warehouse, cut: Lsn) -> Value {
+        let snapshot = &self.snapshot;
+        let id = snapshot.position.0;
+        let total = |of: fn(&DataFile) -> u64| self.files().map(of).sum::<u64>().to_string();
+        json!({
+            "format-version": 3,
+            "table-uuid": uuid::Uuid::from_u128(snapshot.table_uuid).to_string(),
+            "location": warehouse.url(&snapshot.directory),
+            "last-sequence-number": id,
+            "last-updated-ms": snapshot.unix_ms,
+            "last-column-id": Schema::LAST_FIELD_ID,
+            "current-schema-id": snapshot.schema.id,
+            "schemas": [snapshot.schema.to_json()],
+            "default-spec-id": 0,
+            "partition-specs": [{"spec-id": 0, "fields": []}],
+            "last-partition-id": 999,
+            "default-sort-order-id": 0,
+            "sort-orders": [{"order-id": 0, "fields": []}],
+            "properties": {},
+            "next-row-id": snapshot.next_row_id,
+            "current-snapshot-id": id,
+            "refs": {"main": {"snapshot-id": id, "type": "branch"}},
+            "snapshots": [{
+                "snapshot-id": id,
+                "sequence-number": id,
+                "timestamp-ms": snapshot.unix_ms,
+                "schema-id": snapshot.schema.id,
+                "manifest-list": warehouse.url(&snapshot.manifest_list_key),
+                "first-row-id": snapshot.first_row_id,
+                "added-rows": snapshot.next_row_id - snapshot.first_row_id,
+                "summary": {
+                    "operation": "overwrite",
+                    "tidemark.lsn": cut.to_string(),
+                    "total-data-files": total(|_| 1),
+                    "total-records": total(DataFile::rows),
+                    "total-files-size": total(|file| file.contents.bytes),
+                    "total-delete-files": total(|file| file.deleted.is_some().into()),
+                    "total-position-deletes": total(|file| file.rows() - file.live_rows()),
+                    "total-equality-deletes": "0",
+                },
+            }],
+            "snapshot-log": [{"snapshot-id": id, "timestamp-ms": snapshot.unix_ms}],
+            "metadata-log": [],
+        })
+    }
+}

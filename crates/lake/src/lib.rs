@@ -1,0 +1,29 @@
+//! The lake: every table as Parquet and Iceberg in the bucket, published in cuts.
+//!
+//! A [`Publisher`] makes each [`Cut`] from the one before and a difference. A [`Lake`] finds cuts
+//! and reads their files through a local cache. The README beside this crate has the bucket's
+//! layout, and argues why a cut is whole and has each row once.
+
+mod addresses;
+mod bucket;
+mod cache;
+mod cut;
+mod data_file;
+mod extent;
+mod follower;
+mod head;
+mod iceberg;
+mod metrics;
+mod publisher;
+mod reader;
+pub mod rest;
+mod sealed;
+mod statistics;
+
+pub use cut::{Cut, DataFile, Table};
+pub use data_file::{FileReader, LiveRows, Values};
+pub use head::Deposed;
+pub use iceberg::Warehouse;
+pub use publisher::{Draft, Mismatch, Publisher, Uploaded};
+pub use reader::{CacheLimits, Lake};
+pub use statistics::{Bound, Condition, Statistics, Test};

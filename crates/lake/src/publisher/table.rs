@@ -1,0 +1,296 @@
+//! One table's part of a cut: born rows become data files, and ended rows deletion vectors.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt};
+use pageclient::STRIPE_BLOCKS;
+use roaring::RoaringBitmap;
+use rows::{Batch, Changes, Column, HeapAddress, TableId};
+
+use super::Output;
+use crate::cut::{DataFile, DeletionVector, Group, Table};
+use crate::data_file::FileWriter;
+use crate::extent::{Blob, Extent};
+use crate::iceberg::puffin::PuffinWriter;
+use crate::iceberg::{Content, Manifest, ManifestWriter, Schema, Snapshot};
+use crate::reader::Lake;
+
+/// A file of this size ends with its stripe.
+const FILE_BYTES: usize = 32 << 20;
+/// One of this size ends wherever it is. A stripe's out-of-line values have no bound.
+const FILE_BYTES_MAX: usize = 96 << 20;
+const FILE_ROWS_MAX: u32 = 16 << 20;
+
+const FILES_PER_GROUP: usize = 1024;
+
+/// Ended addresses are looked up this many at a time, since each round goes through every file.
+const ENDED_PER_ROUND: usize = 1 << 20;
+const LOOKUPS_AT_ONCE: usize = 64;
+
+/// The lake and the pages disagree, which only a defect can cause.
+#[derive(Debug, thiserror::Error)]
+#[error("{ended} rows of {table} have ended, and the lake has {found} at their addresses")]
+pub struct Mismatch {
+    pub table: TableId,
+    ended: usize,
+    found: u64,
+}
+
+pub struct TableDraft {
+    pub id: TableId,
+    columns: Arc<[Column]>,
+    directory: String,
+    base: Option<Arc<Table>>,
+    is_reset: bool,
+    ended: Vec<HeapAddress>,
+    /// The whole new deletion vector of each file that has lost a row.
+    deleted: HashMap<Arc<str>, RoaringBitmap>,
+    writer: Option<FileWriter>,
+    added: Vec<DataFile>,
+    next_row_id: u64,
+}
+
+impl TableDraft {
+    pub fn new(
+        id: TableId,
+        columns: Arc<[Column]>,
+        base: Option<Arc<Table>>,
+        is_reset: bool,
+    ) -> TableDraft {
+        TableDraft {
+            id,
+            columns,
+            directory: format!("lake/tables/{}/{}", id.database, id.oid),
+            next_row_id: base.as_ref().map_or(0, |base| base.snapshot.next_row_id),
+            base,
+            is_reset,
+            ended: Vec::new(),
+            deleted: HashMap::new(),
+            writer: None,
+            added: Vec::new(),
+        }
+    }
+
+    pub async fn apply(&mut self, changes: Changes, output: &mut Output) -> Result<()> {
+        self.ended.extend(changes.ended);
+        if self.ended.len() >= ENDED_PER_ROUND {
+            self.delete_ended(&output.lake).await?;
+        }
+        for stripe in by_stripe(&changes.born) {
+            self.write(&stripe, output).await?;
+        }
+        Ok(())
+    }
+
+    fn kept_groups(&self) -> &[Group] {
+        self.base.as_ref().filter(|_| !self.is_reset).map_or(&[], |base| &base.groups)
+    }
+
+    /// An address is in many files, and in all but one of them its row is deleted already.
+    async fn delete_ended(&mut self, lake: &Lake) -> Result<()> {
+        let mut ended = std::mem::take(&mut self.ended);
+        ended.sort_unstable();
+        let groups = self.kept_groups().to_vec();
+        let files = groups.iter().flat_map(|group| group.files.iter());
+        let loads = files.filter(|file| !file.candidates(&ended).is_empty()).map(|file| async move {
+            let index = file.index.as_blob();
+            let (index, deleted) = tokio::try_join!(lake.file_index(&index), lake.deleted_rows(file))?;
+            anyhow::Ok((file, index, deleted))
+        });
+        let mut loaded = futures::stream::iter(Vec::from_iter(loads)).buffer_unordered(LOOKUPS_AT_ONCE);
+
+        let mut found = 0;
+        while let Some((file, index, before)) = loaded.try_next().await? {
+            let mut rows = RoaringBitmap::new();
+            index.addresses.find(0..u32::MAX, file.candidates(&ended), |row| _ = rows.insert(row));
+            let key = &file.contents.key;
+            rows -= self.deleted.get(key).unwrap_or(&before);
+            if !rows.is_empty() {
+                found += rows.len();
+                *self.deleted.entry(key.clone()).or_insert_with(|| (*before).clone()) |= rows;
+            }
+        }
+        ensure!(found == ended.len() as u64, Mismatch { table: self.id, ended: ended.len(), found });
+        Ok(())
+    }
+
+    async fn write(&mut self, stripe: &Batch, output: &mut Output) -> Result<()> {
+        let first = HeapAddress::from_bits(stripe.addresses.value(0));
+        let is_done = |writer: &FileWriter| {
+            let Some(last) = writer.addresses().last() else { return false };
+            let is_large = writer.bytes() >= FILE_BYTES || writer.addresses().rows() >= FILE_ROWS_MAX;
+            let is_new_stripe = last.block / STRIPE_BLOCKS != first.block / STRIPE_BLOCKS;
+            first <= last || writer.bytes() >= FILE_BYTES_MAX || (is_large && is_new_stripe)
+        };
+        if self.writer.as_ref().is_some_and(is_done) {
+            self.close_file(output).await?;
+        }
+        let writer = match self.writer.take() {
+            Some(writer) => writer,
+            None => FileWriter::new(self.columns.clone())?,
+        };
+        self.writer.insert(writer).write(&stripe.conform(&self.columns)?)
+    }
+
+    async fn close_file(&mut self, output: &mut Output) -> Result<()> {
+        let Some(writer) = self.writer.take() else { return Ok(()) };
+        let key = output.new_key(&format!("{}/data", self.directory), "parquet");
+        let (file, contents) = writer.finish(key, output.position, self.next_row_id)?;
+        let index = file.index.range();
+        output.lake.cache.insert(&file.index, &contents[index.start as usize..index.end as usize]);
+        output.uploads.start(&file.contents.key, contents).await;
+        self.next_row_id += file.rows();
+        self.added.push(file);
+        Ok(())
+    }
+
+    pub async fn finish(mut self, output: &mut Output) -> Result<Arc<Table>> {
+        self.delete_ended(&output.lake).await?;
+        self.close_file(output).await?;
+        let has_same_rows = !self.is_reset && self.added.is_empty() && self.deleted.is_empty();
+        let base = self.base.clone();
+        if let Some(base) = base.as_ref().filter(|it| has_same_rows && it.columns == self.columns) {
+            return Ok(base.clone());
+        }
+
+        let before = base.as_ref().map(|base| &base.snapshot);
+        let kept = self.kept_groups().to_vec();
+        let files = kept.iter().flat_map(|group| group.files.iter()).chain(&self.added);
+        let schema = Schema::new(&self.columns, files, before.map(|before| &before.schema));
+
+        // New files fill up the last group before they start another.
+        let added = std::mem::take(&mut self.added);
+        let room = kept.last().map_or(0, |last| FILES_PER_GROUP.saturating_sub(last.files.len()));
+        let (filling, rest) = added.split_at(room.min(added.len()));
+        let mut groups = Vec::new();
+        for (number, group) in (1..).zip(&kept) {
+            let added = if number == kept.len() { filling } else { &[] };
+            groups.extend(self.write_group(Some(group), added, &schema, output).await?);
+        }
+        for added in rest.chunks(FILES_PER_GROUP) {
+            groups.extend(self.write_group(None, added, &schema, output).await?);
+        }
+
+        let snapshot = Snapshot {
+            table_uuid: before.map_or_else(|| uuid::Uuid::new_v4().as_u128(), |it| it.table_uuid),
+            position: output.position,
+            unix_ms: output.unix_ms,
+            first_row_id: before.map_or(0, |before| before.next_row_id),
+            next_row_id: self.next_row_id,
+            manifest_list_key: self.metadata_key("list.avro", output),
+            metadata_key: self.metadata_key("metadata.json", output),
+            directory: self.directory,
+            schema,
+        };
+        let table = Table { columns: self.columns, groups, snapshot };
+        write_snapshot(&table, output).await?;
+        Ok(Arc::new(table))
+    }
+
+    /// The group as it is after this cut, unless none of its rows is left.
+    async fn write_group(
+        &mut self,
+        before: Option<&Group>,
+        added: &[DataFile],
+        schema: &Schema,
+        output: &mut Output,
+    ) -> Result<Option<Group>> {
+        let old_files = before.map_or(&[][..], |group| &group.files);
+        let has_lost_rows = old_files.iter().any(|it| self.deleted.contains_key(&it.contents.key));
+        if !has_lost_rows && added.is_empty() {
+            return Ok(before.cloned());
+        }
+        let mut files = self.write_vectors(old_files, output).await;
+        let has_same_files = files.len() == old_files.len() && added.is_empty();
+        files.extend_from_slice(added);
+        if files.is_empty() {
+            return Ok(None);
+        }
+
+        let data_manifest = match before.filter(|_| has_same_files) {
+            Some(before) => before.data_manifest.clone(),
+            None => self.write_manifest(Content::Data, &files, schema, output).await?,
+        };
+        let delete_manifest = if !has_lost_rows {
+            before.and_then(|before| before.delete_manifest.clone())
+        } else if files.iter().any(|file| file.deleted.is_some()) {
+            Some(self.write_manifest(Content::Deletes, &files, schema, output).await?)
+        } else {
+            None
+        };
+        let listing = output.object.add_listing(&files);
+        Ok(Some(Group { files: files.into(), listing, data_manifest, delete_manifest }))
+    }
+
+    /// The files that still have a live row, with their new deletion vectors.
+    async fn write_vectors(&mut self, files: &[DataFile], output: &mut Output) -> Vec<DataFile> {
+        let mut puffin = PuffinWriter::new();
+        let (mut kept, mut vectors) = (Vec::new(), Vec::new());
+        for file in files {
+            if let Some(mut deleted) = self.deleted.remove(&file.contents.key) {
+                if deleted.len() == file.rows() {
+                    continue;
+                }
+                deleted.optimize();
+                let range = puffin.add_vector(&output.warehouse.url(&file.contents.key), &deleted);
+                vectors.push((kept.len(), range, deleted.len()));
+            }
+            kept.push(file.clone());
+        }
+        if !vectors.is_empty() {
+            let directory = format!("{}/data", self.directory);
+            let extent: Extent = output.upload_and_keep(&directory, "puffin", puffin.finish()).await;
+            for (index, range, rows) in vectors {
+                let blob = Blob { extent: extent.clone(), range };
+                kept[index].deleted = Some(DeletionVector { blob, rows, added: output.position });
+            }
+        }
+        kept
+    }
+
+    async fn write_manifest(
+        &self,
+        content: Content,
+        files: &[DataFile],
+        schema: &Schema,
+        output: &mut Output,
+    ) -> Result<Manifest> {
+        let key = self.metadata_key("avro", output);
+        let (manifest, contents) = manifest_writer(schema, output).manifest(key, content, files)?;
+        output.uploads.start(&manifest.key, contents.into()).await;
+        Ok(manifest)
+    }
+
+    fn metadata_key(&self, extension: &str, output: &mut Output) -> String {
+        output.new_key(&format!("{}/metadata", self.directory), extension)
+    }
+}
+
+async fn write_snapshot(table: &Table, output: &mut Output) -> Result<()> {
+    let Table { groups, snapshot, .. } = table;
+    let data = groups.iter().map(|group| &group.data_manifest);
+    let manifests = data.chain(groups.iter().flat_map(|group| &group.delete_manifest));
+    let list = manifest_writer(&snapshot.schema, output).list(snapshot.first_row_id, manifests)?;
+    output.uploads.start(&snapshot.manifest_list_key, list.into()).await;
+    let metadata = table.iceberg_metadata(&output.warehouse, output.position);
+    output.uploads.start(&snapshot.metadata_key, metadata.to_string().into()).await;
+    Ok(())
+}
+
+fn manifest_writer<'a>(schema: &'a Schema, output: &'a Output) -> ManifestWriter<'a> {
+    ManifestWriter { warehouse: &output.warehouse, schema, position: output.position }
+}
+
+fn by_stripe(batch: &Batch) -> Vec<Batch> {
+    let stripe = |address: &u64| HeapAddress::from_bits(*address).block / STRIPE_BLOCKS;
+    let mut start = 0;
+    let slice = |addresses: &[u64]| {
+        start += addresses.len();
+        let (first, rows) = (start - addresses.len(), addresses.len());
+        let (values, addresses) = (batch.values.slice(first, rows), batch.addresses.slice(first, rows));
+        Batch { columns: batch.columns.clone(), values, addresses }
+    };
+    batch.addresses.values().chunk_by(|a, b| stripe(a) == stripe(b)).map(slice).collect()
+}

@@ -1,0 +1,181 @@
+//! The read-only part of Iceberg's REST catalog, over the newest cut.
+//!
+//! A warehouse is a database and a namespace is a schema. The catalog hands out no credentials for
+//! the bucket: whoever holds its token has only names and locations.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, Query, Request, State};
+use axum::http::{Method, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use node::config::StoreConfig;
+use rows::{Database, TableKind};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use subtle::ConstantTimeEq;
+
+use crate::cut::Cut;
+use crate::iceberg::Warehouse;
+use crate::reader::Lake;
+
+const NAMESPACES: &str = "/v1/{prefix}/namespaces";
+const NAMESPACE: &str = "/v1/{prefix}/namespaces/{namespace}";
+const TABLES: &str = "/v1/{prefix}/namespaces/{namespace}/tables";
+const TABLE: &str = "/v1/{prefix}/namespaces/{namespace}/tables/{table}";
+
+const DEFAULT_WAREHOUSE: &str = "postgres";
+
+struct Catalog {
+    lake: Arc<Lake>,
+    warehouse: Warehouse,
+    token: String,
+}
+
+type Shared = State<Arc<Catalog>>;
+type Answer = Result<Json<Value>, Refusal>;
+
+pub fn router(lake: Arc<Lake>, store: &StoreConfig, token: String) -> Router {
+    let catalog = Arc::new(Catalog { lake, warehouse: Warehouse::new(store), token });
+    let exists = |answer: Answer| answer.map(|_| StatusCode::NO_CONTENT);
+    Router::new()
+        .route("/v1/config", get(config))
+        .route(NAMESPACES, get(namespaces))
+        .route(NAMESPACE, get(namespace).head(async move |it, path| exists(namespace(it, path).await)))
+        .route(TABLES, get(tables))
+        .route(TABLE, get(table).head(async move |it, path| exists(table(it, path).await)))
+        .fallback(async || not_found("NotFoundException", "this catalog has no such route".into()))
+        .layer(middleware::from_fn_with_state(catalog.clone(), admit))
+        .with_state(catalog)
+}
+
+async fn admit(State(catalog): Shared, request: Request, next: Next) -> Result<Response, Refusal> {
+    let given = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
+    let token = given.and_then(|value| value.strip_prefix(b"Bearer ")).unwrap_or_default();
+    if !bool::from(token.ct_eq(catalog.token.as_bytes())) {
+        let message = "send the catalog's token, which `tidemark status --json` shows".into();
+        return Err(Refusal(StatusCode::UNAUTHORIZED, "NotAuthorizedException", message));
+    }
+    if !matches!(*request.method(), Method::GET | Method::HEAD) {
+        let message = "this catalog is read-only; write through PostgreSQL".into();
+        return Err(Refusal(StatusCode::FORBIDDEN, "ForbiddenException", message));
+    }
+    Ok(next.run(request).await)
+}
+
+#[derive(Deserialize)]
+struct ConfigQuery {
+    warehouse: Option<String>,
+}
+
+/// The prefix of all other routes is the database's oid, which needs no escaping.
+async fn config(State(catalog): Shared, Query(query): Query<ConfigQuery>) -> Answer {
+    let name = query.warehouse.filter(|name| !name.is_empty());
+    let name = name.as_deref().unwrap_or(DEFAULT_WAREHOUSE);
+    let cut = catalog.newest_cut().await?;
+    let database = cut.catalog.database(name).ok_or_else(|| no_such_warehouse(&cut, name))?;
+    let gets = [NAMESPACES, NAMESPACE, TABLES, TABLE].map(|route| format!("GET {route}"));
+    let heads = [NAMESPACE, TABLE].map(|route| format!("HEAD {route}"));
+    let endpoints = [&gets[..], &heads].concat();
+    let overrides = json!({"prefix": database.oid.to_string()});
+    Ok(Json(json!({"defaults": {}, "overrides": overrides, "endpoints": endpoints})))
+}
+
+#[derive(Deserialize)]
+struct NamespacesQuery {
+    parent: Option<String>,
+}
+
+async fn namespaces(
+    State(catalog): Shared,
+    Path(prefix): Path<String>,
+    Query(query): Query<NamespacesQuery>,
+) -> Answer {
+    let cut = catalog.newest_cut().await?;
+    let is_top = query.parent.is_none_or(|parent| parent.is_empty());
+    let names = database(&cut, &prefix)?.schemas.values().map(|schema| &schema.name);
+    let is_listed = |name: &&String| is_top && !name.starts_with("pg_") && *name != "information_schema";
+    let names: Vec<_> = names.filter(is_listed).map(|name| [name]).collect();
+    Ok(Json(json!({"namespaces": names})))
+}
+
+async fn namespace(State(catalog): Shared, Path((prefix, name)): Path<(String, String)>) -> Answer {
+    database_with_schema(&*catalog.newest_cut().await?, &prefix, &name)?;
+    Ok(Json(json!({"namespace": [name], "properties": {}})))
+}
+
+async fn tables(State(catalog): Shared, Path((prefix, schema)): Path<(String, String)>) -> Answer {
+    let cut = catalog.newest_cut().await?;
+    let all = database_with_schema(&cut, &prefix, &schema)?.tables.values();
+    let listed = all.filter(|table| table.schema == schema && cut.tables.contains_key(&table.id));
+    let identifiers = listed.map(|table| json!({"namespace": [schema], "name": table.name}));
+    Ok(Json(json!({"identifiers": identifiers.collect::<Vec<_>>()})))
+}
+
+async fn table(
+    State(catalog): Shared,
+    Path((prefix, schema, name)): Path<(String, String, String)>,
+) -> Answer {
+    let cut = catalog.newest_cut().await?;
+    let missing = |why: &str| not_found("NoSuchTableException", format!("{schema}.{name}: {why}"));
+    let found = database_with_schema(&cut, &prefix, &schema)?.table(&schema, &name);
+    let found = found.ok_or_else(|| missing(&format!("no such table at {}", cut.position)))?;
+    let table = cut.tables.get(&found.id).ok_or_else(|| match &found.kind {
+        TableKind::Partitioned => missing("its rows are in its partitions; read those"),
+        TableKind::View(_) => missing("a view has no rows of its own"),
+        TableKind::Unavailable(why) => missing(why),
+        _ => missing(cut.cursor.failures().get(&found.id).map_or("it cannot be read", |why| why)),
+    })?;
+    Ok(Json(json!({
+        "metadata-location": catalog.warehouse.url(&table.snapshot.metadata_key),
+        "metadata": table.iceberg_metadata(&catalog.warehouse, cut.position),
+        "config": {},
+    })))
+}
+
+impl Catalog {
+    /// Asks the store, so that whoever has waited for a checkpoint finds its cut here.
+    async fn newest_cut(&self) -> Result<Arc<Cut>, Refusal> {
+        let find = async {
+            let position = self.lake.refresh().await?.unwrap_or_default();
+            self.lake.cut_at_or_before(position).await
+        };
+        find.await.map_err(|error| {
+            let message = format!("{error:#}");
+            Refusal(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailableException", message)
+        })
+    }
+}
+
+fn database<'a>(cut: &'a Cut, prefix: &str) -> Result<&'a Database, Refusal> {
+    let found = prefix.parse().ok().and_then(|oid| cut.catalog.databases.get(&oid));
+    found.map(Arc::as_ref).ok_or_else(|| no_such_warehouse(cut, prefix))
+}
+
+fn database_with_schema<'a>(cut: &'a Cut, prefix: &str, name: &str) -> Result<&'a Database, Refusal> {
+    let database = database(cut, prefix)?;
+    let missing = || format!("there is no schema {name} at {}", cut.position);
+    database.schema(name).ok_or_else(|| not_found("NoSuchNamespaceException", missing()))?;
+    Ok(database)
+}
+
+/// A status, the name that the protocol has for the error, and a sentence.
+struct Refusal(StatusCode, &'static str, String);
+
+fn not_found(kind: &'static str, message: String) -> Refusal {
+    Refusal(StatusCode::NOT_FOUND, kind, message)
+}
+
+fn no_such_warehouse(cut: &Cut, name: &str) -> Refusal {
+    not_found("NoSuchWarehouseException", format!("there is no database {name} at {}", cut.position))
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let Refusal(status, kind, message) = self;
+        let error = json!({"message": message, "type": kind, "code": status.as_u16()});
+        (status, Json(json!({"error": error}))).into_response()
+    }
+}
