@@ -1,7 +1,11 @@
 //! PostgreSQL's text form of values.
 
 mod float;
+mod json;
+mod parse;
 mod print;
 
 pub use float::parse_float;
+pub use json::Json;
+pub use parse::parse;
 pub use print::{Quoting, print, print_hex, print_quoted, to_string};
