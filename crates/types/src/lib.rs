@@ -4,6 +4,7 @@
 //! that Arrow's own kernels compare in PostgreSQL's order. [`PgType`] lists the forms.
 
 mod column;
+pub mod disk;
 mod error;
 mod numeric;
 mod pg_type;

@@ -6,6 +6,7 @@ use crate::relation::Oid;
 
 const UTF8: i32 = 6;
 
+#[derive(PartialEq)]
 pub struct PgDatabase {
     pub oid: Oid,
     pub name: String,

@@ -29,7 +29,7 @@ pub enum Datum<'a> {
 impl<'a> Datum<'a> {
     /// Reads a value that says how long it is.
     #[inline]
-    pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Datum<'a>, Malformed> {
+    pub fn read(reader: &mut Reader<'a>) -> Result<Datum<'a>, Malformed> {
         let first = reader.clone().u8()?;
         if first == POINTER[0] {
             return Pointer::read(reader).map(Datum::External);

@@ -1,0 +1,130 @@
+//! What readers and pageservers say to each other. A connection carries one difference at a time:
+//! a question, an opening if it asked for one, pieces, and an end or a refusal.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow_array::cast::AsArray;
+use arrow_array::{ArrayRef, RecordBatch};
+use arrow_buffer::Buffer;
+use arrow_ipc::reader::StreamDecoder;
+use arrow_ipc::writer::StreamWriter;
+use arrow_schema::ArrowError;
+use bytes::Bytes;
+use pageclient::protocol::Refusal;
+use pageclient::{Error, ReadAt};
+use pgformat::relation::Oid;
+use rows::catalog::Roles;
+use rows::diff::{Outline, Piece, Place, Progress};
+use rows::{Batch, Catalog, Changes, Column, Cursor, Database, HeapAddress, Scope};
+use serde::{Deserialize, Serialize};
+
+/// A piece holds at least one row, and a row can have several values of a gigabyte.
+pub const PROTOCOL: wire::Protocol =
+    wire::Protocol { name: "feed", version: 1, frame_bytes_max: u32::MAX as usize };
+
+/// How often a pageserver shows that it is still at work.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub from: Arc<Cursor>,
+    pub to: ReadAt,
+    pub scope: Arc<Scope>,
+    pub opening: Opening,
+    /// All before this is left out.
+    pub first: Place,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Opening {
+    None,
+    WholeCatalog,
+    /// The reader has the catalog at its cursor.
+    CatalogChanges,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Heartbeat,
+    Opening { outline: Outline, catalog: CatalogUpdate },
+    Piece(EncodedPiece),
+    End,
+    Refused(Refusal),
+}
+
+/// A catalog, with `None` for each part that is as in one that the reader has.
+#[derive(Serialize, Deserialize)]
+pub struct CatalogUpdate {
+    databases: BTreeMap<Oid, Option<Arc<Database>>>,
+    roles: Option<Arc<Roles>>,
+}
+
+impl CatalogUpdate {
+    pub fn new(catalog: &Catalog, known: Option<&Catalog>) -> CatalogUpdate {
+        fn news<T: Eq>(new: &Arc<T>, old: Option<&Arc<T>>) -> Option<Arc<T>> {
+            (Some(new) != old).then(|| new.clone())
+        }
+        let database = |(oid, new)| (oid, news(new, known.and_then(|it| it.databases.get(&oid))));
+        CatalogUpdate {
+            databases: catalog.databases.iter().map(|(oid, new)| database((*oid, new))).collect(),
+            roles: news(&catalog.roles, known.map(|known| &known.roles)),
+        }
+    }
+
+    pub(crate) fn apply(self, known: Option<Arc<Catalog>>) -> Result<Arc<Catalog>, Error> {
+        let known = known.unwrap_or_default();
+        let database = |(oid, new): (Oid, Option<_>)| {
+            let database = new.or_else(|| known.databases.get(&oid).cloned());
+            Ok((oid, database.ok_or(Error::Failed("a pageserver left out a database".into()))?))
+        };
+        let databases = self.databases.into_iter().map(database).collect::<Result<_, Error>>()?;
+        Ok(Catalog { databases, roles: self.roles.unwrap_or_else(|| known.roles.clone()) }.into())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct EncodedPiece {
+    pub progress: Progress,
+    ended: Vec<HeapAddress>,
+    /// An Arrow stream of one batch: the addresses, then the values. Empty if no row began or ended.
+    born: Bytes,
+}
+
+impl EncodedPiece {
+    pub fn new(Piece { changes, progress }: Piece) -> Result<EncodedPiece, ArrowError> {
+        let Some(Changes { ended, born, .. }) = changes else {
+            return Ok(EncodedPiece { progress, ended: Vec::new(), born: Bytes::new() });
+        };
+        let addresses: ArrayRef = Arc::new(born.addresses);
+        let arrays = std::iter::once(&addresses).chain(born.values.columns());
+        let batch = RecordBatch::try_from_iter(arrays.map(|array| ("", array.clone())))?;
+        let bytes = Vec::with_capacity(batch.get_array_memory_size());
+        let mut writer = StreamWriter::try_new(bytes, batch.schema_ref())?;
+        writer.write(&batch)?;
+        Ok(EncodedPiece { progress, ended, born: writer.into_inner()?.into() })
+    }
+
+    pub(crate) fn changes(&self, catalog: &Catalog) -> Result<Option<Changes>, Error> {
+        if self.born.is_empty() {
+            return Ok(None);
+        }
+        let table = self.progress.next.table;
+        let malformed =
+            |why| Error::Failed(format!("a piece of table {table} is malformed: {why}"));
+        let columns =
+            &catalog.table(table).ok_or_else(|| malformed("no such table".into()))?.columns;
+        let born = self.born(columns).map_err(|error| malformed(error.to_string()))?;
+        Ok(Some(Changes { table, ended: self.ended.clone(), born }))
+    }
+
+    fn born(&self, columns: &Arc<[Column]>) -> Result<Batch, ArrowError> {
+        let incomplete = || ArrowError::IpcError("it has no addresses".into());
+        let batch = StreamDecoder::new().decode(&mut Buffer::from(self.born.clone()))?;
+        let batch = batch.ok_or_else(incomplete)?;
+        let (addresses, values) = batch.columns().split_first().ok_or_else(incomplete)?;
+        let addresses = addresses.as_primitive_opt().ok_or_else(incomplete)?;
+        Batch::new(columns.clone(), values.to_vec(), addresses.clone())
+    }
+}

@@ -1,0 +1,137 @@
+//! Roles, and what each may read. The analytic endpoint must not be a way round PostgreSQL's rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pgformat::catalog::{DATABASE_OWNER_ROLE, Grant, Privilege, READ_ALL_DATA_ROLE};
+use pgformat::relation::Oid;
+use serde::{Deserialize, Serialize};
+
+use super::{Database, Schema, Table};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    pub(super) roles: BTreeMap<Oid, Role>,
+    /// By role and database, where 0 stands for all.
+    pub(super) settings: BTreeMap<(Oid, Oid), Vec<String>>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Role {
+    pub oid: Oid,
+    pub name: String,
+    pub is_superuser: bool,
+    pub can_log_in: bool,
+    /// `SCRAM-SHA-256$…` or `md5…`.
+    pub verifier: Option<String>,
+    /// When the password expires, in microseconds from the start of 2000 in UTC.
+    pub valid_until: Option<i64>,
+    pub(super) inherits: bool,
+    pub(super) bypasses_row_security: bool,
+    pub(super) member_of: Vec<Oid>,
+}
+
+/// Who may read a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    pub owner: Oid,
+    pub(super) grants: Vec<Grant>,
+    pub(super) column_grants: BTreeMap<i16, Vec<Grant>>,
+    pub(super) has_row_security: bool,
+    pub(super) forces_row_security: bool,
+}
+
+impl Roles {
+    pub fn get(&self, oid: Oid) -> Option<&Role> {
+        self.roles.get(&oid)
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Role> {
+        self.iter().find(|role| role.name == name)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Role> {
+        self.roles.values()
+    }
+
+    /// What `ALTER ROLE` and `ALTER DATABASE` have set for a session. A later one overrides.
+    pub fn settings(&self, role: Oid, database: Oid) -> impl Iterator<Item = (&str, &str)> {
+        let levels = [(0, 0), (0, database), (role, 0), (role, database)];
+        let settings = levels.into_iter().filter_map(|level| self.settings.get(&level));
+        settings.flatten().filter_map(|setting| setting.split_once('='))
+    }
+
+    pub fn may_connect(&self, role: Oid, database: &Database) -> bool {
+        self.holder(role, database).has(Privilege::Connect, &database.grants)
+    }
+
+    pub fn may_use(&self, role: Oid, database: &Database, schema: &Schema) -> bool {
+        let holder = self.holder(role, database);
+        holder.roles.contains(&READ_ALL_DATA_ROLE) || holder.has(Privilege::Usage, &schema.grants)
+    }
+
+    /// Whether the role may read these columns; if none is named, some column. Of a table with
+    /// children, only its own privileges count.
+    pub fn may_select(
+        &self,
+        role: Oid,
+        database: &Database,
+        table: &Table,
+        columns: &[i16],
+    ) -> bool {
+        let (holder, access) = (self.holder(role, database), &table.access);
+        let allows = |grants: &Vec<Grant>| holder.has(Privilege::Select, grants);
+        let allows_column = |number| access.column_grants.get(number).is_some_and(allows);
+        holder.roles.contains(&READ_ALL_DATA_ROLE)
+            || allows(&access.grants)
+            || match columns {
+                [] => access.column_grants.values().any(allows),
+                _ => columns.iter().all(allows_column),
+            }
+    }
+
+    /// Whether policies decide which of the table's rows the role sees.
+    pub fn is_under_row_security(&self, role: Oid, database: &Database, table: &Table) -> bool {
+        let (holder, access) = (self.holder(role, database), &table.access);
+        let is_exempt = holder.is_superuser
+            || self.get(role).is_some_and(|role| role.bypasses_row_security)
+            || holder.roles.contains(&access.owner) && !access.forces_row_security;
+        access.has_row_security && !is_exempt
+    }
+
+    fn holder(&self, role: Oid, database: &Database) -> Holder {
+        let mut roles = BTreeSet::new();
+        let mut pending = vec![role];
+        while let Some(next) = pending.pop() {
+            if roles.insert(next)
+                && let Some(role) = self.get(next).filter(|role| role.inherits)
+            {
+                pending.extend(&role.member_of);
+                pending.extend((next == database.owner).then_some(DATABASE_OWNER_ROLE));
+            }
+        }
+        Holder { is_superuser: self.get(role).is_some_and(|role| role.is_superuser), roles }
+    }
+}
+
+/// A role with all those whose privileges it inherits.
+struct Holder {
+    is_superuser: bool,
+    roles: BTreeSet<Oid>,
+}
+
+impl Holder {
+    fn has(&self, privilege: Privilege, grants: &[Grant]) -> bool {
+        let applies = |grant: &&Grant| grant.role.is_none_or(|role| self.roles.contains(&role));
+        self.is_superuser || grants.iter().filter(applies).any(|grant| grant.includes(privilege))
+    }
+}
+
+/// Leaves out the verifier.
+impl std::fmt::Debug for Role {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Role")
+            .field("oid", &self.oid)
+            .field("name", &self.name)
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,253 @@
+//! What exists at a position: databases, their tables and columns, and the roles that may read them.
+//!
+//! What did not change between two catalogs from one source is the same `Arc` in both.
+
+mod access;
+mod cache;
+mod database;
+mod roles;
+mod scan;
+
+mod type_resolver;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use arrow_array::ArrayRef;
+use arrow_schema::{Field, Schema as ArrowSchema, SchemaRef};
+use bytes::Bytes;
+use pgformat::heap::{Layout, Malformed};
+use pgformat::relation::{Oid, RelFile};
+use serde::{Deserialize, Serialize};
+use types::PgType;
+use types::disk::{Decoder, Stored};
+
+pub use access::{Access, Role, Roles};
+pub use cache::CatalogCache;
+pub use pgformat::catalog::Grant;
+
+use crate::toast::ToastFiles;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub databases: BTreeMap<Oid, Arc<Database>>,
+    pub roles: Arc<Roles>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Database {
+    pub oid: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub grants: Vec<Grant>,
+    pub allows_connections: bool,
+    /// Why its catalogs cannot be read. It then has no schemas and no tables here.
+    pub failure: Option<String>,
+    pub schemas: BTreeMap<Oid, Schema>,
+    /// What users have made. Temporary tables are left out.
+    pub tables: BTreeMap<Oid, Arc<Table>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    pub oid: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub grants: Vec<Grant>,
+}
+
+/// Stays the same when a table is renamed, moved or rewritten.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct TableId {
+    pub database: Oid,
+    pub oid: Oid,
+}
+
+/// Anything that can stand in a `FROM` clause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub schema: String,
+    pub name: String,
+    pub kind: TableKind,
+    /// In order, without the dropped ones.
+    pub columns: Arc<[Column]>,
+    /// Its partitions, or the tables that inherit from it. Their columns match its own by name.
+    pub children: Vec<Oid>,
+    pub is_partition: bool,
+    pub indexes: Vec<Index>,
+    pub access: Access,
+    pub(crate) storage: Option<Arc<Storage>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TableKind {
+    Table,
+    MaterializedView,
+    /// All its rows are its children's.
+    Partitioned,
+    View(View),
+    /// Its rows are not in the log. This is a sentence that says why.
+    Unavailable(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// Its analysed query, as the text of a node tree.
+    pub query_tree: String,
+    /// Whether the reader's privileges count for what it reads, rather than its owner's.
+    pub is_security_invoker: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Index {
+    pub oid: Oid,
+    pub name: String,
+    pub is_unique: bool,
+    pub is_primary: bool,
+    /// The numbers of its columns; 0 for an expression.
+    pub key: Vec<i16>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Storage {
+    pub file: RelFile,
+    pub toast: Option<ToastFiles>,
+    /// Of every attribute, dropped ones too.
+    pub layouts: Vec<Layout>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// PostgreSQL's `attnum`. It survives a rename, and a table never uses one twice.
+    pub number: i16,
+    pub name: String,
+    /// For a domain, its base type.
+    pub pg_type: PgType,
+    pub not_null: bool,
+    /// `None` if its type has none.
+    pub collation: Option<Collation>,
+    pub(crate) stored: Stored,
+    /// As it is stored: the value in the rows that were written before the column was added.
+    pub(crate) missing: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collation {
+    pub name: String,
+    /// The C library's locale that orders it; for the default, the database's. `None` for ICU.
+    pub locale: Option<String>,
+}
+
+impl Catalog {
+    pub fn database(&self, name: &str) -> Option<&Arc<Database>> {
+        self.databases.values().find(|database| database.name == name)
+    }
+
+    pub fn table(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.databases.get(&id.database)?.tables.get(&id.oid)
+    }
+
+    /// Those that differences tell of, in the order of their ids.
+    pub fn tables_with_rows(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.stored_tables().map(|(table, _)| table)
+    }
+
+    pub(crate) fn stored_tables(&self) -> impl Iterator<Item = (&Arc<Table>, &Arc<Storage>)> {
+        let tables = self.databases.values().flat_map(|database| database.tables.values());
+        tables.filter_map(|table| Some((table, table.storage.as_ref()?)))
+    }
+
+    /// Takes from `older` whatever is equal there, so that pointers tell what has changed.
+    pub fn share_with(&mut self, older: &Catalog) {
+        share(&mut self.roles, &older.roles);
+        for (oid, database) in &mut self.databases {
+            let Some(old_database) = older.databases.get(oid) else { continue };
+            if share(database, old_database) {
+                continue;
+            }
+            for (oid, table) in &mut Arc::make_mut(database).tables {
+                if let Some(old_table) = old_database.tables.get(oid)
+                    && !share(table, old_table)
+                {
+                    share(&mut Arc::make_mut(table).columns, &old_table.columns);
+                }
+            }
+        }
+    }
+}
+
+fn share<T: Eq + ?Sized>(new: &mut Arc<T>, old: &Arc<T>) -> bool {
+    let is_equal = Arc::ptr_eq(new, old) || new == old;
+    if is_equal {
+        *new = old.clone();
+    }
+    is_equal
+}
+
+impl Database {
+    pub fn schema(&self, name: &str) -> Option<&Schema> {
+        self.schemas.values().find(|schema| schema.name == name)
+    }
+
+    pub fn table(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {
+        self.tables.values().find(|table| table.name == name && table.schema == schema)
+    }
+
+    /// The table and all that descend from it, each once: whose rows a query on it reads.
+    pub fn family<'a>(&'a self, table: &'a Arc<Table>) -> Vec<&'a Arc<Table>> {
+        let mut family = vec![table];
+        let mut seen = std::collections::BTreeSet::from([table.id.oid]);
+        let mut expanded = 0;
+        while let Some(&parent) = family.get(expanded) {
+            let children = parent.children.iter().filter(|&&child| seen.insert(child));
+            family.extend(children.filter_map(|child| self.tables.get(child)));
+            expanded += 1;
+        }
+        family
+    }
+}
+
+impl Table {
+    /// `None` unless it has rows of its own.
+    pub fn file(&self) -> Option<RelFile> {
+        self.storage.as_ref().map(|storage| storage.file)
+    }
+
+    pub fn column(&self, name: &str) -> Option<&Column> {
+        self.columns.iter().find(|column| column.name == name)
+    }
+}
+
+impl fmt::Display for TableId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.database, self.oid)
+    }
+}
+
+impl Column {
+    /// Whether the rows from before it was added read as something other than null.
+    pub fn has_missing_value(&self) -> bool {
+        self.missing.is_some()
+    }
+
+    /// What it holds in so many rows from before it was added.
+    pub fn missing_values(&self, rows: usize) -> Result<ArrayRef, Malformed> {
+        let mut decoder = self.decoder();
+        (0..rows).try_for_each(|_| decoder.push(self.missing.as_deref()))?;
+        Ok(decoder.finish())
+    }
+
+    pub(crate) fn decoder(&self) -> Decoder<'_> {
+        Decoder::new(&self.stored)
+    }
+}
+
+/// Every field is nullable, because a constraint can be dropped without touching a row.
+pub fn arrow_schema(columns: &[Column]) -> SchemaRef {
+    let field = |column: &Column| Field::new(&column.name, column.pg_type.arrow(), true);
+    Arc::new(ArrowSchema::new(columns.iter().map(field).collect::<Vec<_>>()))
+}
