@@ -59,7 +59,12 @@ impl AddressMap {
 
     /// Calls `found` for each of `rows` that came from one of the ascending `addresses`. The time
     /// follows the smaller of the two.
-    pub fn find(&self, rows: Range<u32>, mut addresses: &[HeapAddress], mut found: impl FnMut(u32)) {
+    pub fn find(
+        &self,
+        rows: Range<u32>,
+        mut addresses: &[HeapAddress],
+        mut found: impl FnMut(u32),
+    ) {
         let runs = &self.runs[self.runs.partition_point(|run| run.end_row() <= rows.start)..];
         let mut runs = &runs[..runs.partition_point(|run| run.first_row < rows.end)];
         while let (Some(run), Some(address)) = (runs.first(), addresses.first()) {

@@ -85,7 +85,8 @@ impl Cache {
         self.bytes_max
     }
 
-    pub fn contains(&self, extent: &Extent) -> bool {
+    #[cfg(test)]
+    fn contains(&self, extent: &Extent) -> bool {
         self.files.lock().by_name.contains_key(&*file_name(extent))
     }
 
@@ -155,7 +156,7 @@ impl Cache {
                 cache.loads.lock().remove(&extent);
                 contents
             });
-            async move { task.await?}.map(|loaded| loaded.map_err(Arc::new)).boxed().shared()
+            async move { task.await? }.map(|loaded| loaded.map_err(Arc::new)).boxed().shared()
         };
         let load = self.loads.lock().entry(extent.clone()).or_insert_with(start).clone();
         load.await.map_err(|error| anyhow!("{error:#}"))

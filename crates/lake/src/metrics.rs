@@ -14,7 +14,6 @@ pub struct Metrics {
     pub deleted_rows: IntGauge,
     pub rewritten_tables: IntCounter,
     pub mismatches: IntCounter,
-    pub held: IntGauge,
 
     pub fetches: IntCounter,
     pub cache_bytes: IntGauge,
@@ -32,9 +31,8 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     bytes_written: by_kind("bytes_written_total", "Bytes uploaded"),
     live_files: gauge("live_files", "Data files in the newest cut"),
     deleted_rows: gauge("deleted_rows", "Rows masked by the newest cut's deletion vectors"),
-    rewritten_tables: counter("rewritten_tables_total", "Tables that the publisher wrote anew"),
+    rewritten_tables: counter("rewritten_tables_total", "Tables whose files were all replaced"),
     mismatches: counter("mismatches_total", "Times that an ended row was not in the lake once"),
-    held: gauge("held", "1 while the publisher is kept at a step by its hold file"),
 
     fetches: counter("fetches_total", "Reads of unchanging objects from the bucket"),
     cache_bytes: gauge("cache_bytes", "Files cached on local disk"),

@@ -115,7 +115,8 @@ impl Lake {
 
     /// The last cut that is early enough. It takes at most one page of history.
     async fn find(&self, is_early: impl Fn(&Entry) -> bool) -> Result<Option<Entry>> {
-        let last = |entries: &[Entry]| entries[..entries.partition_point(&is_early)].last().cloned();
+        let last =
+            |entries: &[Entry]| entries[..entries.partition_point(&is_early)].last().cloned();
         let known = self.head.lock().clone();
         let head = match known {
             Some(known) => known.head,

@@ -43,7 +43,10 @@ pub fn router(lake: Arc<Lake>, store: &StoreConfig, token: String) -> Router {
     Router::new()
         .route("/v1/config", get(config))
         .route(NAMESPACES, get(namespaces))
-        .route(NAMESPACE, get(namespace).head(async move |it, path| exists(namespace(it, path).await)))
+        .route(
+            NAMESPACE,
+            get(namespace).head(async move |it, path| exists(namespace(it, path).await)),
+        )
         .route(TABLES, get(tables))
         .route(TABLE, get(table).head(async move |it, path| exists(table(it, path).await)))
         .fallback(async || not_found("NotFoundException", "this catalog has no such route".into()))
@@ -96,7 +99,8 @@ async fn namespaces(
     let cut = catalog.newest_cut().await?;
     let is_top = query.parent.is_none_or(|parent| parent.is_empty());
     let names = database(&cut, &prefix)?.schemas.values().map(|schema| &schema.name);
-    let is_listed = |name: &&String| is_top && !name.starts_with("pg_") && *name != "information_schema";
+    let is_listed =
+        |name: &&String| is_top && !name.starts_with("pg_") && *name != "information_schema";
     let names: Vec<_> = names.filter(is_listed).map(|name| [name]).collect();
     Ok(Json(json!({"namespaces": names})))
 }
@@ -154,7 +158,11 @@ fn database<'a>(cut: &'a Cut, prefix: &str) -> Result<&'a Database, Refusal> {
     found.map(Arc::as_ref).ok_or_else(|| no_such_warehouse(cut, prefix))
 }
 
-fn database_with_schema<'a>(cut: &'a Cut, prefix: &str, name: &str) -> Result<&'a Database, Refusal> {
+fn database_with_schema<'a>(
+    cut: &'a Cut,
+    prefix: &str,
+    name: &str,
+) -> Result<&'a Database, Refusal> {
     let database = database(cut, prefix)?;
     let missing = || format!("there is no schema {name} at {}", cut.position);
     database.schema(name).ok_or_else(|| not_found("NoSuchNamespaceException", missing()))?;
@@ -169,7 +177,10 @@ fn not_found(kind: &'static str, message: String) -> Refusal {
 }
 
 fn no_such_warehouse(cut: &Cut, name: &str) -> Refusal {
-    not_found("NoSuchWarehouseException", format!("there is no database {name} at {}", cut.position))
+    not_found(
+        "NoSuchWarehouseException",
+        format!("there is no database {name} at {}", cut.position),
+    )
 }
 
 impl IntoResponse for Refusal {

@@ -36,6 +36,8 @@ pub struct Status {
     pub consumed: Option<Lsn>,
     /// How much of the log the node knows to be in the object store.
     pub archived: Option<Lsn>,
+    /// The position of the newest cut that the node knows of.
+    pub columnar: Option<Lsn>,
     /// A primary's postmaster.
     pub postmaster_pid: Option<u32>,
     /// What is wrong, in one sentence.

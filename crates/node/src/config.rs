@@ -62,11 +62,18 @@ pub struct PageserverConfig {
     pub disk_bytes: u64,
     /// How much a pageserver gathers in memory before it writes a layer.
     pub memory_table_bytes: u64,
+    /// The usual time from one cut of the columnar tables to the next.
+    #[serde(with = "humantime_serde")]
+    pub cut_interval: Duration,
 }
 
 impl Default for PageserverConfig {
     fn default() -> PageserverConfig {
-        PageserverConfig { disk_bytes: 16 << 30, memory_table_bytes: 64 << 20 }
+        PageserverConfig {
+            disk_bytes: 16 << 30,
+            memory_table_bytes: 64 << 20,
+            cut_interval: Duration::from_secs(10),
+        }
     }
 }
 

@@ -12,6 +12,7 @@ pub struct Status {
     pub store: StoreStatus,
     pub term: Option<Term>,
     pub commit_lsn: Option<Lsn>,
+    pub columnar_lsn: Option<Lsn>,
     pub nodes: Vec<NodeStatus>,
 }
 

@@ -67,6 +67,8 @@ pub struct UpOptions {
     /// Pageservers for each shard.
     #[arg(long, hide = true, value_parser = value_parser!(u32).range(1..=9))]
     replicas: Option<u32>,
+    #[arg(long, hide = true, value_parser = parse_duration)]
+    cut_interval: Option<Duration>,
     #[arg(long, hide = true)]
     memory_table: Option<ByteSize>,
     #[arg(long, hide = true)]
@@ -204,6 +206,8 @@ impl UpOptions {
         cluster.lease = self.lease.unwrap_or(cluster.lease);
         cluster.retention = self.retention.unwrap_or(cluster.retention);
         cluster.ack_delay = self.ack_delay.unwrap_or(cluster.ack_delay);
+        let cut_interval = &mut cluster.pageserver.cut_interval;
+        *cut_interval = self.cut_interval.unwrap_or(*cut_interval);
         for (asked, bytes) in [
             (self.primary_cache, &mut cluster.postgres.cache_bytes),
             (self.pageserver_disk, &mut cluster.pageserver.disk_bytes),

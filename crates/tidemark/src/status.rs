@@ -22,6 +22,7 @@ struct Report {
     store: StoreReport,
     term: Option<Term>,
     commit_lsn: Option<Lsn>,
+    columnar_lsn: Option<Lsn>,
     nodes: Vec<NodeReport>,
 }
 
@@ -109,6 +110,7 @@ impl Report {
             },
             term: nodes.iter().filter_map(|node| node.status.term).max(),
             commit_lsn: nodes.iter().filter_map(|node| node.status.commit).max(),
+            columnar_lsn: nodes.iter().filter_map(|node| node.status.columnar).max(),
             nodes,
         })
     }
@@ -119,6 +121,9 @@ impl fmt::Display for Report {
         writeln!(f, "Transactions  {}", self.oltp_url)?;
         if let (Some(term), Some(commit)) = (self.term, self.commit_lsn) {
             writeln!(f, "Committed     {commit}, in term {term}")?;
+        }
+        if let Some(columnar) = self.columnar_lsn {
+            writeln!(f, "Columnar      {columnar}")?;
         }
         let mut row = |[name, state, address, position, pids, problem]: [&str; 6]| {
             let line =

@@ -4,7 +4,7 @@
 //! column's overflow field: a numeric NaN, an infinite date, 24:00:00, an array that is not a list.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result};
 use arrow_array::builder::StringViewBuilder;
@@ -21,6 +21,8 @@ use types::time::{MICROS_PER_DAY, UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS};
 use types::{ArrayType, ColumnBuilder, DECIMAL_NAN, EnumType, PgType, Value, Zone, text};
 
 use crate::iceberg::Type;
+
+static UTC: LazyLock<Zone> = LazyLock::new(Zone::utc);
 
 /// What Parquet's writer is given for an Iceberg type, and what its reader gives back.
 pub fn arrow_type(kind: &Type) -> DataType {
@@ -53,7 +55,8 @@ pub fn store(values: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
     Ok(match (&kind, ty) {
         (Type::Decimal { .. }, _) => {
             let units = values.as_primitive::<Decimal128Type>();
-            let finite = units.unary_opt::<_, Decimal128Type>(|it| (it != DECIMAL_NAN).then_some(it));
+            let finite =
+                units.unary_opt::<_, Decimal128Type>(|it| (it != DECIMAL_NAN).then_some(it));
             Arc::new(finite.with_data_type(stored_type))
         }
         (Type::Date, _) => {
@@ -120,7 +123,7 @@ fn print(values: &ArrayRef, ty: &PgType, is_wanted: impl Fn(usize) -> bool) -> R
             continue;
         }
         text.clear();
-        text::print(&Value::at(values, row, ty)?, ty, &Zone::UTC, &mut text)?;
+        text::print(&Value::at(values, row, ty)?, ty, &UTC, &mut text)?;
         texts.try_append_value(&text)?;
     }
     Ok(Arc::new(texts.finish()))
@@ -130,7 +133,7 @@ fn parse(texts: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
     let (mut values, parsed_as) = (ColumnBuilder::new(ty, texts.len()), as_printed(ty));
     for text in texts.as_string_view() {
         match text {
-            Some(text) => values.push(&text::parse(text, &parsed_as, &Zone::UTC)?)?,
+            Some(text) => values.push(&text::parse(text, &parsed_as, &UTC)?)?,
             None => values.push_null(),
         }
     }

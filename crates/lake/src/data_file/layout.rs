@@ -47,7 +47,8 @@ impl Layout {
         };
         let places = by_column.into_iter().map(place).collect();
         fields.push(address);
-        let arrow = |field: &Field| ArrowField::new(&field.name, form::arrow_type(&field.kind), true);
+        let arrow =
+            |field: &Field| ArrowField::new(&field.name, form::arrow_type(&field.kind), true);
         let arrow = Arc::new(Schema::new(fields.iter().map(arrow).collect::<Vec<_>>()));
         Layout { fields, places, arrow }
     }

@@ -59,7 +59,13 @@ impl Lake {
             Ok((Footer { metadata, places }, bytes))
         };
         let footer = self.parse(&part(file.index.range().end..file.contents.bytes), parse).await?;
-        Ok(FileReader { lake: self.clone(), contents: file.contents.clone(), index, footer, deleted })
+        Ok(FileReader {
+            lake: self.clone(),
+            contents: file.contents.clone(),
+            index,
+            footer,
+            deleted,
+        })
     }
 }
 
@@ -132,7 +138,8 @@ impl FileReader {
     ) -> Result<ParquetRecordBatchReader> {
         let metadata = &self.footer.metadata;
         let range = |field: &usize| {
-            let (start, bytes) = metadata.metadata().row_group(row_group).column(*field).byte_range();
+            let (start, bytes) =
+                metadata.metadata().row_group(row_group).column(*field).byte_range();
             start..start + bytes
         };
         let ranges: Vec<_> = fields.iter().map(range).collect();
@@ -183,7 +190,10 @@ impl LiveRows {
         let mut stored = RecordBatch::new_empty(Arc::new(arrow_schema::Schema::empty()));
         if let Some(batches) = &mut self.batches {
             stored = batches.next().context("it has too few rows")??;
-            ensure!(stored.num_rows() == live.len(), "it has another number of rows than its index");
+            ensure!(
+                stored.num_rows() == live.len(),
+                "it has another number of rows than its index"
+            );
             let live = BooleanArray::new(live, None);
             stored = arrow_select::filter::filter_record_batch(&stored, &live)?;
         }
@@ -193,7 +203,8 @@ impl LiveRows {
                 return Ok(rows::conform(None, wanted, rows)?);
             };
             let own = &self.own[*own];
-            let values = form::restore(field(place.value), place.overflow.map(field), &own.pg_type)?;
+            let values =
+                form::restore(field(place.value), place.overflow.map(field), &own.pg_type)?;
             Ok(rows::conform(Some((own, &values)), wanted, rows)?)
         };
         let arrays = self.sources.iter().zip(&*self.wanted).map(array).collect::<Result<_>>()?;

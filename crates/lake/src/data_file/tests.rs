@@ -1,0 +1,177 @@
+//! Every value of every type comes back from a file as it went in.
+
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, UInt64Array};
+use base::Lsn;
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use proptest::prelude::*;
+use proptest::sample::select;
+use rows::{Batch, Column, HeapAddress};
+use types::time::{JULIAN_EPOCH_DAYS, MICROS_PER_DAY, UNIX_EPOCH_MICROS};
+use types::{
+    Array, ColumnBuilder, Dimension, EnumType, Interval, NumericShape, PgType, TimeTz, Value,
+};
+
+use super::FileWriter;
+use crate::{CacheLimits, DataFile, Lake};
+
+fn decimal(precision: u16, scale: i16) -> PgType {
+    PgType::Numeric(Some(NumericShape { precision, scale, declared: true }))
+}
+
+fn scalar_types() -> Vec<PgType> {
+    use PgType::*;
+    let labels = vec![(7, "NULL".into()), (5, "a \"b\"".into()), (9, "".into())];
+    let mood = Enum(Arc::new(EnumType { oid: 1, array_oid: 2, name: "mood".into(), labels }));
+    let mut types =
+        vec![Bool, Int2, Int4, Int8, Oid, Float4, Float8, Text, Jsonb, Bytea, Uuid, mood];
+    types.extend([
+        Date,
+        Time(None),
+        TimeTz(None),
+        Timestamp(None),
+        Timestamptz(None),
+        Interval(None),
+    ]);
+    types.extend([1, 9, 10, 18, 19, 21, 38].map(|precision| decimal(precision, 1)));
+    types.extend([Numeric(None), decimal(60, 30), decimal(3, -2)]);
+    types
+}
+
+/// Favours the ends of the range, and the values just beside it.
+fn edgy(
+    range: std::ops::RangeInclusive<i64>,
+    others: &[i64],
+) -> impl Strategy<Value = i64> + use<> {
+    prop_oneof![select([&[*range.start(), *range.end(), 0], others].concat()), range]
+}
+
+fn values(ty: &PgType) -> BoxedStrategy<Value> {
+    let numeric = |text: String| Value::Numeric(text.parse().unwrap());
+    let int32 = || edgy(i32::MIN.into()..=i32::MAX.into(), &[]).prop_map(|it| it as i32);
+    let value = match ty {
+        PgType::Bool => any::<bool>().prop_map(Value::Bool).boxed(),
+        PgType::Int2 => any::<i16>().prop_map(Value::Int2).boxed(),
+        PgType::Int4 => int32().prop_map(Value::Int4).boxed(),
+        PgType::Int8 => edgy(i64::MIN..=i64::MAX, &[]).prop_map(Value::Int8).boxed(),
+        PgType::Oid => any::<u32>().prop_map(Value::Oid).boxed(),
+        PgType::Float4 => prop::num::f32::ANY.prop_map(Value::Float4).boxed(),
+        PgType::Float8 => prop::num::f64::ANY.prop_map(Value::Float8).boxed(),
+        PgType::Numeric(_) => match ty.decimal() {
+            Some((precision, _)) => {
+                let pattern =
+                    format!("NaN|-?(9{{{0}}}\\.9|0[0-9]{{0,{0}}}\\.[0-9])", precision - 1);
+                prop::string::string_regex(&pattern).unwrap().prop_map(numeric).boxed()
+            }
+            None => "NaN|-?Infinity|-?[0-9]{1,50}(\\.[0-9]{0,40}0{0,3})?".prop_map(numeric).boxed(),
+        },
+        PgType::Bytea => any::<Vec<u8>>().prop_map(Value::Bytes).boxed(),
+        PgType::Uuid => any::<[u8; 16]>().prop_map(Value::Uuid).boxed(),
+        PgType::Enum(_) => select(vec![5, 7, 9]).prop_map(Value::Oid).boxed(),
+        PgType::Date => {
+            edgy(-JULIAN_EPOCH_DAYS..=2_145_031_948, &[i32::MIN.into(), i32::MAX.into()])
+                .prop_map(|days| Value::Int4(days as i32))
+                .boxed()
+        }
+        PgType::Time(_) => edgy(0..=MICROS_PER_DAY, &[]).prop_map(Value::Int8).boxed(),
+        PgType::TimeTz(_) => (edgy(0..=MICROS_PER_DAY, &[]), -57_599..=57_599)
+            .prop_map(|(micros, seconds_west)| Value::TimeTz(TimeTz { micros, seconds_west }))
+            .boxed(),
+        PgType::Timestamp(_) | PgType::Timestamptz(_) => {
+            let range = -JULIAN_EPOCH_DAYS * MICROS_PER_DAY..=106_751_983 * MICROS_PER_DAY - 1;
+            let others = [i64::MIN, i64::MAX, i64::MAX - UNIX_EPOCH_MICROS];
+            edgy(range, &others).prop_map(Value::Int8).boxed()
+        }
+        PgType::Interval(_) => (int32(), int32(), edgy(i64::MIN..=i64::MAX, &[]))
+            .prop_map(|(months, days, micros)| Value::Interval(Interval { months, days, micros }))
+            .boxed(),
+        PgType::Array(array) => (prop::collection::vec(values(&array.element), 0..5), 0..4)
+            .prop_map(|(elements, shape)| Value::Array(shaped(Array::list(elements), shape)))
+            .boxed(),
+        _ => "NULL|[ a{}\",\\\\é\n]{0,20}".prop_map(Value::Text).boxed(),
+    };
+    prop_oneof![1 => Just(Value::Null), 5 => value].boxed()
+}
+
+fn shaped(mut array: Array, shape: i32) -> Array {
+    match (array.dimensions.first_mut(), shape) {
+        (Some(dimension), 0) => dimension.lower_bound = -3,
+        (Some(_), 1) => array.dimensions.push(Dimension { length: 1, lower_bound: 1 }),
+        _ => {}
+    }
+    array
+}
+
+fn address(row: usize) -> HeapAddress {
+    HeapAddress { block: row as u32 / 100, slot: 1 + (row % 100) as u16 }
+}
+
+/// A lake with one file, which holds these arrays a thousand rows at a time.
+async fn lake_with(columns: &Arc<[Column]>, arrays: Vec<ArrayRef>) -> (Arc<Lake>, DataFile) {
+    let rows = arrays[0].len();
+    let mut writer = FileWriter::new(columns.clone()).unwrap();
+    for start in (0..rows).step_by(1000) {
+        let part = start..rows.min(start + 1000);
+        let arrays = arrays.iter().map(|array| array.slice(start, part.len())).collect();
+        let addresses = UInt64Array::from_iter_values(part.map(|row| address(row).to_bits()));
+        writer.write(&Batch::new(columns.clone(), arrays, addresses).unwrap()).unwrap();
+    }
+    let (file, contents) = writer.finish("file.parquet".into(), Lsn(1), 0).unwrap();
+    let store = Arc::new(InMemory::new());
+    store.put(&"file.parquet".into(), contents.into()).await.unwrap();
+    let limits = CacheLimits { disk_bytes: 0, memory_bytes: 1 << 20 };
+    (Lake::open(store, tempfile::tempdir().unwrap().path(), limits).unwrap(), file)
+}
+
+/// The first of the wanted columns. As text, since NaN does not equal itself.
+async fn read(
+    (lake, file): &(Arc<Lake>, DataFile),
+    wanted: &Arc<[Column]>,
+    ended: &[HeapAddress],
+) -> Vec<String> {
+    let (reader, mut found) = (lake.open_file(file).await.unwrap(), Vec::new());
+    for row_group in 0..reader.row_groups().len() {
+        for values in reader.read(row_group, wanted, &[ended], 700).await.unwrap() {
+            let array = &values.unwrap().arrays[0];
+            let value = |row| Value::at(array, row, &wanted[0].pg_type).unwrap();
+            found.extend((0..array.len()).map(|row| format!("{:?}", value(row))));
+        }
+    }
+    found
+}
+
+#[test]
+fn every_value_comes_back() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for ty in scalar_types().into_iter().flat_map(|ty| [ty.array().unwrap(), ty]) {
+        let columns: Arc<[Column]> = [Column::new(1, "tidemark_address", ty.clone())].into();
+        let cases = prop::collection::vec(values(&ty), 1..60);
+        proptest!(ProptestConfig::with_cases(16), |(values in cases)| {
+            let array = ColumnBuilder::collect(&ty, &values).unwrap();
+            let found = runtime.block_on(async {
+                read(&lake_with(&columns, vec![array]).await, &columns, &[]).await
+            });
+            prop_assert_eq!(found, Vec::from_iter(values.iter().map(|it| format!("{it:?}"))), "{}", ty);
+        });
+    }
+}
+
+#[tokio::test]
+async fn ended_rows_are_left_out_of_every_row_group() {
+    let rows = 2 * super::writer::ROW_GROUP_ROWS + 5000;
+    let columns: Arc<[Column]> = [Column::new(1, "n", PgType::Int8)].into();
+    let numbers = Arc::new(arrow_array::Int64Array::from_iter_values(0..rows as i64));
+    let lake = lake_with(&columns, vec![numbers]).await;
+
+    let has_ended = |row: &usize| row % 7 == 3 || *row >= rows - 10_000;
+    let mut ended = Vec::from_iter((0..rows + 500).filter(has_ended).map(address));
+    ended.sort();
+    let live = (0..rows).filter(|row| !has_ended(row));
+    let expected = Vec::from_iter(live.map(|row| format!("Int8({row})")));
+    assert!(read(&lake, &columns, &ended).await == expected);
+
+    let added: Arc<[Column]> = [Column::new(2, "added", PgType::Text)].into();
+    assert!(read(&lake, &added, &ended).await == vec!["Null"; expected.len()]);
+}

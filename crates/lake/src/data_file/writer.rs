@@ -42,7 +42,13 @@ impl FileWriter {
             .with_skip_arrow_metadata(true);
         let parquet = ArrowWriter::try_new_with_options(Vec::new(), layout.arrow.clone(), options)?;
         let index = FileIndex { columns, addresses: AddressMap::default(), row_groups: Vec::new() };
-        Ok(FileWriter { parquet, layout, index, row_group: Statistics::default(), row_group_bytes: 0 })
+        Ok(FileWriter {
+            parquet,
+            layout,
+            index,
+            row_group: Statistics::default(),
+            row_group_bytes: 0,
+        })
     }
 
     pub fn addresses(&self) -> &AddressMap {
@@ -69,7 +75,8 @@ impl FileWriter {
             let overflowed = (stored.null_count() - values.null_count()) as u64;
             columns.push(ColumnStatistics::of(column.number, values, ty, overflowed));
             let overflow = place.overflow.map(|_| form::overflow(values, &stored, ty));
-            arrays.extend([stored].into_iter().chain(overflow.transpose().with_context(in_column)?));
+            arrays
+                .extend([stored].into_iter().chain(overflow.transpose().with_context(in_column)?));
             self.row_group_bytes += long_value_bytes(values);
         }
         let addresses: Int64Array = batch.addresses.unary(u64::cast_signed);
@@ -93,7 +100,12 @@ impl FileWriter {
         Ok(())
     }
 
-    pub fn finish(mut self, key: String, added: Lsn, first_row_id: u64) -> Result<(DataFile, Bytes)> {
+    pub fn finish(
+        mut self,
+        key: String,
+        added: Lsn,
+        first_row_id: u64,
+    ) -> Result<(DataFile, Bytes)> {
         self.end_row_group()?;
         let ends = self.addresses().first().zip(self.addresses().last());
         let (first_address, last_address) = ends.context("a data file must have a row")?;

@@ -229,8 +229,9 @@ fn reads_the_same(old: &PgType, new: &PgType) -> bool {
 /// The value of a column in rows older than it, if it has one that Iceberg can state.
 fn default(column: &Column) -> Option<Json> {
     let ty = &column.pg_type;
-    let value = Value::at(&column.missing_values(1).ok()?, 0, ty).ok().filter(|it| !it.is_null())?;
-    let text = text::to_string(&value, ty, &Zone::UTC).ok()?;
+    let value =
+        Value::at(&column.missing_values(1).ok()?, 0, ty).ok().filter(|it| !it.is_null())?;
+    let text = text::to_string(&value, ty, &Zone::utc()).ok()?;
     let has_plain_year = text.find('-') == Some(4) && !text.ends_with("BC");
     match (Type::of(ty), value) {
         (_, Value::Bool(value)) => Some(value.into()),

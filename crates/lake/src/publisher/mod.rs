@@ -37,7 +37,11 @@ pub struct Publisher {
 
 impl Publisher {
     /// Fences every earlier publisher. Fails with [`Deposed`] if a later one was first.
-    pub async fn claim(lake: Arc<Lake>, warehouse: Warehouse, generation: u64) -> Result<Publisher> {
+    pub async fn claim(
+        lake: Arc<Lake>,
+        warehouse: Warehouse,
+        generation: u64,
+    ) -> Result<Publisher> {
         let mut head = lake.refreshed_head().await?;
         while head.head.generation < generation {
             let claim = Head { generation, ..Head::clone(&head.head) };
@@ -110,7 +114,9 @@ impl Publisher {
         let Uploaded { previous, next, cut, .. } = uploaded;
         let found = self.lake.note_head(previous.replace(&*self.lake.store, next.clone()).await);
         ensure!(*found.head == next, Deposed(found.head.generation));
+        let began_ms = next.newest().map_or(0, |entry| entry.unix_ms);
         METRICS.cuts.inc();
+        METRICS.cut_seconds.observe(unix_ms().saturating_sub(began_ms) as f64 / 1000.0);
         METRICS.live_files.set(cut.files().count() as i64);
         METRICS.deleted_rows.set(cut.files().map(|it| (it.rows() - it.live_rows()) as i64).sum());
         (self.head, self.newest) = (found, cut);
@@ -220,7 +226,12 @@ impl Output {
     }
 
     /// For what the publisher will read again.
-    async fn upload_and_keep(&mut self, directory: &str, extension: &str, bytes: Vec<u8>) -> Extent {
+    async fn upload_and_keep(
+        &mut self,
+        directory: &str,
+        extension: &str,
+        bytes: Vec<u8>,
+    ) -> Extent {
         let extent = Extent::whole(self.new_key(directory, extension), &bytes);
         self.lake.cache.insert(&extent, &bytes);
         self.uploads.start(&extent.key, bytes.into()).await;

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt};
 use pageclient::STRIPE_BLOCKS;
 use roaring::RoaringBitmap;
@@ -15,6 +15,7 @@ use crate::data_file::FileWriter;
 use crate::extent::{Blob, Extent};
 use crate::iceberg::puffin::PuffinWriter;
 use crate::iceberg::{Content, Manifest, ManifestWriter, Schema, Snapshot};
+use crate::metrics::METRICS;
 use crate::reader::Lake;
 
 /// A file of this size ends with its stripe.
@@ -94,12 +95,15 @@ impl TableDraft {
         ended.sort_unstable();
         let groups = self.kept_groups().to_vec();
         let files = groups.iter().flat_map(|group| group.files.iter());
-        let loads = files.filter(|file| !file.candidates(&ended).is_empty()).map(|file| async move {
-            let index = file.index.as_blob();
-            let (index, deleted) = tokio::try_join!(lake.file_index(&index), lake.deleted_rows(file))?;
-            anyhow::Ok((file, index, deleted))
-        });
-        let mut loaded = futures::stream::iter(Vec::from_iter(loads)).buffer_unordered(LOOKUPS_AT_ONCE);
+        let loads =
+            files.filter(|file| !file.candidates(&ended).is_empty()).map(|file| async move {
+                let index = file.index.as_blob();
+                let (index, deleted) =
+                    tokio::try_join!(lake.file_index(&index), lake.deleted_rows(file))?;
+                anyhow::Ok((file, index, deleted))
+            });
+        let mut loaded =
+            futures::stream::iter(Vec::from_iter(loads)).buffer_unordered(LOOKUPS_AT_ONCE);
 
         let mut found = 0;
         while let Some((file, index, before)) = loaded.try_next().await? {
@@ -112,7 +116,10 @@ impl TableDraft {
                 *self.deleted.entry(key.clone()).or_insert_with(|| (*before).clone()) |= rows;
             }
         }
-        ensure!(found == ended.len() as u64, Mismatch { table: self.id, ended: ended.len(), found });
+        if found != ended.len() as u64 {
+            METRICS.mismatches.inc();
+            bail!(Mismatch { table: self.id, ended: ended.len(), found });
+        }
         Ok(())
     }
 
@@ -120,7 +127,8 @@ impl TableDraft {
         let first = HeapAddress::from_bits(stripe.addresses.value(0));
         let is_done = |writer: &FileWriter| {
             let Some(last) = writer.addresses().last() else { return false };
-            let is_large = writer.bytes() >= FILE_BYTES || writer.addresses().rows() >= FILE_ROWS_MAX;
+            let is_large =
+                writer.bytes() >= FILE_BYTES || writer.addresses().rows() >= FILE_ROWS_MAX;
             let is_new_stripe = last.block / STRIPE_BLOCKS != first.block / STRIPE_BLOCKS;
             first <= last || writer.bytes() >= FILE_BYTES_MAX || (is_large && is_new_stripe)
         };
@@ -155,6 +163,7 @@ impl TableDraft {
             return Ok(base.clone());
         }
 
+        METRICS.rewritten_tables.inc_by((self.is_reset && base.is_some()).into());
         let before = base.as_ref().map(|base| &base.snapshot);
         let kept = self.kept_groups().to_vec();
         let files = kept.iter().flat_map(|group| group.files.iter()).chain(&self.added);
@@ -241,7 +250,8 @@ impl TableDraft {
         }
         if !vectors.is_empty() {
             let directory = format!("{}/data", self.directory);
-            let extent: Extent = output.upload_and_keep(&directory, "puffin", puffin.finish()).await;
+            let extent: Extent =
+                output.upload_and_keep(&directory, "puffin", puffin.finish()).await;
             for (index, range, rows) in vectors {
                 let blob = Blob { extent: extent.clone(), range };
                 kept[index].deleted = Some(DeletionVector { blob, rows, added: output.position });
@@ -289,7 +299,8 @@ fn by_stripe(batch: &Batch) -> Vec<Batch> {
     let slice = |addresses: &[u64]| {
         start += addresses.len();
         let (first, rows) = (start - addresses.len(), addresses.len());
-        let (values, addresses) = (batch.values.slice(first, rows), batch.addresses.slice(first, rows));
+        let (values, addresses) =
+            (batch.values.slice(first, rows), batch.addresses.slice(first, rows));
         Batch { columns: batch.columns.clone(), values, addresses }
     };
     batch.addresses.values().chunk_by(|a, b| stripe(a) == stripe(b)).map(slice).collect()

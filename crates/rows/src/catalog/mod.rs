@@ -229,6 +229,13 @@ impl fmt::Display for TableId {
 }
 
 impl Column {
+    /// A column of no real table, for rows that do not come from pages.
+    pub fn new(number: i16, name: &str, pg_type: PgType) -> Column {
+        let (layout, form) = (Layout::new(-1, b'i'), types::disk::Form::Plain);
+        let (name, stored) = (name.to_owned(), Stored { layout, ty: pg_type.clone(), form });
+        Column { number, name, pg_type, not_null: false, collation: None, stored, missing: None }
+    }
+
     /// Whether the rows from before it was added read as something other than null.
     pub fn has_missing_value(&self) -> bool {
         self.missing.is_some()

@@ -68,8 +68,15 @@ impl fmt::Display for Json {
 }
 
 /// Characters that have an escape of their own, and the letter after its backslash.
-const ESCAPES: [(char, char); 7] =
-    [('"', '"'), ('\\', '\\'), ('\u{8}', 'b'), ('\u{c}', 'f'), ('\n', 'n'), ('\r', 'r'), ('\t', 't')];
+const ESCAPES: [(char, char); 7] = [
+    ('"', '"'),
+    ('\\', '\\'),
+    ('\u{8}', 'b'),
+    ('\u{c}', 'f'),
+    ('\n', 'n'),
+    ('\r', 'r'),
+    ('\t', 't'),
+];
 
 struct Quoted<'a>(&'a str);
 
@@ -214,6 +221,8 @@ impl Reader<'_> {
     }
 
     fn code_unit(&mut self) -> Result<u16> {
-        (0..4).try_fold(0, |unit, _| Ok(unit << 4 | self.next()?.to_digit(16).ok_or_else(invalid)? as u16))
+        (0..4).try_fold(0, |unit, _| {
+            Ok(unit << 4 | self.next()?.to_digit(16).ok_or_else(invalid)? as u16)
+        })
     }
 }

@@ -39,9 +39,13 @@ fn read_bounds(scanner: &mut Scanner) -> Option<Vec<Dimension>> {
     scanner.skip_spaces();
     while scanner.eat('[') {
         let first = bound(scanner)?;
-        let (lower_bound, upper) = if scanner.eat(':') { (first, bound(scanner)?) } else { (1, first) };
+        let (lower_bound, upper) =
+            if scanner.eat(':') { (first, bound(scanner)?) } else { (1, first) };
         scanner.eat(']').then_some(())?;
-        dimensions.push(Dimension { length: upper.checked_sub(lower_bound)?.checked_add(1)?, lower_bound });
+        dimensions.push(Dimension {
+            length: upper.checked_sub(lower_bound)?.checked_add(1)?,
+            lower_bound,
+        });
         scanner.skip_spaces();
     }
     (dimensions.is_empty() || scanner.eat('=')).then_some(dimensions)
@@ -109,6 +113,7 @@ impl Reader<'_> {
             }
         }
         text.truncate(kept);
-        (kept > 0).then(|| Some(text).filter(|text| !(is_bare && text.eq_ignore_ascii_case("null"))))
+        (kept > 0)
+            .then(|| Some(text).filter(|text| !(is_bare && text.eq_ignore_ascii_case("null"))))
     }
 }

@@ -44,15 +44,21 @@ pub fn parse(text: &str, ty: &PgType, session_zone: &Zone) -> Result<Value> {
     let zone = zone.as_ref().unwrap_or(session_zone);
     let days = parts.date.as_ref().map(|date| parts.days(date).ok_or_else(overflow)).transpose()?;
 
-    let out_of_range = |what: &str| SqlState::DATETIME_OVERFLOW.error(format!("{what} out of range: \"{text}\""));
-    let local = |days| i128::from(days) * i128::from(MICROS_PER_DAY) + i128::from(micros.unwrap_or(0));
+    let out_of_range =
+        |what: &str| SqlState::DATETIME_OVERFLOW.error(format!("{what} out of range: \"{text}\""));
+    let local =
+        |days| i128::from(days) * i128::from(MICROS_PER_DAY) + i128::from(micros.unwrap_or(0));
     let timestamp = |micros| checked_timestamp(micros).map_err(|_| out_of_range("timestamp"));
     Ok(match (ty, days, micros) {
-        (PgType::Date, Some(days), _) => Value::Int4(checked_date(days).map_err(|_| out_of_range("date"))?),
+        (PgType::Date, Some(days), _) => {
+            Value::Int4(checked_date(days).map_err(|_| out_of_range("date"))?)
+        }
         (PgType::Timestamp(_), Some(days), _) => Value::Int8(timestamp(local(days))?),
         (PgType::Timestamptz(_), Some(days), _) => {
             let offset = offset_at(zone, local(days)).ok_or_else(|| out_of_range("timestamp"))?;
-            Value::Int8(timestamp(local(days) - i128::from(offset) * i128::from(MICROS_PER_SECOND))?)
+            Value::Int8(timestamp(
+                local(days) - i128::from(offset) * i128::from(MICROS_PER_SECOND),
+            )?)
         }
         (PgType::Time(_), days, Some(micros))
             if days.is_some() || parts.zone.is_none() || zone.fixed_offset().is_some() =>
@@ -106,8 +112,12 @@ impl<'a> Parts<'a> {
             scanner.skip_spaces();
             let is_repeated = match scanner.peek() {
                 None => return Some(parts),
-                Some('+' | '-') => parts.zone.replace(WrittenZone::read_offset(&mut scanner)?).is_some(),
-                Some(first) if first.is_ascii_alphabetic() => parts.add_word(scanner.take_while(|it| !is_space(it)))?,
+                Some('+' | '-') => {
+                    parts.zone.replace(WrittenZone::read_offset(&mut scanner)?).is_some()
+                }
+                Some(first) if first.is_ascii_alphabetic() => {
+                    parts.add_word(scanner.take_while(|it| !is_space(it)))?
+                }
                 Some(_) => return None,
             };
             (!is_repeated).then_some(())?;
@@ -117,7 +127,9 @@ impl<'a> Parts<'a> {
     /// Says whether that part was there already.
     fn add_word(&mut self, word: &'a str) -> Option<bool> {
         Some(match word.to_ascii_lowercase().as_str() {
-            half @ ("am" | "pm") => self.clock.map(|_| self.is_afternoon.replace(half == "pm"))?.is_some(),
+            half @ ("am" | "pm") => {
+                self.clock.map(|_| self.is_afternoon.replace(half == "pm"))?.is_some()
+            }
             era @ ("ad" | "bc") => self.is_before_christ.replace(era == "bc").is_some(),
             _ => self.zone.replace(WrittenZone::Named(word)).is_some(),
         })
@@ -172,7 +184,9 @@ impl<'a> WrittenDate<'a> {
         let before = scanner.digits();
         let mut separators = scanner.take_while(is_separator).to_owned();
         let name = scanner.letters();
-        let is_named = |month: &&str| name.eq_ignore_ascii_case(month) || name.eq_ignore_ascii_case(&month[..3]);
+        let is_named = |month: &&str| {
+            name.eq_ignore_ascii_case(month) || name.eq_ignore_ascii_case(&month[..3])
+        };
         let month = MONTH_NAMES.iter().position(is_named)? as i64 + 1;
         let mut next = || {
             let separator = scanner.take_while(is_separator);
@@ -182,7 +196,8 @@ impl<'a> WrittenDate<'a> {
         let (first, last) = (before.or_else(&mut next)?, next()?);
         // A hyphen among spaces is the sign of a zone.
         (separators == "--" || !separators.contains('-')).then_some(())?;
-        let (year, day) = if first.len() > 2 && before.is_some() { (first, last) } else { (last, first) };
+        let (year, day) =
+            if first.len() > 2 && before.is_some() { (first, last) } else { (last, first) };
         (year.len() == 4 && day.len() <= 2).then_some(())?;
         Some(WrittenDate { year, month, day: day.parse().ok()? })
     }
@@ -209,9 +224,12 @@ impl WrittenZone<'_> {
 
     fn resolve(&self, text: &str, ty: &PgType) -> Result<Zone> {
         match *self {
-            WrittenZone::Offset { sign, hours: hours @ ..=OFFSET_HOURS_MAX, minutes: minutes @ ..60, seconds: seconds @ ..60 } => {
-                Ok(Zone::fixed((sign * (hours * 3600 + minutes * 60 + seconds)) as i32))
-            }
+            WrittenZone::Offset {
+                sign,
+                hours: hours @ ..=OFFSET_HOURS_MAX,
+                minutes: minutes @ ..60,
+                seconds: seconds @ ..60,
+            } => Ok(Zone::fixed((sign * (hours * 3600 + minutes * 60 + seconds)) as i32)),
             WrittenZone::Offset { .. } => Err(SqlState::INVALID_ZONE_DISPLACEMENT
                 .error(format!("time zone displacement out of range: \"{text}\""))),
             WrittenZone::Named(name) => Zone::from_input(name).map_err(|error| match error.code {

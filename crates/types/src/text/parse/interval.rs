@@ -37,9 +37,20 @@ const UNITS: [(Unit, &str); 12] = [
 
 enum Item {
     /// Both parts have the number's sign.
-    Quantity { whole: i128, fraction: f64, unit: Option<Unit> },
-    Clock { sign: i64, clock: Clock },
-    YearsAndMonths { sign: i64, years: i64, months: i64 },
+    Quantity {
+        whole: i128,
+        fraction: f64,
+        unit: Option<Unit>,
+    },
+    Clock {
+        sign: i64,
+        clock: Clock,
+    },
+    YearsAndMonths {
+        sign: i64,
+        years: i64,
+        months: i64,
+    },
 }
 
 pub fn parse(text: &str, modifier: Option<i32>) -> Result<Interval> {
@@ -48,7 +59,8 @@ pub fn parse(text: &str, modifier: Option<i32>) -> Result<Interval> {
         Some(rest) => read_iso(Scanner(rest)).map(|items| (items, false)),
         None => read(Scanner(text), modifier),
     };
-    let (items, is_ago) = read.filter(|it| !it.0.is_empty()).ok_or_else(|| unknown_spelling(text, ty))?;
+    let (items, is_ago) =
+        read.filter(|it| !it.0.is_empty()).ok_or_else(|| unknown_spelling(text, ty))?;
     let overflow = || {
         let message = format!("interval field value out of range: \"{text}\"");
         SqlState::INTERVAL_FIELD_OVERFLOW.error(message)
@@ -84,7 +96,8 @@ pub fn parse(text: &str, modifier: Option<i32>) -> Result<Interval> {
         used |= units;
         sum.parts(1).ok_or_else(overflow)?;
     }
-    let (years, months, days, micros) = sum.parts(if is_ago { -1 } else { 1 }).ok_or_else(overflow)?;
+    let (years, months, days, micros) =
+        sum.parts(if is_ago { -1 } else { 1 }).ok_or_else(overflow)?;
     Interval::checked(i64::from(years) * 12 + i64::from(months), days.into(), micros.into())
 }
 
@@ -112,7 +125,8 @@ impl Unit {
 
 /// The items, and whether they end in `ago`.
 fn read(mut scanner: Scanner, modifier: Option<i32>) -> Option<(Vec<Item>, bool)> {
-    let is_minute_to_second = modifier.is_some_and(|it| it >> 16 == Interval::MINUTE | Interval::SECOND);
+    let is_minute_to_second =
+        modifier.is_some_and(|it| it >> 16 == Interval::MINUTE | Interval::SECOND);
     let mut items = Vec::new();
     scanner.skip_spaces();
     scanner.eat('@');
@@ -128,7 +142,11 @@ fn read(mut scanner: Scanner, modifier: Option<i32>) -> Option<(Vec<Item>, bool)
         };
         let years_and_months = |scanner: &mut Scanner| {
             let years = scanner.number()?;
-            Some(Item::YearsAndMonths { sign, years, months: scanner.eat('-').then(|| scanner.number())?? })
+            Some(Item::YearsAndMonths {
+                sign,
+                years,
+                months: scanner.eat('-').then(|| scanner.number())??,
+            })
         };
         let item = scanner.attempt(clock).or_else(|| scanner.attempt(years_and_months));
         let (item, word) = match item {
@@ -147,7 +165,8 @@ fn read(mut scanner: Scanner, modifier: Option<i32>) -> Option<(Vec<Item>, bool)
         items.push(item);
         // PostgreSQL lets a number follow at once only on units that are words in dates too.
         let may_touch = matches!(word, "y" | "mon" | "d" | "h" | "m" | "s");
-        let is_end = |next: char| next == ',' || is_space(next) || (may_touch && next.is_ascii_digit());
+        let is_end =
+            |next: char| next == ',' || is_space(next) || (may_touch && next.is_ascii_digit());
         scanner.peek().is_none_or(is_end).then_some(())?;
     }
 }
@@ -169,7 +188,8 @@ fn read_iso(mut scanner: Scanner) -> Option<Vec<Item>> {
             continue;
         }
         // The whole number goes through a float here.
-        let number: f64 = scanner.take_while(|it| matches!(it, '0'..='9' | '-' | '.')).parse().ok()?;
+        let number: f64 =
+            scanner.take_while(|it| matches!(it, '0'..='9' | '-' | '.')).parse().ok()?;
         (number.abs() <= 1e15).then_some(())?;
         let unit = match (scanner.next()?, is_time) {
             ('Y', false) => Unit::Year,
@@ -181,7 +201,11 @@ fn read_iso(mut scanner: Scanner) -> Option<Vec<Item>> {
             ('S', true) => Unit::Second,
             _ => return None,
         };
-        items.push(Item::Quantity { whole: number as i128, fraction: number.fract(), unit: Some(unit) });
+        items.push(Item::Quantity {
+            whole: number as i128,
+            fraction: number.fract(),
+            unit: Some(unit),
+        });
     }
     Some(items)
 }

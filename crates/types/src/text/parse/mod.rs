@@ -112,7 +112,9 @@ fn bytes(text: &str) -> Result<Vec<u8>> {
 fn hexadecimal(text: &str) -> Result<Vec<u8>> {
     let wrong = |why: String| SqlState::INVALID_PARAMETER_VALUE.error(why);
     let digit = |character: Option<char>| match character {
-        Some(it) => it.to_digit(16).ok_or_else(|| wrong(format!("invalid hexadecimal digit: \"{it}\""))),
+        Some(it) => {
+            it.to_digit(16).ok_or_else(|| wrong(format!("invalid hexadecimal digit: \"{it}\"")))
+        }
         None => Err(wrong("invalid hexadecimal data: odd number of digits".into())),
     };
     let (mut characters, mut bytes) = (text.chars(), Vec::with_capacity(text.len() / 2));
@@ -125,9 +127,8 @@ fn hexadecimal(text: &str) -> Result<Vec<u8>> {
 /// A hyphen may follow any group of four digits, and braces may surround the whole.
 fn uuid(text: &str) -> Option<[u8; 16]> {
     let bare = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or(text);
-    let is_whole = |part: &str| {
-        !part.is_empty() && part.len().is_multiple_of(4) && !part.contains(is_space)
-    };
+    let is_whole =
+        |part: &str| !part.is_empty() && part.len().is_multiple_of(4) && !part.contains(is_space);
     bare.split('-').all(is_whole).then_some(())?;
     hexadecimal(&bare.replace('-', "")).ok()?.try_into().ok()
 }
@@ -222,7 +223,8 @@ impl Clock {
     fn total_micros(self) -> Option<i128> {
         let Clock { hours, minutes, seconds, micros } = self;
         (minutes < 60 && seconds <= 60).then(|| {
-            (i128::from(hours) * 3600 + i128::from(minutes * 60 + seconds)) * 1_000_000 + i128::from(micros)
+            (i128::from(hours) * 3600 + i128::from(minutes * 60 + seconds)) * 1_000_000
+                + i128::from(micros)
         })
     }
 }
@@ -241,5 +243,6 @@ fn invalid_datetime(text: &str, ty: &PgType) -> Error {
         PgType::Timestamp(_) => "timestamp".into(),
         _ => ty.to_string(),
     };
-    SqlState::INVALID_DATETIME_FORMAT.error(format!("invalid input syntax for type {name}: \"{text}\""))
+    SqlState::INVALID_DATETIME_FORMAT
+        .error(format!("invalid input syntax for type {name}: \"{text}\""))
 }

@@ -11,7 +11,9 @@ fn inputs_are_read_as_postgresql_reads_them() {
     let zone = Zone::from_setting("America/New_York").unwrap();
     let mut wrong = Vec::new();
     for case in CASES.lines() {
-        let [name, input, expected] = case.split('\t').collect::<Vec<_>>()[..] else { panic!("{case}") };
+        let [name, input, expected] = case.split('\t').collect::<Vec<_>>()[..] else {
+            panic!("{case}")
+        };
         let ty = match name.strip_suffix("[]") {
             Some(element) => PgType::builtin_named(element).and_then(|ty| ty.array()),
             None => PgType::builtin_named(name),
