@@ -12,6 +12,7 @@
 //! All that concerns a cluster panics on failure. A test that panics prints the end of every node's log, and
 //! with `TIDEMARK_KEEP=1` leaves its directory behind.
 
+mod analytic;
 mod cluster;
 mod faults;
 pub mod oracle;

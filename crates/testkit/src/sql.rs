@@ -47,7 +47,7 @@ impl Cluster {
         self.url_of("gateway-1")
     }
 
-    /// The superuser's URL straight to a primary.
+    /// The superuser's URL straight to a primary or a query node.
     pub fn url_of(&self, name: &str) -> String {
         let config = self.config();
         config.postgres.url(&config.member(name).expect("a node of this cluster").address)
