@@ -6,6 +6,8 @@
 #include "access/xloginsert.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_control.h"
+#include "commands/defrem.h"
+#include "nodes/makefuncs.h"
 #include "storage/fd.h"
 #include "storage/lwlock.h"
 #include "tcop/utility.h"
@@ -121,6 +123,30 @@ static void log_auto_conf(void)
     XLogFlush(end);
 }
 
+/*
+ * The wal_log strategy leaves each page's free space out of the log, and a BRIN index keeps its
+ * range map there. Once such a page was evicted, searches could miss rows.
+ */
+static PlannedStmt *with_file_copy(const PlannedStmt *original)
+{
+    PlannedStmt *plan = copyObjectImpl(original);
+    CreatedbStmt *statement = castNode(CreatedbStmt, plan->utilityStmt);
+    Node *file_copy = (Node *) makeString("file_copy");
+    ListCell *cell;
+
+    foreach (cell, statement->options) {
+        DefElem *option = lfirst(cell);
+
+        if (strcmp(option->defname, "strategy") != 0)
+            continue;
+        if (option->arg == NULL || pg_strcasecmp(defGetString(option), "wal_log") == 0)
+            option->arg = file_copy;
+        return plan;
+    }
+    statement->options = lappend(statement->options, makeDefElem("strategy", file_copy, -1));
+    return plan;
+}
+
 static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree, ProcessUtilityContext context,
                        ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *destination,
                        QueryCompletion *completion)
@@ -128,6 +154,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     bool alters_system = IsA(plan->utilityStmt, AlterSystemStmt);
 
     refuse_if_unsafe(plan->utilityStmt);
+    if (IsA(plan->utilityStmt, CreatedbStmt))
+        plan = with_file_copy(plan);
     (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
                                                                       environment, destination, completion);
     if (alters_system)

@@ -68,3 +68,34 @@ async fn assert_pages_are_evicted(cluster: &Cluster) {
     cluster.psql(scan).await;
     assert!(fetched().await > before, "a table larger than the cache was not fetched again");
 }
+
+/// Stock PostgreSQL fails this after a crash: `wal_log` logs a BRIN index without its range map.
+#[tokio::test]
+async fn a_brin_index_in_a_copied_database_finds_every_row() {
+    let cluster = Cluster::start().await;
+    let copy = r"
+        CREATE DATABASE source;
+        \connect source
+        CREATE TABLE t (id int, pad char(500)) WITH (fillfactor = 10, autovacuum_enabled = off);
+        INSERT INTO t SELECT generate_series(1, 100), '';
+        CREATE INDEX ranges ON t USING brin (id) WITH (pages_per_range = 1);
+        \connect postgres
+        CREATE DATABASE by_default TEMPLATE source;
+        CREATE DATABASE by_request TEMPLATE source STRATEGY wal_log;";
+    cluster.psql(copy).await;
+    cluster.failover().await;
+
+    for database in ["by_default", "by_request"] {
+        // Without the map, the updates pass the old summaries by. The growing map then moves
+        // those summaries out of its way, and so points to them again.
+        let search = format!(
+            r"\connect {database}
+            UPDATE t SET id = -id;
+            INSERT INTO t SELECT generate_series(1001, 3000), '';
+            SELECT FROM brin_summarize_range('ranges', 1500);
+            SET enable_seqscan = off;
+            SELECT count(*) FROM t WHERE id < 0;"
+        );
+        assert_eq!(cluster.psql(&search).await.trim(), "100", "in {database}");
+    }
+}
