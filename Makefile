@@ -22,3 +22,8 @@ bench-commit: build
 .PHONY: test-recovery
 test-recovery:
 	TIDEMARK_POSITIONS=50 cargo test --locked -p tidemark --test stock_recovery -- --nocapture
+
+# All of PostgreSQL on a tiny cache, as in `make test`, through many more failovers.
+.PHONY: soak-eviction
+soak-eviction:
+	TIDEMARK_FAILOVERS=40 cargo test --locked -p tidemark --test eviction

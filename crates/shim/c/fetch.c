@@ -28,11 +28,13 @@ static uint32 sent_count, answered_count;
 /* Still set on entry if an error or a cancel cut an exchange short. */
 static bool out_of_step;
 
+/* The incarnation is over. After a mere error, a client would retry here instead of reconnecting. */
 static void pg_attribute_noreturn() lose_supervisor(void)
 {
     out_of_step = true;
     exit_if_fenced();
-    ereport(ERROR, errcode(ERRCODE_IO_ERROR), errmsg("cannot reach the primary's supervisor for a page: %m"));
+    ereport(FATAL, errcode(ERRCODE_CRASH_SHUTDOWN),
+            errmsg("terminating connection because the primary's supervisor cannot be reached: %m"));
 }
 
 static void connect_if_needed(void)

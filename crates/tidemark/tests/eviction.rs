@@ -3,7 +3,7 @@
 use testkit::Cluster;
 use testkit::workload::Workload;
 
-/// `make soak` asks for more.
+/// `make soak-eviction` asks for more.
 const FAILOVERS: u32 = 5;
 const ROUNDS_PER_TERM: u64 = 2;
 
