@@ -27,3 +27,14 @@ test-recovery:
 .PHONY: soak-eviction
 soak-eviction:
 	TIDEMARK_FAILOVERS=40 cargo test --locked -p tidemark --test eviction
+
+# The safekeepers without PostgreSQL, in about a minute. TMPDIR picks the disk.
+.PHONY: bench-log
+bench-log:
+	cargo bench --locked --package tidemark-safekeeper --bench log
+
+# More seeds of the quorum's simulation than `make test` runs. A million take about three CPU-hours.
+.PHONY: simulate
+SEEDS ?= 1000000
+simulate:
+	TIDEMARK_SEEDS=$(SEEDS) cargo test --locked --package tidemark-quorum every_seed -- --nocapture

@@ -123,6 +123,9 @@ impl Acceptor {
             let unheard = group.members().filter(|member| *member != me).collect();
             Phase::Starting { unheard, until: now + group.lease }
         };
+        // Leases are not on disk, so one may have been granted just before the crash. The extra
+        // heartbeats let a leader that is alive claim this member before a rival can.
+        let first_vote = now + group.lease + group.heartbeat() * 3;
         let mut acceptor = Acceptor {
             group,
             me,
@@ -135,8 +138,7 @@ impl Acceptor {
             received: disk.flushed.end,
             leader_commit: disk.commit,
             session: None,
-            // Leases are not on disk, so one may have been granted just before the crash.
-            no_vote_until: if Rule::NoVoteJustAfterStart.holds() { now + group.lease } else { now },
+            no_vote_until: if Rule::NoVoteJustAfterStart.holds() { first_vote } else { now },
             next_poll: now,
             donor: me,
             fetch_deadline: None,

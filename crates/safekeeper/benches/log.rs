@@ -13,6 +13,7 @@ use base::Lsn;
 use group::{Group, Writer};
 use logclient::{LogReader, campaign};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use pgformat::wal::segment_start;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -79,7 +80,7 @@ async fn load(group: &Group, writer: Writer, rate: u32) -> (Vec<Duration>, Vec<D
     let archive = logclient::ArchiveReporter::new(&group.config);
     let read = async || {
         let end = reader.next().await.unwrap().end();
-        archive.report(Lsn(end.0 & !0xFF_FFFF));
+        archive.report(segment_start(end));
         end
     };
     tokio::join!(latencies(uncommitted, committed), latencies(unread, read))
@@ -124,5 +125,5 @@ async fn failover_and_catch_up() {
     let began = Instant::now();
     drop(writer);
     campaign(&group.config).await.unwrap();
-    println!("from a leader's death to its successor's first commit: {:.0?}", began.elapsed());
+    println!("from a leader's death to its successor's first commit: {:.2?}", began.elapsed());
 }

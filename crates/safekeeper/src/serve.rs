@@ -2,7 +2,7 @@
 //! ask for log are moved off it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use wire::{Credentials, Receiver, Sender};
 
 use crate::disk::{BATCH_BYTES, Records, Store, View};
@@ -84,8 +84,15 @@ impl Server {
         let address = Address(self.connections.fetch_add(1, Ordering::Relaxed));
         let (replies, outbox) = mpsc::channel(QUEUED_REPLIES_MAX);
         self.events.send(Event::Connected(address, replies)).await?;
+        let has_spoken = AtomicBool::new(true);
+        let silence = async {
+            while has_spoken.swap(false, Ordering::Relaxed) {
+                sleep(IDLE_MAX).await;
+            }
+        };
         let requests = async {
             loop {
+                has_spoken.store(true, Ordering::Relaxed);
                 self.events.send(Event::Request(address, request)).await?;
                 let Call::Quorum(next) = receiver.receive().await? else {
                     bail!("it asks for log on a connection of the quorum");
@@ -97,6 +104,7 @@ impl Server {
             biased;
             ended = self.send_replies(sender, outbox) => ended,
             ended = requests => ended,
+            () = silence => Ok(()),
         }
     }
 
@@ -114,7 +122,7 @@ impl Server {
         // On a thread, because tokio's timer counts whole milliseconds and the engine blocks.
         let (delay, runtime) = (self.ack_delay, self.background.clone());
         let (delayed, mut due) = mpsc::channel::<(Instant, Reply)>(QUEUED_REPLIES_MAX);
-        let mut line = self.background.spawn_blocking(move || {
+        let line = self.background.spawn_blocking(move || {
             nix::sys::prctl::set_timerslack(1)?;
             while let Some((made, reply)) = due.blocking_recv() {
                 std::thread::sleep(delay.saturating_sub(made.elapsed()));
@@ -126,7 +134,7 @@ impl Server {
             && delayed.send(reply).await.is_ok()
         {}
         drop(delayed);
-        (&mut line).await?
+        line.await?
     }
 
     async fn serve_log(

@@ -298,6 +298,7 @@ pub fn member_down_for_minutes() {
 #[test]
 pub fn two_crash_and_one_returns() {
     let mut world = World::led_by_p1();
+    world.start(P2);
     world.crash(B);
     world.crash(C);
     let waiting = world.append(P1).unwrap();
@@ -305,6 +306,7 @@ pub fn two_crash_and_one_returns() {
     assert!(!world.checker.is_committed(waiting));
     world.start(B);
     world.run_until("writes resume", |world| world.checker.is_committed(waiting));
+    assert!(world.has_won(P1), "there was a needless failover");
 }
 
 #[test]

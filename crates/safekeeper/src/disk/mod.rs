@@ -82,6 +82,7 @@ impl Disk {
         let saved = disk.control.saved.clone();
         disk.save(saved.clone())?;
         let Progress { flushed, commit, marks } = disk.progress.clone();
+        disk.store.publish(|view| (view.flushed, view.history) = (flushed, saved.history.clone()));
         Ok((disk, Recovered { saved, flushed, commit, marks }))
     }
 

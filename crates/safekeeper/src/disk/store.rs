@@ -1,5 +1,6 @@
 //! The log on disk as all threads share it: checked reads, repair and trimming.
 
+use std::cmp::{max_by_key, min_by_key};
 use std::io;
 use std::path::PathBuf;
 
@@ -169,7 +170,7 @@ impl Store {
             files::replace(&self.start_path, &start)?;
             self.publish(|view| {
                 (view.start, view.commit) = (start, view.commit.max(start.end));
-                view.flushed = if view.flushed.end < start.end { start } else { view.flushed };
+                view.flushed = max_by_key(view.flushed, start, |it| it.end);
                 view.generation += 1;
             });
             self.segments.retire_before(start.end)?;
@@ -180,7 +181,10 @@ impl Store {
     /// Makes the log end at `end`. Bytes may have been written up to `written`.
     pub(super) fn cut(&self, end: LogEnd, written: Lsn) -> Result<()> {
         let _layout = self.layout.lock();
-        self.publish(|view| (view.flushed, view.generation) = (end, view.generation + 1));
+        self.publish(|view| {
+            view.flushed = min_by_key(view.flushed, end, |it| it.end);
+            view.generation += 1;
+        });
         self.prepared.lock().take();
         self.segments.erase(end.end, written)
     }
