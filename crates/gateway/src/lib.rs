@@ -24,6 +24,8 @@ const SESSIONS_MAX: u64 = 50_000;
 const NEWCOMERS_MAX: u64 = 128;
 /// Every application server reconnects at once after a failover. The kernel may cap this.
 const LISTEN_BACKLOG: u32 = 16_384;
+/// More workers pass on fewer messages at each waking, and wait longer for a busy machine's cores.
+const CORES_PER_WORKER: usize = 8;
 
 /// Runs the gateway role.
 pub async fn run(config: NodeConfig) -> Result<()> {
@@ -78,7 +80,7 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 
 /// Each worker is one thread with its own poller, so passing a message on never wakes another.
 fn start_workers() -> io::Result<Vec<Handle>> {
-    let count = std::thread::available_parallelism()?.get().div_ceil(4);
+    let count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_WORKER);
     let start = |_| {
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();
