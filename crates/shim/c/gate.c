@@ -118,15 +118,26 @@ XLogRecPtr ring_publish(void)
     return written;
 }
 
+/* Everyone who has been woken joins in, a bit at a time, so the work spreads over the cores. */
+static void wake_others(void)
+{
+    for (uint64 bits; (bits = channel->gate_bits_to_wake) != 0;) {
+        uint64 bit = bits & -bits;
+
+        if (atomic_fetch_and(&channel->gate_bits_to_wake, ~bit) & bit)
+            syscall(SYS_futex, &channel->gate_changes, FUTEX_WAKE_BITSET, INT_MAX, NULL, NULL, (uint32) bit);
+    }
+}
+
 /* Cancel and terminate do not end this wait: they could only let the reply out early. */
-static void pass_gate(void)
+static void pass_gate(bool may_reflect_data)
 {
     XLogRecPtr needed;
 
     /* A crash is announced from a signal handler, which may have interrupted a spinlock's holder. */
     if (channel->fenced)
         exit_if_fenced();
-    needed = ring_publish();
+    needed = may_reflect_data ? ring_publish() : InvalidXLogRecPtr;
     for (;;) {
         uint64 changes = channel->gate_changes;
         uint64 now = now_ns(CLOCK_BOOTTIME);
@@ -135,7 +146,19 @@ static void pass_gate(void)
             return;
         exit_if_fenced();
         wait_for_change(&channel->gate_changes, changes, 1u << (needed >> GATE_BIT_SHIFT) % 32);
+        wake_others();
     }
+}
+
+/* ORMs send BEGIN by itself, and its reply is the same whatever the database holds. */
+static bool is_reply_to_begin(const char *bytes, size_t length)
+{
+    static const char bound_and_described[] = "2\0\0\0\4n\0\0\0\4";
+    static const char begun[] = "C\0\0\0\12BEGIN\0Z\0\0\0\5T";
+    size_t prefix = length - (sizeof(begun) - 1);
+
+    return (prefix == 0 || prefix == 5 || prefix == 10) && memcmp(bytes, bound_and_described, prefix) == 0 &&
+           memcmp(bytes + prefix, begun, length - prefix) == 0;
 }
 
 static bool ends_with_ready_for_query(const char *bytes, size_t length)
@@ -157,7 +180,7 @@ ssize_t send(int socket, const void *bytes, size_t length, int flags)
             errno = EIO;
             return -1;
         }
-        pass_gate();
+        pass_gate(!(socket == client_socket && client_between_messages && is_reply_to_begin(bytes, length)));
     }
     sent = REAL(send)(socket, bytes, length, flags);
     if (sent > 0 && socket == client_socket)

@@ -16,6 +16,7 @@ use tokio::io::unix::AsyncFd;
 use crate::layout::{GATE_BIT_SHIFT, RING_BYTES, RING_OFFSET, Word, Words};
 
 const ALL_WAITERS: u32 = u32::MAX;
+const FIRST_WOKEN: i32 = 3;
 
 pub struct Channel {
     memory: MmapRaw,
@@ -72,7 +73,7 @@ impl Channel {
         }
         words.consumed.set(at);
         if words.ring_full.0.swap(0, SeqCst) != 0 {
-            words.consumed.wake(ALL_WAITERS);
+            words.consumed.wake(ALL_WAITERS, i32::MAX);
         }
         Lsn(at)
     }
@@ -94,7 +95,7 @@ impl Channel {
     pub fn fence(&self) {
         self.words().fenced.set(1);
         self.wake_gate(ALL_WAITERS);
-        self.words().consumed.wake(ALL_WAITERS);
+        self.words().consumed.wake(ALL_WAITERS, i32::MAX);
     }
 
     pub fn cache_use(&self) -> CacheUse {
@@ -117,10 +118,16 @@ impl Channel {
         (self.file.as_fd(), self.doorbell.as_fd())
     }
 
+    /// Waking a process on another core takes microseconds, in which this thread would send and
+    /// receive nothing. So it wakes only a few, and those wake the rest.
     fn wake_gate(&self, waiters: u32) {
+        let words = self.words();
+        let waiters = words.gate_bits_to_wake.0.fetch_or(waiters.into(), SeqCst) as u32 | waiters;
         if waiters != 0 {
-            self.words().gate_changes.0.fetch_add(1, SeqCst);
-            self.words().gate_changes.wake(waiters);
+            words.gate_changes.0.fetch_add(1, SeqCst);
+            if words.gate_changes.wake(waiters, FIRST_WOKEN) < FIRST_WOKEN {
+                words.gate_bits_to_wake.0.fetch_and(!u64::from(waiters), SeqCst);
+            }
         }
     }
 
@@ -173,19 +180,11 @@ impl Word {
         self.0.store(value, SeqCst);
     }
 
-    fn wake(&self, waiters: u32) {
+    /// Returns how many were woken.
+    fn wake(&self, waiters: u32, at_most: i32) -> i32 {
+        let (address, operation) = (self.0.as_ptr(), libc::FUTEX_WAKE_BITSET);
         // SAFETY: the address is valid, and waking reads and writes no memory.
-        unsafe {
-            libc::syscall(
-                libc::SYS_futex,
-                self.0.as_ptr(),
-                libc::FUTEX_WAKE_BITSET,
-                i32::MAX,
-                0,
-                0,
-                waiters,
-            )
-        };
+        unsafe { libc::syscall(libc::SYS_futex, address, operation, at_most, 0, 0, waiters) as i32 }
     }
 }
 

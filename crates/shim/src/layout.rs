@@ -58,6 +58,8 @@ channel_words! {
     fenced,
     /// Grows after any of the three above has changed. A futex.
     gate_changes,
+    /// The bits of that futex whose waiters have yet to be woken.
+    gate_bits_to_wake,
     /// 1 for a row store at an old position, which has no log and no gate.
     read_only,
     /// How many backends are preparing a transaction. The supervisor does not use it.
