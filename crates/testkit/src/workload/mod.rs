@@ -69,12 +69,6 @@ impl Activity {
             psql.arg("--file").arg(file.path()).arg(url).output().await.expect("psql runs");
 
         let messages = String::from_utf8_lossy(&output.stderr);
-        // Class 57 is what PostgreSQL says as it is stopped.
-        let is_complaint = |line: &str| {
-            ["ERROR:  ", "WARNING:  ", "PANIC:  "].iter().any(|severity| {
-                line.split_once(severity).is_some_and(|(_, code)| !code.starts_with("57P"))
-            })
-        };
         let is_explained = output.status.success() || messages.contains("connection");
         assert!(is_explained && !messages.lines().any(is_complaint), "{}:\n{messages}", self.name);
         output.status.success()
@@ -174,6 +168,16 @@ async fn repeat(index: usize, url: String, shared: Arc<Shared>) {
             return;
         }
     }
+}
+
+/// Any error or warning, but for what PostgreSQL says as it is stopped. libpq prints that without
+/// its code if it comes while the connection is being made.
+fn is_complaint(line: &str) -> bool {
+    let is_farewell =
+        |text: &str| text.starts_with("57P") || text.starts_with("terminating connection");
+    ["ERROR:  ", "WARNING:  ", "PANIC:  "]
+        .iter()
+        .any(|severity| line.split_once(severity).is_some_and(|(_, text)| !is_farewell(text)))
 }
 
 fn pass_on_panic(session: Result<(), tokio::task::JoinError>) {
