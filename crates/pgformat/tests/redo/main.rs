@@ -11,6 +11,7 @@
 //! Run with `--nocapture` to see how often each kind of record was exercised.
 
 mod coverage;
+mod handmade;
 mod mask;
 mod replay;
 mod stock;
