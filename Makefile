@@ -38,3 +38,8 @@ bench-log:
 SEEDS ?= 1000000
 simulate:
 	TIDEMARK_SEEDS=$(SEEDS) cargo test --locked --package tidemark-quorum every_seed -- --nocapture
+
+# About three minutes: one pageserver's ingest rate, and the time to read a page.
+.PHONY: bench-pages
+bench-pages: build
+	target/release/bench-commit pages $(ARGS)

@@ -5,17 +5,20 @@ use std::time::Duration;
 
 use base::Lsn;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pageclient::protocol::{
     Answer, HEARTBEAT_INTERVAL, PAGES_PER_REQUEST_MAX, Question, Refusal, Reply, Request,
 };
 use pageclient::{Error, PAGE_BYTES, ReadAt, Stripe};
 use pgformat::relation::{BlockNumber, RelFork};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
 
 use crate::metrics::METRICS;
+use crate::read::{ReadError, Reader};
 use crate::remote::not_the_uploader;
 use crate::replica::Replica;
+use crate::shard::Shard;
 
 /// Beyond either of these, a connection's further requests are not read for the time being.
 const REQUESTS_IN_FLIGHT_MAX: usize = 256;
@@ -29,7 +32,7 @@ pub async fn converse(
     mut sender: wire::Sender,
     mut receiver: wire::Receiver,
 ) -> Result<(), wire::Error> {
-    let mut in_flight = JoinSet::new();
+    let mut in_flight = FuturesUnordered::new();
     let mut heartbeat = tokio::time::interval(HEARTBEAT_INTERVAL);
     heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
@@ -37,11 +40,14 @@ pub async fn converse(
             in_flight.len() < REQUESTS_IN_FLIGHT_MAX && sender.queued_bytes() < UNSENT_BYTES_MAX;
         tokio::select! {
             request = receiver.receive(), if has_room => match request {
-                Ok(request) => drop(in_flight.spawn(reply(serving.borrow().clone(), request))),
+                Ok(request) => {
+                    let is_alone = in_flight.is_empty();
+                    in_flight.push(reply(serving.borrow().clone(), request, is_alone));
+                }
                 Err(wire::Error::Closed) => return Ok(()),
                 Err(error) => return Err(error),
             },
-            Some(Ok(reply)) = in_flight.join_next() => sender.queue(&reply)?,
+            Some(reply) = in_flight.next() => sender.queue(&reply)?,
             flushed = sender.flush(), if sender.queued_bytes() > 0 => flushed?,
             _ = heartbeat.tick(), if sender.queued_bytes() == 0 => sender.queue(&Reply::Heartbeat)?,
         }
@@ -56,11 +62,17 @@ impl Drop for InFlight {
     }
 }
 
-async fn reply(replica: Option<Arc<Replica>>, Request { id, question }: Request) -> Reply {
+async fn reply(
+    replica: Option<Arc<Replica>>,
+    Request { id, question }: Request,
+    is_alone: bool,
+) -> Reply {
     METRICS.requests_in_flight.inc();
     let _in_flight = InFlight;
     let outcome = match &replica {
-        Some(replica) => replica.shard.closing.run_until_cancelled(answer(replica, question)).await,
+        Some(replica) => {
+            replica.shard.closing.run_until_cancelled(answer(replica, question, is_alone)).await
+        }
         None => None,
     };
     Reply::To {
@@ -69,10 +81,14 @@ async fn reply(replica: Option<Arc<Replica>>, Request { id, question }: Request)
     }
 }
 
-async fn answer(replica: &Arc<Replica>, question: Question) -> Result<Answer, Refusal> {
+async fn answer(
+    replica: &Arc<Replica>,
+    question: Question,
+    is_alone: bool,
+) -> Result<Answer, Refusal> {
     match question {
         Question::Pages { relation, first_block, count, at } => {
-            pages(replica, relation, first_block, count, at).await.map(Answer::Pages)
+            pages(replica, relation, first_block, count, at, is_alone).await.map(Answer::Pages)
         }
         Question::BootState { at } => boot_state(replica, at).await.map(Answer::BootState),
         Question::Applied => Ok(Answer::Applied(replica.shard.applied())),
@@ -88,6 +104,7 @@ async fn pages(
     first_block: BlockNumber,
     count: u32,
     at: ReadAt,
+    is_alone: bool,
 ) -> Result<Vec<Bytes>, Refusal> {
     let _timer = METRICS.read_seconds.start_timer();
     let stripe = Stripe::of(relation.page(first_block));
@@ -100,7 +117,7 @@ async fn pages(
         return Err(Error::Failed(problem).into());
     }
     reach(replica, at.not_before).await?;
-    let read = replica.shard.read(move |_, reader| {
+    let read = move |_: &Shard, reader: &mut Reader| {
         let position = reader.view.applied.min(at.not_after);
         let mut page = [0; PAGE_BYTES];
         let read_page = |block| {
@@ -108,9 +125,16 @@ async fn pages(
             METRICS.chain_length.observe(chain_length as f64);
             Ok(Bytes::copy_from_slice(&page))
         };
-        (first_block..end).map(read_page).collect()
-    });
-    read.await
+        (first_block..end).map(read_page).collect::<Result<Vec<_>, ReadError>>()
+    };
+    // Waking another thread costs as much as reading a page, so a lone one is first tried right here.
+    if is_alone
+        && count == 1
+        && let Ok(page) = replica.shard.read_local(read)
+    {
+        return Ok(page);
+    }
+    replica.shard.read(read).await
 }
 
 async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {

@@ -181,6 +181,11 @@ impl Shard {
         }
     }
 
+    /// Runs a read once, on what is here. Blocks.
+    pub fn read_local<T>(&self, read: impl FnOnce(&Shard, &mut Reader) -> T) -> T {
+        read(self, &mut Reader::new(&self.view(), &self.disk))
+    }
+
     /// Runs a read, again and again if need be, fetching the layers that it lacks or finds damaged.
     pub async fn read<T: Send + 'static>(
         self: &Arc<Self>,
@@ -192,11 +197,7 @@ impl Shard {
         let mut damaged = 0;
         loop {
             let read = read.clone();
-            let attempt = move |shard: &Shard| {
-                let view = shard.view();
-                read(shard, &mut Reader::new(&view, &shard.disk))
-            };
-            match self.blocking(attempt).await {
+            match self.blocking(move |shard| shard.read_local(&*read)).await {
                 Ok(answer) => return Ok(answer),
                 Err(ReadError::Absent(layers)) => {
                     held.extend(crate::cache::fetch_for_read(self, &layers).await?)

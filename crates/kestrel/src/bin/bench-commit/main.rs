@@ -4,6 +4,7 @@
 
 mod failover;
 mod hot_row;
+mod pages;
 mod pauses;
 mod peer;
 mod pgbench;
@@ -49,6 +50,8 @@ enum Part {
     Pauses,
     /// From killing the primary to the next commit
     Failover,
+    /// One pageserver's ingest rate, and the time to read a page from it
+    Pages,
 }
 
 /// What Tidemark and the peer have in common.
@@ -75,6 +78,7 @@ async fn main() -> Result<()> {
             Part::Throughput => throughput::measure(&options).await?,
             Part::HotRow => hot_row::measure(&options).await?,
             Part::Pauses => pauses::measure(&options).await?,
+            Part::Pages => pages::measure(&options).await?,
             Part::Failover => failover::measure(&options).await?,
         });
     }
