@@ -48,6 +48,8 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("max_wal_size", "4GB"),
     ("checkpoint_timeout", "15min"),
     ("log_checkpoints", "off"),
+    // A boot copies every multixact that is not frozen.
+    ("autovacuum_multixact_freeze_max_age", "20000000"),
     // A miss is a round trip, and several can be under way.
     ("effective_io_concurrency", "16"),
     ("maintenance_io_concurrency", "16"),

@@ -1,4 +1,4 @@
-/* The log's way out through the ring, and the gate that holds every reply until that log is safe. */
+/* The gate, which holds every reply until the log that it could reflect is on a majority. */
 #include "shim.h"
 
 #include <linux/futex.h>
@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <time.h>
 
+#include "access/xact.h"
 #include "access/xlog.h"
 #include "storage/lwlock.h"
 
@@ -14,8 +15,10 @@
 /* The supervisor ends an incarnation that has no lease sooner than this, unless it is frozen. */
 #define LAPSE_NS_MAX (7 * NS_PER_SECOND)
 
-/* Log that nobody waits for is handed over in pieces of about this size. */
-#define UNANNOUNCED_BYTES_MAX (128 * 1024)
+/* How much of the database a reply can show. */
+typedef enum { SHOWS_NOTHING, SHOWS_COMMITS, SHOWS_VALUES } Exposure;
+
+static bool used_sequence;
 
 static int client_socket = -1;
 
@@ -31,7 +34,7 @@ static uint64 now_ns(clockid_t clock)
 }
 
 /* Returns when woken on one of `bits`, when the word is not `seen`, or after at most a second. */
-static void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits)
+void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits)
 {
     struct timespec deadline;
 
@@ -67,55 +70,25 @@ void exit_if_fenced(void)
     }
 }
 
-static void ring_doorbell(void)
+void gate_note_sequence(void)
 {
-    const uint64 once = 1;
-
-    if (channel->doorbell_armed && atomic_exchange(&channel->doorbell_armed, 0))
-        REAL(write)(DOORBELL_FD, &once, sizeof(once));
-}
-
-static void wait_for_room(XLogRecPtr end)
-{
-    for (uint64 consumed; end > (consumed = channel->consumed) + RING_BYTES;) {
-        channel->ring_full = 1;
-        ring_doorbell();
-        exit_if_fenced();
-        wait_for_change(&channel->consumed, consumed, FUTEX_BITSET_MATCH_ANY);
-    }
+    used_sequence = true;
 }
 
 /*
- * Takes the whole pages that PostgreSQL writes to a segment. It holds WALWriteLock, so there is
- * one writer. Others may still be filling the last page, and how much of it is final is known
- * only afterwards, to ring_publish.
+ * A sequence's value is in use before its record is written, and that record may be another
+ * transaction's. An identity column calls no function, but its row's record comes after it.
  */
-void ring_write(const char *bytes, size_t length, XLogRecPtr start)
+static void write_log_behind_values(void)
 {
-    for (XLogRecPtr page = start; page < start + length; page += XLOG_BLCKSZ) {
-        XLogRecPtr from;
-
-        raise_to(&channel->written, page);
-        wait_for_room(page + XLOG_BLCKSZ);
-        from = channel->written;
-        if (from < page + XLOG_BLCKSZ)
-            memcpy((char *) channel + RING_OFFSET + from % RING_BYTES, bytes + (from - start),
-                   page + XLOG_BLCKSZ - from);
-    }
-    if (channel->written > channel->consumed + UNANNOUNCED_BYTES_MAX)
-        ring_doorbell();
-}
-
-/* Hands the supervisor all that PostgreSQL counts as written, and returns that position. */
-XLogRecPtr ring_publish(void)
-{
-    XLogRecPtr written = GetXLogWriteRecPtr();
-
-    if (written > channel->consumed) {
-        raise_to(&channel->written, written);
-        ring_doorbell();
-    }
-    return written;
+    /* An error or a notice can be sent with locks held, and must not take another. */
+    if (InterruptHoldoffCount > 0 || CritSectionCount > 0)
+        return;
+    if (used_sequence)
+        ring_flush();
+    else if (TransactionIdIsValid(GetTopTransactionIdIfAny()))
+        XLogFlush(XactLastRecEnd);
+    used_sequence &= IsTransactionOrTransactionBlock();
 }
 
 /* Everyone who has been woken joins in, a bit at a time, so the work spreads over the cores. */
@@ -130,14 +103,16 @@ static void wake_others(void)
 }
 
 /* Cancel and terminate do not end this wait: they could only let the reply out early. */
-static void pass_gate(bool may_reflect_data)
+static void pass_gate(Exposure exposure)
 {
     XLogRecPtr needed;
 
     /* A crash is announced from a signal handler, which may have interrupted a spinlock's holder. */
     if (channel->fenced)
         exit_if_fenced();
-    needed = may_reflect_data ? ring_publish() : InvalidXLogRecPtr;
+    if (exposure == SHOWS_VALUES)
+        write_log_behind_values();
+    needed = exposure == SHOWS_NOTHING ? InvalidXLogRecPtr : ring_publish();
     for (;;) {
         uint64 changes = channel->gate_changes;
         uint64 now = now_ns(CLOCK_BOOTTIME);
@@ -150,20 +125,27 @@ static void pass_gate(bool may_reflect_data)
     }
 }
 
-/* ORMs send BEGIN by itself, and its reply is the same whatever the database holds. */
-static bool is_reply_to_begin(const char *bytes, size_t length)
-{
-    static const char bound_and_described[] = "2\0\0\0\4n\0\0\0\4";
-    static const char begun[] = "C\0\0\0\12BEGIN\0Z\0\0\0\5T";
-    size_t prefix = length - (sizeof(begun) - 1);
-
-    return (prefix == 0 || prefix == 5 || prefix == 10) && memcmp(bytes, bound_and_described, prefix) == 0 &&
-           memcmp(bytes + prefix, begun, length - prefix) == 0;
-}
-
 static bool ends_with_ready_for_query(const char *bytes, size_t length)
 {
     return length >= 6 && memcmp(bytes + length - 6, "Z\0\0\0\5", 5) == 0;
+}
+
+/*
+ * Tells apart two replies that ORMs get all the time: to BEGIN, which is the same whatever the
+ * database holds, and to a write that returns no row. Anything else may show anything.
+ */
+static Exposure exposure_of(const char *bytes, size_t length)
+{
+    static const char bound_and_described[] = "2\0\0\0\4n\0\0\0\4";
+    const size_t ready_bytes = 6;
+    size_t at = 0;
+
+    while (at < 10 && at + 5 <= length && memcmp(bytes + at, bound_and_described + at, 5) == 0)
+        at += 5;
+    if (at + 5 > length || memcmp(bytes + at, "C\0\0\0", 4) != 0 ||
+        at + 1 + (uint8) bytes[at + 4] + ready_bytes != length || !ends_with_ready_for_query(bytes, length))
+        return SHOWS_VALUES;
+    return strcmp(bytes + at + 5, "BEGIN") == 0 ? SHOWS_NOTHING : SHOWS_COMMITS;
 }
 
 /* Replies, notices and notifications leave through here, with or without TLS, and so does libpq. */
@@ -180,7 +162,7 @@ ssize_t send(int socket, const void *bytes, size_t length, int flags)
             errno = EIO;
             return -1;
         }
-        pass_gate(!(socket == client_socket && client_between_messages && is_reply_to_begin(bytes, length)));
+        pass_gate(socket == client_socket && client_between_messages ? exposure_of(bytes, length) : SHOWS_VALUES);
     }
     sent = REAL(send)(socket, bytes, length, flags);
     if (sent > 0 && socket == client_socket)

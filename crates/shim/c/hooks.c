@@ -24,7 +24,6 @@ static const char NO_REPLICATION[] = "The log is kept by the safekeepers and in 
 static ProcessUtility_hook_type next_utility_hook;
 static object_access_hook_type next_access_hook;
 
-static bool used_sequence;
 static bool is_preparing;
 
 static void pg_attribute_noreturn() refuse(const char *what, const char *why)
@@ -39,14 +38,9 @@ static void pg_attribute_noreturn() refuse(const char *what, const char *why)
  */
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
-    if (event == XACT_EVENT_PRE_COMMIT && !channel->read_only) {
-        /* Its values may rest on a record that another transaction has not written out yet. */
-        if (used_sequence)
-            GetTopTransactionId();
-        /* Also without an id: NOTIFY takes one after this callback. */
+    /* Also without an id: NOTIFY takes one after this callback. */
+    if (event == XACT_EVENT_PRE_COMMIT)
         ForceSyncCommit();
-    }
-    used_sequence = false;
 
     /* A prepared transaction's record is written between this event and the next. */
     if (is_preparing != (event == XACT_EVENT_PRE_PREPARE)) {
@@ -63,7 +57,9 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
         return;
     switch (object) {
     case F_NEXTVAL:
-        used_sequence = true;
+    case F_CURRVAL:
+    case F_LASTVAL:
+        gate_note_sequence();
         break;
     case F_LO_EXPORT:
         refuse("lo_export on the server", NO_SERVER_FILES);

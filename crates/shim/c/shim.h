@@ -40,9 +40,14 @@ static inline void raise_to(_Atomic uint64 *word, uint64 value)
 /* module.c */
 extern Channel *channel;
 
-/* gate.c */
+/* ring.c */
 void ring_write(const char *bytes, size_t length, XLogRecPtr start);
 XLogRecPtr ring_publish(void);
+XLogRecPtr ring_flush(void);
+
+/* gate.c */
+void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits);
+void gate_note_sequence(void);
 void exit_if_fenced(void);
 
 /* cache.c */

@@ -1,8 +1,6 @@
 /* The background worker that decides when written pages may be evicted, and trims the cache. */
 #include "shim.h"
 
-#include "access/xlog.h"
-#include "access/xlog_internal.h"
 #include "postmaster/bgworker.h"
 #include "storage/latch.h"
 #include "storage/procarray.h"
@@ -35,20 +33,6 @@ static bool any_still_running(const VirtualTransactionId *sorted, int count)
     return found;
 }
 
-/* Sends out all the log that there is, and returns its end. */
-static XLogRecPtr flush_log(void)
-{
-    XLogRecPtr end = GetXLogInsertRecPtr();
-    uint32 header_bytes = XLogSegmentOffset(end, wal_segment_size) < XLOG_BLCKSZ ? SizeOfXLogLongPHD : SizeOfXLogShortPHD;
-
-    /* That is where the next record starts, which is past the header if it opens a page. */
-    if (end % XLOG_BLCKSZ == header_bytes)
-        end -= header_bytes;
-    XLogFlush(end);
-    ring_publish();
-    return end;
-}
-
 static void tick(void)
 {
     /* Log that no reply waits for, such as autovacuum's, still has to reach the pageservers. */
@@ -72,7 +56,7 @@ static void unpin_when_safe(uint64 epoch)
     while (any_still_running(running, count))
         tick();
     pfree(running);
-    cache_unpin(epoch, flush_log());
+    cache_unpin(epoch, ring_flush());
 }
 
 void tidemark_unpinner(Datum unused pg_attribute_unused())

@@ -140,6 +140,26 @@ async fn sequences_and_object_ids_never_repeat_a_committed_value() -> Result<()>
 }
 
 #[tokio::test]
+async fn sequences_never_repeat_a_value_that_a_client_saw() -> Result<()> {
+    let cluster = Cluster::start_with(&["--set", "wal_writer_delay=10s"]).await;
+    cluster
+        .psql("CREATE SEQUENCE s; CREATE TABLE t (id bigint GENERATED ALWAYS AS IDENTITY)")
+        .await;
+    for draw in [
+        "SELECT max(nextval('s')) FROM generate_series(1, 100)",
+        "WITH new AS (INSERT INTO t SELECT FROM generate_series(1, 100) RETURNING id) SELECT max(id) FROM new",
+    ] {
+        let open = cluster.connect().await;
+        open.batch_execute("BEGIN").await?;
+        let seen: i64 = open.query_one(draw, &[]).await?.get(0);
+        cluster.failover().await;
+        let first_afterwards: i64 = cluster.psql(&draw.replace("max(", "min(")).await.parse()?;
+        assert!(first_afterwards > seen, "{first_afterwards} was drawn after {seen}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn databases_are_copied_and_dropped() -> Result<()> {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE DATABASE model").await;
