@@ -43,3 +43,13 @@ simulate:
 .PHONY: bench-pages
 bench-pages: build
 	target/release/bench-commit pages $(ARGS)
+
+# About three minutes: what it costs a pageserver to feed the columnar view.
+.PHONY: bench-differences
+bench-differences: build
+	target/release/bench-commit differences $(ARGS)
+
+# The columnar view against the row store, with six times the positions and failovers of `make test`.
+.PHONY: test-exactness
+test-exactness:
+	TIDEMARK_SCALE=6 cargo test --locked -p tidemark --test exactness -- --nocapture

@@ -13,6 +13,7 @@ pub mod relation;
 mod sealed;
 pub mod state;
 pub mod toast;
+pub mod view;
 pub mod wal;
 
 pub use sealed::DecodeError;

@@ -11,6 +11,8 @@ use anyhow::{Context, Result, ensure};
 use base::Lsn;
 use object_store::ObjectStoreExt;
 use pgformat::genesis::Genesis;
+use pgformat::record::Record;
+use pgformat::state::{Effect, Outcome};
 use pgformat::wal;
 use tempfile::TempDir;
 use tokio_postgres::{Client, Config};
@@ -70,6 +72,30 @@ impl Oracle {
 
     pub fn first_position(&self) -> Lsn {
         self.genesis.log_end().end
+    }
+
+    /// Where each commit record ends, as far as the log goes. Recovery does not rely on this.
+    pub fn commit_ends(&self) -> Result<Vec<Lsn>> {
+        let mut scanner = wal::Scanner::new(self.genesis.cluster_id(), self.genesis.log_end());
+        let (mut state, mut ends) = (self.genesis.state().clone(), Vec::new());
+        while let Ok(segment) =
+            fs::read(self.segments.path().join(wal::segment_name(scanner.fed())))
+        {
+            let mut rest = &segment[(scanner.fed().0 % wal::SEGMENT_BYTES) as usize..];
+            loop {
+                let record = match scanner.next(&mut rest) {
+                    Ok(Some(record)) => record,
+                    Ok(None) => break,
+                    // The zeros after the last record.
+                    Err(_) => return Ok(ends),
+                };
+                let effect = state.follow(&Record::parse(&record)?)?.and_then(|it| it.effect);
+                if let Some(Effect::End { outcome: Outcome::Committed, .. }) = effect {
+                    ends.push(record.end);
+                }
+            }
+        }
+        Ok(ends)
     }
 
     /// Fails if `tidemark rows-at` shows anything else than recovery does.

@@ -269,3 +269,32 @@ impl CatalogRow for PgRewrite {
         Ok(PgRewrite { relation, view_query })
     }
 }
+
+pub struct PgProc {
+    pub oid: Oid,
+    pub name: String,
+    pub namespace: Oid,
+}
+
+impl CatalogRow for PgProc {
+    const NAME: &str = "pg_proc";
+    const RELATION: Oid = 1255;
+
+    fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
+        Ok(PgProc { oid: row.oid()?, name: row.name()?, namespace: row.oid()? })
+    }
+}
+
+pub struct PgOperator {
+    pub oid: Oid,
+    pub name: String,
+}
+
+impl CatalogRow for PgOperator {
+    const NAME: &str = "pg_operator";
+    const RELATION: Oid = 2617;
+
+    fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
+        Ok(PgOperator { oid: row.oid()?, name: row.name()? })
+    }
+}

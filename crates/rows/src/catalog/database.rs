@@ -12,6 +12,7 @@ use pgformat::relation::{Oid, RelFile};
 
 use super::scan::Scanner;
 use super::type_resolver::TypeResolver;
+use super::views::Routines;
 use super::{
     Access, Collation, Column, Database, Index, Schema, Storage, Table, TableId, TableKind, View,
 };
@@ -56,16 +57,17 @@ fn grants(acl: &Option<Vec<Grant>>, default_to: Option<Oid>, privilege: Privileg
 }
 
 /// The catalogs' rows, by the oid of what they describe.
-struct Rows<'a> {
+pub struct Rows<'a> {
     database: &'a PgDatabase,
-    classes: BTreeMap<Oid, PgClass>,
-    schemas: BTreeMap<Oid, Schema>,
-    attributes: BTreeMap<Oid, Vec<PgAttribute>>,
-    types: TypeResolver,
-    collations: BTreeMap<Oid, PgCollation>,
+    pub classes: BTreeMap<Oid, PgClass>,
+    pub schemas: BTreeMap<Oid, Schema>,
+    pub attributes: BTreeMap<Oid, Vec<PgAttribute>>,
+    pub types: TypeResolver,
+    pub collations: BTreeMap<Oid, PgCollation>,
     children: BTreeMap<Oid, Vec<PgInherits>>,
     indexes: BTreeMap<Oid, Vec<PgIndex>>,
-    view_queries: BTreeMap<Oid, String>,
+    pub view_queries: BTreeMap<Oid, String>,
+    pub routines: Routines,
 }
 
 impl<'a> Rows<'a> {
@@ -98,6 +100,8 @@ impl<'a> Rows<'a> {
             (oid, Schema { oid, name, owner, grants: grants(&acl, Some(owner), Privilege::Usage) })
         };
         let view_query = |rule: PgRewrite| Some((rule.relation, rule.view_query?));
+        let view_queries: BTreeMap<_, _> =
+            scanner.scan()?.into_iter().filter_map(view_query).collect();
         Ok(Rows {
             database,
             schemas: scanner.scan()?.into_iter().map(schema).collect(),
@@ -106,7 +110,12 @@ impl<'a> Rows<'a> {
             collations: keyed(scanner.scan()?, |collation: &PgCollation| collation.oid),
             children: grouped(children, |link| link.parent),
             indexes: grouped(indexes, |index| index.table),
-            view_queries: scanner.scan()?.into_iter().filter_map(view_query).collect(),
+            routines: if view_queries.is_empty() {
+                Routines::default()
+            } else {
+                Routines::read(&mut scanner)?
+            },
+            view_queries,
             classes,
         })
     }
@@ -155,7 +164,7 @@ impl<'a> Rows<'a> {
             _ if class.persistence == TEMPORARY => return None,
             b'p' => TableKind::Partitioned,
             b'v' => TableKind::View(View {
-                query_tree: self.view_queries.get(&class.oid)?.clone(),
+                sql: self.view_sql(class.oid).map_err(|construct| construct.0),
                 is_security_invoker: is_on(&class.options, "security_invoker"),
             }),
             b'f' => unavailable("is a foreign table"),

@@ -9,6 +9,7 @@ mod roles;
 mod scan;
 
 mod type_resolver;
+mod views;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -96,8 +97,9 @@ pub enum TableKind {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
-    /// Its analysed query, as the text of a node tree.
-    pub query_tree: String,
+    /// A query that gives its rows under any `search_path`, or else the construct in it that cannot
+    /// be written as SQL.
+    pub sql: Result<String, String>,
     /// Whether the reader's privileges count for what it reads, rather than its owner's.
     pub is_security_invoker: bool,
 }

@@ -57,9 +57,27 @@ impl TypeResolver {
     }
 
     pub fn resolve(&self, column: &PgAttribute, attributes: &AttributesByRelation) -> Stored {
-        let mut walk = Walk { resolver: self, attributes, parts: 0 };
-        let known = walk.interpret(column.type_oid, column.modifier, 0);
+        let known = self.interpret(column.type_oid, column.modifier, attributes);
         known.unwrap_or_else(|| self.opaque(column.type_oid, column.layout))
+    }
+
+    /// `None` if the type, or any part of it, is one that we cannot read.
+    pub fn interpret(
+        &self,
+        oid: Oid,
+        modifier: i32,
+        attributes: &AttributesByRelation,
+    ) -> Option<Stored> {
+        Walk { resolver: self, attributes, parts: 0 }.interpret(oid, modifier, 0)
+    }
+
+    pub fn row(&self, oid: Oid) -> Option<&catalog::PgType> {
+        self.types.get(&oid)
+    }
+
+    /// `None` unless it is an array type.
+    pub fn element(&self, oid: Oid) -> Option<Oid> {
+        self.elements.get(&oid).copied()
     }
 
     fn opaque(&self, oid: Oid, layout: Layout) -> Stored {
@@ -79,7 +97,6 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    /// `None` if the type, or any part of it, is one that we cannot read.
     fn interpret(&mut self, oid: Oid, modifier: i32, depth: u32) -> Option<Stored> {
         let (resolver, attributes) = (self.resolver, self.attributes);
         self.parts += 1;

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::Lsn;
-use testkit::connect;
+use testkit::{connect, patiently};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 const DATABASES: &str = "SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 
 const TABLES: &str = "
     SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE c.oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence = 'p' AND relispopulated";
+    WHERE c.oid >= 16384 AND relkind::text = ANY ($1) AND relpersistence = 'p' AND relispopulated";
 
 /// Enough of a row to recognise it by.
 const SHOWN_CHARACTERS_MAX: usize = 300;
@@ -85,12 +85,37 @@ impl Contents {
         for row in connect(url).await.query(DATABASES, &[]).await.unwrap() {
             let database: String = row.get(0);
             let client = connect_to(url, &database).await;
-            for row in client.query(TABLES, &[]).await.unwrap() {
+            for row in client.query(TABLES, &[&["r", "m"].as_slice()]).await.unwrap() {
                 let database = database.clone();
                 let table = TableName { database, schema: row.get(0), name: row.get(1) };
                 let query = format!("SELECT ctid, * FROM ONLY {}", table.quoted());
                 contents.0.insert(table, Rows::query(&client, &query).await.unwrap());
             }
+        }
+        contents
+    }
+
+    /// What `SELECT *` gives for each table of one database.
+    #[allow(dead_code)]
+    pub async fn of_database(client: &Client) -> Contents {
+        let mut contents = Contents::default();
+        for row in client.query(TABLES, &[&["r", "m", "p"].as_slice()]).await.unwrap() {
+            let table = TableName { database: String::new(), schema: row.get(0), name: row.get(1) };
+            let rows = Rows::query(client, &format!("SELECT * FROM {}", table.quoted())).await;
+            contents.0.insert(table, rows.unwrap());
+        }
+        contents
+    }
+
+    /// The same tables from another server.
+    #[allow(dead_code)]
+    pub async fn read_again(&self, client: &Client, at: Lsn) -> Contents {
+        let mut contents = Contents::default();
+        for table in self.0.keys() {
+            let query = format!("SELECT * FROM {}", table.quoted());
+            let rows = patiently(&query, Rows::query(client, &query)).await;
+            let rows = rows.unwrap_or_else(|error| panic!("{query} at {at}: {error:?}"));
+            contents.0.insert(table.clone(), rows);
         }
         contents
     }

@@ -13,6 +13,7 @@ use testkit::workload::Workload;
 use types::PgType;
 
 use crate::churn::{self, Churn};
+use crate::contents::Rows;
 use crate::mirror::Mirror;
 use crate::scale;
 
@@ -283,6 +284,31 @@ async fn privileges_are_postgresqls() {
                 let found = roles.may_select(oid, database, table, &[column]);
                 assert_eq!(found, ask(question).await, "{name} {} {column}", table.name);
             }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_views_sql_gives_the_views_rows() {
+    let cluster = Cluster::start().await;
+    cluster.psql(include_str!("views.sql")).await;
+    let at = ReadAt::exactly(cluster.position().await);
+    let (_, catalog) = FeedClient::new(&cluster.config()).catalog(at).await.unwrap();
+    let client = cluster.connect().await;
+    client.batch_execute("SET search_path = ''; SET TimeZone = 'Asia/Kolkata'").await.unwrap();
+    for table in catalog.database("postgres").unwrap().tables.values() {
+        let TableKind::View(view) = &table.kind else { continue };
+        assert_eq!(
+            view.sql.is_err(),
+            table.name.starts_with("refused"),
+            "{}: {view:?}",
+            table.name
+        );
+        if let Ok(sql) = &view.sql {
+            let found =
+                Rows::query(&client, sql).await.unwrap_or_else(|it| panic!("{sql}: {it:?}"));
+            let expected = Rows::query(&client, &format!("TABLE public.{}", table.name)).await;
+            assert_eq!(found, expected.unwrap(), "{sql}");
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A wrong answer fails the run. A missed goal is only reported, since that depends on the machine.
 
+mod differences;
 mod failover;
 mod hot_row;
 mod pages;
@@ -52,6 +53,8 @@ enum Part {
     Failover,
     /// One pageserver's ingest rate, and the time to read a page from it
     Pages,
+    /// The differences that feed the columnar view: whole tables, a backlog, and small steps
+    Differences,
 }
 
 /// What Tidemark and the peer have in common.
@@ -78,6 +81,7 @@ async fn main() -> Result<()> {
             Part::Throughput => throughput::measure(&options).await?,
             Part::HotRow => hot_row::measure(&options).await?,
             Part::Pauses => pauses::measure(&options).await?,
+            Part::Differences => differences::measure(&options).await?,
             Part::Pages => pages::measure(&options).await?,
             Part::Failover => failover::measure(&options).await?,
         });

@@ -1,0 +1,283 @@
+//! Writes expressions. Each comes out in a form that binds as tightly as a name does.
+
+use super::tree::{Node, Tree, malformed};
+use super::{Result, Scope, clause, joined, member, quote_name, unsupported};
+use crate::record::Reader;
+use crate::relation::Oid;
+use crate::toast::Datum;
+
+const BOOL: Oid = 16;
+const INT4: Oid = 23;
+
+// How a function was called.
+const EXPLICIT_CAST: u8 = 1;
+const IMPLICIT_CAST: u8 = 2;
+
+// A constant's length, if it is not fixed.
+const VARIABLE: i16 = -1;
+const ZERO_TERMINATED: i16 = -2;
+
+const BOOLEAN_TESTS: [&str; 6] =
+    ["TRUE", "NOT TRUE", "FALSE", "NOT FALSE", "UNKNOWN", "NOT UNKNOWN"];
+
+/// Where one is there twice, the second has a precision.
+const VALUE_FUNCTIONS: [&str; 15] = [
+    "CURRENT_DATE",
+    "CURRENT_TIME",
+    "CURRENT_TIME",
+    "CURRENT_TIMESTAMP",
+    "CURRENT_TIMESTAMP",
+    "LOCALTIME",
+    "LOCALTIME",
+    "LOCALTIMESTAMP",
+    "LOCALTIMESTAMP",
+    "CURRENT_ROLE",
+    "CURRENT_USER",
+    "USER",
+    "SESSION_USER",
+    "CURRENT_CATALOG",
+    "CURRENT_SCHEMA",
+];
+
+impl Scope<'_> {
+    pub(super) fn expression(&self, tree: &Tree) -> Result {
+        let node = tree.node()?;
+        let argument = || self.expression(node.get("arg"));
+        let arguments = || self.expressions(node.list("args"));
+        let between = |word: &str| joined(node.list("args"), word, |it| self.expression(it));
+        Ok(match node.kind.as_str() {
+            "VAR" => self.variable(node)?,
+            "CONST" => self.constant(node)?,
+            "TARGETENTRY" => self.expression(node.get("expr"))?,
+            "FUNCEXPR" => self.function(node)?,
+            "AGGREF" => self.aggregate(node)?,
+            "WINDOWFUNC" => self.window_function(node)?,
+            "SUBLINK" => self.sublink(node)?,
+            "CASEEXPR" => self.case(node)?,
+            "SCALARARRAYOPEXPR" => self.array_comparison(node)?,
+            "SUBSCRIPTINGREF" => self.subscripts(node)?,
+            "OPEXPR" => match (self.names.operator(node.number("opno")?)?, node.list("args")) {
+                (operator, [_]) => format!("({operator} {})", arguments()?),
+                (operator, _) => format!("({})", between(&format!(" {operator} "))?),
+            },
+            "BOOLEXPR" => match node.word("boolop") {
+                "not" => format!("(NOT {})", arguments()?),
+                word => format!("({})", between(&format!(" {word} "))?),
+            },
+            "ROWCOMPAREEXPR" => {
+                let side = |field| self.expressions(node.list(field));
+                let operator = member(node, "rctype", &["?", "<", "<=", "?", ">=", ">"])?;
+                format!("(({}) {operator} ({}))", side("largs")?, side("rargs")?)
+            }
+            "DISTINCTEXPR" => format!("({})", between(" IS DISTINCT FROM ")?),
+            "NULLTEST" => {
+                format!(
+                    "({} IS {})",
+                    argument()?,
+                    member(node, "nulltesttype", &["NULL", "NOT NULL"])?
+                )
+            }
+            "BOOLEANTEST" => {
+                format!("({} IS {})", argument()?, member(node, "booltesttype", &BOOLEAN_TESTS)?)
+            }
+            "COLLATEEXPR" => {
+                format!(
+                    "({} COLLATE {})",
+                    argument()?,
+                    self.names.collation(node.number("collOid")?)?
+                )
+            }
+            "RELABELTYPE" | "ARRAYCOERCEEXPR" | "COERCEVIAIO" => {
+                let modifier = node.number("resulttypmod").unwrap_or(-1);
+                self.cast(argument()?, node.number("resulttype")?, modifier)?
+            }
+            "ARRAYEXPR" => match self.expressions(node.list("elements"))?.as_str() {
+                "" => self.cast("'{}'".into(), node.number("array_typeid")?, -1)?,
+                elements => format!("ARRAY[{elements}]"),
+            },
+            "COALESCEEXPR" => format!("COALESCE({})", arguments()?),
+            "NULLIFEXPR" => format!("NULLIF({})", arguments()?),
+            "GROUPINGFUNC" => format!("GROUPING({})", arguments()?),
+            "ROWEXPR" => {
+                self.cast(format!("ROW({})", arguments()?), node.number("row_typeid")?, -1)?
+            }
+            "MINMAXEXPR" => {
+                format!("{}({})", member(node, "op", &["GREATEST", "LEAST"])?, arguments()?)
+            }
+            "NAMEDARGEXPR" => format!("{} => {}", quote_name(node.word("name")), argument()?),
+            "SQLVALUEFUNCTION" => {
+                match (member(node, "op", &VALUE_FUNCTIONS)?, node.word("typmod")) {
+                    (name, "-1") => name.to_owned(),
+                    (name, precision) => format!("{name}({precision})"),
+                }
+            }
+            _ => return Err(node.unsupported()),
+        })
+    }
+
+    pub(super) fn expressions(&self, trees: &[Tree]) -> Result {
+        joined(trees, ", ", |tree| self.expression(tree))
+    }
+
+    /// Empty if there is none.
+    pub(super) fn optional(&self, tree: &Tree) -> Result {
+        if let Tree::Nothing = tree { Ok(String::new()) } else { self.expression(tree) }
+    }
+
+    pub(super) fn cast(&self, text: String, type_oid: Oid, modifier: i32) -> Result {
+        Ok(match self.names.type_name(type_oid, modifier)? {
+            Some(name) => format!("CAST({text} AS {name})"),
+            None => text,
+        })
+    }
+
+    fn constant(&self, node: &Node) -> Result {
+        let type_oid = node.number("consttype")?;
+        // The value is a length and then `[ 1 -2 3 ]`.
+        let [_, _, bytes @ .., _] = node.values("constvalue") else {
+            return self.cast("NULL".into(), type_oid, -1);
+        };
+        let bytes = bytes.iter().map(|byte| Ok(byte.number::<i16>()? as u8));
+        let bytes = bytes.collect::<Result<Vec<_>>>()?;
+        let text = match node.number("constlen")? {
+            ZERO_TERMINATED => String::from_utf8_lossy(&bytes).trim_end_matches('\0').to_owned(),
+            VARIABLE => {
+                let contents = Datum::read(&mut Reader::new(&bytes)).and_then(Datum::inline);
+                self.names.print(type_oid, &contents.map_err(|_| malformed())?)?
+            }
+            length => {
+                self.names.print(type_oid, bytes.get(..length as usize).ok_or_else(malformed)?)?
+            }
+        };
+        match type_oid {
+            BOOL => Ok((text == "t").to_string()),
+            INT4 if !text.starts_with('-') => Ok(text),
+            _ => self.cast(format!("'{}'", text.replace('\'', "''")), type_oid, -1),
+        }
+    }
+
+    fn function(&self, node: &Node) -> Result {
+        // Even for a cast, this refuses a function that a user has defined.
+        let name = self.names.function(node.number("funcid")?)?;
+        let arguments = node.list("args");
+        if let EXPLICIT_CAST | IMPLICIT_CAST = node.number("funcformat")? {
+            let (value, rest) = arguments.split_first().ok_or_else(malformed)?;
+            let modifier = rest.first().map(|modifier| self.expression(modifier)).transpose()?;
+            let modifier = modifier.and_then(|text| text.parse().ok()).unwrap_or(-1);
+            return self.cast(self.expression(value)?, node.number("funcresulttype")?, modifier);
+        }
+        let arguments = match arguments.split_last() {
+            Some((packed, fixed)) if node.is("funcvariadic") => {
+                let spread = array_elements(packed).ok_or_else(|| unsupported("VARIADIC"))?;
+                joined(fixed.iter().chain(spread), ", ", |argument| self.expression(argument))?
+            }
+            _ => self.expressions(arguments)?,
+        };
+        Ok(format!("{name}({arguments})"))
+    }
+
+    fn aggregate(&self, node: &Node) -> Result {
+        if node.is("aggvariadic") {
+            return Err(unsupported("VARIADIC"));
+        }
+        let name = self.names.function(node.number("aggfnoid")?)?;
+        let order = self.order(node.nodes("aggorder")?, node.list("args"), |it| self.key(it))?;
+        let inputs = node.nodes("args")?.into_iter().filter(|target| !target.is("resjunk"));
+        let inputs = joined(inputs, ", ", |target| self.expression(target.get("expr")))?;
+        let distinct = if node.has("aggdistinct") { "DISTINCT " } else { "" };
+        let call = match node.word("aggkind") {
+            "n" if node.is("aggstar") => format!("{name}(*)"),
+            "n" => format!("{name}({distinct}{inputs}{order})"),
+            _ => {
+                let direct = self.expressions(node.list("aggdirectargs"))?;
+                format!("{name}({direct}) WITHIN GROUP ({order})")
+            }
+        };
+        Ok(call + &self.filter(node)?)
+    }
+
+    fn window_function(&self, node: &Node) -> Result {
+        let name = self.names.function(node.number("winfnoid")?)?;
+        let inputs =
+            if node.is("winstar") { "*".into() } else { self.expressions(node.list("args"))? };
+        let window = self.window(node.number("winref")?)?;
+        Ok(format!("{name}({inputs}){} OVER ({window})", self.filter(node)?))
+    }
+
+    fn filter(&self, node: &Node) -> Result {
+        Ok(match self.optional(node.get("aggfilter"))?.as_str() {
+            "" => String::new(),
+            condition => format!(" FILTER (WHERE {condition})"),
+        })
+    }
+
+    fn sublink(&self, node: &Node) -> Result {
+        let query = self.subquery(node.get("subselect"), &[])?;
+        let kinds = ["EXISTS", "ALL", "ANY", "?", "", "?", "ARRAY"];
+        let kind = member(node, "subLinkType", &kinds)?;
+        if !node.has("testexpr") {
+            return Ok(format!("{kind}{query}"));
+        }
+        // Each comparison has the outer value on its left, and on its right a stand-in for a column.
+        let test = node.get("testexpr").node()?;
+        let comparisons = if test.kind == "BOOLEXPR" { test.nodes("args")? } else { vec![test] };
+        let left = joined(&comparisons, ", ", |comparison| match comparison.list("args") {
+            [left, _] if comparison.kind == "OPEXPR" => self.expression(left),
+            _ => Err(comparison.unsupported()),
+        })?;
+        let operator = comparisons.first().ok_or_else(malformed)?.number("opno")?;
+        Ok(match (self.names.operator(operator)?.as_str(), kind) {
+            ("=", "ANY") => format!("(({left}) IN {query})"),
+            (operator, _) => format!("(({left}) {operator} {kind} {query})"),
+        })
+    }
+
+    fn case(&self, node: &Node) -> Result {
+        let branch = |branch: &Node| {
+            // With a subject, each condition compares a stand-in for it with the value that was written.
+            let condition = match (node.has("arg"), branch.get("expr").node()?.list("args")) {
+                (false, _) => branch.get("expr"),
+                (true, [_, value]) => value,
+                (true, _) => return Err(branch.unsupported()),
+            };
+            let (condition, result) = (self.expression(condition)?, branch.get("result"));
+            Ok(format!(" WHEN {condition} THEN {}", self.expression(result)?))
+        };
+        let (subject, branches) = (self.optional(node.get("arg"))?, node.nodes("args")?);
+        let otherwise = clause("ELSE", self.optional(node.get("defresult"))?);
+        Ok(format!("CASE {subject}{}{otherwise} END", joined(branches, "", branch)?))
+    }
+
+    fn array_comparison(&self, node: &Node) -> Result {
+        let [value, array] = node.list("args") else { return Err(malformed()) };
+        let (value, operator) =
+            (self.expression(value)?, self.names.operator(node.number("opno")?)?);
+        let comparison = match (operator.as_str(), node.is("useOr"), array_elements(array)) {
+            ("=", true, Some(list)) => format!("IN ({})", self.expressions(list)?),
+            ("<>", false, Some(list)) => format!("NOT IN ({})", self.expressions(list)?),
+            (_, true, _) => format!("{operator} ANY ({})", self.expression(array)?),
+            (_, false, _) => format!("{operator} ALL ({})", self.expression(array)?),
+        };
+        Ok(format!("({value} {comparison})"))
+    }
+
+    fn subscripts(&self, node: &Node) -> Result {
+        let lower_bounds = node.list("reflowerindexpr");
+        let subscript = |(index, upper)| {
+            let lower = lower_bounds.get(index).map(|lower| self.optional(lower)).transpose()?;
+            Ok(format!(
+                "[{}{}]",
+                lower.map(|it| it + ":").unwrap_or_default(),
+                self.optional(upper)?
+            ))
+        };
+        let subscripts = joined(node.list("refupperindexpr").iter().enumerate(), "", subscript)?;
+        Ok(format!("({}){subscripts}", self.expression(node.get("refexpr"))?))
+    }
+}
+
+/// The elements of a plain `ARRAY[…]` that has some.
+fn array_elements(tree: &Tree) -> Option<&[Tree]> {
+    let array = tree.node().ok().filter(|it| it.kind == "ARRAYEXPR" && !it.is("multidims"))?;
+    Some(array.list("elements")).filter(|elements| !elements.is_empty())
+}

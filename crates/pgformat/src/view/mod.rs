@@ -1,0 +1,77 @@
+//! A view's query as SQL again.
+//!
+//! PostgreSQL keeps only the analysed query, in which every name has become an oid. The SQL made here
+//! is for a parser and not for people: all that is in a `FROM` clause gets a new name that nothing
+//! else has, every table has its schema, and every cast is written out. So it means the same under
+//! any `search_path`, and after any renaming.
+
+mod expression;
+mod query;
+mod tree;
+
+use crate::relation::Oid;
+use tree::{Node, Tree};
+
+/// A part of the query that cannot be written as SQL here.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Unsupported(pub String);
+
+type Result<T = String> = std::result::Result<T, Unsupported>;
+
+/// Looks things up in the view's database. All that it returns is quoted as SQL needs it.
+pub trait Names {
+    fn relation(&self, relation: Oid) -> Result;
+    fn column(&self, relation: Oid, number: i16) -> Result;
+    fn function(&self, function: Oid) -> Result;
+    fn operator(&self, operator: Oid) -> Result;
+    fn collation(&self, collation: Oid) -> Result;
+    /// `None` for a pseudo-type such as `anyarray`, to which nothing need be cast.
+    fn type_name(&self, type_oid: Oid, modifier: i32) -> Result<Option<String>>;
+    /// The text of a value, given as it is in a tuple but with no length word. Not quoted.
+    fn print(&self, type_oid: Oid, contents: &[u8]) -> Result;
+}
+
+/// `action` is the `ev_action` of the view's rule, and `columns` the names for its results.
+pub fn to_sql(action: &str, columns: &[&str], names: &dyn Names) -> Result {
+    let tree = Tree::parse(action)?;
+    let [query] = tree.items() else { return Err(unsupported("a rule with several queries")) };
+    let columns: Vec<_> = columns.iter().map(|name| quote_name(name)).collect();
+    Scope { names, query: query.node()?, outer: None, depth: 0 }.query(&columns)
+}
+
+pub fn quote_name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// One query, and those around it.
+#[derive(Clone, Copy)]
+struct Scope<'a> {
+    names: &'a dyn Names,
+    query: &'a Node,
+    outer: Option<&'a Scope<'a>>,
+    depth: usize,
+}
+
+fn unsupported(what: &str) -> Unsupported {
+    Unsupported(what.to_owned())
+}
+
+fn joined<T>(
+    items: impl IntoIterator<Item = T>,
+    separator: &str,
+    write: impl FnMut(T) -> Result,
+) -> Result {
+    Ok(items.into_iter().map(write).collect::<Result<Vec<_>>>()?.join(separator))
+}
+
+/// The keyword and the text, or nothing if there is no text.
+fn clause(keyword: &str, text: String) -> String {
+    if text.is_empty() { text } else { format!(" {keyword} {text}") }
+}
+
+/// The name of an enumeration's member, given all names in PostgreSQL's order.
+fn member<'a>(node: &Node, field: &str, names: &[&'a str]) -> Result<&'a str> {
+    let name = names.get(node.number::<usize>(field)?).filter(|name| **name != "?");
+    name.copied().ok_or_else(|| node.unsupported())
+}
