@@ -21,7 +21,7 @@ mod sealed;
 mod statistics;
 
 pub use cut::{Cut, DataFile, Table};
-pub use data_file::{FileReader, LiveRows, Values};
+pub use data_file::{FileReader, LiveRows, ROW_GROUP_ROWS, Values};
 pub use head::Deposed;
 pub use iceberg::Warehouse;
 pub use publisher::{Draft, Mismatch, Publisher, Uploaded};

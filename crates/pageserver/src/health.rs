@@ -13,6 +13,7 @@ pub enum Concern {
     Backlog,
     Upload,
     Store,
+    Transcoding,
     Imaging,
 }
 

@@ -25,6 +25,7 @@ mod retention;
 mod sealed;
 mod service;
 mod shard;
+mod transcoder;
 
 use std::sync::Arc;
 use std::time::Duration;

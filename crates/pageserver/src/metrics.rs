@@ -34,6 +34,8 @@ pub struct Metrics {
     pub damaged_layers: IntCounter,
     pub rebuilds: IntCounter,
 
+    pub transcoder_held: IntGauge,
+
     pub generation: IntGauge,
     pub oldest_position: IntGauge,
     pub uploaded_bytes: IntCounter,
@@ -69,6 +71,8 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     fetches: counter("fetches_total", "Layers fetched from the bucket"),
     damaged_layers: counter("damaged_layers_total", "Local layers found damaged"),
     rebuilds: counter("rebuilds_total", "Fresh starts from the bucket"),
+
+    transcoder_held: gauge("transcoder_held", "1 while its hold file stops the transcoder"),
 
     generation: gauge("generation", "This replica's generation as the uploader, or 0"),
     oldest_position: gauge("oldest_position", "The oldest readable position"),

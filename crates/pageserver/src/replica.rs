@@ -18,6 +18,7 @@ use crate::layer_map::{Catalog, LayerMap};
 use crate::metrics::METRICS;
 use crate::remote::{self, Bucket, Remote};
 use crate::shard::Shard;
+use crate::transcoder::Transcoder;
 use crate::{cache, genesis};
 
 const TICK: Duration = Duration::from_millis(200);
@@ -32,6 +33,7 @@ pub struct Replica {
     pub imager: Imager,
     pub remote: Remote,
     pub feed: Feed,
+    pub transcoder: Arc<Transcoder>,
 }
 
 impl Replica {
@@ -122,7 +124,9 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
     let (ingest, ingest_failure) = Ingest::start(shard, ledger);
     let (imager, remote) = (Imager::new(shard.clone()), Remote::new(shard.clone()));
     let feed = Feed::new(&shard.config.cluster);
-    let replica = Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed });
+    let transcoder = Transcoder::new(shard.clone(), remote.tenure())?;
+    let replica =
+        Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed, transcoder });
 
     let serve = async {
         // Every read names the position that it needs, so old layers can answer at once. A replica
@@ -147,6 +151,7 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
         () = replica.ingest.flush_by_age() => Ok(()),
         () = replica.imager.run(|| replica.remote.is_uploader()) => Ok(()),
         () = replica.remote.run() => Ok(()),
+        () = replica.transcoder.run() => Ok(()),
         () = serve => Ok(()),
     }
 }

@@ -112,7 +112,8 @@ async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {
 }
 
 async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Refusal> {
-    if !compact && replica.shard.layers().catalog.manifest.position >= at {
+    let has_layers = replica.shard.layers().catalog.manifest.position >= at;
+    if !compact && has_layers && replica.transcoder.has_published(at) {
         return Ok(());
     }
     if !replica.remote.is_uploader() {
@@ -121,8 +122,11 @@ async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Ref
     replica.reach(at).await?;
     replica.ingest.flush(at).await;
     if !compact {
-        return replica.remote.checkpoint(at, false).await;
+        let layers = replica.remote.checkpoint(at, false);
+        return tokio::try_join!(layers, replica.transcoder.checkpoint(at)).map(drop);
     }
+    // Retention reaches back to a cut, so the cut comes first.
+    replica.transcoder.checkpoint(at).await?;
     replica.imager.image_all().await?;
     replica.remote.checkpoint(replica.shard.layers().position(), true).await
 }

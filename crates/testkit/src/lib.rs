@@ -20,6 +20,7 @@ mod ports;
 mod sql;
 mod status;
 pub mod stock;
+mod transcoder;
 pub mod workload;
 
 use std::process::Stdio;

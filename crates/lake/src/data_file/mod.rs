@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::addresses::AddressMap;
 use crate::statistics::{ColumnStatistics, Statistics};
 pub use reader::{FileReader, LiveRows, Values};
-pub use writer::FileWriter;
+pub use writer::{FileWriter, ROW_GROUP_ROWS};
 
 #[derive(Serialize, Deserialize)]
 pub struct FileIndex {

@@ -1,0 +1,41 @@
+//! Stops the transcoder, and nothing else, while the node's directory has a file `hold-transcoder`.
+//!
+//! If the file is empty, no new cut is begun. Tests name a later step in it, and kill the node there.
+
+use std::path::{Path, PathBuf};
+
+use super::TICK;
+use crate::metrics::{Counted, METRICS};
+
+#[derive(Clone, Copy)]
+pub enum Step {
+    Start,
+    /// Some of the cut's objects may be in the bucket.
+    Drafted,
+    /// All of them are, and the head does not name the cut.
+    Uploaded,
+    /// The head does, and the transcoder has told nobody.
+    Published,
+}
+
+pub struct Hold(PathBuf);
+
+impl Hold {
+    pub fn new(node_dir: &Path) -> Hold {
+        Hold(node_dir.join("hold-transcoder"))
+    }
+
+    pub async fn at(&self, step: Step) {
+        let name = match step {
+            Step::Start => "",
+            Step::Drafted => "drafted",
+            Step::Uploaded => "uploaded",
+            Step::Published => "published",
+        };
+        let mut held = None;
+        while std::fs::read_to_string(&self.0).is_ok_and(|text| text.trim() == name) {
+            held.get_or_insert_with(|| Counted::new(&METRICS.transcoder_held));
+            tokio::time::sleep(TICK).await;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! When the next cut is due.
+//!
+//! A cut costs a few files for each table that changed, however much it changed. So cuts are spaced
+//! by the files that they write, and a backlog makes the next one larger, never sooner.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// With the default interval of 10 s, 84 a minute.
+const OBJECTS_PER_INTERVAL: u32 = 14;
+
+/// Readers hold what is newer than the cut in memory, so even hundreds of busy tables get a cut.
+const INTERVALS_MAX: u32 = 6;
+
+/// With this much new log, a cut of few files does not wait for the interval to end.
+const LOG_BYTES_URGENT: u64 = 128 << 20;
+
+pub struct Pace {
+    interval: Duration,
+    /// When the last cut began, and how many objects it wrote.
+    last: Option<(Instant, u32)>,
+}
+
+impl Pace {
+    pub fn new(interval: Duration) -> Pace {
+        Pace { interval, last: None }
+    }
+
+    pub fn note_cut(&mut self, started: Instant, objects: u32) {
+        self.last = Some((started, objects));
+    }
+
+    pub fn is_due(&self, now: Instant, new_log_bytes: u64, is_awaited: bool) -> bool {
+        let Some((started, objects)) = self.last.filter(|_| !is_awaited) else {
+            return new_log_bytes > 0;
+        };
+        let least = if new_log_bytes >= LOG_BYTES_URGENT { 0 } else { OBJECTS_PER_INTERVAL };
+        let objects = objects.clamp(least, OBJECTS_PER_INTERVAL * INTERVALS_MAX);
+        new_log_bytes > 0 && now >= started + self.interval * objects / OBJECTS_PER_INTERVAL
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Over ten minutes, in which nobody asks for a checkpoint.
+    fn cuts(log_bytes_per_second: u64, objects_per_cut: u32) -> u32 {
+        let (start, mut pace) = (Instant::now(), Pace::new(Duration::from_secs(10)));
+        let (mut cuts, mut log_bytes) = (0, 0);
+        for second in 0..600 {
+            let now = start + Duration::from_secs(second);
+            log_bytes += log_bytes_per_second;
+            if pace.is_due(now, log_bytes, false) {
+                pace.note_cut(now, objects_per_cut);
+                (cuts, log_bytes) = (cuts + 1, 0);
+            }
+        }
+        cuts
+    }
+
+    #[test]
+    fn no_rate_of_log_makes_a_hundred_objects_a_minute() {
+        for objects in [1, 5, 19, 25, 80] {
+            for rate in [100, 16 << 20, 1 << 30] {
+                assert!(cuts(rate, objects) * objects < 1000, "{objects} objects, {rate} B/s");
+            }
+        }
+    }
+
+    #[test]
+    fn only_an_idle_cluster_goes_without_cuts() {
+        assert_eq!(cuts(0, 1), 0);
+        assert_eq!(cuts(100, 5), 60);
+        assert_eq!(cuts(100, 5000), 10);
+    }
+}

@@ -1,0 +1,3 @@
+//! The analytic endpoint.
+
+pub mod scan;

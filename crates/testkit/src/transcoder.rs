@@ -1,0 +1,53 @@
+//! Stopping the transcoder, and only it.
+
+use base::Lsn;
+use node::Role;
+
+use crate::{Cluster, wait_for, wait_until};
+
+impl Cluster {
+    /// No new cut begins, on any pageserver, until [`Cluster::release_transcoder`]. One that is
+    /// under way is still published, and a checkpoint waits.
+    pub fn hold_transcoder(&self) {
+        self.pageservers().iter().for_each(|name| self.hold_transcoder_of(name, ""));
+    }
+
+    /// At a step of publishing: `drafted`, `uploaded` or `published`.
+    pub fn hold_transcoder_of(&self, name: &str, step: &str) {
+        let staged = self.node_dir(name).join("hold-transcoder.new");
+        std::fs::write(&staged, step).expect("the node has a directory");
+        std::fs::rename(&staged, staged.with_extension("")).expect("the file was just written");
+    }
+
+    pub fn release_transcoder(&self) {
+        for name in self.pageservers() {
+            let _ = std::fs::remove_file(self.node_dir(&name).join("hold-transcoder"));
+        }
+    }
+
+    /// Waits until a transcoder is held, which takes new log. Gives its node.
+    pub async fn held_transcoder(&self) -> String {
+        let find = async || {
+            for name in self.pageservers() {
+                let is_running = self.processes(&name).iter().any(|process| !process.is_paused);
+                if is_running
+                    && self.metric(&name, "tidemark_pageserver_transcoder_held").await > 0.0
+                {
+                    return Some(name);
+                }
+            }
+            None
+        };
+        wait_for("the transcoder to be held", find).await
+    }
+
+    /// Waits for a cut that includes `position`, without asking for one.
+    pub async fn wait_for_cut(&self, position: Lsn) {
+        let is_published = async || self.status().await.columnar_lsn >= Some(position);
+        wait_until(&format!("a cut at {position} or later"), is_published).await
+    }
+
+    fn pageservers(&self) -> Vec<String> {
+        self.config().with_role(Role::Pageserver).map(|member| member.name.clone()).collect()
+    }
+}
