@@ -6,6 +6,7 @@ build:
 	cargo build --release --locked --workspace
 
 test: lint
+	@scripts/python -c ""
 	cargo test --locked --workspace --no-fail-fast
 
 lint:

@@ -1,11 +1,15 @@
 //! The columnar view holds exactly the rows of the row store, at any position.
 //!
 //! `differences` checks what pageservers send, with no file and no SQL in between.
+//! `cuts` checks what they publish, and `outside` what other engines make of that.
 
 mod churn;
 mod contents;
+mod cuts;
 mod differences;
 mod mirror;
+mod outside;
+mod published;
 
 /// Multiplies the length of the random tests. `make test-exactness` raises it.
 fn scale() -> usize {

@@ -97,7 +97,7 @@ impl Mirror {
     }
 }
 
-fn text(value: &Value, ty: &PgType) -> Option<String> {
+pub fn text(value: &Value, ty: &PgType) -> Option<String> {
     let print = || types::text::to_string(value, ty, &Zone::utc());
     (!value.is_null()).then(|| print().unwrap_or_else(|error| error.to_string()))
 }

@@ -1,0 +1,158 @@
+"""Reads every table with DuckDB and pyiceberg, and compares it with `rows-at` at its snapshot.
+
+Usage: outside.py TIDEMARK DIR
+
+PostgreSQL itself prints what each engine returns, so that both sides are its own text.
+"""
+
+import json
+import subprocess
+import sys
+from collections import Counter
+from contextlib import contextmanager
+from signal import SIGINT
+
+import duckdb
+import duckdb_extensions
+import psycopg
+import pyarrow as pa
+import requests
+from psycopg.sql import SQL, Identifier, Literal
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.expressions import EqualTo
+
+TIDEMARK, DIR = sys.argv[1:3]
+STATUS = json.loads(subprocess.check_output([TIDEMARK, "status", "--json", "--dir", DIR]))
+URL, TOKEN, STORE = sys.argv[3], sys.argv[4], STATUS["store"]
+
+JULIAN_1970 = 2440588
+MICROS_PER_DAY = 86_400_000_000
+
+TABLES = """
+    SELECT nspname, relname, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence = 'p' AND relispopulated"""
+COLUMNS = """
+    SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
+    WHERE attrelid = %s AND attnum > 0 AND NOT attisdropped ORDER BY attnum"""
+
+
+def open_pyiceberg():
+    settings = {
+        "s3.endpoint": STORE["endpoint"],
+        "s3.access-key-id": STORE["access_key"],
+        "s3.secret-access-key": STORE["secret_key"],
+        "s3.region": "us-east-1",
+    }
+    return RestCatalog("lake", uri=URL, token=TOKEN, warehouse="postgres", **settings)
+
+
+def open_duckdb():
+    duck = duckdb.connect(config={"extension_directory": f"{DIR}/duckdb"})
+    for extension in ["httpfs", "avro", "iceberg"]:
+        duckdb_extensions.import_extension(extension, con=duck)
+    duck.sql(f"""
+        CREATE SECRET (TYPE s3, KEY_ID '{STORE["access_key"]}', SECRET '{STORE["secret_key"]}',
+            ENDPOINT '{STORE["endpoint"].removeprefix("http://")}', USE_SSL false, URL_STYLE 'path');
+        ATTACH 'postgres' AS lake (TYPE iceberg, ENDPOINT '{URL}', TOKEN '{TOKEN}')""")
+    return duck
+
+
+@contextmanager
+def rows_at(position):
+    server = subprocess.Popen([TIDEMARK, "rows-at", position, "--dir", DIR], stdout=subprocess.PIPE, text=True)
+    try:
+        with psycopg.connect(server.stdout.readline().strip(), autocommit=True) as connection:
+            yield connection
+    finally:
+        server.send_signal(SIGINT)
+        server.wait()
+
+
+def clock(micros):
+    seconds, micros = divmod(micros, 1_000_000)
+    return f"{seconds // 3600}:{seconds // 60 % 60:02}:{seconds % 60:02}.{micros:06}"
+
+
+def inputs(array):
+    """The values as input for PostgreSQL. Python's own dates cannot hold all of them."""
+    kind = array.type
+    if pa.types.is_list(kind) or pa.types.is_large_list(kind):
+        quote = lambda text: "NULL" if text is None else '"' + text.replace("\\", "\\\\").replace('"', '\\"') + '"'
+        return [None if row.values is None else "{" + ",".join(map(quote, inputs(row.values))) + "}" for row in array]
+    if pa.types.is_date(kind):
+        array, write = array.cast(pa.int32()), lambda days: f"J{days + JULIAN_1970}"
+    elif pa.types.is_time(kind):
+        array, write = array.cast(pa.int64()), clock
+    elif pa.types.is_timestamp(kind):
+        array = array.cast(pa.int64())
+        write = lambda micros: f"J{micros // MICROS_PER_DAY + JULIAN_1970} {clock(micros % MICROS_PER_DAY)}+00"
+    else:
+        write = lambda value: "\\x" + value.hex() if isinstance(value, bytes) else str(value)
+    return [None if value is None else write(value) for value in array.to_pylist()]
+
+
+def printed(postgres, query):
+    result = postgres.execute(query).pgresult
+    row = lambda number: tuple(result.get_value(number, at) for at in range(result.nfields))
+    return Counter(map(row, range(result.ntuples)))
+
+
+def as_postgres_prints(postgres, found, columns):
+    """An overflowed value is null in its own column, and text in another."""
+    names = [name for name, _ in columns]
+    assert [name for name in found.column_names if not name.endswith("__overflow")] == names, found.column_names
+    texts = []
+    for name in names:
+        overflow = f"{name}__overflow"
+        overflowed = found[overflow].to_pylist() if overflow in found.column_names else [None] * len(found)
+        pairs = list(zip(inputs(found[name]), overflowed))
+        assert all(None in pair for pair in pairs), pairs
+        texts.append([text if value is None else value for value, text in pairs])
+    casts = SQL(", ").join(SQL(f"(row->>{at})::{kind}") for at, (_, kind) in enumerate(columns))
+    rows = Literal(json.dumps(list(zip(*texts))))
+    return printed(postgres, SQL("SELECT {} FROM jsonb_array_elements({}) row").format(casts, rows))
+
+
+def differences(postgres, iceberg, duck, schema, name, oid):
+    columns = postgres.execute(COLUMNS, [oid]).fetchall()
+    own_rows = SQL("SELECT * FROM ONLY {}").format(Identifier(schema, name))
+    table, quoted = iceberg.load_table((schema, name)), Identifier("lake", schema, name).as_string()
+    reads = [
+        ("pyiceberg", own_rows, lambda: table.scan().to_arrow()),
+        ("DuckDB", own_rows, lambda: duck.sql(f"FROM {quoted}").to_arrow_table()),
+    ]
+    # A filter makes the engines trust the manifests' bounds.
+    for column in [column for column, kind in columns if kind in ("integer", "bigint")][:1]:
+        greatest = SQL("SELECT coalesce(max({}), 0) FROM ONLY {}").format(Identifier(column), Identifier(schema, name))
+        value = postgres.execute(greatest).fetchone()[0]
+        where = SQL(" WHERE {} = {}").format(Identifier(column), value)
+        reads += [
+            ("pyiceberg, filtered", own_rows + where, lambda: table.scan(EqualTo(column, value)).to_arrow()),
+            ("DuckDB, filtered", own_rows + where, lambda: duck.sql(f"FROM {quoted}{where.as_string()}").to_arrow_table()),
+        ]
+    for engine, query, read in reads:
+        try:
+            found, expected = as_postgres_prints(postgres, read(), columns), printed(postgres, query)
+            problem = found != expected and f"extra {found - expected!s:.300}, missing {expected - found!s:.300}"
+        except Exception as error:
+            problem = f"{error!r:.600}"
+        if problem:
+            yield f"{engine}: {schema}.{name}: {problem}"
+
+
+def main():
+    for method, token, status in [("GET", "wrong", 401), ("GET", "", 401), ("POST", TOKEN, 403)]:
+        answer = requests.request(method, f"{URL}/v1/config", headers={"Authorization": f"Bearer {token}".strip()})
+        assert answer.status_code == status, answer
+
+    iceberg, duck = open_pyiceberg(), open_duckdb()
+    listed = [table for namespace in iceberg.list_namespaces() for table in iceberg.list_tables(namespace)]
+    (position,) = {iceberg.load_table(table).current_snapshot().summary["tidemark.lsn"] for table in listed}
+    with rows_at(position) as postgres:
+        tables = postgres.execute(TABLES).fetchall()
+        assert sorted(listed) == sorted(table[:2] for table in tables), listed
+        problems = [problem for table in tables for problem in differences(postgres, iceberg, duck, *table)]
+    sys.exit("\n".join(problems) or None)
+
+
+main()

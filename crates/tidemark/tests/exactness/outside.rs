@@ -1,0 +1,99 @@
+//! DuckDB and pyiceberg, with no code of ours, read what the row store has at a snapshot's position.
+
+use std::path::Path;
+
+use testkit::{Cluster, run};
+use tokio::process::Command;
+
+use crate::churn::{self, Churn};
+use crate::published::Published;
+use crate::scale;
+
+const OFTEN: [&str; 2] = ["--cut-interval", "200ms"];
+
+/// The transcoder is held meanwhile, so that both engines find the same snapshots, and the row store
+/// has moved on from them.
+async fn check(cluster: &Cluster) {
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    cluster.psql("CREATE TABLE too_late (); DROP TABLE too_late").await;
+    cluster.held_transcoder().await;
+    let (published, token) = (Published::open(cluster), "sesame");
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let router = lake::rest::router(published.lake.clone(), &cluster.config().store, token.into());
+    tokio::spawn(axum::serve(listener, router).into_future());
+
+    let package = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let mut python = Command::new(package.join("../../scripts/python"));
+    python
+        .arg(package.join("tests/exactness/outside.py"))
+        .arg(Cluster::binary())
+        .arg(cluster.dir());
+    run(python.arg(url).arg(token)).await;
+    cluster.release_transcoder();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_value_and_its_overflow() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    cluster.psql(include_str!("values.sql")).await;
+    // Neither engine has a way to return rows without columns.
+    cluster.psql("DROP TABLE no_columns").await;
+    check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn schema_changes_with_and_without_new_files() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let setup = "
+        CREATE TYPE mood AS ENUM ('sad');
+        CREATE TABLE t (gone int, exact numeric(8, 2), word varchar(5), moods mood[], at timestamp);
+        INSERT INTO t SELECT n, n * 1.5, n, '{sad}', now() FROM generate_series(1, 100) n";
+    cluster.psql(setup).await;
+    cluster.checkpoint().await;
+    let rewritten =
+        async || cluster.metric("pageserver-1", "tidemark_lake_rewritten_tables_total").await;
+    let followed = "
+        DELETE FROM t WHERE gone % 3 = 0;
+        ALTER TABLE t ADD late text DEFAULT 'as before', ADD later int, ADD yes bool DEFAULT true,
+            ADD price numeric(6, 2) DEFAULT -1.5, ADD ratio real DEFAULT 0.1, ADD big bigint DEFAULT -1,
+            ADD day date DEFAULT '2027-01-04', ADD since timestamptz DEFAULT '2027-01-04 12:00:00.5+02';
+        ALTER TABLE t ALTER late SET DEFAULT 'from now on', DROP gone;
+        ALTER TABLE t RENAME word TO gone;
+        ALTER TABLE t ALTER exact TYPE numeric(20, 2), ALTER gone TYPE text;
+        ALTER TYPE mood ADD VALUE 'meh';
+        UPDATE t SET exact = 'NaN', at = 'infinity', moods = '{meh}' WHERE gone LIKE '1%';
+        CREATE SCHEMA other; ALTER TABLE t SET SCHEMA other; ALTER TABLE other.t RENAME TO u";
+    cluster.psql(followed).await;
+    check(&cluster).await;
+    assert_eq!(rewritten().await, 0.0);
+
+    for beyond_iceberg in [
+        "ALTER TABLE other.u ALTER exact TYPE numeric, ALTER at TYPE timestamptz",
+        "ALTER TYPE mood RENAME VALUE 'sad' TO 'glad'",
+        "ALTER TABLE other.u ADD never date DEFAULT 'infinity', ADD list int[] DEFAULT '{1}'",
+        "TRUNCATE other.u",
+    ] {
+        cluster.psql(beyond_iceberg).await;
+        check(&cluster).await;
+    }
+}
+
+async fn random_changes(grammar: &'static str) {
+    let cluster = Cluster::start_with(&[OFTEN, ["--shards", "2"]].concat()).await;
+    let churn = Churn::start(&cluster, grammar, 4).await;
+    churn.wait_for_rounds(2 * scale()).await;
+    churn.stop().await;
+    check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_writes() {
+    random_changes(churn::ROWS).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_schema_changes() {
+    random_changes(churn::SCHEMAS).await;
+}
