@@ -23,3 +23,24 @@ bench-commit: build
 .PHONY: test-recovery
 test-recovery:
 	TIDEMARK_POSITIONS=50 cargo test --locked -p tidemark --test stock_recovery -- --nocapture
+
+# All of PostgreSQL on a tiny cache, as in `make test`, through many more failovers.
+.PHONY: soak-eviction
+soak-eviction:
+	TIDEMARK_FAILOVERS=40 cargo test --locked -p tidemark --test eviction
+
+# The safekeepers without PostgreSQL, in about a minute. TMPDIR picks the disk.
+.PHONY: bench-log
+bench-log:
+	cargo bench --locked --package tidemark-safekeeper --bench log
+
+# More seeds of the quorum's simulation than `make test` runs. A million take about three CPU-hours.
+.PHONY: simulate
+SEEDS ?= 1000000
+simulate:
+	TIDEMARK_SEEDS=$(SEEDS) cargo test --locked --package tidemark-quorum every_seed -- --nocapture
+
+# About three minutes: one pageserver's ingest rate, and the time to read a page.
+.PHONY: bench-pages
+bench-pages: build
+	target/release/bench-commit pages $(ARGS)

@@ -1,4 +1,4 @@
-/* The log's way out through the ring, and the gate that holds every reply until that log is safe. */
+/* The gate, which holds every reply until the log that it could reflect is on a majority. */
 #include "shim.h"
 
 #include <linux/futex.h>
@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <time.h>
 
+#include "access/xact.h"
 #include "access/xlog.h"
 #include "storage/lwlock.h"
 
@@ -14,8 +15,10 @@
 /* The supervisor ends an incarnation that has no lease sooner than this, unless it is frozen. */
 #define LAPSE_NS_MAX (7 * NS_PER_SECOND)
 
-/* Log that nobody waits for is handed over in pieces of about this size. */
-#define UNANNOUNCED_BYTES_MAX (128 * 1024)
+/* How much of the database a reply can show. */
+typedef enum { SHOWS_NOTHING, SHOWS_COMMITS, SHOWS_VALUES } Exposure;
+
+static bool used_sequence;
 
 static int client_socket = -1;
 
@@ -31,7 +34,7 @@ static uint64 now_ns(clockid_t clock)
 }
 
 /* Returns when woken on one of `bits`, when the word is not `seen`, or after at most a second. */
-static void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits)
+void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits)
 {
     struct timespec deadline;
 
@@ -67,66 +70,49 @@ void exit_if_fenced(void)
     }
 }
 
-static void ring_doorbell(void)
+void gate_note_sequence(void)
 {
-    const uint64 once = 1;
-
-    if (channel->doorbell_armed && atomic_exchange(&channel->doorbell_armed, 0))
-        REAL(write)(DOORBELL_FD, &once, sizeof(once));
-}
-
-static void wait_for_room(XLogRecPtr end)
-{
-    for (uint64 consumed; end > (consumed = channel->consumed) + RING_BYTES;) {
-        channel->ring_full = 1;
-        ring_doorbell();
-        exit_if_fenced();
-        wait_for_change(&channel->consumed, consumed, FUTEX_BITSET_MATCH_ANY);
-    }
+    used_sequence = true;
 }
 
 /*
- * Takes the whole pages that PostgreSQL writes to a segment. It holds WALWriteLock, so there is
- * one writer. Others may still be filling the last page, and how much of it is final is known
- * only afterwards, to ring_publish.
+ * A sequence's value is in use before its record is written, and that record may be another
+ * transaction's. An identity column calls no function, but its row's record comes after it.
  */
-void ring_write(const char *bytes, size_t length, XLogRecPtr start)
+static void write_log_behind_values(void)
 {
-    for (XLogRecPtr page = start; page < start + length; page += XLOG_BLCKSZ) {
-        XLogRecPtr from;
-
-        raise_to(&channel->written, page);
-        wait_for_room(page + XLOG_BLCKSZ);
-        from = channel->written;
-        if (from < page + XLOG_BLCKSZ)
-            memcpy((char *) channel + RING_OFFSET + from % RING_BYTES, bytes + (from - start),
-                   page + XLOG_BLCKSZ - from);
-    }
-    if (channel->written > channel->consumed + UNANNOUNCED_BYTES_MAX)
-        ring_doorbell();
+    /* An error or a notice can be sent with locks held, and must not take another. */
+    if (InterruptHoldoffCount > 0 || CritSectionCount > 0)
+        return;
+    if (used_sequence)
+        ring_flush();
+    else if (TransactionIdIsValid(GetTopTransactionIdIfAny()))
+        XLogFlush(XactLastRecEnd);
+    used_sequence &= IsTransactionOrTransactionBlock();
 }
 
-/* Hands the supervisor all that PostgreSQL counts as written, and returns that position. */
-XLogRecPtr ring_publish(void)
+/* Everyone who has been woken joins in, a bit at a time, so the work spreads over the cores. */
+static void wake_others(void)
 {
-    XLogRecPtr written = GetXLogWriteRecPtr();
+    for (uint64 bits; (bits = channel->gate_bits_to_wake) != 0;) {
+        uint64 bit = bits & -bits;
 
-    if (written > channel->consumed) {
-        raise_to(&channel->written, written);
-        ring_doorbell();
+        if (atomic_fetch_and(&channel->gate_bits_to_wake, ~bit) & bit)
+            syscall(SYS_futex, &channel->gate_changes, FUTEX_WAKE_BITSET, INT_MAX, NULL, NULL, (uint32) bit);
     }
-    return written;
 }
 
 /* Cancel and terminate do not end this wait: they could only let the reply out early. */
-static void pass_gate(void)
+static void pass_gate(Exposure exposure)
 {
     XLogRecPtr needed;
 
     /* A crash is announced from a signal handler, which may have interrupted a spinlock's holder. */
     if (channel->fenced)
         exit_if_fenced();
-    needed = ring_publish();
+    if (exposure == SHOWS_VALUES)
+        write_log_behind_values();
+    needed = exposure == SHOWS_NOTHING ? InvalidXLogRecPtr : ring_publish();
     for (;;) {
         uint64 changes = channel->gate_changes;
         uint64 now = now_ns(CLOCK_BOOTTIME);
@@ -135,12 +121,31 @@ static void pass_gate(void)
             return;
         exit_if_fenced();
         wait_for_change(&channel->gate_changes, changes, 1u << (needed >> GATE_BIT_SHIFT) % 32);
+        wake_others();
     }
 }
 
 static bool ends_with_ready_for_query(const char *bytes, size_t length)
 {
     return length >= 6 && memcmp(bytes + length - 6, "Z\0\0\0\5", 5) == 0;
+}
+
+/*
+ * Tells apart two replies that ORMs get all the time: to BEGIN, which is the same whatever the
+ * database holds, and to a write that returns no row. Anything else may show anything.
+ */
+static Exposure exposure_of(const char *bytes, size_t length)
+{
+    static const char bound_and_described[] = "2\0\0\0\4n\0\0\0\4";
+    const size_t ready_bytes = 6;
+    size_t at = 0;
+
+    while (at < 10 && at + 5 <= length && memcmp(bytes + at, bound_and_described + at, 5) == 0)
+        at += 5;
+    if (at + 5 > length || memcmp(bytes + at, "C\0\0\0", 4) != 0 ||
+        at + 1 + (uint8) bytes[at + 4] + ready_bytes != length || !ends_with_ready_for_query(bytes, length))
+        return SHOWS_VALUES;
+    return strcmp(bytes + at + 5, "BEGIN") == 0 ? SHOWS_NOTHING : SHOWS_COMMITS;
 }
 
 /* Replies, notices and notifications leave through here, with or without TLS, and so does libpq. */
@@ -157,7 +162,7 @@ ssize_t send(int socket, const void *bytes, size_t length, int flags)
             errno = EIO;
             return -1;
         }
-        pass_gate();
+        pass_gate(socket == client_socket && client_between_messages ? exposure_of(bytes, length) : SHOWS_VALUES);
     }
     sent = REAL(send)(socket, bytes, length, flags);
     if (sent > 0 && socket == client_socket)

@@ -6,6 +6,8 @@
 #include "access/xloginsert.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_control.h"
+#include "commands/defrem.h"
+#include "nodes/makefuncs.h"
 #include "storage/fd.h"
 #include "storage/lwlock.h"
 #include "tcop/utility.h"
@@ -22,7 +24,6 @@ static const char NO_REPLICATION[] = "The log is kept by the safekeepers and in 
 static ProcessUtility_hook_type next_utility_hook;
 static object_access_hook_type next_access_hook;
 
-static bool used_sequence;
 static bool is_preparing;
 
 static void pg_attribute_noreturn() refuse(const char *what, const char *why)
@@ -37,14 +38,9 @@ static void pg_attribute_noreturn() refuse(const char *what, const char *why)
  */
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
-    if (event == XACT_EVENT_PRE_COMMIT && !channel->read_only) {
-        /* Its values may rest on a record that another transaction has not written out yet. */
-        if (used_sequence)
-            GetTopTransactionId();
-        /* Also without an id: NOTIFY takes one after this callback. */
+    /* Also without an id: NOTIFY takes one after this callback. */
+    if (event == XACT_EVENT_PRE_COMMIT)
         ForceSyncCommit();
-    }
-    used_sequence = false;
 
     /* A prepared transaction's record is written between this event and the next. */
     if (is_preparing != (event == XACT_EVENT_PRE_PREPARE)) {
@@ -61,7 +57,9 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
         return;
     switch (object) {
     case F_NEXTVAL:
-        used_sequence = true;
+    case F_CURRVAL:
+    case F_LASTVAL:
+        gate_note_sequence();
         break;
     case F_LO_EXPORT:
         refuse("lo_export on the server", NO_SERVER_FILES);
@@ -121,6 +119,30 @@ static void log_auto_conf(void)
     XLogFlush(end);
 }
 
+/*
+ * The wal_log strategy leaves each page's free space out of the log, and a BRIN index keeps its
+ * range map there. Once such a page was evicted, searches could miss rows.
+ */
+static PlannedStmt *with_file_copy(const PlannedStmt *original)
+{
+    PlannedStmt *plan = copyObjectImpl(original);
+    CreatedbStmt *statement = castNode(CreatedbStmt, plan->utilityStmt);
+    Node *file_copy = (Node *) makeString("file_copy");
+    ListCell *cell;
+
+    foreach (cell, statement->options) {
+        DefElem *option = lfirst(cell);
+
+        if (strcmp(option->defname, "strategy") != 0)
+            continue;
+        if (option->arg == NULL || pg_strcasecmp(defGetString(option), "wal_log") == 0)
+            option->arg = file_copy;
+        return plan;
+    }
+    statement->options = lappend(statement->options, makeDefElem("strategy", file_copy, -1));
+    return plan;
+}
+
 static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree, ProcessUtilityContext context,
                        ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *destination,
                        QueryCompletion *completion)
@@ -128,6 +150,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     bool alters_system = IsA(plan->utilityStmt, AlterSystemStmt);
 
     refuse_if_unsafe(plan->utilityStmt);
+    if (IsA(plan->utilityStmt, CreatedbStmt))
+        plan = with_file_copy(plan);
     (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
                                                                       environment, destination, completion);
     if (alters_system)
