@@ -6,6 +6,7 @@ build:
 	cargo build --release --locked --workspace
 
 test: lint
+	@scripts/python -c ""
 	cargo test --locked --workspace --no-fail-fast
 
 lint:
@@ -17,3 +18,39 @@ lint:
 .PHONY: bench-commit
 bench-commit: build
 	target/release/bench-commit $(ARGS)
+
+# rows-at against stock PostgreSQL's archive recovery, at 150 positions instead of 12.
+.PHONY: test-recovery
+test-recovery:
+	TIDEMARK_POSITIONS=50 cargo test --locked -p tidemark --test stock_recovery -- --nocapture
+
+# All of PostgreSQL on a tiny cache, as in `make test`, through many more failovers.
+.PHONY: soak-eviction
+soak-eviction:
+	TIDEMARK_FAILOVERS=40 cargo test --locked -p tidemark --test eviction
+
+# The safekeepers without PostgreSQL, in about a minute. TMPDIR picks the disk.
+.PHONY: bench-log
+bench-log:
+	cargo bench --locked --package tidemark-safekeeper --bench log
+
+# More seeds of the quorum's simulation than `make test` runs. A million take about three CPU-hours.
+.PHONY: simulate
+SEEDS ?= 1000000
+simulate:
+	TIDEMARK_SEEDS=$(SEEDS) cargo test --locked --package tidemark-quorum every_seed -- --nocapture
+
+# About three minutes: one pageserver's ingest rate, and the time to read a page.
+.PHONY: bench-pages
+bench-pages: build
+	target/release/bench-commit pages $(ARGS)
+
+# About three minutes: what it costs a pageserver to feed the columnar view.
+.PHONY: bench-differences
+bench-differences: build
+	target/release/bench-commit differences $(ARGS)
+
+# The columnar view against the row store, with six times the positions and failovers of `make test`.
+.PHONY: test-exactness
+test-exactness:
+	TIDEMARK_SCALE=6 cargo test --locked -p tidemark --test exactness -- --nocapture

@@ -1,35 +1,34 @@
 //! Answers clients' questions.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use base::Lsn;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pageclient::protocol::{
     Answer, HEARTBEAT_INTERVAL, PAGES_PER_REQUEST_MAX, Question, Refusal, Reply, Request,
 };
 use pageclient::{Error, PAGE_BYTES, ReadAt, Stripe};
 use pgformat::relation::{BlockNumber, RelFork};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
 
-use crate::metrics::METRICS;
+use crate::metrics::{Counted, METRICS};
+use crate::read::{ReadError, Reader};
 use crate::remote::not_the_uploader;
 use crate::replica::Replica;
+use crate::shard::Shard;
 
 /// Beyond either of these, a connection's further requests are not read for the time being.
 const REQUESTS_IN_FLIGHT_MAX: usize = 256;
 const UNSENT_BYTES_MAX: usize = 16 << 20;
-
-/// A client that still wants its answer asks again, so requests that were given up do not pile up.
-const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub async fn converse(
     serving: watch::Receiver<Option<Arc<Replica>>>,
     mut sender: wire::Sender,
     mut receiver: wire::Receiver,
 ) -> Result<(), wire::Error> {
-    let mut in_flight = JoinSet::new();
+    let mut in_flight = FuturesUnordered::new();
     let mut heartbeat = tokio::time::interval(HEARTBEAT_INTERVAL);
     heartbeat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
@@ -37,30 +36,30 @@ pub async fn converse(
             in_flight.len() < REQUESTS_IN_FLIGHT_MAX && sender.queued_bytes() < UNSENT_BYTES_MAX;
         tokio::select! {
             request = receiver.receive(), if has_room => match request {
-                Ok(request) => drop(in_flight.spawn(reply(serving.borrow().clone(), request))),
+                Ok(request) => {
+                    let is_alone = in_flight.is_empty();
+                    in_flight.push(reply(serving.borrow().clone(), request, is_alone));
+                }
                 Err(wire::Error::Closed) => return Ok(()),
                 Err(error) => return Err(error),
             },
-            Some(Ok(reply)) = in_flight.join_next() => sender.queue(&reply)?,
+            Some(reply) = in_flight.next() => sender.queue(&reply)?,
             flushed = sender.flush(), if sender.queued_bytes() > 0 => flushed?,
             _ = heartbeat.tick(), if sender.queued_bytes() == 0 => sender.queue(&Reply::Heartbeat)?,
         }
     }
 }
 
-struct InFlight;
-
-impl Drop for InFlight {
-    fn drop(&mut self) {
-        METRICS.requests_in_flight.dec();
-    }
-}
-
-async fn reply(replica: Option<Arc<Replica>>, Request { id, question }: Request) -> Reply {
-    METRICS.requests_in_flight.inc();
-    let _in_flight = InFlight;
+async fn reply(
+    replica: Option<Arc<Replica>>,
+    Request { id, question }: Request,
+    is_alone: bool,
+) -> Reply {
+    let _in_flight = Counted::new(&METRICS.requests_in_flight);
     let outcome = match &replica {
-        Some(replica) => replica.shard.closing.run_until_cancelled(answer(replica, question)).await,
+        Some(replica) => {
+            replica.shard.closing.run_until_cancelled(answer(replica, question, is_alone)).await
+        }
         None => None,
     };
     Reply::To {
@@ -69,10 +68,14 @@ async fn reply(replica: Option<Arc<Replica>>, Request { id, question }: Request)
     }
 }
 
-async fn answer(replica: &Arc<Replica>, question: Question) -> Result<Answer, Refusal> {
+async fn answer(
+    replica: &Arc<Replica>,
+    question: Question,
+    is_alone: bool,
+) -> Result<Answer, Refusal> {
     match question {
         Question::Pages { relation, first_block, count, at } => {
-            pages(replica, relation, first_block, count, at).await.map(Answer::Pages)
+            pages(replica, relation, first_block, count, at, is_alone).await.map(Answer::Pages)
         }
         Question::BootState { at } => boot_state(replica, at).await.map(Answer::BootState),
         Question::Applied => Ok(Answer::Applied(replica.shard.applied())),
@@ -88,6 +91,7 @@ async fn pages(
     first_block: BlockNumber,
     count: u32,
     at: ReadAt,
+    is_alone: bool,
 ) -> Result<Vec<Bytes>, Refusal> {
     let _timer = METRICS.read_seconds.start_timer();
     let stripe = Stripe::of(relation.page(first_block));
@@ -99,8 +103,8 @@ async fn pages(
         let problem = format!("{count} blocks from {first_block} are too many, or another shard's");
         return Err(Error::Failed(problem).into());
     }
-    reach(replica, at.not_before).await?;
-    let read = replica.shard.read(move |_, reader| {
+    replica.reach(at.not_before).await?;
+    let read = move |_: &Shard, reader: &mut Reader| {
         let position = reader.view.applied.min(at.not_after);
         let mut page = [0; PAGE_BYTES];
         let read_page = |block| {
@@ -108,13 +112,20 @@ async fn pages(
             METRICS.chain_length.observe(chain_length as f64);
             Ok(Bytes::copy_from_slice(&page))
         };
-        (first_block..end).map(read_page).collect()
-    });
-    read.await
+        (first_block..end).map(read_page).collect::<Result<Vec<_>, ReadError>>()
+    };
+    // Waking another thread costs as much as reading a page, so a lone one is first tried right here.
+    if is_alone
+        && count == 1
+        && let Ok(page) = replica.shard.read_local(read)
+    {
+        return Ok(page);
+    }
+    replica.shard.read(read).await
 }
 
 async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {
-    reach(replica, at).await?;
+    replica.reach(at).await?;
     let reading = replica.clone();
     let read = replica.shard.read(move |_, reader| {
         let newest = reading.ingest.newest_ledger();
@@ -125,25 +136,21 @@ async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {
 }
 
 async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Refusal> {
-    if !compact && replica.shard.layers().catalog.manifest.position >= at {
+    let has_layers = replica.shard.layers().catalog.manifest.position >= at;
+    if !compact && has_layers && replica.transcoder.has_published(at) {
         return Ok(());
     }
     if !replica.remote.is_uploader() {
         return Err(not_the_uploader());
     }
-    reach(replica, at).await?;
+    replica.reach(at).await?;
     replica.ingest.flush(at).await;
     if !compact {
-        return replica.remote.checkpoint(at, false).await;
+        let layers = replica.remote.checkpoint(at, false);
+        return tokio::try_join!(layers, replica.transcoder.checkpoint(at)).map(drop);
     }
+    // Retention reaches back to a cut, so the cut comes first.
+    replica.transcoder.checkpoint(at).await?;
     replica.imager.image_all().await?;
     replica.remote.checkpoint(replica.shard.layers().position(), true).await
-}
-
-async fn reach(replica: &Replica, position: Lsn) -> Result<(), Refusal> {
-    let shard = &replica.shard;
-    tokio::time::timeout(POSITION_WAIT_MAX, shard.until_applied(position)).await.map_err(|_| {
-        let behind = || format!("it has applied {}, not yet {position}", shard.applied());
-        Refusal::Unavailable(shard.health.status().problem.unwrap_or_else(behind))
-    })
 }

@@ -6,6 +6,8 @@
 #include "access/xloginsert.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_control.h"
+#include "commands/defrem.h"
+#include "nodes/makefuncs.h"
 #include "storage/fd.h"
 #include "storage/lwlock.h"
 #include "tcop/utility.h"
@@ -22,7 +24,7 @@ static const char NO_REPLICATION[] = "The log is kept by the safekeepers and in 
 static ProcessUtility_hook_type next_utility_hook;
 static object_access_hook_type next_access_hook;
 
-static bool used_sequence;
+static bool is_preparing;
 
 static void pg_attribute_noreturn() refuse(const char *what, const char *why)
 {
@@ -36,14 +38,15 @@ static void pg_attribute_noreturn() refuse(const char *what, const char *why)
  */
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
-    if (event == XACT_EVENT_PRE_COMMIT && !channel->read_only) {
-        /* Its values may rest on a record that another transaction has not written out yet. */
-        if (used_sequence)
-            GetTopTransactionId();
-        if (TransactionIdIsValid(GetTopTransactionIdIfAny()))
-            ForceSyncCommit();
+    /* Also without an id: NOTIFY takes one after this callback. */
+    if (event == XACT_EVENT_PRE_COMMIT)
+        ForceSyncCommit();
+
+    /* A prepared transaction's record is written between this event and the next. */
+    if (is_preparing != (event == XACT_EVENT_PRE_PREPARE)) {
+        is_preparing = !is_preparing;
+        channel->preparing += is_preparing ? 1 : -1;
     }
-    used_sequence = false;
 }
 
 static void on_object_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
@@ -54,7 +57,9 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
         return;
     switch (object) {
     case F_NEXTVAL:
-        used_sequence = true;
+    case F_CURRVAL:
+    case F_LASTVAL:
+        gate_note_sequence();
         break;
     case F_LO_EXPORT:
         refuse("lo_export on the server", NO_SERVER_FILES);
@@ -69,6 +74,11 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
     }
 }
 
+static bool creates_extension(Node *statement, const char *name)
+{
+    return IsA(statement, CreateExtensionStmt) && strcmp(((CreateExtensionStmt *) statement)->extname, name) == 0;
+}
+
 static void refuse_if_unsafe(Node *statement)
 {
     if (IsA(statement, CreateTableSpaceStmt))
@@ -77,8 +87,10 @@ static void refuse_if_unsafe(Node *statement)
         refuse("subscriptions", "Their progress would not survive a failover.");
     if (IsA(statement, CopyStmt) && !((CopyStmt *) statement)->is_from && ((CopyStmt *) statement)->filename)
         refuse("COPY to a file or program on the server", NO_SERVER_FILES);
-    if (IsA(statement, CreateExtensionStmt) && strcmp(((CreateExtensionStmt *) statement)->extname, "adminpack") == 0)
+    if (creates_extension(statement, "adminpack"))
         refuse("adminpack", "The files that it writes would not be there after a failover.");
+    if (creates_extension(statement, "pg_walinspect"))
+        refuse("pg_walinspect", "The primary keeps no log. Run pg_waldump on a safekeeper's directory.");
     if (IsA(statement, AlterSystemStmt))
         PreventCommandDuringRecovery("ALTER SYSTEM");
 }
@@ -107,6 +119,30 @@ static void log_auto_conf(void)
     XLogFlush(end);
 }
 
+/*
+ * The wal_log strategy leaves each page's free space out of the log, and a BRIN index keeps its
+ * range map there. Once such a page was evicted, searches could miss rows.
+ */
+static PlannedStmt *with_file_copy(const PlannedStmt *original)
+{
+    PlannedStmt *plan = copyObjectImpl(original);
+    CreatedbStmt *statement = castNode(CreatedbStmt, plan->utilityStmt);
+    Node *file_copy = (Node *) makeString("file_copy");
+    ListCell *cell;
+
+    foreach (cell, statement->options) {
+        DefElem *option = lfirst(cell);
+
+        if (strcmp(option->defname, "strategy") != 0)
+            continue;
+        if (option->arg == NULL || pg_strcasecmp(defGetString(option), "wal_log") == 0)
+            option->arg = file_copy;
+        return plan;
+    }
+    statement->options = lappend(statement->options, makeDefElem("strategy", file_copy, -1));
+    return plan;
+}
+
 static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree, ProcessUtilityContext context,
                        ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *destination,
                        QueryCompletion *completion)
@@ -114,6 +150,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     bool alters_system = IsA(plan->utilityStmt, AlterSystemStmt);
 
     refuse_if_unsafe(plan->utilityStmt);
+    if (IsA(plan->utilityStmt, CreatedbStmt))
+        plan = with_file_copy(plan);
     (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
                                                                       environment, destination, completion);
     if (alters_system)

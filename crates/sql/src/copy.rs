@@ -24,22 +24,33 @@ const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 
 impl CopyFormat {
     pub(crate) fn new(options: &[(&str, String)]) -> Result<CopyFormat> {
-        const KNOWN: [&str; 7] = ["format", "header", "delimiter", "quote", "escape", "force_quote", "null"];
-        let is_utf8 = |name: &str, value: &str| name == "encoding" && value.replace('-', "").eq_ignore_ascii_case("utf8");
-        if let Some((name, _)) = options.iter().find(|(name, value)| !KNOWN.contains(name) && !is_utf8(name, value)) {
+        const KNOWN: [&str; 7] =
+            ["format", "header", "delimiter", "quote", "escape", "force_quote", "null"];
+        let is_utf8 = |name: &str, value: &str| {
+            name == "encoding" && value.replace('-', "").eq_ignore_ascii_case("utf8")
+        };
+        if let Some((name, _)) =
+            options.iter().find(|(name, value)| !KNOWN.contains(name) && !is_utf8(name, value))
+        {
             return Err(Error::unsupported(format!("COPY's option {name}")));
         }
-        let option = |wanted: &str| options.iter().find(|(name, _)| *name == wanted).map(|(_, value)| value.as_str());
+        let option = |wanted: &str| {
+            options.iter().find(|(name, _)| *name == wanted).map(|(_, value)| value.as_str())
+        };
         let byte = |name: &str, default: u8| match option(name).map(str::as_bytes) {
             None => Ok(default),
             Some([byte]) => Ok(*byte),
-            Some(_) => Err(SqlState::FEATURE_NOT_SUPPORTED.error(format!("COPY {name} must be a single one-byte character"))),
+            Some(_) => Err(SqlState::FEATURE_NOT_SUPPORTED
+                .error(format!("COPY {name} must be a single one-byte character"))),
         };
         let (format, csv) = match option("format").unwrap_or("text") {
             "text" => (Format::Text, false),
             "csv" => (Format::Text, true),
             "binary" => (Format::Binary, false),
-            other => return Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("COPY format \"{other}\" not recognized"))),
+            other => {
+                return Err(SqlState::INVALID_PARAMETER_VALUE
+                    .error(format!("COPY format \"{other}\" not recognized")));
+            }
         };
         let quote = byte("quote", b'"')?;
         Ok(CopyFormat {
@@ -67,7 +78,14 @@ impl CopyFormat {
         }
     }
 
-    pub fn row(&self, batch: &RecordBatch, row: usize, columns: &[Field], zone: &Zone, out: &mut Vec<u8>) -> Result<()> {
+    pub fn row(
+        &self,
+        batch: &RecordBatch,
+        row: usize,
+        columns: &[Field],
+        zone: &Zone,
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
         if self.format == Format::Binary {
             out.extend((columns.len() as i16).to_be_bytes());
         }

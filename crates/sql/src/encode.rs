@@ -10,15 +10,24 @@ pub enum Format {
 }
 
 /// Appends one value of a column. Returns false, and appends nothing, if it is null.
-pub fn encode(column: &dyn Array, row: usize, ty: &PgType, format: Format, zone: &Zone, out: &mut Vec<u8>) -> Result<bool> {
+pub fn encode(
+    column: &dyn Array,
+    row: usize,
+    ty: &PgType,
+    format: Format,
+    zone: &Zone,
+    out: &mut Vec<u8>,
+) -> Result<bool> {
     if column.is_null(row) {
         return Ok(false);
     }
     match (ty, format) {
-        (PgType::Text | PgType::Varchar(_) | PgType::Bpchar(_) | PgType::Name | PgType::Json, _) => {
-            out.extend_from_slice(column.as_string_view().value(row).as_bytes())
-        }
-        (_, Format::Text) => out.extend_from_slice(text::to_string(&Value::at(column, row, ty)?, ty, zone)?.as_bytes()),
+        (
+            PgType::Text | PgType::Varchar(_) | PgType::Bpchar(_) | PgType::Name | PgType::Json,
+            _,
+        ) => out.extend_from_slice(column.as_string_view().value(row).as_bytes()),
+        (_, Format::Text) => out
+            .extend_from_slice(text::to_string(&Value::at(column, row, ty)?, ty, zone)?.as_bytes()),
         (_, Format::Binary) => binary::encode(&Value::at(column, row, ty)?, ty, out)?,
     }
     Ok(true)

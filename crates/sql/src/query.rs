@@ -48,10 +48,16 @@ impl Query {
     }
 
     /// `declared` has the oids that the client gave its parameters, with 0 for "infer it".
-    pub fn describe(&self, catalog: &dyn Catalog, session: &Arc<Session>, declared: &[u32]) -> Result<Description> {
+    pub fn describe(
+        &self,
+        catalog: &dyn Catalog,
+        session: &Arc<Session>,
+        declared: &[u32],
+    ) -> Result<Description> {
         let types = declared.iter().map(|oid| match oid {
             0 => Ok(PgType::Unknown),
-            _ => PgType::builtin(*oid, -1).ok_or_else(|| Error::unsupported(format!("a parameter of type {oid}"))),
+            _ => PgType::builtin(*oid, -1)
+                .ok_or_else(|| Error::unsupported(format!("a parameter of type {oid}"))),
         });
         let mut binder = Binder::new(catalog, session, types.collect::<Result<_>>()?, None);
         let columns = fields(&binder.subquery(&self.0)?);
@@ -62,7 +68,12 @@ impl Query {
         Ok(Description { parameters: binder.parameter_types, columns })
     }
 
-    pub fn plan(&self, catalog: &dyn Catalog, session: &Arc<Session>, parameters: &[(PgType, Value)]) -> Result<Plan> {
+    pub fn plan(
+        &self,
+        catalog: &dyn Catalog,
+        session: &Arc<Session>,
+        parameters: &[(PgType, Value)],
+    ) -> Result<Plan> {
         let (types, values): (Vec<_>, Vec<_>) = parameters.iter().cloned().unzip();
         let bound = Binder::new(catalog, session, types, Some(&values)).subquery(&self.0)?;
         let columns = fields(&bound);
@@ -74,7 +85,11 @@ impl Query {
 }
 
 fn fields(bound: &Bound) -> Vec<Field> {
-    bound.fields.iter().map(|field| Field { name: field.name.clone(), ty: field.value.ty.clone() }).collect()
+    bound
+        .fields
+        .iter()
+        .map(|field| Field { name: field.name.clone(), ty: field.value.ty.clone() })
+        .collect()
 }
 
 impl Plan {
@@ -84,7 +99,10 @@ impl Plan {
     }
 }
 
-pub(crate) async fn physical(logical: &LogicalPlan, state: &SessionState) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+pub(crate) async fn physical(
+    logical: &LogicalPlan,
+    state: &SessionState,
+) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
     DefaultPhysicalPlanner::default().create_physical_plan(logical, state).await
 }
 

@@ -11,7 +11,11 @@ use crate::{CopyFormat, Query};
 pub enum Statement {
     Query(Query),
     /// No value means the default. The items of a list are joined with commas.
-    Set { name: String, value: Option<String>, local: bool },
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
     ResetAll,
     Show(String),
     Begin,
@@ -20,19 +24,41 @@ pub enum Statement {
     Savepoint(String),
     Release(String),
     RollbackTo(String),
-    Declare { name: String, query: Query, binary: bool, hold: bool },
+    Declare {
+        name: String,
+        query: Query,
+        binary: bool,
+        hold: bool,
+    },
     /// No count means all. `discard` is `MOVE`.
-    Fetch { name: String, count: Option<u64>, discard: bool },
+    Fetch {
+        name: String,
+        count: Option<u64>,
+        discard: bool,
+    },
     /// No name means all, here and in `Deallocate`.
     Close(Option<String>),
-    Prepare { name: String, types: Vec<u32>, query: Query },
+    Prepare {
+        name: String,
+        types: Vec<u32>,
+        query: Query,
+    },
     /// The arguments are a query of one row.
-    Execute { name: String, arguments: Query },
+    Execute {
+        name: String,
+        arguments: Query,
+    },
     Deallocate(Option<String>),
     DiscardAll,
-    Explain { query: Query, analyze: bool },
+    Explain {
+        query: Query,
+        analyze: bool,
+    },
     /// `COPY ... TO STDOUT`.
-    Copy { query: Query, format: CopyFormat },
+    Copy {
+        query: Query,
+        format: CopyFormat,
+    },
 }
 
 /// The bits of `DeclareCursorStmt::options`.
@@ -47,7 +73,9 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
 
 fn syntax_error(error: pg_query::Error) -> Error {
     match error {
-        pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => SqlState::SYNTAX_ERROR.error(message),
+        pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => {
+            SqlState::SYNTAX_ERROR.error(message)
+        }
         other => SqlState::SYNTAX_ERROR.error(other.to_string()),
     }
 }
@@ -100,11 +128,15 @@ fn statement(node: &AstNode) -> Result<Statement> {
             binary: cursor.options & CURSOR_BINARY != 0,
             hold: cursor.options & CURSOR_HOLD != 0,
         },
-        Ast::FetchStmt(fetch) if fetch.direction() == pb::FetchDirection::FetchForward && fetch.how_many > 0 => Statement::Fetch {
-            name: fetch.portalname.clone(),
-            count: (fetch.how_many != i64::MAX).then_some(fetch.how_many.cast_unsigned()),
-            discard: fetch.ismove,
-        },
+        Ast::FetchStmt(fetch)
+            if fetch.direction() == pb::FetchDirection::FetchForward && fetch.how_many > 0 =>
+        {
+            Statement::Fetch {
+                name: fetch.portalname.clone(),
+                count: (fetch.how_many != i64::MAX).then_some(fetch.how_many.cast_unsigned()),
+                discard: fetch.ismove,
+            }
+        }
         Ast::FetchStmt(_) => return Err(Error::unsupported("moving a cursor other than forward")),
         Ast::ClosePortalStmt(close) => Statement::Close(named(&close.portalname)),
         Ast::PrepareStmt(prepare) => {
@@ -112,11 +144,20 @@ fn statement(node: &AstNode) -> Result<Statement> {
                 Ast::TypeName(name) => Ok(type_name::builtin_type(name)?.oid()),
                 _ => Err(incomplete()),
             });
-            Statement::Prepare { name: prepare.name.clone(), types: types.collect::<Result<_>>()?, query: query(&prepare.query)? }
+            Statement::Prepare {
+                name: prepare.name.clone(),
+                types: types.collect::<Result<_>>()?,
+                query: query(&prepare.query)?,
+            }
         }
-        Ast::ExecuteStmt(execute) => Statement::Execute { name: execute.name.clone(), arguments: select(execute.params.clone(), vec![]) },
+        Ast::ExecuteStmt(execute) => Statement::Execute {
+            name: execute.name.clone(),
+            arguments: select(execute.params.clone(), vec![]),
+        },
         Ast::DeallocateStmt(deallocate) => Statement::Deallocate(named(&deallocate.name)),
-        Ast::DiscardStmt(discard) if discard.target() == pb::DiscardMode::DiscardAll => Statement::DiscardAll,
+        Ast::DiscardStmt(discard) if discard.target() == pb::DiscardMode::DiscardAll => {
+            Statement::DiscardAll
+        }
         Ast::ExplainStmt(explain) => {
             let options = options(&explain.options)?;
             if options.iter().any(|(name, value)| *name == "format" && value != "text") {
@@ -126,7 +167,12 @@ fn statement(node: &AstNode) -> Result<Statement> {
             Statement::Explain { query: query(&explain.query)?, analyze }
         }
         Ast::CopyStmt(copy) => copy_statement(copy)?,
-        other @ (Ast::DiscardStmt(_) | Ast::ListenStmt(_) | Ast::UnlistenStmt(_) | Ast::DoStmt(_) | Ast::CallStmt(_) | Ast::LockStmt(_)) => {
+        other @ (Ast::DiscardStmt(_)
+        | Ast::ListenStmt(_)
+        | Ast::UnlistenStmt(_)
+        | Ast::DoStmt(_)
+        | Ast::CallStmt(_)
+        | Ast::LockStmt(_)) => {
             return Err(Error::unsupported(node_name(other).trim_end_matches(" STMT")));
         }
         other => return Err(read_only(&node_name(other))),
@@ -138,8 +184,17 @@ fn node(ast: Ast) -> AstNode {
 }
 
 fn select(values: Vec<AstNode>, from_clause: Vec<AstNode>) -> Query {
-    let target = |value| node(Ast::ResTarget(Box::new(pb::ResTarget { val: Some(Box::new(value)), ..Default::default() })));
-    Query::new(pb::SelectStmt { target_list: values.into_iter().map(target).collect(), from_clause, ..Default::default() })
+    let target = |value| {
+        node(Ast::ResTarget(Box::new(pb::ResTarget {
+            val: Some(Box::new(value)),
+            ..Default::default()
+        })))
+    };
+    Query::new(pb::SelectStmt {
+        target_list: values.into_iter().map(target).collect(),
+        from_clause,
+        ..Default::default()
+    })
 }
 
 fn copy_statement(copy: &pb::CopyStmt) -> Result<Statement> {
@@ -154,8 +209,13 @@ fn copy_statement(copy: &pb::CopyStmt) -> Result<Statement> {
         Some(table) => {
             let star = [node(Ast::AStar(pb::AStar {}))];
             let names = if copy.attlist.is_empty() { &star[..] } else { &copy.attlist };
-            let column = |name: &AstNode| node(Ast::ColumnRef(pb::ColumnRef { fields: vec![name.clone()], location: 0 }));
-            select(names.iter().map(column).collect(), vec![node(Ast::RangeVar(pb::RangeVar { inh: false, ..table.clone() }))])
+            let column = |name: &AstNode| {
+                node(Ast::ColumnRef(pb::ColumnRef { fields: vec![name.clone()], location: 0 }))
+            };
+            select(
+                names.iter().map(column).collect(),
+                vec![node(Ast::RangeVar(pb::RangeVar { inh: false, ..table.clone() }))],
+            )
         }
     };
     Ok(Statement::Copy { query, format: CopyFormat::new(&options(&copy.options)?)? })
@@ -173,7 +233,11 @@ fn set_statement(set: &pb::VariableSetStmt) -> Result<Statement> {
         VarSetValue => Some(set.args.iter().map(text_of).collect::<Result<Vec<_>>>()?.join(", ")),
         // A transaction here is always read-only, at one position, whatever mode is asked for.
         VarSetMulti if set.name != "TRANSACTION SNAPSHOT" => {
-            return Ok(Statement::Set { name: "transaction_read_only".to_owned(), value: Some("on".to_owned()), local: true });
+            return Ok(Statement::Set {
+                name: "transaction_read_only".to_owned(),
+                value: Some("on".to_owned()),
+                local: true,
+            });
         }
         _ => return Err(Error::unsupported(format!("this form of SET {}", set.name))),
     };
@@ -204,9 +268,15 @@ fn transaction_statement(transaction: &pb::TransactionStmt) -> Result<Statement>
 fn text_of(node: &AstNode) -> Result<String> {
     use pb::a_const::Val;
     Ok(match ast(node)? {
-        Ast::String(text) | Ast::AConst(pb::AConst { val: Some(Val::Sval(text)), .. }) => text.sval.clone(),
-        Ast::Integer(number) | Ast::AConst(pb::AConst { val: Some(Val::Ival(number)), .. }) => number.ival.to_string(),
-        Ast::Float(number) | Ast::AConst(pb::AConst { val: Some(Val::Fval(number)), .. }) => number.fval.clone(),
+        Ast::String(text) | Ast::AConst(pb::AConst { val: Some(Val::Sval(text)), .. }) => {
+            text.sval.clone()
+        }
+        Ast::Integer(number) | Ast::AConst(pb::AConst { val: Some(Val::Ival(number)), .. }) => {
+            number.ival.to_string()
+        }
+        Ast::Float(number) | Ast::AConst(pb::AConst { val: Some(Val::Fval(number)), .. }) => {
+            number.fval.clone()
+        }
         Ast::Boolean(truth) => truth.boolval.to_string(),
         Ast::AStar(_) => "*".to_owned(),
         other => return Err(Error::unsupported(format!("{} as a setting", node_name(other)))),
@@ -215,7 +285,10 @@ fn text_of(node: &AstNode) -> Result<String> {
 
 fn options(nodes: &[AstNode]) -> Result<Vec<(&str, String)>> {
     let option = |node| match ast(node)? {
-        Ast::DefElem(option) => Ok((option.defname.as_str(), option.arg.as_deref().map_or(Ok("true".to_owned()), text_of)?)),
+        Ast::DefElem(option) => Ok((
+            option.defname.as_str(),
+            option.arg.as_deref().map_or(Ok("true".to_owned()), text_of)?,
+        )),
         _ => Err(incomplete()),
     };
     nodes.iter().map(option).collect()

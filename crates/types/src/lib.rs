@@ -3,7 +3,9 @@
 //! Every value that PostgreSQL can store has an exact form here, and the common types have one
 //! that Arrow's own kernels compare in PostgreSQL's order. [`PgType`] lists the forms.
 
+pub mod binary;
 mod column;
+pub mod disk;
 mod error;
 mod numeric;
 mod pg_type;

@@ -23,7 +23,9 @@ impl Binder<'_> {
         if call.agg_within_group != statistics::ORDERED_SET.contains(&name) {
             return Err(Error::unsupported(format!("{name} with or without WITHIN GROUP as here")));
         }
-        if let (None, Some(ty), [_]) = (TABLE.named(name), PgType::builtin_named(name), &arguments[..]) {
+        if let (None, Some(ty), [_]) =
+            (TABLE.named(name), PgType::builtin_named(name), &arguments[..])
+        {
             return self.cast(arguments.remove(0), &ty);
         }
         let mut order = vec![];
@@ -39,8 +41,14 @@ impl Binder<'_> {
         if let Body::Aggregate(definition) = resolved.function.body {
             return self.aggregate(call, resolved, definition, order);
         }
-        if call.agg_star || call.agg_distinct || call.agg_filter.is_some() || call.over.is_some() || !order.is_empty() {
-            return Err(SqlState::WRONG_OBJECT_TYPE.error(format!("{name} is not an aggregate or window function")));
+        if call.agg_star
+            || call.agg_distinct
+            || call.agg_filter.is_some()
+            || call.over.is_some()
+            || !order.is_empty()
+        {
+            return Err(SqlState::WRONG_OBJECT_TYPE
+                .error(format!("{name} is not an aggregate or window function")));
         }
         returning_set(resolved)
     }
@@ -49,29 +57,48 @@ impl Binder<'_> {
         let Some((_, known)) = PARAMETER_NAMES.iter().find(|(name, _)| *name == function) else {
             return self.exprs(nodes);
         };
-        let mut arguments = vec![Scalar::constant(Value::Int4(0), PgType::Int4); known.len().max(nodes.len())];
+        let mut arguments =
+            vec![Scalar::constant(Value::Int4(0), PgType::Int4); known.len().max(nodes.len())];
         for (place, node) in nodes.iter().enumerate() {
             let (place, node) = match ast(node)? {
-                Ast::NamedArgExpr(named) => (known.iter().position(|name| *name == named.name), child(&named.arg)?),
+                Ast::NamedArgExpr(named) => {
+                    (known.iter().position(|name| *name == named.name), child(&named.arg)?)
+                }
                 _ => (Some(place), node),
             };
-            let place = place.ok_or_else(|| SqlState::UNDEFINED_FUNCTION.error(format!("{function} has no such parameter")))?;
+            let place = place.ok_or_else(|| {
+                SqlState::UNDEFINED_FUNCTION.error(format!("{function} has no such parameter"))
+            })?;
             arguments[place] = self.expr(node)?;
         }
         Ok(arguments)
     }
 
-    fn aggregate(&mut self, call: &pb::FuncCall, resolved: Resolved, definition: Definition, mut order: Vec<(Scalar, Direction)>) -> Result<Scalar> {
+    fn aggregate(
+        &mut self,
+        call: &pb::FuncCall,
+        resolved: Resolved,
+        definition: Definition,
+        mut order: Vec<(Scalar, Direction)>,
+    ) -> Result<Scalar> {
         let Resolved { name, arguments, result, .. } = resolved;
         if arguments.is_empty() && !call.agg_star {
-            return Err(SqlState::WRONG_OBJECT_TYPE.error("count(*) must be used to call a parameterless aggregate function"));
+            return Err(SqlState::WRONG_OBJECT_TYPE
+                .error("count(*) must be used to call a parameterless aggregate function"));
         }
-        let filter = call.agg_filter.as_deref().map(|filter| repeatable(self.condition(filter, "FILTER")?, "FILTER")).transpose()?;
+        let filter = call
+            .agg_filter
+            .as_deref()
+            .map(|filter| repeatable(self.condition(filter, "FILTER")?, "FILTER"))
+            .transpose()?;
         for part in arguments.iter().chain(&filter).chain(order.iter().map(|(key, _)| key)) {
             let check = if call.over.is_some() { without_windows } else { only_plain };
             check(part.clone(), "the arguments of an aggregate")?;
         }
-        if !order.is_empty() && !call.agg_within_group && matches!(result, PgType::Float4 | PgType::Float8) {
+        if !order.is_empty()
+            && !call.agg_within_group
+            && matches!(result, PgType::Float4 | PgType::Float8)
+        {
             return Err(Error::unsupported(format!("ORDER BY in {name} of floats")));
         }
         let mut input = Input { arguments, filter, order: vec![] };
@@ -109,7 +136,8 @@ impl Binder<'_> {
 /// A call, which for a set-returning function is an `Unnest` of its array.
 fn returning_set(mut resolved: Resolved) -> Result<Scalar> {
     let Some(columns) = resolved.function.set_columns else { return resolved.call() };
-    let fields = columns.iter().map(|(name, ty)| Ok(((*name).to_owned(), concrete(ty, &resolved.element)?)));
+    let fields =
+        columns.iter().map(|(name, ty)| Ok(((*name).to_owned(), concrete(ty, &resolved.element)?)));
     let ty = match &fields.collect::<Result<Vec<_>>>()?[..] {
         [] => resolved.result.clone(),
         [(_, only)] => only.clone(),

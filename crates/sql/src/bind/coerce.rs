@@ -38,19 +38,25 @@ pub fn is_preferred(ty: &PgType) -> bool {
 }
 
 /// The type that `CASE`, `UNION` and their like give these types, without a modifier.
-pub fn common_type<'a>(types: impl IntoIterator<Item = &'a PgType>, construct: &str) -> Result<PgType> {
+pub fn common_type<'a>(
+    types: impl IntoIterator<Item = &'a PgType>,
+    construct: &str,
+) -> Result<PgType> {
     let known: Vec<&PgType> = types.into_iter().filter(|ty| **ty != PgType::Unknown).collect();
     let Some(mut common) = known.first().copied() else { return Ok(PgType::Text) };
     for ty in &known {
         if category(ty) != category(common) {
-            return Err(SqlState::DATATYPE_MISMATCH.error(format!("{construct} types {common} and {ty} cannot be matched")));
+            return Err(SqlState::DATATYPE_MISMATCH
+                .error(format!("{construct} types {common} and {ty} cannot be matched")));
         }
-        if !is_preferred(common) && cast::is_implicit(common, ty) && !cast::is_implicit(ty, common) {
+        if !is_preferred(common) && cast::is_implicit(common, ty) && !cast::is_implicit(ty, common)
+        {
             common = ty;
         }
     }
     match known.iter().find(|ty| !cast::is_implicit(ty, common)) {
-        Some(ty) => Err(SqlState::CANNOT_COERCE.error(format!("{construct} could not convert type {ty} to {common}"))),
+        Some(ty) => Err(SqlState::CANNOT_COERCE
+            .error(format!("{construct} could not convert type {ty} to {common}"))),
         None => Ok(common.plain()),
     }
 }
@@ -93,7 +99,8 @@ impl Binder<'_> {
     /// An implicit cast.
     pub(super) fn coerce(&mut self, value: Scalar, to: &PgType, construct: &str) -> Result<Scalar> {
         if !cast::is_implicit(&value.ty, to) {
-            let message = format!("argument of {construct} must be type {to}, not type {}", value.ty);
+            let message =
+                format!("argument of {construct} must be type {to}, not type {}", value.ty);
             return Err(SqlState::DATATYPE_MISMATCH.error(message));
         }
         self.cast(value, to)
@@ -110,8 +117,11 @@ impl Binder<'_> {
             return Ok(values);
         }
         let mut ty = common_type(values.iter().map(|value| &value.ty), construct)?;
-        let values = values.into_iter().map(|value| self.cast(value, &ty)).collect::<Result<Vec<_>>>()?;
-        if matches!(ty.element().unwrap_or(&ty), PgType::Record(_)) && values.iter().any(|v| v.ty != ty) {
+        let values =
+            values.into_iter().map(|value| self.cast(value, &ty)).collect::<Result<Vec<_>>>()?;
+        if matches!(ty.element().unwrap_or(&ty), PgType::Record(_))
+            && values.iter().any(|v| v.ty != ty)
+        {
             return Err(Error::unsupported(format!("{construct} of different row types")));
         }
         let is_null = |value: &Scalar| value.value() == Some(&Value::Null);
@@ -120,9 +130,24 @@ impl Binder<'_> {
             let scale = |ty: &PgType| ty.decimal().map(|(_, scale)| scale);
             // In `Decimal128` they would all print with one scale.
             ty = shapes.fold(decimal::covering(first, first, 0), |all, next| {
-                if scale(&all) == scale(next) { decimal::covering(&all, next, 0) } else { PgType::NUMERIC }
+                if scale(&all) == scale(next) {
+                    decimal::covering(&all, next, 0)
+                } else {
+                    PgType::NUMERIC
+                }
             });
         }
-        Ok(values.into_iter().map(|value| if is_null(&value) { Scalar::null(ty.clone()) } else { cast::reform(value, &ty) }).collect())
+        Ok(values
+            .into_iter()
+            .map(
+                |value| {
+                    if is_null(&value) {
+                        Scalar::null(ty.clone())
+                    } else {
+                        cast::reform(value, &ty)
+                    }
+                },
+            )
+            .collect())
     }
 }

@@ -69,7 +69,9 @@ impl Binder<'_> {
             }
             Ast::AIndirection(access) => self.indirection(access),
             Ast::CollateClause(collate) => self.collate(collate),
-            Ast::GroupingFunc(grouping) => Ok(Scalar::new(Op::Grouping, self.exprs(&grouping.args)?, PgType::Int4)),
+            Ast::GroupingFunc(grouping) => {
+                Ok(Scalar::new(Op::Grouping, self.exprs(&grouping.args)?, PgType::Int4))
+            }
             other => Err(Error::unsupported(node_name(other))),
         }
     }
@@ -88,7 +90,9 @@ impl Binder<'_> {
     fn parameter(&mut self, number: i32) -> Result<Scalar> {
         let count = self.parameter_values.map_or(PARAMETERS_MAX, <[Value]>::len);
         let index = usize::try_from(number - 1).ok().filter(|index| *index < count);
-        let index = index.ok_or_else(|| SqlState::UNDEFINED_PARAMETER.error(format!("there is no parameter ${number}")))?;
+        let index = index.ok_or_else(|| {
+            SqlState::UNDEFINED_PARAMETER.error(format!("there is no parameter ${number}"))
+        })?;
         if index >= self.parameter_types.len() {
             self.parameter_types.resize(index + 1, PgType::Unknown);
         }
@@ -102,7 +106,9 @@ impl Binder<'_> {
     fn type_cast(&mut self, cast: &pb::TypeCast) -> Result<Scalar> {
         let ty = self.named_type(cast.type_name.as_ref().ok_or_else(incomplete)?)?;
         let value = match (ast(child(&cast.arg)?)?, ty.element()) {
-            (Ast::AArrayExpr(array), Some(element)) => self.array(&array.elements, Some(element))?,
+            (Ast::AArrayExpr(array), Some(element)) => {
+                self.array(&array.elements, Some(element))?
+            }
             _ => self.expr(child(&cast.arg)?)?,
         };
         self.cast(value, &ty)
@@ -136,11 +142,13 @@ impl Binder<'_> {
     }
 
     fn case(&mut self, case: &pb::CaseExpr) -> Result<Scalar> {
-        let subject = case.arg.as_deref().map(|arg| self.expr(arg).and_then(|value| self.settle(value)));
+        let subject =
+            case.arg.as_deref().map(|arg| self.expr(arg).and_then(|value| self.settle(value)));
         let subject = subject.map(|subject| repeatable(subject?, "CASE")).transpose()?;
         let default = case.defresult.as_deref().map(|default| self.expr(default)).transpose()?;
         // The default comes first when the type is chosen.
-        let (mut conditions, mut results) = (vec![], vec![default.unwrap_or(Scalar::null(PgType::Unknown))]);
+        let (mut conditions, mut results) =
+            (vec![], vec![default.unwrap_or(Scalar::null(PgType::Unknown))]);
         for branch in &case.args {
             let Ast::CaseWhen(branch) = ast(branch)? else { return Err(incomplete()) };
             let test = self.expr(child(&branch.expr)?)?;
@@ -158,7 +166,10 @@ impl Binder<'_> {
     pub(super) fn coalesce(&mut self, values: Vec<Scalar>, construct: &str) -> Result<Scalar> {
         let mut values = self.unify(values, construct)?;
         let last = values.pop().ok_or_else(incomplete)?;
-        let values = values.into_iter().map(|value| repeatable(value, construct)).collect::<Result<Vec<_>>>()?;
+        let values = values
+            .into_iter()
+            .map(|value| repeatable(value, construct))
+            .collect::<Result<Vec<_>>>()?;
         let tested = values.into_iter().map(|value| (value.clone().null_test().negated(), value));
         without_sets(branches(tested, last), construct)
     }
@@ -169,7 +180,9 @@ impl Binder<'_> {
         compare::compare(Comparison::Less, vec![values[0].clone().collated_as(&values); 2])?;
         let ty = values[0].ty.clone();
         Ok(match pick.op() {
-            pb::MinMaxOp::IsGreatest => Scalar::total("greatest", |call| extreme(call, true), values, ty),
+            pb::MinMaxOp::IsGreatest => {
+                Scalar::total("greatest", |call| extreme(call, true), values, ty)
+            }
             _ => Scalar::total("least", |call| extreme(call, false), values, ty),
         })
     }
@@ -178,7 +191,9 @@ impl Binder<'_> {
         let mut values = vec![];
         for node in nodes {
             values.push(match ast(node)? {
-                Ast::AArrayExpr(inner) => self.deeper(|binder| binder.array(&inner.elements, element))?,
+                Ast::AArrayExpr(inner) => {
+                    self.deeper(|binder| binder.array(&inner.elements, element))?
+                }
                 _ => self.expr(node)?,
             });
         }
@@ -187,15 +202,28 @@ impl Binder<'_> {
             Some(element) if nested => cast::array_of(element)?,
             Some(element) => element.clone(),
             None if values.is_empty() => {
-                return Err(SqlState::INDETERMINATE_DATATYPE.error("cannot determine type of empty array"));
+                return Err(
+                    SqlState::INDETERMINATE_DATATYPE.error("cannot determine type of empty array")
+                );
             }
             None => coerce::common_type(values.iter().map(|value| &value.ty), "ARRAY")?,
         };
-        let values = values.into_iter().map(|value| self.cast(value, &ty)).collect::<Result<_>>()?;
+        let values =
+            values.into_iter().map(|value| self.cast(value, &ty)).collect::<Result<_>>()?;
         Ok(if nested {
-            Scalar::call("array", |call| call.each_row(|rows| array::stack(rows).map(Value::Array)), values, ty)
+            Scalar::call(
+                "array",
+                |call| call.each_row(|rows| array::stack(rows).map(Value::Array)),
+                values,
+                ty,
+            )
         } else {
-            Scalar::total("array", |call| call.each_row(|all| Ok(Value::Array(Array::list(all)))), values, cast::array_of(&ty)?)
+            Scalar::total(
+                "array",
+                |call| call.each_row(|all| Ok(Value::Array(Array::list(all)))),
+                values,
+                cast::array_of(&ty)?,
+            )
         })
     }
 
@@ -206,12 +234,22 @@ impl Binder<'_> {
             value = match (names(steps).pop(), &value.ty) {
                 (Some(name), PgType::Record(fields)) => {
                     let place = fields.iter().position(|(own, _)| own == name);
-                    let place = place.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("could not identify column \"{name}\" in record data type")))?;
+                    let place = place.ok_or_else(|| {
+                        SqlState::UNDEFINED_COLUMN.error(format!(
+                            "could not identify column \"{name}\" in record data type"
+                        ))
+                    })?;
                     field_of(value, place)
                 }
-                (None, PgType::Array(_)) if is_subscript(&steps[0]) => self.subscript(value, steps)?,
-                (None, PgType::Jsonb) if is_subscript(&steps[0]) => self.json_subscript(value, steps)?,
-                (_, ty) => return Err(Error::unsupported(format!("taking apart a value of type {ty}"))),
+                (None, PgType::Array(_)) if is_subscript(&steps[0]) => {
+                    self.subscript(value, steps)?
+                }
+                (None, PgType::Jsonb) if is_subscript(&steps[0]) => {
+                    self.json_subscript(value, steps)?
+                }
+                (_, ty) => {
+                    return Err(Error::unsupported(format!("taking apart a value of type {ty}")));
+                }
             };
         }
         Ok(value)
@@ -223,28 +261,49 @@ impl Binder<'_> {
                 let key = self.expr(child(&index.uidx)?)?;
                 let key = self.cast(key, &PgType::Text)?;
                 let path = |call: &Call| call.each_row(|keys| Ok(Value::Array(Array::list(keys))));
-                self.operator("#>", vec![json, Scalar::total("array", path, vec![key], cast::array_of(&PgType::Text)?)])
+                self.operator(
+                    "#>",
+                    vec![
+                        json,
+                        Scalar::total("array", path, vec![key], cast::array_of(&PgType::Text)?),
+                    ],
+                )
             }
             _ => Err(SqlState::DATATYPE_MISMATCH.error("jsonb subscript does not support slices")),
         })
     }
 
     fn subscript(&mut self, array: Scalar, steps: &[AstNode]) -> Result<Scalar> {
-        let indices = steps.iter().filter_map(|step| if let Some(Ast::AIndices(index)) = &step.node { Some(index) } else { None });
+        let indices = steps.iter().filter_map(|step| {
+            if let Some(Ast::AIndices(index)) = &step.node { Some(index) } else { None }
+        });
         let is_slice = indices.clone().any(|index| index.is_slice);
         let ty = array.ty.element().filter(|_| !is_slice).unwrap_or(&array.ty).clone();
         let mut arguments = vec![array];
         for index in indices {
             let lowest = if index.is_slice { i32::MIN } else { 1 };
-            for (bound, default) in [(&index.lidx, lowest), (&index.uidx, i32::MAX)].into_iter().skip((!is_slice).into()) {
+            for (bound, default) in [(&index.lidx, lowest), (&index.uidx, i32::MAX)]
+                .into_iter()
+                .skip((!is_slice).into())
+            {
                 let bound = bound.as_deref().map(|bound| self.expr(bound)).transpose()?;
                 let bound = bound.unwrap_or(Scalar::constant(Value::Int4(default), PgType::Int4));
                 arguments.push(self.assign(bound, &PgType::Int4, "a subscript")?);
             }
         }
         Ok(match is_slice {
-            true => Scalar::total("slice", |call| call.each_row(|all| Ok(array::slice(all))), arguments, ty),
-            false => Scalar::total("element", |call| call.each_row(|all| Ok(array::element(all))), arguments, ty),
+            true => Scalar::total(
+                "slice",
+                |call| call.each_row(|all| Ok(array::slice(all))),
+                arguments,
+                ty,
+            ),
+            false => Scalar::total(
+                "element",
+                |call| call.each_row(|all| Ok(array::element(all))),
+                arguments,
+                ty,
+            ),
         })
     }
 
@@ -260,7 +319,8 @@ impl Binder<'_> {
         let value = self.expr(child(&collate.arg)?)?;
         let value = self.settle(value)?;
         match names(&collate.collname).pop().unwrap_or_default() {
-            _ if !value.is_collatable() => Err(SqlState::DATATYPE_MISMATCH.error(format!("collations are not supported by type {}", value.ty))),
+            _ if !value.is_collatable() => Err(SqlState::DATATYPE_MISMATCH
+                .error(format!("collations are not supported by type {}", value.ty))),
             // The database's default need not be one that we have.
             "default" => Ok(value),
             name if crate::plan::sorts_by_bytes(name) => Ok(value.collate(name, true)),
@@ -275,7 +335,12 @@ pub(super) fn field_of(record: Scalar, place: usize) -> Scalar {
         Value::Record(fields) => fields.into_iter().nth(place as usize),
         _ => None,
     });
-    Scalar::total("field", kernel, vec![record, Scalar::int8(place as i64)], fields[place].1.clone())
+    Scalar::total(
+        "field",
+        kernel,
+        vec![record, Scalar::int8(place as i64)],
+        fields[place].1.clone(),
+    )
 }
 
 fn branches(pairs: impl Iterator<Item = (Scalar, Scalar)>, default: Scalar) -> Scalar {
@@ -295,7 +360,10 @@ fn extreme(call: &Call, greatest: bool) -> Result<datafusion::arrow::array::Arra
         let mut best: Option<(Vec<u8>, Value)> = None;
         for value in values.into_iter().filter(|value| !value.is_null()) {
             let key = compare::sortable(&value, call.result)?;
-            if best.as_ref().is_none_or(|(best, _)| if greatest { key > *best } else { key < *best }) {
+            if best
+                .as_ref()
+                .is_none_or(|(best, _)| if greatest { key > *best } else { key < *best })
+            {
                 best = Some((key, value));
             }
         }

@@ -46,9 +46,22 @@ pub struct Binder<'a> {
 }
 
 impl<'a> Binder<'a> {
-    pub fn new(catalog: &'a dyn Catalog, session: &'a Session, parameter_types: Vec<PgType>, parameter_values: Option<&'a [Value]>) -> Binder<'a> {
+    pub fn new(
+        catalog: &'a dyn Catalog,
+        session: &'a Session,
+        parameter_types: Vec<PgType>,
+        parameter_values: Option<&'a [Value]>,
+    ) -> Binder<'a> {
         let (scopes, common_tables) = (vec![], vec![]);
-        Binder { catalog, session, parameter_types, parameter_values, scopes, common_tables, depth: 0 }
+        Binder {
+            catalog,
+            session,
+            parameter_types,
+            parameter_values,
+            scopes,
+            common_tables,
+            depth: 0,
+        }
     }
 
     fn deeper<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -96,7 +109,12 @@ pub fn incomplete() -> Error {
 
 /// The parts of a dotted name, without a final `*`.
 pub fn names(nodes: &[AstNode]) -> Vec<&str> {
-    nodes.iter().filter_map(|node| if let Some(Ast::String(name)) = &node.node { Some(name.sval.as_str()) } else { None }).collect()
+    nodes
+        .iter()
+        .filter_map(|node| {
+            if let Some(Ast::String(name)) = &node.node { Some(name.sval.as_str()) } else { None }
+        })
+        .collect()
 }
 
 /// The name of a function or operator, which must be a built-in one.
@@ -123,7 +141,8 @@ pub fn select_statement(node: &AstNode) -> Result<&pb::SelectStmt> {
 
 pub fn read_only(statement: &str) -> Error {
     let statement = statement.trim_end_matches(" STMT");
-    SqlState::READ_ONLY.error(format!("cannot execute {statement} on the analytic endpoint, which is read-only"))
+    SqlState::READ_ONLY
+        .error(format!("cannot execute {statement} on the analytic endpoint, which is read-only"))
 }
 
 /// A node's kind in words, such as `XML EXPR`.
@@ -139,14 +158,17 @@ pub fn node_name(node: &Ast) -> String {
 /// Refuses aggregates, windows and sets where they cannot be computed.
 fn only_plain(scalar: Scalar, place: &str) -> Result<Scalar> {
     if scalar.has(|op| matches!(op, Op::Aggregate(_) | Op::Grouping)) {
-        return Err(SqlState::GROUPING_ERROR.error(format!("aggregate functions are not allowed in {place}")));
+        return Err(SqlState::GROUPING_ERROR
+            .error(format!("aggregate functions are not allowed in {place}")));
     }
     without_windows(scalar, place)
 }
 
 fn without_windows(scalar: Scalar, place: &str) -> Result<Scalar> {
     if scalar.has(|op| matches!(op, Op::Window(_))) {
-        return Err(SqlState::WINDOWING_ERROR.error(format!("window functions are not allowed in {place}")));
+        return Err(
+            SqlState::WINDOWING_ERROR.error(format!("window functions are not allowed in {place}"))
+        );
     }
     if scalar.has(|op| matches!(op, Op::Unnest)) {
         return Err(Error::unsupported(format!("a set-returning function in {place}")));
@@ -166,7 +188,9 @@ fn repeatable(scalar: Scalar, place: &str) -> Result<Scalar> {
         parts += 1;
         parts > PARTS_MAX
     }) {
-        return Err(SqlState::STATEMENT_TOO_COMPLEX.error(format!("an argument of {place} is too large")));
+        return Err(
+            SqlState::STATEMENT_TOO_COMPLEX.error(format!("an argument of {place} is too large"))
+        );
     }
     Ok(scalar)
 }

@@ -49,7 +49,10 @@ impl Binder<'_> {
         }
         match name {
             "=" | "<>" => {
-                let tests = pairs.into_iter().map(|pair| self.operator(name, pair)).collect::<Result<_>>()?;
+                let tests = pairs
+                    .into_iter()
+                    .map(|pair| self.operator(name, pair))
+                    .collect::<Result<_>>()?;
                 Ok(if name == "=" { Scalar::and(tests) } else { Scalar::or(tests) })
             }
             "<" | "<=" | ">" | ">=" => {
@@ -66,10 +69,14 @@ impl Binder<'_> {
     fn not_distinct(&mut self, left: &AstNode, right: &AstNode) -> Result<Scalar> {
         let mut tests = vec![];
         for mut pair in paired(self.operand(left)?, self.operand(right)?)? {
-            if let Some(null) = pair.iter().position(|side| *side == Scalar::null(PgType::Unknown)) {
+            if let Some(null) = pair.iter().position(|side| *side == Scalar::null(PgType::Unknown))
+            {
                 tests.push(pair.remove(1 - null).null_test());
             } else {
-                tests.push(Scalar { op: Op::Compare(Comparison::NotDistinct), ..self.operator("=", pair)? });
+                tests.push(Scalar {
+                    op: Op::Compare(Comparison::NotDistinct),
+                    ..self.operator("=", pair)?
+                });
             }
         }
         Ok(Scalar::and(tests))
@@ -86,7 +93,8 @@ impl Binder<'_> {
 
     fn between(&mut self, kind: Kind, subject: &AstNode, bounds: &[AstNode]) -> Result<Scalar> {
         let [low, high] = bounds else { return Err(incomplete()) };
-        let (subject, low, high) = (self.operand(subject)?, self.operand(low)?, self.operand(high)?);
+        let (subject, low, high) =
+            (self.operand(subject)?, self.operand(low)?, self.operand(high)?);
         let mut within = |low: &Operand, high: &Operand| -> Result<Scalar> {
             let above = self.apply(">=", subject.clone(), low.clone())?;
             Ok(Scalar::and(vec![above, self.apply("<=", subject.clone(), high.clone())?]))
@@ -95,7 +103,11 @@ impl Binder<'_> {
             Kind::AexprBetween | Kind::AexprNotBetween => within(&low, &high)?,
             _ => Scalar::or(vec![within(&low, &high)?, within(&high, &low)?]),
         };
-        Ok(if matches!(kind, Kind::AexprBetween | Kind::AexprBetweenSym) { test } else { test.negated() })
+        Ok(if matches!(kind, Kind::AexprBetween | Kind::AexprBetweenSym) {
+            test
+        } else {
+            test.negated()
+        })
     }
 
     fn in_list(&mut self, name: &str, subject: &AstNode, items: &[AstNode]) -> Result<Scalar> {
@@ -103,9 +115,13 @@ impl Binder<'_> {
         let subject = subject.collect::<Result<Operand>>()?;
         let mut items = items.iter().map(|item| self.operand(item)).collect::<Result<Vec<_>>>()?;
         // Two or more items that read no column are first given one type, if they have one.
-        let constants: Vec<&mut Scalar> = items.iter_mut().flatten().filter(|item| item.columns().is_empty()).collect();
-        let types = subject.iter().map(|value| &value.ty).chain(constants.iter().map(|item| &item.ty));
-        if let (Ok(common), 1, 2..) = (coerce::common_type(types, "IN"), subject.len(), constants.len()) {
+        let constants: Vec<&mut Scalar> =
+            items.iter_mut().flatten().filter(|item| item.columns().is_empty()).collect();
+        let types =
+            subject.iter().map(|value| &value.ty).chain(constants.iter().map(|item| &item.ty));
+        if let (Ok(common), 1, 2..) =
+            (coerce::common_type(types, "IN"), subject.len(), constants.len())
+        {
             for item in constants {
                 *item = self.cast(item.clone(), &common)?;
             }
@@ -116,26 +132,43 @@ impl Binder<'_> {
     }
 
     /// `subject op ANY (array)`, or `ALL`.
-    fn quantified(&mut self, name: &str, subject: Scalar, array: Scalar, any: bool) -> Result<Scalar> {
+    fn quantified(
+        &mut self,
+        name: &str,
+        subject: Scalar,
+        array: Scalar,
+        any: bool,
+    ) -> Result<Scalar> {
         let element = match (array.ty.element(), &array.ty) {
             (Some(element), _) | (_, element @ PgType::Unknown) => element.clone(),
-            _ => return Err(SqlState::WRONG_OBJECT_TYPE.error("op ANY/ALL (array) requires array on right side")),
+            _ => {
+                return Err(SqlState::WRONG_OBJECT_TYPE
+                    .error("op ANY/ALL (array) requires array on right side"));
+            }
         };
-        let mut resolved = self.resolve(name, vec![subject, Scalar::null(element)], resolve::Syntax::Operator)?;
+        let mut resolved =
+            self.resolve(name, vec![subject, Scalar::null(element)], resolve::Syntax::Operator)?;
         let element = resolved.arguments[1].ty.plain();
         let subject = repeatable(resolved.arguments.remove(0), "ANY or ALL")?;
         let mut array = self.cast(array, &cast::array_of(&element)?)?;
         fold(&mut array, self.session)?;
 
         if let Some(Value::Array(Array { elements, .. })) = array.value() {
-            let test = |value: &Value| self.operator(name, vec![subject.clone(), coerce::literal(value.clone(), &element)]);
+            let test = |value: &Value| {
+                self.operator(name, vec![subject.clone(), coerce::literal(value.clone(), &element)])
+            };
             let tests = elements.iter().map(test).collect::<Result<_>>()?;
             return Ok(if any { Scalar::or(tests) } else { Scalar::and(tests) });
         }
         // The kernel resolves the operator again, so see now that it can.
         self.operator(name, vec![subject.clone(), Scalar::null(element)])?;
         let name = Scalar::constant(Value::Text(name.to_owned()), PgType::Text);
-        Ok(Scalar::call("quantified", quantify, vec![subject, array, name, Scalar::bool(any)], PgType::Bool))
+        Ok(Scalar::call(
+            "quantified",
+            quantify,
+            vec![subject, array, name, Scalar::bool(any)],
+            PgType::Bool,
+        ))
     }
 }
 
@@ -149,7 +182,8 @@ fn paired(left: Operand, right: Operand) -> Result<Vec<Vec<Scalar>>> {
 
 /// `ANY` or `ALL` over an array that differs from row to row.
 fn quantify(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
-    let [subject, element] = [&call.types[0], call.types[1].element().ok_or_else(incomplete)?].map(|ty| Column::fresh(ty.clone()));
+    let [subject, element] = [&call.types[0], call.types[1].element().ok_or_else(incomplete)?]
+        .map(|ty| Column::fresh(ty.clone()));
     let mut test = None;
     call.each_row(|values| {
         let [value, Value::Array(array), Value::Text(name), Value::Bool(any)] = &values[..] else {
@@ -160,12 +194,15 @@ fn quantify(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
             test = Some(binder.operator(name, vec![subject.scalar(), element.scalar()])?);
         }
         let tests = array.elements.iter().zip(test.iter().cycle()).map(|(item, test)| {
-            let constant = |column: &Column, value: &Value| (column.id, Scalar::constant(value.clone(), column.ty.clone()));
+            let constant = |column: &Column, value: &Value| {
+                (column.id, Scalar::constant(value.clone(), column.ty.clone()))
+            };
             let mut test = test.clone();
             test.substitute(&[constant(&subject, value), constant(&element, item)].into());
             test
         });
-        let mut outcome = if *any { Scalar::or(tests.collect()) } else { Scalar::and(tests.collect()) };
+        let mut outcome =
+            if *any { Scalar::or(tests.collect()) } else { Scalar::and(tests.collect()) };
         fold(&mut outcome, call.session)?;
         Ok(outcome.value().cloned().unwrap_or(Value::Null))
     })

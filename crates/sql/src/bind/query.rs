@@ -101,7 +101,9 @@ impl Binder<'_> {
         let mut columns: Vec<Vec<Scalar>> = vec![vec![]; list(&lists[0])?.len()];
         for row in lists {
             if list(row)?.len() != columns.len() {
-                return Err(SqlState::SYNTAX_ERROR.error("VALUES lists must all be the same length"));
+                return Err(
+                    SqlState::SYNTAX_ERROR.error("VALUES lists must all be the same length")
+                );
             }
             for (column, value) in columns.iter_mut().zip(self.exprs(list(row)?)?) {
                 column.push(only_plain(value, "VALUES")?);
@@ -113,18 +115,26 @@ impl Binder<'_> {
         for column in columns {
             let column = self.unify(column, "VALUES")?;
             let output = crate::plan::Column::fresh(column[0].ty.clone());
-            fields.push(Field { name: format!("column{}", fields.len() + 1), value: output.scalar().collated_as(&column) });
+            fields.push(Field {
+                name: format!("column{}", fields.len() + 1),
+                value: output.scalar().collated_as(&column),
+            });
             outputs.push(output);
             for (row, mut value) in rows.iter_mut().zip(column) {
                 fold(&mut value, self.session)?;
                 row.push(Named::fresh(value));
             }
         }
-        let constants = rows.iter().map(|row| row.iter().map(|cell| cell.value.value().cloned()).collect());
+        let constants =
+            rows.iter().map(|row| row.iter().map(|cell| cell.value.value().cloned()).collect());
         let rel = match constants.collect() {
             Some(rows) => Node::Values { columns: outputs, rows }.over([]),
             None => {
-                let one = |mut row: Vec<Named>| Ok(Rel::unit().subqueries(row.iter_mut().map(|cell| &mut cell.value))?.project(row));
+                let one = |mut row: Vec<Named>| {
+                    Ok(Rel::unit()
+                        .subqueries(row.iter_mut().map(|cell| &mut cell.value))?
+                        .project(row))
+                };
                 Rel::union(outputs, rows.into_iter().map(one).collect::<Result<_>>()?)
             }
         };
@@ -132,12 +142,15 @@ impl Binder<'_> {
     }
 
     fn limit(&mut self, mut bound: Bound, select: &pb::SelectStmt) -> Result<Bound> {
-        let skip = self.row_count(&select.limit_offset, "OFFSET", SqlState::INVALID_OFFSET)?.unwrap_or(0);
+        let skip =
+            self.row_count(&select.limit_offset, "OFFSET", SqlState::INVALID_OFFSET)?.unwrap_or(0);
         let mut fetch = self.row_count(&select.limit_count, "LIMIT", SqlState::INVALID_LIMIT)?;
         if let (pb::LimitOption::WithTies, Some(rows @ 1..)) = (select.limit_option(), fetch) {
             let over = Over::whole(vec![], bound.order.clone());
             let rank = over.apply(WindowFunction::Rank, vec![], PgType::Int8);
-            bound.rel = bound.rel.qualify(rank.compare(Comparison::LessOrEqual, Scalar::int8((skip + rows) as i64)));
+            bound.rel = bound
+                .rel
+                .qualify(rank.compare(Comparison::LessOrEqual, Scalar::int8((skip + rows) as i64)));
             fetch = None;
         }
         if skip > 0 || fetch.is_some() {
@@ -146,7 +159,12 @@ impl Binder<'_> {
         Ok(bound)
     }
 
-    fn row_count(&mut self, node: &Option<Box<AstNode>>, clause: &str, code: SqlState) -> Result<Option<usize>> {
+    fn row_count(
+        &mut self,
+        node: &Option<Box<AstNode>>,
+        clause: &str,
+        code: SqlState,
+    ) -> Result<Option<usize>> {
         /// More than any result, and safe to add to.
         const ROWS_MAX: i64 = 1 << 48;
         let Some(node) = node else { return Ok(None) };

@@ -32,7 +32,12 @@ impl Binder<'_> {
         self.resolve(name, arguments, Syntax::Function)?.call()
     }
 
-    pub(super) fn resolve(&mut self, name: &str, given: Vec<Scalar>, syntax: Syntax) -> Result<Resolved> {
+    pub(super) fn resolve(
+        &mut self,
+        name: &str,
+        given: Vec<Scalar>,
+        syntax: Syntax,
+    ) -> Result<Resolved> {
         let types: Vec<&PgType> = given.iter().map(|argument| &argument.ty).collect();
         let describe = || {
             let types: Vec<String> = types.iter().map(ToString::to_string).collect();
@@ -46,10 +51,16 @@ impl Binder<'_> {
         let function = match choose(candidates, &types, syntax)[..] {
             [only] => only,
             [] if is_surely_undefined(name, &types) => {
-                return Err(SqlState::UNDEFINED_FUNCTION.error(format!("{} does not exist", describe())));
+                return Err(
+                    SqlState::UNDEFINED_FUNCTION.error(format!("{} does not exist", describe()))
+                );
             }
             [] => return Err(Error::unsupported(describe())),
-            _ => return Err(SqlState::AMBIGUOUS_FUNCTION.error(format!("{} is not unique", describe()))),
+            _ => {
+                return Err(
+                    SqlState::AMBIGUOUS_FUNCTION.error(format!("{} is not unique", describe()))
+                );
+            }
         };
         if let Some((collation, _)) = Scalar::collation(&given)
             && function.collated
@@ -58,7 +69,8 @@ impl Binder<'_> {
             return Err(Error::unsupported(format!("{name} with collation \"{collation}\"")));
         }
         let element = element_type(function, &types).unwrap_or(PgType::Text);
-        let array = types.iter().find(|ty| ty.element().is_some_and(|own| cast::same_type(own, &element)));
+        let array =
+            types.iter().find(|ty| ty.element().is_some_and(|own| cast::same_type(own, &element)));
         let array = array.map(|ty| ty.plain());
         let actual = |declared: &Declared| match (declared, &array) {
             (Declared::AnyArray, Some(array)) => Ok(array.clone()),
@@ -80,9 +92,11 @@ impl Resolved {
     pub fn call(self) -> Result<Scalar> {
         let Resolved { name, function, arguments, result, .. } = self;
         match function.body {
-            Body::Kernel(kernel) => {
-                Ok(Scalar::new(Op::Call(Callee { name, kernel, traits: function.traits }), arguments, result))
-            }
+            Body::Kernel(kernel) => Ok(Scalar::new(
+                Op::Call(Callee { name, kernel, traits: function.traits }),
+                arguments,
+                result,
+            )),
             Body::Expansion(expand) => expand(arguments, &result),
             Body::Aggregate(_) => Err(Error::internal(format!("{name} is an aggregate"))),
         }
@@ -100,8 +114,11 @@ pub fn concrete(declared: &Declared, element: &PgType) -> Result<PgType> {
 
 /// The table has all of these for the types that are computed on, so PostgreSQL has no more.
 fn is_surely_undefined(name: &str, types: &[&PgType]) -> bool {
-    let complete = ["=", "<>", "<", "<=", ">", ">=", "+", "*", "/", "%", "sum", "avg", "min", "max", "round"];
-    let is_foreign = |ty: &&PgType| matches!(ty, PgType::Printed(_) | PgType::Record(_) | PgType::TimeTz(_) | PgType::Unknown);
+    let complete =
+        ["=", "<>", "<", "<=", ">", ">=", "+", "*", "/", "%", "sum", "avg", "min", "max", "round"];
+    let is_foreign = |ty: &&PgType| {
+        matches!(ty, PgType::Printed(_) | PgType::Record(_) | PgType::TimeTz(_) | PgType::Unknown)
+    };
     complete.contains(&name) && !types.iter().any(is_foreign)
 }
 
@@ -111,7 +128,8 @@ fn parameters(function: &Function) -> impl Iterator<Item = &Declared> {
 }
 
 fn exact(declared: &Declared) -> Option<PgType> {
-    matches!(declared, Declared::Exact(_) | Declared::ArrayOf(_)).then(|| concrete(declared, &PgType::Text).ok())?
+    matches!(declared, Declared::Exact(_) | Declared::ArrayOf(_))
+        .then(|| concrete(declared, &PgType::Text).ok())?
 }
 
 fn element_type(function: &Function, types: &[&PgType]) -> Option<PgType> {
@@ -133,7 +151,9 @@ fn accepts(function: &Function, types: &[&PgType]) -> bool {
         _ if **ty == PgType::Unknown => true,
         Declared::AnyArray => ty.element().is_some(),
         Declared::NonArray => ty.element().is_none(),
-        Declared::Constructed => matches!(ty, PgType::Enum(_) | PgType::Array(_) | PgType::Record(_)),
+        Declared::Constructed => {
+            matches!(ty, PgType::Enum(_) | PgType::Array(_) | PgType::Record(_))
+        }
         Declared::Element | Declared::Any => true,
         Declared::Exact(wanted) => cast::is_implicit(ty, wanted),
         Declared::ArrayOf(wanted) => ty.element().is_some_and(|own| cast::is_implicit(own, wanted)),
@@ -150,16 +170,20 @@ fn keep_best(candidates: &mut Vec<&Function>, score: impl Fn(&Function) -> usize
 }
 
 fn choose<'a>(all: &'a [Function], types: &[&PgType], syntax: Syntax) -> Vec<&'a Function> {
-    let count = |function: &Function, types: &[&PgType], test: &dyn Fn(&PgType, &PgType) -> bool| {
-        let pairs = parameters(function).zip(types);
-        pairs.filter(|(declared, ty)| exact(declared).is_some_and(|wanted| test(ty, &wanted))).count()
-    };
+    let count =
+        |function: &Function, types: &[&PgType], test: &dyn Fn(&PgType, &PgType) -> bool| {
+            let pairs = parameters(function).zip(types);
+            pairs
+                .filter(|(declared, ty)| exact(declared).is_some_and(|wanted| test(ty, &wanted)))
+                .count()
+        };
     let mut candidates: Vec<&Function> = all.iter().filter(|f| accepts(f, types)).collect();
     let mut known = types.iter().filter(|ty| ***ty != PgType::Unknown);
     let sole_type = known.next().filter(|first| known.all(|ty| cast::same_type(ty, first)));
     let all_alike = sole_type.map(|ty| vec![*ty; types.len()]);
     if let (Syntax::Operator, Some(alike)) = (syntax, &all_alike)
-        && let Some(found) = candidates.iter().find(|f| count(f, alike, &cast::same_type) == types.len())
+        && let Some(found) =
+            candidates.iter().find(|f| count(f, alike, &cast::same_type) == types.len())
     {
         return vec![found];
     }
@@ -181,7 +205,10 @@ fn choose<'a>(all: &'a [Function], types: &[&PgType], syntax: Syntax) -> Vec<&'a
 }
 
 /// An untyped literal is a string if any candidate takes one, or else what they all agree on.
-fn by_category_of_unknowns<'a>(candidates: &[&'a Function], types: &[&PgType]) -> Option<Vec<&'a Function>> {
+fn by_category_of_unknowns<'a>(
+    candidates: &[&'a Function],
+    types: &[&PgType],
+) -> Option<Vec<&'a Function>> {
     let mut kept = candidates.to_vec();
     for place in (0..types.len()).filter(|place| *types[*place] == PgType::Unknown) {
         let kind = |function: &Function| {

@@ -35,10 +35,16 @@ pub struct Scope {
     pub order: Vec<SortKey>,
 }
 
-pub fn find<'a>(fields: impl IntoIterator<Item = &'a Field>, name: &str) -> Result<Option<&'a Field>> {
+pub fn find<'a>(
+    fields: impl IntoIterator<Item = &'a Field>,
+    name: &str,
+) -> Result<Option<&'a Field>> {
     let mut matching = fields.into_iter().filter(|field| field.name == name);
     match (matching.next(), matching.next()) {
-        (_, Some(_)) => Err(SqlState::AMBIGUOUS_COLUMN.error(format!("column reference \"{name}\" is ambiguous"))),
+        (_, Some(_)) => {
+            Err(SqlState::AMBIGUOUS_COLUMN
+                .error(format!("column reference \"{name}\" is ambiguous")))
+        }
         (found, None) => Ok(found),
     }
 }
@@ -51,7 +57,9 @@ impl Field {
     /// Its value, for a query that touches it.
     pub fn read(&self) -> Result<Scalar> {
         match &self.value.ty {
-            PgType::Opaque(ty) => Err(Error::unsupported(format!("column \"{}\" of type {}", self.name, ty.name))),
+            PgType::Opaque(ty) => {
+                Err(Error::unsupported(format!("column \"{}\" of type {}", self.name, ty.name)))
+            }
             _ => Ok(self.value.clone()),
         }
     }
@@ -67,10 +75,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn column(&self, path: &[&str]) -> Result<Scalar> {
-        let undefined = || SqlState::UNDEFINED_COLUMN.error(format!("column \"{}\" does not exist", path.join(".")));
+        let undefined = || {
+            SqlState::UNDEFINED_COLUMN
+                .error(format!("column \"{}\" does not exist", path.join(".")))
+        };
         let (name, table) = path.split_last().ok_or_else(undefined)?;
         let field = if table.is_empty() {
-            let mut each = self.scopes.iter().rev().map(|scope| find(visible_fields(&scope.sources), name));
+            let mut each =
+                self.scopes.iter().rev().map(|scope| find(visible_fields(&scope.sources), name));
             each.find_map(Result::transpose).transpose()?
         } else {
             find(&self.source(table)?.fields, name)?
@@ -98,7 +110,12 @@ impl Binder<'_> {
     pub(super) fn source(&self, path: &[&str]) -> Result<&Source> {
         let (name, schema) = (path.last().copied(), path.iter().rev().nth(1).copied());
         let mut sources = self.scopes.iter().rev().flat_map(|scope| &scope.sources);
-        let found = sources.find(|s| s.name.as_deref() == name && (schema.is_none() || s.schema.as_deref() == schema));
-        found.ok_or_else(|| SqlState::UNDEFINED_TABLE.error(format!("missing FROM-clause entry for table \"{}\"", path.join("."))))
+        let found = sources.find(|s| {
+            s.name.as_deref() == name && (schema.is_none() || s.schema.as_deref() == schema)
+        });
+        found.ok_or_else(|| {
+            SqlState::UNDEFINED_TABLE
+                .error(format!("missing FROM-clause entry for table \"{}\"", path.join(".")))
+        })
     }
 }

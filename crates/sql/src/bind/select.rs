@@ -19,7 +19,10 @@ impl Binder<'_> {
         if let Some(condition) = &select.where_clause {
             rel = rel.restrict(only_plain(self.condition(condition, "WHERE")?, "WHERE")?)?;
         }
-        let having = select.having_clause.as_deref().map(|having| without_windows(self.condition(having, "HAVING")?, "HAVING"));
+        let having = select
+            .having_clause
+            .as_deref()
+            .map(|having| without_windows(self.condition(having, "HAVING")?, "HAVING"));
         let mut having = having.transpose()?;
         let is_distinct = select.distinct_clause.first().is_some_and(|first| first.node.is_none());
         if is_distinct || is_grouped || !select.sort_clause.is_empty() {
@@ -27,15 +30,24 @@ impl Binder<'_> {
                 field.value = self.settle(field.value.clone())?;
             }
         }
-        let (mut sorted, directions): (Vec<_>, Vec<_>) = self.order_by(&select.sort_clause, &fields)?.into_iter().unzip();
+        let (mut sorted, directions): (Vec<_>, Vec<_>) =
+            self.order_by(&select.sort_clause, &fields)?.into_iter().unzip();
         let on = select.distinct_clause.iter().filter(|_| !is_distinct);
-        let mut distinct_on = on.map(|node| self.output_or_expr(node, &fields, "DISTINCT ON")).collect::<Result<Vec<_>>>()?;
+        let mut distinct_on = on
+            .map(|node| self.output_or_expr(node, &fields, "DISTINCT ON"))
+            .collect::<Result<Vec<_>>>()?;
         check_distinct(is_distinct, &distinct_on, &fields, &sorted)?;
-        let grouping = Grouping { sets: self.grouping_sets(select, &fields)?, sources: self.scope().sources.clone() };
+        let grouping = Grouping {
+            sets: self.grouping_sets(select, &fields)?,
+            sources: self.scope().sources.clone(),
+        };
 
         // Everything that is computed from here on, each expression once.
         let mut outputs: Vec<Named> = vec![];
-        let typed = fields.iter_mut().map(|field| &mut field.value).filter(|value| value.ty != PgType::Unknown);
+        let typed = fields
+            .iter_mut()
+            .map(|field| &mut field.value)
+            .filter(|value| value.ty != PgType::Unknown);
         for value in typed {
             outputs.push(Named::fresh(value.clone()));
             *value = outputs[outputs.len() - 1].reference();
@@ -45,7 +57,8 @@ impl Binder<'_> {
             *value = known.unwrap_or_else(|| Named::intern(&mut outputs, value));
         }
 
-        let aggregates = |value: &Scalar| value.has(|op| matches!(op, Op::Aggregate(_) | Op::Grouping));
+        let aggregates =
+            |value: &Scalar| value.has(|op| matches!(op, Op::Aggregate(_) | Op::Grouping));
         let is_grouped = is_grouped || outputs.iter().any(|output| aggregates(&output.value));
         let mut inherited = std::mem::take(&mut self.scope().order);
         if is_grouped {
@@ -63,14 +76,23 @@ impl Binder<'_> {
         rel = unnest(rel, &mut outputs).project(outputs);
 
         if is_distinct {
-            rel = distinct(rel, fields.iter_mut().map(|field| &mut field.value).chain(&mut sorted).collect())?;
+            rel = distinct(
+                rel,
+                fields.iter_mut().map(|field| &mut field.value).chain(&mut sorted).collect(),
+            )?;
         }
         let key = |(key, direction)| Ok(SortKey { key: compare::order_key(key)?, direction });
         let mut order = sorted.into_iter().zip(directions).map(key).collect::<Result<Vec<_>>>()?;
         if !distinct_on.is_empty() {
-            let keys = distinct_on.into_iter().map(compare::order_key).collect::<Result<Vec<_>>>()?;
-            rel = rel.qualify(Over::row_number(keys.clone(), order.clone()).compare(Comparison::Equal, Scalar::int8(1)));
-            order.extend(keys.into_iter().map(|key| SortKey { key, direction: Direction::default() }));
+            let keys =
+                distinct_on.into_iter().map(compare::order_key).collect::<Result<Vec<_>>>()?;
+            rel = rel.qualify(
+                Over::row_number(keys.clone(), order.clone())
+                    .compare(Comparison::Equal, Scalar::int8(1)),
+            );
+            order.extend(
+                keys.into_iter().map(|key| SortKey { key, direction: Direction::default() }),
+            );
         }
         order.extend(inherited);
         Ok(Bound { rel, fields, order }.projected())
@@ -85,7 +107,11 @@ impl Binder<'_> {
                 fields.extend(all);
                 continue;
             }
-            let name = if target.name.is_empty() { naming::column_name(node) } else { target.name.clone() };
+            let name = if target.name.is_empty() {
+                naming::column_name(node)
+            } else {
+                target.name.clone()
+            };
             fields.push(Field { name, value: self.expr(node)? });
         }
         Ok(fields)
@@ -98,7 +124,9 @@ impl Binder<'_> {
             path if path.len() == column.fields.len() => return Ok(None),
             path if !path.is_empty() => self.source(&path)?.fields.clone(),
             _ if self.scope().sources.is_empty() => {
-                return Err(SqlState::SYNTAX_ERROR.error("SELECT * with no tables specified is not valid"));
+                return Err(
+                    SqlState::SYNTAX_ERROR.error("SELECT * with no tables specified is not valid")
+                );
             }
             _ => scope::visible_fields(&self.scope().sources).cloned().collect(),
         };
@@ -106,7 +134,11 @@ impl Binder<'_> {
         Ok(Some(fields))
     }
 
-    pub(super) fn order_by(&mut self, nodes: &[AstNode], fields: &[Field]) -> Result<Vec<(Scalar, Direction)>> {
+    pub(super) fn order_by(
+        &mut self,
+        nodes: &[AstNode],
+        fields: &[Field],
+    ) -> Result<Vec<(Scalar, Direction)>> {
         let key = |node| {
             let (key, direction) = query::sort_by(node)?;
             Ok((self.output_or_expr(key, fields, "ORDER BY")?, direction))
@@ -115,22 +147,39 @@ impl Binder<'_> {
     }
 
     /// A result column by its number or its name, or else an expression.
-    pub(super) fn output_or_expr(&mut self, node: &AstNode, fields: &[Field], clause: &str) -> Result<Scalar> {
+    pub(super) fn output_or_expr(
+        &mut self,
+        node: &AstNode,
+        fields: &[Field],
+        clause: &str,
+    ) -> Result<Scalar> {
         match ast(node)? {
             Ast::AConst(pb::AConst { val: Some(pb::a_const::Val::Ival(place)), .. }) => {
-                let field = usize::try_from(i64::from(place.ival) - 1).ok().and_then(|index| fields.get(index));
-                let missing = || SqlState::INVALID_COLUMN_REFERENCE.error(format!("{clause} position {} is not in select list", place.ival));
+                let field = usize::try_from(i64::from(place.ival) - 1)
+                    .ok()
+                    .and_then(|index| fields.get(index));
+                let missing = || {
+                    SqlState::INVALID_COLUMN_REFERENCE
+                        .error(format!("{clause} position {} is not in select list", place.ival))
+                };
                 return Ok(field.ok_or_else(missing)?.value.clone());
             }
-            Ast::AConst(_) => return Err(SqlState::SYNTAX_ERROR.error(format!("non-integer constant in {clause}"))),
+            Ast::AConst(_) => {
+                return Err(
+                    SqlState::SYNTAX_ERROR.error(format!("non-integer constant in {clause}"))
+                );
+            }
             Ast::ColumnRef(column) if column.fields.len() == 1 => {
                 let name = names(&column.fields).pop().unwrap_or_default();
-                let is_input = scope::visible_fields(&self.scope().sources).any(|field| field.name == name);
+                let is_input =
+                    scope::visible_fields(&self.scope().sources).any(|field| field.name == name);
                 let mut outputs = fields.iter().filter(|field| field.name == name);
-                if let Some(first) = outputs.next().filter(|_| !(is_input && clause == "GROUP BY")) {
+                if let Some(first) = outputs.next().filter(|_| !(is_input && clause == "GROUP BY"))
+                {
                     return match outputs.all(|other| other.value == first.value) {
                         true => Ok(first.value.clone()),
-                        false => Err(SqlState::AMBIGUOUS_COLUMN.error(format!("{clause} \"{name}\" is ambiguous"))),
+                        false => Err(SqlState::AMBIGUOUS_COLUMN
+                            .error(format!("{clause} \"{name}\" is ambiguous"))),
                     };
                 }
             }
@@ -145,9 +194,16 @@ fn values(outputs: &mut [Named]) -> impl Iterator<Item = &mut Scalar> {
     outputs.iter_mut().map(|output| &mut output.value)
 }
 
-fn check_distinct(is_distinct: bool, on: &[Scalar], fields: &[Field], sorted: &[Scalar]) -> Result<()> {
+fn check_distinct(
+    is_distinct: bool,
+    on: &[Scalar],
+    fields: &[Field],
+    sorted: &[Scalar],
+) -> Result<()> {
     let leading = sorted.iter().take_while(|key| on.contains(key)).count();
-    let problem = if is_distinct && !sorted.iter().all(|key| fields.iter().any(|field| field.value == *key)) {
+    let problem = if is_distinct
+        && !sorted.iter().all(|key| fields.iter().any(|field| field.value == *key))
+    {
         "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
     } else if leading < sorted.len() && !on.iter().all(|key| sorted[..leading].contains(key)) {
         "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"

@@ -20,7 +20,10 @@ impl Binder<'_> {
                 return Err(Error::unsupported("SEARCH or CYCLE"));
             }
             if self.common_tables[first..].iter().any(|known| known.name == table.ctename) {
-                return Err(SqlState::DUPLICATE_ALIAS.error(format!("WITH query name \"{}\" specified more than once", table.ctename)));
+                return Err(SqlState::DUPLICATE_ALIAS.error(format!(
+                    "WITH query name \"{}\" specified more than once",
+                    table.ctename
+                )));
             }
             let select = select_statement(child(&table.ctequery)?)?;
             let recursive = if with.recursive { self.recursive(table, select)? } else { None };
@@ -33,17 +36,31 @@ impl Binder<'_> {
     }
 
     /// `None` if it does not refer to itself.
-    fn recursive(&mut self, table: &pb::CommonTableExpr, select: &pb::SelectStmt) -> Result<Option<Bound>> {
-        let (pb::SetOperation::SetopUnion, Some(first), Some(step), None) = (select.op(), &select.larg, &select.rarg, &select.with_clause) else {
+    fn recursive(
+        &mut self,
+        table: &pb::CommonTableExpr,
+        select: &pb::SelectStmt,
+    ) -> Result<Option<Bound>> {
+        let (pb::SetOperation::SetopUnion, Some(first), Some(step), None) =
+            (select.op(), &select.larg, &select.rarg, &select.with_clause)
+        else {
             return Ok(None);
         };
         let first = self.subquery(first)?;
         // Later rows may be of any length or scale.
-        let columns: Vec<Column> = first.fields.iter().map(|field| Column::fresh(field.value.ty.plain())).collect();
-        let read = |(field, column): (&Field, &Column)| Field { name: field.name.clone(), value: column.scalar().collated_as(std::slice::from_ref(&field.value)) };
+        let columns: Vec<Column> =
+            first.fields.iter().map(|field| Column::fresh(field.value.ty.plain())).collect();
+        let read = |(field, column): (&Field, &Column)| Field {
+            name: field.name.clone(),
+            value: column.scalar().collated_as(std::slice::from_ref(&field.value)),
+        };
         let fields: Vec<Field> = first.fields.iter().zip(&columns).map(read).collect();
         let id = Id::fresh();
-        let mut work = Bound { rel: Node::WorkTable { id, columns: columns.clone() }.over([]), fields: fields.clone(), order: vec![] };
+        let mut work = Bound {
+            rel: Node::WorkTable { id, columns: columns.clone() }.over([]),
+            fields: fields.clone(),
+            order: vec![],
+        };
         rename(&mut work.fields, &table.aliascolnames, &table.ctename)?;
         self.common_tables.push(CommonTable { name: table.ctename.clone(), bound: work });
         let step = self.query(step);
@@ -53,12 +70,18 @@ impl Binder<'_> {
             return Ok(None);
         }
 
-        let is_plain = select.sort_clause.is_empty() && select.limit_count.is_none() && select.limit_offset.is_none();
-        if !is_plain || !reads_work_once(&step.rel) || !select.all && !columns.iter().all(|column| compare::is_own_key(&column.ty)) {
+        let is_plain = select.sort_clause.is_empty()
+            && select.limit_count.is_none()
+            && select.limit_offset.is_none();
+        if !is_plain
+            || !reads_work_once(&step.rel)
+            || !select.all && !columns.iter().all(|column| compare::is_own_key(&column.ty))
+        {
             return Err(Error::unsupported("this form of recursive query"));
         }
         if step.fields.len() != columns.len() {
-            return Err(SqlState::SYNTAX_ERROR.error("each UNION query must have the same number of columns"));
+            return Err(SqlState::SYNTAX_ERROR
+                .error("each UNION query must have the same number of columns"));
         }
         let mut sides = vec![];
         for side in [first, step] {
@@ -69,7 +92,11 @@ impl Binder<'_> {
             }
             sides.push(side.rel.project(outputs));
         }
-        Ok(Some(Bound { rel: Node::Recursive { id, columns, distinct: !select.all }.over(sides), fields, order: vec![] }))
+        Ok(Some(Bound {
+            rel: Node::Recursive { id, columns, distinct: !select.all }.over(sides),
+            fields,
+            order: vec![],
+        }))
     }
 }
 
@@ -78,7 +105,9 @@ fn reads_work_once(step: &Rel) -> bool {
     fn readers(rel: &Rel) -> usize {
         match rel.node {
             Node::WorkTable { .. } => 1,
-            Node::Shared(_) | Node::Recursive { .. } => 2 * rel.inputs.iter().map(readers).sum::<usize>(),
+            Node::Shared(_) | Node::Recursive { .. } => {
+                2 * rel.inputs.iter().map(readers).sum::<usize>()
+            }
             _ => rel.inputs.iter().map(readers).sum(),
         }
     }

@@ -95,7 +95,9 @@ impl Input {
     pub fn sum(&self, value: Scalar) -> Result<Scalar> {
         let ty = value.ty.plain();
         Ok(match (&value.ty, value.ty.decimal()) {
-            (PgType::Int2 | PgType::Int4, _) => self.native(Aggregator::Sum, cast::convert(value, &PgType::Int8)?, PgType::Int8),
+            (PgType::Int2 | PgType::Int4, _) => {
+                self.native(Aggregator::Sum, cast::convert(value, &PgType::Int8)?, PgType::Int8)
+            }
             (PgType::Int8, _) => self.sum(cast::convert(value, &PgType::NUMERIC)?)?,
             (PgType::Float4, _) => self.fold::<folds::Float4Sum>(vec![value], ty),
             (PgType::Float8, _) => self.fold::<folds::Float8Sum>(vec![value], ty),
@@ -129,7 +131,10 @@ pub fn register(table: &mut Table) {
     const INTERVAL: PgType = PgType::INTERVAL;
 
     table.add(&["count"], aggregate(&[], &Int8, |input, _| Ok(input.count_rows())));
-    table.add(&["count"], generic(&[Declared::Any], Declared::Exact(Int8), |input, _| Ok(input.count(input.value()))));
+    table.add(
+        &["count"],
+        generic(&[Declared::Any], Declared::Exact(Int8), |input, _| Ok(input.count(input.value()))),
+    );
     for (argument, sum, average) in [
         (Int2, Int8, NUMERIC),
         (Int4, Int8, NUMERIC),
@@ -145,13 +150,27 @@ pub fn register(table: &mut Table) {
     }
 
     let numbers = [Int2, Int4, Int8, Oid, NUMERIC, Float4, Float8];
-    let others = [Text, Bpchar(None), Date, PgType::TIME, TimeTz(None), PgType::TIMESTAMP, PgType::TIMESTAMPTZ, INTERVAL];
-    for ty in numbers.into_iter().chain(others).map(Declared::Exact).chain([Declared::Constructed]) {
+    let others = [
+        Text,
+        Bpchar(None),
+        Date,
+        PgType::TIME,
+        TimeTz(None),
+        PgType::TIMESTAMP,
+        PgType::TIMESTAMPTZ,
+        INTERVAL,
+    ];
+    for ty in numbers.into_iter().chain(others).map(Declared::Exact).chain([Declared::Constructed])
+    {
         let parameters = [ty.clone()];
-        table.add(&["min"], generic(&parameters, ty.clone(), |input, ty| extreme(input, ty, false)));
+        table
+            .add(&["min"], generic(&parameters, ty.clone(), |input, ty| extreme(input, ty, false)));
         table.add(&["max"], generic(&parameters, ty, |input, ty| extreme(input, ty, true)));
     }
-    table.add(&["bool_and", "every"], aggregate(&[Bool], &Bool, |input, ty| extreme(input, ty, false)));
+    table.add(
+        &["bool_and", "every"],
+        aggregate(&[Bool], &Bool, |input, ty| extreme(input, ty, false)),
+    );
     table.add(&["bool_or"], aggregate(&[Bool], &Bool, |input, ty| extreme(input, ty, true)));
     for ty in [[Int2], [Int4], [Int8]] {
         table.add(&["bit_and"], aggregate(&ty, &ty[0], bitwise::<folds::BitAnd>));
@@ -159,17 +178,24 @@ pub fn register(table: &mut Table) {
         table.add(&["bit_xor"], aggregate(&ty, &ty[0], bitwise::<folds::BitXor>));
     }
 
-    table.add(&["array_agg"], generic(&[Declared::Any], Declared::Exact(Unknown), |input, _| array_agg(input)));
+    table.add(
+        &["array_agg"],
+        generic(&[Declared::Any], Declared::Exact(Unknown), |input, _| array_agg(input)),
+    );
     table.add(&["string_agg"], aggregate(&[Text, Text], &Text, |input, _| string_agg(input)));
 }
 
 fn avg(input: &Input, ty: &PgType) -> Result<Scalar> {
     let value = input.value();
     if *ty == PgType::Float8 {
-        return super::statistics::of_floats(input, "avg", kernel!(|call| (m: AnyArray) {
-            let moments = folds::Moments::from_array(&m);
-            moments.x / moments.count
-        }));
+        return super::statistics::of_floats(
+            input,
+            "avg",
+            kernel!(|call| (m: AnyArray) {
+                let moments = folds::Moments::from_array(&m);
+                moments.x / moments.count
+            }),
+        );
     }
     let (sum, count) = (input.sum(value.clone())?, input.count(value));
     if *ty == PgType::INTERVAL {
@@ -184,10 +210,16 @@ fn extreme(input: &Input, ty: &PgType, greatest: bool) -> Result<Scalar> {
     let value = input.value();
     let (key, held) = (compare::order_key(value.clone())?, value.ty.clone());
     let result = match held {
-        _ if compare::is_own_key(&held) => input.native(if greatest { Aggregator::Max } else { Aggregator::Min }, value, held),
+        _ if compare::is_own_key(&held) => {
+            input.native(if greatest { Aggregator::Max } else { Aggregator::Min }, value, held)
+        }
         PgType::Float4 | PgType::Float8 => {
             let wide = vec![cast::convert(value, &PgType::Float8)?];
-            let fold = if greatest { Input::fold::<folds::FloatMax> } else { Input::fold::<folds::FloatMin> };
+            let fold = if greatest {
+                Input::fold::<folds::FloatMax>
+            } else {
+                Input::fold::<folds::FloatMin>
+            };
             fold(input, wide, PgType::Float8)
         }
         _ => {
@@ -200,7 +232,10 @@ fn extreme(input: &Input, ty: &PgType, greatest: bool) -> Result<Scalar> {
 }
 
 fn bitwise<F: Fold>(input: &Input, ty: &PgType) -> Result<Scalar> {
-    cast::convert(input.fold::<F>(vec![cast::convert(input.value(), &PgType::Int8)?], PgType::Int8), ty)
+    cast::convert(
+        input.fold::<F>(vec![cast::convert(input.value(), &PgType::Int8)?], PgType::Int8),
+        ty,
+    )
 }
 
 pub fn array_agg(input: &Input) -> Result<Scalar> {
@@ -224,7 +259,9 @@ pub fn array_agg(input: &Input) -> Result<Scalar> {
 
 /// `ROW(...)`.
 pub fn record(fields: Vec<(String, Scalar)>) -> Scalar {
-    let ty = PgType::Record(fields.iter().map(|(name, value)| (name.clone(), value.ty.clone())).collect());
+    let ty = PgType::Record(
+        fields.iter().map(|(name, value)| (name.clone(), value.ty.clone())).collect(),
+    );
     let kernel = |call: &Call| call.each_row(|values| Ok(Value::Record(values)));
     Scalar::total("row", kernel, fields.into_iter().map(|(_, value)| value).collect(), ty)
 }

@@ -18,12 +18,14 @@ pub fn stack(rows: Vec<Value>) -> Result<Array> {
     for row in rows {
         let row = if let Value::Array(row) = row { row } else { Array::default() };
         if *inner.get_or_insert_with(|| row.dimensions.clone()) != row.dimensions {
-            let message = "multidimensional arrays must have array expressions with matching dimensions";
+            let message =
+                "multidimensional arrays must have array expressions with matching dimensions";
             return Err(SqlState::ARRAY_SUBSCRIPT_ERROR.error(message));
         }
         elements.extend(row.elements);
     }
-    let dimensions = inner.filter(|inner| !inner.is_empty()).map(|inner| [vec![outer], inner].concat());
+    let dimensions =
+        inner.filter(|inner| !inner.is_empty()).map(|inner| [vec![outer], inner].concat());
     Ok(Array { dimensions: dimensions.unwrap_or_default(), elements })
 }
 
@@ -31,7 +33,8 @@ pub fn stack(rows: Vec<Value>) -> Result<Array> {
 fn subscripted(arguments: Vec<Value>) -> Option<(Array, Vec<i64>)> {
     let mut arguments = arguments.into_iter();
     let Value::Array(array) = arguments.next()? else { return None };
-    let subscripts = arguments.map(|value| if let Value::Int4(n) = value { Some(i64::from(n)) } else { None });
+    let subscripts =
+        arguments.map(|value| if let Value::Int4(n) = value { Some(i64::from(n)) } else { None });
     Some((array, subscripts.collect::<Option<_>>()?))
 }
 
@@ -40,10 +43,12 @@ pub fn element(arguments: Vec<Value>) -> Value {
     let found = subscripted(arguments).and_then(|(array, subscripts)| {
         let mut pairs = array.dimensions.iter().zip(&subscripts);
         let place = pairs.try_fold(0, |place, (dimension, subscript)| {
-            let (offset, length) = (subscript - i64::from(dimension.lower_bound), dimension.length.into());
+            let (offset, length) =
+                (subscript - i64::from(dimension.lower_bound), dimension.length.into());
             (0..length).contains(&offset).then_some(place * length + offset)
         })?;
-        (subscripts.len() == array.dimensions.len()).then(|| array.elements.into_iter().nth(place as usize))?
+        (subscripts.len() == array.dimensions.len())
+            .then(|| array.elements.into_iter().nth(place as usize))?
     });
     found.unwrap_or(Value::Null)
 }
@@ -54,9 +59,15 @@ pub fn slice(arguments: Vec<Value>) -> Value {
     let (mut places, mut dimensions) = (vec![0], vec![]);
     for (index, dimension) in array.dimensions.iter().enumerate() {
         let (lower, length) = (i64::from(dimension.lower_bound), i64::from(dimension.length));
-        let kept = bounds.chunks(2).nth(index).map_or(0..length, |b| (b[0] - lower).max(0)..(b[1] - lower + 1).min(length));
+        let kept = bounds
+            .chunks(2)
+            .nth(index)
+            .map_or(0..length, |b| (b[0] - lower).max(0)..(b[1] - lower + 1).min(length));
         dimensions.push(Dimension { length: (kept.end - kept.start) as i32, lower_bound: 1 });
-        places = places.iter().flat_map(|place| kept.clone().map(move |offset| place * length + offset)).collect();
+        places = places
+            .iter()
+            .flat_map(|place| kept.clone().map(move |offset| place * length + offset))
+            .collect();
     }
     if places.is_empty() || bounds.len() > 2 * dimensions.len() {
         return Value::Array(Array::default());

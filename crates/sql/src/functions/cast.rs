@@ -14,10 +14,6 @@ use crate::plan::{Op, Scalar, fold::fold};
 /// The name of every conversion that keeps order and equality, and that a comparison may undo.
 const WIDEN: &str = "widen";
 
-pub fn is_string(ty: &PgType) -> bool {
-    matches!(ty, PgType::Text | PgType::Varchar(_) | PgType::Bpchar(_) | PgType::Name)
-}
-
 pub fn same_type(a: &PgType, b: &PgType) -> bool {
     a.oid() == b.oid() && std::mem::discriminant(a) == std::mem::discriminant(b)
 }
@@ -25,7 +21,9 @@ pub fn same_type(a: &PgType, b: &PgType) -> bool {
 /// A number converts implicitly to any type of a higher rank.
 fn number_rank(ty: &PgType) -> Option<usize> {
     use PgType::*;
-    [Int2, Int4, Int8, PgType::NUMERIC, Float4, Float8].iter().position(|number| same_type(number, ty))
+    [Int2, Int4, Int8, PgType::NUMERIC, Float4, Float8]
+        .iter()
+        .position(|number| same_type(number, ty))
 }
 
 pub fn is_implicit(from: &PgType, to: &PgType) -> bool {
@@ -39,7 +37,10 @@ pub fn is_implicit(from: &PgType, to: &PgType) -> bool {
         | (Timestamp(_), Timestamptz(_))
         | (Time(_), Interval(_) | TimeTz(_)) => true,
         (Array(from), Array(to)) => is_implicit(&from.element, &to.element),
-        _ => same_type(from, to) || number_rank(from).zip(number_rank(to)).is_some_and(|(a, b)| a < b),
+        _ => {
+            same_type(from, to)
+                || number_rank(from).zip(number_rank(to)).is_some_and(|(a, b)| a < b)
+        }
     }
 }
 
@@ -56,14 +57,20 @@ pub fn convert(value: Scalar, to: &PgType) -> Result<Scalar> {
         return Ok(Scalar::call("cast", convert_elements, vec![value], to.clone()));
     }
     let converted = if same_type(&value.ty, to) { value } else { change_type(value, to)? };
-    if converted.ty.element().is_some() { convert(converted, to) } else { Ok(apply_modifier(converted, to)) }
+    if converted.ty.element().is_some() {
+        convert(converted, to)
+    } else {
+        Ok(apply_modifier(converted, to))
+    }
 }
 
 /// The same number, held as `ty` holds it.
 pub fn reform(value: Scalar, ty: &PgType) -> Scalar {
     match (value.ty.arrow(), ty.arrow()) {
         (from, to) if from == to => value.relabel(ty.clone()),
-        (DataType::Decimal128(..), DataType::Decimal128(..)) => Scalar::total(WIDEN, rescale, vec![value], ty.clone()),
+        (DataType::Decimal128(..), DataType::Decimal128(..)) => {
+            Scalar::total(WIDEN, rescale, vec![value], ty.clone())
+        }
         _ => Scalar::total("reform", kernel!(|call| (n: Numeric) n), vec![value], ty.clone()),
     }
 }
@@ -73,7 +80,10 @@ fn rescale(call: &Call) -> Result<ArrayRef> {
     let scale = call.result.decimal().map_or(0, |(_, scale)| scale);
     let factor = 10i128.pow(scale.saturating_sub(from.scale() as u8).into());
     let units = from.values().iter().cycle().take(call.rows);
-    Ok(decimals(call, units.map(|u| if *u == DECIMAL_NAN { *u } else { u.wrapping_mul(factor) }).collect()))
+    Ok(decimals(
+        call,
+        units.map(|u| if *u == DECIMAL_NAN { *u } else { u.wrapping_mul(factor) }).collect(),
+    ))
 }
 
 /// A date or timestamp as a later type of the family, for a comparison, which never overflows.
@@ -112,9 +122,11 @@ pub fn undo_widening(widened: &Scalar, value: &Value) -> Option<Value> {
             let (days, time) = split_timestamp(checked_timestamp(number.to_decimal(0)?).ok()?);
             (time == 0).then_some(Value::Int4(days as i32))
         }
-        PgType::Numeric(Some(shape)) => {
-            number.constrain(*shape).ok().filter(|fit| fit.compare(&number).is_eq()).map(Value::Numeric)
-        }
+        PgType::Numeric(Some(shape)) => number
+            .constrain(*shape)
+            .ok()
+            .filter(|fit| fit.compare(&number).is_eq())
+            .map(Value::Numeric),
         _ => None,
     }
 }
@@ -133,7 +145,11 @@ pub fn to_instant(local: i64, zone: &Zone) -> Result<i64> {
 }
 
 pub fn to_local(instant: i64, zone: &Zone) -> Result<i64> {
-    if is_finite_timestamp(instant) { checked_timestamp(zone.to_local(instant).into()) } else { Ok(instant) }
+    if is_finite_timestamp(instant) {
+        checked_timestamp(zone.to_local(instant).into())
+    } else {
+        Ok(instant)
+    }
 }
 
 /// The date of a moment, on the clocks of `zone` if there is one.
@@ -146,7 +162,8 @@ fn date_of(micros: i64, zone: Option<&Zone>) -> i32 {
 }
 
 fn time_of(micros: i64, zone: Option<&Zone>) -> Option<i64> {
-    is_finite_timestamp(micros).then(|| split_timestamp(zone.map_or(micros, |z| z.to_local(micros))).1)
+    is_finite_timestamp(micros)
+        .then(|| split_timestamp(zone.map_or(micros, |z| z.to_local(micros))).1)
 }
 
 fn rounded<T: TryFrom<i128>>(float: f64, type_name: &str) -> Result<T> {
@@ -171,7 +188,9 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
     let total = |value, kernel: Kernel| Ok(Scalar::total("cast", kernel, vec![value], to.plain()));
     let via = |value, ty: PgType| convert(convert(value, &ty)?, &to.plain());
     let kernel: Kernel = match (&value.ty, to) {
-        (Opaque(_), _) | (_, Opaque(_) | Printed(_) | Record(_)) => return Err(unsupported(&value.ty, to)),
+        (Opaque(_), _) | (_, Opaque(_) | Printed(_) | Record(_)) => {
+            return Err(unsupported(&value.ty, to));
+        }
         (Int2, Int4) => return widen(value, kernel!(|call| (n: Int2) i32::from(n)), Int4),
         (Int2, Int8) => return widen(value, kernel!(|call| (n: Int2) i64::from(n)), Int8),
         (Int4, Int8) => return widen(value, kernel!(|call| (n: Int4) i64::from(n)), Int8),
@@ -194,13 +213,17 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
         (Float8, Int2) => kernel!(|call| (n: Float8) rounded::<i16>(n, "smallint")?),
         (Float8, Int4) => kernel!(|call| (n: Float8) rounded::<i32>(n, "integer")?),
         (Float8, Int8) => kernel!(|call| (n: Float8) rounded::<i64>(n, "bigint")?),
-        (Float8, Float4) => kernel!(|call| (n: Float8) checked_float(n as f32, n.is_infinite(), n == 0.0)?),
+        (Float8, Float4) => {
+            kernel!(|call| (n: Float8) checked_float(n as f32, n.is_infinite(), n == 0.0)?)
+        }
         (Float4, Numeric(_)) => kernel!(|call| (n: Float4) types::Numeric::from_float(n.into(), 6)),
         (Float8, Numeric(_)) => kernel!(|call| (n: Float8) types::Numeric::from_float(n, 15)),
         (Numeric(_), Int2) => kernel!(|call| (n: Numeric) n.to_integer::<i16>("smallint")?),
         (Numeric(_), Int4) => kernel!(|call| (n: Numeric) n.to_integer::<i32>("integer")?),
         (Numeric(_), Int8) => kernel!(|call| (n: Numeric) n.to_integer::<i64>("bigint")?),
-        (Numeric(_), Float4) => kernel!(|call| (n: Numeric) text::parse_float::<f32>(&n.to_string(), "real")?),
+        (Numeric(_), Float4) => {
+            kernel!(|call| (n: Numeric) text::parse_float::<f32>(&n.to_string(), "real")?)
+        }
         (Numeric(_), Float8) => kernel!(|call| (n: Numeric) numeric_to_float(&n)?),
         (Int2, Oid) => return via(value, Int4),
         (Int4, Oid) => return total(value, kernel!(|call| (n: Int4) n.cast_unsigned())),
@@ -212,43 +235,87 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
 
         (Date, Timestamp(_)) => kernel!(|call| (days: Date) midnight(days)?),
         (Date, Timestamptz(_)) => return via(value, PgType::TIMESTAMP),
-        (Timestamp(_), Timestamptz(_)) => kernel!(|call| (t: Timestamp) to_instant(t, &call.session.zone)?),
-        (Timestamptz(_), Timestamp(_)) => kernel!(|call| (t: Timestamptz) to_local(t, &call.session.zone)?),
-        (Timestamp(_), Date) => return total(value, kernel!(|call| (t: Timestamp) date_of(t, None))),
-        (Timestamptz(_), Date) => return total(value, kernel!(|call| (t: Timestamptz) date_of(t, Some(&call.session.zone)))),
+        (Timestamp(_), Timestamptz(_)) => {
+            kernel!(|call| (t: Timestamp) to_instant(t, &call.session.zone)?)
+        }
+        (Timestamptz(_), Timestamp(_)) => {
+            kernel!(|call| (t: Timestamptz) to_local(t, &call.session.zone)?)
+        }
+        (Timestamp(_), Date) => {
+            return total(value, kernel!(|call| (t: Timestamp) date_of(t, None)));
+        }
+        (Timestamptz(_), Date) => {
+            return total(
+                value,
+                kernel!(|call| (t: Timestamptz) date_of(t, Some(&call.session.zone))),
+            );
+        }
         (Timestamp(_), Time(_)) => kernel!(|call| (t: Timestamp) time_of(t, None)),
-        (Timestamptz(_), Time(_)) => kernel!(|call| (t: Timestamptz) time_of(t, Some(&call.session.zone))),
+        (Timestamptz(_), Time(_)) => {
+            kernel!(|call| (t: Timestamptz) time_of(t, Some(&call.session.zone)))
+        }
         (Timestamptz(_), TimeTz(_)) => kernel!(|call| (t: Timestamptz) {
             let seconds_west = -call.session.zone.offset_at(t);
             time_of(t, Some(&call.session.zone)).map(|micros| types::TimeTz { micros, seconds_west })
         }),
-        (Time(_), Interval(_)) => kernel!(|call| (micros: Time) types::Interval { months: 0, days: 0, micros }),
+        (Time(_), Interval(_)) => {
+            kernel!(|call| (micros: Time) types::Interval { months: 0, days: 0, micros })
+        }
         (Interval(_), Time(_)) => kernel!(|call| (i: Interval) i.micros.rem_euclid(MICROS_PER_DAY)),
         (TimeTz(_), Time(_)) => kernel!(|call| (time: TimeTz) time.micros),
 
-        (Bool, Text | Varchar(_) | Bpchar(_)) => return total(value, kernel!(|call| (b: Bool) if b { "true" } else { "false" })),
-        (Bpchar(_), Text | Varchar(_)) => return total(value, kernel!(|call| (text: Text) text.trim_end_matches(' '))),
-        (Bpchar(_), Name) => return total(value, kernel!(|call| (text: Text) clip_name(text).trim_end_matches(' '))),
-        (Text | Varchar(_) | Unknown, Name) => return total(value, kernel!(|call| (text: Text) clip_name(text))),
-        (Text | Varchar(_) | Name | Char | Unknown | Json | Jsonb, Text | Varchar(_) | Bpchar(_))
+        (Bool, Text | Varchar(_) | Bpchar(_)) => {
+            return total(value, kernel!(|call| (b: Bool) if b { "true" } else { "false" }));
+        }
+        (Bpchar(_), Text | Varchar(_)) => {
+            return total(value, kernel!(|call| (text: Text) text.trim_end_matches(' ')));
+        }
+        (Bpchar(_), Name) => {
+            return total(
+                value,
+                kernel!(|call| (text: Text) clip_name(text).trim_end_matches(' ')),
+            );
+        }
+        (Text | Varchar(_) | Unknown, Name) => {
+            return total(value, kernel!(|call| (text: Text) clip_name(text)));
+        }
+        (
+            Text | Varchar(_) | Name | Char | Unknown | Json | Jsonb,
+            Text | Varchar(_) | Bpchar(_),
+        )
         | (Jsonb, Json) => return Ok(value.relabel(to.plain())),
         // Its cast to text differs from its output.
         (Printed(named), _) if named.name == "inet" => return Err(unsupported(&value.ty, to)),
-        (_, Text | Varchar(_) | Bpchar(_)) => kernel!(|call| (value: Any) text::to_string(&value, &call.types[0], &call.session.zone)?),
+        (_, Text | Varchar(_) | Bpchar(_)) => {
+            kernel!(|call| (value: Any) text::to_string(&value, &call.types[0], &call.session.zone)?)
+        }
         (_, Name) => return via(value, Text),
         (Text | Varchar(_) | Bpchar(_) | Name | Unknown, _) | (Json, Jsonb) => {
             // Only an interval's modifier says how to read it; any other is applied afterwards.
             let is_literal_interval = matches!((&value.ty, to), (Unknown, Interval(_)));
             let ty = if is_literal_interval { to.clone() } else { to.plain() };
-            let kernel = kernel!(|call| (text: Text) text::parse(text, call.result, &call.session.zone)?);
+            let kernel =
+                kernel!(|call| (text: Text) text::parse(text, call.result, &call.session.zone)?);
             return Ok(Scalar::call("parse", kernel, vec![value], ty.clone()));
         }
         (Jsonb, Bool | Int2 | Int4 | Int8 | Numeric(_) | Float4 | Float8) => {
             let ty = if *to == Bool { Bool } else { PgType::NUMERIC };
-            return convert(Scalar::call("cast", kernel!(|call| (json: Jsonb) json_scalar(json, call.result)?), vec![value], ty), &to.plain());
+            return convert(
+                Scalar::call(
+                    "cast",
+                    kernel!(|call| (json: Jsonb) json_scalar(json, call.result)?),
+                    vec![value],
+                    ty,
+                ),
+                &to.plain(),
+            );
         }
-        (Printed(_), _) | (Char, Int4) | (Int4, Char) | (Time(_), TimeTz(_)) => return Err(unsupported(&value.ty, to)),
-        (from, _) => return Err(SqlState::CANNOT_COERCE.error(format!("cannot cast type {from} to {to}"))),
+        (Printed(_), _) | (Char, Int4) | (Int4, Char) | (Time(_), TimeTz(_)) => {
+            return Err(unsupported(&value.ty, to));
+        }
+        (from, _) => {
+            return Err(SqlState::CANNOT_COERCE.error(format!("cannot cast type {from} to {to}")));
+        }
     };
     Ok(Scalar::call("cast", kernel, vec![value], to.plain()))
 }
@@ -262,32 +329,40 @@ fn json_scalar(json: &str, ty: &PgType) -> Result<Value> {
         PgType::Bool => json.parse().ok().map(Value::Bool),
         _ => json.parse().ok().map(Value::Numeric),
     };
-    value.ok_or_else(|| SqlState::INVALID_PARAMETER_VALUE.error(format!("cannot cast this jsonb value to type {ty}")))
+    value.ok_or_else(|| {
+        SqlState::INVALID_PARAMETER_VALUE
+            .error(format!("cannot cast this jsonb value to type {ty}"))
+    })
 }
 
 /// Rounds, cuts or pads a value that already has the type.
 fn apply_modifier(value: Scalar, to: &PgType) -> Scalar {
     let kernel: Kernel = match to {
         PgType::Numeric(None) => {
-            let ty = decimal::digits(&value.ty).map_or(PgType::NUMERIC, |(whole, scale)| decimal::shaped(whole + scale, scale));
+            let ty = decimal::digits(&value.ty)
+                .map_or(PgType::NUMERIC, |(whole, scale)| decimal::shaped(whole + scale, scale));
             return value.relabel(ty);
         }
         PgType::Numeric(_) => kernel!(|call| (number: Numeric) match call.result {
             PgType::Numeric(Some(shape)) => number.constrain(*shape)?,
             _ => number,
         }),
-        PgType::Varchar(Some(_)) | PgType::Bpchar(Some(_)) => kernel!(|call| (text: Text) match call.result {
-            PgType::Bpchar(Some(length)) => text.chars().chain(std::iter::repeat(' ')).take(*length as usize).collect(),
-            PgType::Varchar(Some(length)) => text.chars().take(*length as usize).collect(),
-            _ => text.to_owned(),
-        }),
+        PgType::Varchar(Some(_)) | PgType::Bpchar(Some(_)) => {
+            kernel!(|call| (text: Text) match call.result {
+                PgType::Bpchar(Some(length)) => text.chars().chain(std::iter::repeat(' ')).take(*length as usize).collect(),
+                PgType::Varchar(Some(length)) => text.chars().take(*length as usize).collect(),
+                _ => text.to_owned(),
+            })
+        }
         PgType::Time(Some(_)) | PgType::Timestamp(Some(_)) | PgType::Timestamptz(Some(_)) => {
             kernel!(|call| (t: Timestamp) if is_finite_timestamp(t) { round_micros(t, call.result.modifier() as u8) } else { t })
         }
         PgType::TimeTz(Some(_)) => kernel!(|call| (time: TimeTz) {
             types::TimeTz { micros: round_micros(time.micros, call.result.modifier() as u8), ..time }
         }),
-        PgType::Interval(Some(_)) => kernel!(|call| (i: Interval) i.constrain(call.result.modifier())),
+        PgType::Interval(Some(_)) => {
+            kernel!(|call| (i: Interval) i.constrain(call.result.modifier()))
+        }
         _ => return value.relabel(to.clone()),
     };
     Scalar::call("constrain", kernel, vec![value], to.clone())
@@ -300,7 +375,8 @@ fn convert_elements(call: &Call) -> Result<ArrayRef> {
     call.each_row(|mut values| {
         if let Value::Array(array) = &mut values[0] {
             for element in &mut array.elements {
-                let mut cast = convert(Scalar::constant(element.clone(), from.element.clone()), &to.element)?;
+                let mut cast =
+                    convert(Scalar::constant(element.clone(), from.element.clone()), &to.element)?;
                 fold(&mut cast, call.session)?;
                 *element = cast.value().cloned().unwrap_or(Value::Null);
             }

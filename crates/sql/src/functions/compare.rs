@@ -28,7 +28,9 @@ pub fn register(table: &mut Table) {
         &[PgType::INTERVAL],
         &[Jsonb],
     ];
-    let pairs = families.iter().flat_map(|family| family.iter().flat_map(|a| family.iter().map(move |b| [a, b])));
+    let pairs = families
+        .iter()
+        .flat_map(|family| family.iter().flat_map(|a| family.iter().map(move |b| [a, b])));
     let signatures = pairs.map(|pair| pair.map(|ty| Declared::Exact(ty.clone())).to_vec());
     for parameters in signatures.chain([vec![Declared::Constructed; 2]]) {
         let operator = |to| Function::expanding(parameters.clone(), Declared::Exact(Bool), to);
@@ -66,7 +68,8 @@ pub fn compare(comparison: Comparison, operands: Vec<Scalar>) -> Result<Scalar> 
 fn check_collation(operands: &[Scalar], ordered: bool) -> Result<()> {
     let Some((name, _)) = Scalar::collation(operands) else { return Ok(()) };
     // Only a collation that a user has made can call different bytes equal.
-    let is_predefined = name.ends_with("-x-icu") || name.to_lowercase().replace('-', "").ends_with(".utf8");
+    let is_predefined =
+        name.ends_with("-x-icu") || name.to_lowercase().replace('-', "").ends_with(".utf8");
     if sorts_by_bytes(name) || is_predefined && !ordered {
         return Ok(());
     }
@@ -98,7 +101,9 @@ fn key_of(value: Scalar) -> Result<Scalar> {
         ty if is_own_key(ty) => return Ok(value),
         PgType::Float4 => (kernel!(|call| (n: Float4) float_key(n.into())), PgType::Int8),
         PgType::Float8 => (kernel!(|call| (n: Float8) float_key(n)), PgType::Int8),
-        PgType::Bpchar(_) => (kernel!(|call| (text: Text) text.trim_end_matches(' ')), PgType::Text),
+        PgType::Bpchar(_) => {
+            (kernel!(|call| (text: Text) text.trim_end_matches(' ')), PgType::Text)
+        }
         PgType::Interval(_) => (interval_keys, decimal::shaped(38, 0)),
         _ => (sortable_keys, PgType::Bytea),
     };
@@ -109,7 +114,8 @@ fn check_comparable(ty: &PgType) -> Result<()> {
     match ty {
         PgType::Array(array) => check_comparable(&array.element),
         PgType::Record(fields) => fields.iter().try_for_each(|(_, ty)| check_comparable(ty)),
-        PgType::Json => Err(SqlState::UNDEFINED_FUNCTION.error("could not identify an equality operator for type json")),
+        PgType::Json => Err(SqlState::UNDEFINED_FUNCTION
+            .error("could not identify an equality operator for type json")),
         PgType::Jsonb | PgType::Printed(_) | PgType::Opaque(_) => {
             Err(Error::unsupported(format!("comparing values of type {ty}")))
         }
@@ -130,12 +136,19 @@ pub fn float_key(number: f64) -> i64 {
 
 fn interval_keys(call: &Call) -> Result<ArrayRef> {
     let intervals = call.argument::<form::Interval>(0);
-    Ok(decimals(call, (0..call.rows).map(|row| Ok(intervals.get(row)?.span())).collect::<Result<_>>()?))
+    Ok(decimals(
+        call,
+        (0..call.rows).map(|row| Ok(intervals.get(row)?.span())).collect::<Result<_>>()?,
+    ))
 }
 
 fn sortable_keys(call: &Call) -> Result<ArrayRef> {
     call.each_row(|values| {
-        Ok(if values[0].is_null() { Value::Null } else { Value::Bytes(sortable(&values[0], &call.types[0])?) })
+        Ok(if values[0].is_null() {
+            Value::Null
+        } else {
+            Value::Bytes(sortable(&values[0], &call.types[0])?)
+        })
     })
 }
 
@@ -159,29 +172,46 @@ fn write_sortable(value: &Value, ty: &PgType, out: &mut Vec<u8>) -> Result<()> {
         (Value::Int2(number), _) => write_integer((*number).into(), out),
         (Value::Int4(number), _) => write_integer((*number).into(), out),
         (Value::Int8(number), _) => write_integer(*number, out),
-        (Value::Oid(oid), PgType::Enum(labels)) => write_integer(labels.rank(*oid).unwrap_or(0) as i64, out),
+        (Value::Oid(oid), PgType::Enum(labels)) => {
+            write_integer(labels.rank(*oid).unwrap_or(0) as i64, out)
+        }
         (Value::Oid(oid), _) => write_integer((*oid).into(), out),
         (Value::Float4(number), _) => write_integer(float_key((*number).into()), out),
         (Value::Float8(number), _) => write_integer(float_key(*number), out),
         (Value::Numeric(number), _) => write_numeric(number, out),
-        (Value::Text(text), PgType::Bpchar(_)) => write_bytes(text.trim_end_matches(' ').as_bytes(), out),
+        (Value::Text(text), PgType::Bpchar(_)) => {
+            write_bytes(text.trim_end_matches(' ').as_bytes(), out)
+        }
         (Value::Text(text), _) => write_bytes(text.as_bytes(), out),
         (Value::Bytes(bytes), _) => write_bytes(bytes, out),
         (Value::Uuid(bytes), _) => out.extend(bytes),
         (Value::Interval(interval), _) => out.extend((interval.span() ^ i128::MIN).to_be_bytes()),
         (Value::TimeTz(time), _) => {
-            write_integer(time.micros.saturating_add(i64::from(time.seconds_west) * 1_000_000), out);
+            write_integer(
+                time.micros.saturating_add(i64::from(time.seconds_west) * 1_000_000),
+                out,
+            );
             write_integer(time.seconds_west.into(), out);
         }
         (Value::Array(array), PgType::Array(ty)) => {
-            array.elements.iter().try_for_each(|element| write_sortable(element, &ty.element, out))?;
+            array
+                .elements
+                .iter()
+                .try_for_each(|element| write_sortable(element, &ty.element, out))?;
             out.extend([END, array.dimensions.len() as u8]);
-            array.dimensions.iter().for_each(|dimension| write_integer(dimension.length.into(), out));
-            array.dimensions.iter().for_each(|dimension| write_integer(dimension.lower_bound.into(), out));
+            array
+                .dimensions
+                .iter()
+                .for_each(|dimension| write_integer(dimension.length.into(), out));
+            array
+                .dimensions
+                .iter()
+                .for_each(|dimension| write_integer(dimension.lower_bound.into(), out));
         }
-        (Value::Record(values), PgType::Record(fields)) => {
-            values.iter().zip(fields.iter()).try_for_each(|(value, (_, ty))| write_sortable(value, ty, out))?
-        }
+        (Value::Record(values), PgType::Record(fields)) => values
+            .iter()
+            .zip(fields.iter())
+            .try_for_each(|(value, (_, ty))| write_sortable(value, ty, out))?,
         _ => return Err(Error::internal(format!("{value:?} is not of type {ty}"))),
     }
     Ok(())
@@ -222,10 +252,16 @@ fn invert(bytes: &mut [u8]) {
 
 /// One key of bytes, never null, that sorts as all of these do together.
 pub fn combined_key(keys: &[SortKey]) -> Scalar {
-    let with_direction = |SortKey { key, direction: Direction { descending, nulls_first } }: &SortKey| {
-        [key.clone(), Scalar::bool(*descending), Scalar::bool(*nulls_first)]
-    };
-    Scalar::total("order", combine_keys, keys.iter().flat_map(with_direction).collect(), PgType::Bytea)
+    let with_direction =
+        |SortKey { key, direction: Direction { descending, nulls_first } }: &SortKey| {
+            [key.clone(), Scalar::bool(*descending), Scalar::bool(*nulls_first)]
+        };
+    Scalar::total(
+        "order",
+        combine_keys,
+        keys.iter().flat_map(with_direction).collect(),
+        PgType::Bytea,
+    )
 }
 
 fn combine_keys(call: &Call) -> Result<ArrayRef> {

@@ -13,7 +13,9 @@ use crate::plan::Scalar;
 /// The type of an expression whose values all have this scale and at most this many digits.
 pub fn shaped(precision: u16, scale: u16) -> PgType {
     let shape = NumericShape { precision: precision.max(1), scale: scale as i16, declared: false };
-    Some(PgType::Numeric(Some(shape))).filter(|ty| ty.decimal().is_some()).unwrap_or(PgType::NUMERIC)
+    Some(PgType::Numeric(Some(shape)))
+        .filter(|ty| ty.decimal().is_some())
+        .unwrap_or(PgType::NUMERIC)
 }
 
 /// The narrowest type that holds a constant.
@@ -69,13 +71,15 @@ pub fn multiply(operands: Vec<Scalar>) -> Scalar {
 
 fn aligned(call: &Call, operation: impl Fn(i128, i128) -> i128) -> Result<ArrayRef> {
     let scale = |ty: &PgType| u32::from(digits(ty).map_or(0, |(_, scale)| scale));
-    let [a_factor, b_factor] = [0, 1].map(|i| 10i128.pow(scale(call.result) - scale(&call.types[i])));
+    let [a_factor, b_factor] =
+        [0, 1].map(|i| 10i128.pow(scale(call.result) - scale(&call.types[i])));
     combine(call, |a, b| operation(a.wrapping_mul(a_factor), b.wrapping_mul(b_factor)))
 }
 
 /// The operation may wrap, because it also sees whatever lies under a null.
 fn combine(call: &Call, operation: impl Fn(i128, i128) -> i128) -> Result<ArrayRef> {
-    let apply = |a, b| if a == DECIMAL_NAN || b == DECIMAL_NAN { DECIMAL_NAN } else { operation(a, b) };
+    let apply =
+        |a, b| if a == DECIMAL_NAN || b == DECIMAL_NAN { DECIMAL_NAN } else { operation(a, b) };
     let [a, b] = [0, 1].map(|i| &call.arguments[i].as_primitive::<Decimal128Type>().values()[..]);
     let units = match (a, b) {
         ([a], [b]) => vec![apply(*a, *b); call.rows],

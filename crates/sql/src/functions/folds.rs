@@ -17,7 +17,9 @@ use crate::Session;
 
 /// The state of one group. Rows whose first argument is null are skipped, and a group with no
 /// other rows gives null.
-pub trait Fold: Clone + Debug + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait Fold:
+    Clone + Debug + Default + Serialize + DeserializeOwned + Send + Sync + 'static
+{
     const NAME: &'static str;
     const DEPENDS_ON_ORDER: bool = false;
     const KEEPS_ROWS: bool = false;
@@ -50,9 +52,16 @@ impl PartialEq for AnyFold {
 }
 
 #[inline]
-fn each_row<F>(states: &mut [F], groups: &[usize], call: &Call, mut add: impl FnMut(&mut F, usize) -> Result<()>) -> Result<()> {
+fn each_row<F>(
+    states: &mut [F],
+    groups: &[usize],
+    call: &Call,
+    mut add: impl FnMut(&mut F, usize) -> Result<()>,
+) -> Result<()> {
     match call.arguments[0].nulls() {
-        None => groups.iter().enumerate().try_for_each(|(row, group)| add(&mut states[*group], row)),
+        None => {
+            groups.iter().enumerate().try_for_each(|(row, group)| add(&mut states[*group], row))
+        }
         Some(nulls) => nulls.valid_indices().try_for_each(|row| add(&mut states[groups[row]], row)),
     }
 }
@@ -121,7 +130,9 @@ impl Fold for DecimalSum {
     fn merge(&mut self, later: Self) -> Result<()> {
         self.0 = match (self.0, later.0) {
             (Some(DECIMAL_NAN), _) | (_, Some(DECIMAL_NAN)) => Some(DECIMAL_NAN),
-            (Some(a), Some(b)) => Some(a.checked_add(b).ok_or_else(|| Error::unsupported("a sum this long"))?),
+            (Some(a), Some(b)) => {
+                Some(a.checked_add(b).ok_or_else(|| Error::unsupported("a sum this long"))?)
+            }
             (a, b) => a.or(b),
         };
         Ok(())
@@ -240,7 +251,8 @@ impl Moments {
         let before = *self;
         (self.count, self.x, self.y) = (self.count + 1.0, self.x + x, self.y + y);
         let (dx, dy) = (x * self.count - self.x, y * self.count - self.y);
-        let (x_finite, y_finite) = (before.x.is_finite() && x.is_finite(), before.y.is_finite() && y.is_finite());
+        let (x_finite, y_finite) =
+            (before.x.is_finite() && x.is_finite(), before.y.is_finite() && y.is_finite());
         let scale = 1.0 / (self.count * before.count);
         let step = |sum: f64, a: f64, b: f64, finite: bool| match finite {
             true if before.count == 0.0 => Ok(0.0),
@@ -263,7 +275,8 @@ impl Moments {
         if !finite {
             self.xx = f64::NAN;
         } else if count > 0.0 {
-            self.xx = checked_float(self.xx + deviation * deviation / (self.count * count), false, true)?;
+            self.xx =
+                checked_float(self.xx + deviation * deviation / (self.count * count), false, true)?;
         }
         Ok(())
     }
@@ -274,7 +287,8 @@ impl Fold for Moments {
     const DEPENDS_ON_ORDER: bool = true;
 
     fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
-        let columns: Vec<&[f64]> = call.arguments.iter().map(|a| form::Float8::open(a, &PgType::Float8)).collect();
+        let columns: Vec<&[f64]> =
+            call.arguments.iter().map(|a| form::Float8::open(a, &PgType::Float8)).collect();
         match columns[..] {
             [y, x] => each_row(states, groups, call, |state, row| state.add(y[row], x[row])),
             _ => each_row(states, groups, call, |state, row| state.add_single(columns[0][row])),
@@ -292,7 +306,11 @@ impl Fold for Moments {
         let combine = |first: f64, second: f64, p: f64, q: f64| {
             checked_float(first + second + a.count * b.count * p * q / count, false, true)
         };
-        let (xx, yy, xy) = (combine(a.xx, b.xx, dx, dx)?, combine(a.yy, b.yy, dy, dy)?, combine(a.xy, b.xy, dx, dy)?);
+        let (xx, yy, xy) = (
+            combine(a.xx, b.xx, dx, dx)?,
+            combine(a.yy, b.yy, dy, dy)?,
+            combine(a.xy, b.xy, dx, dy)?,
+        );
         *self = Moments { count, x: add_floats(a.x, b.x)?, y: add_floats(a.y, b.y)?, xx, yy, xy };
         Ok(())
     }

@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use datafusion::arrow::array::*;
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Decimal128Array, StringViewArray,
+};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::*;
 use types::{ColumnBuilder, Error, Interval, Numeric, PgType, Result, TimeTz, Value};
@@ -43,7 +45,8 @@ impl<'a> Call<'a> {
 
     /// The slow way, for functions that take nulls or any number of arguments.
     pub fn each_row(&self, mut body: impl FnMut(Vec<Value>) -> Result<Value>) -> Result<ArrayRef> {
-        let arguments: Vec<_> = (0..self.types.len()).map(|i| self.argument::<form::Any>(i)).collect();
+        let arguments: Vec<_> =
+            (0..self.types.len()).map(|i| self.argument::<form::Any>(i)).collect();
         let mut out = ColumnBuilder::new(self.result, self.rows);
         for row in 0..self.rows {
             out.push(&body(arguments.iter().map(|a| a.get(row)).collect::<Result<_>>()?)?)?;
@@ -208,8 +211,13 @@ macro_rules! outputs {
 outputs!(bool => Bool, i16 => Int2, i32 => Int4, i64 => Int8, u32 => Oid, f32 => Float4,
     f64 => Float8, &str => Text, String => Text, Cow<'_, str> => Text, &[u8] => Bytes,
     Vec<u8> => Bytes);
-outputs!(Interval as Value::Interval, TimeTz as Value::TimeTz, [u8; 16] as Value::Uuid,
-    types::Array as Value::Array, Value as std::convert::identity);
+outputs!(
+    Interval as Value::Interval,
+    TimeTz as Value::TimeTz,
+    [u8; 16] as Value::Uuid,
+    types::Array as Value::Array,
+    Value as std::convert::identity
+);
 
 impl Output for Numeric {
     #[inline]

@@ -5,24 +5,24 @@
 
 pub mod aggregate;
 mod arithmetic;
+pub mod array;
 pub mod cast;
 pub mod compare;
-pub mod decimal;
-pub mod array;
 mod datetime;
+pub mod decimal;
 pub mod folds;
 mod interval;
 mod kernel;
 pub mod statistics;
-mod transcendental;
 mod system;
+mod transcendental;
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use types::{PgType, Result};
 
-pub use kernel::{Call, Declared, Form, Kernel, Numerics, Output, decimals, form};
+pub use kernel::{Call, Declared, Form, Kernel, Output, decimals, form};
 pub(crate) use kernel::{functions, kernel};
 
 use crate::plan::Scalar;
@@ -103,7 +103,15 @@ impl Function {
 
     pub fn with_body(parameters: Vec<Declared>, result: Declared, body: Body) -> Function {
         let traits = Traits::default();
-        Function { parameters, result, body, traits, variadic: false, collated: false, set_columns: None }
+        Function {
+            parameters,
+            result,
+            body,
+            traits,
+            variadic: false,
+            collated: false,
+            set_columns: None,
+        }
     }
 
     pub fn total(mut self) -> Function {

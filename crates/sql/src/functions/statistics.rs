@@ -57,7 +57,10 @@ pub fn register(table: &mut Table) {
     }
 
     let regressions: [(&str, Definition); 11] = [
-        ("corr", formula!("corr", |m| (m.xx != 0.0 && m.yy != 0.0).then(|| m.xy / (m.xx * m.yy).sqrt()))),
+        (
+            "corr",
+            formula!("corr", |m| (m.xx != 0.0 && m.yy != 0.0).then(|| m.xy / (m.xx * m.yy).sqrt())),
+        ),
         ("covar_pop", formula!("covar_pop", |m| m.xy / m.count)),
         ("covar_samp", formula!("covar_samp", |m| (m.count > 1.0).then(|| m.xy / (m.count - 1.0)))),
         ("regr_avgx", formula!("regr_avgx", |m| m.x / m.count)),
@@ -66,23 +69,45 @@ pub fn register(table: &mut Table) {
         ("regr_syy", formula!("regr_syy", |m| m.yy)),
         ("regr_sxy", formula!("regr_sxy", |m| m.xy)),
         ("regr_slope", formula!("regr_slope", |m| (m.xx != 0.0).then(|| m.xy / m.xx))),
-        ("regr_intercept", formula!("regr_intercept", |m| (m.xx != 0.0).then(|| (m.y - m.x * m.xy / m.xx) / m.count))),
-        ("regr_r2", formula!("regr_r2", |m| (m.xx != 0.0).then(|| if m.yy == 0.0 { 1.0 } else { m.xy * m.xy / (m.xx * m.yy) }))),
+        (
+            "regr_intercept",
+            formula!("regr_intercept", |m| (m.xx != 0.0)
+                .then(|| (m.y - m.x * m.xy / m.xx) / m.count)),
+        ),
+        (
+            "regr_r2",
+            formula!("regr_r2", |m| (m.xx != 0.0).then(|| if m.yy == 0.0 {
+                1.0
+            } else {
+                m.xy * m.xy / (m.xx * m.yy)
+            })),
+        ),
     ];
     for (name, definition) in regressions {
         table.add(&[name], aggregate(&[Float8, Float8], &Float8, definition));
     }
-    table.add(&["regr_count"], aggregate(&[Float8, Float8], &Int8, |input, _| {
-        Ok(input.skipping_nulls(&input.arguments[1])?.count(input.arguments[0].clone()))
-    }));
+    table.add(
+        &["regr_count"],
+        aggregate(&[Float8, Float8], &Int8, |input, _| {
+            Ok(input.skipping_nulls(&input.arguments[1])?.count(input.arguments[0].clone()))
+        }),
+    );
 
     for fraction in [Declared::Exact(Float8), Declared::ArrayOf(&Float8)] {
         for ty in [Float8, PgType::INTERVAL].map(Declared::Exact) {
-            table.add(&["percentile_cont"], generic(&[fraction.clone(), ty.clone()], ty, |input, ty| {
-                percentile(input, ty, "percentile_cont", kernel!(|call| (fraction: Any, sorted: AnyArray) {
-                    each_fraction(fraction, &sorted, interpolate)?
-                }))
-            }));
+            table.add(
+                &["percentile_cont"],
+                generic(&[fraction.clone(), ty.clone()], ty, |input, ty| {
+                    percentile(
+                        input,
+                        ty,
+                        "percentile_cont",
+                        kernel!(|call| (fraction: Any, sorted: AnyArray) {
+                            each_fraction(fraction, &sorted, interpolate)?
+                        }),
+                    )
+                }),
+            );
         }
         table.add(&["percentile_disc"], generic(&[fraction, Declared::Element], Declared::Element, |input, ty| {
             percentile(input, ty, "percentile_disc", kernel!(|call| (fraction: Any, sorted: AnyArray) {
@@ -92,10 +117,13 @@ pub fn register(table: &mut Table) {
             }))
         }));
     }
-    table.add(&["mode"], generic(&[Declared::Element], Declared::Element, |input, ty| {
-        let kernel = kernel!(|call| (sorted: AnyArray) mode(sorted.elements, call.result)?);
-        Ok(Scalar::call("mode", kernel, vec![sorted_values(input)?], ty.clone()))
-    }));
+    table.add(
+        &["mode"],
+        generic(&[Declared::Element], Declared::Element, |input, ty| {
+            let kernel = kernel!(|call| (sorted: AnyArray) mode(sorted.elements, call.result)?);
+            Ok(Scalar::call("mode", kernel, vec![sorted_values(input)?], ty.clone()))
+        }),
+    );
 }
 
 pub fn of_floats(input: &Input, name: &'static str, formula: Kernel) -> Result<Scalar> {
@@ -115,10 +143,21 @@ fn exact_spread(input: &Input, name: &'static str, finish: Kernel) -> Result<Sca
         return Err(types::Error::unsupported(format!("a volatile argument of {name}")));
     }
     let squares = input.sum(decimal::multiply(vec![value.clone(), value.clone()]))?;
-    Ok(Scalar::call(name, finish, vec![input.count(value.clone()), input.sum(value)?, squares], PgType::NUMERIC))
+    Ok(Scalar::call(
+        name,
+        finish,
+        vec![input.count(value.clone()), input.sum(value)?, squares],
+        PgType::NUMERIC,
+    ))
 }
 
-fn variance(count: i64, sum: &Numeric, squares: &Numeric, sample: bool, root: bool) -> Result<Option<Numeric>> {
+fn variance(
+    count: i64,
+    sum: &Numeric,
+    squares: &Numeric,
+    sample: bool,
+    root: bool,
+) -> Result<Option<Numeric>> {
     let freedom = count - i64::from(sample);
     if freedom <= 0 || !sum.is_finite() {
         return Ok((freedom > 0).then_some(Numeric::NaN));
@@ -144,12 +183,20 @@ fn percentile(input: &Input, ty: &PgType, name: &'static str, kernel: Kernel) ->
     Ok(Scalar::call(name, kernel, vec![fraction, sorted_values(input)?], ty))
 }
 
-fn each_fraction(fraction: Value, sorted: &Array, pick: fn(f64, &[Value]) -> Result<Value>) -> Result<Value> {
+fn each_fraction(
+    fraction: Value,
+    sorted: &Array,
+    pick: fn(f64, &[Value]) -> Result<Value>,
+) -> Result<Value> {
     match fraction {
-        Value::Float8(fraction) if (0.0..=1.0).contains(&fraction) => pick(fraction, &sorted.elements),
-        Value::Float8(fraction) => Err(SqlState::OUT_OF_RANGE.error(format!("percentile value {fraction} is not between 0 and 1"))),
+        Value::Float8(fraction) if (0.0..=1.0).contains(&fraction) => {
+            pick(fraction, &sorted.elements)
+        }
+        Value::Float8(fraction) => Err(SqlState::OUT_OF_RANGE
+            .error(format!("percentile value {fraction} is not between 0 and 1"))),
         Value::Array(Array { dimensions, elements }) => {
-            let elements = elements.into_iter().map(|fraction| each_fraction(fraction, sorted, pick));
+            let elements =
+                elements.into_iter().map(|fraction| each_fraction(fraction, sorted, pick));
             Ok(Value::Array(Array { dimensions, elements: elements.collect::<Result<_>>()? }))
         }
         _ => Ok(Value::Null),
@@ -160,7 +207,9 @@ fn interpolate(fraction: f64, sorted: &[Value]) -> Result<Value> {
     let place = fraction * (sorted.len() - 1) as f64;
     let part = place - place.floor();
     Ok(match (&sorted[place.floor() as usize], &sorted[place.ceil() as usize]) {
-        (Value::Float8(low), Value::Float8(high)) if part > 0.0 => Value::Float8(low + part * (high - low)),
+        (Value::Float8(low), Value::Float8(high)) if part > 0.0 => {
+            Value::Float8(low + part * (high - low))
+        }
         (Value::Interval(low), Value::Interval(high)) if part > 0.0 => {
             Value::Interval(interval::multiply(high.minus(*low)?, part)?.plus(*low)?)
         }

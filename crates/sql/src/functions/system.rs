@@ -34,11 +34,24 @@ pub fn register(table: &mut Table) {
         let implicit = (with_implicit && !path.iter().any(|s| s == "pg_catalog")).then(|| "pg_catalog".to_owned());
         Array::list(implicit.into_iter().chain(path.iter().cloned()).map(Value::Text).collect())
     });
-    table.add(&["current_schemas"], Function::new(vec![Declared::Exact(PgType::Bool)], Declared::ArrayOf(&PgType::Name), schemas));
-    table.add(&["pg_typeof"], Function::expanding(vec![Declared::Any], Declared::Exact(PgType::Text), |arguments, _| {
-        let regtype = types::NamedType { oid: 2206, name: "regtype".to_owned(), zoned: false };
-        Ok(Scalar::constant(Value::Text(arguments[0].ty.to_string()), PgType::Printed(regtype.into())))
-    }));
+    table.add(
+        &["current_schemas"],
+        Function::new(
+            vec![Declared::Exact(PgType::Bool)],
+            Declared::ArrayOf(&PgType::Name),
+            schemas,
+        ),
+    );
+    table.add(
+        &["pg_typeof"],
+        Function::expanding(vec![Declared::Any], Declared::Exact(PgType::Text), |arguments, _| {
+            let regtype = types::NamedType { oid: 2206, name: "regtype".to_owned(), zoned: false };
+            Ok(Scalar::constant(
+                Value::Text(arguments[0].ty.to_string()),
+                PgType::Printed(regtype.into()),
+            ))
+        }),
+    );
 }
 
 fn local_now(call: &Call) -> i64 {
@@ -48,6 +61,9 @@ fn local_now(call: &Call) -> i64 {
 fn setting<'a>(call: &Call<'a>, name: &str) -> Result<&'a str> {
     match (name.to_lowercase().as_str(), &call.session.settings) {
         ("timezone", _) => Ok(call.session.zone.name()),
-        (name, all) => all.get(name).map(String::as_str).ok_or_else(|| Error::unsupported(format!("the setting \"{name}\""))),
+        (name, all) => all
+            .get(name)
+            .map(String::as_str)
+            .ok_or_else(|| Error::unsupported(format!("the setting \"{name}\""))),
     }
 }

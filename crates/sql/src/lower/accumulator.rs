@@ -19,7 +19,11 @@ use crate::error::external;
 use crate::functions::Call;
 use crate::functions::folds::Fold;
 
-pub fn fold_function<F: Fold>(types: Vec<PgType>, result: PgType, session: Arc<Session>) -> AggregateUDF {
+pub fn fold_function<F: Fold>(
+    types: Vec<PgType>,
+    result: PgType,
+    session: Arc<Session>,
+) -> AggregateUDF {
     let signature = Signature::exact(types.iter().map(PgType::arrow).collect(), Volatility::Stable);
     let context = Arc::new(Context { types, result, session });
     AggregateUDF::new_from_impl(FoldFunction::<F> { signature, context, fold: PhantomData })
@@ -75,7 +79,10 @@ impl<F: Fold> AggregateUDFImpl for FoldFunction<F> {
     }
 
     fn create_sliding_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(Single { groups: Groups::<F>::new(&self.context, 1), frame: Some(VecDeque::new()) }))
+        Ok(Box::new(Single {
+            groups: Groups::<F>::new(&self.context, 1),
+            frame: Some(VecDeque::new()),
+        }))
     }
 
     fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
@@ -103,7 +110,10 @@ impl<F: Fold> Groups<F> {
     fn results(&self, states: &[F]) -> Result<ArrayRef> {
         let mut column = ColumnBuilder::new(&self.context.result, states.len());
         for state in states {
-            state.finish(&self.context.result).and_then(|value| column.push(&value)).map_err(external)?;
+            state
+                .finish(&self.context.result)
+                .and_then(|value| column.push(&value))
+                .map_err(external)?;
         }
         Ok(column.finish())
     }
@@ -121,14 +131,21 @@ fn encode<F: Fold>(states: &[F]) -> Result<ArrayRef> {
     let mut bytes = vec![];
     for state in states {
         bytes.clear();
-        bytes = postcard::to_extend(state, bytes).map_err(|error| external(Error::internal(error)))?;
+        bytes =
+            postcard::to_extend(state, bytes).map_err(|error| external(Error::internal(error)))?;
         column.append_value(&bytes);
     }
     Ok(Arc::new(column.finish()))
 }
 
 impl<F: Fold> GroupsAccumulator for Groups<F> {
-    fn update_batch(&mut self, arguments: &[ArrayRef], groups: &[usize], filter: Option<&BooleanArray>, total: usize) -> Result<()> {
+    fn update_batch(
+        &mut self,
+        arguments: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        total: usize,
+    ) -> Result<()> {
         if filter.is_some() {
             return internal_err!("an aggregate's filter belongs in its arguments");
         }
@@ -162,7 +179,11 @@ impl<F: Fold> GroupsAccumulator for Groups<F> {
         Ok(vec![encode(&self.take(emit_to))?])
     }
 
-    fn convert_to_state(&self, arguments: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
+    fn convert_to_state(
+        &self,
+        arguments: &[ArrayRef],
+        filter: Option<&BooleanArray>,
+    ) -> Result<Vec<ArrayRef>> {
         let rows: Vec<usize> = (0..arguments[0].len()).collect();
         let mut each = Groups::<F>::new(&self.context, 0);
         each.update_batch(arguments, &rows, filter, rows.len())?;

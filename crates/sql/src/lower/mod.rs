@@ -14,8 +14,9 @@ use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::{DFSchema, JoinConstraint, NullEquality, Result, UnnestOptions};
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::logical_expr::{
-    Aggregate, EmptyRelation, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder,
-    Projection, RecursiveQuery, Sort, TableProviderFilterPushDown, Union, Window, ident,
+    Aggregate, EmptyRelation, Expr, ExprSchemable, Filter, Join, JoinType, LogicalPlan,
+    LogicalPlanBuilder, Projection, RecursiveQuery, Sort, TableProviderFilterPushDown, Union,
+    Window, ident,
 };
 use types::{ColumnBuilder, Value};
 
@@ -23,7 +24,9 @@ pub use accumulator::fold_function;
 
 use crate::Session;
 use crate::error::external;
-use crate::plan::{Column, Comparison, Id, JoinKind, Named, Node, Op, Rel, Scalar, Scan, estimate_rows};
+use crate::plan::{
+    Column, Comparison, Id, JoinKind, Named, Node, Op, Rel, Scalar, Scan, estimate_rows,
+};
 
 pub struct Lowering {
     session: Arc<Session>,
@@ -57,7 +60,11 @@ impl Lowering {
             Node::Join { kind, conditions } => self.join(rel, kind, conditions)?,
             Node::Aggregate { keys, aggregates } => {
                 let input = self.input(rel)?;
-                LogicalPlan::Aggregate(Aggregate::try_new(input, self.named(keys)?, self.named(aggregates)?)?)
+                LogicalPlan::Aggregate(Aggregate::try_new(
+                    input,
+                    self.named(keys)?,
+                    self.named(aggregates)?,
+                )?)
             }
             Node::Window(calls) => {
                 let input = self.input(rel)?;
@@ -68,7 +75,8 @@ impl Lowering {
             Node::Unnest(arrays) => self.unnest(&rel.inputs[0], arrays)?,
             Node::Sort(_) => self.sort(rel, None)?,
             Node::Limit { skip, fetch } => {
-                let input = self.sort(&rel.inputs[0], fetch.and_then(|fetch| fetch.checked_add(*skip)))?;
+                let input =
+                    self.sort(&rel.inputs[0], fetch.and_then(|fetch| fetch.checked_add(*skip)))?;
                 LogicalPlanBuilder::new(input).limit(*skip, *fetch)?.build()?
             }
             Node::Union(columns) => {
@@ -86,7 +94,12 @@ impl Lowering {
             Node::Recursive { id, columns, distinct } => {
                 let branches = self.branches(rel, columns)?;
                 let (first, step) = (branches[0].clone(), branches[1].clone());
-                LogicalPlan::RecursiveQuery(RecursiveQuery::try_new(self.name(*id), first, step, *distinct)?)
+                LogicalPlan::RecursiveQuery(RecursiveQuery::try_new(
+                    self.name(*id),
+                    first,
+                    step,
+                    *distinct,
+                )?)
             }
             Node::WorkTable { id, columns } => {
                 let table = CteWorkTable::new(&self.name(*id), self.schema(columns));
@@ -100,7 +113,9 @@ impl Lowering {
     }
 
     fn named(&mut self, list: &[Named]) -> Result<Vec<Expr>> {
-        list.iter().map(|named| Ok(self.scalar(&named.value)?.alias(self.name(named.column.id)))).collect()
+        list.iter()
+            .map(|named| Ok(self.scalar(&named.value)?.alias(self.name(named.column.id))))
+            .collect()
     }
 
     fn schema(&mut self, columns: &[Column]) -> SchemaRef {
@@ -111,12 +126,18 @@ impl Lowering {
     /// Gives a table's columns, by position, our names.
     fn conform(&mut self, plan: LogicalPlan, columns: &[Column]) -> Result<LogicalPlan> {
         let pairs = plan.schema().columns().into_iter().zip(columns);
-        let exprs = pairs.map(|(own, column)| Expr::Column(own).alias(self.name(column.id))).collect();
+        let exprs =
+            pairs.map(|(own, column)| Expr::Column(own).alias(self.name(column.id))).collect();
         project(plan, exprs)
     }
 
     /// A plan's columns `from`, in that order, with the names and types of `to`.
-    fn reorder(&mut self, plan: LogicalPlan, from: &[Column], to: &[Column]) -> Result<LogicalPlan> {
+    fn reorder(
+        &mut self,
+        plan: LogicalPlan,
+        from: &[Column],
+        to: &[Column],
+    ) -> Result<LogicalPlan> {
         let exprs = from.iter().zip(to).map(|(from, to)| {
             Ok(self.column(from.id).cast_to(&to.ty.arrow(), plan.schema())?.alias(self.name(to.id)))
         });
@@ -132,17 +153,30 @@ impl Lowering {
         rel.inputs.iter().map(branch).collect()
     }
 
-    fn whole_table(&mut self, name: &str, table: Arc<dyn TableProvider>, columns: &[Column]) -> Result<LogicalPlan> {
-        self.conform(LogicalPlanBuilder::scan(name, provider_as_source(table), None)?.build()?, columns)
+    fn whole_table(
+        &mut self,
+        name: &str,
+        table: Arc<dyn TableProvider>,
+        columns: &[Column],
+    ) -> Result<LogicalPlan> {
+        self.conform(
+            LogicalPlanBuilder::scan(name, provider_as_source(table), None)?.build()?,
+            columns,
+        )
     }
 
     fn scan(&mut self, scan: &Scan) -> Result<LogicalPlan> {
         let schema = scan.source.schema();
         let mut in_source = Lowering::new(self.session.clone());
-        in_source.names = scan.columns.iter().map(|(at, c)| (c.id, schema.field(*at).name().clone())).collect();
-        let hints = scan.hints.iter().map(|hint| in_source.scalar(hint)).collect::<Result<Vec<_>>>()?;
+        in_source.names =
+            scan.columns.iter().map(|(at, c)| (c.id, schema.field(*at).name().clone())).collect();
+        let hints =
+            scan.hints.iter().map(|hint| in_source.scalar(hint)).collect::<Result<Vec<_>>>()?;
         let support = scan.source.supports_filters_pushdown(&hints.iter().collect::<Vec<_>>())?;
-        let usable = hints.into_iter().zip(support).filter(|(_, s)| *s != TableProviderFilterPushDown::Unsupported);
+        let usable = hints
+            .into_iter()
+            .zip(support)
+            .filter(|(_, s)| *s != TableProviderFilterPushDown::Unsupported);
         let (projection, columns): (Vec<usize>, Vec<Column>) = scan.columns.iter().cloned().unzip();
         let plan = LogicalPlanBuilder::scan_with_filters(
             datafusion::common::TableReference::bare(scan.name.as_str()),
@@ -158,11 +192,22 @@ impl Lowering {
             let schema = Arc::new(DFSchema::empty());
             return Ok(LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: true, schema }));
         }
-        let array = |(at, column): (usize, &Column)| ColumnBuilder::collect(&column.ty, rows.iter().map(|row| &row[at]));
-        let arrays = columns.iter().enumerate().map(array).collect::<types::Result<_>>().map_err(external)?;
+        let array = |(at, column): (usize, &Column)| {
+            ColumnBuilder::collect(&column.ty, rows.iter().map(|row| &row[at]))
+        };
+        let arrays = columns
+            .iter()
+            .enumerate()
+            .map(array)
+            .collect::<types::Result<_>>()
+            .map_err(external)?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         let batch = RecordBatch::try_new_with_options(self.schema(columns), arrays, &options)?;
-        self.whole_table("values", Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?), columns)
+        self.whole_table(
+            "values",
+            Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?),
+            columns,
+        )
     }
 
     /// Any plan, of which only the first `fetch` rows will be read.
@@ -170,7 +215,9 @@ impl Lowering {
         let Node::Sort(keys) = &rel.node else { return self.rel(rel) };
         let input = self.input(rel)?;
         let varying = keys.iter().filter(|sort| sort.key.value().is_none());
-        let expr = varying.map(|sort| self.sort_key(&sort.key, sort.direction)).collect::<Result<Vec<_>>>()?;
+        let expr = varying
+            .map(|sort| self.sort_key(&sort.key, sort.direction))
+            .collect::<Result<Vec<_>>>()?;
         if expr.is_empty() {
             return Ok(Arc::unwrap_or_clone(input));
         }
@@ -187,7 +234,9 @@ impl Lowering {
             lists.push(datafusion::common::Column::from_name(name));
         }
         let options = UnnestOptions::new().with_preserve_nulls(false);
-        LogicalPlanBuilder::new(project(plan, exprs)?).unnest_columns_with_options(lists, options)?.build()
+        LogicalPlanBuilder::new(project(plan, exprs)?)
+            .unnest_columns_with_options(lists, options)?
+            .build()
     }
 
     fn join(&mut self, rel: &Rel, kind: &JoinKind, conditions: &[Scalar]) -> Result<LogicalPlan> {
@@ -206,7 +255,8 @@ impl Lowering {
         }
         let (left_columns, right_columns) = (left.columns(), right.columns());
         let key_of = |condition| Scalar::join_key(condition, &left_columns, &right_columns);
-        let matches_nulls = |condition: &Scalar| condition.op == Op::Compare(Comparison::NotDistinct);
+        let matches_nulls =
+            |condition: &Scalar| condition.op == Op::Compare(Comparison::NotDistinct);
         let nulls_are_equal = conditions.iter().any(|c| matches_nulls(c) && key_of(c).is_some());
         let (mut on, mut rest) = (vec![], vec![]);
         for condition in conditions {
@@ -221,7 +271,8 @@ impl Lowering {
             }
         }
         let is_cross = on.is_empty() && join_type == JoinType::Inner;
-        let filter = (!rest.is_empty() || on.is_empty() && !is_cross).then(|| self.predicate(&rest));
+        let filter =
+            (!rest.is_empty() || on.is_empty() && !is_cross).then(|| self.predicate(&rest));
         let join = LogicalPlan::Join(Join::try_new(
             Arc::new(self.rel(left)?),
             Arc::new(self.rel(right)?),
@@ -229,7 +280,11 @@ impl Lowering {
             filter.transpose()?,
             join_type,
             JoinConstraint::On,
-            if nulls_are_equal { NullEquality::NullEqualsNull } else { NullEquality::NullEqualsNothing },
+            if nulls_are_equal {
+                NullEquality::NullEqualsNull
+            } else {
+                NullEquality::NullEqualsNothing
+            },
             false,
         )?);
         // Only names are relied on, so the sides of a join may come in either order.

@@ -72,7 +72,8 @@ impl Lowering {
 
     /// Whether all conditions hold. DataFusion's `AND` would try `b / a` where `a <> 0` is false.
     pub(super) fn predicate(&mut self, conditions: &[Scalar]) -> Result<Expr> {
-        let (risky, safe): (Vec<_>, Vec<_>) = conditions.iter().cloned().partition(Scalar::may_fail);
+        let (risky, safe): (Vec<_>, Vec<_>) =
+            conditions.iter().cloned().partition(Scalar::may_fail);
         let mut guards = self.scalars(&risky)?;
         if !safe.is_empty() || guards.is_empty() {
             guards.insert(0, self.junction(&safe, false)?);
@@ -81,7 +82,8 @@ impl Lowering {
         if guards.is_empty() {
             return Ok(last);
         }
-        let rejections = guards.into_iter().map(|guard| (guard.is_not_true().into(), lit(false).into()));
+        let rejections =
+            guards.into_iter().map(|guard| (guard.is_not_true().into(), lit(false).into()));
         Ok(Expr::Case(Case::new(None, rejections.collect(), Some(last.into()))))
     }
 
@@ -95,16 +97,30 @@ impl Lowering {
         let (a, mut b) = (self.junction(first, decisive)?, self.junction(second, decisive)?);
         if second.iter().any(Scalar::may_fail) && !first.iter().any(Scalar::is_volatile) {
             let open = if decisive { a.clone().is_not_true() } else { a.clone().is_not_false() };
-            b = Expr::Case(Case::new(None, vec![(open.into(), b.into())], Some(lit(decisive).into())));
+            b = Expr::Case(Case::new(
+                None,
+                vec![(open.into(), b.into())],
+                Some(lit(decisive).into()),
+            ));
         }
         Ok(if decisive { a.or(b) } else { a.and(b) })
     }
 
-    fn call(&mut self, callee: Callee, args: &[Scalar], result: &PgType, arrow: DataType) -> Result<Expr> {
-        let volatility = if callee.traits.volatile { Volatility::Volatile } else { Volatility::Stable };
+    fn call(
+        &mut self,
+        callee: Callee,
+        args: &[Scalar],
+        result: &PgType,
+        arrow: DataType,
+    ) -> Result<Expr> {
+        let volatility =
+            if callee.traits.volatile { Volatility::Volatile } else { Volatility::Stable };
         let function = KernelFunction {
             callee,
-            signature: Signature::exact(args.iter().map(|arg| arg.ty.arrow()).collect(), volatility),
+            signature: Signature::exact(
+                args.iter().map(|arg| arg.ty.arrow()).collect(),
+                volatility,
+            ),
             types: args.iter().map(|arg| arg.ty.clone()).collect(),
             result: result.clone(),
             arrow,
@@ -116,10 +132,20 @@ impl Lowering {
     /// An array as one of Arrow's lists, which is what DataFusion can unnest.
     pub(super) fn list(&mut self, array: &Scalar, element: &PgType) -> Result<Expr> {
         let callee = Callee { name: "list", kernel: to_list, traits: Traits::default() };
-        self.call(callee, std::slice::from_ref(array), element, DataType::new_list(element.arrow(), true))
+        self.call(
+            callee,
+            std::slice::from_ref(array),
+            element,
+            DataType::new_list(element.arrow(), true),
+        )
     }
 
-    fn aggregator(&self, aggregator: Aggregator, args: &[Scalar], ty: &PgType) -> Arc<AggregateUDF> {
+    fn aggregator(
+        &self,
+        aggregator: Aggregator,
+        args: &[Scalar],
+        ty: &PgType,
+    ) -> Arc<AggregateUDF> {
         match aggregator {
             Aggregator::Count | Aggregator::CountDistinct => count::count_udaf(),
             Aggregator::Sum => sum::sum_udaf(),
@@ -150,7 +176,8 @@ impl Lowering {
         };
         let mut expr = WindowExpr::new(function, self.scalars(args)?);
         expr.params.partition_by = self.scalars(partition)?;
-        let keys = order.iter().zip(&call.order).map(|(key, direction)| self.sort_key(key, *direction));
+        let keys =
+            order.iter().zip(&call.order).map(|(key, direction)| self.sort_key(key, *direction));
         expr.params.order_by = keys.collect::<Result<_>>()?;
         expr.params.window_frame = call.frame.clone();
         Ok(expr.into())
@@ -173,13 +200,15 @@ fn to_list(call: &Call) -> types::Result<ArrayRef> {
     let (arrays, nulls) = (call.argument::<form::AnyArray>(0), call.nulls());
     let mut elements = ColumnBuilder::new(call.result, call.rows);
     let mut lengths = vec![0; call.rows];
-    for row in (0..call.rows).filter(|row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*row))) {
+    for row in (0..call.rows).filter(|row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*row)))
+    {
         let array = arrays.get(row)?;
         lengths[row] = array.elements.len();
         array.elements.iter().try_for_each(|element| elements.push(element))?;
     }
     let field = Arc::new(Field::new_list_field(call.result.arrow(), true));
-    let list = ListArray::try_new(field, OffsetBuffer::from_lengths(lengths), elements.finish(), None);
+    let list =
+        ListArray::try_new(field, OffsetBuffer::from_lengths(lengths), elements.finish(), None);
     Ok(Arc::new(list.map_err(Error::internal)?))
 }
 

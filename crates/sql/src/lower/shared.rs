@@ -49,7 +49,13 @@ impl TableProvider for SharedTable {
         TableType::Temporary
     }
 
-    async fn scan(&self, session: &dyn Session, projection: Option<&Vec<usize>>, _: &[Expr], _: Option<usize>) -> Result<Arc<dyn ExecutionPlan>> {
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        _: &[Expr],
+        _: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
         let source = match self.source.get() {
             Some(source) => source.clone(),
             None => {
@@ -61,7 +67,14 @@ impl TableProvider for SharedTable {
             }
         };
         let schema = source.schema.clone();
-        Ok(Arc::new(StreamingTableExec::try_new(schema, vec![source], projection, [], false, None)?))
+        Ok(Arc::new(StreamingTableExec::try_new(
+            schema,
+            vec![source],
+            projection,
+            [],
+            false,
+            None,
+        )?))
     }
 }
 

@@ -12,14 +12,18 @@ pub fn push(rel: Rel, conditions: Vec<Scalar>) -> Rel {
             own.append(&mut conditions);
             return push(inputs.remove(0), std::mem::take(own));
         }
-        Node::Join { kind: JoinKind::Inner, .. } => return joins::order(node.over(inputs), conditions),
+        Node::Join { kind: JoinKind::Inner, .. } => {
+            return joins::order(node.over(inputs), conditions);
+        }
         Node::Join { kind, conditions: on } => {
             *on = on.drain(..).flat_map(split).collect();
             if *kind != JoinKind::Full {
                 below = vec![take_for(&inputs[0], &mut conditions), take_for(&inputs[1], on)];
             }
         }
-        Node::Scan(scan) => scan.hints = conditions.iter().filter(|c| is_plain(c)).cloned().collect(),
+        Node::Scan(scan) => {
+            scan.hints = conditions.iter().filter(|c| is_plain(c)).cloned().collect()
+        }
         Node::Project(outputs) => below[0] = take_through(outputs, &mut conditions),
         Node::Aggregate { keys, .. } if !keys.is_empty() => {
             below[0] = take_through(keys, &mut conditions)
@@ -74,7 +78,8 @@ pub fn split(condition: Scalar) -> Vec<Scalar> {
     if condition.op != Op::Or || condition.is_volatile() {
         return condition.conjuncts();
     }
-    let branches: Vec<Vec<Scalar>> = condition.args.iter().cloned().map(Scalar::conjuncts).collect();
+    let branches: Vec<Vec<Scalar>> =
+        condition.args.iter().cloned().map(Scalar::conjuncts).collect();
     let mut common = branches[0].clone();
     common.retain(|part| !part.may_fail() && branches.iter().all(|branch| branch.contains(part)));
     if common.is_empty() {

@@ -62,9 +62,11 @@ fn distinct_values(leaves: &[Rel], conditions: &[Scalar]) -> HashMap<Id, f64> {
         let rows = estimate_rows(leaf);
         distinct.extend(leaf.columns().iter().map(|column| (column.id, rows)));
     }
-    let equated: Vec<_> = conditions.iter().filter(|c| is_equality(c)).map(Scalar::columns).collect();
+    let equated: Vec<_> =
+        conditions.iter().filter(|c| is_equality(c)).map(Scalar::columns).collect();
     for columns in leaves.iter().flat_map(|_| &equated) {
-        let least = columns.iter().filter_map(|c| distinct.get(&c.id)).fold(f64::MAX, |a, b| a.min(*b));
+        let least =
+            columns.iter().filter_map(|c| distinct.get(&c.id)).fold(f64::MAX, |a, b| a.min(*b));
         distinct.extend(columns.iter().map(|column| (column.id, least)));
     }
     distinct
@@ -92,7 +94,8 @@ impl Scalar {
     /// The left and right operand, if it equates something of one side with something of the other.
     pub fn join_key(&self, left: &[Column], right: &[Column]) -> Option<(&Scalar, &Scalar)> {
         let ([a, b], true) = (&self.args[..], is_equality(self)) else { return None };
-        let of = |key: &Scalar, side| key.reads_only(side) && key.reads_any(side) && !key.is_volatile();
+        let of =
+            |key: &Scalar, side| key.reads_only(side) && key.reads_any(side) && !key.is_volatile();
         [(a, b), (b, a)].into_iter().find(|(a, b)| of(a, left) && of(b, right))
     }
 }

@@ -35,26 +35,45 @@ pub struct Rel {
 #[derive(Clone, Debug)]
 pub enum Node {
     Scan(Scan),
-    Values { columns: Vec<Column>, rows: Vec<Vec<Value>> },
+    Values {
+        columns: Vec<Column>,
+        rows: Vec<Vec<Value>>,
+    },
     Project(Vec<Named>),
     /// No condition is tried on a row that an earlier one rejects, unless it cannot fail.
     Filter(Vec<Scalar>),
-    Join { kind: JoinKind, conditions: Vec<Scalar> },
+    Join {
+        kind: JoinKind,
+        conditions: Vec<Scalar>,
+    },
     /// Without keys it gives exactly one row.
-    Aggregate { keys: Vec<Named>, aggregates: Vec<Named> },
+    Aggregate {
+        keys: Vec<Named>,
+        aggregates: Vec<Named>,
+    },
     /// Adds columns, whose windows have the same keys.
     Window(Vec<Named>),
     /// Adds columns that run through their arrays side by side.
     Unnest(Vec<Named>),
     Sort(Vec<SortKey>),
-    Limit { skip: usize, fetch: Option<usize> },
+    Limit {
+        skip: usize,
+        fetch: Option<usize>,
+    },
     /// `UNION ALL`, by position.
     Union(Vec<Column>),
     /// Its input is computed once for all nodes with this id.
     Shared(Id),
     /// A first input, and a second that is repeated over the `WorkTable` of the same id.
-    Recursive { id: Id, columns: Vec<Column>, distinct: bool },
-    WorkTable { id: Id, columns: Vec<Column> },
+    Recursive {
+        id: Id,
+        columns: Vec<Column>,
+        distinct: bool,
+    },
+    WorkTable {
+        id: Id,
+        columns: Vec<Column>,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -185,7 +204,9 @@ impl Rel {
             0 => Node::Values { columns, rows: vec![] }.over([]),
             1 => {
                 let pairs = columns.into_iter().zip(inputs[0].columns());
-                inputs.remove(0).project(pairs.map(|(column, own)| Named { column, value: own.scalar() }).collect())
+                inputs.remove(0).project(
+                    pairs.map(|(column, own)| Named { column, value: own.scalar() }).collect(),
+                )
             }
             _ => Node::Union(columns).over(inputs),
         }
@@ -211,7 +232,8 @@ impl Rel {
             _ => None,
         };
         while let Some(first) = calls.first().map(keys) {
-            self = Node::Window(calls.extract_if(.., |call| keys(call) == first).collect()).over([self]);
+            self = Node::Window(calls.extract_if(.., |call| keys(call) == first).collect())
+                .over([self]);
         }
         self
     }
@@ -235,7 +257,9 @@ impl Rel {
                 [Named::columns(keys), Named::columns(aggregates)].concat()
             }
             Node::Join { kind: JoinKind::Semi | JoinKind::Anti, .. } => input(0),
-            Node::Join { kind: JoinKind::Mark(mark), .. } => [input(0), vec![mark.clone()]].concat(),
+            Node::Join { kind: JoinKind::Mark(mark), .. } => {
+                [input(0), vec![mark.clone()]].concat()
+            }
             Node::Join { .. } => [input(0), input(1)].concat(),
             Node::Filter(_) | Node::Sort(_) | Node::Limit { .. } | Node::Shared(_) => input(0),
         }
@@ -245,7 +269,8 @@ impl Rel {
     pub fn outer_columns(&self) -> Vec<Column> {
         let own: Vec<Column> = self.inputs.iter().flat_map(Rel::columns).collect();
         let read = self.node.scalars().into_iter().flat_map(Scalar::columns);
-        let mut outer: Vec<Column> = read.filter(|c| !own.iter().any(|own| own.id == c.id)).collect();
+        let mut outer: Vec<Column> =
+            read.filter(|c| !own.iter().any(|own| own.id == c.id)).collect();
         outer.extend(self.inputs.iter().flat_map(Rel::outer_columns));
         outer.sort_by_key(|column| column.id);
         outer.dedup_by_key(|column| column.id);

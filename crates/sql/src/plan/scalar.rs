@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use datafusion::logical_expr::WindowFrame;
-use types::{PgType, Result, Value};
+use types::{PgType, Value};
 
 use super::subquery::Subquery;
 use crate::functions::aggregate::Aggregator;
@@ -68,7 +68,10 @@ pub enum Op {
     // The binder leaves none of the following in a finished plan.
     /// Only while a statement is described.
     Parameter(usize),
-    Collate { name: String, explicit: bool },
+    Collate {
+        name: String,
+        explicit: bool,
+    },
     /// Its arguments are the values of its parameters.
     Subquery(Arc<Subquery>),
     /// `GROUPING(...)`.
@@ -156,7 +159,17 @@ impl Over {
         args.extend(self.partition.iter().chain(self.order.iter().map(|sort| &sort.key)).cloned());
         let order = self.order.iter().map(|sort| sort.direction).collect();
         let (partition_keys, frame) = (self.partition.len(), self.frame.clone());
-        Scalar::new(Op::Window(Arc::new(WindowCall { function, partition_keys, order, inherits_order: self.inherits_order, frame })), args, ty)
+        Scalar::new(
+            Op::Window(Arc::new(WindowCall {
+                function,
+                partition_keys,
+                order,
+                inherits_order: self.inherits_order,
+                frame,
+            })),
+            args,
+            ty,
+        )
     }
 
     pub fn whole(partition: Vec<Scalar>, order: Vec<SortKey>) -> Over {
@@ -294,12 +307,6 @@ impl Scalar {
             Some(new) => *self = new,
             None => self.args.iter_mut().for_each(|arg| arg.replace(replacement)),
         }
-    }
-
-    /// Changes every part, innermost first.
-    pub fn rewrite(&mut self, change: &mut impl FnMut(&mut Scalar) -> Result<()>) -> Result<()> {
-        self.args.iter_mut().try_for_each(|arg| arg.rewrite(change))?;
-        change(self)
     }
 
     pub fn substitute(&mut self, substitution: &Substitution) {

@@ -71,7 +71,10 @@ pub fn has_subquery(scalar: &Scalar) -> bool {
 
 impl Rel {
     /// Joins in the subqueries of `scalars`, and leaves their columns there instead.
-    pub fn subqueries<'a>(mut self, scalars: impl IntoIterator<Item = &'a mut Scalar>) -> Result<Rel> {
+    pub fn subqueries<'a>(
+        mut self,
+        scalars: impl IntoIterator<Item = &'a mut Scalar>,
+    ) -> Result<Rel> {
         let mut scalars: Vec<&mut Scalar> = scalars.into_iter().collect();
         // One subquery may be another's argument, as in `(SELECT ...) IN (SELECT ...)`.
         while scalars.iter().any(|scalar| has_subquery(scalar)) {
@@ -102,7 +105,8 @@ impl Rel {
                 (JoinKind::Mark(column), subquery.rel.clone())
             } else {
                 let rel = subquery.rel.clone();
-                let raw: Vec<Named> = rel.columns().iter().map(|c| Named::fresh(c.scalar())).collect();
+                let raw: Vec<Named> =
+                    rel.columns().iter().map(|c| Named::fresh(c.scalar())).collect();
                 // It is finished after the join, so that it fails only if an outer row uses it.
                 let mut value = result.value;
                 value.substitute(&renaming(&rel.columns(), &Named::columns(&raw)));
@@ -117,7 +121,8 @@ impl Rel {
 
     /// Filters by conditions that may hold subqueries.
     pub fn restrict(self, condition: Scalar) -> Result<Rel> {
-        let (nested, plain): (Vec<_>, _) = condition.conjuncts().into_iter().partition(has_subquery);
+        let (nested, plain): (Vec<_>, _) =
+            condition.conjuncts().into_iter().partition(has_subquery);
         let mut rel = self.filter(plain);
         for mut condition in nested.into_iter().map(without_nulls) {
             let (kind, test) = match &condition.op {
@@ -125,10 +130,13 @@ impl Rel {
                 _ => (JoinKind::Semi, &condition),
             };
             rel = match &test.op {
-                Op::Subquery(subquery) if subquery.exists && !test.args.iter().any(has_subquery) => {
+                Op::Subquery(subquery)
+                    if subquery.exists && !test.args.iter().any(has_subquery) =>
+                {
                     let outer = if test.args.is_empty() { rel } else { rel.copyable() };
                     let (inner, arguments) = (subquery.rel.clone(), test.args.clone());
-                    let (inner, on) = correlate(&outer, inner, &subquery.parameters, arguments, &kind)?;
+                    let (inner, on) =
+                        correlate(&outer, inner, &subquery.parameters, arguments, &kind)?;
                     outer.join(kind, inner, on)
                 }
                 _ => rel.subqueries([&mut condition])?.filter(vec![condition]),
@@ -169,7 +177,9 @@ impl Rel {
 fn without_nulls(mut condition: Scalar) -> Scalar {
     if condition.op == Op::Or {
         let null = Scalar::null(types::PgType::Bool);
-        condition.args.retain(|alternative| alternative.op != Op::And || !alternative.args.contains(&null));
+        condition
+            .args
+            .retain(|alternative| alternative.op != Op::And || !alternative.args.contains(&null));
         if condition.args.len() == 1 {
             return condition.args.remove(0);
         }
@@ -206,7 +216,8 @@ fn correlate(
         return Err(SqlState::STATEMENT_TOO_COMPLEX.error("too many correlated subqueries"));
     }
     let keys = arguments.iter().cloned().map(Named::fresh).collect();
-    let mut domain = Domain { rel: outer.clone().aggregate(keys, vec![]), parameters, uses: HashMap::new() };
+    let mut domain =
+        Domain { rel: outer.clone().aggregate(keys, vec![]), parameters, uses: HashMap::new() };
     inner.count_shared(&mut domain.uses);
     let mut carried;
     (inner, carried) = domain.carry(inner)?;
@@ -215,7 +226,9 @@ fn correlate(
         carried = Named::columns(&renamed);
         inner = inner.project(renamed);
     }
-    let same = |(argument, column): (Scalar, &Column)| argument.compare(Comparison::NotDistinct, column.scalar());
+    let same = |(argument, column): (Scalar, &Column)| {
+        argument.compare(Comparison::NotDistinct, column.scalar())
+    };
     Ok((inner, arguments.into_iter().zip(&carried).map(same).collect()))
 }
 
@@ -225,7 +238,8 @@ fn lift_conditions(rel: Rel, parameters: &[Column]) -> Option<(Rel, Vec<Scalar>)
         return Some((rel, vec![]));
     }
     let Rel { node, mut inputs } = rel;
-    let (input, mut lifted) = lift_conditions(inputs.pop().filter(|_| inputs.is_empty())?, parameters)?;
+    let (input, mut lifted) =
+        lift_conditions(inputs.pop().filter(|_| inputs.is_empty())?, parameters)?;
     match node {
         Node::Filter(mut conditions) => {
             lifted.extend(conditions.extract_if(.., |c| c.reads_any(parameters)));
@@ -252,7 +266,8 @@ struct Domain<'a> {
 
 impl Domain<'_> {
     fn copy(&self) -> (Rel, Vec<Column>) {
-        let renamed: Vec<Named> = self.rel.columns().iter().map(|c| Named::fresh(c.scalar())).collect();
+        let renamed: Vec<Named> =
+            self.rel.columns().iter().map(|c| Named::fresh(c.scalar())).collect();
         let columns = Named::columns(&renamed);
         (self.rel.clone().project(renamed), columns)
     }
@@ -267,7 +282,9 @@ impl Domain<'_> {
         match node {
             Node::Join { kind, conditions } => return self.carry_join(kind, conditions, inputs),
             Node::Union(columns) => return self.carry_union(columns, inputs),
-            Node::Recursive { .. } => return Err(Error::unsupported("a correlated recursive query")),
+            Node::Recursive { .. } => {
+                return Err(Error::unsupported("a correlated recursive query"));
+            }
             Node::Shared(id) if self.uses.get(&id) != Some(&1) => {
                 return Err(Error::unsupported("this nesting of correlated subqueries"));
             }
@@ -280,7 +297,9 @@ impl Domain<'_> {
         match &mut node {
             Node::Shared(_) | Node::Sort(_) => return Ok((input, carried)),
             Node::Project(outputs) => outputs.extend(carried.iter().map(Named::kept)),
-            Node::Window(calls) => calls.iter_mut().for_each(|call| partition_by(&mut call.value, &carried)),
+            Node::Window(calls) => {
+                calls.iter_mut().for_each(|call| partition_by(&mut call.value, &carried))
+            }
             Node::Aggregate { keys, aggregates } if keys.is_empty() => {
                 return Ok(self.aggregate_each(input, &carried, std::mem::take(aggregates)));
             }
@@ -291,20 +310,37 @@ impl Domain<'_> {
     }
 
     /// An aggregate without keys gives a row even for values of the domain that have no input.
-    fn aggregate_each(&self, input: Rel, carried: &[Column], all: Vec<Named>) -> (Rel, Vec<Column>) {
+    fn aggregate_each(
+        &self,
+        input: Rel,
+        carried: &[Column],
+        all: Vec<Named>,
+    ) -> (Rel, Vec<Column>) {
         let (domain, columns) = self.copy();
         let mut outputs: Vec<Named> = columns.iter().map(Named::kept).collect();
         let mut aggregates = vec![];
         for Named { column, value } in all {
-            let counts = matches!(value.op, Op::Aggregate(Aggregator::Count | Aggregator::CountDistinct));
+            let counts =
+                matches!(value.op, Op::Aggregate(Aggregator::Count | Aggregator::CountDistinct));
             let result = Named::intern(&mut aggregates, &value);
-            outputs.push(Named { column, value: if counts { result.or_else(Scalar::int8(0)) } else { result } });
+            outputs.push(Named {
+                column,
+                value: if counts { result.or_else(Scalar::int8(0)) } else { result },
+            });
         }
         let groups = input.aggregate(carried.iter().map(Named::kept).collect(), aggregates);
-        (domain.join(JoinKind::Left, groups, same_values(&columns, carried)).project(outputs), columns)
+        (
+            domain.join(JoinKind::Left, groups, same_values(&columns, carried)).project(outputs),
+            columns,
+        )
     }
 
-    fn carry_join(&self, kind: JoinKind, mut on: Vec<Scalar>, mut inputs: Vec<Rel>) -> Result<(Rel, Vec<Column>)> {
+    fn carry_join(
+        &self,
+        kind: JoinKind,
+        mut on: Vec<Scalar>,
+        mut inputs: Vec<Rel>,
+    ) -> Result<(Rel, Vec<Column>)> {
         if kind == JoinKind::Inner && !reads(&inputs[0], self.parameters) {
             inputs.swap(0, 1);
         }
@@ -335,11 +371,17 @@ impl Domain<'_> {
             Ok(input.project(own.iter().chain(&carried).map(Named::kept).collect()))
         };
         let branches = inputs.into_iter().map(branch).collect::<Result<Vec<_>>>()?;
-        let carried: Vec<Column> = self.parameters.iter().map(|p| Column::fresh(p.ty.clone())).collect();
+        let carried: Vec<Column> =
+            self.parameters.iter().map(|p| Column::fresh(p.ty.clone())).collect();
         Ok((Node::Union([columns, carried.clone()].concat()).over(branches), carried))
     }
 
-    fn carry_limit(&self, mut input: Rel, skip: usize, fetch: Option<usize>) -> Result<(Rel, Vec<Column>)> {
+    fn carry_limit(
+        &self,
+        mut input: Rel,
+        skip: usize,
+        fetch: Option<usize>,
+    ) -> Result<(Rel, Vec<Column>)> {
         let mut order = vec![];
         if let Node::Sort(keys) = input.node {
             (order, input) = (keys, input.inputs.remove(0));

@@ -197,11 +197,17 @@ pub enum Quoting {
     Element,
     /// Of a record.
     Field,
+    /// Of a range.
+    Bound,
 }
 
 /// Appends a part of an array or record, in quotes if it needs them.
 pub fn print_quoted(text: &str, quoting: Quoting, out: &mut String) {
-    let special = if quoting == Quoting::Element { "{},\"\\" } else { "(),\"\\" };
+    let special = match quoting {
+        Quoting::Element => "{},\"\\",
+        Quoting::Field => "(),\"\\",
+        Quoting::Bound => "()[],\"\\",
+    };
     let looks_null = quoting == Quoting::Element && text.eq_ignore_ascii_case("null");
     if !text.is_empty() && !looks_null && !text.contains(|c| special.contains(c) || is_space(c)) {
         return out.push_str(text);

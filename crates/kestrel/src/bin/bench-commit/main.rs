@@ -2,8 +2,10 @@
 //!
 //! A wrong answer fails the run. A missed goal is only reported, since that depends on the machine.
 
+mod differences;
 mod failover;
 mod hot_row;
+mod pages;
 mod pauses;
 mod peer;
 mod pgbench;
@@ -23,7 +25,7 @@ struct Options {
     /// Which parts to run [default: all]
     parts: Vec<Part>,
     /// The length of each measured run
-    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
     /// How often each comparison is repeated
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
@@ -49,6 +51,10 @@ enum Part {
     Pauses,
     /// From killing the primary to the next commit
     Failover,
+    /// One pageserver's ingest rate, and the time to read a page from it
+    Pages,
+    /// The differences that feed the columnar view: whole tables, a backlog, and small steps
+    Differences,
 }
 
 /// What Tidemark and the peer have in common.
@@ -75,6 +81,8 @@ async fn main() -> Result<()> {
             Part::Throughput => throughput::measure(&options).await?,
             Part::HotRow => hot_row::measure(&options).await?,
             Part::Pauses => pauses::measure(&options).await?,
+            Part::Differences => differences::measure(&options).await?,
+            Part::Pages => pages::measure(&options).await?,
             Part::Failover => failover::measure(&options).await?,
         });
     }

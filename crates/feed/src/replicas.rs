@@ -1,0 +1,168 @@
+//! One shard's replicas, asked so that one that is dead, paused or behind costs a moment.
+//!
+//! Each reply is a race. The replica that won the last has a head start. If it refuses or lets that
+//! run out, the others are asked for the rest of the stream, and the first to reply keeps it.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use node::{ClusterConfig, Role};
+use pageclient::Error;
+use pageclient::protocol::Refusal;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use wire::Credentials;
+
+use crate::protocol::{PROTOCOL, Question, Reply};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
+/// Many heartbeats. Readers do not wait for this: it only clears away a connection whose peer is gone.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+const IDLE_LINKS_MAX: usize = 8;
+
+pub struct Replicas {
+    shard: u32,
+    replicas: Vec<Replica>,
+    preferred: AtomicUsize,
+}
+
+struct Replica {
+    index: usize,
+    name: String,
+    address: String,
+    credentials: Credentials,
+    idle: Mutex<Vec<Link>>,
+}
+
+/// A connection. Dropping it ends the work that was asked of it.
+pub struct Link {
+    replica: usize,
+    sender: wire::Sender,
+    receiver: wire::Receiver,
+}
+
+impl Replicas {
+    pub fn new(cluster: &ClusterConfig, shard: u32) -> Replicas {
+        let members = cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard);
+        let replicas = members.enumerate().map(|(index, member)| Replica {
+            index,
+            name: member.name.clone(),
+            address: member.address.clone(),
+            credentials: cluster.credentials(),
+            idle: Mutex::default(),
+        });
+        Replicas { shard, replicas: replicas.collect(), preferred: AtomicUsize::new(0) }
+    }
+
+    /// The first reply to `question`, which is also the next one on `current`.
+    pub async fn ask(
+        &self,
+        mut current: Option<Link>,
+        question: &Question,
+        head_start: Duration,
+    ) -> Result<(Link, Reply), Error> {
+        let preferred = self.preferred.load(Ordering::Relaxed);
+        let leader = current.as_ref().map_or(preferred, |link| link.replica);
+        let refused = &Notify::new();
+        let attempts = self.replicas.iter().map(|replica| {
+            let link = current.take_if(|_| replica.index == leader);
+            async move {
+                if replica.index != leader {
+                    let _ = tokio::time::timeout(head_start, refused.notified()).await;
+                }
+                (replica, replica.insist(link, question, refused).await)
+            }
+        });
+        let mut attempts: FuturesUnordered<_> = attempts.collect();
+
+        let mut failure = Error::Failed(format!("shard {} has no pageserver", self.shard));
+        while let Some((replica, outcome)) = attempts.next().await {
+            match outcome {
+                Ok(reply) => {
+                    self.preferred.store(replica.index, Ordering::Relaxed);
+                    return Ok(reply);
+                }
+                Err(Error::Failed(why)) => {
+                    failure = Error::Failed(format!("{}: {why}", replica.name))
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Err(failure)
+    }
+
+    /// Keeps a link whose stream has ended for the next question.
+    pub fn keep(&self, link: Link) {
+        let mut idle = self.replicas[link.replica].idle.lock();
+        if idle.len() < IDLE_LINKS_MAX {
+            idle.push(link);
+        }
+    }
+}
+
+impl Replica {
+    /// Asks until the replica replies or reports an error.
+    async fn insist(
+        &self,
+        mut link: Option<Link>,
+        question: &Question,
+        refused: &Notify,
+    ) -> Result<(Link, Reply), Error> {
+        let mut quiet_since = Instant::now();
+        loop {
+            let refusal = match self.attempt(link.take(), question).await {
+                Ok((_, Reply::Refused(refusal))) => refusal,
+                Ok(reply) => return Ok(reply),
+                Err(error) => Refusal::Unavailable(error.to_string()),
+            };
+            refused.notify_one();
+            match refusal {
+                Refusal::Error(error) => return Err(error),
+                Refusal::Unavailable(why) if quiet_since.elapsed() > COMPLAINT_INTERVAL => {
+                    tracing::warn!("{} has not yet sent a difference: {why}", self.name);
+                    quiet_since = Instant::now();
+                }
+                Refusal::Unavailable(_) => {}
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn attempt(
+        &self,
+        link: Option<Link>,
+        question: &Question,
+    ) -> Result<(Link, Reply), wire::Error> {
+        let mut link = match link {
+            Some(link) => link,
+            None => {
+                let mut link = self.connect().await?;
+                unless_silent(link.sender.send(question)).await?;
+                link
+            }
+        };
+        loop {
+            match unless_silent(link.receiver.receive()).await? {
+                Reply::Heartbeat => {}
+                reply => return Ok((link, reply)),
+            }
+        }
+    }
+
+    async fn connect(&self) -> Result<Link, wire::Error> {
+        if let Some(link) = self.idle.lock().pop() {
+            return Ok(link);
+        }
+        let (sender, receiver) = wire::connect(&self.address, &self.credentials, PROTOCOL).await?;
+        Ok(Link { replica: self.index, sender, receiver })
+    }
+}
+
+async fn unless_silent<T>(
+    work: impl Future<Output = Result<T, wire::Error>>,
+) -> Result<T, wire::Error> {
+    tokio::time::timeout(SILENCE_MAX, work).await.map_err(std::io::Error::from)?
+}
