@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use base::Lsn;
 use pgformat::heap::HeapAddress;
-use rows::{Catalog, Column, Cursor, TableId};
+use rows::{Catalog, Column, Cursor, TableId, TableKind};
 use serde::{Deserialize, Serialize};
 
 use crate::extent::{Blob, Extent};
@@ -26,11 +26,36 @@ pub struct Cut {
     pub catalog: Arc<Catalog>,
     /// Every table that has rows of its own and can be read.
     pub tables: BTreeMap<TableId, Arc<Table>>,
+    pub(crate) families: BTreeMap<TableId, Family>,
 }
 
 impl Cut {
     pub fn files(&self) -> impl Iterator<Item = &DataFile> {
         self.tables.values().flat_map(|table| table.files())
+    }
+
+    /// What other engines read under a table's name: the rows that a query on it returns.
+    pub(crate) fn snapshot(&self, table: &rows::Table) -> Option<(&Snapshot, Vec<&Group>)> {
+        let (snapshot, members) = match Family::is_headed_by(table) {
+            true => self.families.get(&table.id).map(|it| (&it.snapshot, &it.members[..]))?,
+            false => (&self.tables.get(&table.id)?.snapshot, std::slice::from_ref(&table.id)),
+        };
+        let members = members.iter().filter_map(|id| self.tables.get(id));
+        Some((snapshot, members.flat_map(|member| &member.groups).collect()))
+    }
+}
+
+/// A table together with its partitions or heirs, as one Iceberg table.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Family {
+    /// Those that have rows of their own.
+    pub members: Vec<TableId>,
+    pub snapshot: Snapshot,
+}
+
+impl Family {
+    pub fn is_headed_by(table: &rows::Table) -> bool {
+        table.kind == TableKind::Partitioned || !table.children.is_empty()
     }
 }
 

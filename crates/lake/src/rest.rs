@@ -28,6 +28,8 @@ const TABLE: &str = "/v1/{prefix}/namespaces/{namespace}/tables/{table}";
 
 const DEFAULT_WAREHOUSE: &str = "postgres";
 
+const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
+
 struct Catalog {
     lake: Arc<Lake>,
     warehouse: Warehouse,
@@ -113,7 +115,7 @@ async fn namespace(State(catalog): Shared, Path((prefix, name)): Path<(String, S
 async fn tables(State(catalog): Shared, Path((prefix, schema)): Path<(String, String)>) -> Answer {
     let cut = catalog.newest_cut().await?;
     let all = database_with_schema(&cut, &prefix, &schema)?.tables.values();
-    let listed = all.filter(|table| table.schema == schema && cut.tables.contains_key(&table.id));
+    let listed = all.filter(|table| table.schema == schema && cut.snapshot(table).is_some());
     let identifiers = listed.map(|table| json!({"namespace": [schema], "name": table.name}));
     Ok(Json(json!({"identifiers": identifiers.collect::<Vec<_>>()})))
 }
@@ -126,15 +128,14 @@ async fn table(
     let missing = |why: &str| not_found("NoSuchTableException", format!("{schema}.{name}: {why}"));
     let found = database_with_schema(&cut, &prefix, &schema)?.table(&schema, &name);
     let found = found.ok_or_else(|| missing(&format!("no such table at {}", cut.position)))?;
-    let table = cut.tables.get(&found.id).ok_or_else(|| match &found.kind {
-        TableKind::Partitioned => missing("its rows are in its partitions; read those"),
+    let (snapshot, groups) = cut.snapshot(found).ok_or_else(|| match &found.kind {
         TableKind::View(_) => missing("a view has no rows of its own"),
         TableKind::Unavailable(why) => missing(why),
-        _ => missing(cut.cursor.failures().get(&found.id).map_or("it cannot be read", |why| why)),
+        _ => missing(cut.cursor.failures().get(&found.id).map_or(MISFIT, |why| why)),
     })?;
     Ok(Json(json!({
-        "metadata-location": catalog.warehouse.url(&table.snapshot.metadata_key),
-        "metadata": table.iceberg_metadata(&catalog.warehouse, cut.position),
+        "metadata-location": catalog.warehouse.url(&snapshot.metadata_key),
+        "metadata": snapshot.metadata(&groups, &catalog.warehouse, cut.position),
         "config": {},
     })))
 }

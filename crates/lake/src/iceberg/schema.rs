@@ -8,7 +8,7 @@ use serde_json::{Value as Json, json};
 use types::time::{UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS};
 use types::{PgType, Value, Zone, text};
 
-use crate::cut::DataFile;
+use crate::cut::{DataFile, Table};
 use crate::statistics::Bound;
 
 // A column's field id is its number in PostgreSQL, which is at most 1600. Others count from these.
@@ -180,12 +180,46 @@ impl Schema {
         files: impl Iterator<Item = &'a DataFile>,
         previous: Option<&Schema>,
     ) -> Schema {
+        Schema::with_defaults(columns, columns.iter().map(default), files, previous)
+    }
+
+    /// For the files of all `members` as one table with these columns. PostgreSQL matches columns by
+    /// name and Iceberg by id, so there is none unless they agree on numbers, and on defaults.
+    pub fn of_family(
+        columns: &[Column],
+        members: &[&Table],
+        previous: Option<&Schema>,
+    ) -> Option<Schema> {
+        let common_default = |column: &Column| {
+            let mut needed = Vec::new();
+            for member in members.iter().filter(|member| !member.groups.is_empty()) {
+                let own = member.columns.iter().find(|own| own.name == column.name);
+                let own = own.filter(|own| own.number == column.number)?;
+                if member.files().any(|file| file.statistics.column(own.number).is_none()) {
+                    needed.push(default(own));
+                }
+            }
+            needed.dedup();
+            (needed.len() <= 1).then(|| needed.pop().flatten())
+        };
+        let defaults = columns.iter().map(common_default).collect::<Option<Vec<_>>>()?;
+        let files = members.iter().flat_map(|member| member.files());
+        Some(Schema::with_defaults(columns, defaults.into_iter(), files, previous))
+    }
+
+    fn with_defaults<'a>(
+        columns: &[Column],
+        defaults: impl Iterator<Item = Option<Json>>,
+        files: impl Iterator<Item = &'a DataFile>,
+        previous: Option<&Schema>,
+    ) -> Schema {
         let statistics = files.flat_map(|file| &file.statistics.columns);
         let overflowed: HashSet<_> =
             statistics.filter(|it| it.overflowed > 0).map(|it| it.number).collect();
         let (mut fields, mut overflows) = (Vec::new(), Vec::new());
-        for (column, own) in columns.iter().zip(Field::of_file(columns).0) {
-            fields.push(Field { default: default(column).map(|it| it.to_string()), ..own.value });
+        for ((column, own), default) in columns.iter().zip(Field::of_file(columns).0).zip(defaults)
+        {
+            fields.push(Field { default: default.map(|it| it.to_string()), ..own.value });
             overflows.extend(own.overflow.filter(|_| overflowed.contains(&column.number)));
         }
         fields.extend(overflows);

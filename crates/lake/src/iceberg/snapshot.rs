@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{Schema, Warehouse};
-use crate::cut::{DataFile, Table};
+use crate::cut::{DataFile, Group};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -25,38 +25,38 @@ pub struct Snapshot {
     pub metadata_key: String,
 }
 
-impl Table {
+impl Snapshot {
     /// The table's metadata file. `cut` is the position of any cut that has this snapshot.
-    pub(crate) fn iceberg_metadata(&self, warehouse: &Warehouse, cut: Lsn) -> Value {
-        let snapshot = &self.snapshot;
-        let id = snapshot.position.0;
-        let total = |of: fn(&DataFile) -> u64| self.files().map(of).sum::<u64>().to_string();
+    pub fn metadata(&self, groups: &[&Group], warehouse: &Warehouse, cut: Lsn) -> Value {
+        let id = self.position.0;
+        let files = || groups.iter().flat_map(|group| group.files.iter());
+        let total = |of: fn(&DataFile) -> u64| files().map(of).sum::<u64>().to_string();
         json!({
             "format-version": 3,
-            "table-uuid": uuid::Uuid::from_u128(snapshot.table_uuid).to_string(),
-            "location": warehouse.url(&snapshot.directory),
+            "table-uuid": uuid::Uuid::from_u128(self.table_uuid).to_string(),
+            "location": warehouse.url(&self.directory),
             "last-sequence-number": id,
-            "last-updated-ms": snapshot.unix_ms,
+            "last-updated-ms": self.unix_ms,
             "last-column-id": Schema::LAST_FIELD_ID,
-            "current-schema-id": snapshot.schema.id,
-            "schemas": [snapshot.schema.to_json()],
+            "current-schema-id": self.schema.id,
+            "schemas": [self.schema.to_json()],
             "default-spec-id": 0,
             "partition-specs": [{"spec-id": 0, "fields": []}],
             "last-partition-id": 999,
             "default-sort-order-id": 0,
             "sort-orders": [{"order-id": 0, "fields": []}],
             "properties": {},
-            "next-row-id": snapshot.next_row_id,
+            "next-row-id": self.next_row_id,
             "current-snapshot-id": id,
             "refs": {"main": {"snapshot-id": id, "type": "branch"}},
             "snapshots": [{
                 "snapshot-id": id,
                 "sequence-number": id,
-                "timestamp-ms": snapshot.unix_ms,
-                "schema-id": snapshot.schema.id,
-                "manifest-list": warehouse.url(&snapshot.manifest_list_key),
-                "first-row-id": snapshot.first_row_id,
-                "added-rows": snapshot.next_row_id - snapshot.first_row_id,
+                "timestamp-ms": self.unix_ms,
+                "schema-id": self.schema.id,
+                "manifest-list": warehouse.url(&self.manifest_list_key),
+                "first-row-id": self.first_row_id,
+                "added-rows": self.next_row_id - self.first_row_id,
                 "summary": {
                     "operation": "overwrite",
                     "tidemark.lsn": cut.to_string(),
@@ -68,7 +68,7 @@ impl Table {
                     "total-equality-deletes": "0",
                 },
             }],
-            "snapshot-log": [{"snapshot-id": id, "timestamp-ms": snapshot.unix_ms}],
+            "snapshot-log": [{"snapshot-id": id, "timestamp-ms": self.unix_ms}],
             "metadata-log": [],
         })
     }

@@ -1,6 +1,9 @@
 //! Makes the next cut from the newest one and a difference, and publishes it.
 
+mod family;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,7 +13,7 @@ use base::Lsn;
 use rows::{Catalog, Changes, Cursor, TableId};
 
 use crate::bucket::Uploads;
-use crate::cut::{Cut, CutObject, DataFile, Table};
+use crate::cut::{Cut, CutObject, DataFile, Family, Table};
 use crate::extent::Extent;
 use crate::head::{CUTS_PER_PAGE, Deposed, Entry, Head, StoredHead};
 use crate::iceberg::{Schema, Warehouse};
@@ -76,7 +79,8 @@ impl Publisher {
     /// there must reset them.
     pub fn outdated_tables(&self, catalog: &Catalog) -> BTreeSet<TableId> {
         let is_outdated = |id: &TableId, table: &Table| {
-            catalog.table(*id).is_some_and(|now| !Schema::can_evolve(&table.columns, &now.columns))
+            let now = catalog.table(*id).filter(|now| now.file().is_some());
+            now.is_some_and(|now| !Schema::can_evolve(&table.columns, &now.columns))
         };
         let tables = self.newest.tables.iter();
         tables.filter(|(id, table)| is_outdated(id, table)).map(|(id, _)| *id).collect()
@@ -186,7 +190,15 @@ impl Draft {
             }
         }
 
-        let Draft { mut output, head: previous, finished: tables, .. } = self;
+        let Draft { mut output, head: previous, base, finished: tables, .. } = self;
+        let mut families = BTreeMap::new();
+        for database in catalog.databases.values() {
+            for parent in database.tables.values().filter(|table| Family::is_headed_by(table)) {
+                let family = family::write(database, parent, &tables, &base, &mut output).await?;
+                families.extend(family.map(|family| (parent.id, family)));
+            }
+        }
+
         let (position, unix_ms) = (output.position, output.unix_ms);
         let mut next = Head::clone(&previous.head);
         if next.recent.len() >= CUTS_PER_PAGE {
@@ -195,7 +207,7 @@ impl Draft {
             next.pages.push(Entry { extent, ..page[0].clone() });
         }
         let object = std::mem::take(&mut output.object);
-        let object = object.finish(&Cut { position, cursor, catalog, tables });
+        let object = object.finish(&Cut { position, cursor, catalog, tables, families });
         let extent = output.upload_and_keep("lake/cuts", "cut", object).await;
         let objects = output.uploads.finish().await?;
         // The publisher goes on from what any reader would find.

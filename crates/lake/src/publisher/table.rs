@@ -63,7 +63,7 @@ impl TableDraft {
         TableDraft {
             id,
             columns,
-            directory: format!("lake/tables/{}/{}", id.database, id.oid),
+            directory: directory(id),
             next_row_id: base.as_ref().map_or(0, |base| base.snapshot.next_row_id),
             base,
             is_reset,
@@ -182,20 +182,9 @@ impl TableDraft {
             groups.extend(self.write_group(None, added, &schema, output).await?);
         }
 
-        let snapshot = Snapshot {
-            table_uuid: before.map_or_else(|| uuid::Uuid::new_v4().as_u128(), |it| it.table_uuid),
-            position: output.position,
-            unix_ms: output.unix_ms,
-            first_row_id: before.map_or(0, |before| before.next_row_id),
-            next_row_id: self.next_row_id,
-            manifest_list_key: self.metadata_key("list.avro", output),
-            metadata_key: self.metadata_key("metadata.json", output),
-            directory: self.directory,
-            schema,
-        };
-        let table = Table { columns: self.columns, groups, snapshot };
-        write_snapshot(&table, output).await?;
-        Ok(Arc::new(table))
+        let (directory, row_ids, all) = (self.directory, self.next_row_id, Vec::from_iter(&groups));
+        let snapshot = write_snapshot(directory, before, schema, row_ids, &all, output).await?;
+        Ok(Arc::new(Table { columns: self.columns, groups, snapshot }))
     }
 
     /// The group as it is after this cut, unless none of its rows is left.
@@ -267,26 +256,44 @@ impl TableDraft {
         schema: &Schema,
         output: &mut Output,
     ) -> Result<Manifest> {
-        let key = self.metadata_key("avro", output);
+        let key = output.new_key(&format!("{}/metadata", self.directory), "avro");
         let (manifest, contents) = manifest_writer(schema, output).manifest(key, content, files)?;
         output.uploads.start(&manifest.key, contents.into()).await;
         Ok(manifest)
     }
-
-    fn metadata_key(&self, extension: &str, output: &mut Output) -> String {
-        output.new_key(&format!("{}/metadata", self.directory), extension)
-    }
 }
 
-async fn write_snapshot(table: &Table, output: &mut Output) -> Result<()> {
-    let Table { groups, snapshot, .. } = table;
+pub fn directory(table: TableId) -> String {
+    format!("lake/tables/{}/{}", table.database, table.oid)
+}
+
+pub async fn write_snapshot(
+    directory: String,
+    previous: Option<&Snapshot>,
+    schema: Schema,
+    next_row_id: u64,
+    groups: &[&Group],
+    output: &mut Output,
+) -> Result<Snapshot> {
+    let metadata_directory = format!("{directory}/metadata");
+    let snapshot = Snapshot {
+        table_uuid: previous.map_or_else(|| uuid::Uuid::new_v4().as_u128(), |it| it.table_uuid),
+        position: output.position,
+        unix_ms: output.unix_ms,
+        first_row_id: previous.map_or(0, |previous| previous.next_row_id),
+        manifest_list_key: output.new_key(&metadata_directory, "list.avro"),
+        metadata_key: output.new_key(&metadata_directory, "metadata.json"),
+        next_row_id,
+        directory,
+        schema,
+    };
     let data = groups.iter().map(|group| &group.data_manifest);
     let manifests = data.chain(groups.iter().flat_map(|group| &group.delete_manifest));
     let list = manifest_writer(&snapshot.schema, output).list(snapshot.first_row_id, manifests)?;
     output.uploads.start(&snapshot.manifest_list_key, list.into()).await;
-    let metadata = table.iceberg_metadata(&output.warehouse, output.position);
+    let metadata = snapshot.metadata(groups, &output.warehouse, output.position);
     output.uploads.start(&snapshot.metadata_key, metadata.to_string().into()).await;
-    Ok(())
+    Ok(snapshot)
 }
 
 fn manifest_writer<'a>(schema: &'a Schema, output: &'a Output) -> ManifestWriter<'a> {

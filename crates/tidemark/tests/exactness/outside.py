@@ -30,7 +30,14 @@ MICROS_PER_DAY = 86_400_000_000
 
 TABLES = """
     SELECT nspname, relname, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE c.oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence = 'p' AND relispopulated"""
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'm', 'p') AND relpersistence = 'p' AND relispopulated"""
+# Tables whose descendants number their columns differently may be left out of the catalog.
+MISFITS = """
+    WITH RECURSIVE family (head, member) AS (
+        SELECT inhparent, inhrelid FROM pg_inherits
+        UNION SELECT head, inhrelid FROM family JOIN pg_inherits ON inhparent = member)
+    SELECT head FROM family JOIN pg_attribute a ON a.attrelid = head AND a.attnum > 0 AND NOT a.attisdropped
+    JOIN pg_attribute b ON b.attrelid = member AND b.attname = a.attname WHERE a.attnum <> b.attnum"""
 COLUMNS = """
     SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
     WHERE attrelid = %s AND attnum > 0 AND NOT attisdropped ORDER BY attnum"""
@@ -115,20 +122,20 @@ def as_postgres_prints(postgres, found, columns):
 
 def differences(postgres, iceberg, duck, schema, name, oid):
     columns = postgres.execute(COLUMNS, [oid]).fetchall()
-    own_rows = SQL("SELECT * FROM ONLY {}").format(Identifier(schema, name))
+    all_rows = SQL("SELECT * FROM {}").format(Identifier(schema, name))
     table, quoted = iceberg.load_table((schema, name)), Identifier("lake", schema, name).as_string()
     reads = [
-        ("pyiceberg", own_rows, lambda: table.scan().to_arrow()),
-        ("DuckDB", own_rows, lambda: duck.sql(f"FROM {quoted}").to_arrow_table()),
+        ("pyiceberg", all_rows, lambda: table.scan().to_arrow()),
+        ("DuckDB", all_rows, lambda: duck.sql(f"FROM {quoted}").to_arrow_table()),
     ]
     # A filter makes the engines trust the manifests' bounds.
     for column in [column for column, kind in columns if kind in ("integer", "bigint")][:1]:
-        greatest = SQL("SELECT coalesce(max({}), 0) FROM ONLY {}").format(Identifier(column), Identifier(schema, name))
+        greatest = SQL("SELECT coalesce(max({}), 0) FROM {}").format(Identifier(column), Identifier(schema, name))
         value = postgres.execute(greatest).fetchone()[0]
         where = SQL(" WHERE {} = {}").format(Identifier(column), value)
         reads += [
-            ("pyiceberg, filtered", own_rows + where, lambda: table.scan(EqualTo(column, value)).to_arrow()),
-            ("DuckDB, filtered", own_rows + where, lambda: duck.sql(f"FROM {quoted}{where.as_string()}").to_arrow_table()),
+            ("pyiceberg, filtered", all_rows + where, lambda: table.scan(EqualTo(column, value)).to_arrow()),
+            ("DuckDB, filtered", all_rows + where, lambda: duck.sql(f"FROM {quoted}{where.as_string()}").to_arrow_table()),
         ]
     for engine, query, read in reads:
         try:
@@ -149,7 +156,8 @@ def main():
     listed = [table for namespace in iceberg.list_namespaces() for table in iceberg.list_tables(namespace)]
     (position,) = {iceberg.load_table(table).current_snapshot().summary["tidemark.lsn"] for table in listed}
     with rows_at(position) as postgres:
-        tables = postgres.execute(TABLES).fetchall()
+        misfits = {oid for (oid,) in postgres.execute(MISFITS)}
+        tables = [table for table in postgres.execute(TABLES) if table[:2] in listed or table[2] not in misfits]
         assert sorted(listed) == sorted(table[:2] for table in tables), listed
         problems = [problem for table in tables for problem in differences(postgres, iceberg, duck, *table)]
     sys.exit("\n".join(problems) or None)

@@ -80,6 +80,30 @@ async fn schema_changes_with_and_without_new_files() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_parent_has_the_rows_of_its_partitions_and_heirs() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    for change in [
+        "CREATE TABLE parted (k int, day date) PARTITION BY LIST (k);
+         CREATE TABLE one PARTITION OF parted FOR VALUES IN (1);
+         CREATE TABLE more PARTITION OF parted FOR VALUES IN (2, 3) PARTITION BY LIST (k);
+         CREATE TABLE two PARTITION OF more FOR VALUES IN (2);
+         INSERT INTO parted VALUES (1, 'today'), (1, NULL), (2, 'infinity'), (2, 'epoch');
+         CREATE TABLE parent AS SELECT 1 AS n;
+         CREATE TABLE heir (extra text) INHERITS (parent);
+         INSERT INTO heir VALUES (2, 'x');
+         CREATE TABLE childless (k int) PARTITION BY LIST (k)",
+        "ALTER TABLE parted ADD late int DEFAULT 7;
+         CREATE TABLE three PARTITION OF more FOR VALUES IN (3);
+         UPDATE parted SET k = 3, late = NULL WHERE day IS NULL;
+         ALTER TABLE parent ADD numbered_otherwise_in_heir int DEFAULT 1",
+        "ALTER TABLE more DETACH PARTITION two; DROP TABLE heir",
+    ] {
+        cluster.psql(change).await;
+        check(&cluster).await;
+    }
+}
+
 async fn random_changes(grammar: &'static str) {
     let cluster = Cluster::start_with(&[OFTEN, ["--shards", "2"]].concat()).await;
     let churn = Churn::start(&cluster, grammar, 4).await;

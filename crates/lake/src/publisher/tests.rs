@@ -1,0 +1,85 @@
+//! The head's protocol, with cuts that have no tables. Whole clusters test the tables.
+
+use std::time::Duration;
+
+use node::config::StoreConfig;
+use object_store::memory::InMemory;
+use tempfile::TempDir;
+
+use super::*;
+use crate::CacheLimits;
+
+struct Bucket {
+    store: Arc<InMemory>,
+    caches: TempDir,
+}
+
+impl Bucket {
+    fn new() -> Bucket {
+        Bucket { store: Arc::default(), caches: tempfile::tempdir().unwrap() }
+    }
+
+    fn fresh_node(&self) -> Arc<Lake> {
+        let cache = self.caches.path().join(rand::random::<u64>().to_string());
+        let limits = CacheLimits { disk_bytes: 1 << 20, memory_bytes: 1 << 20 };
+        Lake::open(self.store.clone(), &cache, limits).unwrap()
+    }
+
+    async fn claim(&self, generation: u64) -> Result<Publisher> {
+        Publisher::claim(self.fresh_node(), Warehouse::new(&StoreConfig::default()), generation)
+            .await
+    }
+
+    async fn newest(&self) -> Option<Lsn> {
+        self.fresh_node().refresh().await.unwrap()
+    }
+}
+
+async fn upload(publisher: &Publisher, position: u64) -> Uploaded {
+    let draft = publisher.draft(Lsn(position), Arc::default(), BTreeSet::new()).unwrap();
+    draft.finish(Cursor::default()).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_claim_fences_the_publisher_before_it() {
+    let bucket = Bucket::new();
+    let mut first = bucket.claim(1).await.unwrap();
+    first.publish(upload(&first, 10).await).await.unwrap();
+    let late = upload(&first, 30).await;
+    assert_eq!(bucket.newest().await, Some(Lsn(10)));
+
+    let mut second = bucket.claim(2).await.unwrap();
+    assert!(first.publish(late).await.unwrap_err().is::<Deposed>());
+    assert!(bucket.claim(1).await.is_err_and(|error| error.is::<Deposed>()));
+    assert_eq!(second.newest().position, Lsn(10));
+    second.publish(upload(&second, 20).await).await.unwrap();
+    assert_eq!(bucket.newest().await, Some(Lsn(20)));
+}
+
+#[tokio::test]
+async fn a_write_that_took_effect_and_is_repeated_is_no_defeat() {
+    let bucket = Bucket::new();
+    let mut publisher = bucket.claim(1).await.unwrap();
+    let uploaded = upload(&publisher, 10).await;
+    uploaded.previous.replace(&*bucket.store, uploaded.next.clone()).await;
+    publisher.publish(uploaded).await.unwrap();
+    publisher.publish(upload(&publisher, 20).await).await.unwrap();
+    assert_eq!(bucket.newest().await, Some(Lsn(20)));
+}
+
+#[tokio::test]
+async fn any_cut_of_a_long_history_is_found_from_a_small_head() {
+    let (bucket, cuts) = (Bucket::new(), 2 * CUTS_PER_PAGE as u64 + 3);
+    let mut publisher = bucket.claim(1).await.unwrap();
+    for number in 1..=cuts {
+        publisher.publish(upload(&publisher, number * 10).await).await.unwrap();
+    }
+    assert_eq!((publisher.head.head.pages.len(), publisher.head.head.recent.len()), (2, 3));
+    let reader = bucket.fresh_node();
+    for position in (0..cuts * 10 + 20).step_by(5) {
+        let found = reader.cut_at_or_before(Lsn(position)).await.unwrap().position;
+        assert_eq!(found, Lsn((position / 10).min(cuts) * 10));
+    }
+    assert_eq!(reader.oldest_needed(Duration::from_secs(86_400)).await.unwrap(), Lsn::ZERO);
+    assert_eq!(reader.oldest_needed(Duration::ZERO).await.unwrap(), Lsn(cuts * 10));
+}
