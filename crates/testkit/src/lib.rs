@@ -14,6 +14,7 @@
 
 mod analytic;
 mod cluster;
+pub mod differential;
 mod faults;
 pub mod oracle;
 mod ports;

@@ -1,0 +1,189 @@
+//! This crate alone, over copies in memory of a PostgreSQL database's tables.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::{Field, Schema};
+use datafusion::common::{Constraint, Constraints};
+use datafusion::datasource::MemTable;
+use datafusion::physical_plan::collect;
+use datafusion::prelude::{SessionConfig, SessionContext};
+use sql::{Catalog, Format, Query, Relation, Session, Statement, TableColumn};
+use testkit::differential::{Answer, Endpoint, Row};
+use tokio_postgres::Client;
+use types::{ColumnBuilder, EnumType, Error, NamedType, PgType, Result, Value, Zone};
+
+/// A table of more rows is cut into batches and partitions, so that merging them is tested too.
+/// A smaller one keeps its order, on which the last digits of sums of floats depend.
+const BATCH_ROWS: usize = 100;
+const PARTITIONS: usize = 3;
+
+pub struct Engine {
+    pub session: Arc<Session>,
+    relations: HashMap<(String, String), Relation>,
+    enums: Vec<PgType>,
+    context: SessionContext,
+}
+
+impl Catalog for Engine {
+    fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
+        Ok(self.relations.get(&(schema.to_owned(), name.to_owned())).cloned())
+    }
+
+    fn named_type(&self, _: &str, name: &str) -> Option<PgType> {
+        self.enums.iter().find(|ty| ty.to_string() == name).cloned()
+    }
+}
+
+impl Engine {
+    pub fn new() -> Engine {
+        let session = Session {
+            search_path: vec!["public".to_owned()],
+            user: "postgres".to_owned(),
+            ..Session::default()
+        };
+        let config = sql::configure(SessionConfig::new().with_target_partitions(PARTITIONS));
+        Engine {
+            session: Arc::new(session),
+            relations: HashMap::new(),
+            enums: vec![],
+            context: SessionContext::new_with_config(config),
+        }
+    }
+
+    /// Each value in the given format.
+    pub async fn run(
+        &self,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+        format: Format,
+    ) -> Result<Vec<Vec<Option<Vec<u8>>>>> {
+        let plan = query.plan(self, &self.session, parameters)?;
+        let physical = plan.physical(&self.context.state()).await?;
+        let mut rows = vec![];
+        for batch in
+            collect(physical, self.context.task_ctx()).await.map_err(sql::from_datafusion)?
+        {
+            for row in 0..batch.num_rows() {
+                let values = batch.columns().iter().zip(&plan.columns).map(|(column, field)| {
+                    let mut bytes = vec![];
+                    Ok(sql::encode(column, row, &field.ty, format, &self.session.zone, &mut bytes)?
+                        .then_some(bytes))
+                });
+                rows.push(values.collect::<Result<_>>()?);
+            }
+        }
+        Ok(rows)
+    }
+
+    async fn answer(&mut self, text: &str) -> Result<Answer> {
+        let query = match sql::parse(text)?.pop() {
+            Some(Statement::Query(query)) => query,
+            Some(Statement::Set { name, value: Some(zone), .. }) if name == "timezone" => {
+                Arc::make_mut(&mut self.session).zone = Zone::from_setting(&zone)?;
+                return Ok(Answer::Rows { columns: vec![], rows: vec![] });
+            }
+            other => return Err(Error::internal(format!("not a query: {other:?}"))),
+        };
+        let columns = query.describe(self, &self.session, &[])?.columns;
+        let as_text = |row: Vec<Option<Vec<u8>>>| {
+            row.into_iter().map(|value| String::from_utf8(value?).ok()).collect()
+        };
+        Ok(Answer::Rows {
+            columns: columns.into_iter().map(|field| (field.name, field.ty.oid())).collect(),
+            rows: self.run(&query, &[], Format::Text).await?.into_iter().map(as_text).collect(),
+        })
+    }
+
+    fn column_type(&self, oid: u32, modifier: i32, name: String) -> PgType {
+        let mut custom = self.enums.iter().flat_map(|ty| [Some(ty.clone()), ty.array()]).flatten();
+        let known = PgType::builtin(oid, modifier).or_else(|| custom.find(|ty| ty.oid() == oid));
+        known.unwrap_or_else(|| PgType::Printed(Arc::new(NamedType { oid, name, zoned: false })))
+    }
+
+    async fn copy_table(&self, mut client: &Client, oid: u32, name: &str) -> Relation {
+        let attributes = "SELECT attname::text, atttypid, atttypmod, atttypid::regtype::text,
+                   (SELECT collname::text FROM pg_collation WHERE oid = attcollation AND collname <> 'default'),
+                   EXISTS (SELECT FROM pg_index WHERE indrelid = $1 AND indisprimary AND attnum = ANY (indkey))
+            FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
+        let (mut columns, mut key) = (vec![], vec![]);
+        for row in client.query(attributes, &[&oid]).await.unwrap() {
+            key.extend(row.get::<_, bool>(5).then_some(columns.len()));
+            let ty = self.column_type(row.get(1), row.get(2), row.get(3));
+            columns.push(TableColumn { name: row.get(0), ty, collation: row.get(4) });
+        }
+        let Answer::Rows { rows, .. } = client.ask(&format!("TABLE {name}")).await else {
+            panic!("cannot read {name}")
+        };
+        let schema = Arc::new(Schema::new(
+            columns.iter().map(|c| Field::new(&c.name, c.ty.arrow(), true)).collect::<Vec<_>>(),
+        ));
+        let batch = |rows: &[Row]| {
+            let arrays = columns.iter().enumerate().map(|(at, column)| {
+                let parse = |row: &Row| {
+                    let ty =
+                        if let PgType::Printed(_) = column.ty { &PgType::Text } else { &column.ty };
+                    sql::decode(
+                        row[at].as_deref().map(str::as_bytes),
+                        ty,
+                        Format::Text,
+                        &Zone::utc(),
+                    )
+                    .unwrap()
+                };
+                ColumnBuilder::collect(&column.ty, &rows.iter().map(parse).collect::<Vec<_>>())
+                    .unwrap()
+            });
+            let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+            RecordBatch::try_new_with_options(schema.clone(), arrays.collect(), &options).unwrap()
+        };
+        let mut partitions = vec![vec![]; rows.len().div_ceil(BATCH_ROWS).clamp(1, PARTITIONS)];
+        for (index, rows) in rows.chunks(BATCH_ROWS.max(rows.len() / 10)).enumerate() {
+            partitions[index % PARTITIONS].push(batch(rows));
+        }
+        let constraints = Constraints::new_unverified(Vec::from_iter(
+            (!key.is_empty()).then_some(Constraint::PrimaryKey(key)),
+        ));
+        let table =
+            MemTable::try_new(schema.clone(), partitions).unwrap().with_constraints(constraints);
+        Relation::Table { columns, parts: vec![Arc::new(table)] }
+    }
+}
+
+impl Endpoint for Engine {
+    async fn ask(&mut self, sql: &str) -> Answer {
+        self.answer(sql).await.unwrap_or_else(|error| Answer::Error {
+            code: error.code.0.to_owned(),
+            message: error.message,
+        })
+    }
+
+    async fn catch_up(&mut self, reference: &Client) {
+        let enums =
+            "SELECT t.oid, typarray, typname::text, array_agg(e.oid ORDER BY enumsortorder),
+                   array_agg(enumlabel::text ORDER BY enumsortorder)
+            FROM pg_type t JOIN pg_enum e ON enumtypid = t.oid GROUP BY t.oid";
+        self.enums.clear();
+        for row in reference.query(enums, &[]).await.unwrap() {
+            let labels =
+                row.get::<_, Vec<u32>>(3).into_iter().zip(row.get::<_, Vec<String>>(4)).collect();
+            self.enums.push(PgType::Enum(Arc::new(EnumType {
+                oid: row.get(0),
+                array_oid: row.get(1),
+                name: row.get(2),
+                labels,
+            })));
+        }
+        let relations = "SELECT oid, oid::regclass::text, relnamespace::regnamespace::text, relname::text, pg_get_viewdef(oid)
+            FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v')";
+        self.relations.clear();
+        for row in reference.query(relations, &[]).await.unwrap() {
+            let relation = match row.get(4) {
+                Some(sql) => Relation::View { sql },
+                None => self.copy_table(reference, row.get(0), row.get(1)).await,
+            };
+            self.relations.insert((row.get(2), row.get(3)), relation);
+        }
+    }
+}
