@@ -4,13 +4,16 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow_array::{RecordBatch, RecordBatchOptions, UInt64Array};
-use pgformat::heap::{HeapAddress, Layout, Tuple};
+use pgformat::heap::{HeapAddress, Layout, Malformed, Tuple};
 use pgformat::toast::Datum;
 use types::disk::Decoder;
 
 use crate::catalog::{Storage, arrow_schema};
 use crate::toast::ToastReader;
 use crate::{Column, Error, Pages, Table, Unconvertible, conform};
+
+/// Half of what a frame between nodes can hold. Only a single row can take a batch this far.
+const BATCH_BYTES_MAX: usize = 2 << 30;
 
 /// Rows of one table, in the order of their addresses.
 #[derive(Clone, Debug)]
@@ -101,10 +104,13 @@ impl<'a> BatchBuilder<'a> {
                 Some(Some(Datum::External(to))) => Some(self.toast.fetch(to, pages)?.into()),
                 Some(Some(compressed)) => Some(compressed.inline()?),
             };
-            self.bytes += size_of::<u64>() + contents.as_deref().map_or(0, <[u8]>::len);
-            let pushed = decoder.push(contents.as_deref());
-            pushed
-                .map_err(|why| Error::from(why).within(format_args!("column {}", column.name)))?;
+            let within_column =
+                |why| Error::from(why).within(format_args!("column {}", column.name));
+            self.bytes +=
+                size_of::<u64>() + decoder.push(contents.as_deref()).map_err(within_column)?;
+            if self.bytes > BATCH_BYTES_MAX {
+                return Err(Malformed("a row is larger than 2 GB").into());
+            }
         }
         self.addresses.push(address.to_bits());
         Ok(())

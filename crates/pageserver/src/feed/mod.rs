@@ -142,7 +142,7 @@ async fn stream(
     replies: &mpsc::Sender<Reply>,
 ) -> Result<(), Refusal> {
     let shard = &replica.shard;
-    replica.reach(question.to.not_before).await?;
+    shard.until_applied(question.to.not_before).await;
     let _timer = METRICS.difference_seconds.start_timer();
     let (position, first) = (shard.applied().min(question.to.not_after), question.first);
     let planner = replica.clone();
@@ -182,15 +182,20 @@ async fn run(
     task: Task,
     is_large: bool,
 ) -> Result<(EncodedPiece, Option<Task>), Refusal> {
-    let _turn = if is_large { replica.feed.large_tasks.acquire().await.ok() } else { None };
     let runner = replica.clone();
-    let read = replica.shard.read(move |shard, reader| {
+    let compare = move |shard: &Shard, reader: &mut Reader| {
         let mut pages = runner.feed.pages.open(shard, reader);
         let (piece, rest) = task.run(&mut pages).map_err(pages::unwrap_error)?;
-        METRICS
-            .compared_pages
-            .inc_by((task.blocks() - rest.as_ref().map_or(0, Task::blocks)) as u64);
+        let compared = task.blocks() - rest.as_ref().map_or(0, Task::blocks);
+        METRICS.compared_pages.inc_by(compared as u64);
         Ok((EncodedPiece::new(piece).map_err(anyhow::Error::from)?, rest))
-    });
-    read.await
+    };
+    if is_large {
+        // A task that must wait for the bucket gives up its turn, or a slow store could take them all.
+        let (_turn, compare) = (replica.feed.large_tasks.acquire().await, compare.clone());
+        if let Ok(outcome) = replica.shard.blocking(|shard| shard.read_local(compare)).await {
+            return Ok(outcome);
+        }
+    }
+    replica.shard.read(compare).await
 }

@@ -122,11 +122,14 @@ impl Pages<'_, '_> {
     }
 }
 
-/// A change that cannot be redone is the fault of one table. All else may pass.
+/// A lost file, or a change that cannot be redone, is the fault of one table. All else may pass.
 fn wrap_error(error: ReadError) -> Error {
     match error {
         ReadError::Failed(error) if error.is::<ApplyError>() => {
             Error::Unreadable(format!("{error:#}"))
+        }
+        ReadError::Refused(lost @ pageclient::Error::NoSuchRelation { .. }) => {
+            Error::Unreadable(lost.to_string())
         }
         error => Error::Source(error.into()),
     }

@@ -246,7 +246,7 @@ impl Column {
     /// What it holds in so many rows from before it was added.
     pub fn missing_values(&self, rows: usize) -> Result<ArrayRef, Malformed> {
         let mut decoder = self.decoder();
-        (0..rows).try_for_each(|_| decoder.push(self.missing.as_deref()))?;
+        (0..rows).try_for_each(|_| decoder.push(self.missing.as_deref()).map(drop))?;
         Ok(decoder.finish())
     }
 

@@ -67,7 +67,8 @@ impl Plan {
 
         let mut tables = Vec::new();
         for (table, storage, before) in comparisons {
-            let size = |at: &Snapshot| at.ledger.blocks(storage.file).unwrap_or(0);
+            // A table whose file is lost must fail when its first block is read, and not seem empty.
+            let size = |at: &Snapshot| at.ledger.blocks(storage.file).unwrap_or(1);
             let mut blocks = RoaringBitmap::new();
             match before {
                 None => drop(blocks.insert_range(0..size(after))),

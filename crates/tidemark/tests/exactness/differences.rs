@@ -128,7 +128,7 @@ async fn schema_changes_that_touch_no_page_send_no_rows() {
     for change in [
         "ALTER TABLE t ADD late text DEFAULT 'as before', ADD later int",
         "ALTER TABLE t ALTER late SET DEFAULT 'from now on'",
-        "ALTER TABLE t DROP gone",
+        "BEGIN; ALTER TABLE t DROP gone; PREPARE TRANSACTION 'p'; COMMIT PREPARED 'p'",
         "ALTER TABLE t RENAME word TO gone",
         "ALTER TABLE t ALTER exact TYPE numeric(12, 2), ALTER gone TYPE text",
         "ALTER TABLE t ALTER exact TYPE numeric, ALTER at TYPE timestamptz",

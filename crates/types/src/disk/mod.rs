@@ -51,13 +51,14 @@ impl<'a> Decoder<'a> {
     }
 
     /// Takes a value's contents, decompressed and with no length word, or `None` for a null.
+    /// Returns about how many bytes the column has grown by.
     #[inline]
-    pub fn push(&mut self, contents: Option<&[u8]>) -> Result<()> {
+    pub fn push(&mut self, contents: Option<&[u8]>) -> Result<usize> {
         use PgType::{Bpchar, Bytea, Json, Opaque, Text, Varchar};
         let misfit = |_| Malformed("a value does not fit its column's type");
         let Some(bytes) = contents else {
             self.column.push_null();
-            return Ok(());
+            return Ok(0);
         };
         // The common types go straight in, and long values are not copied on the way.
         match (&mut self.column, &self.stored.ty) {
@@ -77,9 +78,15 @@ impl<'a> Decoder<'a> {
             (column, PgType::Numeric(_)) => {
                 column.push_numeric(&numeric(bytes)?).map_err(misfit)?
             }
-            (column, _) => column.push(&self.stored.value(bytes)?).map_err(misfit)?,
+            (column, _) => {
+                let value = self.stored.value(bytes)?;
+                column.push(&value).map_err(misfit)?;
+                if let Value::Text(text) = value {
+                    return Ok(text.len());
+                }
+            }
         }
-        Ok(())
+        Ok(bytes.len())
     }
 
     pub fn finish(mut self) -> ArrayRef {
