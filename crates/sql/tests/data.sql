@@ -59,6 +59,12 @@ CREATE TABLE item AS SELECT n AS id,
 FROM generate_series(1, 320) n;
 ALTER TABLE item ADD PRIMARY KEY (id);
 
+-- The same under the names of `edge`, so that a generated expression fits both.
+CREATE TABLE ordinary AS SELECT id, sold AS b, amount AS i2, shop AS i4, serial AS i8, weight::real AS f4, weight AS f8,
+    price AS money, serial::numeric(38, 0) AS wide, ratio AS n, color AS t, color::varchar(5) AS v, color::char(3) AS c,
+    day AS d, at::timestamp AS ts, at AS tstz, at - '2024-03-09' AS iv, m, ARRAY[shop, amount] AS ints
+FROM item;
+
 CREATE TABLE shop AS SELECT n AS id,
     'shop ' || n AS name,
     pick(n, 'north', 'south', 'east', NULL) AS region,

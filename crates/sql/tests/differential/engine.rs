@@ -52,6 +52,12 @@ impl Engine {
         }
     }
 
+    pub async fn batches(&self, query: &Query, parameters: &[(PgType, Value)]) -> Result<(Vec<sql::Field>, Vec<RecordBatch>)> {
+        let plan = query.plan(self, &self.session, parameters)?;
+        let physical = plan.physical(&self.context.state()).await?;
+        Ok((plan.columns, collect(physical, self.context.task_ctx()).await.map_err(sql::from_datafusion)?))
+    }
+
     /// Each value in the given format.
     pub async fn run(
         &self,
@@ -59,14 +65,11 @@ impl Engine {
         parameters: &[(PgType, Value)],
         format: Format,
     ) -> Result<Vec<Vec<Option<Vec<u8>>>>> {
-        let plan = query.plan(self, &self.session, parameters)?;
-        let physical = plan.physical(&self.context.state()).await?;
+        let (columns, batches) = self.batches(query, parameters).await?;
         let mut rows = vec![];
-        for batch in
-            collect(physical, self.context.task_ctx()).await.map_err(sql::from_datafusion)?
-        {
+        for batch in batches {
             for row in 0..batch.num_rows() {
-                let values = batch.columns().iter().zip(&plan.columns).map(|(column, field)| {
+                let values = batch.columns().iter().zip(&columns).map(|(column, field)| {
                     let mut bytes = vec![];
                     Ok(sql::encode(column, row, &field.ty, format, &self.session.zone, &mut bytes)?
                         .then_some(bytes))

@@ -1,9 +1,11 @@
 //! This crate against stock PostgreSQL, with the same tables in both.
 
 mod engine;
+mod wire;
 
 use node::genesis::{self, InitOptions};
-use testkit::differential::{self, run_script};
+use testkit::differential::generate::{Tally, seeds};
+use testkit::differential::{self, Endpoint, run_script, tpch};
 use testkit::stock::StockServer;
 
 use engine::Engine;
@@ -50,5 +52,53 @@ fn scripts_get_postgresqls_answers() {
             differences.len(),
             differences.join("\n")
         );
+    })
+}
+
+#[test]
+fn generated_queries_get_postgresqls_answers() {
+    run(async || {
+        let server = reference().await;
+        let mut tally = Tally::default();
+        tally.run(seeds(3000), &new_database(&server, "generated").await, &mut Engine::new()).await;
+        tally.conclude();
+    })
+}
+
+#[test]
+fn tpch_gets_postgresqls_answers() {
+    run(async || {
+        let server = reference().await;
+        let database = server.connect("postgres").await.unwrap();
+        tpch::load(&database).await;
+        let differences = tpch::compare(&database, &mut Engine::new()).await;
+        assert!(differences.is_empty(), "{}", differences.join("\n"));
+    })
+}
+
+#[test]
+fn deep_statements_end_in_an_answer_or_an_error() {
+    run(async || {
+        let mut engine = Engine::new();
+        let shapes = [
+            ("select random()", " + 1", ""),
+            ("select ", "(select ", ")"),
+            ("select ", "- ", ""),
+            ("select ", "coalesce(", ", 2)"),
+            ("select ", "case when random() > 0 then ", " end"),
+            ("select ", "1 union all select ", ""),
+            ("select ", "* from (select ", ") s"),
+            ("select ", "x from generate_series(1, 2) x where x in (select ", ")"),
+            ("select ", "1 > random() or ", ""),
+        ];
+        for (start, open, close) in shapes {
+            for depth in [10, 100, 240, 490, 1400, 100_000] {
+                let middle = if open.ends_with('1') { "" } else { "1" };
+                let sql = format!("{start}{}{middle}{}", open.repeat(depth), close.repeat(depth));
+                let answer = engine.ask(&sql).await;
+                assert_ne!(answer.code(), Some("XX000"), "{open} {depth} times: {answer:?}");
+                assert!(depth > 10 || open.ends_with("or ") || answer.code().is_none(), "{open}: {answer:?}");
+            }
+        }
     })
 }

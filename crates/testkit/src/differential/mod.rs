@@ -6,6 +6,9 @@
 //! Rows are compared in order if the statement has `ORDER BY` in capitals. One that ends in
 //! `-- refused` must fail with 0A000.
 
+pub mod generate;
+pub mod tpch;
+
 use std::path::{Path, PathBuf};
 
 use tokio_postgres::{Client, SimpleQueryMessage};
