@@ -4,46 +4,116 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::Lsn;
-use futures::{StreamExt, stream};
 use node::ClusterConfig;
-use quorum::{LatestPosition, Marks, MemberId, Poll, Reply, Request};
-use tokio::time::{sleep, timeout};
+use quorum::{Group, LatestPosition, Marks, MemberId, Poll, Reply, Report, Request};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
 
 use crate::Link;
-use crate::protocol::{Call, group};
+use crate::protocol::{ANSWER_TIMEOUT, Call, group};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
-const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Within a round, a safekeeper is asked again after this share of the round's age.
+const POLL_BACKOFF: u32 = 8;
+const POLL_INTERVAL_MAX: Duration = Duration::from_millis(20);
 
 /// A committed position no earlier than any commit that was acknowledged before this call.
 pub async fn committed_position(cluster: &ClusterConfig) -> Result<Lsn> {
-    let group = group(cluster);
-    let call = &Call::Quorum(Request::Poll(Poll { token: 0, marks: Marks::new(group) }));
-    let polls = group.members().zip(Link::to_each(cluster)).map(|(member, link)| {
-        let poll = move |(mut link, is_first): (Link, bool)| async move {
-            if !is_first {
-                sleep(POLL_INTERVAL).await;
-            }
-            let reply = link.call::<Reply>(call, GIVE_UP_AFTER).await.ok();
-            Some(((member, reply), (link, false)))
-        };
-        stream::unfold((link, true), poll).boxed()
-    });
-    let replies: Vec<stream::BoxStream<'_, (MemberId, Option<Reply>)>> = polls.collect();
-    let mut replies = stream::select_all(replies);
-
-    let mut latest = LatestPosition::new(group);
-    let answer = async {
-        loop {
-            if let (member, Some(Reply::Report(report))) = replies.next().await?
-                && let Some(position) = latest.add(member, &report)
-            {
-                return Some(position);
-            }
-        }
-    };
-    timeout(GIVE_UP_AFTER, answer).await.ok().flatten().context(
+    timeout(GIVE_UP_AFTER, CommitRounds::start(cluster).committed_position()).await.context(
         "cannot tell how far the log is committed: that takes a majority of the safekeepers, \
          and after a crash a primary",
     )
+}
+
+/// For a node that asks often. Callers share rounds, and the rounds share connections.
+pub struct CommitRounds {
+    rounds: watch::Sender<Rounds>,
+    _tasks: JoinSet<()>,
+}
+
+/// Rounds are numbered from 1, and run one at a time.
+#[derive(Clone, Copy, Default)]
+struct Rounds {
+    requested: u64,
+    begun: u64,
+    finished: u64,
+    /// The answer of the last that finished.
+    position: Lsn,
+}
+
+impl CommitRounds {
+    pub fn start(cluster: &ClusterConfig) -> CommitRounds {
+        let (group, rounds, mut tasks) = (group(cluster), watch::Sender::default(), JoinSet::new());
+        let (open, links) = (watch::Sender::new(None), Link::to_each(cluster));
+        let (reporter, reports) = mpsc::channel(links.len());
+        for (member, link) in group.members().zip(links) {
+            tasks.spawn(poll(group, member, link, open.subscribe(), reporter.clone()));
+        }
+        tasks.spawn(run_rounds(group, rounds.clone(), open, reports));
+        CommitRounds { rounds, _tasks: tasks }
+    }
+
+    /// As [`committed_position`], but it waits for as long as it must. It may be cancelled.
+    pub async fn committed_position(&self) -> Lsn {
+        // A round that has begun may have been told of less than this caller has seen acknowledged.
+        let mut round = 0;
+        self.rounds.send_if_modified(|rounds| {
+            round = rounds.begun + 1;
+            std::mem::replace(&mut rounds.requested, round) != round
+        });
+        let mut rounds = self.rounds.subscribe();
+        let finished = rounds.wait_for(|rounds| rounds.finished >= round).await;
+        finished.expect("this holds a sender").position
+    }
+}
+
+async fn run_rounds(
+    group: Group,
+    rounds: watch::Sender<Rounds>,
+    open: watch::Sender<Option<u64>>,
+    mut reports: mpsc::Receiver<(MemberId, Report)>,
+) {
+    let mut requests = rounds.subscribe();
+    for round in 1.. {
+        let _ = requests.wait_for(|rounds| rounds.requested >= round).await;
+        rounds.send_modify(|rounds| rounds.begun = round);
+        open.send_replace(Some(round));
+        let mut latest = LatestPosition::new(group);
+        let position = loop {
+            let Some((member, report)) = reports.recv().await else { return };
+            // A safekeeper that was paused answers a round that is long over.
+            if report.token == round
+                && let Some(position) = latest.add(member, &report)
+            {
+                break position;
+            }
+        };
+        open.send_replace(None);
+        rounds.send_modify(|rounds| (rounds.finished, rounds.position) = (round, position));
+    }
+}
+
+/// Asks one safekeeper again and again while a round is open.
+async fn poll(
+    group: Group,
+    member: MemberId,
+    mut link: Link,
+    mut open: watch::Receiver<Option<u64>>,
+    reporter: mpsc::Sender<(MemberId, Report)>,
+) {
+    while let Ok(Some(round)) = open.wait_for(Option::is_some).await.map(|open| *open) {
+        let call = Call::Quorum(Request::Poll(Poll { token: round, marks: Marks::new(group) }));
+        let began = Instant::now();
+        loop {
+            if let Ok(Reply::Report(report)) = link.call(&call, ANSWER_TIMEOUT).await {
+                let _ = reporter.send((member, report)).await;
+            }
+            let pause = (began.elapsed() / POLL_BACKOFF).min(POLL_INTERVAL_MAX);
+            if timeout(pause, open.wait_for(|open| *open != Some(round))).await.is_ok() {
+                break;
+            }
+        }
+    }
 }

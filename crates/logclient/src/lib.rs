@@ -8,7 +8,7 @@ mod proposer;
 pub mod protocol;
 mod reader;
 
-pub use latest::committed_position;
+pub use latest::{CommitRounds, committed_position};
 pub use leader::{Leader, Progress, campaign};
 pub use link::Link;
 pub use reader::{ArchiveReporter, Chunk, LogReader, Trimmed};

@@ -32,7 +32,7 @@ pub struct Status {
     pub commit: Option<Lsn>,
     /// A safekeeper's log end on disk.
     pub flushed: Option<Lsn>,
-    /// How much of the log a pageserver has applied.
+    /// How much of the log a pageserver or a query node has applied.
     pub consumed: Option<Lsn>,
     /// How much of the log the node knows to be in the object store.
     pub archived: Option<Lsn>,

@@ -38,6 +38,8 @@ pub struct ClusterConfig {
     pub shards: u32,
     #[serde(default)]
     pub pageserver: PageserverConfig,
+    #[serde(default)]
+    pub query: QueryConfig,
     pub postgres: PostgresConfig,
     pub store: StoreConfig,
     pub members: Vec<Member>,
@@ -73,6 +75,30 @@ impl Default for PageserverConfig {
             disk_bytes: 16 << 30,
             memory_table_bytes: 64 << 20,
             cut_interval: Duration::from_secs(10),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct QueryConfig {
+    /// The bound on what a node's running queries hold in memory together.
+    pub memory_bytes: u64,
+    /// How much of its tails a node keeps in memory. The rest is spilled.
+    pub tail_memory_bytes: u64,
+    /// The bound on spilled tails on local disk, and again on what queries spill.
+    pub spill_bytes: u64,
+    /// The bound on the lake's files on local disk.
+    pub cache_bytes: u64,
+}
+
+impl Default for QueryConfig {
+    fn default() -> QueryConfig {
+        QueryConfig {
+            memory_bytes: 8 << 30,
+            tail_memory_bytes: 1 << 30,
+            spill_bytes: 32 << 30,
+            cache_bytes: 16 << 30,
         }
     }
 }
@@ -127,6 +153,7 @@ pub enum Role {
     Pageserver,
     Primary,
     Gateway,
+    Query,
 }
 
 impl fmt::Display for Role {
@@ -137,6 +164,7 @@ impl fmt::Display for Role {
             Role::Pageserver => "pageserver",
             Role::Primary => "primary",
             Role::Gateway => "gateway",
+            Role::Query => "query",
         })
     }
 }

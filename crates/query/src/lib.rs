@@ -1,3 +1,105 @@
-//! The analytic endpoint.
+//! A query node: the analytic endpoint, and the Iceberg catalog.
+//!
+//! The follower keeps a snapshot, a cut plus its tail, moving along the log. A session chooses a
+//! position for each statement, holds the snapshot for it, and streams what DataFusion computes. The
+//! README beside this crate argues why `latest` is never stale, and why a tail is exact.
 
+mod follower;
+mod metrics;
+mod positions;
+mod protocol;
+mod reading;
 pub mod scan;
+mod server;
+mod session;
+mod snapshot;
+mod tables;
+mod tail;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::prelude::SessionConfig;
+use hmac::{Hmac, Mac};
+use lake::{CacheLimits, Lake};
+use node::config::QueryConfig;
+use node::{ClusterConfig, Member, NodeConfig};
+
+use crate::metrics::METRICS;
+use crate::positions::Positions;
+use crate::server::Server;
+use crate::tail::Space;
+
+/// The threads that run SQL. They change nothing that sessions share, so a panic on one need end no
+/// more than its statement.
+pub const SQL_THREAD: &str = "sql";
+
+const CATALOG_PATH: &str = "/catalog";
+const LAKE_MEMORY_BYTES: u64 = 512 << 20;
+
+/// Runs the query role.
+pub async fn run(config: NodeConfig) -> Result<()> {
+    let (cluster, limits) = (&config.cluster, &config.cluster.query);
+    let listener = node::config::listen(&config.me()?.address).await?.into_std()?;
+    let spill = config.dir.join("spill");
+    let _ = std::fs::remove_dir_all(&spill);
+    std::fs::create_dir_all(&spill).with_context(|| format!("cannot create {}", spill.display()))?;
+
+    let cache = CacheLimits { disk_bytes: limits.cache_bytes, memory_bytes: LAKE_MEMORY_BYTES };
+    let lake = Lake::open(node::bucket::open(&cluster.store)?, &config.dir.join("cache"), cache)?;
+    let (engine, space) = (engine(limits, &spill)?, Space::new(spill, limits));
+    space.register_metrics()?;
+    let positions = Arc::new(Positions::new(cluster, lake.clone(), space));
+
+    let (watched, memory) = (positions.clone(), engine.runtime_env().memory_pool.clone());
+    let catalog = lake::rest::router(lake, &cluster.store, catalog_token(cluster));
+    let routes = axum::Router::new().nest(CATALOG_PATH, catalog);
+    node::admin::serve_with(&config, move || watched.status(), routes).await?;
+    let watch = async {
+        loop {
+            positions.probe().await;
+            METRICS.memory_bytes.set(memory.reserved() as i64);
+        }
+    };
+
+    // Apart, so that no amount of scanning keeps the tail from moving.
+    let threads = tokio::runtime::Builder::new_multi_thread()
+        .thread_name(SQL_THREAD)
+        .thread_stack_size(sql::STACK_BYTES)
+        .enable_all()
+        .build()?;
+    let server = Arc::new(Server::new(cluster.clone(), positions.clone(), engine));
+    let serving = threads.spawn(async { server.serve(listener.try_into()?).await });
+    let outcome = tokio::select! {
+        outcome = serving => outcome,
+        outcome = tokio::spawn(follower::follow(positions.clone(), cluster.clone())) => outcome,
+        outcome = watch => outcome,
+    };
+    threads.shutdown_background();
+    outcome?
+}
+
+fn engine(limits: &QueryConfig, spill: &Path) -> Result<SessionState> {
+    let runtime = RuntimeEnvBuilder::new()
+        .with_memory_limit(limits.memory_bytes as usize, 1.0)
+        .with_temp_file_path(spill)
+        .with_max_temp_directory_size(limits.spill_bytes)
+        .build_arc()?;
+    let config = sql::configure(SessionConfig::new());
+    Ok(SessionStateBuilder::new().with_config(config).with_runtime_env(runtime).build())
+}
+
+/// Where a query node serves Iceberg's REST catalog.
+pub fn catalog_url(member: &Member) -> String {
+    format!("http://{}{CATALOG_PATH}", member.admin_address)
+}
+
+/// The same on every node, and no clue to the cluster's secret.
+pub fn catalog_token(cluster: &ClusterConfig) -> String {
+    let mac = Hmac::<sha2::Sha256>::new_from_slice(cluster.secret.reveal().as_bytes());
+    let mac = mac.expect("a key may have any length").chain_update("the catalog's token");
+    format!("{:x}", mac.finalize().into_bytes())
+}

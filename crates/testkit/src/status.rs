@@ -9,6 +9,9 @@ use serde::Deserialize;
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
     pub oltp_url: String,
+    pub olap_url: Option<String>,
+    pub catalog_url: Option<String>,
+    pub catalog_token: String,
     pub store: StoreStatus,
     pub term: Option<Term>,
     pub commit_lsn: Option<Lsn>,

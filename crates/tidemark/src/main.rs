@@ -8,6 +8,7 @@ mod positions;
 mod role;
 mod status;
 mod up;
+mod verify;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
@@ -61,6 +62,12 @@ enum Command {
         /// A position, such as 0/5A3C1D8
         lsn: Lsn,
     },
+    /// Compare every table in the row store with its columnar form
+    Verify {
+        /// The position to compare at [default: all that is committed]
+        #[arg(long, value_name = "LSN")]
+        at: Option<Lsn>,
+    },
     /// Change how the local object store misbehaves
     StoreFaults(FaultOptions),
     /// Run a safekeeper in the foreground
@@ -69,6 +76,8 @@ enum Command {
     Pageserver(RoleOptions),
     /// Run a primary in the foreground
     Primary(RoleOptions),
+    /// Run a query node in the foreground
+    Query(RoleOptions),
     /// Run a gateway in the foreground
     Gateway(RoleOptions),
     /// Run the local object store in the foreground
@@ -129,10 +138,12 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Node(NodeCommand::Stop { name }) => nodes::stop(&dir()?, &name).await,
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
         Command::RowsAt { lsn } => positions::rows_at(&dir()?, lsn).await,
+        Command::Verify { at } => verify::verify(&dir()?, at).await,
         Command::StoreFaults(options) => store_faults(&dir()?, options).await,
         Command::Safekeeper(options) => role::run(Role::Safekeeper, options).await,
         Command::Pageserver(options) => role::run(Role::Pageserver, options).await,
         Command::Primary(options) => role::run(Role::Primary, options).await,
+        Command::Query(options) => role::run(Role::Query, options).await,
         Command::Gateway(options) => role::run(Role::Gateway, options).await,
         Command::Store(options) => role::run(Role::Store, options).await,
     }
@@ -156,13 +167,15 @@ async fn store_faults(dir: &ClusterDir, options: FaultOptions) -> Result<()> {
     store::change_faults(&cluster.store, &change).await
 }
 
-/// A node that has broken an invariant in one thread must not carry on in the others. The
-/// development profile cannot say so: tests unwind, and every dependency would be built twice.
+/// A node that has broken an invariant in one thread must not carry on in the others. The one
+/// exception is an analyst's statement, which must not take the other analysts' with it.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if std::thread::current().name() != Some(query::SQL_THREAD) {
+            std::process::abort();
+        }
     }));
 }
 

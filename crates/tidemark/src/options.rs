@@ -9,7 +9,7 @@ use base::ClusterId;
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use humantime::parse_duration;
-use node::config::{LocalStoreConfig, PageserverConfig, PostgresConfig, StoreConfig};
+use node::config::{LocalStoreConfig, PageserverConfig, PostgresConfig, QueryConfig, StoreConfig};
 use node::genesis::InitOptions;
 use node::postgres::Postgres;
 use node::{ClusterConfig, Member, Role, Secret};
@@ -38,6 +38,9 @@ pub struct UpOptions {
     /// How many shards the pages are spread over, each on two pageservers [default: 1]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=64))]
     shards: Option<u32>,
+    /// How many query nodes serve the analytic endpoint [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(0..=32))]
+    query_nodes: Option<u32>,
     /// Use this bucket, with credentials from the AWS_ variables [default: a local store]
     #[arg(long, value_name = "s3://BUCKET/PREFIX")]
     store: Option<BucketUrl>,
@@ -53,6 +56,9 @@ pub struct UpOptions {
     /// The bound on each pageserver's layers on disk [default: 16GiB]
     #[arg(long, value_name = "SIZE")]
     pageserver_disk: Option<ByteSize>,
+    /// The bound on the memory of each query node's running queries [default: 8GiB]
+    #[arg(long, value_name = "SIZE")]
+    query_memory: Option<ByteSize>,
     /// A PostgreSQL setting; may be repeated
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting)]
     set: Vec<(String, String)>,
@@ -71,6 +77,8 @@ pub struct UpOptions {
     cut_interval: Option<Duration>,
     #[arg(long, hide = true)]
     memory_table: Option<ByteSize>,
+    #[arg(long, hide = true)]
+    tail_memory: Option<ByteSize>,
     #[arg(long, hide = true)]
     first_xid: Option<u64>,
     #[arg(long, hide = true)]
@@ -119,6 +127,7 @@ impl UpOptions {
             (Role::Safekeeper, self.safekeepers.unwrap_or(3)),
             (Role::Pageserver, shards * replicas),
             (Role::Store, u32::from(self.store.is_none())),
+            (Role::Query, self.query_nodes.unwrap_or(1)),
         ] {
             members.extend((0..count).map(|index| Member {
                 name: format!("{role}-{}", index + 1),
@@ -166,6 +175,7 @@ impl UpOptions {
             shards,
             postgres,
             pageserver: PageserverConfig::default(),
+            query: QueryConfig::default(),
             store,
             members,
         };
@@ -180,6 +190,7 @@ impl UpOptions {
         for (option, asked, actual) in [
             ("safekeepers", self.safekeepers, count(Role::Safekeeper)),
             ("shards", self.shards, cluster.shards),
+            ("query-nodes", self.query_nodes, count(Role::Query)),
             ("primaries", self.primaries, count(Role::Primary)),
             ("replicas", self.replicas, count(Role::Pageserver) / cluster.shards.max(1)),
         ] {
@@ -212,6 +223,8 @@ impl UpOptions {
             (self.primary_cache, &mut cluster.postgres.cache_bytes),
             (self.pageserver_disk, &mut cluster.pageserver.disk_bytes),
             (self.memory_table, &mut cluster.pageserver.memory_table_bytes),
+            (self.query_memory, &mut cluster.query.memory_bytes),
+            (self.tail_memory, &mut cluster.query.tail_memory_bytes),
         ] {
             *bytes = asked.map_or(*bytes, |size| size.as_u64());
         }

@@ -37,5 +37,6 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
         Role::Pageserver => pageserver::run(config).await,
         Role::Primary => primary::run(config).await,
         Role::Gateway => gateway::run(config).await,
+        Role::Query => query::run(config).await,
     }
 }

@@ -19,6 +19,9 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 #[derive(Serialize)]
 struct Report {
     oltp_url: String,
+    olap_url: Option<String>,
+    catalog_url: Option<String>,
+    catalog_token: String,
     store: StoreReport,
     term: Option<Term>,
     commit_lsn: Option<Lsn>,
@@ -92,13 +95,19 @@ impl Report {
                 log: dir.log_file(&member.name),
                 address: member.address.clone(),
                 metrics_url: format!("http://{}/metrics", member.admin_address),
-                url: (member.role == Role::Primary).then(|| cluster.postgres.url(&member.address)),
+                url: matches!(member.role, Role::Primary | Role::Query).then(|| cluster.postgres.url(&member.address)),
             }
         };
         let nodes: Vec<_> = cluster.members.iter().zip(statuses).map(describe).collect();
         let store = cluster.store.clone();
+        // The first query node that is up, so that the URLs work while any is.
+        let queries = cluster.members.iter().zip(&nodes).filter(|(it, _)| it.role == Role::Query);
+        let analytic = queries.min_by_key(|(_, it)| it.status.state != State::Up).map(|(it, _)| it);
         Ok(Report {
             oltp_url: oltp_url(cluster)?,
+            olap_url: analytic.map(|member| cluster.postgres.url(&member.address)),
+            catalog_url: analytic.map(query::catalog_url),
+            catalog_token: query::catalog_token(cluster),
             store: StoreReport {
                 endpoint: store.endpoint,
                 region: store.region,
@@ -119,6 +128,9 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Transactions  {}", self.oltp_url)?;
+        if let Some(url) = &self.olap_url {
+            writeln!(f, "Analytics     {url}")?;
+        }
         if let (Some(term), Some(commit)) = (self.term, self.commit_lsn) {
             writeln!(f, "Committed     {commit}, in term {term}")?;
         }

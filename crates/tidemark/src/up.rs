@@ -5,6 +5,8 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use node::postgres::Postgres;
 use node::processes::Processes;
 use node::{ClusterConfig, Member, Role, State};
@@ -86,8 +88,14 @@ async fn bring_up(
     drop(lock);
 
     let url = status::oltp_url(&cluster)?;
+    let both_answer = async {
+        await_answer(&url).await;
+        let urls = cluster.with_role(Role::Query).map(|node| cluster.postgres.url(&node.address));
+        let answers: FuturesUnordered<_> = urls.map(async |url| await_answer(&url).await).collect();
+        answers.into_future().await;
+    };
     tokio::select! {
-        () = await_answer(&url) => {}
+        () = both_answer => {}
         error = await_failure(&cluster, started) => return Err(error),
     }
     let _ = timeout(SETTLE_MAX, settle(&cluster, started)).await;

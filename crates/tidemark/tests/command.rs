@@ -56,13 +56,13 @@ async fn status_describes_the_default_cluster() {
     names.sort();
     assert_eq!(
         names.join(" "),
-        "gateway-1 pageserver-1 pageserver-2 primary-1 primary-2 safekeeper-1 safekeeper-2 safekeeper-3 store-1"
+        "gateway-1 pageserver-1 pageserver-2 primary-1 primary-2 query-1 safekeeper-1 safekeeper-2 safekeeper-3 store-1"
     );
     for node in &status.nodes {
         let port: u16 = node.address.strip_prefix("127.0.0.1:").unwrap().parse().unwrap();
         assert!((cluster.port()..cluster.port() + 100).contains(&port));
         assert_eq!(node.pids.len(), if node.state == State::Leading { 2 } else { 1 }, "{node:?}");
-        assert_eq!(node.url.is_some(), node.role == Role::Primary);
+        assert_eq!(node.url.is_some(), matches!(node.role, Role::Primary | Role::Query));
         assert!(node.dir.is_dir() && node.metrics_url.starts_with("http://127.0.0.1:"));
     }
     assert!(status.commit_lsn >= Some(committed));

@@ -5,6 +5,7 @@
 pub struct SqlState(pub &'static str);
 
 impl SqlState {
+    pub const CONNECTION_FAILURE: Self = Self("08006");
     pub const PROTOCOL_VIOLATION: Self = Self("08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self("0A000");
     pub const CARDINALITY_VIOLATION: Self = Self("21000");
@@ -32,7 +33,18 @@ impl SqlState {
     pub const INVALID_TEXT: Self = Self("22P02");
     pub const INVALID_BINARY: Self = Self("22P03");
     pub const UNTRANSLATABLE_CHARACTER: Self = Self("22P05");
+    pub const ACTIVE_TRANSACTION: Self = Self("25001");
     pub const READ_ONLY: Self = Self("25006");
+    pub const NO_ACTIVE_TRANSACTION: Self = Self("25P01");
+    pub const FAILED_TRANSACTION: Self = Self("25P02");
+    pub const IDLE_IN_TRANSACTION: Self = Self("25P03");
+    pub const UNDEFINED_STATEMENT: Self = Self("26000");
+    pub const INVALID_AUTHORIZATION: Self = Self("28000");
+    pub const INVALID_PASSWORD: Self = Self("28P01");
+    pub const UNDEFINED_CURSOR: Self = Self("34000");
+    pub const INVALID_SAVEPOINT: Self = Self("3B001");
+    pub const UNDEFINED_DATABASE: Self = Self("3D000");
+    pub const INSUFFICIENT_PRIVILEGE: Self = Self("42501");
     pub const SYNTAX_ERROR: Self = Self("42601");
     pub const DUPLICATE_COLUMN: Self = Self("42701");
     pub const AMBIGUOUS_COLUMN: Self = Self("42702");
@@ -47,14 +59,24 @@ impl SqlState {
     pub const UNDEFINED_FUNCTION: Self = Self("42883");
     pub const UNDEFINED_TABLE: Self = Self("42P01");
     pub const UNDEFINED_PARAMETER: Self = Self("42P02");
+    pub const DUPLICATE_CURSOR: Self = Self("42P03");
+    pub const DUPLICATE_STATEMENT: Self = Self("42P05");
     pub const INVALID_COLUMN_REFERENCE: Self = Self("42P10");
     pub const INDETERMINATE_DATATYPE: Self = Self("42P18");
     pub const INVALID_RECURSION: Self = Self("42P19");
     pub const WINDOWING_ERROR: Self = Self("42P20");
     pub const OUT_OF_MEMORY: Self = Self("53200");
+    pub const TOO_MANY_CONNECTIONS: Self = Self("53300");
     pub const PROGRAM_LIMIT_EXCEEDED: Self = Self("54000");
     pub const STATEMENT_TOO_COMPLEX: Self = Self("54001");
+    pub const NOT_IN_PREREQUISITE_STATE: Self = Self("55000");
+    pub const CANNOT_CHANGE_PARAMETER: Self = Self("55P02");
+    pub const QUERY_CANCELED: Self = Self("57014");
+    pub const CANNOT_CONNECT_NOW: Self = Self("57P03");
+    pub const IO_ERROR: Self = Self("58030");
+    pub const SNAPSHOT_TOO_OLD: Self = Self("72000");
     pub const INTERNAL_ERROR: Self = Self("XX000");
+    pub const DATA_CORRUPTED: Self = Self("XX001");
 
     /// An error with this code.
     #[cold]

@@ -1,0 +1,44 @@
+//! What a query node counts. The tail's bytes are counted where they are bounded.
+
+use std::sync::LazyLock;
+
+use prometheus::{
+    Histogram, IntCounter, IntCounterVec, IntGauge, exponential_buckets, register_histogram,
+    register_int_counter, register_int_counter_vec, register_int_gauge,
+};
+
+pub struct Metrics {
+    pub sessions: IntGauge,
+    pub queries: IntCounter,
+    pub rows_sent: IntCounter,
+    pub errors: IntCounterVec,
+    pub wait_seconds: Histogram,
+    pub step_seconds: Histogram,
+    pub tail_rows: IntGauge,
+    pub memory_bytes: IntGauge,
+}
+
+pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| register().expect("the names are unique"));
+
+fn register() -> prometheus::Result<Metrics> {
+    let name = |name| format!("tidemark_query_{name}");
+    let seconds = || exponential_buckets(0.000_25, 2.0, 18);
+    Ok(Metrics {
+        sessions: register_int_gauge!(name("sessions"), "Open sessions")?,
+        queries: register_int_counter!(name("queries_total"), "Queries that were started")?,
+        rows_sent: register_int_counter!(name("rows_sent_total"), "Rows sent to clients")?,
+        errors: register_int_counter_vec!(name("errors_total"), "Errors sent", &["sqlstate"])?,
+        wait_seconds: register_histogram!(
+            name("freshness_wait_seconds"),
+            "How long queries waited for the latest position",
+            seconds()?
+        )?,
+        step_seconds: register_histogram!(
+            name("step_seconds"),
+            "How long a step of the tail took to arrive and be applied",
+            seconds()?
+        )?,
+        tail_rows: register_int_gauge!(name("tail_rows"), "Live rows newer than the cut")?,
+        memory_bytes: register_int_gauge!(name("memory_bytes"), "Held by running queries")?,
+    })
+}

@@ -1,0 +1,290 @@
+//! Chooses the position that a statement reads at, and says why when there is none.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::Lsn;
+use feed::{FeedClient, ReadAt};
+use lake::Lake;
+use logclient::CommitRounds;
+use node::{ClusterConfig, State, Status};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use types::{Error, Result, SqlState};
+
+use crate::metrics::METRICS;
+use crate::reading::{Past, Reading};
+use crate::snapshot::Snapshot;
+use crate::tail::Space;
+
+/// How often the node checks, for its status, that it is current.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_WAIT: Duration = Duration::from_secs(3);
+
+/// Snapshots are kept this far apart, so that a recent position is a short way from one.
+const LANDMARK_INTERVAL: Duration = Duration::from_secs(1);
+const LANDMARKS_MAX: usize = 8;
+
+/// A position in the past is kept for the next statements that ask for it. After that the
+/// pageservers decide again whether it is retained.
+const PAST_KEPT: Duration = Duration::from_secs(5);
+const PASTS_MAX: usize = 8;
+
+/// Reading the past may take many requests to a slow store, which `max_wait` is not meant for.
+const PAST_WAIT_MIN: Duration = Duration::from_secs(60);
+const HORIZON_WAIT: Duration = Duration::from_millis(250);
+
+/// The value of `tidemark.read_at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Choice {
+    Latest,
+    Available,
+    Exactly(Lsn),
+}
+
+pub struct Positions {
+    pub lake: Arc<Lake>,
+    pub space: Space,
+    pub feed: FeedClient,
+    rounds: CommitRounds,
+    /// It never goes back. `None` until the node has a catalog.
+    newest: watch::Sender<Option<Arc<Snapshot>>>,
+    /// The greatest committed position that anything has waited for.
+    wanted: watch::Sender<Lsn>,
+    landmarks: Mutex<VecDeque<(Instant, Arc<Snapshot>)>>,
+    pasts: Mutex<VecDeque<(Instant, Arc<Past>)>>,
+    health: Mutex<Health>,
+}
+
+#[derive(Default)]
+struct Health {
+    /// The node has all that was acknowledged before this.
+    current_at: Option<Instant>,
+    /// Why the last probe failed.
+    staleness: Option<String>,
+    /// Why the last step failed.
+    problem: Option<String>,
+}
+
+impl Positions {
+    pub fn new(cluster: &ClusterConfig, lake: Arc<Lake>, space: Space) -> Positions {
+        Positions {
+            lake,
+            space,
+            feed: FeedClient::new(cluster),
+            rounds: CommitRounds::start(cluster),
+            newest: Default::default(),
+            wanted: Default::default(),
+            landmarks: Default::default(),
+            pasts: Default::default(),
+            health: Default::default(),
+        }
+    }
+
+    pub async fn read(&self, choice: Choice, max_wait: Duration) -> Result<Reading> {
+        let deadline = Instant::now() + max_wait;
+        match choice {
+            Choice::Latest => self.latest(deadline).await.map(Reading::Whole),
+            Choice::Available => self.available().map(Reading::Whole),
+            Choice::Exactly(position) => self.exactly(position, deadline).await,
+        }
+    }
+
+    pub fn available(&self) -> Result<Arc<Snapshot>> {
+        let starting = || not_now("this query node is starting, and has no position yet".into());
+        self.newest.borrow().clone().ok_or_else(starting)
+    }
+
+    /// A snapshot that includes every commit that was acknowledged before this call.
+    pub async fn latest(&self, deadline: Instant) -> Result<Arc<Snapshot>> {
+        let asked_at = Instant::now();
+        let Ok(committed) = timeout_at(deadline, self.rounds.committed_position()).await else {
+            return Err(self.behind(None));
+        };
+        self.wanted.send_if_modified(|wanted| {
+            std::mem::replace(wanted, committed.max(*wanted)) < committed
+        });
+        let snapshot = self.reach(committed, deadline).await;
+        let snapshot = snapshot.ok_or_else(|| self.behind(Some(committed)))?;
+        let mut health = self.health.lock();
+        (health.current_at, health.staleness) = (health.current_at.max(Some(asked_at)), None);
+        Ok(snapshot)
+    }
+
+    async fn reach(&self, position: Lsn, deadline: Instant) -> Option<Arc<Snapshot>> {
+        let mut newest = self.newest.subscribe();
+        let reached = newest.wait_for(|it| it.as_ref().is_some_and(|it| it.position >= position));
+        timeout_at(deadline, reached).await.ok()?.ok()?.clone()
+    }
+
+    fn behind(&self, committed: Option<Lsn>) -> Error {
+        let own = self.available().map_or(Lsn::ZERO, |snapshot| snapshot.position);
+        let distance = match committed {
+            Some(committed) => format!(
+                "this node is at {own}, {} bytes of log behind the committed position {committed}",
+                committed.bytes_since(own)
+            ),
+            None => format!(
+                "the safekeepers cannot say how far the log is committed, which takes a majority \
+                 of them and a primary; this node is at {own}"
+            ),
+        };
+        let health = self.health.lock();
+        let age = match health.current_at {
+            Some(at) => format!("is at most {:.1} s behind", at.elapsed().as_secs_f64()),
+            None => "has not caught up since it started".to_owned(),
+        };
+        let cause = health.problem.as_ref().map(|why| format!(" ({why})")).unwrap_or_default();
+        not_now(format!("cannot read at the latest position: {distance}, and {age}{cause}"))
+    }
+
+    async fn exactly(&self, position: Lsn, deadline: Instant) -> Result<Reading> {
+        let Some(newest) = self.reach(position, deadline).await else {
+            let range = self.range(self.oldest().await);
+            let problem = "is not committed, or has not reached this node";
+            return Err(not_now(format!("position {position} {problem}; {range}")));
+        };
+        if newest.position == position {
+            return Ok(Reading::Whole(newest));
+        }
+        if let Some((_, past)) = self.pasts.lock().iter().find(|(_, it)| it.position == position) {
+            return Ok(Reading::Past(past.clone()));
+        }
+        let deadline = deadline.max(Instant::now() + PAST_WAIT_MIN);
+        let silent = |_| not_now(format!("the store or the pageservers do not give {position}"));
+        let past = timeout_at(deadline, self.open_past(position, newest)).await.map_err(silent)?;
+        let past = Arc::new(past.map_err(|error| self.explain(position, error))?);
+        let mut pasts = self.pasts.lock();
+        pasts.push_front((Instant::now(), past.clone()));
+        pasts.truncate(PASTS_MAX);
+        Ok(Reading::Past(past))
+    }
+
+    async fn open_past(&self, position: Lsn, newest: Arc<Snapshot>) -> anyhow::Result<Past> {
+        let landmarks = self.landmarks.lock().clone();
+        let start = match landmarks.into_iter().find(|(_, it)| it.position <= position) {
+            Some((_, landmark)) => Ok(landmark),
+            None if newest.cut.position <= position => Ok(Snapshot::of(newest.cut.clone()).into()),
+            None => self.lake.cut_at_or_before(position).await.map(|cut| Snapshot::of(cut).into()),
+        };
+        match async { Past::open(&self.feed, start?, position).await }.await {
+            // The pages alone can say whether the position is retained, and give its rows if it is.
+            Err(_) => Past::open(&self.feed, Snapshot::of(Arc::default()).into(), position).await,
+            past => past,
+        }
+    }
+
+    /// What a client is told when a position in the past cannot be read.
+    pub fn explain(&self, position: Lsn, error: anyhow::Error) -> Error {
+        match error.downcast_ref() {
+            Some(feed::Error::OutsideRetention { oldest, .. }) => SqlState::SNAPSHOT_TOO_OLD
+                .error(format!("position {position} is not retained; {}", self.range(Some(*oldest)))),
+            _ if error.is::<crate::tail::Full>() => SqlState::OUT_OF_MEMORY.error(error.to_string()),
+            _ => SqlState::IO_ERROR.error(format!("cannot read position {position}: {error:#}")),
+        }
+    }
+
+    /// The pageservers name their oldest position when they refuse an older one.
+    async fn oldest(&self) -> Option<Lsn> {
+        match timeout(HORIZON_WAIT, self.feed.catalog(ReadAt::exactly(Lsn(1)))).await {
+            Ok(Err(feed::Error::OutsideRetention { oldest, .. })) => Some(oldest),
+            _ => None,
+        }
+    }
+
+    fn range(&self, oldest: Option<Lsn>) -> String {
+        let newest = self.available().map_or(Lsn::ZERO, |snapshot| snapshot.position);
+        match oldest {
+            Some(oldest) => format!("the readable range is {oldest} to {newest}"),
+            None => format!("the readable range ends at {newest}"),
+        }
+    }
+
+    pub fn wanted(&self) -> watch::Receiver<Lsn> {
+        self.wanted.subscribe()
+    }
+
+    pub fn publish(&self, snapshot: Arc<Snapshot>) {
+        // Before the first cut comes one at 0, which has not even the roles.
+        let least = self.available().map_or(Lsn(1), |newest| newest.position);
+        if snapshot.position < least {
+            return;
+        }
+        let before = self.newest.send_replace(Some(snapshot.clone()));
+        METRICS.tail_rows.set(snapshot.tail_rows() as i64);
+
+        let mut landmarks = self.landmarks.lock();
+        if before.is_some_and(|before| before.cut.position != snapshot.cut.position) {
+            landmarks.clear();
+        }
+        if landmarks.front().is_none_or(|(at, _)| at.elapsed() >= LANDMARK_INTERVAL) {
+            landmarks.push_front((Instant::now(), snapshot));
+            landmarks.truncate(LANDMARKS_MAX);
+        }
+    }
+
+    pub fn set_problem(&self, problem: String) {
+        if self.health.lock().problem.replace(problem.clone()).as_ref() != Some(&problem) {
+            tracing::warn!("cannot follow the log: {problem}");
+        }
+    }
+
+    pub fn clear_problem(&self) {
+        self.health.lock().problem = None;
+    }
+
+    /// Called again and again, it keeps the status true while no query asks.
+    pub async fn probe(&self) {
+        if let Err(error) = self.latest(Instant::now() + PROBE_WAIT).await {
+            self.health.lock().staleness = Some(error.message);
+        }
+        self.pasts.lock().retain(|(at, _)| at.elapsed() < PAST_KEPT);
+        sleep(PROBE_INTERVAL).await;
+    }
+
+    /// Whether the node has been failing to reach the latest position.
+    pub fn is_stale(&self) -> bool {
+        self.health.lock().staleness.is_some()
+    }
+
+    pub fn status(&self) -> Status {
+        let (newest, health) = (self.available().ok(), self.health.lock());
+        Status {
+            state: if health.current_at.is_some() { State::Up } else { State::CatchingUp },
+            consumed: newest.as_ref().map(|snapshot| snapshot.position),
+            columnar: newest.map(|snapshot| snapshot.cut.position).filter(|it| *it > Lsn::ZERO),
+            problem: health.staleness.clone().or(health.problem.clone()),
+            ..Status::default()
+        }
+    }
+}
+
+fn not_now(message: String) -> Error {
+    SqlState::CANNOT_CONNECT_NOW.error(message)
+}
+
+impl FromStr for Choice {
+    type Err = base::ParseLsnError;
+
+    fn from_str(text: &str) -> Result<Choice, Self::Err> {
+        match text.to_ascii_lowercase().as_str() {
+            "latest" => Ok(Choice::Latest),
+            "available" => Ok(Choice::Available),
+            _ => text.parse().map(Choice::Exactly),
+        }
+    }
+}
+
+impl fmt::Display for Choice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Choice::Latest => f.write_str("latest"),
+            Choice::Available => f.write_str("available"),
+            Choice::Exactly(position) => position.fmt(f),
+        }
+    }
+}

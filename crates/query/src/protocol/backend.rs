@@ -1,0 +1,229 @@
+//! What the node sends. Messages gather in a buffer, which only ever holds whole ones, so that a
+//! statement can be cancelled at any instant and an error sent next.
+
+use bytes::BufMut;
+use sql::{Field, Format};
+use tokio::io::AsyncWriteExt;
+use tokio::net::tcp::OwnedWriteHalf;
+use types::{Error, PgType, Result, SqlState};
+
+use super::frontend::CancelKey;
+
+const FLUSH_BYTES: usize = 64 << 10;
+
+/// The messages that are nothing but their tag.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Signal {
+    ParseComplete = b'1',
+    BindComplete = b'2',
+    CloseComplete = b'3',
+    CopyDone = b'c',
+    EmptyQuery = b'I',
+    NoData = b'n',
+    PortalSuspended = b's',
+}
+
+#[derive(Clone, Copy)]
+#[repr(u32)]
+pub enum Authentication {
+    Ok = 0,
+    Sasl = 10,
+    SaslContinue = 11,
+    SaslFinal = 12,
+}
+
+#[derive(Clone, Copy)]
+pub enum Severity {
+    Warning,
+    Error,
+    Fatal,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum TransactionStatus {
+    Idle = b'I',
+    InBlock = b'T',
+    Failed = b'E',
+}
+
+pub struct Output {
+    socket: OwnedWriteHalf,
+    buffer: Vec<u8>,
+    sent: usize,
+}
+
+impl Output {
+    pub fn new(socket: OwnedWriteHalf) -> Output {
+        Output { socket, buffer: Vec::new(), sent: 0 }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.buffer.len() >= FLUSH_BYTES
+    }
+
+    /// Cancelling this loses nothing.
+    pub async fn flush(&mut self) -> Result<()> {
+        while self.sent < self.buffer.len() {
+            let written = self.socket.write(&self.buffer[self.sent..]).await.unwrap_or(0);
+            if written == 0 {
+                return Err(SqlState::CONNECTION_FAILURE.error("the client has gone"));
+            }
+            self.sent += written;
+        }
+        self.sent = 0;
+        self.buffer.clear();
+        self.buffer.shrink_to(2 * FLUSH_BYTES);
+        Ok(())
+    }
+
+    pub fn decline_encryption(&mut self) {
+        self.buffer.push(b'N');
+    }
+
+    /// Tells a newer client that this is version 3.0, with none of its options.
+    pub fn negotiate_version(&mut self, unknown_options: &[&String]) {
+        self.message(b'v', |body| {
+            body.put_u32(3 << 16);
+            body.put_u32(unknown_options.len() as u32);
+            unknown_options.iter().for_each(|name| put_string(body, name));
+        });
+    }
+
+    pub fn authentication(&mut self, step: Authentication, data: &[u8]) {
+        self.message(b'R', |body| {
+            body.put_u32(step as u32);
+            body.put_slice(data);
+        });
+    }
+
+    pub fn cancel_key(&mut self, key: CancelKey) {
+        self.message(b'K', |body| {
+            body.put_u32(key.process);
+            body.put_u32(key.secret);
+        });
+    }
+
+    pub fn parameter_status(&mut self, name: &str, value: &str) {
+        self.message(b'S', |body| [name, value].iter().for_each(|text| put_string(body, text)));
+    }
+
+    pub fn ready(&mut self, status: TransactionStatus) {
+        self.message(b'Z', |body| body.put_u8(status as u8));
+    }
+
+    pub fn signal(&mut self, signal: Signal) {
+        self.message(signal as u8, |_| {});
+    }
+
+    pub fn complete(&mut self, tag: &str) {
+        self.message(b'C', |body| put_string(body, tag));
+    }
+
+    pub fn report(&mut self, severity: Severity, error: &Error) {
+        let (tag, severity) = match severity {
+            Severity::Warning => (b'N', "WARNING"),
+            Severity::Error => (b'E', "ERROR"),
+            Severity::Fatal => (b'E', "FATAL"),
+        };
+        let fields = [(b'S', severity), (b'V', severity), (b'C', error.code.0), (b'M', &error.message)];
+        self.message(tag, |body| {
+            for (field, text) in fields {
+                body.put_u8(field);
+                put_string(body, text);
+            }
+            body.put_u8(0);
+        });
+    }
+
+    pub fn parameter_description(&mut self, types: &[PgType]) {
+        self.message(b't', |body| {
+            body.put_u16(types.len() as u16);
+            types.iter().for_each(|ty| body.put_u32(ty.oid()));
+        });
+    }
+
+    pub fn row_description(&mut self, columns: &[Field], formats: &[Format]) {
+        self.message(b'T', |body| {
+            body.put_u16(columns.len() as u16);
+            for (column, format) in columns.iter().zip(formats) {
+                put_string(body, &column.name);
+                // The table and column that it comes from, which a client may do without.
+                body.put_u32(0);
+                body.put_u16(0);
+                body.put_u32(column.ty.oid());
+                body.put_i16(column.ty.size());
+                body.put_i32(column.ty.modifier());
+                body.put_u16(code_of(*format));
+            }
+        });
+    }
+
+    /// `value` writes one column's value, and says whether there is one or it is null.
+    pub fn data_row(
+        &mut self,
+        columns: usize,
+        mut value: impl FnMut(usize, &mut Vec<u8>) -> Result<bool>,
+    ) -> Result<()> {
+        self.try_message(b'D', |body| {
+            body.put_u16(columns as u16);
+            for column in 0..columns {
+                let start = body.len();
+                body.put_i32(-1);
+                if value(column, body)? {
+                    let length = (body.len() - start - 4) as u32;
+                    body[start..][..4].copy_from_slice(&length.to_be_bytes());
+                }
+            }
+            Ok(())
+        })
+    }
+
+    pub fn copy_out(&mut self, columns: usize, format: Format) {
+        self.message(b'H', |body| {
+            body.put_u8(code_of(format) as u8);
+            body.put_u16(columns as u16);
+            (0..columns).for_each(|_| body.put_u16(code_of(format)));
+        });
+    }
+
+    pub fn copy_data(&mut self, data: &[u8]) -> Result<()> {
+        self.try_message(b'd', |body| {
+            body.put_slice(data);
+            Ok(())
+        })
+    }
+
+    fn message(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>)) {
+        // Only rows can be too long: all else is at most a few times what a client can send.
+        let _ = self.try_message(tag, |body| {
+            write(body);
+            Ok(())
+        });
+    }
+
+    fn try_message(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>) -> Result<()>) -> Result<()> {
+        let start = self.buffer.len();
+        self.buffer.extend([tag, 0, 0, 0, 0]);
+        let length = write(&mut self.buffer).and_then(|()| {
+            let too_long = |_| SqlState::PROGRAM_LIMIT_EXCEEDED.error("a row is too long to send");
+            i32::try_from(self.buffer.len() - start - 1).map_err(too_long)
+        });
+        match length {
+            Ok(length) => self.buffer[start + 1..][..4].copy_from_slice(&length.to_be_bytes()),
+            Err(_) => self.buffer.truncate(start),
+        }
+        length.map(drop)
+    }
+}
+
+fn code_of(format: Format) -> u16 {
+    u16::from(matches!(format, Format::Binary))
+}
+
+/// A zero inside it, which a message may quote from a parameter, would end it early.
+fn put_string(body: &mut Vec<u8>, text: &str) {
+    body.extend(text.bytes().filter(|byte| *byte != 0));
+    body.put_u8(0);
+}

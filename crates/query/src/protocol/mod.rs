@@ -1,0 +1,5 @@
+//! PostgreSQL's wire protocol, version 3: the messages, and the proof of a password.
+
+pub mod backend;
+pub mod frontend;
+pub mod scram;

@@ -1,0 +1,232 @@
+//! What each kind of statement does, whichever protocol brought it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sql::{Field, Format, Query, Statement};
+use types::{Error, PgType, Result, SqlState, Value};
+
+use super::extended::no_portal;
+use super::portal::{Life, Parameters, Portal, Rows, Work, text_column};
+use super::queries::milliseconds;
+use super::settings::{LAST_POSITION, LAST_WAIT, READ_AT};
+use super::{Session, Settings};
+use crate::protocol::backend::{Signal, TransactionStatus};
+use crate::protocol::frontend::Formats;
+
+impl Session {
+    /// A query gets its position here.
+    pub(super) async fn open(&mut self, statement: Arc<Statement>, parameters: Parameters) -> Result<Portal> {
+        self.check_not_failed(&statement)?;
+        let rows = match &*statement {
+            Statement::Query(query) => self.start_query(query, &parameters).await?,
+            Statement::Explain { query, analyze } => self.explain(query, &parameters, *analyze).await?,
+            Statement::Show(name) => self.show(name)?,
+            Statement::Execute { name, arguments } => {
+                let prepared = self.prepared(name)?;
+                let parameters = self.evaluate(arguments, &prepared.parameters).await?;
+                return self.open_prepared(&prepared, parameters).await;
+            }
+            _ => return Ok(Portal::new(Work::Command(statement, parameters))),
+        };
+        Ok(Portal::new(Work::Rows(rows)))
+    }
+
+    pub(super) async fn run_portal(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<()> {
+        match &mut portal.work {
+            Work::Nothing => self.output.signal(Signal::EmptyQuery),
+            Work::Rows(rows) => {
+                let count = rows.send(rows_max, &portal.formats, self.settings.zone(), &mut self.output).await?;
+                match rows.command {
+                    _ if Some(count) == rows_max => self.output.signal(Signal::PortalSuspended),
+                    Some(command) => self.output.complete(command),
+                    None => self.output.complete(&format!("SELECT {count}")),
+                }
+            }
+            Work::Command(statement, parameters) => {
+                self.check_not_failed(statement)?;
+                let tag = self.run_command(statement, parameters, &portal.formats).await?;
+                self.output.complete(&tag);
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the command's tag.
+    async fn run_command(
+        &mut self,
+        statement: &Statement,
+        parameters: &Parameters,
+        formats: &Formats,
+    ) -> Result<String> {
+        let tag = match statement {
+            Statement::Begin => {
+                self.begin();
+                "BEGIN"
+            }
+            Statement::Commit => self.end_block(true),
+            Statement::Rollback => self.end_block(false),
+            Statement::Savepoint(name) => self.set_savepoint(name).map(|()| "SAVEPOINT")?,
+            Statement::Release(name) => self.release_savepoint(name).map(|()| "RELEASE")?,
+            Statement::RollbackTo(name) => self.roll_back_to(name).map(|()| "ROLLBACK")?,
+            Statement::Set { name, value, local } => {
+                self.change_settings(*local, |settings| settings.set(name, value.as_deref()))?;
+                if value.is_some() { "SET" } else { "RESET" }
+            }
+            Statement::ResetAll => self.change_settings(false, Settings::reset_all).map(|()| "RESET")?,
+            Statement::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
+            Statement::Prepare { name, types, query } => {
+                self.prepare(name.clone(), Some(Statement::Query(query.clone())), types).await?;
+                "PREPARE"
+            }
+            Statement::Deallocate(Some(name)) => {
+                self.prepared(name)?;
+                self.statements.remove(name);
+                "DEALLOCATE"
+            }
+            Statement::Deallocate(None) => {
+                self.statements.clear();
+                "DEALLOCATE ALL"
+            }
+            Statement::Declare { name, query, binary, hold } => {
+                if !hold {
+                    self.block("DECLARE CURSOR")?;
+                }
+                self.check_new_portal(name)?;
+                let work = Work::Rows(self.start_query(query, parameters).await?);
+                let formats = Formats::all(if *binary { Format::Binary } else { Format::Text });
+                let life = if *hold { Life::UnlessRolledBack } else { Life::Transaction };
+                self.portals.insert(name.clone(), Portal { work, formats, life });
+                "DECLARE CURSOR"
+            }
+            Statement::Fetch { name, count, discard } => {
+                return self.fetch(name, *count, (!discard).then_some(formats)).await;
+            }
+            Statement::Close(Some(name)) => {
+                self.portals.remove(name).ok_or_else(|| no_portal("cursor", name))?;
+                "CLOSE CURSOR"
+            }
+            Statement::Close(None) => {
+                self.portals.clear();
+                "CLOSE CURSOR ALL"
+            }
+            Statement::Copy { query, format } => {
+                let mut rows = self.start_query(query, parameters).await?;
+                let count = rows.copy(format, self.settings.zone(), &mut self.output).await?;
+                return Ok(format!("COPY {count}"));
+            }
+            Statement::Query(_) | Statement::Explain { .. } | Statement::Show(_) | Statement::Execute { .. } => {
+                return Err(Error::internal("a statement that gives rows was taken for a command"));
+            }
+        };
+        Ok(tag.to_owned())
+    }
+
+    /// Without formats, it only moves.
+    async fn fetch(&mut self, name: &str, count: Option<u64>, formats: Option<&Formats>) -> Result<String> {
+        // It is put back only if all goes well, so one that was interrupted cannot skip rows.
+        let mut cursor = self.portals.remove(name).ok_or_else(|| no_portal("cursor", name))?;
+        let Work::Rows(rows) = &mut cursor.work else { return Err(no_portal("cursor", name)) };
+        let tag = match formats {
+            Some(formats) => {
+                format!("FETCH {}", rows.send(count, formats, self.settings.zone(), &mut self.output).await?)
+            }
+            None => format!("MOVE {}", rows.skip(count).await?),
+        };
+        self.portals.insert(name.to_owned(), cursor);
+        Ok(tag)
+    }
+
+    /// The arguments of an `EXECUTE`, as the types that its statement takes.
+    async fn evaluate(&mut self, arguments: &Query, types: &[PgType]) -> Result<Parameters> {
+        let mut rows = self.start_query(arguments, &[]).await?;
+        if rows.columns.len() != types.len() {
+            return Err(SqlState::SYNTAX_ERROR.error("wrong number of parameters for prepared statement"));
+        }
+        let row = rows.next(1).await?.filter(|batch| batch.num_rows() == 1);
+        let (row, zone) = (row.ok_or_else(|| Error::internal("the arguments are no row"))?, self.settings.zone());
+        let parameter = |(index, wanted): (usize, &PgType)| {
+            let given = &rows.columns[index].ty;
+            let value = match (Value::at(row.column(index), 0, given)?, given) {
+                (value, _) if value.is_null() || given.oid() == wanted.oid() => value,
+                // Where these can be assigned at all, their text means the same as they do.
+                (value, PgType::Text | PgType::Int2 | PgType::Int4 | PgType::Int8 | PgType::Numeric(_)) => {
+                    let text = types::text::to_string(&value, given, zone)?;
+                    sql::decode(Some(text.as_bytes()), wanted, Format::Text, zone)?
+                }
+                _ => return Err(Error::unsupported(format!("passing {given} as {wanted} without a cast"))),
+            };
+            Ok((wanted.clone(), value))
+        };
+        types.iter().enumerate().map(parameter).collect()
+    }
+
+    fn change_settings(&mut self, is_local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+        let mut changed = self.settings.clone();
+        change(&mut changed)?;
+        if let Some(transaction) = &mut self.transaction {
+            if transaction.reading.is_some() && changed.read_at() != self.settings.read_at() {
+                let message = format!("{READ_AT} must be set before a transaction's first query");
+                return Err(SqlState::ACTIVE_TRANSACTION.error(message));
+            }
+            if !is_local {
+                change(&mut transaction.settings_after)?;
+            }
+        }
+        self.settings = changed;
+        Ok(())
+    }
+
+    fn discard_all(&mut self) -> Result<()> {
+        if self.status() != TransactionStatus::Idle {
+            return Err(SqlState::ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
+        }
+        self.portals.clear();
+        self.statements.clear();
+        self.last_read = None;
+        self.change_settings(false, Settings::reset_all)
+    }
+
+    /// By lower-case name.
+    pub(super) fn all_settings(&self) -> BTreeMap<String, String> {
+        let mut all = self.settings.all().clone();
+        if let Some((position, wait)) = self.last_read {
+            all.insert(LAST_POSITION.to_owned(), position.to_string());
+            all.insert(LAST_WAIT.to_owned(), milliseconds(wait));
+        }
+        all
+    }
+
+    fn show(&self, name: &str) -> Result<Rows> {
+        let mut all = self.all_settings();
+        let values = if name == SHOW_ALL {
+            let names = all.keys().map(|name| Settings::spelling(name).to_owned()).collect();
+            let descriptions = vec![String::new(); all.len()];
+            vec![names, all.into_values().collect(), descriptions]
+        } else {
+            self.settings.get(name)?;
+            vec![all.remove(&name.to_lowercase()).into_iter().collect()]
+        };
+        Ok(Rows::of_text("SHOW", show_columns(name), values))
+    }
+
+    /// In a block that has failed, nothing can be done but to leave it.
+    pub(super) fn check_not_failed(&self, statement: &Statement) -> Result<()> {
+        let leaves = matches!(statement, Statement::Commit | Statement::Rollback | Statement::RollbackTo(_));
+        if self.status() == TransactionStatus::Failed && !leaves { Err(aborted()) } else { Ok(()) }
+    }
+}
+
+const SHOW_ALL: &str = "all";
+
+pub fn show_columns(name: &str) -> Vec<Field> {
+    match name {
+        SHOW_ALL => ["name", "setting", "description"].map(text_column).into(),
+        _ => vec![text_column(Settings::spelling(name))],
+    }
+}
+
+pub fn aborted() -> Error {
+    SqlState::FAILED_TRANSACTION
+        .error("current transaction is aborted, commands ignored until end of transaction block")
+}

@@ -1,0 +1,171 @@
+//! The extended protocol: statements that are parsed, bound and executed in separate messages.
+
+use std::sync::Arc;
+
+use sql::{Field, Statement};
+use types::{Error, PgType, Result, SqlState};
+
+use super::commands::show_columns;
+use super::portal::{Parameters, Portal, Work};
+use super::queries::explain_columns;
+use super::{Session, check_room};
+use crate::protocol::backend::{Signal, TransactionStatus};
+use crate::protocol::frontend::{Bind, Formats, Target, violation};
+
+pub struct Prepared {
+    /// `None` if the text was empty.
+    statement: Option<Arc<Statement>>,
+    pub parameters: Vec<PgType>,
+    /// `None` unless it gives rows.
+    columns: Option<Vec<Field>>,
+}
+
+impl Session {
+    pub(super) async fn parse(&mut self, name: String, text: &str, types: Vec<u32>) -> Result<()> {
+        self.statements.remove("");
+        let mut statements = sql::parse(text)?;
+        if statements.len() > 1 {
+            let problem = "cannot insert multiple commands into a prepared statement";
+            return Err(SqlState::SYNTAX_ERROR.error(problem));
+        }
+        self.prepare(name, statements.pop(), &types).await?;
+        self.output.signal(Signal::ParseComplete);
+        Ok(())
+    }
+
+    pub(super) async fn prepare(&mut self, name: String, statement: Option<Statement>, types: &[u32]) -> Result<()> {
+        statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
+        check_room(&self.statements, "prepared statements")?;
+        if self.statements.contains_key(&name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(SqlState::DUPLICATE_STATEMENT.error(message));
+        }
+        let (parameters, columns) = match &statement {
+            Some(Statement::Query(query)) => {
+                let description = self.describe_query(query, types).await?;
+                (description.parameters, Some(description.columns))
+            }
+            Some(Statement::Explain { query, .. }) => {
+                (self.describe_query(query, types).await?.parameters, Some(explain_columns()))
+            }
+            Some(Statement::Declare { query, .. } | Statement::Copy { query, .. }) => {
+                (self.describe_query(query, types).await?.parameters, None)
+            }
+            Some(Statement::Execute { name, .. }) => (Vec::new(), self.prepared(name)?.columns.clone()),
+            Some(Statement::Show(name)) => (Vec::new(), Some(show_columns(name))),
+            Some(Statement::Fetch { name, discard: false, .. }) => (Vec::new(), self.cursor_columns(name)),
+            _ => (Vec::new(), None),
+        };
+        let prepared = Prepared { statement: statement.map(Arc::new), parameters, columns };
+        self.statements.insert(name, prepared.into());
+        Ok(())
+    }
+
+    pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let prepared = self.prepared(&bind.statement)?;
+        let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
+        if given != wanted {
+            return Err(violation(format!(
+                "bind message supplies {given} parameters, but prepared statement \"{}\" requires {wanted}",
+                bind.statement
+            )));
+        }
+        if bind.portal.is_empty() {
+            self.portals.remove("");
+        }
+        self.check_new_portal(&bind.portal)?;
+        let formats = bind.parameter_formats.for_each_of(given)?;
+        let parameter = |(index, ty): (usize, &PgType)| {
+            let bytes = bind.parameters[index].as_deref();
+            Ok((ty.clone(), sql::decode(bytes, ty, formats[index], self.settings.zone())?))
+        };
+        let parameters = prepared.parameters.iter().enumerate().map(parameter).collect::<Result<_>>()?;
+
+        let portal = self.open_prepared(&prepared, parameters).await?;
+        self.portals.insert(bind.portal, Portal { formats: bind.result_formats, ..portal });
+        self.output.signal(Signal::BindComplete);
+        Ok(())
+    }
+
+    pub(super) async fn open_prepared(&mut self, prepared: &Prepared, parameters: Parameters) -> Result<Portal> {
+        let Some(statement) = prepared.statement.clone() else { return Ok(Portal::new(Work::Nothing)) };
+        let portal = Box::pin(self.open(statement, parameters)).await?;
+        // The client will read the rows by the description that it was given then.
+        let shape = |columns: &[Field]| columns.iter().map(|it| (it.name.clone(), it.ty.oid())).collect::<Vec<_>>();
+        if let (Some(then), Some(now)) = (&prepared.columns, self.columns_of(&portal))
+            && shape(then) != shape(&now)
+        {
+            return Err(SqlState::FEATURE_NOT_SUPPORTED.error("cached plan must not change result type"));
+        }
+        Ok(portal)
+    }
+
+    pub(super) fn describe(&mut self, target: &Target) -> Result<()> {
+        let (columns, formats) = match target {
+            Target::Statement(name) => {
+                let prepared = self.prepared(name)?;
+                self.output.parameter_description(&prepared.parameters);
+                (prepared.columns.clone(), Formats::default())
+            }
+            Target::Portal(name) => {
+                let portal = self.portals.get(name).ok_or_else(|| no_portal("portal", name))?;
+                (self.columns_of(portal), portal.formats.clone())
+            }
+        };
+        match columns {
+            Some(columns) => self.output.row_description(&columns, &formats.for_each_of(columns.len())?),
+            None => self.output.signal(Signal::NoData),
+        }
+        Ok(())
+    }
+
+    pub(super) async fn execute(&mut self, name: String, rows_max: Option<u64>) -> Result<()> {
+        // It is put back only if all goes well, so one that was interrupted cannot skip rows.
+        let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal("portal", &name))?;
+        if matches!(portal.work, Work::Rows(_)) && self.status() == TransactionStatus::Failed {
+            return Err(super::commands::aborted());
+        }
+        self.run_portal(&mut portal, rows_max).await?;
+        if matches!(portal.work, Work::Rows(_)) {
+            self.portals.insert(name, portal);
+        }
+        Ok(())
+    }
+
+    pub(super) fn close(&mut self, target: &Target) {
+        match target {
+            Target::Statement(name) => drop(self.statements.remove(name)),
+            Target::Portal(name) => drop(self.portals.remove(name)),
+        }
+        self.output.signal(Signal::CloseComplete);
+    }
+
+    pub(super) fn prepared(&self, name: &str) -> Result<Arc<Prepared>> {
+        let missing = || SqlState::UNDEFINED_STATEMENT.error(format!("prepared statement \"{name}\" does not exist"));
+        self.statements.get(name).cloned().ok_or_else(missing)
+    }
+
+    pub(super) fn check_new_portal(&self, name: &str) -> Result<()> {
+        if self.portals.contains_key(name) {
+            return Err(SqlState::DUPLICATE_CURSOR.error(format!("cursor \"{name}\" already exists")));
+        }
+        check_room(&self.portals, "cursors")
+    }
+
+    /// `None` unless it gives rows.
+    pub(super) fn columns_of(&self, portal: &Portal) -> Option<Vec<Field>> {
+        match &portal.work {
+            Work::Rows(rows) => Some(rows.columns.clone()),
+            _ => self.cursor_columns(portal.cursor()?),
+        }
+    }
+
+    fn cursor_columns(&self, name: &str) -> Option<Vec<Field>> {
+        let Work::Rows(rows) = &self.portals.get(name)?.work else { return None };
+        Some(rows.columns.clone())
+    }
+}
+
+pub fn no_portal(kind: &str, name: &str) -> Error {
+    SqlState::UNDEFINED_CURSOR.error(format!("{kind} \"{name}\" does not exist"))
+}

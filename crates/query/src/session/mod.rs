@@ -1,0 +1,237 @@
+//! One client's session: its messages in order, and the state that they leave.
+
+mod commands;
+mod extended;
+mod portal;
+mod queries;
+mod settings;
+mod transaction;
+
+use std::collections::{BTreeMap, HashMap};
+use std::panic::AssertUnwindSafe;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use base::Lsn;
+use futures::FutureExt;
+use futures::future::OptionFuture;
+use sql::Statement;
+use tokio::time::{Instant, sleep_until, timeout};
+use types::time::UNIX_EPOCH_MICROS;
+use types::{Error, Result, SqlState};
+
+use crate::metrics::METRICS;
+use crate::protocol::backend::{Output, Severity, Signal};
+use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX, Message, violation};
+use crate::server::Seat;
+use crate::tables::Identity;
+use extended::Prepared;
+use portal::Portal;
+pub use settings::Settings;
+use transaction::Transaction;
+
+/// Of a session's prepared statements, and of its portals.
+const NAMED_MAX: usize = 10_000;
+const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
+
+pub struct Session {
+    seat: Seat,
+    identity: Identity,
+    output: Output,
+    settings: Settings,
+    /// The values that the client has been told of.
+    reported: BTreeMap<&'static str, String>,
+    /// From a transaction's first message to its end, whether or not it had a `BEGIN`.
+    transaction: Option<Transaction>,
+    statements: HashMap<String, Arc<Prepared>>,
+    /// Cursors too.
+    portals: HashMap<String, Portal>,
+    /// When the statement that is under way arrived: on the clock, and as a `timestamptz`.
+    statement_start: Option<(Instant, i64)>,
+    /// The position that the last query read at, and how long it waited for that.
+    last_read: Option<(Lsn, Duration)>,
+    /// After an error in the extended protocol, until the next Sync.
+    is_skipping: bool,
+}
+
+impl Session {
+    pub fn new(seat: Seat, identity: Identity, settings: Settings, output: Output) -> Session {
+        Session {
+            seat,
+            identity,
+            output,
+            settings,
+            reported: BTreeMap::new(),
+            transaction: None,
+            statements: HashMap::new(),
+            portals: HashMap::new(),
+            statement_start: None,
+            last_read: None,
+            is_skipping: false,
+        }
+    }
+
+    pub async fn run(mut self, mut input: Input) {
+        self.report_settings();
+        self.output.cancel_key(self.seat.key);
+        self.ready();
+        if let Err(error) = self.converse(&mut input).await {
+            self.output.report(Severity::Fatal, &error);
+            let _ = timeout(FAREWELL_TIME_MAX, self.output.flush()).await;
+        }
+    }
+
+    /// An error from this ends the session.
+    async fn converse(&mut self, input: &mut Input) -> Result<()> {
+        let cancel = self.seat.cancel.clone();
+        // Only what is cancelled from here on counts: one that came while all was idle is too late.
+        let mut cancelled = pin!(cancel.notified());
+        loop {
+            let frame = match input.frame(MESSAGE_BYTES_MAX).now_or_never() {
+                Some(frame) if !self.output.is_full() => frame,
+                frame => {
+                    self.output.flush().await?;
+                    match frame {
+                        Some(frame) => frame,
+                        None => self.unless_idle_too_long(input.frame(MESSAGE_BYTES_MAX)).await?,
+                    }
+                }
+            };
+            let (tag, body) = frame.map_err(|error| violation(error.to_string()))?;
+            if tag == b'X' {
+                return self.output.flush().await;
+            }
+            if self.is_skipping && tag != b'S' {
+                continue;
+            }
+            if self.statement_start.is_none() {
+                cancelled.set(cancel.notified());
+            }
+
+            let outcome = tokio::select! {
+                biased;
+                () = &mut cancelled => Err(canceled("user request")),
+                outcome = AssertUnwindSafe(self.handle(tag, body)).catch_unwind() => {
+                    outcome.map_err(|_| Error::internal("the statement ran into a fault of this node"))??
+                }
+                () = input.closed() => return Ok(()),
+            };
+            if let Err(error) = &outcome {
+                METRICS.errors.with_label_values(&[error.code.0]).inc();
+                self.output.report(Severity::Error, error);
+                self.fail();
+                self.is_skipping = true;
+            }
+            if matches!(tag, b'Q' | b'S' | b'F') {
+                self.end_implicit_transaction();
+                self.ready();
+            }
+        }
+    }
+
+    /// The outer error ends the session, and the inner one the statement.
+    async fn handle(&mut self, tag: u8, body: Body) -> Result<Result<()>> {
+        let message = match body.message(tag) {
+            Ok(message) => message.ok_or_else(|| violation(format!("invalid frontend message type {tag}")))?,
+            Err(error) => return Ok(Err(error)),
+        };
+        Ok(match message {
+            Message::Query(text) => self.simple_query(&text).await,
+            Message::Parse { name, sql, types } => in_time(self.start(), self.parse(name, &sql, types)).await,
+            Message::Bind(bind) => in_time(self.start(), self.bind(bind)).await,
+            Message::Describe(target) => self.describe(&target),
+            Message::Execute { portal, rows_max } => {
+                let outcome = in_time(self.start(), self.execute(portal, rows_max)).await;
+                self.statement_start = None;
+                outcome
+            }
+            Message::Close(target) => {
+                self.close(&target);
+                Ok(())
+            }
+            Message::Flush => self.output.flush().await,
+            Message::FunctionCall => Err(Error::unsupported("a fast-path function call")),
+            Message::Sync | Message::CopyInput | Message::Terminate => Ok(()),
+        })
+    }
+
+    async fn simple_query(&mut self, text: &str) -> Result<()> {
+        self.statements.remove("");
+        self.portals.remove("");
+        let statements = sql::parse(text)?;
+        if statements.is_empty() {
+            self.output.signal(Signal::EmptyQuery);
+        }
+        for statement in statements {
+            in_time(self.start(), self.simple_statement(statement)).await?;
+            self.statement_start = None;
+        }
+        Ok(())
+    }
+
+    async fn simple_statement(&mut self, statement: Statement) -> Result<()> {
+        let mut portal = self.open(Arc::new(statement), Vec::new()).await?;
+        // Only here does a cursor's own format count.
+        if let Some(cursor) = portal.cursor().and_then(|name| self.portals.get(name)) {
+            portal.formats = cursor.formats.clone();
+        }
+        if let Some(columns) = self.columns_of(&portal) {
+            self.output.row_description(&columns, &portal.formats.for_each_of(columns.len())?);
+        }
+        self.run_portal(&mut portal, None).await
+    }
+
+    /// Notes that a statement is under way, and gives the time by which it must have ended.
+    fn start(&mut self) -> Option<Instant> {
+        let (start, timestamp) = *self.statement_start.get_or_insert_with(|| (Instant::now(), now()));
+        self.transaction.get_or_insert_with(|| Transaction::new(timestamp, &self.settings));
+        Some(start + self.settings.statement_timeout()?)
+    }
+
+    fn ready(&mut self) {
+        (self.statement_start, self.is_skipping) = (None, false);
+        self.report_settings();
+        self.output.ready(self.status());
+    }
+
+    fn report_settings(&mut self) {
+        for (name, value) in self.settings.reported() {
+            if self.reported.get(name).is_none_or(|known| known != value) {
+                self.output.parameter_status(name, value);
+                self.reported.insert(name, value.to_owned());
+            }
+        }
+    }
+
+    fn unless_idle_too_long<T, F: Future<Output = T>>(&self, next: F) -> impl Future<Output = Result<T>> + use<T, F> {
+        let limit = self.settings.idle_in_transaction_timeout().filter(|_| self.transaction.is_some());
+        async move {
+            timeout(limit.unwrap_or(Duration::MAX), next).await.map_err(|_| {
+                SqlState::IDLE_IN_TRANSACTION.error("terminating connection due to idle-in-transaction timeout")
+            })
+        }
+    }
+}
+
+async fn in_time(deadline: Option<Instant>, work: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::select! {
+        biased;
+        Some(()) = OptionFuture::from(deadline.map(sleep_until)) => Err(canceled("statement timeout")),
+        outcome = work => outcome,
+    }
+}
+
+fn canceled(cause: &str) -> Error {
+    SqlState::QUERY_CANCELED.error(format!("canceling statement due to {cause}"))
+}
+
+fn check_room<T>(named: &HashMap<String, T>, what: &str) -> Result<()> {
+    let full = || SqlState::PROGRAM_LIMIT_EXCEEDED.error(format!("a session can have {NAMED_MAX} {what}"));
+    (named.len() < NAMED_MAX).then_some(()).ok_or_else(full)
+}
+
+/// As a `timestamptz`.
+pub fn now() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64) - UNIX_EPOCH_MICROS
+}

@@ -1,0 +1,348 @@
+//! A session's settings. One that would change an answer is either honoured or refused.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rows::catalog::Role;
+use types::{Error, Result, SqlState, Zone};
+
+use crate::positions::Choice;
+
+pub const READ_AT: &str = "tidemark.read_at";
+pub const LAST_POSITION: &str = "tidemark.last_position";
+pub const LAST_WAIT: &str = "tidemark.last_wait";
+const MAX_WAIT: &str = "tidemark.max_wait";
+const STATEMENT_TIMEOUT: &str = "statement_timeout";
+const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
+const SEARCH_PATH: &str = "search_path";
+const TIME_ZONE: &str = "timezone";
+
+const SETTINGS_MAX: usize = 1000;
+
+enum Kind {
+    Fixed,
+    /// It can be set, but only to one of these spellings of its default.
+    Only(&'static [&'static str]),
+    /// It can be set to anything, and stays what it is: every transaction here is that strict.
+    Exceeded,
+    Text,
+    Integer(i32, i32),
+    Time,
+    Zone,
+    Position,
+}
+
+const ON: Kind = Kind::Only(&["on", "true", "yes", "1"]);
+const OFF: Kind = Kind::Only(&["off", "false", "no", "0"]);
+const C_LOCALE: Kind = Kind::Only(&["c", "c.utf-8", "c.utf8", "posix"]);
+
+/// Name, default and kind.
+static KNOWN: &[(&str, &str, Kind)] = &[
+    (READ_AT, "latest", Kind::Position),
+    (MAX_WAIT, "5s", Kind::Time),
+    (LAST_POSITION, "", Kind::Fixed),
+    (LAST_WAIT, "", Kind::Fixed),
+    (STATEMENT_TIMEOUT, "0", Kind::Time),
+    (IDLE_TIMEOUT, "0", Kind::Time),
+    (SEARCH_PATH, "\"$user\", public", Kind::Text),
+    ("TimeZone", "UTC", Kind::Zone),
+    ("application_name", "", Kind::Text),
+    ("array_nulls", "on", ON),
+    ("bytea_output", "hex", Kind::Only(&["hex"])),
+    ("client_encoding", "UTF8", Kind::Only(&["utf8", "utf-8", "unicode", "sql_ascii"])),
+    ("client_min_messages", "notice", Kind::Text),
+    ("DateStyle", "ISO, MDY", Kind::Only(&["iso", "iso,mdy", "mdy,iso", "mdy", "iso,us", "us"])),
+    ("default_transaction_deferrable", "off", Kind::Text),
+    ("default_transaction_isolation", "repeatable read", Kind::Exceeded),
+    ("default_transaction_read_only", "on", Kind::Exceeded),
+    // From 1 up, a float is printed with just the digits that give it back.
+    ("extra_float_digits", "1", Kind::Integer(1, 3)),
+    ("in_hot_standby", "on", Kind::Fixed),
+    ("integer_datetimes", "on", Kind::Fixed),
+    ("IntervalStyle", "postgres", Kind::Only(&["postgres"])),
+    ("is_superuser", "off", Kind::Fixed),
+    ("lc_collate", "C.UTF-8", Kind::Fixed),
+    ("lc_ctype", "C.UTF-8", Kind::Fixed),
+    ("lc_messages", "C.UTF-8", Kind::Text),
+    ("lc_monetary", "C.UTF-8", C_LOCALE),
+    ("lc_numeric", "C.UTF-8", C_LOCALE),
+    ("lc_time", "C.UTF-8", C_LOCALE),
+    ("max_identifier_length", "63", Kind::Fixed),
+    ("max_index_keys", "32", Kind::Fixed),
+    ("role", "none", Kind::Only(&["none"])),
+    ("server_encoding", "UTF8", Kind::Fixed),
+    ("server_version", "15.0 (Tidemark)", Kind::Fixed),
+    ("server_version_num", "150000", Kind::Fixed),
+    ("session_authorization", "", Kind::Only(&[])),
+    ("standard_conforming_strings", "on", ON),
+    ("transaction_deferrable", "off", Kind::Text),
+    ("transaction_isolation", "repeatable read", Kind::Exceeded),
+    ("transaction_read_only", "on", Kind::Exceeded),
+    ("transform_null_equals", "off", OFF),
+];
+
+/// Those that a client is told of whenever they change.
+const REPORTED: [&str; 13] = [
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "default_transaction_read_only",
+    "in_hot_standby",
+    "integer_datetimes",
+    "IntervalStyle",
+    "is_superuser",
+    "server_encoding",
+    "server_version",
+    "session_authorization",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+/// How the names begin of settings that only tune PostgreSQL. Scripts set them, and they do nothing.
+const IDLE_PREFIXES: [&str; 17] = [
+    "check_function_bodies",
+    "cpu_",
+    "cursor_tuple_fraction",
+    "effective_",
+    "enable_",
+    "escape_string_warning",
+    "from_collapse_limit",
+    "idle_session_timeout",
+    "jit",
+    "join_collapse_limit",
+    "lock_timeout",
+    "max_parallel_",
+    "plan_cache_mode",
+    "random_page_cost",
+    "row_security",
+    "synchron",
+    "work_mem",
+];
+
+/// In milliseconds, from the largest.
+const TIME_UNITS: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+type Values = BTreeMap<String, String>;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Settings {
+    /// By lower-case name. Each has been checked, and is spelled as `SHOW` gives it.
+    values: Arc<Values>,
+    /// What `RESET` goes back to.
+    at_login: Arc<Values>,
+    zone: Zone,
+}
+
+impl Settings {
+    /// `stored` are those of the cluster, the database and the role, most of which are for the
+    /// primary alone. `asked` are in the client's first packet.
+    pub fn at_login<'a>(
+        role: &Role,
+        stored: impl Iterator<Item = (&'a str, &'a str)>,
+        mut asked: BTreeMap<String, String>,
+    ) -> Result<Settings> {
+        let defaults = KNOWN.iter().map(|(name, default, _)| (*name, *default));
+        let is_superuser = if role.is_superuser { "on" } else { "off" };
+        let values = defaults.chain([("is_superuser", is_superuser), ("session_authorization", &role.name)]);
+        let values = Arc::new(values.map(|(name, value)| (name.to_lowercase(), value.into())).collect());
+        let mut settings = Settings { values, at_login: Arc::default(), zone: Zone::utc() };
+        for (name, value) in stored {
+            // The client is told the styles that are in force, but not whose privileges.
+            if let (Err(error), "role") = (settings.set(name, Some(value)), name) {
+                return Err(error);
+            }
+        }
+        let options = parse_options(&asked.remove("options").unwrap_or_default())?;
+        for (name, value) in options.into_iter().chain(asked) {
+            settings.set(&name, Some(&value))?;
+        }
+        Ok(Settings { at_login: settings.values.clone(), ..settings })
+    }
+
+    /// `None` resets it.
+    pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        let key = name.to_lowercase();
+        let value = match value {
+            Some(value) => checked(&key, value, self.values.get(&key))?,
+            None => self.at_login.get(&key).cloned().unwrap_or_default(),
+        };
+        if self.values.len() >= SETTINGS_MAX && !self.values.contains_key(&key) {
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("the session has too many settings"));
+        }
+        if key == TIME_ZONE {
+            self.zone = Zone::from_setting(&value)?;
+        }
+        Arc::make_mut(&mut self.values).insert(key, value);
+        Ok(())
+    }
+
+    pub fn reset_all(&mut self) -> Result<()> {
+        self.values = self.at_login.clone();
+        self.set(TIME_ZONE, None)
+    }
+
+    pub fn get(&self, name: &str) -> Result<&str> {
+        self.values.get(&name.to_lowercase()).map(String::as_str).ok_or_else(|| unrecognized(name))
+    }
+
+    /// The name with PostgreSQL's capitals.
+    pub fn spelling(name: &str) -> &str {
+        known(name).map_or(name, |(name, _, _)| name)
+    }
+
+    pub fn all(&self) -> &Values {
+        &self.values
+    }
+
+    pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        REPORTED.into_iter().filter_map(|name| Some((name, self.get(name).ok()?)))
+    }
+
+    pub fn zone(&self) -> &Zone {
+        &self.zone
+    }
+
+    pub fn read_at(&self) -> Choice {
+        self.values[READ_AT].parse().expect("it was checked")
+    }
+
+    pub fn max_wait(&self) -> Duration {
+        self.time(MAX_WAIT).unwrap_or_default()
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        self.time(STATEMENT_TIMEOUT)
+    }
+
+    pub fn idle_in_transaction_timeout(&self) -> Option<Duration> {
+        self.time(IDLE_TIMEOUT)
+    }
+
+    pub fn search_path(&self, user: &str) -> Vec<String> {
+        let schemas = parse_names(&self.values[SEARCH_PATH]).into_iter();
+        schemas.map(|schema| if schema == "$user" { user.to_owned() } else { schema }).collect()
+    }
+
+    /// `None` for zero.
+    fn time(&self, name: &str) -> Option<Duration> {
+        parse_milliseconds(&self.values[name]).filter(|ms| *ms > 0).map(Duration::from_millis)
+    }
+}
+
+fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
+    KNOWN.iter().find(|(known, _, _)| known.eq_ignore_ascii_case(name))
+}
+
+/// The value as `SHOW` will give it.
+fn checked(name: &str, value: &str, current: Option<&String>) -> Result<String> {
+    let Some((name, _, kind)) = known(name) else {
+        let is_custom = name.contains('.') && !name.starts_with("tidemark.");
+        let is_idle = IDLE_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+        return if is_custom || is_idle { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
+    };
+    let invalid = || {
+        SqlState::INVALID_PARAMETER_VALUE.error(format!("invalid value for parameter \"{name}\": \"{value}\""))
+    };
+    let unsupported = || Error::unsupported(format!("setting {name} to \"{value}\""));
+    let unchanged = || current.cloned().unwrap_or_default();
+    match kind {
+        Kind::Fixed => Err(SqlState::CANNOT_CHANGE_PARAMETER.error(format!("parameter \"{name}\" cannot be changed"))),
+        Kind::Only(spellings) => {
+            let spelling = value.to_lowercase().replace([' ', '\''], "");
+            let is_same = spellings.contains(&&*spelling) || current.is_some_and(|it| it == value);
+            is_same.then(unchanged).ok_or_else(unsupported)
+        }
+        Kind::Exceeded => Ok(unchanged()),
+        Kind::Text => Ok(value.to_owned()),
+        Kind::Integer(least, most) => {
+            let number: i32 = value.trim().parse().map_err(|_| invalid())?;
+            (*least..=*most).contains(&number).then(|| number.to_string()).ok_or_else(unsupported)
+        }
+        Kind::Time => parse_milliseconds(value).map(print_milliseconds).ok_or_else(invalid),
+        Kind::Zone => Ok(Zone::from_setting(value)?.name().to_owned()),
+        Kind::Position => Ok(value.parse::<Choice>().map_err(|_| invalid())?.to_string()),
+    }
+}
+
+fn unrecognized(name: &str) -> Error {
+    SqlState::UNDEFINED_OBJECT.error(format!("unrecognized configuration parameter \"{name}\""))
+}
+
+fn parse_milliseconds(text: &str) -> Option<u64> {
+    let number = text.trim().trim_end_matches(char::is_alphabetic);
+    let unit = match &text.trim()[number.len()..] {
+        "" => 1,
+        unit => TIME_UNITS.iter().find(|(name, _)| *name == unit)?.1,
+    };
+    let milliseconds = (number.trim().parse::<f64>().ok()? * unit as f64).round();
+    (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then_some(milliseconds as u64)
+}
+
+fn print_milliseconds(milliseconds: u64) -> String {
+    match TIME_UNITS.iter().find(|(_, size)| milliseconds.is_multiple_of(*size)) {
+        Some((unit, size)) if milliseconds > 0 => format!("{}{unit}", milliseconds / size),
+        _ => milliseconds.to_string(),
+    }
+}
+
+/// Identifiers with commas between them.
+fn parse_names(list: &str) -> Vec<String> {
+    let (mut names, mut name, mut is_quoted) = (Vec::new(), String::new(), false);
+    let mut characters = list.chars().peekable();
+    while let Some(character) = characters.next() {
+        match character {
+            '"' if is_quoted && characters.next_if_eq(&'"').is_some() => name.push('"'),
+            '"' => is_quoted = !is_quoted,
+            _ if is_quoted => name.push(character),
+            ',' => names.push(std::mem::take(&mut name)),
+            _ if types::is_space(character) => {}
+            _ => name.push(character.to_ascii_lowercase()),
+        }
+    }
+    names.into_iter().chain([name]).filter(|name| !name.is_empty()).collect()
+}
+
+/// libpq's `options`: `-c name=value` or `--name=value`, with a backslash before a value's spaces.
+fn parse_options(options: &str) -> Result<Vec<(String, String)>> {
+    let (mut words, mut word, mut characters) = (Vec::new(), String::new(), options.chars());
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if types::is_space(character) => words.push(std::mem::take(&mut word)),
+            _ => word.push(character),
+        }
+    }
+    let words = words.into_iter().chain([word]).filter(|word| !word.is_empty() && word != "-c");
+    let setting = |word: String| {
+        let setting = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(&word);
+        let invalid = || SqlState::SYNTAX_ERROR.error(format!("invalid option for the server: {word}"));
+        let (name, value) = setting.split_once('=').ok_or_else(invalid)?;
+        Ok((name.replace('-', "_"), value.to_owned()))
+    };
+    words.map(setting).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_are_read_and_shown_as_postgresql_does() {
+        let shown = |text| parse_milliseconds(text).map(print_milliseconds);
+        for (text, expected) in [("0", "0"), ("5000", "5s"), ("1.5 s", "1500ms"), ("120s", "2min")] {
+            assert_eq!(shown(text).as_deref(), Some(expected));
+        }
+        assert!(["", "-1", "soon", "5 weeks", "30d", "NaN"].iter().all(|text| shown(text).is_none()));
+    }
+
+    #[test]
+    fn lists_and_options_are_taken_apart() {
+        assert_eq!(parse_names(r#" "$user", Public,"A, ""b""","" "#), ["$user", "public", r#"A, "b""#]);
+        let options = parse_options(r"-c a=1 -cb=x\ y  --c-d=2").unwrap();
+        let options: Vec<_> = options.iter().map(|(name, value)| format!("{name}:{value}")).collect();
+        assert_eq!(options, ["a:1", "b:x y", "c_d:2"]);
+    }
+}

@@ -1,0 +1,254 @@
+//! The tables as one statement sees them: their shape and rows at its position, and its role's
+//! privileges as they are now.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::{Constraint, Constraints, DataFusionError, Statistics};
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use lake::Lake;
+use parking_lot::Mutex;
+use rows::catalog::{Role, View};
+use rows::{Catalog, Column, Database, Table, TableId, TableKind};
+use sql::{Relation, TableColumn};
+use types::{Error, PgType, Result, SqlState};
+
+use crate::reading::Reading;
+use crate::snapshot::empty_scan;
+
+/// Whose session it is, and on which database. The numbers outlive a renaming.
+#[derive(Clone)]
+pub struct Identity {
+    pub role: u32,
+    pub database: u32,
+    pub user_name: String,
+    pub database_name: String,
+}
+
+impl Identity {
+    pub fn new(catalog: &Catalog, role: &Role, name: &str) -> Result<Identity> {
+        let missing = || SqlState::UNDEFINED_DATABASE.error(format!("database \"{name}\" does not exist"));
+        let database = catalog.database(name).ok_or_else(missing)?;
+        if !database.allows_connections {
+            let message = format!("database \"{name}\" is not currently accepting connections");
+            return Err(SqlState::NOT_IN_PREREQUISITE_STATE.error(message));
+        }
+        if !catalog.roles.may_connect(role.oid, database) {
+            return Err(denied("database", name));
+        }
+        let (user_name, database_name) = (role.name.clone(), name.to_owned());
+        Ok(Identity { role: role.oid, database: database.oid, user_name, database_name })
+    }
+}
+
+pub struct Tables {
+    lake: Arc<Lake>,
+    pub reading: Reading,
+    /// At the position.
+    database: Arc<Database>,
+    rights: Rights,
+    /// Tables that were asked for before they were loaded, and so were given without their rows.
+    missing: Mutex<BTreeSet<TableId>>,
+    /// Of the views that the statement has named so far.
+    view_owners: Mutex<BTreeSet<u32>>,
+}
+
+#[derive(Clone, Debug)]
+struct Rights {
+    role: u32,
+    /// The newest that the node has, as is the database.
+    catalog: Arc<Catalog>,
+    database: Arc<Database>,
+}
+
+impl Tables {
+    pub fn new(lake: Arc<Lake>, reading: Reading, now: Arc<Catalog>, who: &Identity) -> Result<Tables> {
+        let (name, position) = (&who.database_name, reading.position());
+        let database_in = |catalog: &Catalog, when: &dyn std::fmt::Display| {
+            let gone = || SqlState::UNDEFINED_DATABASE.error(format!("database \"{name}\" does not exist at {when}"));
+            let database = catalog.databases.get(&who.database).ok_or_else(gone)?;
+            match &database.failure {
+                Some(why) => Err(SqlState::DATA_CORRUPTED.error(format!("cannot read database \"{name}\": {why}"))),
+                None => Ok(database.clone()),
+            }
+        };
+        if now.roles.get(who.role).is_none() {
+            let message = format!("role \"{}\" has been dropped", who.user_name);
+            return Err(SqlState::INVALID_AUTHORIZATION.error(message));
+        }
+        let rights = Rights { role: who.role, database: database_in(&now, &"present")?, catalog: now };
+        let database = database_in(reading.catalog(), &position)?;
+        Ok(Tables { lake, reading, database, rights, missing: Mutex::default(), view_owners: Mutex::default() })
+    }
+
+    /// Unless this is empty, what was planned is of no use: load these, and plan again.
+    pub fn take_missing(&self) -> BTreeSet<TableId> {
+        std::mem::take(&mut self.missing.lock())
+    }
+
+    /// Names are looked for only in the schemas of the search path that the role may use.
+    pub fn may_search(&self, schema: &str) -> bool {
+        let Rights { role, catalog, database } = &self.rights;
+        self.database.schema(schema).is_none_or(|then| {
+            catalog.roles.may_use(*role, database, database.schemas.get(&then.oid).unwrap_or(then))
+        })
+    }
+
+    /// What a view reads is checked against the reader's own privileges, not its owner's.
+    fn view(&self, table: &Arc<Table>, view: &View) -> Result<Relation> {
+        let all: Vec<_> = table.columns.iter().map(|column| column.number).collect();
+        self.rights.check(table, &all)?;
+        self.view_owners.lock().extend((!view.is_security_invoker).then_some(table.access.owner));
+        let refusal = |construct| Error::unsupported(format!("{construct}, in the view \"{}\",", table.name));
+        Ok(Relation::View { sql: view.sql.clone().map_err(refusal)? })
+    }
+
+    /// The rows of one member of `head`'s family, in `head`'s columns.
+    fn part(&self, head: &Arc<Table>, member: &Table) -> Result<Option<Arc<dyn TableProvider>>> {
+        let columns = if member.id == head.id {
+            head.columns.clone()
+        } else {
+            let own = |column: &Column| member.column(&column.name).cloned();
+            let columns = head.columns.iter().map(own).collect::<Option<_>>();
+            columns.ok_or_else(|| Error::internal(format!("{} lacks a column of its parent", member.name)))?
+        };
+        let empty = empty_scan(&self.lake, columns);
+        let scan = match (&member.kind, self.reading.snapshot_for(member.id)) {
+            (TableKind::Unavailable(why), _) => return Err(SqlState::FEATURE_NOT_SUPPORTED.error(why)),
+            (TableKind::Partitioned, _) if member.id != head.id || !member.children.is_empty() => return Ok(None),
+            (TableKind::Partitioned, _) => empty,
+            (_, Some(snapshot)) => snapshot.scan(member, empty)?,
+            (_, None) => {
+                self.missing.lock().insert(member.id);
+                empty
+            }
+        };
+        Ok(Some(Arc::new(Guarded { rows: Arc::new(scan), key: primary_key(head), table: head.clone(), rights: self.rights.clone() })))
+    }
+}
+
+impl sql::Catalog for Tables {
+    fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
+        if !self.may_search(schema) {
+            return Err(denied("schema", schema));
+        }
+        let Some(table) = self.database.table(schema, name) else { return Ok(None) };
+        self.rights.check(table, &[])?;
+        if let TableKind::View(view) = &table.kind {
+            return self.view(table, view).map(Some);
+        }
+        // PostgreSQL would apply the policies of a view's owner, even for a reader who is exempt.
+        for owner in &*self.view_owners.lock() {
+            Rights { role: *owner, ..self.rights.clone() }.check_no_policies(table)?;
+        }
+        let mut parts = Vec::new();
+        for member in self.database.family(table) {
+            parts.extend(self.part(table, member)?);
+        }
+        let column = |column: &Column| {
+            let is_default = |locale: &str| ["C.UTF-8", "C.utf8"].contains(&locale);
+            let collation = column.collation.as_ref().filter(|it| !it.locale.as_deref().is_some_and(is_default));
+            let collation = collation.map(|it| it.locale.as_ref().unwrap_or(&it.name).clone());
+            TableColumn { name: column.name.clone(), ty: column.pg_type.clone(), collation }
+        };
+        Ok(Some(Relation::Table { columns: table.columns.iter().map(column).collect(), parts }))
+    }
+
+    /// The catalog knows the types that columns have, but not their schemas. So this takes a type
+    /// to be beside its table, and gives none if two might be meant.
+    fn named_type(&self, schema: &str, name: &str) -> Option<PgType> {
+        let tables = self.database.tables.values().filter(|table| table.schema == schema);
+        let types = tables.flat_map(|table| table.columns.iter()).map(|column| &column.pg_type);
+        let types = types.map(|ty| ty.element().unwrap_or(ty));
+        let mut named = types.filter(|ty| matches!(ty, PgType::Enum(it) if it.name == name));
+        let first = named.next()?;
+        named.all(|other| other == first).then(|| first.clone())
+    }
+}
+
+impl Rights {
+    /// A table that has been dropped keeps the privileges that it had at the position.
+    fn check(&self, then: &Arc<Table>, columns: &[i16]) -> Result<()> {
+        let Rights { role, catalog, database } = self;
+        let table = database.tables.get(&then.id.oid).unwrap_or(then);
+        if !catalog.roles.may_select(*role, database, table, columns) {
+            return Err(denied("table", &then.name));
+        }
+        self.check_no_policies(then)
+    }
+
+    fn check_no_policies(&self, then: &Arc<Table>) -> Result<()> {
+        let Rights { role, catalog, database } = self;
+        let table = database.tables.get(&then.id.oid).unwrap_or(then);
+        if catalog.roles.is_under_row_security(*role, database, table) {
+            return Err(Error::unsupported(format!("the row-level security of \"{}\"", then.name)));
+        }
+        Ok(())
+    }
+}
+
+/// Grouping by a primary key lets a query name the other columns too. Tables that inherit may repeat it.
+fn primary_key(table: &Table) -> Constraints {
+    let is_unique = table.children.is_empty() || table.kind == TableKind::Partitioned;
+    let index = table.indexes.iter().find(|index| index.is_primary && is_unique);
+    let place = |number: &i16| table.columns.iter().position(|column| column.number == *number);
+    let key = index.and_then(|index| index.key.iter().map(place).collect());
+    Constraints::new_unverified(key.map(Constraint::PrimaryKey).into_iter().collect())
+}
+
+fn denied(kind: &str, name: &str) -> Error {
+    SqlState::INSUFFICIENT_PRIVILEGE.error(format!("permission denied for {kind} {name}"))
+}
+
+/// Checks the privileges on columns at the scan, where no column can be read without being named.
+#[derive(Debug)]
+struct Guarded {
+    rows: Arc<dyn TableProvider>,
+    key: Constraints,
+    table: Arc<Table>,
+    rights: Rights,
+}
+
+#[async_trait]
+impl TableProvider for Guarded {
+    fn schema(&self) -> SchemaRef {
+        self.rows.schema()
+    }
+
+    fn table_type(&self) -> TableType {
+        self.rows.table_type()
+    }
+
+    fn constraints(&self) -> Option<&Constraints> {
+        Some(&self.key)
+    }
+
+    fn statistics(&self) -> Option<Statistics> {
+        self.rows.statistics()
+    }
+
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> Result<Vec<TableProviderFilterPushDown>, DataFusionError> {
+        self.rows.supports_filters_pushdown(filters)
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        filters: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
+        let is_read = |(index, _): &(usize, &Column)| projection.is_none_or(|it| it.contains(index));
+        let read = self.table.columns.iter().enumerate().filter(is_read);
+        let numbers: Vec<_> = read.map(|(_, column)| column.number).collect();
+        self.rights.check(&self.table, &numbers).map_err(|error| DataFusionError::External(error.into()))?;
+        self.rows.scan(session, projection, filters, limit).await
+    }
+}

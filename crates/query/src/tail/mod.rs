@@ -1,0 +1,127 @@
+//! What has happened to one table since a cut: the rows that were born and still live, and the
+//! addresses at which a row has ended.
+//!
+//! A tail is a value. A clone shares all its rows, and is what a query reads while the original moves
+//! on. Small pieces are merged as they come, so its shape depends on how much it holds, and not on how
+//! many steps brought it there.
+
+mod ended;
+mod part;
+mod space;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use base::Lsn;
+use rows::{Batch, HeapAddress};
+
+use crate::scan::TailBatch;
+use ended::Ended;
+use part::Part;
+pub use space::{Full, Space};
+
+#[derive(Clone, Default)]
+pub struct Tail {
+    /// The last step that sent the table whole. The cut's files of it no longer count.
+    reset_at: Option<Lsn>,
+    /// Oldest first, as are the parts.
+    ended: Vec<Arc<Ended>>,
+    parts: Vec<Part>,
+}
+
+impl Tail {
+    pub fn reset(step: Lsn) -> Tail {
+        Tail { reset_at: Some(step), ..Tail::default() }
+    }
+
+    /// Takes in one piece of the step that ends at `step`.
+    pub fn apply(
+        &mut self,
+        step: Lsn,
+        ended: Vec<HeapAddress>,
+        born: Batch,
+        space: &Space,
+    ) -> Result<()> {
+        if !ended.is_empty() {
+            self.end_rows(&ended, space)?;
+            self.add_ended(Ended::new(ended, step, space)?.into(), space)?;
+        }
+        if !born.is_empty() {
+            self.add_part(Part::new(born, step, space)?, space)?;
+        }
+        Ok(())
+    }
+
+    /// The same table on a newer cut. `bridge` leads from that cut to `step`, which is one of this
+    /// tail's own steps.
+    pub fn rebased(&self, mut bridge: Tail, step: Lsn, space: &Space) -> Result<Tail> {
+        if self.reset_at > Some(step) {
+            return Ok(self.clone());
+        }
+        for ended in &self.ended {
+            if let Some(later) = ended.after(step, space)? {
+                bridge.end_rows(&later.addresses, space)?;
+                bridge.add_ended(later, space)?;
+            }
+        }
+        for part in &self.parts {
+            if let Some(later) = part.born_after(step, space)? {
+                bridge.add_part(later, space)?;
+            }
+        }
+        Ok(bridge)
+    }
+
+    pub fn is_reset(&self) -> bool {
+        self.reset_at.is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.is_reset() && self.ended.is_empty() && self.parts.is_empty()
+    }
+
+    pub fn rows(&self) -> usize {
+        self.parts.iter().map(Part::live_rows).sum()
+    }
+
+    /// Ascending lists, which may overlap.
+    pub fn ended(&self) -> Vec<Arc<[HeapAddress]>> {
+        self.ended.iter().map(|ended| ended.addresses.clone()).collect()
+    }
+
+    pub fn batches(&self) -> Vec<TailBatch> {
+        self.parts.iter().map(Part::batch).collect()
+    }
+
+    fn end_rows(&mut self, addresses: &[HeapAddress], space: &Space) -> Result<()> {
+        for part in &mut self.parts {
+            part.end_rows(addresses, space)?;
+        }
+        self.parts.retain(|part| part.live_rows() > 0);
+        Ok(())
+    }
+
+    fn add_ended(&mut self, mut newer: Arc<Ended>, space: &Space) -> Result<()> {
+        while let Some(older) = self.ended.pop_if(|older| older.is_worth_merging(&newer)) {
+            newer = older.merged(&newer, space)?.into();
+        }
+        self.ended.push(newer);
+        Ok(())
+    }
+
+    fn add_part(&mut self, mut newer: Part, space: &Space) -> Result<()> {
+        while let Some(older) = self.parts.pop_if(|older| older.is_worth_merging(&newer)) {
+            newer = Part::merged(&[&older, &newer], space)?;
+        }
+        self.parts.push(newer);
+        Ok(())
+    }
+}
+
+/// A piece is merged into the one before it once it is this near to it in size. Sizes then fall
+/// geometrically, so there are few pieces, and each row is copied a logarithmic number of times.
+fn is_of_a_size(older: usize, newer: usize) -> bool {
+    older <= 2 * newer
+}
