@@ -54,3 +54,8 @@ bench-differences: build
 .PHONY: test-exactness
 test-exactness:
 	TIDEMARK_SCALE=6 cargo test --locked -p tidemark --test exactness -- --nocapture
+
+# Commit, then query at once on the analytic endpoint, 100,000 times instead of 6,000, through faults.
+.PHONY: test-freshness
+test-freshness:
+	TIDEMARK_PROBES=100000 cargo test --locked -p tidemark --test analytic a_commit_is_seen -- --nocapture

@@ -1,0 +1,44 @@
+//! The analytic endpoint, as its clients see it.
+
+mod access;
+mod freshness;
+mod outages;
+mod positions;
+mod protocol;
+mod verify;
+
+use base::Lsn;
+use testkit::Cluster;
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+const SLOW_STORE: [&str; 2] = ["--store-latency", "2s..5s"];
+
+/// Runs statements as one simple query. Gives the rows as `a|b` lines, or the SQLSTATE and message.
+async fn attempt(client: &Client, sql: &str) -> Result<String, (String, String)> {
+    let messages = testkit::patiently(sql, client.simple_query(sql)).await.map_err(|error| {
+        let error = error.as_db_error().unwrap_or_else(|| panic!("{sql}: {error:?}"));
+        (error.code().code().to_owned(), error.message().to_owned())
+    })?;
+    let line = |message: &SimpleQueryMessage| {
+        let SimpleQueryMessage::Row(row) = message else { return None };
+        Some((0..row.len()).map(|at| row.get(at).unwrap_or("")).collect::<Vec<_>>().join("|"))
+    };
+    Ok(messages.iter().filter_map(line).collect::<Vec<_>>().join("\n"))
+}
+
+async fn answer(client: &Client, sql: &str) -> String {
+    attempt(client, sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"))
+}
+
+/// The SQLSTATE of statements that must fail.
+async fn refusal(client: &Client, sql: &str) -> String {
+    attempt(client, sql).await.expect_err(sql).0
+}
+
+async fn position(client: &Client, sql: &str) -> Lsn {
+    answer(client, sql).await.parse().expect("a position")
+}
+
+async fn query_metric(cluster: &Cluster, name: &str) -> f64 {
+    cluster.metric("query-1", &format!("tidemark_query_{name}")).await
+}

@@ -1,0 +1,94 @@
+//! Reading at a position that the client names, or that its transaction has fixed.
+
+use base::Lsn;
+use testkit::{Cluster, wait_until};
+
+use crate::{SLOW_STORE, answer, attempt, position, refusal};
+
+#[tokio::test]
+async fn every_position_gives_the_table_as_it_was() {
+    let cluster = Cluster::start_with(&SLOW_STORE).await;
+    let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    let before = cluster.position().await;
+    answer(&writer, "CREATE TABLE t AS SELECT id, 0 AS n FROM generate_series(1, 300) id").await;
+
+    let (contents, mut history) = ("SELECT * FROM t ORDER BY id", Vec::new());
+    for round in 1..=40 {
+        let change = match round {
+            12 => "ALTER TABLE t ADD note text DEFAULT 'added'".to_owned(),
+            20 => "VACUUM FULL t".to_owned(),
+            31 => "ALTER TABLE t RENAME note TO remark".to_owned(),
+            _ if round % 7 == 0 => "VACUUM t".to_owned(),
+            _ => format!(
+                "UPDATE t SET n = n + 1 WHERE id % 5 = {round} % 5; DELETE FROM t WHERE id = {round};
+                 INSERT INTO t VALUES (1000 + {round}, 0)"
+            ),
+        };
+        answer(&writer, &change).await;
+        history.push((cluster.position().await, answer(&writer, contents).await));
+        if round == 10 || round == 25 {
+            cluster.wait_for_cut(history[history.len() - 1].0).await;
+        }
+    }
+    for (at, rows) in history.iter().rev() {
+        answer(&reader, &format!("SET tidemark.read_at = '{at}'")).await;
+        assert_eq!(answer(&reader, contents).await, *rows, "at {at}");
+        assert_eq!(position(&reader, "SHOW tidemark.last_position").await, *at);
+        let inside_a_record = Lsn(at.0 - 3);
+        let named = format!("SET tidemark.read_at = '{inside_a_record}'; SELECT tidemark_position()");
+        assert_eq!(position(&reader, &named).await, inside_a_record);
+    }
+    assert_eq!(refusal(&reader, &format!("SET tidemark.read_at = '{before}'; TABLE t")).await, "42P01");
+}
+
+#[tokio::test]
+async fn a_position_outside_the_range_is_an_error_that_names_it() {
+    let cluster = Cluster::start_with(&["--retention", "1s", "--cut-interval", "200ms"]).await;
+    let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    answer(&writer, "CREATE TABLE t AS SELECT 1 AS n").await;
+    let old = cluster.position().await;
+    assert_eq!(refusal(&reader, "SET tidemark.read_at = 'soon'").await, "22023");
+
+    let at = async |position: &str| {
+        attempt(&reader, &format!("SET tidemark.read_at = '{position}'; SELECT count(*) FROM t")).await
+    };
+    let expired = async || {
+        answer(&writer, "INSERT INTO t VALUES (2)").await;
+        cluster.tidemark(&["checkpoint", "--compact"]).await;
+        match at(&old.to_string()).await {
+            Ok(count) => assert_eq!(count, "1"),
+            Err((code, message)) => return code == "72000" && message.contains("range is 0/"),
+        }
+        false
+    };
+    wait_until("the position to expire", expired).await;
+    assert_eq!(at("0/1").await.unwrap_err().0, "72000");
+
+    // One that is still to come is waited for.
+    let soon = Lsn(cluster.position().await.0 + 10_000).to_string();
+    let filler = "INSERT INTO t SELECT generate_series(1, 1000)";
+    let (read, _) = tokio::join!(at(&soon), answer(&writer, filler));
+    read.unwrap();
+    answer(&reader, "SET tidemark.max_wait = '100ms'").await;
+    let (code, message) = at("7/0").await.unwrap_err();
+    assert!(code == "57P03" && message.contains("readable range"), "{message}");
+}
+
+#[tokio::test]
+async fn a_block_reads_at_one_position() {
+    let cluster = Cluster::start().await;
+    let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    answer(&writer, "CREATE TABLE t (n integer)").await;
+    assert_eq!(answer(&reader, "SHOW tidemark.last_position").await, "");
+
+    answer(&reader, "BEGIN").await;
+    answer(&writer, "INSERT INTO t VALUES (1)").await;
+    let fixed = position(&reader, "SELECT tidemark_position() FROM t").await;
+    assert!(answer(&reader, "SHOW tidemark.last_wait").await.parse::<f64>().unwrap() > 0.0);
+    answer(&writer, "TRUNCATE t; INSERT INTO t VALUES (2); CREATE TABLE u ()").await;
+    cluster.checkpoint().await;
+    assert_eq!(answer(&reader, "SELECT n, tidemark_position() FROM t").await, format!("1|{fixed}"));
+    assert_eq!(refusal(&reader, "SAVEPOINT s; TABLE u").await, "42P01");
+    assert_eq!(refusal(&reader, "ROLLBACK TO s; SET tidemark.read_at = 'available'").await, "25001");
+    assert_eq!(answer(&reader, "ROLLBACK TO s; TABLE t; COMMIT; TABLE t").await, "1\n2");
+}

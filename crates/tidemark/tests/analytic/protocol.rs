@@ -1,0 +1,166 @@
+//! The wire protocol and the session, with the transaction endpoint as the oracle where it can be.
+
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use testkit::{Cluster, patiently, wait_until};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, NoTls};
+
+use crate::{answer, attempt, query_metric, refusal};
+
+/// A trillion rows: it ends only if it is stopped.
+const ENDLESS: &str = "SELECT a.id, b.id, c.id, d.id FROM t a, t b, t c, t d";
+const ENDLESS_SUM: &str = "SELECT max(a.id + b.id + c.id + d.id) FROM t a, t b, t c, t d";
+
+async fn start(options: &[&str]) -> (Cluster, Client) {
+    let cluster = Cluster::start_with(options).await;
+    let table = r#"CREATE TABLE t AS
+        SELECT id, id * 0.5::float8 AS half, nullif(E'a\t"b,' || id, E'a\t"b,2') AS note, id % 2 = 0 AS even
+        FROM generate_series(1, 1000) id"#;
+    cluster.psql(table).await;
+    let reader = cluster.connect_olap().await;
+    (cluster, reader)
+}
+
+#[tokio::test]
+async fn a_session_behaves_as_postgresql_does() {
+    let (cluster, reader) = start(&[]).await;
+    let oracle = cluster.connect().await;
+    let script = "
+        SELECT * FROM t WHERE id < 4 ORDER BY id
+        SELECT 1; ; SELECT 2
+        SELEC
+        SET TimeZone = 'Asia/Tokyo'; SELECT 1 / 0
+        SHOW timezone
+        BEGIN; SET LOCAL TIME ZONE 'Asia/Tokyo'; SELECT timestamptz '2020-01-01 00:00+00'
+        SET statement_timeout = '1h'; SAVEPOINT a; SET statement_timeout = 7200000; SHOW statement_timeout
+        SELECT nothing FROM t
+        SELECT 1
+        ROLLBACK TO b
+        ROLLBACK TO a; SHOW statement_timeout; RELEASE a; COMMIT; SHOW timezone; SHOW statement_timeout
+        BEGIN; SET my.own = 'x'; RESET statement_timeout; SELECT 1 / 0
+        COMMIT; SHOW statement_timeout
+        RESET ALL; SHOW statement_timeout
+        SET nonsense = 1
+        SET statement_timeout = 'soon'
+        SET server_version = '1'
+        SAVEPOINT outside
+        DECLARE c CURSOR FOR SELECT 1
+        BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id; FETCH 2 FROM c; MOVE 995 IN c; FETCH c
+        DECLARE h CURSOR WITH HOLD FOR SELECT id FROM t ORDER BY id DESC; FETCH ALL c; FETCH c; COMMIT
+        FETCH 2 h
+        FETCH c
+        CLOSE h; FETCH h
+        PREPARE p (bigint, text) AS SELECT id, $2 FROM t WHERE id = $1; EXECUTE p (7, 'x')
+        PREPARE p AS SELECT 1
+        EXECUTE p (1)
+        DEALLOCATE p; EXECUTE p
+        SET search_path = nowhere; TABLE t
+        DISCARD ALL";
+    answer(&reader, "RESET ALL").await;
+    for line in script.lines() {
+        let code = |(code, _)| code;
+        let (ours, theirs) = (attempt(&reader, line).await, attempt(&oracle, line).await);
+        assert_eq!(ours.map_err(code), theirs.map_err(code), "{line}");
+    }
+    for write in ["INSERT INTO t VALUES (1)", "CREATE TABLE u ()", "SELECT * FROM t FOR UPDATE", "COPY t FROM STDIN"] {
+        assert_eq!(refusal(&reader, write).await, "25006", "{write}");
+    }
+    assert_eq!(refusal(&reader, "SET DateStyle = German").await, "0A000");
+
+    for format in ["text", "csv, HEADER", "binary"] {
+        let copy = format!("COPY (SELECT * FROM t ORDER BY id) TO STDOUT (FORMAT {format})");
+        let lines = async |client: &Client| -> Vec<Bytes> {
+            client.copy_out(&copy).await.unwrap().try_collect().await.unwrap()
+        };
+        assert!(lines(&reader).await == lines(&oracle).await, "{copy}");
+    }
+}
+
+#[tokio::test]
+async fn the_extended_protocol_binds_in_binary_and_pages_through_portals() {
+    let (cluster, mut reader) = start(&[]).await;
+    let select = reader.prepare("SELECT id, half, note, even FROM t WHERE id = $1 AND half > $2").await.unwrap();
+    let row = reader.query_one(&select, &[&2i32, &0.5f64]).await.unwrap();
+    assert_eq!((row.get(0), row.get(1), row.get(2), row.get(3)), (2i32, 1f64, None::<&str>, true));
+
+    // An error spoils the rest of its own batch of messages, and no other.
+    let divide = reader.prepare("SELECT 6 / $1::integer").await.unwrap();
+    let (first, second) = tokio::join!(reader.query_one(&divide, &[&0i32]), reader.query_one(&divide, &[&3i32]));
+    assert_eq!(first.unwrap_err().code(), Some(&SqlState::DIVISION_BY_ZERO));
+    assert_eq!(second.unwrap().get::<_, i32>(0), 2);
+
+    let block = reader.transaction().await.unwrap();
+    let portal = block.bind("SELECT id FROM t WHERE id > $1 ORDER BY id", &[&100i32]).await.unwrap();
+    cluster.psql("DELETE FROM t WHERE id > 500").await;
+    for expected in [101..501, 501..901, 901..1001, 0..0] {
+        let page = block.query_portal(&portal, 400).await.unwrap();
+        assert!(page.iter().map(|row| row.get::<_, i32>(0)).eq(expected));
+    }
+    block.commit().await.unwrap();
+
+    cluster.psql("ALTER TABLE t ALTER half TYPE real").await;
+    let changed = reader.query(&select, &[&2i32, &0.5f64]).await.unwrap_err();
+    assert_eq!(changed.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
+}
+
+#[tokio::test]
+async fn a_statement_can_be_stopped_and_is_bounded() {
+    let (cluster, reader) = start(&["--query-memory", "64MB"]).await;
+    assert_eq!(refusal(&reader, &format!("SET statement_timeout = 200; {ENDLESS_SUM}")).await, "57014");
+
+    // A cancel that comes before the statement is lost, as it is in PostgreSQL.
+    let keep_cancelling = async {
+        loop {
+            reader.cancel_token().cancel_query(NoTls).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        code = refusal(&reader, ENDLESS_SUM) => assert_eq!(code, "57014"),
+        () = keep_cancelling => {}
+    }
+
+    let greedy = cluster.connect_olap().await;
+    let too_large = "SELECT array_agg(a.note) FROM t a, t b, t c";
+    assert_eq!(refusal(&greedy, too_large).await, "53200");
+    assert_eq!(answer(&greedy, "SELECT count(*) FROM t").await, "1000");
+
+    // Rows come before the query ends, and it ends when its client goes.
+    let (client, connection) = tokio_postgres::connect(&cluster.olap_url(), NoTls).await.unwrap();
+    let connection = tokio::spawn(connection);
+    let rows = client.query_raw(ENDLESS, std::iter::empty::<i32>()).await.unwrap();
+    assert_eq!(patiently("rows", pin!(rows).take(100_000).filter_map(async |row| row.ok()).count()).await, 100_000);
+    connection.abort();
+    wait_until("the session to end", async || query_metric(&cluster, "sessions").await == 2.0).await;
+}
+
+#[tokio::test]
+async fn noise_harms_no_other_client() {
+    let (cluster, reader) = start(&[]).await;
+    let address = cluster.config().member("query-1").unwrap().address.clone();
+    let startup = b"\0\0\0\x17\0\x03\0\0user\0postgres\0\0";
+    let mut half_open = Vec::new();
+    for round in 0..300 {
+        let noise: Vec<u8> = (0..round).map(|_| rand::random::<u8>() >> rand::random_range(0..8)).collect();
+        let length = (noise.len() as u32 + 4).to_be_bytes();
+        let bytes = match round % 3 {
+            0 => noise,
+            1 => [&length, &noise[..]].concat(),
+            _ => [&startup[..], b"p", &length, &noise].concat(),
+        };
+        let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+        socket.write_all(&bytes).await.unwrap();
+        if round % 2 == 0 {
+            let _ = socket.shutdown().await;
+            let _ = patiently("a hang-up", socket.read_to_end(&mut Vec::new())).await;
+        }
+        half_open.push(socket);
+    }
+    let deep = format!("SELECT {}1{}", "(1 + ".repeat(100_000), ")".repeat(100_000));
+    assert_eq!(refusal(&reader, &deep).await, "54001");
+    assert_eq!(cluster.olap("SELECT count(*) FROM t").await, "1000");
+}

@@ -1,0 +1,80 @@
+//! `tidemark verify` passes when the views agree, and names the row when they do not.
+
+use std::process::Stdio;
+
+use feed::{FeedClient, ReadAt, Request};
+use lake::{CacheLimits, Lake, Publisher, Warehouse};
+use rows::{Batch, Cursor};
+use testkit::workload::Workload;
+use testkit::{Cluster, patiently, wait_until};
+
+/// Takes the publisher's place for good, and publishes a cut that lacks this table's first row.
+async fn drop_a_row(cluster: &Cluster, table: &str) {
+    let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
+    let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 1 << 26 };
+    let lake = Lake::open(node::bucket::open(&config.store).unwrap(), cache.path(), limits).unwrap();
+    let mut publisher = Publisher::claim(lake, Warehouse::new(&config.store), u64::MAX).await.unwrap();
+
+    cluster.psql("SELECT txid_current()").await;
+    let everything = Request::new(Cursor::default(), ReadAt::at_least(cluster.position().await));
+    let mut diff = FeedClient::new(&config).diff(everything).await.unwrap();
+    let (position, catalog) = (diff.position, diff.catalog.clone());
+    let mut draft = publisher.draft(position, catalog.clone(), diff.reset.clone()).unwrap();
+    let mut is_dropped = false;
+    while let Some(mut changes) = diff.next().await.unwrap() {
+        if catalog.table(changes.table).unwrap().name == table && !is_dropped {
+            let Batch { columns, values, addresses } = changes.born;
+            let rest = addresses.len() - 1;
+            changes.born = Batch { columns, values: values.slice(1, rest), addresses: addresses.slice(1, rest) };
+            is_dropped = true;
+        }
+        draft.apply(changes).await.unwrap();
+    }
+    publisher.publish(draft.finish(diff.into_cursor()).await.unwrap()).await.unwrap();
+    let is_followed = async || cluster.status_of("query-1").await.columnar == Some(position);
+    wait_until("the query node to take the cut", is_followed).await;
+}
+
+#[tokio::test]
+async fn a_dropped_row_is_named() {
+    let cluster = Cluster::start_with(&crate::SLOW_STORE).await;
+    let tables = r#"
+        CREATE TABLE intact AS SELECT generate_series(1, 10) AS n;
+        CREATE UNLOGGED TABLE unlogged AS SELECT 1;
+        CREATE DATABASE "Other one";
+        \connect "Other one"
+        CREATE TABLE "Odd table" AS SELECT n, 'note ' || n AS "A note" FROM generate_series(1, 50000) n;
+        CREATE TABLE no_columns AS SELECT FROM generate_series(1, 3);"#;
+    cluster.psql(tables).await;
+    let before = cluster.position().await;
+    assert!(cluster.tidemark(&["verify"]).await.ends_with("50013 rows in 3 tables."));
+
+    drop_a_row(&cluster, "Odd table").await;
+    let mut verify = cluster.command(&["verify"]);
+    let output = patiently("verify", verify.stdin(Stdio::null()).output()).await.unwrap();
+    assert!(!output.status.success());
+    assert_eq!(
+        String::from_utf8_lossy(&output.stdout),
+        "Other one.public.\"Odd table\" differs: 50000 rows in the row store, 49999 in the columnar \
+         table\n  only in the row store: 1 | note 1\n"
+    );
+    cluster.verify_at(before).await;
+}
+
+#[tokio::test]
+async fn the_views_agree_while_all_of_postgresql_runs() {
+    let cluster = Cluster::start_with(&["--cut-interval", "300ms", "--tail-memory", "1MB"]).await;
+    let (mut workload, mut positions) = (Workload::start(&cluster.url()).await, Vec::new());
+    for round in 0..4 {
+        workload.wait_for_rounds(2).await;
+        positions.push(cluster.position().await);
+        if round == 1 {
+            cluster.failover().await;
+        }
+    }
+    workload.stop().await;
+    cluster.verify().await;
+    for position in positions {
+        cluster.verify_at(position).await;
+    }
+}
