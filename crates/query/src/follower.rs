@@ -68,27 +68,28 @@ impl Follower {
                 self.bridge = Some(AbortOnDropHandle::new(tokio::spawn(self.read_bridge(cut))));
             }
             tokio::select! {
-                biased;
-                Some(bridge) = OptionFuture::from(self.bridge.as_mut()) => {
-                    self.bridge = None;
-                    match bridge? {
-                        Ok(bridge) if self.cross(&bridge) => {}
-                        Ok(bridge) => {
-self.start_from(bridge.cut);
-return Ok(());
-}
-                        // The steps need no bridge, and must not stop for want of one.
-                        Err(error) => tracing::warn!("cannot move to a newer cut: {error:#}"),
-                    }
-                }
-                diff = &mut opening => break diff?,
-                changed = self.cuts.changed() => changed?,
+                            biased;
+                            Some(bridge) = OptionFuture::from(self.bridge.as_mut()) => {
+                                self.bridge = None;
+                                match bridge? {
+                                    Ok(bridge) if self.cross(&bridge) => {}
+                                    Ok(bridge) => {
+            self.start_from(bridge.cut);
+            return Ok(());
             }
+                                    // The steps need no bridge, and must not stop for want of one.
+                                    Err(error) => tracing::warn!("cannot move to a newer cut: {error:#}"),
+                                }
+                            }
+                            diff = &mut opening => break diff?,
+                            changed = self.cuts.changed() => changed?,
+                        }
         };
 
         self.stepped_at = Instant::now();
         let (position, mut cuts) = (diff.position, self.cuts.clone());
-        let overtaken = |cut: &Option<Arc<Cut>>| cut.as_ref().is_some_and(|it| it.position >= position);
+        let overtaken =
+            |cut: &Option<Arc<Cut>>| cut.as_ref().is_some_and(|it| it.position >= position);
         let next = tokio::select! {
             biased;
             next = self.current.advanced(diff, &self.positions.space) => next?,
@@ -102,7 +103,8 @@ return Ok(());
     }
 
     fn open_step(&self) -> impl Future<Output = Result<Diff, feed::Error>> + use<> {
-        let (feed, from, due) = (self.feed.clone(), self.current.clone(), self.stepped_at + STEP_INTERVAL);
+        let (feed, from, due) =
+            (self.feed.clone(), self.current.clone(), self.stepped_at + STEP_INTERVAL);
         let (mut wanted, position) = (self.positions.wanted(), from.position);
         let mut request = from.request(ReadAt::at_least(Lsn(position.0 + 1)));
         async move {

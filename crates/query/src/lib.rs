@@ -46,7 +46,8 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let listener = node::config::listen(&config.me()?.address).await?.into_std()?;
     let spill = config.dir.join("spill");
     let _ = std::fs::remove_dir_all(&spill);
-    std::fs::create_dir_all(&spill).with_context(|| format!("cannot create {}", spill.display()))?;
+    std::fs::create_dir_all(&spill)
+        .with_context(|| format!("cannot create {}", spill.display()))?;
 
     let cache = CacheLimits { disk_bytes: limits.cache_bytes, memory_bytes: LAKE_MEMORY_BYTES };
     let lake = Lake::open(node::bucket::open(&cluster.store)?, &config.dir.join("cache"), cache)?;

@@ -181,9 +181,12 @@ impl Positions {
     /// What a client is told when a position in the past cannot be read.
     pub fn explain(&self, position: Lsn, error: anyhow::Error) -> Error {
         match error.downcast_ref() {
-            Some(feed::Error::OutsideRetention { oldest, .. }) => SqlState::SNAPSHOT_TOO_OLD
-                .error(format!("position {position} is not retained; {}", self.range(Some(*oldest)))),
-            _ if error.is::<crate::tail::Full>() => SqlState::OUT_OF_MEMORY.error(error.to_string()),
+            Some(feed::Error::OutsideRetention { oldest, .. }) => SqlState::SNAPSHOT_TOO_OLD.error(
+                format!("position {position} is not retained; {}", self.range(Some(*oldest))),
+            ),
+            _ if error.is::<crate::tail::Full>() => {
+                SqlState::OUT_OF_MEMORY.error(error.to_string())
+            }
             _ => SqlState::IO_ERROR.error(format!("cannot read position {position}: {error:#}")),
         }
     }

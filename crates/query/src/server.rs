@@ -76,9 +76,8 @@ impl Server {
     async fn connect(self: Arc<Self>, socket: TcpStream) {
         let _ = socket.set_nodelay(true);
         // A client whose machine has gone must not hold a position for ever.
-        let _ = socket2::SockRef::from(&socket).set_tcp_keepalive(
-            &socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)),
-        );
+        let _ = socket2::SockRef::from(&socket)
+            .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)));
         let (reading, writing) = socket.into_split();
         let (mut input, mut output) = (Input::new(reading), Output::new(writing));
         match timeout(LOGIN_TIME_MAX, self.log_in(&mut input, &mut output)).await {
@@ -103,7 +102,8 @@ impl Server {
         let Some(mut parameters) = self.read_startup(input, output).await? else { return Ok(None) };
         let refusal = SqlState::INVALID_AUTHORIZATION;
         let user = parameters.remove("user").ok_or_else(|| refusal.error("no user is named"))?;
-        let database = parameters.remove("database").filter(|it| !it.is_empty()).unwrap_or(user.clone());
+        let database =
+            parameters.remove("database").filter(|it| !it.is_empty()).unwrap_or(user.clone());
 
         let (snapshot, staleness) = self.roles_now().await?;
         // An old catalog's "no" is not the truth, and the client should try again.
@@ -116,15 +116,20 @@ impl Server {
         let is_proven = authenticate(input, output, verifier.unwrap_or_else(decoy)).await?;
         let role = role.filter(|_| is_proven).ok_or_else(|| {
             let message = format!("password authentication failed for user \"{user}\"");
-            let stale = || SqlState::CANNOT_CONNECT_NOW.error(format!("{message} on a node that is behind"));
+            let stale = || {
+                SqlState::CANNOT_CONNECT_NOW.error(format!("{message} on a node that is behind"))
+            };
             if staleness.is_some() { stale() } else { SqlState::INVALID_PASSWORD.error(message) }
         })?;
         if !role.can_log_in {
-            return Err(unless_stale(refusal.error(format!("role \"{user}\" is not permitted to log in"))));
+            return Err(unless_stale(
+                refusal.error(format!("role \"{user}\" is not permitted to log in")),
+            ));
         }
         let identity = Identity::new(catalog, role, &database).map_err(unless_stale)?;
 
-        let cluster_wide = self.cluster.postgres.settings.iter().map(|(name, value)| (&**name, &**value));
+        let cluster_wide =
+            self.cluster.postgres.settings.iter().map(|(name, value)| (&**name, &**value));
         let stored = cluster_wide.chain(catalog.roles.settings(identity.role, identity.database));
         let settings = Settings::at_login(role, stored, parameters)?;
         Ok(Some((self.take_seat()?, identity, settings)))
@@ -162,9 +167,7 @@ impl Server {
     async fn roles_now(&self) -> Result<(Arc<Snapshot>, Option<Error>)> {
         let wait = match self.positions.available() {
             Err(_) => FIRST_ROLES_WAIT,
-            Ok(_) if self.positions.is_stale() => {
-                ROLES_WAIT_IN_OUTAGE
-            }
+            Ok(_) if self.positions.is_stale() => ROLES_WAIT_IN_OUTAGE,
             Ok(_) => ROLES_WAIT,
         };
         match self.positions.latest(Instant::now() + wait).await {

@@ -37,7 +37,8 @@ impl Snapshot {
 
     /// If the difference is of some tables only, the result is good for those alone.
     pub async fn advanced(&self, mut diff: Diff, space: &Space) -> Result<Snapshot> {
-        let (position, catalog, mut tails) = (diff.position, diff.catalog.clone(), self.tails.clone());
+        let (position, catalog, mut tails) =
+            (diff.position, diff.catalog.clone(), self.tails.clone());
         tails.retain(|table, _| catalog.table(*table).is_some());
         tails.extend(diff.reset.iter().map(|table| (*table, Tail::reset(position).into())));
         while let Some(changes) = diff.next().await? {

@@ -31,7 +31,8 @@ pub struct Identity {
 
 impl Identity {
     pub fn new(catalog: &Catalog, role: &Role, name: &str) -> Result<Identity> {
-        let missing = || SqlState::UNDEFINED_DATABASE.error(format!("database \"{name}\" does not exist"));
+        let missing =
+            || SqlState::UNDEFINED_DATABASE.error(format!("database \"{name}\" does not exist"));
         let database = catalog.database(name).ok_or_else(missing)?;
         if !database.allows_connections {
             let message = format!("database \"{name}\" is not currently accepting connections");
@@ -66,13 +67,22 @@ struct Rights {
 }
 
 impl Tables {
-    pub fn new(lake: Arc<Lake>, reading: Reading, now: Arc<Catalog>, who: &Identity) -> Result<Tables> {
+    pub fn new(
+        lake: Arc<Lake>,
+        reading: Reading,
+        now: Arc<Catalog>,
+        who: &Identity,
+    ) -> Result<Tables> {
         let (name, position) = (&who.database_name, reading.position());
         let database_in = |catalog: &Catalog, when: &dyn std::fmt::Display| {
-            let gone = || SqlState::UNDEFINED_DATABASE.error(format!("database \"{name}\" does not exist at {when}"));
+            let gone = || {
+                SqlState::UNDEFINED_DATABASE
+                    .error(format!("database \"{name}\" does not exist at {when}"))
+            };
             let database = catalog.databases.get(&who.database).ok_or_else(gone)?;
             match &database.failure {
-                Some(why) => Err(SqlState::DATA_CORRUPTED.error(format!("cannot read database \"{name}\": {why}"))),
+                Some(why) => Err(SqlState::DATA_CORRUPTED
+                    .error(format!("cannot read database \"{name}\": {why}"))),
                 None => Ok(database.clone()),
             }
         };
@@ -80,9 +90,17 @@ impl Tables {
             let message = format!("role \"{}\" has been dropped", who.user_name);
             return Err(SqlState::INVALID_AUTHORIZATION.error(message));
         }
-        let rights = Rights { role: who.role, database: database_in(&now, &"present")?, catalog: now };
+        let rights =
+            Rights { role: who.role, database: database_in(&now, &"present")?, catalog: now };
         let database = database_in(reading.catalog(), &position)?;
-        Ok(Tables { lake, reading, database, rights, missing: Mutex::default(), view_owners: Mutex::default() })
+        Ok(Tables {
+            lake,
+            reading,
+            database,
+            rights,
+            missing: Mutex::default(),
+            view_owners: Mutex::default(),
+        })
     }
 
     /// Unless this is empty, what was planned is of no use: load these, and plan again.
@@ -103,7 +121,8 @@ impl Tables {
         let all: Vec<_> = table.columns.iter().map(|column| column.number).collect();
         self.rights.check(table, &all)?;
         self.view_owners.lock().extend((!view.is_security_invoker).then_some(table.access.owner));
-        let refusal = |construct| Error::unsupported(format!("{construct}, in the view \"{}\",", table.name));
+        let refusal =
+            |construct| Error::unsupported(format!("{construct}, in the view \"{}\",", table.name));
         Ok(Relation::View { sql: view.sql.clone().map_err(refusal)? })
     }
 
@@ -114,12 +133,18 @@ impl Tables {
         } else {
             let own = |column: &Column| member.column(&column.name).cloned();
             let columns = head.columns.iter().map(own).collect::<Option<_>>();
-            columns.ok_or_else(|| Error::internal(format!("{} lacks a column of its parent", member.name)))?
+            columns.ok_or_else(|| {
+                Error::internal(format!("{} lacks a column of its parent", member.name))
+            })?
         };
         let empty = empty_scan(&self.lake, columns);
         let scan = match (&member.kind, self.reading.snapshot_for(member.id)) {
-            (TableKind::Unavailable(why), _) => return Err(SqlState::FEATURE_NOT_SUPPORTED.error(why)),
-            (TableKind::Partitioned, _) if member.id != head.id || !member.children.is_empty() => return Ok(None),
+            (TableKind::Unavailable(why), _) => {
+                return Err(SqlState::FEATURE_NOT_SUPPORTED.error(why));
+            }
+            (TableKind::Partitioned, _) if member.id != head.id || !member.children.is_empty() => {
+                return Ok(None);
+            }
             (TableKind::Partitioned, _) => empty,
             (_, Some(snapshot)) => snapshot.scan(member, empty)?,
             (_, None) => {
@@ -127,7 +152,12 @@ impl Tables {
                 empty
             }
         };
-        Ok(Some(Arc::new(Guarded { rows: Arc::new(scan), key: primary_key(head), table: head.clone(), rights: self.rights.clone() })))
+        Ok(Some(Arc::new(Guarded {
+            rows: Arc::new(scan),
+            key: primary_key(head),
+            table: head.clone(),
+            rights: self.rights.clone(),
+        })))
     }
 }
 
@@ -151,7 +181,10 @@ impl sql::Catalog for Tables {
         }
         let column = |column: &Column| {
             let is_default = |locale: &str| ["C.UTF-8", "C.utf8"].contains(&locale);
-            let collation = column.collation.as_ref().filter(|it| !it.locale.as_deref().is_some_and(is_default));
+            let collation = column
+                .collation
+                .as_ref()
+                .filter(|it| !it.locale.as_deref().is_some_and(is_default));
             let collation = collation.map(|it| it.locale.as_ref().unwrap_or(&it.name).clone());
             TableColumn { name: column.name.clone(), ty: column.pg_type.clone(), collation }
         };
@@ -245,10 +278,13 @@ impl TableProvider for Guarded {
         filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-        let is_read = |(index, _): &(usize, &Column)| projection.is_none_or(|it| it.contains(index));
+        let is_read =
+            |(index, _): &(usize, &Column)| projection.is_none_or(|it| it.contains(index));
         let read = self.table.columns.iter().enumerate().filter(is_read);
         let numbers: Vec<_> = read.map(|(_, column)| column.number).collect();
-        self.rights.check(&self.table, &numbers).map_err(|error| DataFusionError::External(error.into()))?;
+        self.rights
+            .check(&self.table, &numbers)
+            .map_err(|error| DataFusionError::External(error.into()))?;
         self.rows.scan(session, projection, filters, limit).await
     }
 }

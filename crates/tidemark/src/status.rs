@@ -95,7 +95,8 @@ impl Report {
                 log: dir.log_file(&member.name),
                 address: member.address.clone(),
                 metrics_url: format!("http://{}/metrics", member.admin_address),
-                url: matches!(member.role, Role::Primary | Role::Query).then(|| cluster.postgres.url(&member.address)),
+                url: matches!(member.role, Role::Primary | Role::Query)
+                    .then(|| cluster.postgres.url(&member.address)),
             }
         };
         let nodes: Vec<_> = cluster.members.iter().zip(statuses).map(describe).collect();

@@ -92,7 +92,7 @@ async fn bring_up(
         await_answer(&url).await;
         let urls = cluster.with_role(Role::Query).map(|node| cluster.postgres.url(&node.address));
         let answers: FuturesUnordered<_> = urls.map(async |url| await_answer(&url).await).collect();
-        answers.into_future().await;
+        let _ = answers.into_future().await;
     };
     tokio::select! {
         () = both_answer => {}

@@ -127,7 +127,8 @@ impl Output {
             Severity::Error => (b'E', "ERROR"),
             Severity::Fatal => (b'E', "FATAL"),
         };
-        let fields = [(b'S', severity), (b'V', severity), (b'C', error.code.0), (b'M', &error.message)];
+        let fields =
+            [(b'S', severity), (b'V', severity), (b'C', error.code.0), (b'M', &error.message)];
         self.message(tag, |body| {
             for (field, text) in fields {
                 body.put_u8(field);
@@ -203,7 +204,11 @@ impl Output {
         });
     }
 
-    fn try_message(&mut self, tag: u8, write: impl FnOnce(&mut Vec<u8>) -> Result<()>) -> Result<()> {
+    fn try_message(
+        &mut self,
+        tag: u8,
+        write: impl FnOnce(&mut Vec<u8>) -> Result<()>,
+    ) -> Result<()> {
         let start = self.buffer.len();
         self.buffer.extend([tag, 0, 0, 0, 0]);
         let length = write(&mut self.buffer).and_then(|()| {

@@ -35,10 +35,17 @@ pub struct CancelKey {
 
 pub enum Message {
     Query(String),
-    Parse { name: String, sql: String, types: Vec<u32> },
+    Parse {
+        name: String,
+        sql: String,
+        types: Vec<u32>,
+    },
     Bind(Bind),
     Describe(Target),
-    Execute { portal: String, rows_max: Option<u64> },
+    Execute {
+        portal: String,
+        rows_max: Option<u64>,
+    },
     Close(Target),
     Flush,
     Sync,
@@ -143,8 +150,12 @@ impl Body {
         let version = self.u32()?;
         match version {
             SSL_REQUEST | GSS_REQUEST => Ok(Opening::Encryption),
-            CANCEL_REQUEST => Ok(Opening::Cancel(CancelKey { process: self.u32()?, secret: self.u32()? })),
-            _ if version >> 16 != 3 => Err(Error::unsupported(format!("protocol {}", version >> 16))),
+            CANCEL_REQUEST => {
+                Ok(Opening::Cancel(CancelKey { process: self.u32()?, secret: self.u32()? }))
+            }
+            _ if version >> 16 != 3 => {
+                Err(Error::unsupported(format!("protocol {}", version >> 16)))
+            }
             _ => {
                 let mut parameters = BTreeMap::new();
                 while let name = self.string()?
@@ -228,7 +239,10 @@ impl Body {
         match self.u16()? {
             0 => Ok(Format::Text),
             1 => Ok(Format::Binary),
-            code => Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("unsupported format code: {code}"))),
+            code => {
+                Err(SqlState::INVALID_PARAMETER_VALUE
+                    .error(format!("unsupported format code: {code}")))
+            }
         }
     }
 

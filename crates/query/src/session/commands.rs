@@ -16,11 +16,17 @@ use crate::protocol::frontend::Formats;
 
 impl Session {
     /// A query gets its position here.
-    pub(super) async fn open(&mut self, statement: Arc<Statement>, parameters: Parameters) -> Result<Portal> {
+    pub(super) async fn open(
+        &mut self,
+        statement: Arc<Statement>,
+        parameters: Parameters,
+    ) -> Result<Portal> {
         self.check_not_failed(&statement)?;
         let rows = match &*statement {
             Statement::Query(query) => self.start_query(query, &parameters).await?,
-            Statement::Explain { query, analyze } => self.explain(query, &parameters, *analyze).await?,
+            Statement::Explain { query, analyze } => {
+                self.explain(query, &parameters, *analyze).await?
+            }
             Statement::Show(name) => self.show(name)?,
             Statement::Execute { name, arguments } => {
                 let prepared = self.prepared(name)?;
@@ -32,11 +38,17 @@ impl Session {
         Ok(Portal::new(Work::Rows(rows)))
     }
 
-    pub(super) async fn run_portal(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<()> {
+    pub(super) async fn run_portal(
+        &mut self,
+        portal: &mut Portal,
+        rows_max: Option<u64>,
+    ) -> Result<()> {
         match &mut portal.work {
             Work::Nothing => self.output.signal(Signal::EmptyQuery),
             Work::Rows(rows) => {
-                let count = rows.send(rows_max, &portal.formats, self.settings.zone(), &mut self.output).await?;
+                let count = rows
+                    .send(rows_max, &portal.formats, self.settings.zone(), &mut self.output)
+                    .await?;
                 match rows.command {
                     _ if Some(count) == rows_max => self.output.signal(Signal::PortalSuspended),
                     Some(command) => self.output.complete(command),
@@ -73,7 +85,9 @@ impl Session {
                 self.change_settings(*local, |settings| settings.set(name, value.as_deref()))?;
                 if value.is_some() { "SET" } else { "RESET" }
             }
-            Statement::ResetAll => self.change_settings(false, Settings::reset_all).map(|()| "RESET")?,
+            Statement::ResetAll => {
+                self.change_settings(false, Settings::reset_all).map(|()| "RESET")?
+            }
             Statement::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
             Statement::Prepare { name, types, query } => {
                 self.prepare(name.clone(), Some(Statement::Query(query.clone())), types).await?;
@@ -115,7 +129,10 @@ impl Session {
                 let count = rows.copy(format, self.settings.zone(), &mut self.output).await?;
                 return Ok(format!("COPY {count}"));
             }
-            Statement::Query(_) | Statement::Explain { .. } | Statement::Show(_) | Statement::Execute { .. } => {
+            Statement::Query(_)
+            | Statement::Explain { .. }
+            | Statement::Show(_)
+            | Statement::Execute { .. } => {
                 return Err(Error::internal("a statement that gives rows was taken for a command"));
             }
         };
@@ -123,13 +140,21 @@ impl Session {
     }
 
     /// Without formats, it only moves.
-    async fn fetch(&mut self, name: &str, count: Option<u64>, formats: Option<&Formats>) -> Result<String> {
+    async fn fetch(
+        &mut self,
+        name: &str,
+        count: Option<u64>,
+        formats: Option<&Formats>,
+    ) -> Result<String> {
         // It is put back only if all goes well, so one that was interrupted cannot skip rows.
         let mut cursor = self.portals.remove(name).ok_or_else(|| no_portal("cursor", name))?;
         let Work::Rows(rows) = &mut cursor.work else { return Err(no_portal("cursor", name)) };
         let tag = match formats {
             Some(formats) => {
-                format!("FETCH {}", rows.send(count, formats, self.settings.zone(), &mut self.output).await?)
+                format!(
+                    "FETCH {}",
+                    rows.send(count, formats, self.settings.zone(), &mut self.output).await?
+                )
             }
             None => format!("MOVE {}", rows.skip(count).await?),
         };
@@ -141,27 +166,41 @@ impl Session {
     async fn evaluate(&mut self, arguments: &Query, types: &[PgType]) -> Result<Parameters> {
         let mut rows = self.start_query(arguments, &[]).await?;
         if rows.columns.len() != types.len() {
-            return Err(SqlState::SYNTAX_ERROR.error("wrong number of parameters for prepared statement"));
+            return Err(
+                SqlState::SYNTAX_ERROR.error("wrong number of parameters for prepared statement")
+            );
         }
         let row = rows.next(1).await?.filter(|batch| batch.num_rows() == 1);
-        let (row, zone) = (row.ok_or_else(|| Error::internal("the arguments are no row"))?, self.settings.zone());
+        let (row, zone) =
+            (row.ok_or_else(|| Error::internal("the arguments are no row"))?, self.settings.zone());
         let parameter = |(index, wanted): (usize, &PgType)| {
             let given = &rows.columns[index].ty;
             let value = match (Value::at(row.column(index), 0, given)?, given) {
                 (value, _) if value.is_null() || given.oid() == wanted.oid() => value,
                 // Where these can be assigned at all, their text means the same as they do.
-                (value, PgType::Text | PgType::Int2 | PgType::Int4 | PgType::Int8 | PgType::Numeric(_)) => {
+                (
+                    value,
+                    PgType::Text | PgType::Int2 | PgType::Int4 | PgType::Int8 | PgType::Numeric(_),
+                ) => {
                     let text = types::text::to_string(&value, given, zone)?;
                     sql::decode(Some(text.as_bytes()), wanted, Format::Text, zone)?
                 }
-                _ => return Err(Error::unsupported(format!("passing {given} as {wanted} without a cast"))),
+                _ => {
+                    return Err(Error::unsupported(format!(
+                        "passing {given} as {wanted} without a cast"
+                    )));
+                }
             };
             Ok((wanted.clone(), value))
         };
         types.iter().enumerate().map(parameter).collect()
     }
 
-    fn change_settings(&mut self, is_local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+    fn change_settings(
+        &mut self,
+        is_local: bool,
+        change: impl Fn(&mut Settings) -> Result<()>,
+    ) -> Result<()> {
         let mut changed = self.settings.clone();
         change(&mut changed)?;
         if let Some(transaction) = &mut self.transaction {
@@ -179,7 +218,8 @@ impl Session {
 
     fn discard_all(&mut self) -> Result<()> {
         if self.status() != TransactionStatus::Idle {
-            return Err(SqlState::ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
+            return Err(SqlState::ACTIVE_TRANSACTION
+                .error("DISCARD ALL cannot run inside a transaction block"));
         }
         self.portals.clear();
         self.statements.clear();
@@ -212,7 +252,8 @@ impl Session {
 
     /// In a block that has failed, nothing can be done but to leave it.
     pub(super) fn check_not_failed(&self, statement: &Statement) -> Result<()> {
-        let leaves = matches!(statement, Statement::Commit | Statement::Rollback | Statement::RollbackTo(_));
+        let leaves =
+            matches!(statement, Statement::Commit | Statement::Rollback | Statement::RollbackTo(_));
         if self.status() == TransactionStatus::Failed && !leaves { Err(aborted()) } else { Ok(()) }
     }
 }

@@ -33,7 +33,12 @@ impl Session {
         Ok(())
     }
 
-    pub(super) async fn prepare(&mut self, name: String, statement: Option<Statement>, types: &[u32]) -> Result<()> {
+    pub(super) async fn prepare(
+        &mut self,
+        name: String,
+        statement: Option<Statement>,
+        types: &[u32],
+    ) -> Result<()> {
         statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
         check_room(&self.statements, "prepared statements")?;
         if self.statements.contains_key(&name) {
@@ -51,9 +56,13 @@ impl Session {
             Some(Statement::Declare { query, .. } | Statement::Copy { query, .. }) => {
                 (self.describe_query(query, types).await?.parameters, None)
             }
-            Some(Statement::Execute { name, .. }) => (Vec::new(), self.prepared(name)?.columns.clone()),
+            Some(Statement::Execute { name, .. }) => {
+                (Vec::new(), self.prepared(name)?.columns.clone())
+            }
             Some(Statement::Show(name)) => (Vec::new(), Some(show_columns(name))),
-            Some(Statement::Fetch { name, discard: false, .. }) => (Vec::new(), self.cursor_columns(name)),
+            Some(Statement::Fetch { name, discard: false, .. }) => {
+                (Vec::new(), self.cursor_columns(name))
+            }
             _ => (Vec::new(), None),
         };
         let prepared = Prepared { statement: statement.map(Arc::new), parameters, columns };
@@ -79,7 +88,8 @@ impl Session {
             let bytes = bind.parameters[index].as_deref();
             Ok((ty.clone(), sql::decode(bytes, ty, formats[index], self.settings.zone())?))
         };
-        let parameters = prepared.parameters.iter().enumerate().map(parameter).collect::<Result<_>>()?;
+        let parameters =
+            prepared.parameters.iter().enumerate().map(parameter).collect::<Result<_>>()?;
 
         let portal = self.open_prepared(&prepared, parameters).await?;
         self.portals.insert(bind.portal, Portal { formats: bind.result_formats, ..portal });
@@ -87,15 +97,25 @@ impl Session {
         Ok(())
     }
 
-    pub(super) async fn open_prepared(&mut self, prepared: &Prepared, parameters: Parameters) -> Result<Portal> {
-        let Some(statement) = prepared.statement.clone() else { return Ok(Portal::new(Work::Nothing)) };
+    pub(super) async fn open_prepared(
+        &mut self,
+        prepared: &Prepared,
+        parameters: Parameters,
+    ) -> Result<Portal> {
+        let Some(statement) = prepared.statement.clone() else {
+            return Ok(Portal::new(Work::Nothing));
+        };
         let portal = Box::pin(self.open(statement, parameters)).await?;
         // The client will read the rows by the description that it was given then.
-        let shape = |columns: &[Field]| columns.iter().map(|it| (it.name.clone(), it.ty.oid())).collect::<Vec<_>>();
+        let shape = |columns: &[Field]| {
+            columns.iter().map(|it| (it.name.clone(), it.ty.oid())).collect::<Vec<_>>()
+        };
         if let (Some(then), Some(now)) = (&prepared.columns, self.columns_of(&portal))
             && shape(then) != shape(&now)
         {
-            return Err(SqlState::FEATURE_NOT_SUPPORTED.error("cached plan must not change result type"));
+            return Err(
+                SqlState::FEATURE_NOT_SUPPORTED.error("cached plan must not change result type")
+            );
         }
         Ok(portal)
     }
@@ -113,7 +133,9 @@ impl Session {
             }
         };
         match columns {
-            Some(columns) => self.output.row_description(&columns, &formats.for_each_of(columns.len())?),
+            Some(columns) => {
+                self.output.row_description(&columns, &formats.for_each_of(columns.len())?)
+            }
             None => self.output.signal(Signal::NoData),
         }
         Ok(())
@@ -141,13 +163,18 @@ impl Session {
     }
 
     pub(super) fn prepared(&self, name: &str) -> Result<Arc<Prepared>> {
-        let missing = || SqlState::UNDEFINED_STATEMENT.error(format!("prepared statement \"{name}\" does not exist"));
+        let missing = || {
+            SqlState::UNDEFINED_STATEMENT
+                .error(format!("prepared statement \"{name}\" does not exist"))
+        };
         self.statements.get(name).cloned().ok_or_else(missing)
     }
 
     pub(super) fn check_new_portal(&self, name: &str) -> Result<()> {
         if self.portals.contains_key(name) {
-            return Err(SqlState::DUPLICATE_CURSOR.error(format!("cursor \"{name}\" already exists")));
+            return Err(
+                SqlState::DUPLICATE_CURSOR.error(format!("cursor \"{name}\" already exists"))
+            );
         }
         check_room(&self.portals, "cursors")
     }

@@ -133,12 +133,16 @@ impl Session {
     /// The outer error ends the session, and the inner one the statement.
     async fn handle(&mut self, tag: u8, body: Body) -> Result<Result<()>> {
         let message = match body.message(tag) {
-            Ok(message) => message.ok_or_else(|| violation(format!("invalid frontend message type {tag}")))?,
+            Ok(message) => {
+                message.ok_or_else(|| violation(format!("invalid frontend message type {tag}")))?
+            }
             Err(error) => return Ok(Err(error)),
         };
         Ok(match message {
             Message::Query(text) => self.simple_query(&text).await,
-            Message::Parse { name, sql, types } => in_time(self.start(), self.parse(name, &sql, types)).await,
+            Message::Parse { name, sql, types } => {
+                in_time(self.start(), self.parse(name, &sql, types)).await
+            }
             Message::Bind(bind) => in_time(self.start(), self.bind(bind)).await,
             Message::Describe(target) => self.describe(&target),
             Message::Execute { portal, rows_max } => {
@@ -184,7 +188,8 @@ impl Session {
 
     /// Notes that a statement is under way, and gives the time by which it must have ended.
     fn start(&mut self) -> Option<Instant> {
-        let (start, timestamp) = *self.statement_start.get_or_insert_with(|| (Instant::now(), now()));
+        let (start, timestamp) =
+            *self.statement_start.get_or_insert_with(|| (Instant::now(), now()));
         self.transaction.get_or_insert_with(|| Transaction::new(timestamp, &self.settings));
         Some(start + self.settings.statement_timeout()?)
     }
@@ -204,11 +209,16 @@ impl Session {
         }
     }
 
-    fn unless_idle_too_long<T, F: Future<Output = T>>(&self, next: F) -> impl Future<Output = Result<T>> + use<T, F> {
-        let limit = self.settings.idle_in_transaction_timeout().filter(|_| self.transaction.is_some());
+    fn unless_idle_too_long<T, F: Future<Output = T>>(
+        &self,
+        next: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        let limit =
+            self.settings.idle_in_transaction_timeout().filter(|_| self.transaction.is_some());
         async move {
             timeout(limit.unwrap_or(Duration::MAX), next).await.map_err(|_| {
-                SqlState::IDLE_IN_TRANSACTION.error("terminating connection due to idle-in-transaction timeout")
+                SqlState::IDLE_IN_TRANSACTION
+                    .error("terminating connection due to idle-in-transaction timeout")
             })
         }
     }
@@ -227,7 +237,8 @@ fn canceled(cause: &str) -> Error {
 }
 
 fn check_room<T>(named: &HashMap<String, T>, what: &str) -> Result<()> {
-    let full = || SqlState::PROGRAM_LIMIT_EXCEEDED.error(format!("a session can have {NAMED_MAX} {what}"));
+    let full =
+        || SqlState::PROGRAM_LIMIT_EXCEEDED.error(format!("a session can have {NAMED_MAX} {what}"));
     (named.len() < NAMED_MAX).then_some(()).ok_or_else(full)
 }
 

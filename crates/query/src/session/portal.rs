@@ -73,8 +73,12 @@ impl Rows {
     /// What a command prints, column by column.
     pub fn of_text(command: &'static str, columns: Vec<Field>, values: Vec<Vec<String>>) -> Rows {
         let array = |values| ("", Arc::new(StringViewArray::from(values)) as ArrayRef);
-        let batch = RecordBatch::try_from_iter(values.into_iter().map(array)).map_err(Error::internal);
-        Rows { command: Some(command), ..Rows::new(columns, futures::stream::iter([batch]).boxed()) }
+        let batch =
+            RecordBatch::try_from_iter(values.into_iter().map(array)).map_err(Error::internal);
+        Rows {
+            command: Some(command),
+            ..Rows::new(columns, futures::stream::iter([batch]).boxed())
+        }
     }
 
     /// At most so many rows, or `None` at the end.
@@ -84,7 +88,8 @@ impl Rows {
         }
         let Some(batch) = self.rest.take_if(|_| rows_max > 0) else { return Ok(None) };
         let taken = batch.num_rows().min(rows_max as usize);
-        self.rest = (taken < batch.num_rows()).then(|| batch.slice(taken, batch.num_rows() - taken));
+        self.rest =
+            (taken < batch.num_rows()).then(|| batch.slice(taken, batch.num_rows() - taken));
         Ok(Some(batch.slice(0, taken)))
     }
 
@@ -109,7 +114,14 @@ impl Rows {
         while let Some(batch) = self.next(rows_max.unwrap_or(u64::MAX) - count).await? {
             for row in 0..batch.num_rows() {
                 output.data_row(self.columns.len(), |index, out| {
-                    sql::encode(batch.column(index), row, &self.columns[index].ty, formats[index], zone, out)
+                    sql::encode(
+                        batch.column(index),
+                        row,
+                        &self.columns[index].ty,
+                        formats[index],
+                        zone,
+                        out,
+                    )
                 })?;
                 if output.is_full() {
                     output.flush().await?;
@@ -122,7 +134,12 @@ impl Rows {
     }
 
     /// Gives the number sent.
-    pub async fn copy(&mut self, format: &CopyFormat, zone: &Zone, output: &mut Output) -> Result<u64> {
+    pub async fn copy(
+        &mut self,
+        format: &CopyFormat,
+        zone: &Zone,
+        output: &mut Output,
+    ) -> Result<u64> {
         let (mut line, mut count) = (Vec::new(), 0);
         output.copy_out(self.columns.len(), format.format);
         let send = |line: &mut Vec<u8>, output: &mut Output| {

@@ -27,13 +27,21 @@ struct Planned {
 
 impl Session {
     /// It fixes no position: a statement may be run long after it was prepared.
-    pub(super) async fn describe_query(&mut self, query: &Query, types: &[u32]) -> Result<Description> {
+    pub(super) async fn describe_query(
+        &mut self,
+        query: &Query,
+        types: &[u32],
+    ) -> Result<Description> {
         let reading = self.reading().await?;
         let (tables, context) = self.context(reading)?;
         query.describe(&tables, &context, types)
     }
 
-    pub(super) async fn start_query(&mut self, query: &Query, parameters: &[(PgType, Value)]) -> Result<Rows> {
+    pub(super) async fn start_query(
+        &mut self,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+    ) -> Result<Rows> {
         let planned = self.plan(query, parameters).await?;
         self.stream(planned)
     }
@@ -68,7 +76,9 @@ impl Session {
             METRICS.wait_seconds.observe(wait.as_secs_f64());
         }
         let reading = reading?;
-        if let Some(block) = self.transaction.as_mut().filter(|it| it.status == TransactionStatus::InBlock) {
+        if let Some(block) =
+            self.transaction.as_mut().filter(|it| it.status == TransactionStatus::InBlock)
+        {
             block.reading = Some(reading.clone());
         }
         let (tables, context) = self.context(reading.clone())?;
@@ -111,7 +121,8 @@ impl Session {
         let tables = Tables::new(positions.lake.clone(), reading, now, who)?;
         let mut search_path = self.settings.search_path(&who.user_name);
         search_path.retain(|schema| tables.may_search(schema));
-        let statement_start = self.statement_start.map_or_else(super::now, |(_, timestamp)| timestamp);
+        let statement_start =
+            self.statement_start.map_or_else(super::now, |(_, timestamp)| timestamp);
         let context = sql::Session {
             zone: self.settings.zone().clone(),
             search_path,

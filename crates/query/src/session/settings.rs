@@ -146,8 +146,10 @@ impl Settings {
     ) -> Result<Settings> {
         let defaults = KNOWN.iter().map(|(name, default, _)| (*name, *default));
         let is_superuser = if role.is_superuser { "on" } else { "off" };
-        let values = defaults.chain([("is_superuser", is_superuser), ("session_authorization", &role.name)]);
-        let values = Arc::new(values.map(|(name, value)| (name.to_lowercase(), value.into())).collect());
+        let values =
+            defaults.chain([("is_superuser", is_superuser), ("session_authorization", &role.name)]);
+        let values =
+            Arc::new(values.map(|(name, value)| (name.to_lowercase(), value.into())).collect());
         let mut settings = Settings { values, at_login: Arc::default(), zone: Zone::utc() };
         for (name, value) in stored {
             // The client is told the styles that are in force, but not whose privileges.
@@ -244,12 +246,14 @@ fn checked(name: &str, value: &str, current: Option<&String>) -> Result<String> 
         return if is_custom || is_idle { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
     };
     let invalid = || {
-        SqlState::INVALID_PARAMETER_VALUE.error(format!("invalid value for parameter \"{name}\": \"{value}\""))
+        SqlState::INVALID_PARAMETER_VALUE
+            .error(format!("invalid value for parameter \"{name}\": \"{value}\""))
     };
     let unsupported = || Error::unsupported(format!("setting {name} to \"{value}\""));
     let unchanged = || current.cloned().unwrap_or_default();
     match kind {
-        Kind::Fixed => Err(SqlState::CANNOT_CHANGE_PARAMETER.error(format!("parameter \"{name}\" cannot be changed"))),
+        Kind::Fixed => Err(SqlState::CANNOT_CHANGE_PARAMETER
+            .error(format!("parameter \"{name}\" cannot be changed"))),
         Kind::Only(spellings) => {
             let spelling = value.to_lowercase().replace([' ', '\''], "");
             let is_same = spellings.contains(&&*spelling) || current.is_some_and(|it| it == value);
@@ -318,7 +322,8 @@ fn parse_options(options: &str) -> Result<Vec<(String, String)>> {
     let words = words.into_iter().chain([word]).filter(|word| !word.is_empty() && word != "-c");
     let setting = |word: String| {
         let setting = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(&word);
-        let invalid = || SqlState::SYNTAX_ERROR.error(format!("invalid option for the server: {word}"));
+        let invalid =
+            || SqlState::SYNTAX_ERROR.error(format!("invalid option for the server: {word}"));
         let (name, value) = setting.split_once('=').ok_or_else(invalid)?;
         Ok((name.replace('-', "_"), value.to_owned()))
     };
@@ -332,17 +337,24 @@ mod tests {
     #[test]
     fn times_are_read_and_shown_as_postgresql_does() {
         let shown = |text| parse_milliseconds(text).map(print_milliseconds);
-        for (text, expected) in [("0", "0"), ("5000", "5s"), ("1.5 s", "1500ms"), ("120s", "2min")] {
+        for (text, expected) in [("0", "0"), ("5000", "5s"), ("1.5 s", "1500ms"), ("120s", "2min")]
+        {
             assert_eq!(shown(text).as_deref(), Some(expected));
         }
-        assert!(["", "-1", "soon", "5 weeks", "30d", "NaN"].iter().all(|text| shown(text).is_none()));
+        assert!(
+            ["", "-1", "soon", "5 weeks", "30d", "NaN"].iter().all(|text| shown(text).is_none())
+        );
     }
 
     #[test]
     fn lists_and_options_are_taken_apart() {
-        assert_eq!(parse_names(r#" "$user", Public,"A, ""b""","" "#), ["$user", "public", r#"A, "b""#]);
+        assert_eq!(
+            parse_names(r#" "$user", Public,"A, ""b""","" "#),
+            ["$user", "public", r#"A, "b""#]
+        );
         let options = parse_options(r"-c a=1 -cb=x\ y  --c-d=2").unwrap();
-        let options: Vec<_> = options.iter().map(|(name, value)| format!("{name}:{value}")).collect();
+        let options: Vec<_> =
+            options.iter().map(|(name, value)| format!("{name}:{value}")).collect();
         assert_eq!(options, ["a:1", "b:x y", "c_d:2"]);
     }
 }

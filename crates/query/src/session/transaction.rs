@@ -40,7 +40,8 @@ impl Transaction {
     }
 
     fn savepoint(&self, name: &str) -> Result<usize> {
-        let missing = || SqlState::INVALID_SAVEPOINT.error(format!("savepoint \"{name}\" does not exist"));
+        let missing =
+            || SqlState::INVALID_SAVEPOINT.error(format!("savepoint \"{name}\" does not exist"));
         self.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(missing)
     }
 }
@@ -52,7 +53,8 @@ impl Session {
 
     pub(super) fn begin(&mut self) {
         if self.status() == TransactionStatus::InBlock {
-            let warning = SqlState::ACTIVE_TRANSACTION.error("there is already a transaction in progress");
+            let warning =
+                SqlState::ACTIVE_TRANSACTION.error("there is already a transaction in progress");
             self.output.report(Severity::Warning, &warning);
         }
         self.transaction.iter_mut().for_each(|it| it.status = TransactionStatus::InBlock);
@@ -61,7 +63,8 @@ impl Session {
     /// `COMMIT` or `ROLLBACK`. Gives the name of what happened.
     pub(super) fn end_block(&mut self, commit: bool) -> &'static str {
         if self.status() == TransactionStatus::Idle {
-            let warning = SqlState::NO_ACTIVE_TRANSACTION.error("there is no transaction in progress");
+            let warning =
+                SqlState::NO_ACTIVE_TRANSACTION.error("there is no transaction in progress");
             self.output.report(Severity::Warning, &warning);
         }
         let commit = commit && self.status() != TransactionStatus::Failed;
@@ -77,7 +80,9 @@ impl Session {
 
     pub(super) fn fail(&mut self) {
         match &mut self.transaction {
-            Some(it) if it.status != TransactionStatus::Idle => it.status = TransactionStatus::Failed,
+            Some(it) if it.status != TransactionStatus::Idle => {
+                it.status = TransactionStatus::Failed
+            }
             _ => self.end_transaction(false),
         }
     }
@@ -91,7 +96,8 @@ impl Session {
     pub(super) fn block(&mut self, command: &str) -> Result<&mut Transaction> {
         let block = self.transaction.as_mut().filter(|it| it.status != TransactionStatus::Idle);
         block.ok_or_else(|| {
-            SqlState::NO_ACTIVE_TRANSACTION.error(format!("{command} can only be used in transaction blocks"))
+            SqlState::NO_ACTIVE_TRANSACTION
+                .error(format!("{command} can only be used in transaction blocks"))
         })
     }
 

@@ -43,7 +43,8 @@ impl Part {
     }
 
     fn of(batch: Batch, steps: UInt64Array, space: &Space) -> Result<Part> {
-        let (first, last) = steps.values().iter().copied().minmax().into_option().unwrap_or_default();
+        let (first, last) =
+            steps.values().iter().copied().minmax().into_option().unwrap_or_default();
         let mut arrays = batch.values.columns().to_vec();
         arrays.extend([Arc::new(batch.addresses) as ArrayRef, Arc::new(steps)]);
         let (mut arrays, charge) = space.keep(arrays)?;

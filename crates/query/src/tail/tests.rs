@@ -51,7 +51,10 @@ fn read(cut: &Model, tail: &Tail) -> Model {
 #[derive(Clone, Debug)]
 enum Event {
     /// Writes or deletes at these addresses. The node sees the result only if this ends a step.
-    Change { rows: Vec<(u64, bool)>, ends_step: bool },
+    Change {
+        rows: Vec<(u64, bool)>,
+        ends_step: bool,
+    },
     Rewrite,
     /// A cut appears, so many states after the last one.
     Cut(usize),

@@ -60,12 +60,19 @@ impl Pair {
             }
         };
         let (in_rows, in_columnar) = self.read_both(copy, &hasher, Lines::new, keep).await?;
-        let mut how = format!("{} rows in the row store, {} in the columnar table", rows.lines, columnar.lines);
-        for (side, own, other) in [("row store", &in_rows, &in_columnar), ("columnar table", &in_columnar, &in_rows)] {
+        let mut how = format!(
+            "{} rows in the row store, {} in the columnar table",
+            rows.lines, columnar.lines
+        );
+        for (side, own, other) in
+            [("row store", &in_rows, &in_columnar), ("columnar table", &in_columnar, &in_rows)]
+        {
             for (hash, (count, line)) in own {
                 match other.get(hash) {
                     None => write!(how, "\n  only in the {side}: {line}")?,
-                    Some((fewer, _)) if fewer < count => write!(how, "\n  {count} times in the {side}, not {fewer}: {line}")?,
+                    Some((fewer, _)) if fewer < count => {
+                        write!(how, "\n  {count} times in the {side}, not {fewer}: {line}")?
+                    }
                     Some(_) => {}
                 }
             }
@@ -82,13 +89,18 @@ impl Pair {
         add: impl Fn(&mut T, u64, &[u8]) + Clone + Send + 'static,
     ) -> Result<(T, T)> {
         let read = async |client: &Arc<Client>, side: &str| {
-            let (client, copy, hasher, add) = (client.clone(), copy.to_owned(), hasher.clone(), add.clone());
+            let (client, copy, hasher, add) =
+                (client.clone(), copy.to_owned(), hasher.clone(), add.clone());
             let mut folded = empty();
             let task = tokio::spawn(async move {
                 // The protocol sends one line in each message.
                 let mut lines = pin!(client.copy_out(&copy).await?);
                 while let Some(line) = lines.try_next().await? {
-                    add(&mut folded, hasher.hash_one(&line), line.strip_suffix(b"\n").unwrap_or(&line));
+                    add(
+                        &mut folded,
+                        hasher.hash_one(&line),
+                        line.strip_suffix(b"\n").unwrap_or(&line),
+                    );
                 }
                 anyhow::Ok(folded)
             });

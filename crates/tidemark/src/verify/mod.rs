@@ -103,26 +103,42 @@ impl Verification<'_> {
             let (oid, name): (u32, &str) = (row.get(0), row.get(1));
             match now.databases.get(&oid).filter(|database| database.allows_connections) {
                 Some(current) => self.database(name, current, &then, &totals).await?,
-                None => progress(format_args!("{name}: left out, since it takes no connections now.")),
+                None => {
+                    progress(format_args!("{name}: left out, since it takes no connections now."))
+                }
             }
         }
         Ok(totals.into_inner().expect("nothing has panicked"))
     }
 
-    async fn database(&self, name: &str, current: &Database, then: &Catalog, totals: &Mutex<Totals>) -> Result<()> {
+    async fn database(
+        &self,
+        name: &str,
+        current: &Database,
+        then: &Catalog,
+        totals: &Mutex<Totals>,
+    ) -> Result<()> {
         let listed = self.row_store(name).await?.query(TABLES, &[]).await?;
-        let table = |row: &tokio_postgres::Row| Table { oid: row.get(0), name: row.get(1), columns: row.get(2) };
+        let table = |row: &tokio_postgres::Row| Table {
+            oid: row.get(0),
+            name: row.get(1),
+            columns: row.get(2),
+        };
         let queue = Mutex::new(listed.iter().map(table).collect::<VecDeque<_>>());
         let next = || queue.lock().expect("nothing has panicked").pop_front();
         let known = then.databases.get(&current.oid);
 
         let worker = async |_| {
-            let (rows, columnar) = tokio::try_join!(self.row_store(name), self.analytic(&current.name))?;
+            let (rows, columnar) =
+                tokio::try_join!(self.row_store(name), self.analytic(&current.name))?;
             let pair = Pair { rows: Arc::new(rows), columnar: Arc::new(columnar) };
             while let Some(table) = next() {
                 let title = format!("{name}.{}", table.name);
                 let query = table.query(known.map(|it| &**it), &title);
-                let verdict = pair.compare(&query).await.with_context(|| format!("cannot compare {title}"))?;
+                let verdict = pair
+                    .compare(&query)
+                    .await
+                    .with_context(|| format!("cannot compare {title}"))?;
                 let mut totals = totals.lock().expect("nothing has panicked");
                 totals.tables += 1;
                 match verdict {
@@ -145,7 +161,8 @@ impl Verification<'_> {
 
     /// On the first query node that answers.
     async fn analytic(&self, database: &str) -> Result<Client> {
-        let options = format!("{SESSION} -c tidemark.read_at={} -c tidemark.max_wait=5min", self.position);
+        let options =
+            format!("{SESSION} -c tidemark.read_at={} -c tidemark.max_wait=5min", self.position);
         let mut failure = anyhow!("the cluster has no query node");
         for node in self.cluster.with_role(Role::Query) {
             match connect(&self.cluster.postgres.url(&node.address), database, &options).await {
@@ -163,9 +180,12 @@ impl Table {
         let known = known.and_then(|database| database.tables.get(&self.oid));
         let has_text = |name: &&String| {
             let ty = known.and_then(|table| table.column(name)).map(|column| &column.pg_type);
-            let is_opaque = ty.is_some_and(|ty| matches!(ty.element().unwrap_or(ty), PgType::Opaque(_)));
+            let is_opaque =
+                ty.is_some_and(|ty| matches!(ty.element().unwrap_or(ty), PgType::Opaque(_)));
             if is_opaque {
-                progress(format_args!("{title}: column {name} is left out, since its type is not interpreted."));
+                progress(format_args!(
+                    "{title}: column {name} is left out, since its type is not interpreted."
+                ));
             }
             !is_opaque
         };

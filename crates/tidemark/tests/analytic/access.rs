@@ -8,7 +8,8 @@ use crate::{answer, attempt, refusal};
 async fn log_in(cluster: &Cluster, credentials: &str, database: &str) -> Result<Client, String> {
     let address = cluster.config().member("query-1").unwrap().address.clone();
     let options = "options=-ctidemark.max_wait%3D2min";
-    let client = try_connect(&format!("postgresql://{credentials}@{address}/{database}?{options}")).await;
+    let client =
+        try_connect(&format!("postgresql://{credentials}@{address}/{database}?{options}")).await;
     client.map_err(|error| error.code().unwrap_or_else(|| panic!("{error:?}")).code().to_owned())
 }
 
@@ -33,7 +34,8 @@ async fn a_login_is_judged_by_the_roles_as_they_are_now() {
         answer(&admin, change).await;
         // A node that is behind says so, and the client tries again.
         let verdict = async || {
-            let verdict = log_in(&cluster, credentials, database).await.err().unwrap_or("ok".into());
+            let verdict =
+                log_in(&cluster, credentials, database).await.err().unwrap_or("ok".into());
             (verdict != "57P03").then_some(verdict)
         };
         cluster.olap("SELECT").await;
@@ -60,7 +62,11 @@ async fn privileges_are_those_of_now_even_in_the_past() {
         ("", "TABLE hr.pay", "42501"),
         ("", "TABLE pay", "42P01"),
         ("GRANT USAGE ON SCHEMA hr TO analysts", "SELECT count(*) FROM pay", "42501"),
-        ("GRANT SELECT (name) ON hr.pay TO analysts", "SELECT name, count(*) FROM pay GROUP BY 1", "bo|1"),
+        (
+            "GRANT SELECT (name) ON hr.pay TO analysts",
+            "SELECT name, count(*) FROM pay GROUP BY 1",
+            "bo|1",
+        ),
         ("", "TABLE pay", "42501"),
         ("", "SELECT name FROM pay WHERE salary > 5", "42501"),
         ("", "SELECT (SELECT max(salary) FROM pay)", "42501"),
@@ -92,6 +98,7 @@ async fn the_iceberg_catalog_wants_its_token() {
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     let get = async |token: &str| client.get(&url).bearer_auth(token).send().await.unwrap();
     assert_eq!(get("guess").await.status(), 401);
-    let is_listed = async || get(&status.catalog_token).await.text().await.unwrap().contains(r#""t""#);
+    let is_listed =
+        async || get(&status.catalog_token).await.text().await.unwrap().contains(r#""t""#);
     testkit::wait_until("the table to be listed", is_listed).await;
 }

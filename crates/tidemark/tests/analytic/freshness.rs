@@ -61,7 +61,8 @@ async fn load(url: String, progress: Arc<Progress>) {
 }
 
 async fn audit(reader: Client, progress: Arc<Progress>) {
-    let sql = "SELECT count(*), sum(balance), sum(abs(balance)) - 2 * (SELECT count(*) FROM transfer)
+    let sql =
+        "SELECT count(*), sum(balance), sum(abs(balance)) - 2 * (SELECT count(*) FROM transfer)
                FROM account";
     while !progress.is_over.load(Relaxed) {
         assert_eq!(answer(&reader, sql).await, "1000|0|0");
@@ -139,7 +140,10 @@ async fn what_was_created_a_moment_ago_is_there() {
     let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
     for n in 0..30 {
         answer(&writer, &format!("CREATE TABLE t{n} AS SELECT {n} AS a")).await;
-        assert_eq!(reader.query_one(&format!("TABLE t{n}"), &[]).await.unwrap().get::<_, i32>(0), n);
+        assert_eq!(
+            reader.query_one(&format!("TABLE t{n}"), &[]).await.unwrap().get::<_, i32>(0),
+            n
+        );
         answer(&writer, &format!("ALTER TABLE t{n} ADD b text DEFAULT 'new'")).await;
         assert_eq!(answer(&reader, &format!("TABLE t{n}")).await, format!("{n}|new"));
         answer(&writer, &format!("DROP TABLE t{n}")).await;

@@ -12,7 +12,11 @@ const TOTALS: &str = "SELECT count(*), sum(id), sum(n), sum(length(note)) FROM t
 async fn cluster_with_table(options: &[&str]) -> (Cluster, Client) {
     let cluster = Cluster::start_with(&[&SLOW_STORE, options].concat()).await;
     let writer = cluster.connect().await;
-    answer(&writer, "CREATE TABLE t (id integer, n integer, note text); INSERT INTO t VALUES (0, 0, '')").await;
+    answer(
+        &writer,
+        "CREATE TABLE t (id integer, n integer, note text); INSERT INTO t VALUES (0, 0, '')",
+    )
+    .await;
     (cluster, writer)
 }
 
@@ -29,7 +33,8 @@ async fn fails_in_time(reader: &Client) -> String {
 #[tokio::test]
 async fn latest_answers_from_the_tail_while_no_file_is_written() {
     let (cluster, writer) = cluster_with_table(&["--tail-memory", "2MB"]).await;
-    answer(&writer, "INSERT INTO t SELECT id, 0, md5(id::text) FROM generate_series(1, 50000) id").await;
+    answer(&writer, "INSERT INTO t SELECT id, 0, md5(id::text) FROM generate_series(1, 50000) id")
+        .await;
     cluster.wait_for_cut(cluster.position().await).await;
     let reader = cluster.connect_olap().await;
     let held = cluster.connect_olap().await;
@@ -66,7 +71,8 @@ async fn latest_answers_from_the_tail_while_no_file_is_written() {
     wait_until("an empty tail", async || query_metric(&cluster, "tail_rows").await == 0.0).await;
     assert_eq!(answer(&reader, TOTALS).await, answer(&writer, TOTALS).await);
     assert_eq!(Some(answer(&held, &format!("{TOTALS}; COMMIT")).await), held_totals);
-    wait_until("its files to go", async || query_metric(&cluster, "tail_disk_bytes").await == 0.0).await;
+    wait_until("its files to go", async || query_metric(&cluster, "tail_disk_bytes").await == 0.0)
+        .await;
 }
 
 #[tokio::test]

@@ -35,10 +35,14 @@ async fn every_position_gives_the_table_as_it_was() {
         assert_eq!(answer(&reader, contents).await, *rows, "at {at}");
         assert_eq!(position(&reader, "SHOW tidemark.last_position").await, *at);
         let inside_a_record = Lsn(at.0 - 3);
-        let named = format!("SET tidemark.read_at = '{inside_a_record}'; SELECT tidemark_position()");
+        let named =
+            format!("SET tidemark.read_at = '{inside_a_record}'; SELECT tidemark_position()");
         assert_eq!(position(&reader, &named).await, inside_a_record);
     }
-    assert_eq!(refusal(&reader, &format!("SET tidemark.read_at = '{before}'; TABLE t")).await, "42P01");
+    assert_eq!(
+        refusal(&reader, &format!("SET tidemark.read_at = '{before}'; TABLE t")).await,
+        "42P01"
+    );
 }
 
 #[tokio::test]
@@ -50,7 +54,8 @@ async fn a_position_outside_the_range_is_an_error_that_names_it() {
     assert_eq!(refusal(&reader, "SET tidemark.read_at = 'soon'").await, "22023");
 
     let at = async |position: &str| {
-        attempt(&reader, &format!("SET tidemark.read_at = '{position}'; SELECT count(*) FROM t")).await
+        attempt(&reader, &format!("SET tidemark.read_at = '{position}'; SELECT count(*) FROM t"))
+            .await
     };
     let expired = async || {
         answer(&writer, "INSERT INTO t VALUES (2)").await;
@@ -89,6 +94,9 @@ async fn a_block_reads_at_one_position() {
     cluster.checkpoint().await;
     assert_eq!(answer(&reader, "SELECT n, tidemark_position() FROM t").await, format!("1|{fixed}"));
     assert_eq!(refusal(&reader, "SAVEPOINT s; TABLE u").await, "42P01");
-    assert_eq!(refusal(&reader, "ROLLBACK TO s; SET tidemark.read_at = 'available'").await, "25001");
+    assert_eq!(
+        refusal(&reader, "ROLLBACK TO s; SET tidemark.read_at = 'available'").await,
+        "25001"
+    );
     assert_eq!(answer(&reader, "ROLLBACK TO s; TABLE t; COMMIT; TABLE t").await, "1\n2");
 }

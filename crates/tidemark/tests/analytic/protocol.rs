@@ -66,7 +66,12 @@ async fn a_session_behaves_as_postgresql_does() {
         let (ours, theirs) = (attempt(&reader, line).await, attempt(&oracle, line).await);
         assert_eq!(ours.map_err(code), theirs.map_err(code), "{line}");
     }
-    for write in ["INSERT INTO t VALUES (1)", "CREATE TABLE u ()", "SELECT * FROM t FOR UPDATE", "COPY t FROM STDIN"] {
+    for write in [
+        "INSERT INTO t VALUES (1)",
+        "CREATE TABLE u ()",
+        "SELECT * FROM t FOR UPDATE",
+        "COPY t FROM STDIN",
+    ] {
         assert_eq!(refusal(&reader, write).await, "25006", "{write}");
     }
     assert_eq!(refusal(&reader, "SET DateStyle = German").await, "0A000");
@@ -83,18 +88,23 @@ async fn a_session_behaves_as_postgresql_does() {
 #[tokio::test]
 async fn the_extended_protocol_binds_in_binary_and_pages_through_portals() {
     let (cluster, mut reader) = start(&[]).await;
-    let select = reader.prepare("SELECT id, half, note, even FROM t WHERE id = $1 AND half > $2").await.unwrap();
+    let select = reader
+        .prepare("SELECT id, half, note, even FROM t WHERE id = $1 AND half > $2")
+        .await
+        .unwrap();
     let row = reader.query_one(&select, &[&2i32, &0.5f64]).await.unwrap();
     assert_eq!((row.get(0), row.get(1), row.get(2), row.get(3)), (2i32, 1f64, None::<&str>, true));
 
     // An error spoils the rest of its own batch of messages, and no other.
     let divide = reader.prepare("SELECT 6 / $1::integer").await.unwrap();
-    let (first, second) = tokio::join!(reader.query_one(&divide, &[&0i32]), reader.query_one(&divide, &[&3i32]));
+    let (first, second) =
+        tokio::join!(reader.query_one(&divide, &[&0i32]), reader.query_one(&divide, &[&3i32]));
     assert_eq!(first.unwrap_err().code(), Some(&SqlState::DIVISION_BY_ZERO));
     assert_eq!(second.unwrap().get::<_, i32>(0), 2);
 
     let block = reader.transaction().await.unwrap();
-    let portal = block.bind("SELECT id FROM t WHERE id > $1 ORDER BY id", &[&100i32]).await.unwrap();
+    let portal =
+        block.bind("SELECT id FROM t WHERE id > $1 ORDER BY id", &[&100i32]).await.unwrap();
     cluster.psql("DELETE FROM t WHERE id > 500").await;
     for expected in [101..501, 501..901, 901..1001, 0..0] {
         let page = block.query_portal(&portal, 400).await.unwrap();
@@ -110,7 +120,10 @@ async fn the_extended_protocol_binds_in_binary_and_pages_through_portals() {
 #[tokio::test]
 async fn a_statement_can_be_stopped_and_is_bounded() {
     let (cluster, reader) = start(&["--query-memory", "64MB"]).await;
-    assert_eq!(refusal(&reader, &format!("SET statement_timeout = 200; {ENDLESS_SUM}")).await, "57014");
+    assert_eq!(
+        refusal(&reader, &format!("SET statement_timeout = 200; {ENDLESS_SUM}")).await,
+        "57014"
+    );
 
     // A cancel that comes before the statement is lost, as it is in PostgreSQL.
     let keep_cancelling = async {
@@ -133,9 +146,13 @@ async fn a_statement_can_be_stopped_and_is_bounded() {
     let (client, connection) = tokio_postgres::connect(&cluster.olap_url(), NoTls).await.unwrap();
     let connection = tokio::spawn(connection);
     let rows = client.query_raw(ENDLESS, std::iter::empty::<i32>()).await.unwrap();
-    assert_eq!(patiently("rows", pin!(rows).take(100_000).filter_map(async |row| row.ok()).count()).await, 100_000);
+    assert_eq!(
+        patiently("rows", pin!(rows).take(100_000).filter_map(async |row| row.ok()).count()).await,
+        100_000
+    );
     connection.abort();
-    wait_until("the session to end", async || query_metric(&cluster, "sessions").await == 2.0).await;
+    wait_until("the session to end", async || query_metric(&cluster, "sessions").await == 2.0)
+        .await;
 }
 
 #[tokio::test]
@@ -145,7 +162,8 @@ async fn noise_harms_no_other_client() {
     let startup = b"\0\0\0\x17\0\x03\0\0user\0postgres\0\0";
     let mut half_open = Vec::new();
     for round in 0..300 {
-        let noise: Vec<u8> = (0..round).map(|_| rand::random::<u8>() >> rand::random_range(0..8)).collect();
+        let noise: Vec<u8> =
+            (0..round).map(|_| rand::random::<u8>() >> rand::random_range(0..8)).collect();
         let length = (noise.len() as u32 + 4).to_be_bytes();
         let bytes = match round % 3 {
             0 => noise,

@@ -12,8 +12,10 @@ use testkit::{Cluster, patiently, wait_until};
 async fn drop_a_row(cluster: &Cluster, table: &str) {
     let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
     let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 1 << 26 };
-    let lake = Lake::open(node::bucket::open(&config.store).unwrap(), cache.path(), limits).unwrap();
-    let mut publisher = Publisher::claim(lake, Warehouse::new(&config.store), u64::MAX).await.unwrap();
+    let lake =
+        Lake::open(node::bucket::open(&config.store).unwrap(), cache.path(), limits).unwrap();
+    let mut publisher =
+        Publisher::claim(lake, Warehouse::new(&config.store), u64::MAX).await.unwrap();
 
     cluster.psql("SELECT txid_current()").await;
     let everything = Request::new(Cursor::default(), ReadAt::at_least(cluster.position().await));
@@ -25,7 +27,11 @@ async fn drop_a_row(cluster: &Cluster, table: &str) {
         if catalog.table(changes.table).unwrap().name == table && !is_dropped {
             let Batch { columns, values, addresses } = changes.born;
             let rest = addresses.len() - 1;
-            changes.born = Batch { columns, values: values.slice(1, rest), addresses: addresses.slice(1, rest) };
+            changes.born = Batch {
+                columns,
+                values: values.slice(1, rest),
+                addresses: addresses.slice(1, rest),
+            };
             is_dropped = true;
         }
         draft.apply(changes).await.unwrap();
