@@ -89,6 +89,10 @@ impl Grouping {
                 keys.push(Named::fresh(key.clone()));
             }
         }
+        let is_optional = |key: &Named| !self.sets.iter().all(|set| set.contains(&key.value));
+        if keys.iter().any(|key| key.value.columns().is_empty() && is_optional(key)) {
+            return Err(Error::unsupported("a constant in only some grouping sets"));
+        }
         let own = input.columns();
         let (mut aggregates, mut groupings) = (vec![], vec![]);
         for scalar in scalars {

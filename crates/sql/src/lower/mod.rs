@@ -221,7 +221,7 @@ impl Lowering {
         if expr.is_empty() {
             return Ok(Arc::unwrap_or_clone(input));
         }
-        Ok(LogicalPlan::Sort(Sort { expr, input, fetch: fetch.filter(|rows| *rows > 0) }))
+        Ok(LogicalPlan::Sort(Sort { expr, input, fetch }))
     }
 
     fn unnest(&mut self, input: &Rel, arrays: &[Named]) -> Result<LogicalPlan> {

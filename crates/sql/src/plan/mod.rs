@@ -334,6 +334,10 @@ impl Rel {
         while matches!(&self.node, Node::Shared(id) if uses.get(id) == Some(&1)) {
             *self = self.inputs.remove(0);
         }
+        // DataFusion's sort panics when it is asked for no rows.
+        if let Node::Limit { fetch: Some(0), .. } = self.node {
+            *self = Rel::union(self.columns(), vec![]);
+        }
         self.inputs.iter_mut().try_for_each(|input| input.simplify(uses, session))?;
         self.node.scalars_mut().into_iter().try_for_each(|scalar| fold::fold(scalar, session))
     }

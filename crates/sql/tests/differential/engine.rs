@@ -1,6 +1,7 @@
 //! This crate alone, over copies in memory of a PostgreSQL database's tables.
 
 use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
@@ -9,6 +10,7 @@ use datafusion::common::{Constraint, Constraints};
 use datafusion::datasource::MemTable;
 use datafusion::physical_plan::collect;
 use datafusion::prelude::{SessionConfig, SessionContext};
+use futures::FutureExt;
 use sql::{Catalog, Format, Query, Relation, Session, Statement, TableColumn};
 use testkit::differential::{Answer, Endpoint, Row};
 use tokio_postgres::Client;
@@ -52,10 +54,17 @@ impl Engine {
         }
     }
 
-    pub async fn batches(&self, query: &Query, parameters: &[(PgType, Value)]) -> Result<(Vec<sql::Field>, Vec<RecordBatch>)> {
+    pub async fn batches(
+        &self,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+    ) -> Result<(Vec<sql::Field>, Vec<RecordBatch>)> {
         let plan = query.plan(self, &self.session, parameters)?;
         let physical = plan.physical(&self.context.state()).await?;
-        Ok((plan.columns, collect(physical, self.context.task_ctx()).await.map_err(sql::from_datafusion)?))
+        Ok((
+            plan.columns,
+            collect(physical, self.context.task_ctx()).await.map_err(sql::from_datafusion)?,
+        ))
     }
 
     /// Each value in the given format.
@@ -156,9 +165,9 @@ impl Engine {
 
 impl Endpoint for Engine {
     async fn ask(&mut self, sql: &str) -> Answer {
-        self.answer(sql).await.unwrap_or_else(|error| Answer::Error {
-            code: error.code.0.to_owned(),
-            message: error.message,
+        let answer = AssertUnwindSafe(self.answer(sql)).catch_unwind().await;
+        answer.unwrap_or_else(|_| Err(Error::internal("a panic"))).unwrap_or_else(|error| {
+            Answer::Error { code: error.code.0.to_owned(), message: error.message }
         })
     }
 

@@ -97,7 +97,10 @@ fn deep_statements_end_in_an_answer_or_an_error() {
                 let sql = format!("{start}{}{middle}{}", open.repeat(depth), close.repeat(depth));
                 let answer = engine.ask(&sql).await;
                 assert_ne!(answer.code(), Some("XX000"), "{open} {depth} times: {answer:?}");
-                assert!(depth > 10 || open.ends_with("or ") || answer.code().is_none(), "{open}: {answer:?}");
+                assert!(
+                    depth > 10 || open.ends_with("or ") || answer.code().is_none(),
+                    "{open}: {answer:?}"
+                );
             }
         }
     })

@@ -47,7 +47,9 @@ fn query(text: &str) -> Query {
 }
 
 fn raw(rows: Vec<tokio_postgres::Row>) -> Vec<Vec<Option<Vec<u8>>>> {
-    let values = |row: &tokio_postgres::Row| (0..row.len()).map(|at| Some(row.get::<_, Option<Raw>>(at)?.0)).collect();
+    let values = |row: &tokio_postgres::Row| {
+        (0..row.len()).map(|at| Some(row.get::<_, Option<Raw>>(at)?.0)).collect()
+    };
     rows.iter().map(values).collect()
 }
 
@@ -67,11 +69,17 @@ fn binary_values_are_postgresqls_in_both_directions() {
         for (bytes, column) in expected.iter().flat_map(|row| row.iter().zip(&columns)) {
             let ty = column.ty.plain();
             let value = sql::decode(bytes.as_deref(), &ty, Format::Binary, &Zone::utc()).unwrap();
-            let echo = engine.run(&query("SELECT $1"), &[(ty.clone(), value)], Format::Binary).await;
+            let echo =
+                engine.run(&query("SELECT $1"), &[(ty.clone(), value)], Format::Binary).await;
             assert_eq!(&echo.unwrap()[0][0], bytes, "{ty}");
             // Whatever is cut short must be an error or some value, never a panic.
             for length in 0..bytes.as_ref().map_or(0, Vec::len) {
-                let _ = sql::decode(bytes.as_ref().map(|bytes| &bytes[..length]), &ty, Format::Binary, &Zone::utc());
+                let _ = sql::decode(
+                    bytes.as_ref().map(|bytes| &bytes[..length]),
+                    &ty,
+                    Format::Binary,
+                    &Zone::utc(),
+                );
             }
         }
     })
@@ -80,14 +88,35 @@ fn binary_values_are_postgresqls_in_both_directions() {
 #[test]
 fn parameters_get_postgresqls_types_and_answers() {
     let cases: [(&str, &[&str]); 8] = [
-        ("SELECT id FROM item WHERE shop = $1 AND color = $2 ORDER BY id LIMIT $3 OFFSET $4", &["3", "red", "4", "1"]),
-        ("SELECT id, price * $1, $2 FROM item WHERE at >= $3::timestamptz - $4::interval ORDER BY id", &["1.125", "x", "2024-03-20", "1 day"]),
-        ("SELECT id FROM item WHERE id = ANY($1) OR m = $2 AND day < $3 ORDER BY id", &["{1,2,3,5,8,13}", "calm", "2024-01-01"]),
-        ("SELECT id FROM item WHERE price BETWEEN $1 AND $2 AND amount IN ($3, $4) ORDER BY id", &["10.005", "150", "1", "2"]),
-        ("SELECT coalesce(price, $1), CASE WHEN $2 THEN $3 ELSE id END FROM item ORDER BY id", &["0", "f", "7"]),
+        (
+            "SELECT id FROM item WHERE shop = $1 AND color = $2 ORDER BY id LIMIT $3 OFFSET $4",
+            &["3", "red", "4", "1"],
+        ),
+        (
+            "SELECT id, price * $1, $2 FROM item WHERE at >= $3::timestamptz - $4::interval ORDER BY id",
+            &["1.125", "x", "2024-03-20", "1 day"],
+        ),
+        (
+            "SELECT id FROM item WHERE id = ANY($1) OR m = $2 AND day < $3 ORDER BY id",
+            &["{1,2,3,5,8,13}", "calm", "2024-01-01"],
+        ),
+        (
+            "SELECT id FROM item WHERE price BETWEEN $1 AND $2 AND amount IN ($3, $4) ORDER BY id",
+            &["10.005", "150", "1", "2"],
+        ),
+        (
+            "SELECT coalesce(price, $1), CASE WHEN $2 THEN $3 ELSE id END FROM item ORDER BY id",
+            &["0", "f", "7"],
+        ),
         ("SELECT shop + $1, count(*) FROM item GROUP BY shop + $1 ORDER BY 1", &["5"]),
-        ("SELECT $1 IN (SELECT id FROM shop), $2 UNION ALL SELECT NULL, 2.5 ORDER BY 2", &["3", "1"]),
-        ("SELECT lag(id, $1) OVER (ORDER BY id ROWS $2 PRECEDING) FROM shop ORDER BY id", &["2", "3"]),
+        (
+            "SELECT $1 IN (SELECT id FROM shop), $2 UNION ALL SELECT NULL, 2.5 ORDER BY 2",
+            &["3", "1"],
+        ),
+        (
+            "SELECT lag(id, $1) OVER (ORDER BY id ROWS $2 PRECEDING) FROM shop ORDER BY id",
+            &["2", "3"],
+        ),
     ];
     run(async move || {
         let server = reference().await;
@@ -99,15 +128,22 @@ fn parameters_get_postgresqls_types_and_answers() {
             let oids: Vec<u32> = theirs.params().iter().map(Type::oid).collect();
             assert_eq!(types.iter().map(PgType::oid).collect::<Vec<_>>(), oids, "{text}");
 
-            let parse = |(ty, text): (PgType, &&str)| (ty.clone(), types::text::parse(text, &ty, &Zone::utc()).unwrap());
-            let parameters: Vec<(PgType, Value)> = types.into_iter().zip(arguments).map(parse).collect();
+            let parse = |(ty, text): (PgType, &&str)| {
+                (ty.clone(), types::text::parse(text, &ty, &Zone::utc()).unwrap())
+            };
+            let parameters: Vec<(PgType, Value)> =
+                types.into_iter().zip(arguments).map(parse).collect();
             let binary = parameters.iter().map(|(ty, value)| {
                 let mut bytes = vec![];
                 types::binary::encode(value, ty, &mut bytes).unwrap();
                 Raw(bytes)
             });
             let expected = database.query_raw(&theirs, binary).await.unwrap().try_collect().await;
-            assert_eq!(engine.run(&ours, &parameters, Format::Binary).await.unwrap(), raw(expected.unwrap()), "{text}");
+            assert_eq!(
+                engine.run(&ours, &parameters, Format::Binary).await.unwrap(),
+                raw(expected.unwrap()),
+                "{text}"
+            );
         }
     })
 }
@@ -118,15 +154,26 @@ fn copy_writes_postgresqls_bytes() {
         let server = reference().await;
         let (database, mut engine) = (new_database(&server, "wire").await, Engine::new());
         engine.catch_up(&database).await;
-        let options = ["", "CSV HEADER", "(FORMAT binary)", "(DELIMITER ',', NULL 'none', HEADER)", "(FORMAT csv, FORCE_QUOTE *, ESCAPE '\\')"];
+        let options = [
+            "",
+            "CSV HEADER",
+            "(FORMAT binary)",
+            "(DELIMITER ',', NULL 'none', HEADER)",
+            "(FORMAT csv, FORCE_QUOTE *, ESCAPE '\\')",
+        ];
         for options in options {
             let text = format!("COPY edge ({COLUMNS}) TO STDOUT {options}");
-            let expected: Vec<_> = database.copy_out(&text).await.unwrap().try_collect().await.unwrap();
-            let Some(Statement::Copy { query, format }) = sql::parse(&text).unwrap().pop() else { panic!("not COPY") };
+            let expected: Vec<_> =
+                database.copy_out(&text).await.unwrap().try_collect().await.unwrap();
+            let Some(Statement::Copy { query, format }) = sql::parse(&text).unwrap().pop() else {
+                panic!("not COPY")
+            };
             let (columns, batches) = engine.batches(&query, &[]).await.unwrap();
             let mut ours = vec![];
             format.header(&columns, &mut ours);
-            for (batch, row) in batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |row| (batch, row))) {
+            for (batch, row) in
+                batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |row| (batch, row)))
+            {
                 format.row(batch, row, &columns, &Zone::utc(), &mut ours).unwrap();
             }
             format.trailer(&mut ours);

@@ -64,7 +64,12 @@ pub struct Tally {
 
 impl Tally {
     /// Runs the queries with these seeds.
-    pub async fn run(&mut self, seeds: Range<u64>, mut reference: &Client, ours: &mut impl Endpoint) {
+    pub async fn run(
+        &mut self,
+        seeds: Range<u64>,
+        mut reference: &Client,
+        ours: &mut impl Endpoint,
+    ) {
         let grammar = Grammar::new();
         ours.catch_up(reference).await;
         for seed in seeds.clone() {
@@ -84,12 +89,22 @@ impl Tally {
         let is_of_data = |code: &str| code.starts_with("22") || code == "0A000";
         self.queries += 1;
         let Some(found) = difference(sql, expected, actual) else {
-            *(if expected.code().is_some() { &mut self.both_failed } else { &mut self.same_rows }) += 1;
+            *(if expected.code().is_some() {
+                &mut self.both_failed
+            } else {
+                &mut self.same_rows
+            }) += 1;
             return;
         };
         match (expected.code(), actual) {
-            (Some(theirs), Answer::Error { code, .. }) if is_of_data(code) && is_of_data(theirs) || code == "0A000" => self.both_failed += 1,
-            (Some(theirs), Answer::Rows { .. }) if is_of_data(theirs) => self.error_avoided.push(found),
+            (Some(theirs), Answer::Error { code, .. })
+                if is_of_data(code) && is_of_data(theirs) || code == "0A000" =>
+            {
+                self.both_failed += 1
+            }
+            (Some(theirs), Answer::Rows { .. }) if is_of_data(theirs) => {
+                self.error_avoided.push(found)
+            }
             (None, Answer::Error { code, message }) if is_of_data(code) => {
                 let cause = format!("{code} {}", message.split('"').step_by(2).collect::<String>());
                 let (count, example) = self.refused.entry(cause).or_insert((0, sql.to_owned()));
@@ -111,7 +126,11 @@ impl Tally {
         self.differences.sort_by_key(String::len);
         self.error_avoided.sort_by_key(String::len);
         println!("{self}");
-        assert!(self.differences.is_empty(), "{}", self.differences[..self.differences.len().min(25)].join("\n"));
+        assert!(
+            self.differences.is_empty(),
+            "{}",
+            self.differences[..self.differences.len().min(25)].join("\n")
+        );
         assert!(self.refusals() * 50 <= self.queries, "more than 2% were refused");
         assert!(self.same_rows * 2 >= self.queries, "most queries fail, and so test little");
     }
@@ -120,19 +139,26 @@ impl Tally {
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Tally { queries, same_rows, both_failed, .. } = self;
-        writeln!(f, "{queries} queries: {same_rows} with the same rows, {both_failed} failed on both, {} different", self.differences.len())?;
+        writeln!(
+            f,
+            "{queries} queries: {same_rows} with the same rows, {both_failed} failed on both, {} different",
+            self.differences.len()
+        )?;
         writeln!(f, "{} failed only on PostgreSQL, such as:", self.error_avoided.len())?;
         self.error_avoided.iter().take(5).try_for_each(|example| writeln!(f, "  {example}"))?;
         writeln!(f, "{} failed only here:", self.refusals())?;
         let mut causes: Vec<_> = self.refused.iter().collect();
         causes.sort_by_key(|(_, (count, _))| std::cmp::Reverse(*count));
-        causes.iter().take(10).try_for_each(|(cause, (count, example))| writeln!(f, "{count:6} {cause}\n       {example}"))
+        causes.iter().take(10).try_for_each(|(cause, (count, example))| {
+            writeln!(f, "{count:6} {cause}\n       {example}")
+        })
     }
 }
 
 /// The seeds `$TIDEMARK_SQL_SEEDS`, such as `0..100000`, or the first `default`.
 pub fn seeds(default: u64) -> Range<u64> {
     let Ok(given) = std::env::var("TIDEMARK_SQL_SEEDS") else { return 0..default };
-    let range = given.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    let range =
+        given.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
     range.expect("TIDEMARK_SQL_SEEDS is like 0..1000")
 }

@@ -38,7 +38,8 @@ const PARAMETERS: [&str; 22] = [
 
 /// Loads the tables at the scale `$TIDEMARK_TPCH_SCALE`, or a small one.
 pub async fn load(client: &Client) {
-    let scale = std::env::var("TIDEMARK_TPCH_SCALE").map_or(0.02, |scale| scale.parse().expect("a scale"));
+    let scale =
+        std::env::var("TIDEMARK_TPCH_SCALE").map_or(0.02, |scale| scale.parse().expect("a scale"));
     client.batch_execute(include_str!("tpch.sql")).await.unwrap();
     copy(client, "region", RegionGenerator::new(scale, 1, 1).iter()).await;
     copy(client, "nation", NationGenerator::new(scale, 1, 1).iter()).await;
@@ -55,7 +56,9 @@ async fn copy(client: &Client, table: &str, rows: impl Iterator<Item = impl Disp
     let statement = format!("COPY {table} FROM STDIN (DELIMITER '|')");
     let mut sink = Box::pin(client.copy_in(&statement).await.unwrap());
     for row in rows {
-        sink.feed(Bytes::from(format!("{}\n", row.to_string().trim_end_matches('|')))).await.unwrap();
+        sink.feed(Bytes::from(format!("{}\n", row.to_string().trim_end_matches('|'))))
+            .await
+            .unwrap();
     }
     sink.as_mut().finish().await.unwrap();
 }
@@ -93,12 +96,19 @@ pub async fn compare(mut reference: &Client, ours: &mut impl Endpoint) -> Vec<St
     for number in 1..=PARAMETERS.len() {
         let (sql, started) = (query(number), Instant::now());
         let expected = reference.ask(&sql).await;
-        assert!(matches!(&expected, Answer::Rows { rows, .. } if !rows.is_empty()), "{sql}: {expected:?}");
+        assert!(
+            matches!(&expected, Answer::Rows { rows, .. } if !rows.is_empty()),
+            "{sql}: {expected:?}"
+        );
         let theirs = started.elapsed();
         let actual = ours.ask(&sql).await;
-        println!("query {number:2}: PostgreSQL {theirs:8.1?}, ours {:8.1?}", started.elapsed() - theirs);
+        println!(
+            "query {number:2}: PostgreSQL {theirs:8.1?}, ours {:8.1?}",
+            started.elapsed() - theirs
+        );
         // These three have ties in their order.
-        let sql = if [3, 10, 11].contains(&number) { sql } else { sql.replace("order by", "ORDER BY") };
+        let sql =
+            if [3, 10, 11].contains(&number) { sql } else { sql.replace("order by", "ORDER BY") };
         differences.extend(difference(&sql, &expected, &actual));
     }
     differences
