@@ -140,7 +140,7 @@ fn element_type(function: &Function, types: &[&PgType]) -> Option<PgType> {
     });
     let elements: Vec<&PgType> = elements.filter(|ty| **ty != PgType::Unknown).collect();
     let common = common_type(elements.iter().copied(), "argument").ok()?;
-    let is_strict = function.parameters.contains(&Declared::Constructed);
+    let is_strict = function.alike || function.parameters.contains(&Declared::Constructed);
     let differs = |ty: &&PgType| ty.plain() != common;
     (!is_strict || !elements.is_empty() && !elements.iter().any(differs)).then_some(common)
 }

@@ -110,7 +110,7 @@ fn key_of(value: Scalar) -> Result<Scalar> {
     Ok(Scalar::total("key", kernel, vec![value], ty))
 }
 
-fn check_comparable(ty: &PgType) -> Result<()> {
+pub fn check_comparable(ty: &PgType) -> Result<()> {
     match ty {
         PgType::Array(array) => check_comparable(&array.element),
         PgType::Record(fields) => fields.iter().try_for_each(|(_, ty)| check_comparable(ty)),

@@ -13,6 +13,11 @@ pub mod decimal;
 pub mod folds;
 mod interval;
 mod kernel;
+mod math;
+mod memo;
+mod pattern;
+mod series;
+mod text;
 pub mod statistics;
 mod system;
 mod transcendental;
@@ -35,6 +40,11 @@ pub static TABLE: LazyLock<Table> = LazyLock::new(|| {
     array::register(&mut table);
     datetime::register(&mut table);
     interval::register(&mut table);
+    math::register(&mut table);
+    pattern::register(&mut table);
+    series::register(&mut table);
+    text::register(&mut table);
+    transcendental::register(&mut table);
     statistics::register(&mut table);
     system::register(&mut table);
     table
@@ -70,6 +80,8 @@ pub struct Function {
     pub variadic: bool,
     /// Its result depends on the collation of its arguments.
     pub collated: bool,
+    /// Its polymorphic arguments are not converted: they must have one known type already.
+    pub alike: bool,
     /// If it returns a set, the names of its columns. Its kernel then returns an array of the
     /// rows, each a record if there are several columns.
     pub set_columns: Option<&'static [(&'static str, Declared)]>,
@@ -109,7 +121,7 @@ impl Function {
             body,
             traits,
             variadic: false,
-            collated: false,
+            collated: false, alike: false,
             set_columns: None,
         }
     }
@@ -126,6 +138,10 @@ impl Function {
 
     pub fn variadic(self) -> Function {
         Function { variadic: true, ..self }
+    }
+
+    pub fn alike(self) -> Function {
+        Function { alike: true, ..self }
     }
 
     pub fn collated(self) -> Function {

@@ -1,0 +1,228 @@
+//! `extract`, which gives a numeric, and `date_part`, which gives a float.
+
+use types::time::*;
+use types::{Numeric, PgType, Result, Rounding, Value};
+
+use super::unit::Unit;
+use super::{in_utc, on_clocks};
+use crate::functions::{Declared, Function, Table, cast, decimal, form, functions, kernel};
+use crate::functions::{Form, Kernel};
+use crate::plan::Scalar;
+
+macro_rules! extractors {
+    ($table:ident, $call:ident, $unit:ident; $(($value:ident: $form:ident) $part:expr;)+) => {$(
+        let parameters = vec![form::Text::DECLARED, form::$form::DECLARED];
+        let result = Declared::Exact(PgType::NUMERIC);
+        $table.add(&["extract"], Function::expanding(parameters, result, |arguments, _| {
+            Ok(extract(arguments, kernel!(|$call| ($unit: Text, $value: $form) {
+                let $unit = Unit::of_field($unit)?;
+                $part.map(Part::exact).transpose()?
+            })))
+        }));
+    )+};
+}
+
+pub fn register(table: &mut Table) {
+    extractors! { table, call, unit;
+        (day: Date) of_date(unit, day)?;
+        (t: Timestamp) of_moment(unit, t, None)?;
+        (t: Timestamptz) of_moment(unit, t, Some(&call.session.zone))?;
+        (time: Time) Some(of_time(unit, time)?);
+        (time: TimeTz) Some(of_zoned_time(unit, time)?);
+        (i: Interval) Some(of_interval(unit, i)?);
+    }
+    functions! { table, call;
+        "date_part"(unit: Text, day: Date) -> Float8 = {
+            let midnight = cast::midnight(day)?;
+            of_moment(Unit::of_field(unit)?, midnight, None)?.map(Part::float)
+        };
+        "date_part"(unit: Text, t: Timestamp) -> Float8 =
+            of_moment(Unit::of_field(unit)?, t, None)?.map(Part::float);
+        "date_part"(unit: Text, t: Timestamptz) -> Float8 =
+            of_moment(Unit::of_field(unit)?, t, Some(&call.session.zone))?.map(Part::float);
+        "date_part"(unit: Text, time: Time) -> Float8 =
+            of_time(Unit::of_field(unit)?, time)?.float();
+        "date_part"(unit: Text, time: TimeTz) -> Float8 =
+            of_zoned_time(Unit::of_field(unit)?, time)?.float();
+        "date_part"(unit: Text, i: Interval) -> Float8 =
+            of_interval(Unit::of_field(unit)?, i)?.float();
+    }
+}
+
+/// A unit that is always a small whole number is held as `Decimal128`, which groups fast.
+fn extract(arguments: Vec<Scalar>, kernel: Kernel) -> Scalar {
+    let is_whole = |unit: Unit| !unit.is_unbounded() && !matches!(unit, Unit::Second | Unit::Millisecond);
+    let ty = match arguments[0].value() {
+        Some(Value::Text(name)) if Unit::of_field(name).is_ok_and(is_whole) => decimal::shaped(10, 0),
+        _ => PgType::NUMERIC,
+    };
+    Scalar::call("extract", kernel, arguments, ty)
+}
+
+/// A field, before it is rounded in the way that PostgreSQL has for each.
+enum Part {
+    Whole(i64),
+    Infinite { is_past: bool },
+    Seconds { micros: i64 },
+    Milliseconds { micros: i64 },
+    /// Seconds since 1970, or since midnight.
+    Epoch { micros: i128 },
+    ZonedEpoch(TimeTz),
+    Length(Interval),
+    Julian { day: i64, time: i64 },
+}
+
+impl Part {
+    #[inline]
+    fn exact(self) -> Result<Numeric> {
+        let seconds = |micros: i128| Numeric::Small { units: micros, scale: 6 };
+        Ok(match self {
+            Part::Whole(number) => number.into(),
+            Part::Infinite { is_past: true } => Numeric::NegativeInfinity,
+            Part::Infinite { is_past: false } => Numeric::Infinity,
+            Part::Seconds { micros } => seconds(micros.into()),
+            Part::Milliseconds { micros } => Numeric::Small { units: micros.into(), scale: 3 },
+            Part::Epoch { micros } if micros < i64::MAX.into() => seconds(micros),
+            // Past 64 bits PostgreSQL divides, and so loses digits.
+            Part::Epoch { micros } => Numeric::Small { units: micros, scale: 0 }
+                .divide(&MICROS_PER_SECOND.into())?
+                .round(6, Rounding::HalfAwayFromZero)?,
+            Part::ZonedEpoch(time) => seconds(in_utc(time).into()),
+            Part::Length(interval) => {
+                // A year has 365.25 days here, and not 12 times 30.
+                let extra = i128::from(interval.months / 12) * i128::from(MICROS_PER_DAY) * 21 / 4;
+                seconds(interval.span() + extra)
+            }
+            Part::Julian { day, time } => Numeric::from(time).divide(&MICROS_PER_DAY.into())?.add(&day.into())?,
+        })
+    }
+
+    #[inline]
+    fn float(self) -> f64 {
+        let in_units = |micros: i64, per_second: f64| {
+            let (seconds, rest) = (micros / MICROS_PER_SECOND, micros % MICROS_PER_SECOND);
+            seconds as f64 * per_second + rest as f64 / (1e6 / per_second)
+        };
+        match self {
+            Part::Whole(number) => number as f64,
+            Part::Infinite { is_past: true } => f64::NEG_INFINITY,
+            Part::Infinite { is_past: false } => f64::INFINITY,
+            Part::Seconds { micros } => in_units(micros, 1.0),
+            Part::Milliseconds { micros } => in_units(micros, 1000.0),
+            Part::Epoch { micros } if micros < i64::MAX.into() => micros as i64 as f64 / 1e6,
+            Part::Epoch { micros } => {
+                ((micros - i128::from(UNIX_EPOCH_MICROS)) as f64 + UNIX_EPOCH_MICROS as f64) / 1e6
+            }
+            Part::ZonedEpoch(time) => time.micros as f64 / 1e6 + f64::from(time.seconds_west),
+            Part::Length(Interval { months, days, micros }) => {
+                let parts = [(months / 12, 365.25), (months % 12, 30.0), (days, 1.0)];
+                let seconds = parts.map(|(count, days)| days * 86_400.0 * f64::from(count));
+                seconds.iter().fold(micros as f64 / 1e6, |sum, part| sum + part)
+            }
+            Part::Julian { day, time } => day as f64 + in_units(time, 1.0) / 86_400.0,
+        }
+    }
+}
+
+#[inline]
+fn of_clock(unit: Unit, micros: i64) -> Option<Part> {
+    Some(match unit {
+        Unit::Microsecond => Part::Whole(micros % MICROS_PER_MINUTE),
+        Unit::Millisecond => Part::Milliseconds { micros: micros % MICROS_PER_MINUTE },
+        Unit::Second => Part::Seconds { micros: micros % MICROS_PER_MINUTE },
+        Unit::Minute => Part::Whole(micros / MICROS_PER_MINUTE % 60),
+        Unit::Hour => Part::Whole(micros / MICROS_PER_HOUR),
+        _ => return None,
+    })
+}
+
+#[inline]
+fn of_calendar(unit: Unit, day: i64) -> Option<Part> {
+    let date = || CivilDate::from_days(day);
+    // There is no year 0, nor a century or a millennium 0.
+    let ordinal = |year: i64, years: i64| {
+        if year > 0 { (year - 1) / years + 1 } else { year / years - 1 }
+    };
+    Some(Part::Whole(match unit {
+        Unit::Day => date().day,
+        Unit::Month => date().month,
+        Unit::Quarter => (date().month + 2) / 3,
+        Unit::Year => ordinal(date().year, 1),
+        Unit::Decade => date().year.div_euclid(10),
+        Unit::Century => ordinal(date().year, 100),
+        Unit::Millennium => ordinal(date().year, 1000),
+        Unit::Week => iso_week(day).1,
+        Unit::IsoYear => ordinal(iso_week(day).0, 1),
+        Unit::DayOfWeek => day_of_week(day),
+        Unit::IsoDayOfWeek => day - week_start(day) + 1,
+        Unit::DayOfYear => date().day_of_year(),
+        _ => return None,
+    }))
+}
+
+fn of_offset(unit: Unit, seconds_east: i32) -> Option<Part> {
+    Some(Part::Whole(i64::from(match unit {
+        Unit::Zone => seconds_east,
+        Unit::ZoneHour => seconds_east / 3600,
+        Unit::ZoneMinute => seconds_east / 60 % 60,
+        _ => return None,
+    })))
+}
+
+#[inline]
+fn of_date(unit: Unit, day: i32) -> Result<Option<Part>> {
+    let part = match unit {
+        Unit::Julian => Part::Whole(i64::from(day) + JULIAN_EPOCH_DAYS),
+        Unit::Epoch => Part::Whole((i64::from(day) + i64::from(UNIX_EPOCH_DAYS)) * 86_400),
+        _ => of_calendar(unit, day.into()).ok_or_else(|| unit.not_of(&PgType::Date))?,
+    };
+    Ok(if is_finite_date(day) { Some(part) } else { of_infinity(unit, day < 0) })
+}
+
+fn of_infinity(unit: Unit, is_past: bool) -> Option<Part> {
+    unit.is_unbounded().then_some(Part::Infinite { is_past })
+}
+
+#[inline]
+fn of_moment(unit: Unit, moment: i64, zone: Option<&Zone>) -> Result<Option<Part>> {
+    if !is_finite_timestamp(moment) {
+        return Ok(of_infinity(unit, moment < 0));
+    }
+    let (day, time) = on_clocks(moment, zone);
+    let part = match unit {
+        Unit::Epoch => Some(Part::Epoch { micros: i128::from(moment) + i128::from(UNIX_EPOCH_MICROS) }),
+        Unit::Julian => Some(Part::Julian { day: day + JULIAN_EPOCH_DAYS, time }),
+        _ => of_calendar(unit, day)
+            .or_else(|| of_clock(unit, time))
+            .or_else(|| of_offset(unit, zone?.offset_at(moment))),
+    };
+    part.map(Some).ok_or_else(|| unit.not_of(&PgType::TIMESTAMP))
+}
+
+fn of_time(unit: Unit, micros: i64) -> Result<Part> {
+    match unit {
+        Unit::Epoch => Ok(Part::Epoch { micros: micros.into() }),
+        _ => of_clock(unit, micros).ok_or_else(|| unit.not_of(&PgType::TIME)),
+    }
+}
+
+fn of_zoned_time(unit: Unit, time: TimeTz) -> Result<Part> {
+    match unit {
+        Unit::Epoch => Ok(Part::ZonedEpoch(time)),
+        _ => of_offset(unit, -time.seconds_west).map_or_else(|| of_time(unit, time.micros), Ok),
+    }
+}
+
+fn of_interval(unit: Unit, interval: Interval) -> Result<Part> {
+    Ok(Part::Whole(i64::from(match unit {
+        Unit::Day => interval.days,
+        Unit::Month => interval.months % 12,
+        Unit::Quarter => interval.months % 12 / 3 + 1,
+        Unit::Year => interval.months / 12,
+        Unit::Decade => interval.months / 120,
+        Unit::Century => interval.months / 1200,
+        Unit::Millennium => interval.months / 12_000,
+        Unit::Epoch => return Ok(Part::Length(interval)),
+        _ => return of_clock(unit, interval.micros).ok_or_else(|| unit.not_of(&PgType::INTERVAL)),
+    })))
+}

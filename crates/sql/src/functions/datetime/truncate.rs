@@ -1,0 +1,100 @@
+//! `date_trunc` and `date_bin`.
+
+use types::time::*;
+use types::{Error, PgType, Result, SqlState};
+
+use super::unit::Unit;
+use super::{from_clocks, if_finite, on_clocks, shift, zone_named};
+use crate::functions::{Table, functions};
+
+pub fn register(table: &mut Table) {
+    functions! { table, call;
+        "date_trunc"(unit: Text, t: Timestamp) -> Timestamp =
+            if_finite(t, || truncate(unit, t, None))?;
+        "date_trunc"(unit: Text, t: Timestamptz) -> Timestamptz =
+            if_finite(t, || truncate(unit, t, Some(&call.session.zone)))?;
+        "date_trunc"(unit: Text, t: Timestamptz, zone: Text) -> Timestamptz = if_finite(t, || {
+            let zone = zone_named(zone)?;
+            truncate(unit, t, Some(&zone))
+        })?;
+        "date_trunc"(unit: Text, i: Interval) -> Interval =
+            truncate_interval(Unit::of_length(unit)?, i)?;
+        "date_bin"(stride: Interval, t: Timestamp, origin: Timestamp) -> Timestamp =
+            if_finite(t, || bin(stride, t, origin))?;
+        "date_bin"(stride: Interval, t: Timestamptz, origin: Timestamptz) -> Timestamptz =
+            if_finite(t, || bin(stride, t, origin))?;
+    }
+}
+
+/// The length of a unit that is shorter than a day.
+#[inline]
+fn micros_in(unit: Unit) -> Option<i64> {
+    match unit {
+        Unit::Microsecond => Some(1),
+        Unit::Millisecond => Some(1000),
+        Unit::Second => Some(MICROS_PER_SECOND),
+        Unit::Minute => Some(MICROS_PER_MINUTE),
+        Unit::Hour => Some(MICROS_PER_HOUR),
+        _ => None,
+    }
+}
+
+#[inline]
+fn truncate(unit: &str, moment: i64, zone: Option<&Zone>) -> Result<i64> {
+    let (unit, (day, time)) = (Unit::of_length(unit)?, on_clocks(moment, zone));
+    // Within a day the offset is kept, even if the clocks changed meanwhile.
+    if let Some(length) = micros_in(unit) {
+        return shift(moment, -(time % length));
+    }
+    let first = match unit {
+        Unit::Day => day,
+        Unit::Week => week_start(day),
+        _ => {
+            let CivilDate { year, month, .. } = CivilDate::from_days(day);
+            let (year, month) = match unit {
+                Unit::Month => (year, month),
+                Unit::Quarter => (year, month - (month - 1) % 3),
+                Unit::Year => (year, 1),
+                Unit::Decade => (year - year.rem_euclid(10), 1),
+                Unit::Century => (year - (year - 1).rem_euclid(100), 1),
+                Unit::Millennium => (year - (year - 1).rem_euclid(1000), 1),
+                _ => return Err(unit.not_of(&PgType::TIMESTAMP)),
+            };
+            CivilDate { year, month, day: 1 }.days()
+        }
+    };
+    from_clocks(first, 0, zone)
+}
+
+fn truncate_interval(unit: Unit, interval: Interval) -> Result<Interval> {
+    if let Some(length) = micros_in(unit) {
+        return Ok(Interval { micros: interval.micros / length * length, ..interval });
+    }
+    let months = match unit {
+        Unit::Day => return Ok(Interval { micros: 0, ..interval }),
+        Unit::Month => 1,
+        Unit::Quarter => 3,
+        Unit::Year => 12,
+        Unit::Decade => 120,
+        Unit::Century => 1200,
+        Unit::Millennium => 12_000,
+        _ => return Err(unit.not_of(&PgType::INTERVAL)),
+    };
+    Ok(Interval { months: interval.months / months * months, days: 0, micros: 0 })
+}
+
+fn bin(stride: Interval, moment: i64, origin: i64) -> Result<i64> {
+    if !is_finite_timestamp(origin) {
+        return Err(Error::datetime_out_of_range("origin"));
+    }
+    if stride.months != 0 {
+        let message = "timestamps cannot be binned into intervals containing months or years";
+        return Err(SqlState::FEATURE_NOT_SUPPORTED.error(message));
+    }
+    let days = i64::from(stride.days).checked_mul(MICROS_PER_DAY);
+    match days.and_then(|days| days.checked_add(stride.micros)).zip(moment.checked_sub(origin)) {
+        Some((stride @ 1.., elapsed)) => shift(moment, -elapsed.rem_euclid(stride)),
+        Some(_) => Err(SqlState::DATETIME_OVERFLOW.error("stride must be greater than zero")),
+        None => Err(Interval::out_of_range()),
+    }
+}

@@ -1,0 +1,107 @@
+//! `LIKE` and `ILIKE`.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, Scalar as Constant};
+use datafusion::arrow::compute;
+use types::{Error, PgType, Result, Value};
+
+use super::escape_character;
+use crate::functions::text::letters::lower;
+use crate::functions::{Call, Declared, Function, Table, functions, kernel};
+use crate::plan::Scalar;
+
+/// Arrow makes a regular expression of some patterns, and limits its size.
+const ARROW_PATTERN_BYTES_MAX: usize = 200;
+
+pub fn register(table: &mut Table) {
+    for subject in [PgType::Text, PgType::Bpchar(None), PgType::Name] {
+        let parameters = [subject, PgType::Text].map(Declared::Exact).to_vec();
+        let operator = |to| Function::expanding(parameters.clone(), Declared::Exact(PgType::Bool), to);
+        table.add(&["~~"], operator(|operands, _| Ok(like(operands))));
+        table.add(&["!~~"], operator(|operands, _| Ok(like(operands).negated())));
+        table.add(&["~~*"], operator(|operands, _| Ok(ilike(operands))).collated());
+        table.add(&["!~~*"], operator(|operands, _| Ok(ilike(operands).negated())).collated());
+    }
+    functions! { table, call;
+        "~~"(bytes: Bytea, pattern: Bytea) -> Bool = matches(&latin1(bytes), &latin1(pattern))?;
+        "!~~"(bytes: Bytea, pattern: Bytea) -> Bool = !matches(&latin1(bytes), &latin1(pattern))?;
+        "like_escape"(pattern: Text, escape: Text) -> Text = with_backslash(pattern, escape)?;
+    }
+}
+
+fn like(operands: Vec<Scalar>) -> Scalar {
+    match operands[1].value() {
+        Some(Value::Text(pattern)) if !pattern.contains('\\') && pattern.len() <= ARROW_PATTERN_BYTES_MAX => {
+            Scalar::total("like", like_constant, operands, PgType::Bool)
+        }
+        _ => {
+            let kernel = kernel!(|call| (text: Text, pattern: Text) matches(text, pattern)?);
+            Scalar::call("like", kernel, operands, PgType::Bool)
+        }
+    }
+}
+
+fn like_constant(call: &Call) -> Result<ArrayRef> {
+    let [texts, pattern] = [0, 1].map(|at| &call.arguments[at]);
+    if texts.len() != call.rows || pattern.is_empty() {
+        return kernel!(|call| (text: Text, pattern: Text) matches(text, pattern)?)(call);
+    }
+    Ok(Arc::new(compute::like(texts, &Constant::new(pattern.slice(0, 1))).map_err(Error::internal)?))
+}
+
+fn ilike(operands: Vec<Scalar>) -> Scalar {
+    let in_lower_case = |operand: Scalar| match operand.value() {
+        Some(Value::Text(text)) if text.is_ascii() => {
+            Scalar::constant(Value::Text(text.to_ascii_lowercase()), PgType::Text)
+        }
+        _ => Scalar::call("lower", kernel!(|call| (text: Text) lower(text)?), vec![operand], PgType::Text),
+    };
+    like(operands.into_iter().map(in_lower_case).collect())
+}
+
+fn latin1(bytes: &[u8]) -> String {
+    bytes.iter().copied().map(char::from).collect()
+}
+
+/// On a mismatch only the last `%` need take one more character: the earlier ones cannot help.
+fn matches(text: &str, pattern: &str) -> Result<bool> {
+    if pattern.bytes().rev().take_while(|byte| *byte == b'\\').count() % 2 == 1 {
+        // PostgreSQL fails only if its search gets that far.
+        return Err(Error::unsupported("a LIKE pattern that ends with its escape character"));
+    }
+    let (mut text, mut pattern, mut retry) = (text.chars(), pattern.chars(), None);
+    loop {
+        let agrees = match pattern.next() {
+            Some('%') => {
+                retry = Some((text.clone(), pattern.clone()));
+                true
+            }
+            Some('_') => text.next().is_some(),
+            Some('\\') => text.next() == pattern.next(),
+            None if text.as_str().is_empty() => return Ok(true),
+            wanted => text.next() == wanted,
+        };
+        if !agrees {
+            let Some((from, after)) = &mut retry else { return Ok(false) };
+            if from.next().is_none() {
+                return Ok(false);
+            }
+            (text, pattern) = (from.clone(), after.clone());
+        }
+    }
+}
+
+/// The same pattern with the backslash as its escape character.
+fn with_backslash(pattern: &str, escape: &str) -> Result<String> {
+    let (escape, mut out) = (escape_character(escape)?, String::new());
+    let mut characters = pattern.chars();
+    while let Some(character) = characters.next() {
+        match character {
+            _ if Some(character) == escape => out.extend(std::iter::once('\\').chain(characters.next())),
+            '\\' => out.push_str("\\\\"),
+            _ => out.push(character),
+        }
+    }
+    Ok(out)
+}

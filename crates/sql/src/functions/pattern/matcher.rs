@@ -1,0 +1,173 @@
+//! Finds matches and their groups by PostgreSQL's rules, with a library's automata.
+//!
+//! The library prefers the first alternative that matches, as Perl does. PostgreSQL takes the
+//! longest match, or the shortest, and only then divides it among the parts, from the left. So we
+//! ask the library just where a match starts, and at which places a part could end.
+
+use std::cell::{OnceCell, RefCell};
+use std::ops::Range;
+
+use regex_automata::hybrid::dfa::{Cache, DFA};
+use regex_automata::{Anchored, Input, MatchKind, meta};
+use types::{Error, Result};
+
+use super::syntax::{self, Alphabet, Options};
+use crate::functions::text::letters;
+
+pub struct Regex {
+    finder: meta::Regex,
+    root: Part,
+    groups: usize,
+    alphabet: Alphabet,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Preference {
+    Longest,
+    Shortest,
+}
+
+#[derive(Default)]
+pub struct Part {
+    /// In the library's syntax, without groups.
+    pub source: String,
+    pub preference: Option<Preference>,
+    /// Whether it holds a group or both preferences, and so is not merged with its neighbours.
+    pub stands_alone: bool,
+    /// `None` if it holds no group.
+    pub structure: Option<Box<Structure>>,
+    automaton: OnceCell<Result<RefCell<(DFA, Cache)>>>,
+}
+
+pub enum Structure {
+    Group(usize, Part),
+    Sequence(Part, Part),
+    Choice(Vec<Part>),
+    Optional(Part),
+    Repeated,
+}
+
+fn too_complex<E>(_: E) -> Error {
+    Error::unsupported("so large a regular expression")
+}
+
+impl Regex {
+    pub fn new(pattern: &str, options: Options) -> Result<Regex> {
+        let (root, groups, alphabet) = syntax::parse(pattern, options)?;
+        Ok(Regex { finder: meta::Regex::new(&root.source).map_err(too_complex)?, root, groups, alphabet })
+    }
+
+    fn check_alphabet(&self, text: &str) -> Result<()> {
+        match self.alphabet {
+            Alphabet::Any => Ok(()),
+            _ if text.is_ascii() => Ok(()),
+            Alphabet::Settled => text.chars().try_for_each(letters::check_settled),
+            Alphabet::Ascii => Err(Error::unsupported("this regular expression on text that is not ASCII")),
+        }
+    }
+
+    pub fn is_match(&self, text: &str) -> Result<bool> {
+        self.check_alphabet(text).map(|()| self.finder.is_match(text))
+    }
+
+    /// Up to `limit` matches that do not overlap.
+    pub fn matches(&self, text: &str, mut from: usize, limit: usize) -> Result<Vec<Range<usize>>> {
+        self.check_alphabet(text)?;
+        let mut spans = vec![];
+        while spans.len() < limit
+            && from <= text.len()
+            && let Some(found) = self.finder.find(Input::new(text).range(from..))
+        {
+            let ends = self.root.ends(text, found.start()..text.len())?;
+            let end = ends.first().copied().unwrap_or(found.end());
+            let next_character = text[end..].chars().next().map_or(1, char::len_utf8);
+            from = if end == found.start() { end + next_character } else { end };
+            spans.push(found.start()..end);
+        }
+        Ok(spans)
+    }
+
+    /// The text of a match, and then that of each group.
+    pub fn groups<'a>(&self, text: &'a str, span: Range<usize>) -> Result<Vec<Option<&'a str>>> {
+        let mut groups = vec![None; self.groups + 1];
+        groups[0] = Some(&text[span.clone()]);
+        self.root.divide(text, span, &mut groups)?;
+        Ok(groups)
+    }
+}
+
+impl Part {
+    pub fn plain(source: String, preference: Option<Preference>) -> Part {
+        Part { source, preference, ..Part::default() }
+    }
+
+    /// Where in `span` a match from its start can end, the preferred places first.
+    fn ends(&self, text: &str, span: Range<usize>) -> Result<Vec<usize>> {
+        let automaton = self.automaton.get_or_init(|| {
+            let config = DFA::config().match_kind(MatchKind::All);
+            let automaton = DFA::builder().configure(config).build(&self.source).map_err(too_complex)?;
+            let cache = automaton.create_cache();
+            Ok(RefCell::new((automaton, cache)))
+        });
+        let (automaton, cache) = &mut *automaton.as_ref().map_err(Clone::clone)?.borrow_mut();
+        let input = Input::new(text).range(span.start..).anchored(Anchored::Yes);
+        let mut state = automaton.start_state_forward(cache, &input).map_err(too_complex)?;
+        let mut ends = vec![];
+        for at in span.start..=span.end {
+            // The automaton reports a match one byte after its end.
+            let next = match text.as_bytes().get(at) {
+                Some(byte) => automaton.next_state(cache, state, *byte),
+                None => automaton.next_eoi_state(cache, state),
+            };
+            state = next.map_err(too_complex)?;
+            ends.extend(state.is_match().then_some(at));
+            if state.is_dead() {
+                break;
+            }
+        }
+        if self.preference != Some(Preference::Shortest) {
+            ends.reverse();
+        }
+        Ok(ends)
+    }
+
+    fn covers(&self, text: &str, span: Range<usize>) -> Result<bool> {
+        Ok(self.ends(text, span.clone())?.contains(&span.end))
+    }
+
+    /// Sets the groups in it, given that it matches exactly `span`.
+    fn divide<'a>(&self, text: &'a str, span: Range<usize>, groups: &mut [Option<&'a str>]) -> Result<()> {
+        match self.structure.as_deref() {
+            None => {}
+            Some(Structure::Group(number, inner)) => {
+                groups[*number] = Some(&text[span.clone()]);
+                inner.divide(text, span, groups)?;
+            }
+            Some(Structure::Sequence(first, rest)) => {
+                for middle in first.ends(text, span.clone())? {
+                    if rest.covers(text, middle..span.end)? {
+                        first.divide(text, span.start..middle, groups)?;
+                        return rest.divide(text, middle..span.end, groups);
+                    }
+                }
+            }
+            Some(Structure::Choice(branches)) => {
+                for branch in branches {
+                    if branch.covers(text, span.clone())? {
+                        return branch.divide(text, span, groups);
+                    }
+                }
+            }
+            Some(Structure::Optional(inner)) => {
+                let is_skipped = span.is_empty() && inner.preference == Some(Preference::Shortest);
+                if !is_skipped && inner.covers(text, span.clone())? {
+                    inner.divide(text, span, groups)?;
+                }
+            }
+            Some(Structure::Repeated) => {
+                return Err(Error::unsupported("capturing a group that may repeat from zero times"));
+            }
+        }
+        Ok(())
+    }
+}
