@@ -47,15 +47,21 @@ pub fn register(table: &mut Table) {
     });
     add(&["array_position"], &[AnyArray, Element], INT4, |call| with_matches(call, position));
     add(&["array_position"], &[AnyArray, Element, INT4], INT4, |call| with_matches(call, position));
-    add(&["array_positions"], &[AnyArray, Element], ArrayOf(&PgType::Int4), |call| with_matches(call, positions));
+    add(&["array_positions"], &[AnyArray, Element], ArrayOf(&PgType::Int4), |call| {
+        with_matches(call, positions)
+    });
     add(&["array_remove"], &[AnyArray, Element], AnyArray, |call| with_matches(call, remove));
-    add(&["array_replace"], &[AnyArray, Element, Element], AnyArray, |call| with_matches(call, replace));
+    add(&["array_replace"], &[AnyArray, Element, Element], AnyArray, |call| {
+        with_matches(call, replace)
+    });
     add(&["array_to_string"], &[AnyArray, TEXT], TEXT, join);
     add(&["array_to_string"], &[AnyArray, TEXT, TEXT], TEXT, join);
 }
 
 fn each_pair(call: &Call, body: fn([Value; 2]) -> Result<Value>) -> Result<ArrayRef> {
-    call.each_row(|pair| body(pair.try_into().map_err(|_| Error::internal("two arguments are needed"))?))
+    call.each_row(|pair| {
+        body(pair.try_into().map_err(|_| Error::internal("two arguments are needed"))?)
+    })
 }
 
 /// An array of one more dimension, whose rows are these arrays.
@@ -143,14 +149,24 @@ fn array_or_empty(value: Value) -> Array {
 /// `||` of two arrays, either of which may be a row of the other.
 fn concatenate([a, b]: [Value; 2]) -> Result<Value> {
     let (mut a, b) = match (a, b) {
-        (Value::Array(a), Value::Array(b)) if !a.elements.is_empty() && !b.elements.is_empty() => (a, b),
+        (Value::Array(a), Value::Array(b)) if !a.elements.is_empty() && !b.elements.is_empty() => {
+            (a, b)
+        }
         (Value::Array(a), Value::Array(b)) if a.elements.is_empty() => return Ok(Value::Array(b)),
         (Value::Null, only) | (only, _) => return Ok(only),
     };
     let (mut dimensions, rows) = match (&a.dimensions[..], &b.dimensions[..]) {
-        ([_, a_row @ ..], [outer, b_row @ ..]) if a_row == b_row => (a.dimensions.clone(), outer.length),
-        (all @ [_, row @ ..], other) | (other, all @ [_, row @ ..]) if row == other => (all.to_vec(), 1),
-        _ => return Err(SqlState::ARRAY_SUBSCRIPT_ERROR.error("cannot concatenate incompatible arrays")),
+        ([_, a_row @ ..], [outer, b_row @ ..]) if a_row == b_row => {
+            (a.dimensions.clone(), outer.length)
+        }
+        (all @ [_, row @ ..], other) | (other, all @ [_, row @ ..]) if row == other => {
+            (all.to_vec(), 1)
+        }
+        _ => {
+            return Err(
+                SqlState::ARRAY_SUBSCRIPT_ERROR.error("cannot concatenate incompatible arrays")
+            );
+        }
     };
     grow(&mut dimensions[0], rows)?;
     a.elements.extend(b.elements);
@@ -190,7 +206,10 @@ fn found(call: &Call, array: &Array, sought: &Array) -> Result<Vec<bool>> {
 }
 
 /// Changes an array, given which of its elements are not distinct from the second argument.
-fn with_matches(call: &Call, change: fn(Array, Vec<bool>, &[Value]) -> Result<Value>) -> Result<ArrayRef> {
+fn with_matches(
+    call: &Call,
+    change: fn(Array, Vec<bool>, &[Value]) -> Result<Value>,
+) -> Result<ArrayRef> {
     call.each_row(|mut arguments| {
         let Value::Array(array) = arguments.remove(0) else { return Ok(Value::Null) };
         let sought = keys(call, &arguments[..1])?.remove(0);
@@ -207,7 +226,10 @@ fn lower_bound_of_list(array: &Array) -> Result<i32> {
     }
 }
 
-fn matching_subscripts(array: &Array, matches: Vec<bool>) -> Result<impl Iterator<Item = i32> + use<>> {
+fn matching_subscripts(
+    array: &Array,
+    matches: Vec<bool>,
+) -> Result<impl Iterator<Item = i32> + use<>> {
     let numbered = matches.into_iter().zip(lower_bound_of_list(array)?..);
     Ok(numbered.filter_map(|(is_match, subscript)| is_match.then_some(subscript)))
 }
@@ -262,7 +284,11 @@ fn trim(array: Array, count: i32) -> Result<Value> {
         let message = format!("number of elements to trim must be between 0 and {}", outer.length);
         return Err(SqlState::ARRAY_SUBSCRIPT_ERROR.error(message));
     }
-    Ok(slice(vec![Value::Array(array), Value::Int4(i32::MIN), Value::Int4(upper_bound(outer) - count)]))
+    Ok(slice(vec![
+        Value::Array(array),
+        Value::Int4(i32::MIN),
+        Value::Int4(upper_bound(outer) - count),
+    ]))
 }
 
 fn subscripts(array: &Array, number: i32, reverse: bool) -> Array {

@@ -85,6 +85,9 @@ fn make_interval(parts: [i32; 6], seconds: f64) -> Result<Interval> {
     let seconds = i64::try_from((seconds * 1e6).round_ties_even() as i128).ok();
     // PostgreSQL lets these wrap around.
     seconds
-        .and_then(|micros| Interval::checked(years * 12 + months, weeks * 7 + days, clock + i128::from(micros)).ok())
+        .and_then(|micros| {
+            Interval::checked(years * 12 + months, weeks * 7 + days, clock + i128::from(micros))
+                .ok()
+        })
         .ok_or_else(|| Error::unsupported("make_interval of more than an interval holds"))
 }

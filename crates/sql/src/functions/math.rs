@@ -145,7 +145,9 @@ fn power(x: f64, y: f64) -> Result<f64> {
 
 fn in_domain(x: f64, function: fn(f64) -> f64) -> Result<f64> {
     match function(x) {
-        result if result.is_nan() && !x.is_nan() => Err(SqlState::OUT_OF_RANGE.error("input is out of range")),
+        result if result.is_nan() && !x.is_nan() => {
+            Err(SqlState::OUT_OF_RANGE.error("input is out of range"))
+        }
         result => Ok(result),
     }
 }
@@ -159,14 +161,17 @@ fn outer_bucket(orders: Option<[Ordering; 3]>, count: i32) -> Result<Option<i32>
             _ if with_high != bounds => fits(count.checked_add(1), "integer").map(Some),
             _ => Ok(None),
         },
-        _ => Err(SqlState::INVALID_WIDTH_BUCKET_ARGUMENT
-            .error("width_bucket needs a number, two different finite bounds and a positive count")),
+        _ => Err(SqlState::INVALID_WIDTH_BUCKET_ARGUMENT.error(
+            "width_bucket needs a number, two different finite bounds and a positive count",
+        )),
     }
 }
 
 fn float_bucket(x: f64, low: f64, high: f64, count: i32) -> Result<i32> {
     let orders = || Some([x.partial_cmp(&low)?, x.partial_cmp(&high)?, low.partial_cmp(&high)?]);
-    if let Some(bucket) = outer_bucket(orders().filter(|_| low.is_finite() && high.is_finite()), count)? {
+    if let Some(bucket) =
+        outer_bucket(orders().filter(|_| low.is_finite() && high.is_finite()), count)?
+    {
         return Ok(bucket);
     }
     match f64::from(count) * (x - low) / (high - low) + 1.0 {
@@ -181,6 +186,7 @@ fn numeric_bucket(n: &Numeric, low: &Numeric, high: &Numeric, count: i32) -> Res
     if let Some(bucket) = outer_bucket(orders, count)? {
         return Ok(bucket);
     }
-    let before = n.subtract(low)?.multiply(&i64::from(count).into())?.divide(&high.subtract(low)?)?;
+    let before =
+        n.subtract(low)?.multiply(&i64::from(count).into())?.divide(&high.subtract(low)?)?;
     before.round(0, Rounding::Down)?.add(&Numeric::ONE)?.to_integer("integer")
 }

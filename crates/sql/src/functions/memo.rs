@@ -15,9 +15,16 @@ impl<T, Options: PartialEq> Memo<T, Options> {
         Memo(RefCell::new(Vec::new()))
     }
 
-    pub fn get(&self, text: &str, options: Options, make: impl FnOnce() -> Result<T>) -> Result<Rc<T>> {
+    pub fn get(
+        &self,
+        text: &str,
+        options: Options,
+        make: impl FnOnce() -> Result<T>,
+    ) -> Result<Rc<T>> {
         let mut entries = self.0.borrow_mut();
-        if let Some((.., made)) = entries.iter().rfind(|entry| entry.0 == text && entry.1 == options) {
+        if let Some((.., made)) =
+            entries.iter().rfind(|entry| entry.0 == text && entry.1 == options)
+        {
             return Ok(made.clone());
         }
         let made = Rc::new(make()?);

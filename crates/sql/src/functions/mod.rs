@@ -17,9 +17,9 @@ mod math;
 mod memo;
 mod pattern;
 mod series;
-mod text;
 pub mod statistics;
 mod system;
+mod text;
 mod transcendental;
 
 use std::collections::HashMap;
@@ -121,7 +121,8 @@ impl Function {
             body,
             traits,
             variadic: false,
-            collated: false, alike: false,
+            collated: false,
+            alike: false,
             set_columns: None,
         }
     }

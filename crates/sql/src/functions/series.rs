@@ -71,7 +71,13 @@ fn numerics(call: &Call, mut next: Numeric, to: &Numeric, step: &Numeric) -> Res
     Ok(Array::list(values))
 }
 
-fn moments(call: &Call, mut next: i64, to: i64, step: Interval, zone: Option<&Zone>) -> Result<Array> {
+fn moments(
+    call: &Call,
+    mut next: i64,
+    to: i64,
+    step: Interval,
+    zone: Option<&Zone>,
+) -> Result<Array> {
     let (past, mut values) = (direction(step.span().cmp(&0))?, vec![]);
     while next.cmp(&to) != past {
         values.push(Value::Int8(next));

@@ -69,7 +69,9 @@ impl Fixed {
     }
 
     fn times(factor: &BigInt, number: &Numeric) -> BigInt {
-        number.parts().map_or_else(BigInt::zero, |(units, scale)| factor * &*units / big_power_of_ten(scale.into()))
+        number.parts().map_or_else(BigInt::zero, |(units, scale)| {
+            factor * &*units / big_power_of_ten(scale.into())
+        })
     }
 
     /// Its error is relative to a large result, which needs as many more digits as it has.
@@ -98,7 +100,9 @@ impl Fixed {
             false => Fixed::times(&square, number) / grown,
         };
         let ratio = (&near_one - &self.one) * &self.one / (near_one + &self.one);
-        let powers = std::iter::successors(Some(ratio.clone()), |power| Some(power * &ratio * &ratio / &square));
+        let powers = std::iter::successors(Some(ratio.clone()), |power| {
+            Some(power * &ratio * &ratio / &square)
+        });
         let terms = powers.take_while(|power| !power.is_zero()).zip((1u32..).step_by(2));
         guess + terms.map(|(power, exponent)| power / exponent).sum::<BigInt>() * 2
     }
@@ -119,7 +123,8 @@ fn rough_ln(number: &Numeric) -> f64 {
     let Some((units, scale)) = number.parts() else { return f64::NAN };
     let dropped = units.bits().saturating_sub(64);
     let leading = (&*units >> dropped).to_f64().unwrap_or(f64::NAN);
-    leading.ln() + dropped as f64 * std::f64::consts::LN_2 - f64::from(scale) * std::f64::consts::LN_10
+    leading.ln() + dropped as f64 * std::f64::consts::LN_2
+        - f64::from(scale) * std::f64::consts::LN_10
 }
 
 /// PostgreSQL's estimate of the power of ten at which a positive number's logarithm begins.
@@ -219,7 +224,8 @@ fn whole_power(base: &Numeric, exponent: i32) -> Result<Numeric> {
         (-1, _) => Numeric::ONE.divide_to_scale(base, scale, HalfAwayFromZero),
         // PostgreSQL's digits are enough to keep all of these, so even a tie is in no doubt.
         (0.., Some((units, _)))
-            if exponent <= 1 || exact_scale <= u64::from(scale) + 4 && magnitude < WORKING_DIGITS_MAX as f64 =>
+            if exponent <= 1
+                || exact_scale <= u64::from(scale) + 4 && magnitude < WORKING_DIGITS_MAX as f64 =>
         {
             let units = Pow::pow(&*units, exponent.unsigned_abs());
             Numeric::new(units, exact_scale as u16).round(scale.into(), HalfAwayFromZero)
@@ -237,7 +243,12 @@ fn fractional_power(base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
     match trial.round(trial_scale as i32, HalfAwayFromZero)?.to_f64() {
         ln if ln >= EXPONENT_LIMIT => Err(overflow()),
         ln if ln <= -EXPONENT_LIMIT => Ok(zero(SCALE_MAX as u16)),
-        ln => raise(base, exponent, ln * LOG10_E, result_scale((ln * LOG10_E) as i64, &[base, exponent])),
+        ln => raise(
+            base,
+            exponent,
+            ln * LOG10_E,
+            result_scale((ln * LOG10_E) as i64, &[base, exponent]),
+        ),
     }
 }
 

@@ -51,9 +51,12 @@ pub fn register(table: &mut Table) {
 
 /// A unit that is always a small whole number is held as `Decimal128`, which groups fast.
 fn extract(arguments: Vec<Scalar>, kernel: Kernel) -> Scalar {
-    let is_whole = |unit: Unit| !unit.is_unbounded() && !matches!(unit, Unit::Second | Unit::Millisecond);
+    let is_whole =
+        |unit: Unit| !unit.is_unbounded() && !matches!(unit, Unit::Second | Unit::Millisecond);
     let ty = match arguments[0].value() {
-        Some(Value::Text(name)) if Unit::of_field(name).is_ok_and(is_whole) => decimal::shaped(10, 0),
+        Some(Value::Text(name)) if Unit::of_field(name).is_ok_and(is_whole) => {
+            decimal::shaped(10, 0)
+        }
         _ => PgType::NUMERIC,
     };
     Scalar::call("extract", kernel, arguments, ty)
@@ -62,14 +65,25 @@ fn extract(arguments: Vec<Scalar>, kernel: Kernel) -> Scalar {
 /// A field, before it is rounded in the way that PostgreSQL has for each.
 enum Part {
     Whole(i64),
-    Infinite { is_past: bool },
-    Seconds { micros: i64 },
-    Milliseconds { micros: i64 },
+    Infinite {
+        is_past: bool,
+    },
+    Seconds {
+        micros: i64,
+    },
+    Milliseconds {
+        micros: i64,
+    },
     /// Seconds since 1970, or since midnight.
-    Epoch { micros: i128 },
+    Epoch {
+        micros: i128,
+    },
     ZonedEpoch(TimeTz),
     Length(Interval),
-    Julian { day: i64, time: i64 },
+    Julian {
+        day: i64,
+        time: i64,
+    },
 }
 
 impl Part {
@@ -93,7 +107,9 @@ impl Part {
                 let extra = i128::from(interval.months / 12) * i128::from(MICROS_PER_DAY) * 21 / 4;
                 seconds(interval.span() + extra)
             }
-            Part::Julian { day, time } => Numeric::from(time).divide(&MICROS_PER_DAY.into())?.add(&day.into())?,
+            Part::Julian { day, time } => {
+                Numeric::from(time).divide(&MICROS_PER_DAY.into())?.add(&day.into())?
+            }
         })
     }
 
@@ -190,7 +206,9 @@ fn of_moment(unit: Unit, moment: i64, zone: Option<&Zone>) -> Result<Option<Part
     }
     let (day, time) = on_clocks(moment, zone);
     let part = match unit {
-        Unit::Epoch => Some(Part::Epoch { micros: i128::from(moment) + i128::from(UNIX_EPOCH_MICROS) }),
+        Unit::Epoch => {
+            Some(Part::Epoch { micros: i128::from(moment) + i128::from(UNIX_EPOCH_MICROS) })
+        }
         Unit::Julian => Some(Part::Julian { day: day + JULIAN_EPOCH_DAYS, time }),
         _ => of_calendar(unit, day)
             .or_else(|| of_clock(unit, time))

@@ -90,9 +90,13 @@ pub fn register(table: &mut Table) {
     for moment in [PgType::TIMESTAMP, PgType::TIMESTAMPTZ] {
         let ends = [moment.clone(), PgType::INTERVAL];
         for (first, second) in ends.iter().flat_map(|a| ends.iter().map(move |b| (a, b))) {
-            let parameters = [&moment, first, &moment, second].map(|ty| Declared::Exact(ty.clone()));
+            let parameters =
+                [&moment, first, &moment, second].map(|ty| Declared::Exact(ty.clone()));
             let kernel = |call: &Call| call.each_row(|periods| overlaps(call, &periods));
-            table.add(&["overlaps"], Function::new(parameters.to_vec(), Declared::Exact(PgType::Bool), kernel));
+            table.add(
+                &["overlaps"],
+                Function::new(parameters.to_vec(), Declared::Exact(PgType::Bool), kernel),
+            );
         }
     }
 }
@@ -109,7 +113,8 @@ fn if_finite(moment: i64, change: impl FnOnce() -> Result<i64>) -> Result<i64> {
 }
 
 fn finite<T>(are_finite: bool, difference: T) -> Result<T> {
-    let infinite = || SqlState::DATETIME_OVERFLOW.error("cannot subtract infinite dates or timestamps");
+    let infinite =
+        || SqlState::DATETIME_OVERFLOW.error("cannot subtract infinite dates or timestamps");
     are_finite.then_some(difference).ok_or_else(infinite)
 }
 
@@ -155,12 +160,20 @@ pub fn add(mut moment: i64, interval: Interval, zone: Option<&Zone>) -> Result<i
 /// The negation that subtraction uses, which PostgreSQL does not check.
 #[inline]
 fn back(Interval { months, days, micros }: Interval) -> Interval {
-    Interval { months: months.wrapping_neg(), days: days.wrapping_neg(), micros: micros.wrapping_neg() }
+    Interval {
+        months: months.wrapping_neg(),
+        days: days.wrapping_neg(),
+        micros: micros.wrapping_neg(),
+    }
 }
 
 fn difference(a: i64, b: i64) -> Result<Interval> {
     let micros = finite(is_finite_timestamp(a) && is_finite_timestamp(b), a.wrapping_sub(b))?;
-    Ok(Interval { months: 0, days: (micros / MICROS_PER_DAY) as i32, micros: micros % MICROS_PER_DAY })
+    Ok(Interval {
+        months: 0,
+        days: (micros / MICROS_PER_DAY) as i32,
+        micros: micros % MICROS_PER_DAY,
+    })
 }
 
 fn turn(time: i64, micros: i64) -> i64 {
@@ -181,7 +194,8 @@ fn displacement(east: Interval) -> Result<i64> {
         return Err(SqlState::INVALID_PARAMETER_VALUE.error(message));
     }
     let seconds = i32::try_from(east.micros / MICROS_PER_SECOND);
-    Ok(i64::from(seconds.map_err(|_| Error::unsupported("so large a time zone"))?) * MICROS_PER_SECOND)
+    Ok(i64::from(seconds.map_err(|_| Error::unsupported("so large a time zone"))?)
+        * MICROS_PER_SECOND)
 }
 
 fn today(call: &Call) -> i64 {
@@ -212,7 +226,11 @@ fn field_out_of_range() -> Error {
 
 /// A negative year is one before Christ.
 fn make_date(year: i32, month: i32, day: i32) -> Result<i32> {
-    let date = CivilDate { year: i64::from(year) + i64::from(year < 0), month: month.into(), day: day.into() };
+    let date = CivilDate {
+        year: i64::from(year) + i64::from(year < 0),
+        month: month.into(),
+        day: day.into(),
+    };
     if year != 0 && date.is_valid() { checked_date(date.days()) } else { Err(field_out_of_range()) }
 }
 

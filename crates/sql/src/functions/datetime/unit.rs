@@ -81,7 +81,10 @@ impl Unit {
     fn in_lower_case(name: &str, find: fn(&str) -> Result<Unit>) -> Result<Unit> {
         match name.to_ascii_lowercase() {
             lower if lower != name => find(&lower),
-            _ => Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("unit \"{name}\" not recognized"))),
+            _ => {
+                Err(SqlState::INVALID_PARAMETER_VALUE
+                    .error(format!("unit \"{name}\" not recognized")))
+            }
         }
     }
 

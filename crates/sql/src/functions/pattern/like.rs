@@ -17,7 +17,8 @@ const ARROW_PATTERN_BYTES_MAX: usize = 200;
 pub fn register(table: &mut Table) {
     for subject in [PgType::Text, PgType::Bpchar(None), PgType::Name] {
         let parameters = [subject, PgType::Text].map(Declared::Exact).to_vec();
-        let operator = |to| Function::expanding(parameters.clone(), Declared::Exact(PgType::Bool), to);
+        let operator =
+            |to| Function::expanding(parameters.clone(), Declared::Exact(PgType::Bool), to);
         table.add(&["~~"], operator(|operands, _| Ok(like(operands))));
         table.add(&["!~~"], operator(|operands, _| Ok(like(operands).negated())));
         table.add(&["~~*"], operator(|operands, _| Ok(ilike(operands))).collated());
@@ -32,7 +33,9 @@ pub fn register(table: &mut Table) {
 
 fn like(operands: Vec<Scalar>) -> Scalar {
     match operands[1].value() {
-        Some(Value::Text(pattern)) if !pattern.contains('\\') && pattern.len() <= ARROW_PATTERN_BYTES_MAX => {
+        Some(Value::Text(pattern))
+            if !pattern.contains('\\') && pattern.len() <= ARROW_PATTERN_BYTES_MAX =>
+        {
             Scalar::total("like", like_constant, operands, PgType::Bool)
         }
         _ => {
@@ -47,7 +50,9 @@ fn like_constant(call: &Call) -> Result<ArrayRef> {
     if texts.len() != call.rows || pattern.is_empty() {
         return kernel!(|call| (text: Text, pattern: Text) matches(text, pattern)?)(call);
     }
-    Ok(Arc::new(compute::like(texts, &Constant::new(pattern.slice(0, 1))).map_err(Error::internal)?))
+    Ok(Arc::new(
+        compute::like(texts, &Constant::new(pattern.slice(0, 1))).map_err(Error::internal)?,
+    ))
 }
 
 fn ilike(operands: Vec<Scalar>) -> Scalar {
@@ -55,7 +60,12 @@ fn ilike(operands: Vec<Scalar>) -> Scalar {
         Some(Value::Text(text)) if text.is_ascii() => {
             Scalar::constant(Value::Text(text.to_ascii_lowercase()), PgType::Text)
         }
-        _ => Scalar::call("lower", kernel!(|call| (text: Text) lower(text)?), vec![operand], PgType::Text),
+        _ => Scalar::call(
+            "lower",
+            kernel!(|call| (text: Text) lower(text)?),
+            vec![operand],
+            PgType::Text,
+        ),
     };
     like(operands.into_iter().map(in_lower_case).collect())
 }
@@ -98,7 +108,9 @@ fn with_backslash(pattern: &str, escape: &str) -> Result<String> {
     let mut characters = pattern.chars();
     while let Some(character) = characters.next() {
         match character {
-            _ if Some(character) == escape => out.extend(std::iter::once('\\').chain(characters.next())),
+            _ if Some(character) == escape => {
+                out.extend(std::iter::once('\\').chain(characters.next()))
+            }
             '\\' => out.push_str("\\\\"),
             _ => out.push(character),
         }

@@ -54,7 +54,12 @@ fn too_complex<E>(_: E) -> Error {
 impl Regex {
     pub fn new(pattern: &str, options: Options) -> Result<Regex> {
         let (root, groups, alphabet) = syntax::parse(pattern, options)?;
-        Ok(Regex { finder: meta::Regex::new(&root.source).map_err(too_complex)?, root, groups, alphabet })
+        Ok(Regex {
+            finder: meta::Regex::new(&root.source).map_err(too_complex)?,
+            root,
+            groups,
+            alphabet,
+        })
     }
 
     fn check_alphabet(&self, text: &str) -> Result<()> {
@@ -62,7 +67,9 @@ impl Regex {
             Alphabet::Any => Ok(()),
             _ if text.is_ascii() => Ok(()),
             Alphabet::Settled => text.chars().try_for_each(letters::check_settled),
-            Alphabet::Ascii => Err(Error::unsupported("this regular expression on text that is not ASCII")),
+            Alphabet::Ascii => {
+                Err(Error::unsupported("this regular expression on text that is not ASCII"))
+            }
         }
     }
 
@@ -105,7 +112,8 @@ impl Part {
     fn ends(&self, text: &str, span: Range<usize>) -> Result<Vec<usize>> {
         let automaton = self.automaton.get_or_init(|| {
             let config = DFA::config().match_kind(MatchKind::All);
-            let automaton = DFA::builder().configure(config).build(&self.source).map_err(too_complex)?;
+            let automaton =
+                DFA::builder().configure(config).build(&self.source).map_err(too_complex)?;
             let cache = automaton.create_cache();
             Ok(RefCell::new((automaton, cache)))
         });
@@ -136,7 +144,12 @@ impl Part {
     }
 
     /// Sets the groups in it, given that it matches exactly `span`.
-    fn divide<'a>(&self, text: &'a str, span: Range<usize>, groups: &mut [Option<&'a str>]) -> Result<()> {
+    fn divide<'a>(
+        &self,
+        text: &'a str,
+        span: Range<usize>,
+        groups: &mut [Option<&'a str>],
+    ) -> Result<()> {
         match self.structure.as_deref() {
             None => {}
             Some(Structure::Group(number, inner)) => {
@@ -165,7 +178,9 @@ impl Part {
                 }
             }
             Some(Structure::Repeated) => {
-                return Err(Error::unsupported("capturing a group that may repeat from zero times"));
+                return Err(Error::unsupported(
+                    "capturing a group that may repeat from zero times",
+                ));
             }
         }
         Ok(())

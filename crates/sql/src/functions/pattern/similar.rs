@@ -14,9 +14,11 @@ pub fn to_regex(pattern: &str, escape: &str) -> Result<String> {
     while let Some(character) = characters.next() {
         match character {
             _ if Some(character) == escape => match characters.next() {
-                Some('"') if open_brackets == 0 => out.push_str(separators.next().ok_or_else(|| {
-                    SqlState("2200C").error("more than two escape-double-quote separators")
-                })?),
+                Some('"') if open_brackets == 0 => {
+                    out.push_str(separators.next().ok_or_else(|| {
+                        SqlState("2200C").error("more than two escape-double-quote separators")
+                    })?)
+                }
                 Some(escaped) => out.extend(['\\', escaped]),
                 None => {}
             },

@@ -11,7 +11,8 @@ const NESTING_MAX: usize = 30;
 const SEPARATE_PARTS_MAX: usize = 100;
 const CASELESS_RANGE_MAX: u32 = 2000;
 
-const SPACES: &str = r"\t-\r \x{1680}\x{2000}-\x{2006}\x{2008}-\x{200a}\x{2028}\x{2029}\x{205f}\x{3000}";
+const SPACES: &str =
+    r"\t-\r \x{1680}\x{2000}-\x{2006}\x{2008}-\x{200a}\x{2028}\x{2029}\x{205f}\x{3000}";
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Options {
@@ -53,13 +54,17 @@ impl Options {
 
 /// The pattern's parts, how many groups it has, and the texts that it may be tried on.
 pub fn parse(pattern: &str, options: Options) -> Result<(Part, usize, Alphabet)> {
-    let mut reader = Reader { rest: pattern, options, groups: 0, separate_parts: 0, alphabet: Alphabet::Any };
+    let mut reader =
+        Reader { rest: pattern, options, groups: 0, separate_parts: 0, alphabet: Alphabet::Any };
     if pattern.starts_with("***") {
         return Err(refused("a director"));
     }
-    if let Some(embedded) = pattern.strip_prefix("(?").filter(|rest| rest.starts_with(char::is_alphabetic)) {
+    if let Some(embedded) =
+        pattern.strip_prefix("(?").filter(|rest| rest.starts_with(char::is_alphabetic))
+    {
         let (flags, rest) = embedded.split_once(')').ok_or_else(|| invalid("embedded option"))?;
-        (reader.options, reader.rest) = (options.with(flags).map_err(|_| refused("this option"))?, rest);
+        (reader.options, reader.rest) =
+            (options.with(flags).map_err(|_| refused("this option"))?, rest);
     }
     let root = reader.choice(0)?;
     if !reader.rest.is_empty() {
@@ -85,8 +90,10 @@ fn code(character: char) -> String {
 }
 
 fn sequence(first: Part, rest: Part) -> Part {
-    let mut part = Part::plain([&*first.source, &rest.source].concat(), first.preference.or(rest.preference));
-    part.stands_alone = first.stands_alone || rest.stands_alone || conflict(first.preference, rest.preference);
+    let mut part =
+        Part::plain([&*first.source, &rest.source].concat(), first.preference.or(rest.preference));
+    part.stands_alone =
+        first.stands_alone || rest.stands_alone || conflict(first.preference, rest.preference);
     if first.structure.is_some() || rest.structure.is_some() {
         part.structure = Some(Structure::Sequence(first, rest).into());
     }
@@ -145,7 +152,8 @@ impl Reader<'_> {
         }
         let sources: Vec<&str> = branches.iter().map(|branch| &*branch.source).collect();
         let mut part = Part::plain(format!("(?:{})", sources.join("|")), Some(Preference::Longest));
-        part.stands_alone = branches.iter().any(|b| b.stands_alone || conflict(b.preference, part.preference));
+        part.stands_alone =
+            branches.iter().any(|b| b.stands_alone || conflict(b.preference, part.preference));
         if branches.iter().any(|branch| branch.structure.is_some()) {
             part.structure = Some(Structure::Choice(branches).into());
         }
@@ -174,9 +182,15 @@ impl Reader<'_> {
     }
 
     fn constraint(&mut self) -> Option<&'static str> {
-        let (start, end) = if self.options.anchors_lines { ("(?m:^)", "(?m:$)") } else { ("^", "$") };
+        let (start, end) =
+            if self.options.anchors_lines { ("(?m:^)", "(?m:$)") } else { ("^", "$") };
         let anchors = [("^", start), ("$", end), (r"\A", "^"), (r"\Z", "$")];
-        let words = [(r"\y", r"(?-u:\b)"), (r"\Y", r"(?-u:\B)"), (r"\m", r"(?-u:\<)"), (r"\M", r"(?-u:\>)")];
+        let words = [
+            (r"\y", r"(?-u:\b)"),
+            (r"\Y", r"(?-u:\B)"),
+            (r"\m", r"(?-u:\<)"),
+            (r"\M", r"(?-u:\>)"),
+        ];
         let found = anchors.into_iter().chain(words).find(|(token, _)| self.eat(token))?;
         if words.contains(&found) {
             self.alphabet = Alphabet::Ascii;
@@ -207,7 +221,11 @@ impl Reader<'_> {
         };
         let (least, most) = inside.split_once(',').unwrap_or((inside, inside));
         let (least, most) = (count(least)?, (!most.is_empty()).then(|| count(most)).transpose()?);
-        if most.is_some_and(|most| most < least) { Err(bad()) } else { Ok((least, most, !inside.contains(','))) }
+        if most.is_some_and(|most| most < least) {
+            Err(bad())
+        } else {
+            Ok((least, most, !inside.contains(',')))
+        }
     }
 
     fn atom(&mut self, depth: usize) -> Result<Part> {
@@ -217,7 +235,9 @@ impl Reader<'_> {
         let source = match () {
             _ if self.eat("(") => return self.group(depth + 1),
             _ if self.eat("[") => self.brackets()?,
-            _ if self.eat(".") => if self.options.stops_at_newline { "." } else { "(?s:.)" }.to_owned(),
+            _ if self.eat(".") => {
+                if self.options.stops_at_newline { "." } else { "(?s:.)" }.to_owned()
+            }
             _ => match self.member()? {
                 Member::Character(character) => format!("[{}]", self.cases(character)?),
                 Member::Class(class) => format!("[{class}]"),
@@ -227,7 +247,9 @@ impl Reader<'_> {
     }
 
     fn group(&mut self, depth: usize) -> Result<Part> {
-        if depth > NESTING_MAX || ["?=", "?!", "?<", "?#"].iter().any(|start| self.rest.starts_with(start)) {
+        if depth > NESTING_MAX
+            || ["?=", "?!", "?<", "?#"].iter().any(|start| self.rest.starts_with(start))
+        {
             return Err(refused("lookaround, a comment, or deep nesting"));
         }
         let captures = !self.eat("?:");
@@ -265,7 +287,11 @@ impl Reader<'_> {
                     's' => "space",
                     _ => "word",
                 })?;
-                return Ok(Member::Class(if letter.is_uppercase() { format!("[^{class}]") } else { class }));
+                return Ok(Member::Class(if letter.is_uppercase() {
+                    format!("[^{class}]")
+                } else {
+                    class
+                }));
             }
             'a' => '\x07',
             'b' => '\x08',
@@ -278,11 +304,14 @@ impl Reader<'_> {
             'v' => '\x0b',
             'u' => {
                 let (digits, rest) = self.rest.split_at_checked(4).ok_or_else(bad)?;
-                let number = digits.chars().try_fold(0, |n, digit| Some(n << 4 | digit.to_digit(16)?));
+                let number =
+                    digits.chars().try_fold(0, |n, digit| Some(n << 4 | digit.to_digit(16)?));
                 self.rest = rest;
                 char::from_u32(number.ok_or_else(bad)?).ok_or_else(|| refused("a surrogate"))?
             }
-            '0'..='9' | 'c' | 'x' | 'U' | '\u{80}'.. => return Err(refused("a back reference or a rare escape")),
+            '0'..='9' | 'c' | 'x' | 'U' | '\u{80}'.. => {
+                return Err(refused("a back reference or a rare escape"));
+            }
             other if other.is_ascii_alphabetic() => return Err(bad()),
             other => other,
         }))
@@ -290,7 +319,8 @@ impl Reader<'_> {
 
     fn class(&mut self, name: &str) -> Result<String> {
         let letters = || {
-            let ranges = SETTLED.map(|range| format!("{}-{}", code(*range.start()), code(*range.end())));
+            let ranges =
+                SETTLED.map(|range| format!("{}-{}", code(*range.start()), code(*range.end())));
             format!(r"[\p{{Alphabetic}}&&[{}]]", ranges.concat())
         };
         let (class, alphabet) = match name {
@@ -300,7 +330,9 @@ impl Reader<'_> {
             "upper" | "lower" if self.options.ignores_case => (letters(), Alphabet::Settled),
             "alnum" => (letters() + "0-9", Alphabet::Settled),
             "word" => (letters() + "0-9_", Alphabet::Settled),
-            "upper" | "lower" | "punct" | "graph" | "print" | "cntrl" => (format!("[:{name}:]"), Alphabet::Ascii),
+            "upper" | "lower" | "punct" | "graph" | "print" | "cntrl" => {
+                (format!("[:{name}:]"), Alphabet::Ascii)
+            }
             _ => return Err(refused(&format!("the class \"{name}\""))),
         };
         self.alphabet = self.alphabet.max(alphabet);
@@ -319,10 +351,12 @@ impl Reader<'_> {
                 return Err(bad_range());
             }
             members += &match self.bracket_member()? {
-                Member::Character(first) if self.is_at_range() && self.eat("-") => match self.bracket_member()? {
-                    Member::Character(last) if first <= last => self.range(first, last)?,
-                    _ => return Err(bad_range()),
-                },
+                Member::Character(first) if self.is_at_range() && self.eat("-") => {
+                    match self.bracket_member()? {
+                        Member::Character(last) if first <= last => self.range(first, last)?,
+                        _ => return Err(bad_range()),
+                    }
+                }
                 Member::Character(only) => self.cases(only)?,
                 Member::Class(class) => class,
             };
@@ -341,7 +375,8 @@ impl Reader<'_> {
         if !self.eat("[:") {
             return self.member();
         }
-        let (name, rest) = self.rest.split_once(":]").ok_or_else(|| invalid("brackets [] not balanced"))?;
+        let (name, rest) =
+            self.rest.split_once(":]").ok_or_else(|| invalid("brackets [] not balanced"))?;
         self.rest = rest;
         self.class(name).map(Member::Class)
     }
@@ -354,6 +389,7 @@ impl Reader<'_> {
         if u32::from(last) - u32::from(first) > CASELESS_RANGE_MAX {
             return Err(refused("a long range of either case"));
         }
-        Ok(range + &(first..=last).map(|character| self.cases(character)).collect::<Result<String>>()?)
+        Ok(range
+            + &(first..=last).map(|character| self.cases(character)).collect::<Result<String>>()?)
     }
 }

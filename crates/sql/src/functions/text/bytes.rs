@@ -93,9 +93,8 @@ fn unknown_format(format: &str) -> Error {
 }
 
 fn encode(bytes: &[u8], format: &str) -> Result<String> {
-    let base64_line = |line: &[u8]| {
-        BASE64.encode(line) + if line.len() == BASE64_LINE_BYTES { "\n" } else { "" }
-    };
+    let base64_line =
+        |line: &[u8]| BASE64.encode(line) + if line.len() == BASE64_LINE_BYTES { "\n" } else { "" };
     let escaped = |byte: &u8| match byte {
         0 | 128.. => format!("\\{byte:03o}"),
         b'\\' => "\\\\".to_owned(),

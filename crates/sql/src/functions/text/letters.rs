@@ -8,8 +8,12 @@ use std::ops::RangeInclusive;
 use types::{Error, Result};
 
 /// Where Unicode has added pairs of cases since its version 14.
-const RECENT_CASES: [RangeInclusive<char>; 4] =
-    ['\u{1c89}'..='\u{1c8a}', '\u{a7cb}'..='\u{a7dc}', '\u{10d40}'..='\u{10d8f}', '\u{16ea0}'..='\u{16edf}'];
+const RECENT_CASES: [RangeInclusive<char>; 4] = [
+    '\u{1c89}'..='\u{1c8a}',
+    '\u{a7cb}'..='\u{a7dc}',
+    '\u{10d40}'..='\u{10d8f}',
+    '\u{16ea0}'..='\u{16edf}',
+];
 
 /// Where every version of Unicode agrees on what is a letter: the common scripts and symbols.
 pub const SETTLED: [RangeInclusive<char>; 13] = [
@@ -59,11 +63,19 @@ pub fn upper_case(character: char) -> Result<char> {
 }
 
 pub fn lower(text: &str) -> Result<String> {
-    if text.is_ascii() { Ok(text.to_ascii_lowercase()) } else { text.chars().map(lower_case).collect() }
+    if text.is_ascii() {
+        Ok(text.to_ascii_lowercase())
+    } else {
+        text.chars().map(lower_case).collect()
+    }
 }
 
 pub fn upper(text: &str) -> Result<String> {
-    if text.is_ascii() { Ok(text.to_ascii_uppercase()) } else { text.chars().map(upper_case).collect() }
+    if text.is_ascii() {
+        Ok(text.to_ascii_uppercase())
+    } else {
+        text.chars().map(upper_case).collect()
+    }
 }
 
 pub fn capitalize(text: &str) -> Result<String> {

@@ -243,6 +243,7 @@ fn split(arguments: &[Value]) -> Value {
         (Some(text), Some("")) => vec![text],
         (Some(text), Some(separator)) => text.split(separator).collect(),
     };
-    let value = |field: &str| if Some(field) == null { Value::Null } else { Value::Text(field.into()) };
+    let value =
+        |field: &str| if Some(field) == null { Value::Null } else { Value::Text(field.into()) };
     Value::Array(Array::list(fields.into_iter().map(value).collect()))
 }

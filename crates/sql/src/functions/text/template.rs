@@ -18,12 +18,26 @@ pub fn register(table: &mut Table) {
     let quote_nullable = |call: &Call| printed(call, |all| Ok(Some(quote_literal(all[0]))));
     table.add(&["quote_nullable"], Function::new(vec![TEXT], TEXT, quote_nullable));
     let of_any = |expansion| Function::expanding(vec![Declared::Any], TEXT, expansion);
-    table.add(&["quote_literal"], of_any(|values, _| quoted(values, |call| {
-        printed(call, |all| Ok(all[0].is_some().then(|| quote_literal(all[0]))))
-    }, "quote_literal")));
-    table.add(&["quote_nullable"], of_any(|values, _| quoted(values, |call| {
-        printed(call, |all| Ok(Some(quote_literal(all[0]))))
-    }, "quote_nullable")));
+    table.add(
+        &["quote_literal"],
+        of_any(|values, _| {
+            quoted(
+                values,
+                |call| printed(call, |all| Ok(all[0].is_some().then(|| quote_literal(all[0])))),
+                "quote_literal",
+            )
+        }),
+    );
+    table.add(
+        &["quote_nullable"],
+        of_any(|values, _| {
+            quoted(
+                values,
+                |call| printed(call, |all| Ok(Some(quote_literal(all[0])))),
+                "quote_nullable",
+            )
+        }),
+    );
 
     let variadic = |parameters, kernel| Function::new(parameters, TEXT, kernel).variadic();
     table.add(&["concat"], variadic(vec![Declared::Any], concat));
@@ -32,13 +46,20 @@ pub fn register(table: &mut Table) {
     table.add(&["format"], Function::new(vec![TEXT], TEXT, format));
 }
 
-fn quoted(mut values: Vec<Scalar>, kernel: crate::functions::Kernel, name: &'static str) -> Result<Scalar> {
+fn quoted(
+    mut values: Vec<Scalar>,
+    kernel: crate::functions::Kernel,
+    name: &'static str,
+) -> Result<Scalar> {
     let text = cast::convert(values.remove(0), &PgType::Text)?;
     Ok(Scalar::total(name, kernel, vec![text], PgType::Text))
 }
 
 /// Runs a function of the arguments as they print.
-fn printed(call: &Call, body: impl Fn(&[Option<&str>]) -> Result<Option<String>>) -> Result<ArrayRef> {
+fn printed(
+    call: &Call,
+    body: impl Fn(&[Option<&str>]) -> Result<Option<String>>,
+) -> Result<ArrayRef> {
     call.each_row(|values| {
         let texts = values.into_iter().zip(call.types).map(|(value, ty)| match value {
             Value::Null => Ok(None),
@@ -64,7 +85,11 @@ fn concat_with_separator(call: &Call) -> Result<ArrayRef> {
 pub fn quote_identifier(name: &str) -> String {
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
-    if is_plain && !is_keyword(name) { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+    if is_plain && !is_keyword(name) {
+        name.to_owned()
+    } else {
+        format!("\"{}\"", name.replace('"', "\"\""))
+    }
 }
 
 fn is_keyword(word: &str) -> bool {
@@ -114,9 +139,9 @@ impl Template<'_> {
 
     /// `[position$][-][width]type`
     fn field(&mut self) -> Result<String> {
-        let (mut position, mut width, mut flush_left) = (None, 0, false);
-        match self.number()? {
-            Some(number) if !self.eat('$') => width = number,
+        let (mut position, mut flush_left) = (None, false);
+        let width = match self.number()? {
+            Some(number) if !self.eat('$') => number,
             Some(0) => return Err(invalid("arguments of format() are numbered from 1")),
             number => {
                 position = number;
@@ -126,15 +151,16 @@ impl Template<'_> {
                 if self.rest.starts_with('*') {
                     return Err(Error::unsupported("a width that is an argument of format()"));
                 }
-                width = self.number()?.unwrap_or(0);
+                self.number()?.unwrap_or(0)
             }
-        }
+        };
         let kind = ['s', 'I', 'L'].into_iter().find(|kind| self.eat(*kind));
         let kind = kind.ok_or_else(|| invalid("unrecognized format() type specifier"))?;
         let position = position.unwrap_or(self.next);
         self.next = position + 1;
         let argument = self.arguments.get(position);
-        let text = match (kind, *argument.ok_or_else(|| invalid("too few arguments for format()"))?) {
+        let text = match (kind, *argument.ok_or_else(|| invalid("too few arguments for format()"))?)
+        {
             ('s', text) => text.unwrap_or("").to_owned(),
             ('L', text) => quote_literal(text),
             (_, Some(name)) => quote_identifier(name),
