@@ -6,6 +6,7 @@
 
 mod follower;
 mod metrics;
+mod outline;
 mod positions;
 mod protocol;
 mod reading;

@@ -201,6 +201,10 @@ impl sql::Catalog for Tables {
         let first = named.next()?;
         named.all(|other| other == first).then(|| first.clone())
     }
+
+    fn outline(&self) -> Option<sql::Outline> {
+        Some(crate::outline::outline(self.reading.catalog(), &self.database))
+    }
 }
 
 impl Rights {

@@ -36,6 +36,7 @@ pub fn is_implicit(from: &PgType, to: &PgType) -> bool {
         | (Date, Timestamp(_) | Timestamptz(_))
         | (Timestamp(_), Timestamptz(_))
         | (Time(_), Interval(_) | TimeTz(_)) => true,
+        (Enum(_), Oid) => from.is_oid_alias(),
         (Array(from), Array(to)) => is_implicit(&from.element, &to.element),
         _ => {
             same_type(from, to)
@@ -225,6 +226,11 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
             kernel!(|call| (n: Numeric) text::parse_float::<f32>(&n.to_string(), "real")?)
         }
         (Numeric(_), Float8) => kernel!(|call| (n: Numeric) numeric_to_float(&n)?),
+        (Enum(_), Oid) if value.ty.is_oid_alias() => return Ok(value.relabel(Oid)),
+        (Enum(_), Int4 | Int8) if value.ty.is_oid_alias() => return via(value, Oid),
+        (Int2 | Int4 | Int8 | Oid, Enum(_)) if to.is_oid_alias() => {
+            return Ok(convert(value, &Oid)?.relabel(to.clone()));
+        }
         (Int2, Oid) => return via(value, Int4),
         (Int4, Oid) => return total(value, kernel!(|call| (n: Int4) n.cast_unsigned())),
         (Int8, Oid) => kernel!(|call| (n: Int8) fits(u32::try_from(n).ok(), "OID")?),
