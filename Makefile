@@ -59,3 +59,9 @@ test-exactness:
 .PHONY: test-freshness
 test-freshness:
 	TIDEMARK_PROBES=100000 cargo test --locked -p tidemark --test analytic a_commit_is_seen -- --nocapture
+
+# 100,000 generated queries on both endpoints of a cluster, instead of 1,000. About a quarter of an hour.
+.PHONY: test-sql
+QUERIES ?= 0..100000
+test-sql:
+	TIDEMARK_SQL_SEEDS=$(QUERIES) cargo test --locked -p tidemark --test sql generated -- --nocapture

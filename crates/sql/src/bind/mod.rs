@@ -185,14 +185,10 @@ fn without_windows(scalar: Scalar, place: &str) -> Result<Scalar> {
 fn repeatable(scalar: Scalar, place: &str) -> Result<Scalar> {
     /// Nested repeats would double a plan's size at each level.
     const PARTS_MAX: usize = 5000;
-    let mut parts = 0;
     if scalar.is_volatile() {
         return Err(Error::unsupported(format!("a volatile function in {place}")));
     }
-    if scalar.any(&mut |_| {
-        parts += 1;
-        parts > PARTS_MAX
-    }) {
+    if scalar.size() > PARTS_MAX {
         return Err(
             SqlState::STATEMENT_TOO_COMPLEX.error(format!("an argument of {place} is too large"))
         );

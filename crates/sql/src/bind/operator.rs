@@ -18,7 +18,11 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn operator_expr(&mut self, expr: &pb::AExpr) -> Result<Scalar> {
+    fn repeated(&mut self, node: &AstNode, place: &str) -> Result<Operand> {
+self.operand(node)?.into_iter().map(|value| repeatable(value, place)).collect()
+}
+
+pub(super) fn operator_expr(&mut self, expr: &pb::AExpr) -> Result<Scalar> {
         let (name, right) = (builtin_name(&expr.name)?, child(&expr.rexpr)?);
         let Some(left) = expr.lexpr.as_deref() else {
             let operand = self.expr(right)?;
@@ -94,7 +98,7 @@ impl Binder<'_> {
     fn between(&mut self, kind: Kind, subject: &AstNode, bounds: &[AstNode]) -> Result<Scalar> {
         let [low, high] = bounds else { return Err(incomplete()) };
         let (subject, low, high) =
-            (self.operand(subject)?, self.operand(low)?, self.operand(high)?);
+            (self.repeated(subject, "BETWEEN")?, self.operand(low)?, self.operand(high)?);
         let mut within = |low: &Operand, high: &Operand| -> Result<Scalar> {
             let above = self.apply(">=", subject.clone(), low.clone())?;
             Ok(Scalar::and(vec![above, self.apply("<=", subject.clone(), high.clone())?]))
@@ -111,8 +115,7 @@ impl Binder<'_> {
     }
 
     fn in_list(&mut self, name: &str, subject: &AstNode, items: &[AstNode]) -> Result<Scalar> {
-        let subject = self.operand(subject)?.into_iter().map(|value| repeatable(value, "IN"));
-        let subject = subject.collect::<Result<Operand>>()?;
+        let subject = self.repeated(subject, "IN")?;
         let mut items = items.iter().map(|item| self.operand(item)).collect::<Result<Vec<_>>>()?;
         // Two or more items that read no column are first given one type, if they have one.
         let constants: Vec<&mut Scalar> =

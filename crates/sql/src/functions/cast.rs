@@ -301,7 +301,7 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
             let is_literal_interval = matches!((&value.ty, to), (Unknown, Interval(_)));
             let ty = if is_literal_interval { to.clone() } else { to.plain() };
             let kernel =
-                kernel!(|call| (text: Text) text::parse(text, call.result, &call.session.zone)?);
+                kernel!(|call| (text: Text) parse(text, call)?);
             return Ok(Scalar::call("parse", kernel, vec![value], ty.clone()));
         }
         (Jsonb, Bool | Int2 | Int4 | Int8 | Numeric(_) | Float4 | Float8) => {
@@ -324,6 +324,25 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
         }
     };
     Ok(Scalar::call("cast", kernel, vec![value], to.plain()))
+}
+
+/// Text as the result's type, with the words for moments that only a session can give a meaning.
+fn parse(text: &str, call: &Call) -> Result<Value> {
+    let (zone, now) = (&call.session.zone, call.session.transaction_start);
+    let day = |later: i64| (split_timestamp(zone.to_local(now)).0 + later) * MICROS_PER_DAY;
+    let is = |word: &str| text.trim().eq_ignore_ascii_case(word);
+    let local = match call.result {
+        PgType::Timestamptz(_) if is("now") => return Ok(Value::Int8(now)),
+        PgType::Date | PgType::Timestamp(_) if is("now") => zone.to_local(now),
+        PgType::Date | PgType::Timestamp(_) | PgType::Timestamptz(_)
+            if let Some(place) = ["yesterday", "today", "tomorrow"].into_iter().position(is) => day(place as i64 - 1),
+        _ => return text::parse(text, call.result, zone),
+    };
+    Ok(match call.result {
+        PgType::Date => Value::Int4(date_of(local, None)),
+        PgType::Timestamp(_) => Value::Int8(local),
+        _ => Value::Int8(zone.to_instant(local)?),
+    })
 }
 
 fn unsupported(from: &PgType, to: &PgType) -> Error {

@@ -169,7 +169,10 @@ impl Node {
 }
 
 impl Rel {
-    /// One row of no columns.
+    /// Rewrites copy their inputs, so a short statement could otherwise make a plan of any size.
+pub const SIZE_MAX: usize = 20_000;
+
+/// One row of no columns.
     pub fn unit() -> Rel {
         Node::Values { columns: vec![], rows: vec![vec![]] }.over([])
     }

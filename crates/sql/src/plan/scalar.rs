@@ -265,7 +265,10 @@ impl Scalar {
         test(self) || self.args.iter().any(|arg| arg.any(test))
     }
 
-    pub fn has(&self, test: impl Fn(&Op) -> bool) -> bool {
+    /// How many parts it has.
+pub fn size(&self) -> usize { 1 + self.args.iter().map(Scalar::size).sum::<usize>() }
+
+pub fn has(&self, test: impl Fn(&Op) -> bool) -> bool {
         self.any(&mut |part| test(&part.op))
     }
 

@@ -7,13 +7,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use types::{Error, Result, SqlState};
+use types::{Error, PgType, Result, SqlState};
 
 use super::*;
 use crate::functions::aggregate::Aggregator;
+use crate::functions::{Kernel, kernel};
 
-/// Copies of the outer plan multiply with each correlated subquery, up to this many operators.
-const PLAN_SIZE_MAX: usize = 20_000;
+
 /// An outer plan that is larger than this is computed once rather than copied.
 const COPIED_SIZE_MAX: usize = 40;
 
@@ -43,18 +43,32 @@ impl Subquery {
     }
 
     fn enclose(mut rel: Rel, result: Scalar, exists: bool) -> Scalar {
-        let arguments = rel.outer_columns();
-        let parameters = parameterize(&mut rel, &arguments);
+        let outer = rel.outer_columns(); let (parameters, arguments) = parameterize(&mut rel, &outer);
         let ty = result.ty.clone();
         let subquery = Arc::new(Subquery { rel, parameters, result, exists });
-        Scalar::new(Op::Subquery(subquery), arguments.iter().map(Column::scalar).collect(), ty)
+        Scalar::new(Op::Subquery(subquery), arguments, ty)
     }
 }
 
-fn parameterize(rel: &mut Rel, arguments: &[Column]) -> Vec<Column> {
-    let parameters: Vec<Column> = arguments.iter().map(|a| Column::fresh(a.ty.clone())).collect();
-    rel.substitute_outer(&renaming(arguments, &parameters));
-    parameters
+/// Makes `rel` read new parameters in place of outer columns. Gives them, and their arguments.
+fn parameterize(rel: &mut Rel, outer: &[Column]) -> (Vec<Column>, Vec<Scalar>) {
+    let (mut parameters, mut arguments, mut substitution) = (vec![], vec![], Substitution::new());
+    for column in outer {
+        // DataFusion would take 0 and -0 for one value of the domain, so a float passes as its bits.
+        let kernels: Option<(Kernel, Kernel)> = match column.ty {
+            PgType::Float4 => Some((kernel!(|call| (n: Float4) i64::from(n.to_bits())), kernel!(|call| (bits: Int8) f32::from_bits(bits as u32)))),
+            PgType::Float8 => Some((kernel!(|call| (n: Float8) n.to_bits().cast_signed()), kernel!(|call| (bits: Int8) f64::from_bits(bits.cast_unsigned())))),
+            _ => None,
+        };
+        let argument = kernels.map_or(column.scalar(), |(to_bits, _)| Scalar::total("to_bits", to_bits, vec![column.scalar()], PgType::Int8));
+        let parameter = Column::fresh(argument.ty.clone());
+        let inside = kernels.map_or(parameter.scalar(), |(_, from_bits)| Scalar::total("from_bits", from_bits, vec![parameter.scalar()], column.ty.clone()));
+        substitution.insert(column.id, inside);
+        parameters.push(parameter);
+        arguments.push(argument);
+    }
+    rel.substitute_outer(&substitution);
+    (parameters, arguments)
 }
 
 fn renaming(from: &[Column], to: &[Column]) -> Substitution {
@@ -156,9 +170,9 @@ impl Rel {
         if kind == JoinKind::Full {
             return Err(Error::unsupported("a full join that is lateral or has a subquery"));
         }
-        let parameters = parameterize(&mut right, &arguments);
+        let (parameters, arguments) = parameterize(&mut right, &arguments);
         let outer = self.copyable();
-        let arguments = arguments.iter().map(Column::scalar).collect();
+        
         let (right, same) = correlate(&outer, right, &parameters, arguments, &kind)?;
         on.splice(0..0, same);
         Ok(outer.join(kind, right, on))
@@ -176,7 +190,7 @@ impl Rel {
 /// Drops the alternatives of a filter that can only be null or false, as `IN` has one.
 fn without_nulls(mut condition: Scalar) -> Scalar {
     if condition.op == Op::Or {
-        let null = Scalar::null(types::PgType::Bool);
+        let null = Scalar::null(PgType::Bool);
         condition
             .args
             .retain(|alternative| alternative.op != Op::And || !alternative.args.contains(&null));
@@ -212,7 +226,7 @@ fn correlate(
     if inner.any_scalar(&Scalar::is_volatile) {
         return Err(Error::unsupported("a volatile function in a correlated subquery"));
     }
-    if outer.size() * inner.size() > PLAN_SIZE_MAX {
+    if outer.size() * inner.size() > 10 * Rel::SIZE_MAX {
         return Err(SqlState::STATEMENT_TOO_COMPLEX.error("too many correlated subqueries"));
     }
     let keys = arguments.iter().cloned().map(Named::fresh).collect();

@@ -44,3 +44,6 @@ select id, row_number() over () from (select id from item order by serial, id) s
 select * from (select id, row_number() over (partition by shop order by id desc) as n from item) s where n <= 2
 select id from item where row_number() over () = 1
 select sum(id) over (order by id rows 1 preceding exclude current row) from item -- refused
+select id, rank() over (order by m >= 'calm' desc nulls last), count(*) over (partition by i4 > 0) from edge
+select sum(id) over (order by id rows between 1 preceding and 2 preceding) from item -- refused
+select m, m from item group by cube (1, 2) -- refused

@@ -67,3 +67,12 @@ with recursive r (i) as (select 0 union select (i + 3) % 7 from r) select * from
 create view dear as select id, price * 2 as double from item where price > 100
 select * from dear where id < 50
 select id from item where id = 1 or id = 2 and (select true)
+select i.id, s.name from item i join shop s on s.id = i.shop where s.id = 3 and i.price > (select avg(price) from item)
+select id from item order by price limit 0
+select a.id, (select count(*) from shop b full join item i on i.shop = b.id and i.amount = a.parent where b.rent > a.rent or b.id is null) from shop a
+select id, (with near as (select * from item where shop = s.id) select count(*) from near a join near b using (color)) from shop s
+select id, (select sum(amount) filter (where amount > s.parent) from item group by rollup (sold) order by 1 limit 1) from shop s
+select id, (select max(x) from (select n as x from edge where edge.id = e.id) s) from edge e where (select e.f8::text) is not distinct from f8::text and (select e.n)::text is not distinct from n::text
+with recursive walk (id, total) as (select id, rent from shop where id > 12 union all select parent, coalesce(total, 0)::numeric(6, 1) from walk join shop using (id)) select * from walk
+with recursive walk (id) as (select 1 union all select w.id + 1 from walk w, (select id from shop order by id limit 3) s where s.id = w.id) select * from walk
+with recursive top as (select id from shop order by id limit 4), walk (id) as (select min(id) from top union all select top.id + 1 from walk join top using (id)) select * from walk

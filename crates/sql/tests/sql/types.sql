@@ -52,3 +52,4 @@ select id from worded where english = 'b' or plain > 'a'
 select id from worded ORDER BY english collate "C"
 select id from worded ORDER BY english -- refused
 select max(e) from (select english as e from worded) s -- refused
+select 'now'::timestamptz = now(), 'today'::date = current_date, 'Yesterday'::timestamp = current_date - 1, 'tomorrow'::timestamptz = (current_date + 1)::timestamptz, 'now'::timestamp = localtimestamp

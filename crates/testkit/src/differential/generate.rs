@@ -129,7 +129,7 @@ impl Tally {
         assert!(
             self.differences.is_empty(),
             "{}",
-            self.differences[..self.differences.len().min(25)].join("\n")
+            self.differences[..self.differences.len().min(15)].join("\n")
         );
         assert!(self.refusals() * 50 <= self.queries, "more than 2% were refused");
         assert!(self.same_rows * 2 >= self.queries, "most queries fail, and so test little");
