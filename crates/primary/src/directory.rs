@@ -43,12 +43,11 @@ impl Directory {
         for path in &contents.directories {
             DirBuilder::new().mode(0o700).create(self.path.join(path))?;
         }
-        for file in contents
-            .files
-            .iter()
-            .filter(|file| !(settings.ignore_stored && file.path == AUTO_CONF_PATH))
-        {
-            write_sparsely(&self.create(&file.path, 0o600)?, &file.contents)?;
+        for file in &contents.files {
+            let created = self.create(&file.path, 0o600)?;
+            if !(settings.ignore_stored && file.path == AUTO_CONF_PATH) {
+                write_sparsely(&created, &file.contents)?;
+            }
         }
         for placeholder in &contents.placeholders {
             self.create(&placeholder.path, PLACEHOLDER_MODE)?.set_len(placeholder.length)?;

@@ -21,7 +21,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 
 use incarnation::Supervisor;
-pub use rows_at::{RowsAt, rows_at};
+pub use rows_at::{PrivateRows, RowsAt, rows_at};
 pub use settings::check as check_settings;
 
 /// A primary that could not boot lets the others try first.

@@ -1,7 +1,9 @@
 //! The row store at an old position: the same boot, as a standby that is sent no log.
 
+use std::fs::File;
 use std::net::TcpListener;
-use std::path::Path;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -9,7 +11,7 @@ use base::Lsn;
 use node::ClusterConfig;
 use node::postgres::Postgres;
 use pageclient::{PageClient, ReadAt};
-use pgformat::boot::Mode;
+use pgformat::boot::{BootState, Mode};
 use shim::Channel;
 
 use crate::directory::Directory;
@@ -21,6 +23,8 @@ const POSITION_WAIT_MAX: Duration = Duration::from_secs(30);
 /// Another program may take a free port before PostgreSQL has bound it.
 const START_ATTEMPTS: u32 = 3;
 
+const PRIVATE_CACHE_BYTES: u64 = 256 << 20;
+
 pub struct RowsAt {
     server: Server,
     url: String,
@@ -29,23 +33,13 @@ pub struct RowsAt {
 /// Starts a read-only PostgreSQL on loopback that shows the transactions committed at or before
 /// `position`. Its cache is a new directory under `scratch_dir`.
 pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn) -> Result<RowsAt> {
-    let postgres = Postgres::find()?;
-    let pages = PageClient::new(cluster);
-    let state = tokio::time::timeout(POSITION_WAIT_MAX, pages.boot_state(position))
-        .await
-        .map_err(|_| anyhow!("no pageserver has reached {position}; either it is not committed yet or they are down"))??;
-    let at = ReadAt::exactly(position);
-
+    let standby = Standby::at(cluster, position).await?;
     let mut attempts_left = START_ATTEMPTS;
     loop {
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
-        let settings =
-            Settings::for_standby(&cluster.postgres, &address, state.state.prepared_count())?;
-        let contents = state.boot(Mode::Standby, server::unix_seconds()).directory;
-        let directory = Directory::write(scratch_dir, contents, &settings).await?;
-        let channel = Channel::read_only(cluster.postgres.cache_bytes)?;
-        let mut server =
-            Server::spawn(&postgres, directory, &settings, &channel, pages.clone(), move |_| at)?;
+        let settings = Settings::for_standby(&cluster.postgres, &address, standby.prepared_count())?;
+        let directory = standby.directory(scratch_dir, &settings).await?;
+        let mut server = standby.spawn(directory, &settings, cluster.postgres.cache_bytes)?;
         attempts_left -= 1;
         match server.ready().await {
             Ok(()) => return Ok(RowsAt { server, url: cluster.postgres.url(&address) }),
@@ -67,5 +61,67 @@ impl RowsAt {
 
     pub async fn stop(self) {
         self.server.stop().await;
+    }
+}
+
+/// A small row store for this process alone, which may connect to it as any role.
+pub struct PrivateRows {
+    /// `None` only while it is dropped.
+    server: Option<Server>,
+    directory: File,
+}
+
+impl PrivateRows {
+    pub async fn start(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn) -> Result<PrivateRows> {
+        let standby = Standby::at(cluster, position).await?;
+        let settings = Settings::for_private_standby(&cluster.postgres, standby.prepared_count())?;
+        let directory = standby.directory(scratch_dir, &settings).await?;
+        let opened = File::open(directory.path())?;
+        let mut server = standby.spawn(directory, &settings, PRIVATE_CACHE_BYTES)?;
+        server.ready().await?;
+        Ok(PrivateRows { server: Some(server), directory: opened })
+    }
+
+    /// By descriptor, since a socket's path must be short.
+    pub fn socket_dir(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.directory.as_raw_fd()).into()
+    }
+}
+
+impl Drop for PrivateRows {
+    fn drop(&mut self) {
+        self.server.take().map(|server| tokio::spawn(server.stop()));
+    }
+}
+
+/// What a boot at a position needs.
+struct Standby {
+    postgres: Postgres,
+    pages: PageClient,
+    state: BootState,
+    position: Lsn,
+}
+
+impl Standby {
+    async fn at(cluster: &ClusterConfig, position: Lsn) -> Result<Standby> {
+        let (postgres, pages) = (Postgres::find()?, PageClient::new(cluster));
+        let state = tokio::time::timeout(POSITION_WAIT_MAX, pages.boot_state(position))
+            .await
+            .map_err(|_| anyhow!("no pageserver has reached {position}; either it is not committed yet or they are down"))??;
+        Ok(Standby { postgres, pages, state, position })
+    }
+
+    fn prepared_count(&self) -> usize {
+        self.state.state.prepared_count()
+    }
+
+    async fn directory(&self, parent: &Path, settings: &Settings) -> Result<Directory> {
+        let contents = self.state.boot(Mode::Standby, server::unix_seconds()).directory;
+        Directory::write(parent, contents, settings).await
+    }
+
+    fn spawn(&self, directory: Directory, settings: &Settings, cache_bytes: u64) -> Result<Server> {
+        let (channel, at) = (Channel::read_only(cache_bytes)?, ReadAt::exactly(self.position));
+        Server::spawn(&self.postgres, directory, settings, &channel, self.pages.clone(), move |_| at)
     }
 }

@@ -29,7 +29,7 @@ const PINNED: &[(&str, &str)] = &[
     // A killed PostgreSQL must leave nothing outside its directory.
     ("dynamic_shared_memory_type", "mmap"),
     ("shared_memory_type", "mmap"),
-    ("unix_socket_directories", ""),
+    (SOCKET_DIRECTORIES, ""),
     ("hba_file", "/proc/self/cwd/pg_hba.conf"),
 ];
 
@@ -38,6 +38,8 @@ const WAL_CONSISTENCY_CHECKING: &str = "wal_consistency_checking";
 const PRELOAD: &str = "shared_preload_libraries";
 const LISTEN_ADDRESSES: &str = "listen_addresses";
 const PORT: &str = "port";
+
+const SOCKET_DIRECTORIES: &str = "unix_socket_directories";
 
 const DEFAULTS: &[(&str, &str)] = &[
     ("max_connections", "1000"),
@@ -59,6 +61,15 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("default_text_search_config", "pg_catalog.english"),
 ];
 
+const PRIVATE: &[(&str, &str)] = &[
+    ("shared_buffers", "16MB"),
+    ("min_dynamic_shared_memory", "0"),
+    ("max_connections", "32"),
+    ("max_parallel_workers_per_gather", "0"),
+    ("temp_file_limit", "256MB"),
+    ("jit", "off"),
+];
+
 const SHARED_BUFFERS_BYTES_MIN: u64 = 16 << 20;
 
 #[derive(Clone)]
@@ -68,6 +79,8 @@ pub struct Settings {
     adjustable: Vec<(String, String)>,
     /// Leave out what ALTER SYSTEM has stored.
     pub ignore_stored: bool,
+    /// The one line of `pg_hba.conf`.
+    admission: &'static str,
 }
 
 /// Refuses a cluster's configuration that names a pinned setting.
@@ -100,7 +113,7 @@ impl Settings {
             (PORT, port.to_owned()),
         ]);
 
-        let mut settings = Settings { pinned, adjustable: Vec::new(), ignore_stored: false };
+        let mut settings = Settings { pinned, adjustable: Vec::new(), ignore_stored: false, admission: "host all all all scram-sha-256" };
         DEFAULTS.iter().for_each(|(name, value)| settings.set(name, value));
         let memory_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
         let shared_bytes = config.cache_bytes.min(memory_bytes / 8).max(SHARED_BUFFERS_BYTES_MIN);
@@ -119,8 +132,19 @@ impl Settings {
         settings.ignore_stored = true;
         settings.set("hot_standby", "on");
         settings.set("max_prepared_transactions", prepared_count);
-        // It would warn, rightly, that it has nowhere to get more log from.
-        settings.set("log_min_messages", "error");
+        // It would say, rightly, that it has nowhere to get more log from. Clients get their errors.
+        settings.set("log_min_messages", "fatal");
+        Ok(settings)
+    }
+
+    /// For a small standby that listens only on a socket in its own directory. Whoever can reach
+    /// that could read its pages anyway, and is taken for any role.
+    pub fn for_private_standby(config: &PostgresConfig, prepared_count: usize) -> Result<Settings> {
+        let mut settings = Settings::for_standby(config, ":5432", prepared_count)?;
+        settings.pinned.retain(|(name, _)| *name != SOCKET_DIRECTORIES);
+        settings.pinned.push((SOCKET_DIRECTORIES, "/proc/self/cwd".to_owned()));
+        settings.admission = "local all all trust";
+        PRIVATE.iter().for_each(|(name, value)| settings.set(name, value));
         Ok(settings)
     }
 
@@ -134,7 +158,7 @@ impl Settings {
         };
         [
             ("postgresql.conf", self.adjustable.iter().map(line).collect()),
-            ("pg_hba.conf", "host all all all scram-sha-256\n".to_owned()),
+            ("pg_hba.conf", format!("{}\n", self.admission)),
             ("pg_ident.conf", String::new()),
         ]
     }

@@ -4,6 +4,7 @@
 //! position for each statement, holds the snapshot for it, and streams what DataFusion computes. The
 //! README beside this crate argues why `latest` is never stale, and why a tail is exact.
 
+mod engine;
 mod follower;
 mod metrics;
 mod positions;
@@ -13,24 +14,21 @@ pub mod scan;
 mod server;
 mod session;
 mod snapshot;
+mod system_catalogs;
 mod tables;
 mod tail;
 
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::execution::{SessionState, SessionStateBuilder};
-use datafusion::prelude::SessionConfig;
 use hmac::{Hmac, Mac};
 use lake::{CacheLimits, Lake};
-use node::config::QueryConfig;
 use node::{ClusterConfig, Member, NodeConfig};
 
 use crate::metrics::METRICS;
 use crate::positions::Positions;
 use crate::server::Server;
+use crate::system_catalogs::SystemCatalogs;
 use crate::tail::Space;
 
 /// The threads that run SQL. They change nothing that sessions share, so a panic on one need end no
@@ -51,7 +49,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
 
     let cache = CacheLimits { disk_bytes: limits.cache_bytes, memory_bytes: LAKE_MEMORY_BYTES };
     let lake = Lake::open(node::bucket::open(&cluster.store)?, &config.dir.join("cache"), cache)?;
-    let (engine, space) = (engine(limits, &spill)?, Space::new(spill, limits));
+    let (engine, space) = (engine::engine(limits, &spill)?, Space::new(spill.clone(), limits));
     space.register_metrics()?;
     let positions = Arc::new(Positions::new(cluster, lake.clone(), space));
 
@@ -59,9 +57,12 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let catalog = lake::rest::router(lake, &cluster.store, catalog_token(cluster));
     let routes = axum::Router::new().nest(CATALOG_PATH, catalog);
     node::admin::serve_with(&config, move || watched.status(), routes).await?;
+    let catalogs = SystemCatalogs::new(cluster.clone(), spill);
+    let server = Arc::new(Server::new(cluster.clone(), positions.clone(), engine, catalogs));
     let watch = async {
         loop {
             positions.probe().await;
+            server.catalogs.stop_idle_servers();
             METRICS.memory_bytes.set(memory.reserved() as i64);
         }
     };
@@ -72,8 +73,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         .thread_stack_size(sql::STACK_BYTES)
         .enable_all()
         .build()?;
-    let server = Arc::new(Server::new(cluster.clone(), positions.clone(), engine));
-    let serving = threads.spawn(async { server.serve(listener.try_into()?).await });
+    let serving = threads.spawn(server.clone().serve(listener));
     let outcome = tokio::select! {
         outcome = serving => outcome,
         outcome = tokio::spawn(follower::follow(positions.clone(), cluster.clone())) => outcome,
@@ -81,16 +81,6 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     };
     threads.shutdown_background();
     outcome?
-}
-
-fn engine(limits: &QueryConfig, spill: &Path) -> Result<SessionState> {
-    let runtime = RuntimeEnvBuilder::new()
-        .with_memory_limit(limits.memory_bytes as usize, 1.0)
-        .with_temp_file_path(spill)
-        .with_max_temp_directory_size(limits.spill_bytes)
-        .build_arc()?;
-    let config = sql::configure(SessionConfig::new());
-    Ok(SessionStateBuilder::new().with_config(config).with_runtime_env(runtime).build())
 }
 
 /// Where a query node serves Iceberg's REST catalog.

@@ -19,6 +19,7 @@ use crate::protocol::frontend::{Body, CancelKey, Input, LOGIN_BYTES_MAX, Opening
 use crate::protocol::scram::{self, Exchange, Verifier};
 use crate::session::{Session, Settings};
 use crate::snapshot::Snapshot;
+use crate::system_catalogs::SystemCatalogs;
 use crate::tables::Identity;
 
 const SESSIONS_MAX: usize = 4096;
@@ -37,6 +38,7 @@ const FIRST_ROLES_WAIT: Duration = Duration::from_secs(5);
 pub struct Server {
     pub positions: Arc<Positions>,
     pub engine: SessionState,
+    pub catalogs: SystemCatalogs,
     cluster: ClusterConfig,
     cancels: Mutex<HashMap<CancelKey, Arc<Notify>>>,
 }
@@ -49,11 +51,12 @@ pub struct Seat {
 }
 
 impl Server {
-    pub fn new(cluster: ClusterConfig, positions: Arc<Positions>, engine: SessionState) -> Server {
-        Server { positions, engine, cluster, cancels: Mutex::default() }
+    pub fn new(cluster: ClusterConfig, positions: Arc<Positions>, engine: SessionState, catalogs: SystemCatalogs) -> Server {
+        Server { positions, engine, catalogs, cluster, cancels: Mutex::default() }
     }
 
-    pub async fn serve(self: Arc<Self>, listener: TcpListener) -> anyhow::Result<()> {
+    pub async fn serve(self: Arc<Self>, listener: std::net::TcpListener) -> anyhow::Result<()> {
+        let listener = TcpListener::from_std(listener)?;
         let room = Arc::new(Semaphore::new(SESSIONS_MAX + NEWCOMERS_MAX));
         loop {
             let permit = room.clone().acquire_owned().await?;

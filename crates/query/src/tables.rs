@@ -116,6 +116,10 @@ impl Tables {
         })
     }
 
+    pub fn has_table(&self, schema: &str, name: &str) -> bool {
+        self.database.table(schema, name).is_some()
+    }
+
     /// What a view reads is checked against the reader's own privileges, not its owner's.
     fn view(&self, table: &Arc<Table>, view: &View) -> Result<Relation> {
         let all: Vec<_> = table.columns.iter().map(|column| column.number).collect();

@@ -82,7 +82,8 @@ impl Report {
         let processes = Processes::scan();
         let describe = |(member, mut status): (&Member, Status)| {
             let process = processes.started_with(&dir.config_file(&member.name));
-            let postmaster = process.and_then(|process| processes.postmaster_of(process));
+            let primary = process.filter(|_| member.role == Role::Primary);
+            let postmaster = primary.and_then(|process| processes.postmaster_of(process));
             if process.is_some() && status.state == State::Down {
                 status.problem.get_or_insert_with(|| "its process does not answer".to_owned());
             }

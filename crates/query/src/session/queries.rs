@@ -6,9 +6,9 @@ use std::time::Duration;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::StreamExt;
-use sql::{Description, Field, Query};
+use sql::{Description, Field, Introspection, Query};
 use tokio::time::Instant;
-use types::{PgType, Result, Value};
+use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Session;
 use super::portal::{Rows, text_column};
@@ -16,34 +16,39 @@ use crate::metrics::METRICS;
 use crate::positions::Choice;
 use crate::protocol::backend::TransactionStatus;
 use crate::reading::Reading;
+use crate::server::Server;
 use crate::tables::Tables;
 
-struct Planned {
-    columns: Vec<Field>,
-    plan: Arc<dyn ExecutionPlan>,
-    reading: Reading,
-    wait: Duration,
+/// All that a query's answer depends on.
+struct Context {
+    tables: Tables,
+    session: Arc<sql::Session>,
 }
 
 impl Session {
     /// It fixes no position: a statement may be run long after it was prepared.
-    pub(super) async fn describe_query(
-        &mut self,
-        query: &Query,
-        types: &[u32],
-    ) -> Result<Description> {
+    pub(super) async fn describe_query(&mut self, query: &Query, types: &[u32]) -> Result<Description> {
         let reading = self.reading().await?;
-        let (tables, context) = self.context(reading)?;
-        query.describe(&tables, &context, types)
+        let context = self.context(reading)?;
+        let refusal = match query.describe(&context.tables, &context.session, types) {
+            Ok(description) => return Ok(description),
+            Err(refusal) => refusal,
+        };
+        let query = context.introspection(query, refusal)?;
+        let (catalogs, position) = (&self.seat.server.catalogs, context.tables.reading.position());
+        catalogs.visit(&query, position, &context.session).await?.describe(types).await
     }
 
-    pub(super) async fn start_query(
-        &mut self,
-        query: &Query,
-        parameters: &[(PgType, Value)],
-    ) -> Result<Rows> {
-        let planned = self.plan(query, parameters).await?;
-        self.stream(planned)
+    pub(super) async fn start_query(&mut self, query: &Query, parameters: &[(PgType, Value)]) -> Result<Rows> {
+        let (context, _) = self.begin_reading().await?;
+        let refusal = match self.seat.server.plan(query, parameters, &context).await {
+            Ok((columns, plan)) => return self.seat.server.stream(columns, plan, context.tables.reading),
+            Err(refusal) => refusal,
+        };
+        let query = context.introspection(query, refusal)?;
+        let (catalogs, position) = (&self.seat.server.catalogs, context.tables.reading.position());
+        let (columns, batch) = catalogs.visit(&query, position, &context.session).await?.run(parameters).await?;
+        Ok(Rows::new(columns, futures::stream::iter([Ok(batch)]).boxed()))
     }
 
     pub(super) async fn explain(
@@ -52,12 +57,14 @@ impl Session {
         parameters: &[(PgType, Value)],
         analyze: bool,
     ) -> Result<Rows> {
-        let planned = self.plan(query, parameters).await?;
-        let (plan, began) = (planned.plan.clone(), Instant::now());
-        let mut lines = vec![format!("Position: {}", planned.reading.position())];
+        let (context, wait) = self.begin_reading().await?;
+        let (columns, plan) = self.seat.server.plan(query, parameters, &context).await?;
+        let (reading, began) = (context.tables.reading, Instant::now());
+        let mut lines = vec![format!("Position: {}", reading.position())];
         let shown = if analyze {
-            lines.push(format!("Wait: {} ms", milliseconds(planned.wait)));
-            self.stream(planned)?.skip(None).await?;
+            let mut rows = self.seat.server.stream(columns, plan.clone(), reading)?;
+            rows.skip(None).await?;
+            lines.push(format!("Wait: {} ms", milliseconds(wait)));
             lines.push(format!("Execution Time: {} ms", milliseconds(began.elapsed())));
             DisplayableExecutionPlan::with_metrics(&*plan)
         } else {
@@ -67,45 +74,22 @@ impl Session {
         Ok(Rows::of_text("EXPLAIN", explain_columns(), vec![lines]))
     }
 
-    async fn plan(&mut self, query: &Query, parameters: &[(PgType, Value)]) -> Result<Planned> {
-        let (server, began) = (self.seat.server.clone(), Instant::now());
+    /// Chooses a query's position, which in a block is then fixed. Also gives how long that took.
+    async fn begin_reading(&mut self) -> Result<(Context, Duration)> {
         let is_fixed = self.transaction.as_ref().is_some_and(|it| it.reading.is_some());
-        let reading = self.reading().await;
-        let wait = began.elapsed();
+        let began = Instant::now();
+        let (reading, wait) = (self.reading().await, began.elapsed());
         if !is_fixed && self.settings.read_at() == Choice::Latest {
             METRICS.wait_seconds.observe(wait.as_secs_f64());
         }
         let reading = reading?;
-        if let Some(block) =
-            self.transaction.as_mut().filter(|it| it.status == TransactionStatus::InBlock)
-        {
+        if let Some(block) = self.transaction.as_mut().filter(|it| it.status == TransactionStatus::InBlock) {
             block.reading = Some(reading.clone());
         }
-        let (tables, context) = self.context(reading.clone())?;
-        self.last_read = Some((reading.position(), wait));
+        let context = self.context(reading)?;
+        self.last_read = Some((context.tables.reading.position(), wait));
         METRICS.queries.inc();
-
-        let plan = loop {
-            let plan = query.plan(&tables, &context, parameters)?;
-            let missing = tables.take_missing();
-            if missing.is_empty() {
-                break plan;
-            }
-            let loaded = reading.load(missing, &server.positions).await;
-            loaded.map_err(|error| server.positions.explain(reading.position(), error))?;
-        };
-        let physical = plan.physical(&server.engine).await?;
-        Ok(Planned { columns: plan.columns, plan: physical, reading, wait })
-    }
-
-    fn stream(&self, Planned { columns, plan, reading, .. }: Planned) -> Result<Rows> {
-        let batches = execute_stream(plan, self.seat.server.engine.task_ctx());
-        let batches = batches.map_err(sql::from_datafusion)?.map(move |batch| {
-            // The tails that the plan reads count against the node's bounds until it ends.
-            let _held = &reading;
-            batch.map_err(sql::from_datafusion)
-        });
-        Ok(Rows::new(columns, batches.boxed()))
+        Ok((context, wait))
     }
 
     async fn reading(&mut self) -> Result<Reading> {
@@ -115,7 +99,7 @@ impl Session {
         self.seat.server.positions.read(self.settings.read_at(), self.settings.max_wait()).await
     }
 
-    fn context(&self, reading: Reading) -> Result<(Tables, Arc<sql::Session>)> {
+    fn context(&self, reading: Reading) -> Result<Context> {
         let (positions, who) = (&self.seat.server.positions, &self.identity);
         let now = positions.available()?.catalog.clone();
         let tables = Tables::new(positions.lake.clone(), reading, now, who)?;
@@ -123,7 +107,7 @@ impl Session {
         search_path.retain(|schema| tables.may_search(schema));
         let statement_start =
             self.statement_start.map_or_else(super::now, |(_, timestamp)| timestamp);
-        let context = sql::Session {
+        let session = sql::Session {
             zone: self.settings.zone().clone(),
             search_path,
             user: who.user_name.clone(),
@@ -133,7 +117,47 @@ impl Session {
             position: tables.reading.position().to_string(),
             settings: self.all_settings(),
         };
-        Ok((tables, Arc::new(context)))
+        Ok(Context { tables, session: session.into() })
+    }
+}
+
+impl Context {
+    /// A query that was refused, if it is one for the system catalogs. Otherwise the refusal stands.
+    fn introspection(&self, query: &Query, refusal: Error) -> Result<Introspection> {
+        let unknown = [SqlState::FEATURE_NOT_SUPPORTED, SqlState::UNDEFINED_FUNCTION, SqlState::UNDEFINED_OBJECT];
+        let is_table = |name: &String| self.session.search_path.iter().any(|it| self.tables.has_table(it, name));
+        let query = unknown.contains(&refusal.code).then(|| query.as_introspection()).flatten();
+        query.filter(|query| !query.unqualified.iter().any(is_table)).ok_or(refusal)
+    }
+}
+
+impl Server {
+    async fn plan(
+        &self,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+        Context { tables, session }: &Context,
+    ) -> Result<(Vec<Field>, Arc<dyn ExecutionPlan>)> {
+        loop {
+            let plan = query.plan(tables, session, parameters)?;
+            let missing = tables.take_missing();
+            if missing.is_empty() {
+                let physical = plan.physical(&self.engine).await?;
+                return Ok((plan.columns, physical));
+            }
+            let loaded = tables.reading.load(missing, &self.positions).await;
+            loaded.map_err(|error| self.positions.explain(tables.reading.position(), error))?;
+        }
+    }
+
+    fn stream(&self, columns: Vec<Field>, plan: Arc<dyn ExecutionPlan>, reading: Reading) -> Result<Rows> {
+        let batches = execute_stream(plan, self.engine.task_ctx()).map_err(sql::from_datafusion)?;
+        let batches = batches.map(move |batch| {
+            // The tails that the plan reads count against the node's bounds until it ends.
+            let _held = &reading;
+            batch.map_err(sql::from_datafusion)
+        });
+        Ok(Rows::new(columns, batches.boxed()))
     }
 }
 

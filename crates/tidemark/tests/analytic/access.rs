@@ -91,10 +91,10 @@ async fn privileges_are_those_of_now_even_in_the_past() {
 #[tokio::test]
 async fn the_iceberg_catalog_wants_its_token() {
     let cluster = Cluster::start().await;
-    cluster.psql("CREATE TABLE t ()").await;
+    let database = cluster.psql("CREATE TABLE t (n integer); SELECT oid FROM pg_database WHERE datname = 'postgres'").await;
     cluster.checkpoint().await;
     let status = cluster.status().await;
-    let url = format!("{}/v1/postgres/namespaces/public/tables", status.catalog_url.unwrap());
+    let url = format!("{}/v1/{database}/namespaces/public/tables", status.catalog_url.unwrap());
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     let get = async |token: &str| client.get(&url).bearer_auth(token).send().await.unwrap();
     assert_eq!(get("guess").await.status(), 401);

@@ -5,6 +5,7 @@ mod freshness;
 mod outages;
 mod positions;
 mod protocol;
+mod tools;
 mod verify;
 
 use base::Lsn;

@@ -1,0 +1,237 @@
+//! Answers queries on `pg_catalog` and `information_schema`, such as psql's `\d`.
+//!
+//! They go to a small read-only PostgreSQL that this node starts on the pageservers' pages at the
+//! statement's position, and reaches as the session's own role. So the answer is PostgreSQL's, and the
+//! primary does no work for it.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use base::Lsn;
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::{Field as ArrowField, Schema};
+use futures::TryStreamExt;
+use node::ClusterConfig;
+use parking_lot::Mutex;
+use primary::PrivateRows;
+use sql::{Description, Field, Introspection};
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
+use tokio_postgres::types::Type;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage, Statement};
+use tokio_util::task::AbortOnDropHandle;
+use types::{ColumnBuilder, Error, NamedType, PgType, Result, SqlState, Value, Zone, text};
+
+/// Each may need a server of its own.
+const QUERIES_MAX: usize = 8;
+const SERVERS_KEPT_MAX: usize = 2;
+const SERVER_KEPT: Duration = Duration::from_secs(10);
+const RESULT_BYTES_MAX: usize = 64 << 20;
+
+/// How the names begin of catalogs that hold secrets or tables' values, or that would describe the
+/// server that answers and not the cluster.
+const CLOSED_RELATIONS: [&str; 21] = [
+    "_pg_user_mapping",
+    "pg_authid",
+    "pg_backend_",
+    "pg_config",
+    "pg_cursors",
+    "pg_file_settings",
+    "pg_hba_",
+    "pg_ident_",
+    "pg_largeobject",
+    "pg_locks",
+    "pg_prepared_statements",
+    "pg_replication_",
+    "pg_shadow",
+    "pg_shmem_",
+    "pg_stat_",
+    "pg_statio_",
+    "pg_statistic_ext_data",
+    "pg_stats",
+    "pg_subscription",
+    "pg_user_mapping",
+    "user_mapping_options",
+];
+const TABLE_STATISTICS: &str = "pg_statistic";
+
+/// The first of the called names `$1` that is no system function's, or of these and the attributes
+/// `$2` that could have an effect, read a file or a table, or describe the server that answers.
+const CLOSED_FUNCTION: &str = "
+    WITH system AS (
+        SELECT proname, provolatile FROM pg_proc
+        WHERE proname = ANY ($1::name[] || $2::name[]) AND oid < 16384)
+    (SELECT unnest($1::name[]) EXCEPT SELECT proname FROM system)
+    UNION ALL
+    SELECT proname FROM system
+    WHERE provolatile = 'v' AND proname !~ '^pg_(.*_size|partition_.*|relation_is_updatable)$'
+       OR proname ~ '_to_xml|^pg_(stat_|show_|is_in_|backend_|postmaster_|config|cursor|current_|prepared_)|^inet_(client|server)_|^txid_'
+    LIMIT 1";
+
+pub struct SystemCatalogs {
+    cluster: ClusterConfig,
+    dir: PathBuf,
+    turns: Semaphore,
+    /// With when each was last asked for, the most recent first.
+    servers: Mutex<VecDeque<(Lsn, Instant, Arc<OnceCell<PrivateRows>>)>>,
+}
+
+/// One query's use of a server. Dropping it stops the query.
+pub struct Visit<'a> {
+    query: &'a Introspection,
+    zone: Zone,
+    client: Client,
+    _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
+    _server: Arc<OnceCell<PrivateRows>>,
+    _turn: SemaphorePermit<'a>,
+}
+
+impl SystemCatalogs {
+    pub fn new(cluster: ClusterConfig, dir: PathBuf) -> SystemCatalogs {
+        SystemCatalogs { cluster, dir, turns: Semaphore::new(QUERIES_MAX), servers: Mutex::default() }
+    }
+
+    pub fn stop_idle_servers(&self) {
+        self.servers.lock().retain(|(_, used_at, _)| used_at.elapsed() < SERVER_KEPT);
+    }
+
+    /// Fails unless the query is one that may be asked.
+    pub async fn visit<'a>(
+        &'a self,
+        query: &'a Introspection,
+        position: Lsn,
+        session: &sql::Session,
+    ) -> Result<Visit<'a>> {
+        let is_closed = |name: &&String| {
+            *name == TABLE_STATISTICS || CLOSED_RELATIONS.iter().any(|closed| name.starts_with(closed))
+        };
+        if let Some(name) = query.relations.iter().find(is_closed) {
+            return Err(Error::unsupported(format!("system catalog \"{name}\"")));
+        }
+
+        let turn = self.turns.acquire().await.map_err(Error::internal)?;
+        let server = self.server_at(position);
+        let start = || PrivateRows::start(&self.cluster, &self.dir, position);
+        let rows = server.get_or_try_init(start).await.map_err(|error| {
+            SqlState::IO_ERROR.error(format!("cannot read the system catalogs at {position}: {error:#}"))
+        })?;
+        let mut config = tokio_postgres::Config::new();
+        config.host_path(rows.socket_dir()).user(&session.user).dbname(&session.database).options(
+            "-c search_path=pg_catalog -c DateStyle=ISO,MDY -c IntervalStyle=postgres -c bytea_output=hex \
+             -c extra_float_digits=1 -c standard_conforming_strings=on -c client_connection_check_interval=1s",
+        );
+        let (client, connection) = config.connect(NoTls).await.map_err(relayed)?;
+        let connection = AbortOnDropHandle::new(tokio::spawn(connection));
+
+        let (called, attributes) = (Vec::from_iter(&query.functions), Vec::from_iter(&query.attributes));
+        let names = [(&called as _, Type::NAME_ARRAY), (&attributes as _, Type::NAME_ARRAY)];
+        if let Some(row) = client.query_typed(CLOSED_FUNCTION, &names).await.map_err(relayed)?.first() {
+            let name: &str = row.try_get(0).map_err(relayed)?;
+            return Err(Error::unsupported(format!("function {name} in a query on the system catalogs")));
+        }
+        let set = |name| format!("set_config('{name}', {}, false)", literal(&session.settings[name]));
+        let settings = format!("SELECT {}, {}", set("timezone"), set("search_path"));
+        client.batch_execute(&settings).await.map_err(relayed)?;
+        let zone = session.zone.clone();
+        Ok(Visit { query, zone, client, _connection: connection, _server: server, _turn: turn })
+    }
+
+    fn server_at(&self, position: Lsn) -> Arc<OnceCell<PrivateRows>> {
+        let mut servers = self.servers.lock();
+        let known = servers.iter().position(|(at, _, _)| *at == position);
+        let server = known.and_then(|index| servers.remove(index)).map(|(_, _, it)| it).unwrap_or_default();
+        servers.push_front((position, Instant::now(), server.clone()));
+        servers.truncate(SERVERS_KEPT_MAX);
+        server
+    }
+}
+
+impl Visit<'_> {
+    /// A parameter of a type that only catalogs have, such as `regclass`, is left unknown.
+    pub async fn describe(&self, declared: &[u32]) -> Result<Description> {
+        let statement = self.prepare(declared.iter().copied()).await?;
+        let parameter = |ty: &Type| PgType::builtin(ty.oid(), -1).unwrap_or(PgType::Unknown);
+        let parameters = statement.params().iter().map(parameter).collect();
+        Ok(Description { parameters, columns: columns_of(&statement) })
+    }
+
+    pub async fn run(&self, parameters: &[(PgType, Value)]) -> Result<(Vec<Field>, RecordBatch)> {
+        let columns = columns_of(&self.prepare(parameters.iter().map(|(ty, _)| ty.oid())).await?);
+        let mut builders: Vec<_> = columns.iter().map(|it| ColumnBuilder::new(&it.ty, 0)).collect();
+        let (mut rows, mut bytes) = (0, 0);
+        // The simple protocol is the driver's only way to values as text, which every type has.
+        let messages = self.client.simple_query_raw(&self.script(parameters)?).await.map_err(relayed)?;
+        let mut messages = pin!(messages);
+        while let Some(message) = messages.try_next().await.map_err(relayed)? {
+            let SimpleQueryMessage::Row(row) = message else { continue };
+            rows += 1;
+            for (index, (builder, column)) in builders.iter_mut().zip(&columns).enumerate() {
+                let text = row.try_get(index).map_err(relayed)?;
+                bytes += size_of::<u128>() + text.map_or(0, str::len);
+                builder.push(&match (text, &column.ty) {
+                    (None, _) => Value::Null,
+                    (Some(text), PgType::Printed(_)) => Value::Text(text.to_owned()),
+                    (Some(text), ty) => text::parse(text, ty, &self.zone)?,
+                })?;
+            }
+            if bytes > RESULT_BYTES_MAX {
+                let problem = "the answer from the system catalogs is too large";
+                return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(problem));
+            }
+        }
+        let fields = columns.iter().map(|column| ArrowField::new(&column.name, column.ty.arrow(), true));
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let arrays = builders.iter_mut().map(ColumnBuilder::finish).collect();
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch = RecordBatch::try_new_with_options(schema, arrays, &options).map_err(Error::internal)?;
+        Ok((columns, batch))
+    }
+
+    async fn prepare(&self, oids: impl Iterator<Item = u32>) -> Result<Statement> {
+        let types: Vec<_> = oids.map(|oid| Type::from_oid(oid).unwrap_or(Type::UNKNOWN)).collect();
+        self.client.prepare_typed(&self.query.sql, &types).await.map_err(relayed)
+    }
+
+    fn script(&self, parameters: &[(PgType, Value)]) -> Result<String> {
+        if parameters.is_empty() {
+            return Ok(self.query.sql.clone());
+        }
+        let (mut types, mut values) = (Vec::new(), Vec::new());
+        for (ty, value) in parameters {
+            types.push(ty.to_string());
+            values.push(match value {
+                Value::Null => "NULL".to_owned(),
+                value => literal(&text::to_string(value, ty, &self.zone)?),
+            });
+        }
+        Ok(format!("PREPARE q ({}) AS {}; EXECUTE q ({})", types.join(", "), self.query.sql, values.join(", ")))
+    }
+}
+
+fn columns_of(statement: &Statement) -> Vec<Field> {
+    let field = |column: &tokio_postgres::Column| {
+        let (oid, name) = (column.type_().oid(), column.type_().name().to_owned());
+        let printed = || PgType::Printed(NamedType { oid, name, zoned: false }.into());
+        let ty = PgType::builtin(oid, column.type_modifier()).unwrap_or_else(printed);
+        Field { name: column.name().to_owned(), ty }
+    };
+    statement.columns().iter().map(field).collect()
+}
+
+fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// PostgreSQL's own errors go to the client as they are.
+fn relayed(error: tokio_postgres::Error) -> Error {
+    static CODES: Mutex<Vec<&str>> = Mutex::new(Vec::new());
+    let Some(error) = error.as_db_error() else {
+        return SqlState::IO_ERROR.error(format!("cannot read the system catalogs: {error}"));
+    };
+    // A code must last for ever, so each is kept the first time it is seen.
+    let (mut codes, code) = (CODES.lock(), error.code().code());
+    let known = codes.iter().find(|known| **known == code).copied();
+    SqlState(known.unwrap_or_else(|| *codes.push_mut(code.to_owned().leak()))).error(error.message())
+}
