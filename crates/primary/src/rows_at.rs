@@ -37,7 +37,8 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
     let mut attempts_left = START_ATTEMPTS;
     loop {
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
-        let settings = Settings::for_standby(&cluster.postgres, &address, standby.prepared_count())?;
+        let settings =
+            Settings::for_standby(&cluster.postgres, &address, standby.prepared_count())?;
         let directory = standby.directory(scratch_dir, &settings).await?;
         let mut server = standby.spawn(directory, &settings, cluster.postgres.cache_bytes)?;
         attempts_left -= 1;
@@ -72,7 +73,11 @@ pub struct PrivateRows {
 }
 
 impl PrivateRows {
-    pub async fn start(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn) -> Result<PrivateRows> {
+    pub async fn start(
+        cluster: &ClusterConfig,
+        scratch_dir: &Path,
+        position: Lsn,
+    ) -> Result<PrivateRows> {
         let standby = Standby::at(cluster, position).await?;
         let settings = Settings::for_private_standby(&cluster.postgres, standby.prepared_count())?;
         let directory = standby.directory(scratch_dir, &settings).await?;
@@ -122,6 +127,13 @@ impl Standby {
 
     fn spawn(&self, directory: Directory, settings: &Settings, cache_bytes: u64) -> Result<Server> {
         let (channel, at) = (Channel::read_only(cache_bytes)?, ReadAt::exactly(self.position));
-        Server::spawn(&self.postgres, directory, settings, &channel, self.pages.clone(), move |_| at)
+        Server::spawn(
+            &self.postgres,
+            directory,
+            settings,
+            &channel,
+            self.pages.clone(),
+            move |_| at,
+        )
     }
 }

@@ -113,7 +113,12 @@ impl Settings {
             (PORT, port.to_owned()),
         ]);
 
-        let mut settings = Settings { pinned, adjustable: Vec::new(), ignore_stored: false, admission: "host all all all scram-sha-256" };
+        let mut settings = Settings {
+            pinned,
+            adjustable: Vec::new(),
+            ignore_stored: false,
+            admission: "host all all all scram-sha-256",
+        };
         DEFAULTS.iter().for_each(|(name, value)| settings.set(name, value));
         let memory_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
         let shared_bytes = config.cache_bytes.min(memory_bytes / 8).max(SHARED_BUFFERS_BYTES_MIN);

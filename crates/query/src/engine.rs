@@ -33,7 +33,11 @@ pub fn engine(limits: &QueryConfig, spill: &Path) -> Result<SessionState> {
 struct YieldAfterJoins;
 
 impl PhysicalOptimizerRule for YieldAfterJoins {
-    fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
+    fn optimize(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        _: &ConfigOptions,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
         let wrap = |node: Arc<dyn ExecutionPlan>| {
             Ok(match node.name().contains("Join") {
                 true => Transformed::yes(Arc::new(CooperativeExec::new(node)) as _),

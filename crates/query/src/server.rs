@@ -51,7 +51,12 @@ pub struct Seat {
 }
 
 impl Server {
-    pub fn new(cluster: ClusterConfig, positions: Arc<Positions>, engine: SessionState, catalogs: SystemCatalogs) -> Server {
+    pub fn new(
+        cluster: ClusterConfig,
+        positions: Arc<Positions>,
+        engine: SessionState,
+        catalogs: SystemCatalogs,
+    ) -> Server {
         Server { positions, engine, catalogs, cluster, cancels: Mutex::default() }
     }
 

@@ -90,7 +90,12 @@ pub struct Visit<'a> {
 
 impl SystemCatalogs {
     pub fn new(cluster: ClusterConfig, dir: PathBuf) -> SystemCatalogs {
-        SystemCatalogs { cluster, dir, turns: Semaphore::new(QUERIES_MAX), servers: Mutex::default() }
+        SystemCatalogs {
+            cluster,
+            dir,
+            turns: Semaphore::new(QUERIES_MAX),
+            servers: Mutex::default(),
+        }
     }
 
     pub fn stop_idle_servers(&self) {
@@ -105,7 +110,8 @@ impl SystemCatalogs {
         session: &sql::Session,
     ) -> Result<Visit<'a>> {
         let is_closed = |name: &&String| {
-            *name == TABLE_STATISTICS || CLOSED_RELATIONS.iter().any(|closed| name.starts_with(closed))
+            *name == TABLE_STATISTICS
+                || CLOSED_RELATIONS.iter().any(|closed| name.starts_with(closed))
         };
         if let Some(name) = query.relations.iter().find(is_closed) {
             return Err(Error::unsupported(format!("system catalog \"{name}\"")));
@@ -115,7 +121,8 @@ impl SystemCatalogs {
         let server = self.server_at(position);
         let start = || PrivateRows::start(&self.cluster, &self.dir, position);
         let rows = server.get_or_try_init(start).await.map_err(|error| {
-            SqlState::IO_ERROR.error(format!("cannot read the system catalogs at {position}: {error:#}"))
+            SqlState::IO_ERROR
+                .error(format!("cannot read the system catalogs at {position}: {error:#}"))
         })?;
         let mut config = tokio_postgres::Config::new();
         config.host_path(rows.socket_dir()).user(&session.user).dbname(&session.database).options(
@@ -125,13 +132,19 @@ impl SystemCatalogs {
         let (client, connection) = config.connect(NoTls).await.map_err(relayed)?;
         let connection = AbortOnDropHandle::new(tokio::spawn(connection));
 
-        let (called, attributes) = (Vec::from_iter(&query.functions), Vec::from_iter(&query.attributes));
+        let (called, attributes) =
+            (Vec::from_iter(&query.functions), Vec::from_iter(&query.attributes));
         let names = [(&called as _, Type::NAME_ARRAY), (&attributes as _, Type::NAME_ARRAY)];
-        if let Some(row) = client.query_typed(CLOSED_FUNCTION, &names).await.map_err(relayed)?.first() {
+        if let Some(row) =
+            client.query_typed(CLOSED_FUNCTION, &names).await.map_err(relayed)?.first()
+        {
             let name: &str = row.try_get(0).map_err(relayed)?;
-            return Err(Error::unsupported(format!("function {name} in a query on the system catalogs")));
+            return Err(Error::unsupported(format!(
+                "function {name} in a query on the system catalogs"
+            )));
         }
-        let set = |name| format!("set_config('{name}', {}, false)", literal(&session.settings[name]));
+        let set =
+            |name| format!("set_config('{name}', {}, false)", literal(&session.settings[name]));
         let settings = format!("SELECT {}, {}", set("timezone"), set("search_path"));
         client.batch_execute(&settings).await.map_err(relayed)?;
         let zone = session.zone.clone();
@@ -141,7 +154,8 @@ impl SystemCatalogs {
     fn server_at(&self, position: Lsn) -> Arc<OnceCell<PrivateRows>> {
         let mut servers = self.servers.lock();
         let known = servers.iter().position(|(at, _, _)| *at == position);
-        let server = known.and_then(|index| servers.remove(index)).map(|(_, _, it)| it).unwrap_or_default();
+        let server =
+            known.and_then(|index| servers.remove(index)).map(|(_, _, it)| it).unwrap_or_default();
         servers.push_front((position, Instant::now(), server.clone()));
         servers.truncate(SERVERS_KEPT_MAX);
         server
@@ -162,7 +176,8 @@ impl Visit<'_> {
         let mut builders: Vec<_> = columns.iter().map(|it| ColumnBuilder::new(&it.ty, 0)).collect();
         let (mut rows, mut bytes) = (0, 0);
         // The simple protocol is the driver's only way to values as text, which every type has.
-        let messages = self.client.simple_query_raw(&self.script(parameters)?).await.map_err(relayed)?;
+        let messages =
+            self.client.simple_query_raw(&self.script(parameters)?).await.map_err(relayed)?;
         let mut messages = pin!(messages);
         while let Some(message) = messages.try_next().await.map_err(relayed)? {
             let SimpleQueryMessage::Row(row) = message else { continue };
@@ -181,11 +196,13 @@ impl Visit<'_> {
                 return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(problem));
             }
         }
-        let fields = columns.iter().map(|column| ArrowField::new(&column.name, column.ty.arrow(), true));
+        let fields =
+            columns.iter().map(|column| ArrowField::new(&column.name, column.ty.arrow(), true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let arrays = builders.iter_mut().map(ColumnBuilder::finish).collect();
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        let batch = RecordBatch::try_new_with_options(schema, arrays, &options).map_err(Error::internal)?;
+        let batch =
+            RecordBatch::try_new_with_options(schema, arrays, &options).map_err(Error::internal)?;
         Ok((columns, batch))
     }
 
@@ -206,7 +223,12 @@ impl Visit<'_> {
                 value => literal(&text::to_string(value, ty, &self.zone)?),
             });
         }
-        Ok(format!("PREPARE q ({}) AS {}; EXECUTE q ({})", types.join(", "), self.query.sql, values.join(", ")))
+        Ok(format!(
+            "PREPARE q ({}) AS {}; EXECUTE q ({})",
+            types.join(", "),
+            self.query.sql,
+            values.join(", ")
+        ))
     }
 }
 
@@ -233,5 +255,6 @@ fn relayed(error: tokio_postgres::Error) -> Error {
     // A code must last for ever, so each is kept the first time it is seen.
     let (mut codes, code) = (CODES.lock(), error.code().code());
     let known = codes.iter().find(|known| **known == code).copied();
-    SqlState(known.unwrap_or_else(|| *codes.push_mut(code.to_owned().leak()))).error(error.message())
+    SqlState(known.unwrap_or_else(|| *codes.push_mut(code.to_owned().leak())))
+        .error(error.message())
 }

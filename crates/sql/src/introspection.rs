@@ -44,7 +44,8 @@ impl Query {
         if !search.names_catalogs || search.names_other_schemas || !is_closed {
             return None;
         }
-        let sql = Ast::SelectStmt(Box::new(self.tree().clone())).deparse(Default::default()).ok()?;
+        let sql =
+            Ast::SelectStmt(Box::new(self.tree().clone())).deparse(Default::default()).ok()?;
         Some(Introspection { sql, ..search.found })
     }
 }
@@ -60,7 +61,9 @@ impl Search {
             match (key.as_str(), value.as_str(), &words(value)[..]) {
                 ("relname", Some(name), _) => self.relation(node["schemaname"].as_str(), name),
                 ("ctename", Some(name), _) => drop(self.common_tables.insert(name.to_owned())),
-                ("funcname", _, [schemas @ .., name]) => self.function(schemas.last().copied(), name),
+                ("funcname", _, [schemas @ .., name]) => {
+                    self.function(schemas.last().copied(), name)
+                }
                 ("names", _, [.., ty]) => self.names_catalogs |= ty.starts_with("reg"),
                 ("fields", _, [_, names @ ..]) | ("indirection", _, names) => {
                     self.found.attributes.extend(names.iter().map(|name| name.to_string()))
@@ -74,7 +77,9 @@ impl Search {
     fn relation(&mut self, schema: Option<&str>, name: &str) {
         match schema.unwrap_or_default() {
             "" if !name.starts_with("pg_") => drop(self.other_relations.insert(name.to_owned())),
-            schema if schema.is_empty() || SYSTEM_SCHEMAS.contains(&schema) => self.names_catalogs = true,
+            schema if schema.is_empty() || SYSTEM_SCHEMAS.contains(&schema) => {
+                self.names_catalogs = true
+            }
             _ => self.names_other_schemas = true,
         }
         self.found.unqualified.extend(schema.is_none_or(str::is_empty).then(|| name.to_owned()));
@@ -83,8 +88,9 @@ impl Search {
 
     fn function(&mut self, schema: Option<&str>, name: &str) {
         self.names_other_schemas |= schema.is_some_and(|schema| !SYSTEM_SCHEMAS.contains(&schema));
-        self.names_catalogs |= ["pg_", "has_", "to_reg", "format_type"].iter().any(|it| name.starts_with(it))
-            || name.ends_with("_description");
+        self.names_catalogs |=
+            ["pg_", "has_", "to_reg", "format_type"].iter().any(|it| name.starts_with(it))
+                || name.ends_with("_description");
         self.found.functions.insert(name.to_owned());
     }
 }

@@ -27,7 +27,11 @@ struct Context {
 
 impl Session {
     /// It fixes no position: a statement may be run long after it was prepared.
-    pub(super) async fn describe_query(&mut self, query: &Query, types: &[u32]) -> Result<Description> {
+    pub(super) async fn describe_query(
+        &mut self,
+        query: &Query,
+        types: &[u32],
+    ) -> Result<Description> {
         let reading = self.reading().await?;
         let context = self.context(reading)?;
         let refusal = match query.describe(&context.tables, &context.session, types) {
@@ -39,15 +43,22 @@ impl Session {
         catalogs.visit(&query, position, &context.session).await?.describe(types).await
     }
 
-    pub(super) async fn start_query(&mut self, query: &Query, parameters: &[(PgType, Value)]) -> Result<Rows> {
+    pub(super) async fn start_query(
+        &mut self,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+    ) -> Result<Rows> {
         let (context, _) = self.begin_reading().await?;
         let refusal = match self.seat.server.plan(query, parameters, &context).await {
-            Ok((columns, plan)) => return self.seat.server.stream(columns, plan, context.tables.reading),
+            Ok((columns, plan)) => {
+                return self.seat.server.stream(columns, plan, context.tables.reading);
+            }
             Err(refusal) => refusal,
         };
         let query = context.introspection(query, refusal)?;
         let (catalogs, position) = (&self.seat.server.catalogs, context.tables.reading.position());
-        let (columns, batch) = catalogs.visit(&query, position, &context.session).await?.run(parameters).await?;
+        let (columns, batch) =
+            catalogs.visit(&query, position, &context.session).await?.run(parameters).await?;
         Ok(Rows::new(columns, futures::stream::iter([Ok(batch)]).boxed()))
     }
 
@@ -83,7 +94,9 @@ impl Session {
             METRICS.wait_seconds.observe(wait.as_secs_f64());
         }
         let reading = reading?;
-        if let Some(block) = self.transaction.as_mut().filter(|it| it.status == TransactionStatus::InBlock) {
+        if let Some(block) =
+            self.transaction.as_mut().filter(|it| it.status == TransactionStatus::InBlock)
+        {
             block.reading = Some(reading.clone());
         }
         let context = self.context(reading)?;
@@ -124,8 +137,14 @@ impl Session {
 impl Context {
     /// A query that was refused, if it is one for the system catalogs. Otherwise the refusal stands.
     fn introspection(&self, query: &Query, refusal: Error) -> Result<Introspection> {
-        let unknown = [SqlState::FEATURE_NOT_SUPPORTED, SqlState::UNDEFINED_FUNCTION, SqlState::UNDEFINED_OBJECT];
-        let is_table = |name: &String| self.session.search_path.iter().any(|it| self.tables.has_table(it, name));
+        let unknown = [
+            SqlState::FEATURE_NOT_SUPPORTED,
+            SqlState::UNDEFINED_FUNCTION,
+            SqlState::UNDEFINED_OBJECT,
+        ];
+        let is_table = |name: &String| {
+            self.session.search_path.iter().any(|it| self.tables.has_table(it, name))
+        };
         let query = unknown.contains(&refusal.code).then(|| query.as_introspection()).flatten();
         query.filter(|query| !query.unqualified.iter().any(is_table)).ok_or(refusal)
     }
@@ -150,7 +169,12 @@ impl Server {
         }
     }
 
-    fn stream(&self, columns: Vec<Field>, plan: Arc<dyn ExecutionPlan>, reading: Reading) -> Result<Rows> {
+    fn stream(
+        &self,
+        columns: Vec<Field>,
+        plan: Arc<dyn ExecutionPlan>,
+        reading: Reading,
+    ) -> Result<Rows> {
         let batches = execute_stream(plan, self.engine.task_ctx()).map_err(sql::from_datafusion)?;
         let batches = batches.map(move |batch| {
             // The tails that the plan reads count against the node's bounds until it ends.

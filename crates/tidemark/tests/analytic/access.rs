@@ -91,7 +91,9 @@ async fn privileges_are_those_of_now_even_in_the_past() {
 #[tokio::test]
 async fn the_iceberg_catalog_wants_its_token() {
     let cluster = Cluster::start().await;
-    let database = cluster.psql("CREATE TABLE t (n integer); SELECT oid FROM pg_database WHERE datname = 'postgres'").await;
+    let database = cluster
+        .psql("CREATE TABLE t (n integer); SELECT oid FROM pg_database WHERE datname = 'postgres'")
+        .await;
     cluster.checkpoint().await;
     let status = cluster.status().await;
     let url = format!("{}/v1/{database}/namespaces/public/tables", status.catalog_url.unwrap());

@@ -105,12 +105,14 @@ async fn without_a_feed_latest_says_how_far_behind_it_is() {
     let (cluster, writer) = cluster_with_table(&[]).await;
     let reader = cluster.connect_olap().await;
     // The primary can write on only with pages that it has.
-    let insert = "INSERT INTO t VALUES (1, 1, 'x'); SELECT pg_current_wal_lsn()";
+    let insert = "INSERT INTO t VALUES (1, 1, 'x')";
     answer(&writer, insert).await;
+    answer(&writer, "SELECT pg_current_wal_lsn()").await;
     let before = answer(&reader, TOTALS).await;
     cluster.pause("pageserver-1").await;
     cluster.pause("pageserver-2").await;
-    let committed = position(&writer, insert).await;
+    answer(&writer, insert).await;
+    let committed = position(&writer, "SELECT pg_current_wal_lsn()").await;
 
     let message = fails_in_time(&reader).await;
     assert!(message.contains("bytes of log behind"), "{message}");

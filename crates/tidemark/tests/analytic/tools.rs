@@ -51,7 +51,9 @@ async fn psql_describes_what_there_is() {
 #[tokio::test]
 async fn the_catalogs_are_no_way_to_files_secrets_or_tables() {
     let cluster = Cluster::start().await;
-    cluster.psql("CREATE TABLE secret AS SELECT 1 AS n; CREATE TABLE pg_own AS SELECT 1 AS n").await;
+    cluster
+        .psql("CREATE TABLE secret AS SELECT 1 AS n; CREATE TABLE pg_own AS SELECT 1 AS n")
+        .await;
     let reader = cluster.connect_olap().await;
     for query in [
         "SELECT rolpassword FROM pg_authid",
@@ -70,8 +72,12 @@ async fn the_catalogs_are_no_way_to_files_secrets_or_tables() {
         assert_eq!(refusal(&reader, query).await, "0A000", "{query}");
     }
     assert_eq!(refusal(&reader, "SELECT 'missing'::regclass").await, "42P01");
-    assert_eq!(answer(&reader, "SELECT rolpassword FROM pg_roles WHERE rolsuper").await, "********");
-    let count = "SELECT count(*) FROM pg_attribute WHERE attrelid::regclass::text = $1 AND attnum > $2";
+    assert_eq!(
+        answer(&reader, "SELECT rolpassword FROM pg_roles WHERE rolsuper").await,
+        "********"
+    );
+    let count =
+        "SELECT count(*) FROM pg_attribute WHERE attrelid::regclass::text = $1 AND attnum > $2";
     assert_eq!(reader.query_one(count, &[&"secret", &0i16]).await.unwrap().get::<_, i64>(0), 1);
 }
 
@@ -82,7 +88,11 @@ async fn python_reads_and_reflects() {
     let directory = env!("CARGO_MANIFEST_DIR");
     let report = async |url: String| {
         let mut python = Command::new(format!("{directory}/../../scripts/python"));
-        patiently("python", run(python.arg(format!("{directory}/tests/analytic/tools.py")).arg(url))).await
+        patiently(
+            "python",
+            run(python.arg(format!("{directory}/tests/analytic/tools.py")).arg(url)),
+        )
+        .await
     };
     assert_eq!(report(cluster.olap_url()).await, report(cluster.url()).await);
 }
