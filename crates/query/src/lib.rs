@@ -7,7 +7,6 @@
 mod engine;
 mod follower;
 mod metrics;
-mod outline;
 mod positions;
 mod protocol;
 mod reading;

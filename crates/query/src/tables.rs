@@ -205,10 +205,6 @@ impl sql::Catalog for Tables {
         let first = named.next()?;
         named.all(|other| other == first).then(|| first.clone())
     }
-
-    fn outline(&self) -> Option<sql::Outline> {
-        Some(crate::outline::outline(self.reading.catalog(), &self.database))
-    }
 }
 
 impl Rights {

@@ -5,8 +5,6 @@ use std::sync::Arc;
 use datafusion::catalog::TableProvider;
 use types::{PgType, Result};
 
-use crate::Outline;
-
 /// One database at one position.
 pub trait Catalog: Send + Sync {
     /// Fails if the relation exists but cannot be read.
@@ -14,11 +12,6 @@ pub trait Catalog: Send + Sync {
 
     /// A type that is not built in, such as an enum.
     fn named_type(&self, _schema: &str, _name: &str) -> Option<PgType> {
-        None
-    }
-
-    /// Asked for only by a query that reads the system catalogs.
-    fn outline(&self) -> Option<Outline> {
         None
     }
 }

@@ -18,7 +18,6 @@ mod plan;
 mod query;
 mod session;
 mod statement;
-mod system;
 
 pub use catalog::{Catalog, Relation, TableColumn};
 pub use copy::CopyFormat;
@@ -28,7 +27,6 @@ pub use introspection::Introspection;
 pub use query::{Description, Field, Plan, Query, configure};
 pub use session::Session;
 pub use statement::{Statement, parse};
-pub use system::{ColumnOutline, KeyOutline, Outline, Owned, TableOutline};
 
 /// Enough for the most deeply nested statement that is accepted.
 pub const STACK_BYTES: usize = 16 << 20;

@@ -5,7 +5,6 @@ use pg_query::protobuf::{self as pb, Node as AstNode};
 use types::{Error, Result, SqlState};
 
 use crate::bind::{ast, child, incomplete, node_name, read_only, select_statement, type_name};
-use crate::system::quote_name;
 use crate::{CopyFormat, Query};
 
 #[derive(Clone, Debug)]
@@ -243,6 +242,12 @@ fn set_statement(set: &pb::VariableSetStmt) -> Result<Statement> {
         _ => return Err(Error::unsupported(format!("this form of SET {}", set.name))),
     };
     Ok(Statement::Set { name: set.name.clone(), value, local: set.is_local })
+}
+
+fn quote_name(name: &str) -> String {
+    let is_plain = name.starts_with(|c: char| c.is_ascii_lowercase() || c == '_')
+        && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_');
+    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 
 fn transaction_statement(transaction: &pb::TransactionStmt) -> Result<Statement> {

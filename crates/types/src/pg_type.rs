@@ -180,26 +180,6 @@ impl PgType {
         BUILTINS.iter().find(|b| b.catalog_name == name).map(|b| b.ty.clone())
     }
 
-    pub fn builtins() -> impl Iterator<Item = PgType> {
-        BUILTINS.iter().map(|builtin| builtin.ty.clone())
-    }
-
-    /// Its name in `pg_type`.
-    pub fn catalog_name(&self) -> String {
-        match self.element() {
-            Some(element) => format!("_{}", element.catalog_name()),
-            None => {
-                self.as_builtin().map_or_else(|| self.to_string(), |b| b.catalog_name.to_owned())
-            }
-        }
-    }
-
-    /// Whether it is `regclass` or one of its kin, which are held like enums.
-    pub fn is_oid_alias(&self) -> bool {
-        const FIRST_USER_OID: u32 = 16_384;
-        matches!(self, PgType::Enum(ty) if ty.oid < FIRST_USER_OID && ty.name.starts_with("reg"))
-    }
-
     /// The type of arrays of this type.
     pub fn array(&self) -> Option<PgType> {
         let oid = match self {

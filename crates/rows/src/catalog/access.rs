@@ -43,10 +43,6 @@ pub struct Access {
 }
 
 impl Roles {
-    pub fn all(&self) -> impl Iterator<Item = &Role> {
-        self.roles.values()
-    }
-
     pub fn get(&self, oid: Oid) -> Option<&Role> {
         self.roles.get(&oid)
     }

@@ -17,9 +17,6 @@ impl Binder<'_> {
             return Err(Error::unsupported("VARIADIC"));
         }
         let mut arguments = self.arguments(name, &call.args)?;
-        if let Some(value) = self.system_function(name, &arguments)? {
-            return Ok(value);
-        }
         if window::is_window_function(name) && !call.agg_within_group {
             return self.window_function(name, arguments, call);
         }

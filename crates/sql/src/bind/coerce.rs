@@ -73,18 +73,6 @@ pub fn literal(value: Value, ty: &PgType) -> Scalar {
 impl Binder<'_> {
     /// A cast that is written out, or already known to be allowed.
     pub(super) fn cast(&mut self, mut value: Scalar, to: &PgType) -> Result<Scalar> {
-        if let (Some(Value::Text(name)), true) = (value.value(), to.is_oid_alias()) {
-            let missing = || match to.to_string() == "regclass" && !name.contains("pg_") {
-                true => {
-                    SqlState::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist"))
-                }
-                false => Error::unsupported(format!("the {to} \"{name}\"")),
-            };
-            return Ok(Scalar::constant(
-                Value::Oid(self.find_object(name, to)?.ok_or_else(missing)?),
-                to.clone(),
-            ));
-        }
         if value.ty != PgType::Unknown {
             return cast::convert(value, to);
         }

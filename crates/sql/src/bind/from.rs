@@ -115,33 +115,23 @@ impl Binder<'_> {
         if !table.catalogname.is_empty() && table.catalogname != self.session.database {
             return Err(Error::unsupported("a reference to another database"));
         }
-        for schema in
-            self.schemas(&table.schemaname).into_iter().map(str::to_owned).collect::<Vec<_>>()
-        {
-            let bound = if let Some(definition) = crate::system::definition(&schema, name) {
-                self.system_table(definition)?
-            } else if let Some(relation) = self.catalog.relation(&schema, name)? {
-                self.relation(relation, table, &mut source)?
-            } else {
-                continue;
-            };
-            source.is_system = schema == "pg_catalog" || schema == "information_schema";
-            source.schema = Some(schema);
-            return Item::new(bound, source, table.alias.as_ref());
-        }
-        Err(match name.starts_with("pg_") || table.schemaname == "information_schema" {
-            true => Error::unsupported(format!("system catalog \"{name}\"")),
-            false => SqlState::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")),
-        })
-    }
-
-    fn relation(
-        &mut self,
-        relation: Relation,
-        table: &pb::RangeVar,
-        source: &mut Source,
-    ) -> Result<Bound> {
-        Ok(match relation {
+        let mut found = self.schemas(&table.schemaname).into_iter().filter_map(|schema| {
+            self.catalog
+                .relation(schema, name)
+                .map(|found| Some((schema.to_owned(), found?)))
+                .transpose()
+        });
+        let Some((schema, relation)) = found.next().transpose()? else {
+            let is_system = name.starts_with("pg_") || table.schemaname == "information_schema";
+            return Err(match is_system {
+                true => Error::unsupported(format!("system catalog \"{name}\"")),
+                false => {
+                    SqlState::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist"))
+                }
+            });
+        };
+        source.schema = Some(schema);
+        let bound = match relation {
             Relation::View { sql } => self.view(&sql)?,
             Relation::Table { parts, .. } if !table.inh && parts.len() > 1 => {
                 return Err(Error::unsupported("ONLY"));
@@ -157,7 +147,7 @@ impl Binder<'_> {
                         if let Constraint::PrimaryKey(key) = c { Some(key.clone()) } else { None }
                     })
                     .next();
-                let bound = scan(&table.relname, &columns, parts);
+                let bound = scan(name, &columns, parts);
                 source.primary_key = key
                     .iter()
                     .flatten()
@@ -165,23 +155,19 @@ impl Binder<'_> {
                     .collect();
                 bound
             }
-        })
+        };
+        Item::new(bound, source, table.alias.as_ref())
     }
 
     fn view(&mut self, sql: &str) -> Result<Bound> {
         let Some(Statement::Query(query)) = crate::parse(sql)?.pop() else {
             return Err(incomplete());
         };
-        self.apart(query.tree())
-    }
-
-    /// Binds a query that sees nothing of the one around it.
-    pub(super) fn apart(&self, select: &pb::SelectStmt) -> Result<Bound> {
         let mut inside = Binder {
             depth: self.depth,
             ..Binder::new(self.catalog, self.session, vec![], Some(&[]))
         };
-        inside.subquery(select)
+        inside.subquery(query.tree())
     }
 
     fn table_function(&mut self, item: &pb::RangeFunction) -> Result<Item> {

@@ -27,11 +27,12 @@ impl Binder<'_> {
             sets = product(&sets, &self.grouping_element(node, fields)?)?;
         }
         // PostgreSQL makes each copy null on its own if they are named by position.
-let is_repeated = |key: &Scalar| fields.iter().filter(|field| field.value == *key).count() > 1;
-if sets.len() > 1 && sets.iter().flatten().any(is_repeated) {
-    return Err(Error::unsupported("selecting a key of grouping sets twice"));
-}
-if select.group_distinct {
+        let is_repeated =
+            |key: &Scalar| fields.iter().filter(|field| field.value == *key).count() > 1;
+        if sets.len() > 1 && sets.iter().flatten().any(is_repeated) {
+            return Err(Error::unsupported("selecting a key of grouping sets twice"));
+        }
+        if select.group_distinct {
             let within = |a: &[Scalar], b: &[Scalar]| a.iter().all(|key| b.contains(key));
             for set in std::mem::take(&mut sets) {
                 if !sets

@@ -16,12 +16,10 @@ mod scope;
 mod select;
 mod set_operation;
 mod sublink;
-mod system;
+
 pub mod type_name;
 mod window;
 mod with;
-
-use std::cell::OnceCell;
 
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
@@ -30,7 +28,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 pub use query::Bound;
 
 use crate::plan::{Op, Scalar, fold::fold};
-use crate::{Catalog, Outline, Session};
+use crate::{Catalog, Session};
 
 /// How deep expressions, joins, subqueries and views may nest.
 const DEPTH_MAX: usize = 500;
@@ -45,7 +43,7 @@ pub struct Binder<'a> {
     /// The innermost query's is last.
     scopes: Vec<scope::Scope>,
     common_tables: Vec<with::CommonTable>,
-    outline: OnceCell<Option<Outline>>,
+
     depth: usize,
 }
 
@@ -64,7 +62,7 @@ impl<'a> Binder<'a> {
             parameter_values,
             scopes,
             common_tables,
-            outline: OnceCell::new(),
+
             depth: 0,
         }
     }

@@ -19,10 +19,10 @@ impl Binder<'_> {
     }
 
     fn repeated(&mut self, node: &AstNode, place: &str) -> Result<Operand> {
-self.operand(node)?.into_iter().map(|value| repeatable(value, place)).collect()
-}
+        self.operand(node)?.into_iter().map(|value| repeatable(value, place)).collect()
+    }
 
-pub(super) fn operator_expr(&mut self, expr: &pb::AExpr) -> Result<Scalar> {
+    pub(super) fn operator_expr(&mut self, expr: &pb::AExpr) -> Result<Scalar> {
         let (name, right) = (builtin_name(&expr.name)?, child(&expr.rexpr)?);
         let Some(left) = expr.lexpr.as_deref() else {
             let operand = self.expr(right)?;

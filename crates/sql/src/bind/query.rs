@@ -75,10 +75,13 @@ impl Binder<'_> {
         });
         self.scopes.truncate(scopes);
         self.common_tables.truncate(common_tables);
-match bound? {
-bound if bound.rel.size() > Rel::SIZE_MAX => Err(SqlState::STATEMENT_TOO_COMPLEX.error("the statement's plan is too large")),
-bound => Ok(bound),
-} }
+        match bound? {
+            bound if bound.rel.size() > Rel::SIZE_MAX => {
+                Err(SqlState::STATEMENT_TOO_COMPLEX.error("the statement's plan is too large"))
+            }
+            bound => Ok(bound),
+        }
+    }
 
     fn body(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
         let Bound { rel, fields, .. } = match (&select.larg, &select.rarg) {

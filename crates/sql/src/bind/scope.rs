@@ -21,8 +21,6 @@ pub struct Source {
     pub fields: Vec<Field>,
     /// Inside a join, whose own fields stand for these unless they are qualified.
     pub joined: bool,
-    /// A system catalog, which has more columns in PostgreSQL.
-    pub is_system: bool,
     /// Its fields' values, if it is a table with a primary key.
     pub primary_key: Vec<Scalar>,
 }
@@ -95,9 +93,6 @@ impl Binder<'_> {
                 Err(Error::unsupported(format!("system column \"{name}\"")))
             }
             None if self.source(path).is_ok() => self.whole_row(path),
-            None if self.scopes.iter().flat_map(|scope| &scope.sources).any(|it| it.is_system) => {
-                Err(Error::unsupported(format!("column \"{name}\" of a system catalog")))
-            }
             None => Err(undefined()),
         }
     }

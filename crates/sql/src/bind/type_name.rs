@@ -10,7 +10,7 @@ impl Binder<'_> {
         let (schema, own) = split(name);
         let mut schemas = self.schemas(schema).into_iter();
         let custom = || schemas.find_map(|schema| self.catalog.named_type(schema, own));
-        finish(name, builtin(schema, own).or_else(|| self.alias_type(own)).or_else(custom))
+        finish(name, builtin(schema, own).or_else(custom))
     }
 }
 

@@ -226,10 +226,11 @@ impl Binder<'_> {
             _ if has(option::END_FOLLOWING) => Bound::Following(offset(&window.end_offset)?),
             _ => Bound::CurrentRow,
         };
-        if matches!((&start, &end), (Bound::Preceding(near), Bound::Preceding(far)) | (Bound::Following(far), Bound::Following(near)) if !near.is_null() && !far.is_null() && near < far) {
-    return Err(Error::unsupported("a frame that ends before it starts"));
-}
-if units == Units::Range && has_offset {
+        if matches!((&start, &end), (Bound::Preceding(near), Bound::Preceding(far)) | (Bound::Following(far), Bound::Following(near)) if !near.is_null() && !far.is_null() && near < far)
+        {
+            return Err(Error::unsupported("a frame that ends before it starts"));
+        }
+        if units == Units::Range && has_offset {
             order[0].0 = range_key(order[0].0.clone());
         }
         Ok(WindowFrame::new_bounds(units, start, end))

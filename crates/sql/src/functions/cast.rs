@@ -36,7 +36,6 @@ pub fn is_implicit(from: &PgType, to: &PgType) -> bool {
         | (Date, Timestamp(_) | Timestamptz(_))
         | (Timestamp(_), Timestamptz(_))
         | (Time(_), Interval(_) | TimeTz(_)) => true,
-        (Enum(_), Oid) => from.is_oid_alias(),
         (Array(from), Array(to)) => is_implicit(&from.element, &to.element),
         _ => {
             same_type(from, to)
@@ -226,11 +225,6 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
             kernel!(|call| (n: Numeric) text::parse_float::<f32>(&n.to_string(), "real")?)
         }
         (Numeric(_), Float8) => kernel!(|call| (n: Numeric) numeric_to_float(&n)?),
-        (Enum(_), Oid) if value.ty.is_oid_alias() => return Ok(value.relabel(Oid)),
-        (Enum(_), Int4 | Int8) if value.ty.is_oid_alias() => return via(value, Oid),
-        (Int2 | Int4 | Int8 | Oid, Enum(_)) if to.is_oid_alias() => {
-            return Ok(convert(value, &Oid)?.relabel(to.clone()));
-        }
         (Int2, Oid) => return via(value, Int4),
         (Int4, Oid) => return total(value, kernel!(|call| (n: Int4) n.cast_unsigned())),
         (Int8, Oid) => kernel!(|call| (n: Int8) fits(u32::try_from(n).ok(), "OID")?),
@@ -300,8 +294,7 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
             // Only an interval's modifier says how to read it; any other is applied afterwards.
             let is_literal_interval = matches!((&value.ty, to), (Unknown, Interval(_)));
             let ty = if is_literal_interval { to.clone() } else { to.plain() };
-            let kernel =
-                kernel!(|call| (text: Text) parse(text, call)?);
+            let kernel = kernel!(|call| (text: Text) parse(text, call)?);
             return Ok(Scalar::call("parse", kernel, vec![value], ty.clone()));
         }
         (Jsonb, Bool | Int2 | Int4 | Int8 | Numeric(_) | Float4 | Float8) => {
@@ -335,7 +328,10 @@ fn parse(text: &str, call: &Call) -> Result<Value> {
         PgType::Timestamptz(_) if is("now") => return Ok(Value::Int8(now)),
         PgType::Date | PgType::Timestamp(_) if is("now") => zone.to_local(now),
         PgType::Date | PgType::Timestamp(_) | PgType::Timestamptz(_)
-            if let Some(place) = ["yesterday", "today", "tomorrow"].into_iter().position(is) => day(place as i64 - 1),
+            if let Some(place) = ["yesterday", "today", "tomorrow"].into_iter().position(is) =>
+        {
+            day(place as i64 - 1)
+        }
         _ => return text::parse(text, call.result, zone),
     };
     Ok(match call.result {

@@ -70,20 +70,8 @@ impl Lowering {
     }
 
     pub(super) fn sort_key(&mut self, key: &Scalar, direction: Direction) -> Result<SortExpr> {
-        Ok(self.opaque(key)?.sort(!direction.descending, direction.nulls_first)) }
-
-/// Hides a key's operators from DataFusion, whose reasoning about their order ends in plans
-/// that fail its own checks.
-fn opaque(&mut self, key: &Scalar) -> Result<Expr> {
-    if matches!(key.op, Op::Column(_) | Op::Call(_) | Op::Constant(_)) {
-        return self.scalar(key);
+        Ok(self.scalar(key)?.sort(!direction.descending, direction.nulls_first))
     }
-    let unchanged = |call: &Call| match &call.arguments[0] {
-        column if column.len() == call.rows => Ok(column.clone()),
-        _ => call.each_row(|mut constant| Ok(constant.remove(0))),
-    };
-    self.scalar(&Scalar::total("opaque", unchanged, vec![key.clone()], key.ty.clone()))
-}
 
     /// Whether all conditions hold. DataFusion's `AND` would try `b / a` where `a <> 0` is false.
     pub(super) fn predicate(&mut self, conditions: &[Scalar]) -> Result<Expr> {
@@ -110,8 +98,9 @@ fn opaque(&mut self, key: &Scalar) -> Result<Expr> {
             _ => operands.split_at(operands.len() / 2),
         };
         let (a, mut b) = (self.junction(first, decisive)?, self.junction(second, decisive)?);
-        let can_repeat = !first.iter().any(Scalar::is_volatile) && first.iter().map(Scalar::size).sum::<usize>() <= GUARD_PARTS_MAX;
-if can_repeat && second.iter().any(Scalar::may_fail) {
+        let can_repeat = !first.iter().any(Scalar::is_volatile)
+            && first.iter().map(Scalar::size).sum::<usize>() <= GUARD_PARTS_MAX;
+        if can_repeat && second.iter().any(Scalar::may_fail) {
             let open = if decisive { a.clone().is_not_true() } else { a.clone().is_not_false() };
             b = Expr::Case(Case::new(
                 None,
@@ -191,7 +180,7 @@ if can_repeat && second.iter().any(Scalar::may_fail) {
             WindowFunction::LastValue => nth_value::last_value_udwf().into(),
         };
         let mut expr = WindowExpr::new(function, self.scalars(args)?);
-        expr.params.partition_by = partition.iter().map(|key| self.opaque(key)).collect::<Result<_>>()?;
+        expr.params.partition_by = self.scalars(partition)?;
         let keys =
             order.iter().zip(&call.order).map(|(key, direction)| self.sort_key(key, *direction));
         expr.params.order_by = keys.collect::<Result<_>>()?;

@@ -18,7 +18,7 @@ pub fn order(rel: Rel, above: Vec<Scalar>) -> Rel {
     flatten(rel, &mut leaves, &mut conditions);
     conditions.extend(above);
     spread_constants(&mut conditions);
-let distinct = distinct_values(&leaves, &conditions);
+    let distinct = distinct_values(&leaves, &conditions);
 
     let mut parts = vec![];
     for leaf in leaves {
@@ -58,12 +58,19 @@ fn is_equality(condition: &Scalar) -> bool {
 
 /// From `a = b` and `a = 5` follows `b = 5`, by which the scan of `b` can skip files.
 fn spread_constants(conditions: &mut Vec<Scalar>) {
-    let equalities = conditions.iter().filter(|c| c.op == Op::Compare(Comparison::Equal) && !c.may_fail() && !c.is_volatile());
-    let pairs: Vec<_> = equalities.flat_map(|c| [(&c.args[0], &c.args[1]), (&c.args[1], &c.args[0])]).collect();
+    let equalities = conditions
+        .iter()
+        .filter(|c| c.op == Op::Compare(Comparison::Equal) && !c.may_fail() && !c.is_volatile());
+    let pairs: Vec<_> =
+        equalities.flat_map(|c| [(&c.args[0], &c.args[1]), (&c.args[1], &c.args[0])]).collect();
     let mut implied = vec![];
     for (fixed, constant) in pairs.iter().filter(|(_, other)| other.value().is_some()) {
-        let equated = pairs.iter().filter(|(one, other)| one == fixed && matches!(other.op, Op::Column(_)));
-        implied.extend(equated.map(|(_, other)| (*other).clone().compare(Comparison::Equal, (*constant).clone())));
+        let equated =
+            pairs.iter().filter(|(one, other)| one == fixed && matches!(other.op, Op::Column(_)));
+        implied
+            .extend(equated.map(|(_, other)| {
+                (*other).clone().compare(Comparison::Equal, (*constant).clone())
+            }));
     }
     conditions.extend(implied);
 }
@@ -98,9 +105,10 @@ fn best_pair(
         let values = keys.flat_map(|(key, _)| key.columns()).filter_map(|c| distinct.get(&c.id));
         let most = values.copied().reduce(f64::max);
         // A single row, such as a subquery's, is best joined as soon as it can filter.
-let filters = |c: &Scalar| c.reads_any(&a.columns) && c.reads_any(&b.columns);
-let is_linked = most.is_some() || a.rows.min(b.rows) <= 1.0 && conditions.iter().any(filters);
-(!is_linked, a.rows * b.rows / most.unwrap_or(1.0), first, second)
+        let filters = |c: &Scalar| c.reads_any(&a.columns) && c.reads_any(&b.columns);
+        let is_linked =
+            most.is_some() || a.rows.min(b.rows) <= 1.0 && conditions.iter().any(filters);
+        (!is_linked, a.rows * b.rows / most.unwrap_or(1.0), first, second)
     });
     let best = candidates.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
     best.map(|(_, rows, first, second)| (first, second, rows.max(1.0)))

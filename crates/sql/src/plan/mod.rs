@@ -170,9 +170,9 @@ impl Node {
 
 impl Rel {
     /// Rewrites copy their inputs, so a short statement could otherwise make a plan of any size.
-pub const SIZE_MAX: usize = 20_000;
+    pub const SIZE_MAX: usize = 20_000;
 
-/// One row of no columns.
+    /// One row of no columns.
     pub fn unit() -> Rel {
         Node::Values { columns: vec![], rows: vec![vec![]] }.over([])
     }
@@ -342,6 +342,29 @@ pub const SIZE_MAX: usize = 20_000;
             *self = Rel::union(self.columns(), vec![]);
         }
         self.inputs.iter_mut().try_for_each(|input| input.simplify(uses, session))?;
-        self.node.scalars_mut().into_iter().try_for_each(|scalar| fold::fold(scalar, session))
+        self.node.scalars_mut().into_iter().try_for_each(|scalar| fold::fold(scalar, session))?;
+        self.compute_keys_first();
+        Ok(())
+    }
+
+    /// Sorts only by columns: DataFusion's reasoning about the order of other expressions can end
+    /// in a plan that fails its own checks.
+    fn compute_keys_first(&mut self) {
+        let keys: Vec<&mut Scalar> = match &mut self.node {
+            Node::Sort(keys) => keys.iter_mut().map(|sort| &mut sort.key).collect(),
+            Node::Window(calls) => calls.iter_mut().flat_map(|call| &mut call.value.args).collect(),
+            _ => return,
+        };
+        let mut computed = vec![];
+        for key in keys.into_iter().filter(|key| !matches!(key.op, Op::Column(_) | Op::Constant(_)))
+        {
+            let known =
+                computed.iter().find(|known: &&Named| known.value == *key).map(Named::reference);
+            *key = known.unwrap_or_else(|| Named::intern(&mut computed, key));
+        }
+        if !computed.is_empty() {
+            let input = self.inputs.remove(0);
+            self.inputs.push(input.extend(computed));
+        }
     }
 }

@@ -266,9 +266,11 @@ impl Scalar {
     }
 
     /// How many parts it has.
-pub fn size(&self) -> usize { 1 + self.args.iter().map(Scalar::size).sum::<usize>() }
+    pub fn size(&self) -> usize {
+        1 + self.args.iter().map(Scalar::size).sum::<usize>()
+    }
 
-pub fn has(&self, test: impl Fn(&Op) -> bool) -> bool {
+    pub fn has(&self, test: impl Fn(&Op) -> bool) -> bool {
         self.any(&mut |part| test(&part.op))
     }
 

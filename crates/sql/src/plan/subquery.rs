@@ -13,7 +13,6 @@ use super::*;
 use crate::functions::aggregate::Aggregator;
 use crate::functions::{Kernel, kernel};
 
-
 /// An outer plan that is larger than this is computed once rather than copied.
 const COPIED_SIZE_MAX: usize = 40;
 
@@ -43,7 +42,8 @@ impl Subquery {
     }
 
     fn enclose(mut rel: Rel, result: Scalar, exists: bool) -> Scalar {
-        let outer = rel.outer_columns(); let (parameters, arguments) = parameterize(&mut rel, &outer);
+        let outer = rel.outer_columns();
+        let (parameters, arguments) = parameterize(&mut rel, &outer);
         let ty = result.ty.clone();
         let subquery = Arc::new(Subquery { rel, parameters, result, exists });
         Scalar::new(Op::Subquery(subquery), arguments, ty)
@@ -56,13 +56,23 @@ fn parameterize(rel: &mut Rel, outer: &[Column]) -> (Vec<Column>, Vec<Scalar>) {
     for column in outer {
         // DataFusion would take 0 and -0 for one value of the domain, so a float passes as its bits.
         let kernels: Option<(Kernel, Kernel)> = match column.ty {
-            PgType::Float4 => Some((kernel!(|call| (n: Float4) i64::from(n.to_bits())), kernel!(|call| (bits: Int8) f32::from_bits(bits as u32)))),
-            PgType::Float8 => Some((kernel!(|call| (n: Float8) n.to_bits().cast_signed()), kernel!(|call| (bits: Int8) f64::from_bits(bits.cast_unsigned())))),
+            PgType::Float4 => Some((
+                kernel!(|call| (n: Float4) i64::from(n.to_bits())),
+                kernel!(|call| (bits: Int8) f32::from_bits(bits as u32)),
+            )),
+            PgType::Float8 => Some((
+                kernel!(|call| (n: Float8) n.to_bits().cast_signed()),
+                kernel!(|call| (bits: Int8) f64::from_bits(bits.cast_unsigned())),
+            )),
             _ => None,
         };
-        let argument = kernels.map_or(column.scalar(), |(to_bits, _)| Scalar::total("to_bits", to_bits, vec![column.scalar()], PgType::Int8));
+        let argument = kernels.map_or(column.scalar(), |(to_bits, _)| {
+            Scalar::total("to_bits", to_bits, vec![column.scalar()], PgType::Int8)
+        });
         let parameter = Column::fresh(argument.ty.clone());
-        let inside = kernels.map_or(parameter.scalar(), |(_, from_bits)| Scalar::total("from_bits", from_bits, vec![parameter.scalar()], column.ty.clone()));
+        let inside = kernels.map_or(parameter.scalar(), |(_, from_bits)| {
+            Scalar::total("from_bits", from_bits, vec![parameter.scalar()], column.ty.clone())
+        });
         substitution.insert(column.id, inside);
         parameters.push(parameter);
         arguments.push(argument);
@@ -172,7 +182,7 @@ impl Rel {
         }
         let (parameters, arguments) = parameterize(&mut right, &arguments);
         let outer = self.copyable();
-        
+
         let (right, same) = correlate(&outer, right, &parameters, arguments, &kind)?;
         on.splice(0..0, same);
         Ok(outer.join(kind, right, on))
