@@ -1,5 +1,8 @@
 .PHONY: build test lint
 
+# Where rustup puts cargo, for shells that have not read a profile.
+export PATH := $(PATH):$(HOME)/.cargo/bin
+
 # Leaves target/release/tidemark.
 build:
 	@scripts/install-dependencies

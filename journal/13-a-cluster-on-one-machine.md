@@ -13,7 +13,7 @@ conditional writes. A prototype had found that s3s-fs never syncs, let several w
 |---|---|---|
 | Wrap s3s-fs with a lock and a sync | Least code | It keeps the ETag in a second file, which a crash can separate from the object. The sync would come after the rename. A listing reads the whole prefix for each page |
 | MinIO | Well tried | Not in the distribution, and objects are not plain files |
-| Our own operations behind s3s | The ETag is the file's own time, inode and size, so one rename changes both | About 600 lines |
+| Our own operations behind s3s | The ETag is the file's own time, inode and size, so one rename changes both | About 750 lines |
 
 We took the third. One lock covers every write's check, rename and directory sync, which bounds the
 write rate by one sync's time. That is the price of a ten-line argument (`crates/store/README.md`),
