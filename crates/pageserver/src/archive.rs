@@ -14,6 +14,10 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use pgformat::wal::{SEGMENT_BYTES, segment_name, segment_start};
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 
+use crate::manifest::Manifest;
+use crate::remote::manifest_path;
+use crate::sealed::unseal;
+
 pub(crate) const DIRECTORY: &str = "log";
 
 /// Names the format.
@@ -38,18 +42,30 @@ pub(crate) fn compress(log: &[u8]) -> std::io::Result<Vec<u8>> {
     compressor.compress(log)
 }
 
-/// The runs that hold the archived log from its beginning up to its first gap, in order.
+/// The runs that hold the archived log, in order and without a gap.
 pub async fn runs(store: &dyn ObjectStore) -> Result<Vec<Range<Lsn>>> {
+    let manifest = store.get(&manifest_path(0)).await.context("no log has been archived")?;
+    let manifest: Manifest =
+        unseal(&manifest.bytes().await?).context("cannot read the manifest")?;
     let objects: Vec<_> = store.list(Some(&DIRECTORY.into())).try_collect().await?;
-    let mut all: Vec<_> = objects.iter().filter_map(|it| parse_path(&it.location)).collect();
+    let all = objects.iter().filter_map(|object| parse_path(&object.location));
+    Ok(unbroken_runs(all.collect(), manifest.position))
+}
+
+/// Those that join up with `published`. A deletion that was cut short leaves stray runs before
+/// them, and an upload that was cut short leaves some after.
+fn unbroken_runs(mut all: Vec<Range<Lsn>>, published: Lsn) -> Vec<Range<Lsn>> {
     all.sort_by_key(|run| (run.start, std::cmp::Reverse(run.end)));
     let mut runs: Vec<Range<Lsn>> = Vec::new();
     for run in all {
-        if runs.last().is_none_or(|last| run.start <= last.end && last.end < run.end) {
-            runs.push(run);
+        match runs.last() {
+            Some(last) if run.end <= last.end => {}
+            Some(last) if run.start <= last.end => runs.push(run),
+            _ if run.start < published => runs = vec![run],
+            _ => break,
         }
     }
-    Ok(runs)
+    if runs.last().is_some_and(|last| published <= last.end) { runs } else { Vec::new() }
 }
 
 /// The log bytes of one run.
@@ -69,7 +85,8 @@ pub async fn restore_segments(
     dir: &std::path::Path,
 ) -> Result<Range<Lsn>> {
     let runs = runs(store).await?;
-    let (first, last) = runs.first().zip(runs.last()).context("no log has been archived")?;
+    let (first, last) =
+        runs.first().zip(runs.last()).context("the published log is not in the bucket")?;
     let restored = Lsn(first.start.0.next_multiple_of(SEGMENT_BYTES))..last.end;
     tokio::fs::create_dir_all(dir).await?;
 
@@ -98,4 +115,19 @@ async fn write_into_segment(dir: &std::path::Path, at: Lsn, bytes: &[u8]) -> std
     file.seek(std::io::SeekFrom::Start(at.bytes_since(segment_start(at)))).await?;
     file.write_all(bytes).await?;
     file.flush().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stray_and_overlapping_runs_are_left_out() {
+        let runs = |ends: &[(u64, u64)]| {
+            ends.iter().map(|&(start, end)| Lsn(start)..Lsn(end)).collect::<Vec<_>>()
+        };
+        let all = runs(&[(0, 1), (3, 5), (3, 6), (4, 5), (5, 8), (8, 9), (10, 12)]);
+        assert_eq!(unbroken_runs(all.clone(), Lsn(8)), runs(&[(3, 6), (5, 8), (8, 9)]));
+        assert_eq!(unbroken_runs(all, Lsn(13)), []);
+    }
 }

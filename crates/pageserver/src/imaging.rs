@@ -202,6 +202,8 @@ impl Imager {
 
     async fn pass(&self, old: SystemTime) -> Result<(), Refusal> {
         let mut credit = self.credit.lock().await;
+        let hold = Arc::new(self.shard.layers().position());
+        *self.shard.imaging_hold.lock() = Arc::downgrade(&hold);
         let view = self.shard.view();
         let Some(span) = view.layers.tip() else { return Ok(()) };
         let unearned = view.layers.changes.iter().filter(|it| it.span.end > credit.earned_up_to);
@@ -221,6 +223,8 @@ impl Imager {
             has_room
         };
         let files: Vec<_> = chosen.chunk_by(share_a_file).map(<[_]>::to_vec).collect();
+        // A stripe that cannot be read must not keep the others from being imaged.
+        let mut outcome = Ok(());
         for stripes in files {
             self.shard.until_layers(|layers| !self.shard.is_backlog_full(layers)).await;
             let write = move |shard: &Shard, reader: &mut Reader| {
@@ -228,9 +232,9 @@ impl Imager {
                 METRICS.imaged_stripes.inc_by(stripes.len() as u64);
                 Ok(())
             };
-            self.shard.read(write).await?;
+            outcome = outcome.and(self.shard.read(write).await);
         }
-        Ok(())
+        outcome
     }
 }
 

@@ -230,6 +230,8 @@ impl Chain {
         if entry.key.lsn < first {
             return ControlFlow::Break(());
         }
+        let is_in_order = self.links.last().is_none_or(|(newer, ..)| entry.key.lsn < *newer);
+        assert!(is_in_order, "{:?} would be applied twice, or out of order", entry.key);
         let offset = self.bytes.len();
         self.bytes.extend(entry.bytes);
         self.links.push((entry.key.lsn, entry.kind, offset..self.bytes.len()));

@@ -1,7 +1,7 @@
 //! This replica's copy of its shard: the view that readers take, and the ways in which it moves on.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use base::Lsn;
 use node::NodeConfig;
@@ -39,6 +39,8 @@ pub struct Shard {
     pub work: TaskTracker,
     /// The oldest readable position does not move past this while this replica uploads.
     pub retention_hold: Mutex<Lsn>,
+    /// Nor past the position at which stripes are being imaged.
+    pub imaging_hold: Mutex<Weak<Lsn>>,
     view: RwLock<View>,
     applied: watch::Sender<Lsn>,
     /// Held from reading the catalog until its successor is in the view.
@@ -69,6 +71,7 @@ impl Shard {
             closing: CancellationToken::new(),
             work: TaskTracker::new(),
             retention_hold: Mutex::new(Lsn::MAX),
+            imaging_hold: Mutex::default(),
             view: RwLock::new(view),
             applied: watch::Sender::new(applied),
             catalog_turn: Mutex::default(),

@@ -164,6 +164,29 @@ impl Bucket {
     }
 }
 
-fn manifest_path(shard: u32) -> Path {
+pub fn manifest_path(shard: u32) -> Path {
     Path::from(format!("pages/{shard}/manifest"))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_repeated_write_is_recognised_and_a_rivals_deposes() {
+        let bucket = Bucket::new(Arc::new(InMemory::new()), 0, Arc::new(Health::new()));
+        let mut previous = Stored::default();
+        for revision in 1..=2 {
+            let by =
+                |name: &str| Manifest { revision, uploader: name.into(), ..Manifest::default() };
+            bucket.publish(&previous, by("first")).await.unwrap();
+            assert!(
+                bucket.publish(&previous, by("second")).await.is_err_and(|it| it.is::<Deposed>())
+            );
+            // As when the store's answer to the first write was lost.
+            previous = bucket.publish(&previous, by("first")).await.unwrap();
+        }
+    }
 }

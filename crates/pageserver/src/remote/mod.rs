@@ -19,7 +19,7 @@ use pageclient::protocol::Refusal;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-pub use bucket::Bucket;
+pub use bucket::{Bucket, manifest_path};
 use bucket::{Deposed, Stored};
 
 use crate::health::Concern;
@@ -126,15 +126,13 @@ impl Remote {
     async fn follow(&self, patience: &mut Duration) -> Result<Stored> {
         let shard = &self.shard;
         let mut latest = Stored::default();
-        let (mut heard, mut progressed) = (Instant::now(), Instant::now());
+        let mut silent_since: Option<Instant> = None;
+        let mut progressed = Instant::now();
         loop {
             let found = shard.bucket.manifest_after(shard.number, &latest).await?;
             check_fit(&found.manifest, shard.config.cluster.shards)?;
             if found.manifest.revision != latest.manifest.revision {
-                if latest.manifest.revision > 0 {
-                    heard = Instant::now();
-                }
-                progressed = Instant::now();
+                (silent_since, progressed) = (None, Instant::now());
             }
             latest = found;
 
@@ -143,14 +141,17 @@ impl Remote {
             if let Some(member) = uploader.filter(|_| !is_ours)
                 && status_of(shard, member).await.is_some_and(|status| status.state == State::Up)
             {
-                (heard, *patience) = (Instant::now(), PATIENCE_MIN);
+                (silent_since, *patience) = (None, PATIENCE_MIN);
                 shard.health.clear(Concern::Upload);
+            } else {
+                silent_since.get_or_insert_with(Instant::now);
             }
             if shard.layers().own_changes().next().is_none() {
                 progressed = Instant::now();
             }
-            let takes_over =
-                is_ours || heard.elapsed() > *patience || progressed.elapsed() > PATIENCE_MAX;
+            let takes_over = is_ours
+                || silent_since.is_some_and(|since| since.elapsed() > *patience)
+                || progressed.elapsed() > PATIENCE_MAX;
             if self.adopt(&latest.manifest, !takes_over).await? && takes_over {
                 return Ok(latest);
             }

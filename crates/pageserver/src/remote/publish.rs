@@ -168,7 +168,8 @@ fn next_manifest(
     let lifetimes = shard.view().lifetimes;
     let expired = SystemTime::now().checked_sub(shard.config.cluster.retention);
     let expired = expired.unwrap_or(SystemTime::UNIX_EPOCH);
-    let held = *shard.retention_hold.lock();
+    let imaged = shard.imaging_hold.lock().upgrade().map_or(Lsn::MAX, |position| *position);
+    let held = imaged.min(*shard.retention_hold.lock());
     let oldest =
         retention::oldest_position(&all, &lifetimes, expired, held, |stripe| shard.holds(stripe));
     let needed = retention::needed_layers(&all, &lifetimes, oldest);
