@@ -214,3 +214,33 @@ fn still_needed(turns: &[(Lsn, Turn)], oldest: Lsn) -> Vec<(Lsn, Turn)> {
 fn forks(file: RelFile, sizes: Sizes) -> impl Iterator<Item = (RelFork, BlockNumber)> {
     Fork::ALL.into_iter().zip(sizes).filter_map(move |(fork, size)| Some((file.fork(fork), size?)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forgetting_changes_no_retained_answer() {
+        let fork = RelFile { database: 1, number: 2 }.fork(Fork::Main);
+        let mut relations = Relations::default();
+        for (at, blocks) in (1..).step_by(2).zip([5, 2, 7, 4, 4, 8, 1]) {
+            relations.apply(&RelationChange::Extend { fork, blocks: 10 }, Lsn(at));
+            relations.apply(
+                &RelationChange::Event(RelationEvent::Truncate { fork, blocks }),
+                Lsn(at + 1),
+            );
+        }
+        relations.apply(&RelationChange::Event(RelationEvent::Drop(fork.file)), Lsn(15));
+
+        let mut shortened = relations.lifetimes.clone();
+        for oldest in 0..=15 {
+            shortened.forget_before(Lsn(oldest));
+            for at in (oldest..=16).map(Lsn) {
+                for page in (0..10).map(|block| fork.page(block)) {
+                    assert_eq!(shortened.origin(page, at), relations.lifetimes.origin(page, at));
+                }
+            }
+        }
+        assert!(shortened.0.is_empty());
+    }
+}
