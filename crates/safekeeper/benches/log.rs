@@ -6,6 +6,7 @@
 #[path = "../tests/processes/group.rs"]
 mod group;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,43 +16,58 @@ use logclient::{LogReader, campaign};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use pgformat::wal::segment_start;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{interval, sleep};
 
 /// About one of Kestrel's transactions.
 const PAYLOAD: [u8; 370] = [7; 370];
 const RUN: Duration = Duration::from_secs(9);
 
+/// Of every 3 s, in milliseconds: one member is stopped, then catches up, then all are level.
+const PHASES: [(&str, Range<usize>); 3] =
+    [("paused", 0..800), ("waking", 800..1000), ("level", 1000..3000)];
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    println!("{:<34} {:>27} {:>27}", "", "commit ms: p50 p99 max", "reader ms: p50 p99 max");
-    for (rate, delay_ms, pauses) in [
-        (500, 0, false),
-        (500, 1, false),
-        (40_000, 0, false),
-        (40_000, 0, true),
-        (80_000, 0, false),
-    ] {
+    println!("{:<22} {:>27} {:>27}", "", "commit ms: p50 p99 max", "reader ms: p50 p99 max");
+    for (rate, delay_ms) in [(500, 0), (500, 1), (40_000, 0), (80_000, 0)] {
         let delay = Duration::from_millis(delay_ms);
         let group = Group::start_with(3, |config| config.cluster.ack_delay = delay).await;
-        let (commits, reads) = tokio::select! {
-            latencies = load(&group, group.lead().await, rate) => latencies,
-            () = pause_each_in_turn(&group), if pauses => unreachable!(),
-        };
-        let name =
-            format!("{rate}/s, +{delay_ms} ms{}", if pauses { ", 800 ms pauses" } else { "" });
-        println!("{name:<34} {} {}", summary(commits), summary(reads));
+        let (commits, reads) = load(&group, group.lead().await, rate).await;
+        print_row(&format!("{rate}/s, +{delay_ms} ms"), commits, reads);
     }
+    pauses(40_000).await;
     failover_and_catch_up().await;
 }
 
-async fn pause_each_in_turn(group: &Group) {
-    for member in (0..3).cycle() {
-        sleep(Duration::from_millis(1100)).await;
-        group.signal(member, SIGSTOP);
-        sleep(Duration::from_millis(800)).await;
-        group.signal(member, SIGCONT);
-        sleep(Duration::from_millis(1100)).await;
+/// The phases are compared within one run, so that a noisy machine disturbs them alike.
+async fn pauses(rate: u32) {
+    let group = Group::start(3).await;
+    let writer = group.lead().await;
+    let pause_each_in_turn = async {
+        let mut cycles = interval(Duration::from_secs(3));
+        for member in (0..3).cycle() {
+            cycles.tick().await;
+            group.signal(member, SIGSTOP);
+            sleep(Duration::from_millis(800)).await;
+            group.signal(member, SIGCONT);
+        }
+    };
+    let (commits, reads) = tokio::select! {
+        latencies = load(&group, writer, rate) => latencies,
+        () = pause_each_in_turn => unreachable!(),
+    };
+    for (phase, millis) in PHASES {
+        let of_phase = |all: &[Duration]| {
+            let by_millisecond = all.chunks(rate as usize / 1000).enumerate();
+            let chosen = by_millisecond.filter(|(at, _)| millis.contains(&(at % 3000)));
+            chosen.flat_map(|(_, latencies)| latencies).copied().collect()
+        };
+        print_row(&format!("{rate}/s, {phase}"), of_phase(&commits), of_phase(&reads));
     }
+}
+
+fn print_row(name: &str, commits: Vec<Duration>, reads: Vec<Duration>) {
+    println!("{name:<22} {} {}", summary(commits), summary(reads));
 }
 
 /// Gives each record's time until it was committed, and until a reader had it.

@@ -28,6 +28,9 @@ const QUEUED_REPLIES_MAX: usize = 1024;
 /// How long a reader at the end of the log is kept waiting before it is told that there is nothing.
 const READ_WAIT: Duration = Duration::from_millis(500);
 
+/// Log that was only just written is in the kernel's cache, and is read without a change of thread.
+const CACHED_TAIL_BYTES: u64 = 256 << 10;
+
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A peer that vanished without closing its connection is dropped after this long.
@@ -213,11 +216,16 @@ impl Server {
             return Ok(false);
         }
         let store = self.store.clone();
-        let mut reading = spawn_blocking(move || store.read(from, from.end + BATCH_BYTES, until));
-        let read = loop {
-            match timeout(KEEPALIVE_INTERVAL, &mut reading).await {
-                Ok(read) => break read?,
-                Err(_) => sender.send(&piece(from.end, Bytes::new(), true)).await?,
+        let read = move || store.read(from, from.end + BATCH_BYTES, until);
+        let read = if view.flushed.end.bytes_since(from.end) <= CACHED_TAIL_BYTES {
+            read()
+        } else {
+            let mut reading = spawn_blocking(read);
+            loop {
+                match timeout(KEEPALIVE_INTERVAL, &mut reading).await {
+                    Ok(read) => break read?,
+                    Err(_) => sender.send(&piece(from.end, Bytes::new(), true)).await?,
+                }
             }
         };
         if self.store.view().generation != view.generation {
