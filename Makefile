@@ -36,7 +36,7 @@ soak-eviction:
 bench-log:
 	cargo bench --locked --package tidemark-safekeeper --bench log
 
-# More seeds of the quorum's simulation than `make test` runs. A million take about three CPU-hours.
+# More seeds of the quorum's simulation than `make test` runs. A million take two or three CPU-hours.
 .PHONY: simulate
 SEEDS ?= 1000000
 simulate:

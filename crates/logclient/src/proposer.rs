@@ -23,8 +23,12 @@ use wire::{Receiver, Sender};
 use crate::protocol::{Call, group, now};
 use crate::{Link, Progress};
 
-const LIMITS: Limits =
-    Limits { append_bytes_max: 256 << 10, in_flight_bytes_max: 2 << 20, kept_bytes_max: 32 << 20 };
+const LIMITS: Limits = Limits {
+    append_bytes_max: 256 << 10,
+    in_flight_bytes_max: 2 << 20,
+    kept_bytes_max: 32 << 20,
+    catch_up_bytes_per_second_min: 8 << 20,
+};
 
 const TICK: Duration = Duration::from_millis(10);
 

@@ -7,6 +7,7 @@ use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
 
 use crate::backlog::Backlog;
+use crate::pace::Pace;
 use crate::rules::Rule;
 use crate::{Ack, Append, Group, Lead, Marks, MemberId, Reply, Request, TermHistory, Time};
 
@@ -17,6 +18,8 @@ pub struct Limits {
     pub in_flight_bytes_max: u64,
     /// Committed log that is kept for members that lag. Beyond it they catch up from a peer.
     pub kept_bytes_max: u64,
+    /// A member that lags gains at least this much on the others.
+    pub catch_up_bytes_per_second_min: u64,
 }
 
 #[derive(Default)]
@@ -25,6 +28,7 @@ struct Follower {
     next: Lsn,
     next_heartbeat: Time,
     rewound: Time,
+    pace: Pace,
     told_commit: Lsn,
     told_resignation: bool,
     /// From its latest acknowledgement.
@@ -57,6 +61,7 @@ pub struct Leader {
     backlog: Backlog,
     followers: Vec<Follower>,
     commit: Option<Lsn>,
+    commit_moved: Time,
     lease_until: Time,
     majority_answered: Time,
     last_progress: Time,
@@ -81,6 +86,7 @@ impl Leader {
             backlog: Backlog::new(inherited.end),
             followers: group.members().map(|_| Follower::default()).collect(),
             commit: None,
+            commit_moved: now,
             lease_until: Time(0),
             majority_answered: now,
             last_progress: now,
@@ -156,6 +162,7 @@ impl Leader {
             claims_lease: self.claims_lease(now),
             witnessed: self.marks.of(member),
         };
+        let bytes_max = self.room(now, &self.followers[member.0]);
         let follower = &mut self.followers[member.0];
         if self.tenure != Tenure::Leading {
             let is_due = self.tenure == Tenure::Resigned
@@ -163,9 +170,6 @@ impl Leader {
             return is_due.then_some(Request::Resign { term });
         }
 
-        let in_flight = follower.next.bytes_since(follower.received);
-        let has_room = follower.follows && in_flight < self.limits.in_flight_bytes_max;
-        let bytes_max = if has_room { self.limits.append_bytes_max } else { 0 };
         let bytes = self.backlog.read(follower.next, bytes_max);
         if bytes.is_empty() && now < follower.next_heartbeat {
             // While anything is uncommitted, another acknowledgement is coming: tell them then.
@@ -180,6 +184,7 @@ impl Leader {
             return Some(Request::Follow { lead, history: self.history.clone() });
         }
         let start = follower.next;
+        follower.pace.spend(bytes.len());
         (follower.next, follower.told_commit) = (start + bytes.len() as u64, commit);
         let (kept_from, end) = (self.backlog.start(), self.backlog.end());
         Some(Request::Append(Append { lead, start, bytes, commit, kept_from, end }))
@@ -190,12 +195,29 @@ impl Leader {
             _ if self.is_deposed() => {}
             Reply::Ack(ack) if ack.term == self.term() => {
                 self.note_ack(now, member, ack);
-                self.advance_commit();
+                self.advance_commit(now);
                 self.renew_lease(now);
             }
             Reply::Superseded(term) if term > self.term() => self.tenure = Tenure::Deposed,
             Reply::NotFollowing => self.followers[member.0].follows = false,
             Reply::Ack(_) | Reply::Superseded(_) | Reply::Report(_) | Reply::Voted { .. } => {}
+        }
+    }
+
+    /// How much log may be sent to this member now.
+    fn room(&self, now: Time, follower: &Follower) -> usize {
+        let Limits { append_bytes_max, in_flight_bytes_max, .. } = self.limits;
+        // If commits stand still, they may be waiting for this very member.
+        let commits_flow = now < self.commit_moved + self.group.heartbeat();
+        let is_passed = |position: Lsn| commits_flow && Some(position) < self.commit;
+        // What is in flight to a paused member hits its disk all at once when it wakes.
+        let window = in_flight_bytes_max / if is_passed(follower.received) { 4 } else { 1 };
+        if !follower.follows || follower.next.bytes_since(follower.received) >= window {
+            0
+        } else if is_passed(follower.next) {
+            append_bytes_max.min(follower.pace.allowed_bytes())
+        } else {
+            append_bytes_max
         }
     }
 
@@ -234,11 +256,15 @@ impl Leader {
         self.group.reached_by_majority(credits.map(value))
     }
 
-    fn advance_commit(&mut self) {
+    fn advance_commit(&mut self, now: Time) {
         // A record of an earlier term can be on a majority and still be overwritten.
         let on_majority = self.of_majority(|credit| credit.flushed);
         let is_own = |end: &Lsn| *end > self.inherited.end || !Rule::OnlyOwnTermCommits.holds();
-        self.commit = self.commit.max(on_majority.filter(is_own));
+        if let Some(commit) = on_majority.filter(is_own).filter(|new| Some(*new) > self.commit) {
+            let bytes = commit.bytes_since(self.commit.unwrap_or(self.inherited.end));
+            self.followers.iter_mut().for_each(|it| it.pace.earn(self.limits, now, bytes));
+            (self.commit, self.commit_moved) = (Some(commit), now);
+        }
 
         let Some(commit) = self.commit else { return };
         let slowest = self.followers.iter().map(|follower| follower.received).min();

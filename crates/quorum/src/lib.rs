@@ -12,6 +12,7 @@ mod latest;
 mod leader;
 mod marks;
 mod message;
+mod pace;
 mod rejoin;
 mod rules;
 #[cfg(test)]

@@ -14,6 +14,7 @@ use base::Lsn;
 use group::{Group, Writer};
 use logclient::{LogReader, campaign};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use node::clock::BootTime;
 use pgformat::wal::segment_start;
 use tokio::sync::mpsc;
 use tokio::time::{interval, sleep};
@@ -24,7 +25,7 @@ const RUN: Duration = Duration::from_secs(9);
 
 /// Of every 3 s, in milliseconds: one member is stopped, then catches up, then all are level.
 const PHASES: [(&str, Range<usize>); 3] =
-    [("paused", 0..800), ("waking", 800..1000), ("level", 1000..3000)];
+    [("paused", 0..800), ("waking", 800..1200), ("level", 1200..3000)];
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
@@ -37,6 +38,7 @@ async fn main() {
     }
     pauses(40_000).await;
     failover_and_catch_up().await;
+    largest_record().await;
 }
 
 /// The phases are compared within one run, so that a noisy machine disturbs them alike.
@@ -142,4 +144,24 @@ async fn failover_and_catch_up() {
     drop(writer);
     campaign(&group.config).await.unwrap();
     println!("from a leader's death to its successor's first commit: {:.2?}", began.elapsed());
+}
+
+async fn largest_record() {
+    let group = Group::start(3).await;
+    let Writer { leader, mut encoder, .. } = group.lead().await;
+    let encode = move || (encoder.noop(&vec![7; 1000 << 20]), encoder.log_end().end);
+    let (record, end) = tokio::task::spawn_blocking(encode).await.unwrap();
+    let (began, progress, mut least) = (Instant::now(), leader.progress(), Duration::MAX);
+    leader.append(record.into());
+    while progress.borrow().commit < end {
+        least = least.min(progress.borrow().lease_until.since(BootTime::now()));
+        sleep(Duration::from_millis(1)).await;
+    }
+    println!(
+        "a record of 1,000 MB: {:.2?}, with at least {least:.0?} of lease left",
+        began.elapsed()
+    );
+    let began = Instant::now();
+    let chunk = LogReader::new(&group.config, leader.inherited().end).next().await.unwrap();
+    println!("reading its {} bytes: {:.2?}", chunk.bytes.len(), began.elapsed());
 }

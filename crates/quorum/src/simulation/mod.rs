@@ -26,7 +26,12 @@ const RECORD_BYTES: usize = size_of::<Record>();
 const FIRST_RECORD: Record = *b"genesis!";
 
 /// So small that appends end inside records, and that a member soon needs a peer to catch up.
-const LIMITS: Limits = Limits { append_bytes_max: 12, in_flight_bytes_max: 60, kept_bytes_max: 40 };
+const LIMITS: Limits = Limits {
+    append_bytes_max: 12,
+    in_flight_bytes_max: 60,
+    kept_bytes_max: 40,
+    catch_up_bytes_per_second_min: 100,
+};
 
 /// The end of the last whole record in so many bytes.
 fn whole_records(bytes: usize) -> LogEnd {
