@@ -1,0 +1,75 @@
+//! Connecting, and connecting again.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
+
+const CONNECTING_AT_ONCE: usize = 32;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub type Rows = Vec<Vec<Option<String>>>;
+
+pub struct Endpoint {
+    name: &'static str,
+    config: Config,
+}
+
+impl Endpoint {
+    pub fn new(name: &'static str, url: &str) -> Result<Endpoint> {
+        Ok(Endpoint {
+            name,
+            config: url
+                .parse()
+                .with_context(|| format!("the {name} endpoint's URL is not valid"))?,
+        })
+    }
+
+    pub async fn connect(&self) -> Result<Client> {
+        let connected = self.config.connect(NoTls).await;
+        let (client, connection) =
+            connected.with_context(|| format!("cannot connect to the {} endpoint", self.name))?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+
+    pub async fn connect_many<T>(
+        &self,
+        count: u32,
+        set_up: impl AsyncFn(Client) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let connections =
+            stream::iter(0..count).map(|_| async { set_up(self.connect().await?).await });
+        connections.buffer_unordered(CONNECTING_AT_ONCE).try_collect().await
+    }
+
+    /// Tries until it works. The caller decides how long to let it.
+    pub async fn reconnect(&self) -> Client {
+        loop {
+            match self.connect().await {
+                Ok(client) => return client,
+                Err(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+            }
+        }
+    }
+}
+
+/// The rows of all the statements in `sql`, as the server prints them.
+pub async fn rows(client: &Client, sql: &str) -> Result<Rows, Error> {
+    let row = |message| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some((0..row.len()).map(|column| row.get(column).map(str::to_owned)).collect())
+        }
+        _ => None,
+    };
+    Ok(client.simple_query(sql).await?.into_iter().filter_map(row).collect())
+}
+
+/// The first value that `sql` gives.
+pub async fn value<T: std::str::FromStr>(client: &Client, sql: &str) -> Result<T> {
+    let first = rows(client, sql).await?.into_iter().flatten().next().flatten();
+    first
+        .and_then(|text| text.parse().ok())
+        .with_context(|| format!("{sql} gave no value of the right kind"))
+}

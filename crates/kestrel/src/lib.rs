@@ -1,0 +1,159 @@
+//! Kestrel Freight's job, as `bench/kestrel/README.md` specifies it: writers at a fixed rate, and
+//! analysts who must get fresh, exact answers from the same tables, with the answers checked.
+
+mod analysts;
+mod checks;
+mod endpoint;
+mod report;
+mod schedule;
+mod schema;
+mod tally;
+mod usage;
+mod writers;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use node::{ClusterConfig, Role};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use checks::{RowStore, Samples};
+use endpoint::Endpoint;
+pub use report::Report;
+use schedule::Schedule;
+use tally::Tally;
+use usage::Usage;
+
+/// How long what is under way at the end may take to finish, before it counts as failed.
+const GRACE: Duration = Duration::from_secs(60);
+
+/// The defaults are the job as specified.
+#[derive(Clone, clap::Args)]
+pub struct Job {
+    /// Write transactions a second. 0 runs them as fast as they go
+    #[arg(long, default_value_t = 40_000)]
+    pub rate: u32,
+    /// The writers' connections
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub connections: u32,
+    /// The analysts' connections
+    #[arg(long, default_value_t = 300)]
+    pub analysts: u32,
+    /// The analysts' queries a second, in all [default: a tenth of their number]
+    #[arg(long)]
+    pub query_rate: Option<f64>,
+    /// Bookings to load, unless Kestrel's tables are already there
+    #[arg(long, visible_alias = "size", default_value_t = 20_000_000, value_parser = clap::value_parser!(i64).range(1..))]
+    pub bookings: i64,
+    /// Drop Kestrel's tables first, and load them again
+    #[arg(long)]
+    pub reload: bool,
+    /// How long to run, such as 90s or 10m
+    #[arg(long, visible_aliases = ["duration", "seconds"], default_value = "10m", value_parser = parse_time)]
+    pub time: Duration,
+    /// What the traffic is drawn from [default: new each time]
+    #[arg(long)]
+    pub seed: Option<u64>,
+}
+
+fn parse_time(text: &str) -> Result<Duration, humantime::DurationError> {
+    text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
+}
+
+pub struct Target {
+    pub oltp_url: String,
+    pub olap_url: String,
+    /// Without it there is no row store at a position to check answers against.
+    pub cluster: Option<LocalCluster>,
+}
+
+pub struct LocalCluster {
+    pub config: ClusterConfig,
+    pub scratch_dir: PathBuf,
+    /// The paths by which `node::processes` knows each role's processes.
+    pub homes: Vec<(Role, Vec<PathBuf>)>,
+}
+
+/// What all the tasks of one run share.
+struct Run {
+    oltp: Endpoint,
+    olap: Endpoint,
+    olap_is_tidemark: bool,
+    bookings: i64,
+    end: Instant,
+    tally: Tally,
+    samples: Samples,
+}
+
+/// Loads the data, runs the job and checks it. `progress` gets a line for each step and each second.
+pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<Report> {
+    let seed = job.seed.unwrap_or_else(rand::random);
+    let mut seeds = SmallRng::seed_from_u64(seed);
+    let (oltp, olap) = (
+        Endpoint::new("transaction", &target.oltp_url)?,
+        Endpoint::new("analytic", &target.olap_url)?,
+    );
+    let olap_is_tidemark =
+        olap.connect().await?.simple_query("SHOW tidemark.read_at").await.is_ok();
+    let loaded = schema::load(&oltp, job, &progress).await?;
+    progress("Waiting for the analytic endpoint to show the data.");
+    checks::wait_until_level(&oltp, &olap).await?;
+    progress(&format!(
+        "Opening {} connections for writers and {} for analysts.",
+        job.connections, job.analysts
+    ));
+    let writers = oltp.connect_many(job.connections, writers::Writer::prepare).await?;
+    let analysts = olap.connect_many(job.analysts, async |client| Ok(client)).await?;
+
+    let mut usage = Usage::start(
+        target.cluster.as_ref().map_or_else(Vec::new, |cluster| cluster.homes.clone()),
+    );
+    let row_store = target.cluster.map(RowStore::new);
+    let start = Instant::now();
+    let run = Arc::new(Run {
+        oltp,
+        olap,
+        olap_is_tidemark,
+        bookings: loaded.bookings,
+        end: start + job.time,
+        tally: Tally::default(),
+        samples: Samples::new(olap_is_tidemark && row_store.is_some()),
+    });
+    let mut rng = || SmallRng::from_rng(&mut seeds);
+    let transactions =
+        Arc::new(Schedule::new(writers::with_lookups(job.rate), start..run.end, rng()));
+    let query_rate = job.query_rate.unwrap_or(f64::from(job.analysts) / 10.0);
+    let queries = Arc::new(Schedule::new(query_rate, start..run.end, rng()));
+
+    let mut tasks = JoinSet::new();
+    for writer in writers {
+        tasks.spawn(writer.work(run.clone(), transactions.clone(), rng()));
+    }
+    for client in analysts {
+        tasks.spawn(analysts::work(client, run.clone(), queries.clone(), rng()));
+    }
+    if job.analysts > 0 {
+        tasks.spawn(checks::probe_freshness(run.clone()));
+    }
+    let working = async {
+        report::each_second(&run, start, &mut usage, &progress).await;
+        let roles = usage.finish();
+        if tokio::time::timeout(GRACE, tasks.join_all()).await.is_err() {
+            run.tally.error("some statements had not ended a minute after the run");
+        }
+        run.samples.close();
+        roles
+    };
+    let (roles, ()) =
+        tokio::join!(working, run.samples.check_as_they_come(row_store.as_ref(), &run.tally));
+
+    progress("Checking every acknowledged booking, and both views.");
+    run.samples.check_the_rest(row_store.as_ref(), &run.tally).await;
+    checks::at_the_end(&run, loaded.last_booking).await?;
+    Ok(Report::new(job, seed, &run, transactions.backlog(), roles))
+}

@@ -1,0 +1,195 @@
+//! The live line, and the summary against the job's limits.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+use tokio::time::{Instant, sleep_until};
+
+use crate::analysts::QUERIES;
+use crate::tally::{Checks, Kind, Spread};
+use crate::usage::{RoleUsage, Usage};
+use crate::{Job, Run};
+
+const HEADING: &str = "  time  writes/s  p50 ms  p99 ms  queries  p95 ms  fresh ms  errors  wrong";
+const LINES_PER_HEADING: u64 = 30;
+const SECONDS_PER_USAGE_SAMPLE: u64 = 5;
+
+pub async fn each_second(run: &Run, start: Instant, usage: &mut Usage, progress: impl Fn(&str)) {
+    for second in 1..=(run.end - start).as_secs() {
+        sleep_until(start + Duration::from_secs(second)).await;
+        let (recent, checks) = (run.tally.take_recent(), run.tally.checks());
+        let writes = recent.spread(|kind| kind == Kind::Write);
+        let queries = recent.spread(|kind| matches!(kind, Kind::Query(_)));
+        let freshness = recent.spread(|kind| kind == Kind::CommitToAnswer);
+        if second % LINES_PER_HEADING == 1 {
+            progress(HEADING);
+        }
+        progress(&format!(
+            "{second:>5}s {:>9} {:>7.1} {:>7.1} {:>8} {:>7.0} {:>9.0} {:>7} {:>6}",
+            writes.count,
+            writes.p50_ms,
+            writes.p99_ms,
+            queries.count,
+            queries.p95_ms,
+            freshness.max_ms,
+            checks.errors.count,
+            checks.wrong.count
+        ));
+        if second % SECONDS_PER_USAGE_SAMPLE == 0 {
+            usage.sample();
+        }
+    }
+    sleep_until(run.end).await;
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    seed: u64,
+    seconds: f64,
+    rate: u32,
+    connections: u32,
+    analysts: u32,
+    bookings: i64,
+    writes_per_second: f64,
+    /// How long the arrivals that were never started had been due.
+    backlog_seconds: f64,
+    writes: Spread,
+    lookups: Spread,
+    queries: BTreeMap<&'static str, Spread>,
+    freshness_wait: Spread,
+    commit_to_answer: Spread,
+    checks: Checks,
+    /// The job's limits that did not hold.
+    missed: Vec<String>,
+    roles: BTreeMap<String, RoleUsage>,
+}
+
+impl Report {
+    pub(crate) fn new(
+        job: &Job,
+        seed: u64,
+        run: &Run,
+        backlog: Duration,
+        roles: BTreeMap<String, RoleUsage>,
+    ) -> Report {
+        let latencies = run.tally.take_all();
+        let spread = |wanted| latencies.spread(|kind| kind == wanted);
+        let (seconds, writes) = (job.time.as_secs_f64(), spread(Kind::Write));
+        let mut report = Report {
+            seed,
+            seconds,
+            rate: job.rate,
+            connections: job.connections,
+            analysts: job.analysts,
+            bookings: run.bookings,
+            writes_per_second: writes.count as f64 / seconds.max(1e-3),
+            backlog_seconds: backlog.as_secs_f64(),
+            writes,
+            lookups: spread(Kind::Lookup),
+            queries: QUERIES
+                .iter()
+                .map(|query| (query.name, spread(Kind::Query(query.name))))
+                .collect(),
+            freshness_wait: spread(Kind::FreshnessWait),
+            commit_to_answer: spread(Kind::CommitToAnswer),
+            checks: run.tally.checks(),
+            missed: Vec::new(),
+            roles,
+        };
+        report.missed = report.missed_limits();
+        report
+    }
+
+    fn missed_limits(&self) -> Vec<String> {
+        // A standby does not report a wait, so its readers' own is taken.
+        let freshness =
+            if self.freshness_wait.count > 0 { self.freshness_wait } else { self.commit_to_answer };
+        let mut limits = vec![
+            ("writes p99".to_owned(), self.writes.p99_ms, 25.0),
+            ("the backlog".to_owned(), self.backlog_seconds * 1e3, 1000.0),
+            ("freshness p50".to_owned(), freshness.p50_ms, 100.0),
+            ("freshness p99".to_owned(), freshness.p99_ms, 1000.0),
+        ];
+        limits.extend(QUERIES.iter().map(|query| {
+            (
+                format!("{} p95", query.name),
+                self.queries[query.name].p95_ms,
+                if query.is_scan() { 10_000.0 } else { 1000.0 },
+            )
+        }));
+        let over = limits.into_iter().filter(|(_, ms, limit_ms)| ms > limit_ms);
+        let over = over.map(|(name, _, limit_ms)| format!("{name} is over {limit_ms} ms"));
+        over.chain((self.checks.errors.count > 0).then(|| "there were errors".to_owned())).collect()
+    }
+
+    /// A lost commit, a stale read or a wrong answer, if there was any.
+    pub fn first_wrong_answer(&self) -> Option<&str> {
+        self.checks.wrong.examples.first().map(String::as_str)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Report {
+            writes_per_second,
+            seconds,
+            connections,
+            analysts,
+            bookings,
+            seed,
+            checks,
+            ..
+        } = self;
+        writeln!(
+            f,
+            "{writes_per_second:.0} writes a second for {seconds} s: {connections} connections, {analysts} analysts, {bookings} bookings, seed {seed}"
+        )?;
+
+        writeln!(
+            f,
+            "\n{:<26}{:>10}{:>9}{:>9}{:>9}{:>9}",
+            "ms", "count", "p50", "p95", "p99", "max"
+        )?;
+        let queries = QUERIES.iter().map(|query| (query.name, self.queries[query.name]));
+        let freshness =
+            [("freshness wait", self.freshness_wait), ("commit to answer", self.commit_to_answer)];
+        for (name, spread) in [("writes", self.writes), ("lookups", self.lookups)]
+            .into_iter()
+            .chain(queries)
+            .chain(freshness)
+        {
+            let Spread { count, p50_ms, p95_ms, p99_ms, max_ms } = spread;
+            if count > 0 {
+                writeln!(
+                    f,
+                    "{name:<26}{count:>10}{p50_ms:>9.1}{p95_ms:>9.1}{p99_ms:>9.1}{max_ms:>9.1}"
+                )?;
+            }
+        }
+
+        writeln!(f, "\n{:<26}{:>10}{:>9}", "role", "cores", "MB")?;
+        for (role, usage) in &self.roles {
+            writeln!(f, "{role:<26}{:>10.2}{:>9}", usage.cores, usage.memory_mb)?;
+        }
+
+        writeln!(
+            f,
+            "\nChecked: {} acknowledged bookings, {} freshness probes ({} stale), {} audits, {} answers against the row store.",
+            checks.acknowledged_bookings,
+            self.commit_to_answer.count,
+            checks.stale_reads,
+            checks.audits,
+            checks.answers_compared
+        )?;
+        for (name, findings) in [("Wrong answers", &checks.wrong), ("Errors", &checks.errors)] {
+            writeln!(f, "{name}: {}", findings.count)?;
+            findings.examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
+        }
+        match self.missed.as_slice() {
+            [] => write!(f, "Every limit of the job held."),
+            missed => write!(f, "Limits missed: {}.", missed.join("; ")),
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The app servers: the statements of the pgbench scripts, with their weights and distributions.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tokio::time::timeout_at;
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Error, Statement};
+
+use crate::Run;
+use crate::schedule::{Schedule, draw_sailing, draw_weighted};
+use crate::tally::Kind;
+
+macro_rules! script {
+    ($name:literal) => {
+        include_str!(concat!("../../../bench/kestrel/", $name, ".pgbench"))
+    };
+}
+
+/// Of 120 transactions, 100 write.
+pub fn with_lookups(writes_per_second: u32) -> f64 {
+    f64::from(writes_per_second) * 1.2
+}
+
+/// What a booking's client knows of it. The database makes up the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Booking {
+    pub sailing: i32,
+    pub customer: i32,
+    pub equipment: i16,
+    pub teu: i16,
+}
+
+/// The values of a script's variables.
+struct Draw {
+    booking: Booking,
+    cents: i32,
+    age: i64,
+    quote: String,
+}
+
+const VARIABLES: [(&str, Type); 7] = [
+    (":sailing", Type::INT4),
+    (":customer", Type::INT4),
+    (":equipment", Type::INT2),
+    (":teu", Type::INT2),
+    (":cents", Type::INT4),
+    (":age", Type::INT8),
+    (":quote", Type::TEXT),
+];
+
+impl Draw {
+    fn new(rng: &mut SmallRng, bookings: i64) -> Draw {
+        let booking = Booking {
+            sailing: draw_sailing(rng),
+            customer: rng.random_range(1..=100_000),
+            equipment: rng.random_range(1..=4),
+            teu: rng.random_range(1..=4),
+        };
+        let age_limit = if rng.random_ratio(1, 5) { bookings } else { bookings.min(200_000) };
+        Draw {
+            booking,
+            cents: rng.random_range(50_000..=500_000),
+            age: rng.random_range(0..age_limit),
+            quote: String::new(),
+        }
+    }
+
+    /// In the order of `VARIABLES`.
+    fn values(&self) -> [&(dyn ToSql + Sync); 7] {
+        let Booking { sailing, customer, equipment, teu } = &self.booking;
+        [sailing, customer, equipment, teu, &self.cents, &self.age, &self.quote]
+    }
+}
+
+/// One statement of a script, and which of `VARIABLES` its parameters are.
+struct Step {
+    statement: Statement,
+    variables: Vec<usize>,
+    gives_quote: bool,
+}
+
+struct Script(Vec<Step>);
+
+impl Script {
+    async fn prepare(client: &Client, text: &str) -> Result<Script, Error> {
+        let is_sql = |line: &&str| !line.starts_with("--") && !line.starts_with("\\set");
+        let sql = text.lines().filter(is_sql).collect::<Vec<_>>().join("\n");
+        // pgbench keeps a variable as text.
+        let sql = sql.replace("amount AS quote", "amount::text AS quote").replace("\\gset", ";");
+        let mut steps = Vec::new();
+        for statement in sql.split_terminator(';') {
+            let variables: Vec<_> =
+                (0..VARIABLES.len()).filter(|&at| statement.contains(VARIABLES[at].0)).collect();
+            let types: Vec<_> = variables.iter().map(|&at| VARIABLES[at].1.clone()).collect();
+            let numbered =
+                (1..).zip(&variables).fold(statement.to_owned(), |sql, (number, &at)| {
+                    sql.replace(VARIABLES[at].0, &format!("${number}"))
+                });
+            let statement = client.prepare_typed(&numbered, &types).await?;
+            steps.push(Step { gives_quote: numbered.contains("AS quote"), statement, variables });
+        }
+        Ok(Script(steps))
+    }
+
+    async fn run(&self, client: &Client, draw: &mut Draw) -> Result<(), Error> {
+        for step in &self.0 {
+            let values = draw.values();
+            let values: Vec<_> = step.variables.iter().map(|&at| values[at]).collect();
+            if step.gives_quote {
+                draw.quote = client.query_one(&step.statement, &values).await?.try_get(0)?;
+            } else {
+                client.execute(&step.statement, &values).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Effect {
+    Books,
+    Writes,
+    Reads,
+}
+
+const MIX: [(u32, Effect, &str); 6] = [
+    (35, Effect::Books, script!("book")),
+    (15, Effect::Books, script!("book_stepwise")),
+    (35, Effect::Writes, script!("reprice")),
+    (5, Effect::Writes, script!("reprice_hot")),
+    (10, Effect::Writes, script!("cancel")),
+    (20, Effect::Reads, script!("lookup")),
+];
+
+pub struct Writer {
+    client: Client,
+    scripts: Vec<(u32, Effect, Script)>,
+}
+
+impl Writer {
+    pub async fn prepare(client: Client) -> Result<Writer> {
+        let prepare = |(weight, effect, text)| {
+            let client = &client;
+            async move { Script::prepare(client, text).await.map(|script| (weight, effect, script)) }
+        };
+        let scripts = futures::future::try_join_all(MIX.map(prepare)).await?;
+        Ok(Writer { client, scripts })
+    }
+
+    pub async fn work(mut self, run: Arc<Run>, schedule: Arc<Schedule>, mut rng: SmallRng) {
+        while let Some(due) = schedule.next().await {
+            let (_, effect, script) =
+                draw_weighted(&self.scripts, |(weight, ..)| *weight, &mut rng);
+            let mut draw = Draw::new(&mut rng, run.bookings);
+            let outcome = script.run(&self.client, &mut draw).await;
+            if *effect == Effect::Books {
+                run.tally.booked(draw.booking, outcome.is_ok());
+            }
+            match outcome {
+                Ok(()) if *effect == Effect::Reads => run.tally.record(Kind::Lookup, due.elapsed()),
+                Ok(()) => run.tally.record(Kind::Write, due.elapsed()),
+                Err(error) => {
+                    run.tally.error(anyhow::Error::from(error));
+                    // Its transaction may be open still, and hold locks.
+                    drop(self);
+                    let Ok(again) = timeout_at(run.end, Writer::reconnect(&run)).await else {
+                        return;
+                    };
+                    self = again;
+                }
+            }
+        }
+    }
+
+    async fn reconnect(run: &Run) -> Writer {
+        loop {
+            if let Ok(writer) = Writer::prepare(run.oltp.reconnect().await).await {
+                return writer;
+            }
+        }
+    }
+}
