@@ -52,3 +52,9 @@ From `make bench-log`, on the same busy machine and disk:
 | From a leader's death to its successor's first commit, with a lease of 1 s | 1.06 to 1.09 s |
 | Catching up from a peer | 160 to 200 MB/s |
 | One record of 1,000 MB | 9.6 s, with never less than 784 ms of the lease left |
+
+## A test that was wrong
+
+On two cores, the test that freezes a majority saw a commit in 6 runs of 60. Each time, the "frozen" member had
+the records on its disk: `kill` returns before a process's threads have stopped, and it had acknowledged them
+rightly. The tests now wait until the process has stopped. No check was changed, and 60 runs of 60 pass.

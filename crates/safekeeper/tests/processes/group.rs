@@ -9,6 +9,7 @@ use std::time::Duration;
 use base::{ClusterId, LogEnd, Lsn};
 use logclient::{Leader, LogReader, campaign};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use node::{Member, NodeConfig, State, Status};
 use pgformat::wal::{Encoder, SEGMENT_BYTES, segment_name};
@@ -97,8 +98,12 @@ impl Group {
     }
 
     pub fn signal(&self, member: usize, signal: Signal) {
-        let process = self.processes[member].as_ref().unwrap();
-        kill(Pid::from_raw(process.id() as i32), signal).unwrap();
+        let pid = Pid::from_raw(self.processes[member].as_ref().unwrap().id() as i32);
+        kill(pid, signal).unwrap();
+        // Its other threads run on, and acknowledge, until one of them has taken the signal.
+        if signal == Signal::SIGSTOP {
+            waitpid(pid, Some(WaitPidFlag::WUNTRACED)).unwrap();
+        }
     }
 
     pub fn wipe(&mut self, member: usize) {
