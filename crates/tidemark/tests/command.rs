@@ -65,7 +65,9 @@ async fn status_describes_the_default_cluster() {
         assert_eq!(node.url.is_some(), node.role == Role::Primary);
         assert!(node.dir.is_dir() && node.metrics_url.starts_with("http://127.0.0.1:"));
     }
-    assert!(status.commit_lsn >= Some(committed));
+    // Nodes refresh what they report now and then, not at every commit.
+    let is_reported = async || cluster.status().await.commit_lsn >= Some(committed);
+    wait_until("the commit to be reported", is_reported).await;
     assert!(status.store.dir.as_ref().unwrap().join("genesis").is_file());
     for url in [&status.oltp_url, status.leader().unwrap().url.as_ref().unwrap()] {
         assert_eq!(
