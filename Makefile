@@ -46,3 +46,10 @@ simulate:
 .PHONY: bench-pages
 bench-pages: build
 	target/release/bench-commit pages $(ARGS)
+
+# Faults under load, with every history checked against docs/promises.md. See crates/chaos/README.md.
+.PHONY: chaos
+SEED ?= $(shell date +%s)
+MINUTES ?= 10
+chaos: build
+	target/release/chaos run --seed $(SEED) --minutes $(MINUTES) $(ARGS)

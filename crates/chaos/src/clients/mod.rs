@@ -1,0 +1,268 @@
+//! The load. Clients need only URLs, so the cluster may be anywhere and the faults anybody's.
+
+mod reader;
+mod session;
+mod writer;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use base::Lsn;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use testkit::PATIENCE;
+use tokio::task::JoinSet;
+use tokio::time::{Interval, MissedTickBehavior, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::history::{Event, FinalState, Key, Recorder, Source, Time, TransactionId};
+use session::Session;
+
+/// `slot` scatters neighbouring keys over the index, whose pages are what serializable
+/// transactions lock. The padding makes the tables outgrow a small cache.
+const SCHEMA: &str = "
+    DROP TABLE IF EXISTS chaos_lists, chaos_receipts;
+    CREATE TABLE chaos_lists (
+        slot bigint PRIMARY KEY, key bigint NOT NULL, length int NOT NULL, elements text NOT NULL);
+    CREATE INDEX ON chaos_lists (key);
+    CREATE TABLE chaos_receipts (
+        id bigint PRIMARY KEY, appends int NOT NULL, ticket bigserial, padding text NOT NULL)";
+
+/// Most steps go to a window of keys that moves on, so that lists are contended and stay short.
+const HOT_KEYS: Key = 256;
+const TRANSACTIONS_PER_KEY: u32 = 6;
+const LANDMARKS_MAX: usize = 4096;
+const WRITERS_PER_PRIMARY: u32 = 4;
+const READS_PER_SECOND: u32 = 20;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Endpoints {
+    /// The transaction endpoint, as a superuser
+    #[arg(long, value_name = "URL")]
+    pub oltp: String,
+    /// A primary's own address; may be repeated
+    #[arg(long = "primary", value_name = "URL")]
+    pub primaries: Vec<String>,
+    /// An analytic endpoint; may be repeated
+    #[arg(long, value_name = "URL")]
+    pub olap: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Load {
+    /// Transactions a second to attempt
+    #[arg(long, default_value_t = 4000)]
+    pub rate: u32,
+    /// Connections that write through the gateway
+    #[arg(long, default_value_t = 64)]
+    pub writers: u32,
+}
+
+/// A position that is known to be committed, and the keys that were changing around it.
+#[derive(Clone, Debug)]
+pub struct Landmark {
+    pub position: Lsn,
+    keys: Range<Key>,
+}
+
+/// What the clients have in common.
+pub struct Shared {
+    pub recorder: Recorder,
+    next_id: AtomicU32,
+    landmarks: Mutex<VecDeque<Landmark>>,
+    /// For each source, when the newest commit or analytic query that succeeded was sent.
+    served: Mutex<BTreeMap<Source, Time>>,
+    stop: CancellationToken,
+}
+
+impl Shared {
+    fn new_id(&self) -> TransactionId {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn hot_keys(&self) -> Range<Key> {
+        let first = self.next_id.load(Ordering::Relaxed) / TRANSACTIONS_PER_KEY;
+        first..first + HOT_KEYS
+    }
+
+    fn add_landmark(&self, landmark: Landmark) {
+        let mut landmarks = self.landmarks.lock();
+        if landmarks.len() == LANDMARKS_MAX {
+            landmarks.pop_front();
+        }
+        landmarks.push_back(landmark);
+    }
+
+    /// Recent ones are the likeliest, but some are from many faults ago.
+    pub fn some_landmark(&self, rng: &mut StdRng) -> Option<Landmark> {
+        let landmarks = self.landmarks.lock();
+        let age = (landmarks.len() as f64 * rng.random::<f64>().powi(3)) as usize;
+        landmarks.iter().rev().nth(age).cloned()
+    }
+
+    fn note_served(&self, source: Source, sent: Time) {
+        let mut served = self.served.lock();
+        let newest = served.entry(source).or_default();
+        *newest = sent.max(*newest);
+    }
+
+    /// Whether a commit, or an analytic query, that was sent after `since` has succeeded.
+    pub fn has_served(&self, source: Source, since: Time) -> bool {
+        self.served.lock().get(&source).is_some_and(|sent| *sent > since)
+    }
+
+    fn pace(&self, per_second: f64) -> Pace {
+        let mut ticks = tokio::time::interval(Duration::from_secs_f64(1.0 / per_second));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        Pace { ticks, stop: self.stop.clone() }
+    }
+}
+
+struct Pace {
+    ticks: Interval,
+    stop: CancellationToken,
+}
+
+impl Pace {
+    /// Waits for a client's next turn. `false` tells it to stop.
+    async fn next(&mut self) -> bool {
+        self.stop.run_until_cancelled(self.ticks.tick()).await.is_some()
+    }
+}
+
+pub struct Clients {
+    pub shared: Arc<Shared>,
+    pub endpoints: Endpoints,
+    tasks: JoinSet<()>,
+}
+
+impl Clients {
+    /// Creates the tables, replacing those of an earlier run, and starts the load.
+    pub async fn start(endpoints: Endpoints, load: Load, seed: u64) -> Result<Clients> {
+        let shared = Arc::new(Shared {
+            recorder: Recorder::start(),
+            next_id: AtomicU32::new(1),
+            landmarks: Mutex::default(),
+            served: Mutex::default(),
+            stop: CancellationToken::new(),
+        });
+        let session = |url: &str, source| Session::new(shared.clone(), url, source);
+        let mut owner = session(&endpoints.oltp, Source::Gateway).patient();
+        owner.run(SCHEMA).await.context("cannot create the tables")?;
+
+        let mut seeds = StdRng::seed_from_u64(seed);
+        let mut rng = || StdRng::from_rng(&mut seeds);
+        let mut tasks = JoinSet::new();
+        let rate = f64::from(load.rate) / f64::from(load.writers + WRITERS_PER_PRIMARY);
+        let direct = endpoints.primaries.iter().map(|url| (url, Source::Primary));
+        for (url, source) in direct.chain([(&endpoints.oltp, Source::Gateway)]) {
+            let count = if source == Source::Gateway { load.writers } else { WRITERS_PER_PRIMARY };
+            for _ in 0..count {
+                tasks.spawn(writer::write(session(url, source), rate, rng()));
+            }
+            // These never wait for a commit, so they are the ones that a stale primary would answer.
+            for _ in 0..3 {
+                tasks.spawn(reader::read(session(url, source), rng()));
+            }
+        }
+        for url in &endpoints.olap {
+            use Source::{AtPosition, Available, Latest};
+            for source in [Latest, Latest, Latest, Available, AtPosition] {
+                tasks.spawn(reader::read(session(url, source), rng()));
+            }
+        }
+        tasks.spawn(keep_house(session(&endpoints.oltp, Source::Gateway)));
+        tasks.spawn(vacuum(session(&endpoints.oltp, Source::Gateway)));
+        Ok(Clients { shared, endpoints, tasks })
+    }
+
+    /// Asks a `rows-at` and every analytic endpoint the same question.
+    pub async fn compare_at(&self, landmark: &Landmark, rows_at_url: &str) {
+        let analytic = self.endpoints.olap.iter().map(|url| (url.as_str(), Source::AtPosition));
+        for (url, source) in analytic.chain([(rows_at_url, Source::RowsAt)]) {
+            let mut session = Session::new(self.shared.clone(), url, source);
+            let _ = reader::query(&mut session, landmark.question()).await;
+        }
+    }
+
+    /// Stops the load, and reads everything on each endpoint, the primary last.
+    pub async fn finish(&mut self) {
+        self.shared.stop.cancel();
+        std::mem::take(&mut self.tasks).join_all().await;
+        let session = |url, source| Session::new(self.shared.clone(), url, source).patient();
+        let recorder = &self.shared.recorder;
+
+        let keys = 0..self.shared.hot_keys().end;
+        for url in &self.endpoints.olap {
+            let mut session = session(url, Source::Latest);
+            let everything = reader::Question { keys: keys.clone(), position: None, totals: true };
+            let read = persist(async || reader::query(&mut session, everything.clone()).await);
+            recorder.inspect("an analytic endpoint answers in the end", read.await);
+        }
+        let mut session = session(&self.endpoints.oltp, Source::Gateway);
+        let read = persist(async || {
+            commit_prepared(&mut session, Duration::ZERO).await?;
+            recorder.record(Event::FinalState(final_state(&mut session).await?));
+            Ok(())
+        });
+        recorder.inspect("the transaction endpoint answers in the end", read.await);
+    }
+}
+
+/// Tries until it works, or gives the last error once patience is at an end.
+pub async fn persist(mut attempt: impl AsyncFnMut() -> Result<()>) -> Result<()> {
+    let mut last_error = anyhow::anyhow!("no answer");
+    let keep_trying = async {
+        while let Err(error) = attempt().await {
+            last_error = error;
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let outcome = timeout(PATIENCE, keep_trying).await;
+    outcome.map_err(|_| last_error.context(format!("not within {PATIENCE:?}")))
+}
+
+async fn final_state(session: &mut Session) -> Result<FinalState> {
+    let script = "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL enable_seqscan = on;
+        SELECT key, elements FROM chaos_lists; SELECT id FROM chaos_receipts; COMMIT";
+    let mut results = session.run(script).await?;
+    let lists = results.lists()?;
+    let receipts = results.rows()?.iter().map(|row| row.get(0)).collect::<Result<_>>()?;
+    Ok(FinalState { lists, receipts })
+}
+
+/// Commits what writers prepared and could not finish. Nothing ever rolls those back.
+async fn keep_house(mut session: Session) {
+    let mut pace = session.shared.pace(10.0);
+    while pace.next().await {
+        let _ = commit_prepared(&mut session, Duration::from_millis(200)).await;
+    }
+}
+
+async fn commit_prepared(session: &mut Session, age_min: Duration) -> Result<()> {
+    let abandoned = format!(
+        "SELECT gid FROM pg_prepared_xacts
+         WHERE gid LIKE 'chaos %' AND prepared < now() - interval '{} ms'",
+        age_min.as_millis()
+    );
+    for row in session.run(&abandoned).await?.rows()? {
+        session.run(&format!("COMMIT PREPARED '{}'", row.get::<String>(0)?)).await?;
+    }
+    Ok(())
+}
+
+/// Frees row slots for reuse and freezes rows, far more often than autovacuum would.
+async fn vacuum(mut session: Session) {
+    let mut pace = session.shared.pace(0.2);
+    for statement in ["VACUUM chaos_lists", "VACUUM FREEZE chaos_receipts"].iter().cycle() {
+        if !pace.next().await {
+            return;
+        }
+        let _ = session.run(statement).await;
+    }
+}

@@ -1,0 +1,199 @@
+//! The cluster as so many machines: their processes, their disks, and the network between them.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use base::Lsn;
+use futures::future::join_all;
+use nix::sys::signal::Signal;
+use node::{ClusterConfig, Member, NodeConfig, Role, State};
+use rand::Rng;
+use rand::rngs::StdRng;
+use testkit::{Cluster, wait_until};
+use tokio::process::Command;
+
+use super::network::{Link, Network};
+use crate::clients::Endpoints;
+
+const STATUS_WITHIN: Duration = Duration::from_millis(500);
+
+pub struct Machines {
+    pub cluster: Cluster,
+    /// With the nodes' own addresses, which no fault affects.
+    pub config: ClusterConfig,
+    pub network: Network,
+}
+
+impl Machines {
+    /// Creates a cluster, and starts it again with each node dialling through the proxies.
+    pub async fn start(options: &[&str]) -> Result<Machines> {
+        let cluster = Cluster::start_with(options).await;
+        cluster.down().await;
+        let mut machines =
+            Machines { config: cluster.config(), cluster, network: Network::default() };
+        for member in machines.config.members.clone() {
+            machines.reroute(&member.name).await?;
+        }
+        for member in &machines.config.members {
+            machines.start_node(member)?;
+        }
+        Ok(machines)
+    }
+
+    async fn reroute(&mut self, name: &str) -> Result<()> {
+        let file = self.cluster.config_file(name);
+        let mut config = NodeConfig::load(&file)?;
+        for peer in config.cluster.members.iter_mut().filter(|peer| peer.name != name) {
+            for address in [&mut peer.address, &mut peer.admin_address] {
+                *address = self.network.route(Link::new(name, &peer.name), address).await?;
+            }
+            if peer.role == Role::Store {
+                config.cluster.store.endpoint = Some(format!("http://{}", peer.address));
+            }
+        }
+        Ok(fs::write(file, toml::to_string(&config)?)?)
+    }
+
+    pub fn endpoints(&self) -> Endpoints {
+        let urls = |role: &str| {
+            let members = self.config.members.iter().filter(|it| it.role.to_string() == role);
+            members.map(|member| self.config.postgres.url(&member.address)).collect::<Vec<_>>()
+        };
+        Endpoints {
+            oltp: urls("gateway").remove(0),
+            primaries: urls("primary"),
+            olap: urls("query"),
+        }
+    }
+
+    pub fn is_running(&self, member: &Member) -> bool {
+        let config_file = self.cluster.config_file(&member.name);
+        node::processes::Processes::scan().started_with(&config_file).is_some()
+    }
+
+    /// As a service manager would: `tidemark node start` would write the configuration again.
+    pub fn start_node(&self, member: &Member) -> Result<()> {
+        let log = self.cluster.dir().join(format!("logs/{}.log", member.name));
+        let log = File::options().append(true).open(log)?;
+        fs::create_dir_all(self.cluster.node_dir(&member.name))?;
+        Command::new(Cluster::binary())
+            .args([&member.role.to_string(), "--config"])
+            .arg(self.cluster.config_file(&member.name))
+            .arg("--own-session")
+            .current_dir("/")
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()?;
+        Ok(())
+    }
+
+    /// All of them in one sweep, and again until none is left.
+    pub async fn kill(&self, members: &[&Member]) {
+        let home = |member: &&Member| {
+            [self.cluster.config_file(&member.name), self.cluster.node_dir(&member.name)]
+        };
+        let homes: Vec<_> = members.iter().flat_map(home).collect();
+        let sweep = async || {
+            let processes = node::processes::Processes::scan().belonging_to(&homes);
+            processes.iter().for_each(|process| process.signal(Signal::SIGKILL));
+            processes.is_empty()
+        };
+        wait_until("nodes to die", sweep).await
+    }
+
+    pub async fn status(&self, member: &Member) -> node::Status {
+        node::admin::status_of(&self.config, member, STATUS_WITHIN).await.unwrap_or_default()
+    }
+
+    pub async fn statuses(&self) -> Vec<(&Member, node::Status)> {
+        join_all(self.config.members.iter().map(async |it| (it, self.status(it).await))).await
+    }
+
+    /// The primary that says that it leads, in the highest term.
+    pub async fn leader(&self) -> Option<&Member> {
+        let primaries = self.config.with_role(Role::Primary);
+        let statuses = join_all(primaries.map(async |it| (it, self.status(it).await))).await;
+        let leading = statuses.into_iter().filter(|(_, status)| status.state == State::Leading);
+        leading.max_by_key(|(_, status)| status.term).map(|(member, _)| member)
+    }
+
+    pub async fn commit_position(&self) -> Option<Lsn> {
+        self.statuses().await.into_iter().filter_map(|(_, status)| status.commit).max()
+    }
+
+    /// Fails unless a primary leads, and every node is up and has the log up to `position`.
+    pub async fn ensure_whole(&self, position: Option<Lsn>) -> Result<()> {
+        let statuses = self.statuses().await;
+        let is_behind = |status: &node::Status| {
+            matches!(status.state, State::Down | State::CatchingUp)
+                || status.flushed.or(status.consumed).is_some_and(|has| Some(has) < position)
+        };
+        let behind = statuses.iter().filter(|(_, status)| is_behind(status));
+        let behind: Vec<_> =
+            behind.map(|(it, status)| format!("{}: {status:?}", it.name)).collect();
+        ensure!(behind.is_empty(), "{}", behind.join("; "));
+        ensure!(statuses.iter().any(|(_, it)| it.state == State::Leading), "no primary leads");
+        Ok(())
+    }
+
+    /// Copies the disk as a snapshot of its volume would: with nothing moving.
+    pub async fn copy_disk(&self, member: &Member) -> Result<PathBuf> {
+        let copy = self.cluster.dir().join(format!("copy-of-{}", member.name));
+        self.cluster.pause(&member.name).await;
+        let copied = copy_tree(&self.cluster.node_dir(&member.name), &copy).await;
+        self.cluster.resume(&member.name).await;
+        copied.map(|()| copy)
+    }
+
+    /// Gives a node that is down another disk, or an empty one.
+    pub fn replace_disk(&self, member: &Member, copy: Option<&Path>) -> Result<()> {
+        let dir = self.cluster.node_dir(&member.name);
+        fs::remove_dir_all(&dir)?;
+        Ok(copy.map_or(Ok(()), |copy| fs::rename(copy, dir))?)
+    }
+
+    /// Flips bits in the files that are promised to be checked. On a primary that is the page
+    /// cache alone: the rest are PostgreSQL's own files, which have no checksums.
+    pub fn flip_bits(&self, member: &Member, rng: &mut StdRng) -> Result<()> {
+        let mut files = Vec::new();
+        list_files(&self.cluster.node_dir(&member.name), &mut files);
+        files.retain(|file| member.role != Role::Primary || file.ends_with("tidemark.cache"));
+        for path in files {
+            let Ok(file) = File::options().read(true).write(true).open(&path) else { continue };
+            let length = file.metadata()?.len();
+            // Damage to a small file tends to stop the node, and then the rest goes untested.
+            if length == 0 || (length < 4096 && !rng.random_ratio(1, 8)) {
+                continue;
+            }
+            for _ in 0..rng.random_range(1..=16) {
+                let (offset, mut byte) = (rng.random_range(0..length), [0]);
+                if file.read_exact_at(&mut byte, offset).is_ok() {
+                    file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], offset)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+pub async fn copy_tree(from: &Path, to: &Path) -> Result<()> {
+    let mut copy = Command::new("cp");
+    let copied = testkit::try_run(copy.args(["-a", "--sparse=always"]).args([from, to])).await;
+    copied.map(drop).map_err(anyhow::Error::msg).context("cannot copy a directory")
+}
+
+/// A running node deletes files, so those that vanish are passed over.
+fn list_files(dir: &Path, files: &mut Vec<PathBuf>) {
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        match entry.file_type() {
+            Ok(kind) if kind.is_dir() => list_files(&entry.path(), files),
+            Ok(kind) if kind.is_file() => files.push(entry.path()),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Carries out a [`plan`]. Each fault heals what it broke before it returns.
+
+mod machines;
+mod network;
+pub mod plan;
+mod scenarios;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use nix::sys::signal::Signal;
+use node::processes::{Process, Processes};
+use node::{Member, Role, State};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use tokio::time::{sleep, timeout};
+
+use crate::clients::{Shared, persist};
+pub use machines::{Machines, copy_tree};
+use network::{Link, Trouble};
+use plan::{Fault, Kind, Victim};
+
+/// Injects these faults, and gives the names of those that found a victim.
+pub async fn inject(
+    machines: &Machines,
+    clients: &Shared,
+    faults: &[Fault],
+) -> Result<Vec<String>> {
+    let leader = machines.leader().await;
+    let mut taken: Vec<&str> = Vec::new();
+    let mut strikes = Vec::new();
+    for fault in faults {
+        let mut rng = StdRng::seed_from_u64(fault.seed);
+        let candidates = machines.config.members.iter().filter(|member| {
+            let is_taken = fault.needs_node() && taken.contains(&member.name.as_str());
+            !is_taken && fault.victim == victim_kind(member, leader)
+        });
+        let Some(victim) = candidates.choose(&mut rng) else { continue };
+        taken.extend(fault.needs_node().then_some(victim.name.as_str()));
+        strikes.push(Strike { machines, clients, fault, victim, rng });
+    }
+    let names = join_all(strikes.into_iter().map(async |mut strike| {
+        let Strike { fault, victim, .. } = strike;
+        sleep(fault.after).await;
+        eprintln!("  {}: {fault}, {}, {:?}", clients.recorder.now(), victim.name, fault.lasts);
+        strike.perform().await.with_context(|| fault.to_string())?;
+        Ok(fault.to_string())
+    }));
+    names.await.into_iter().collect()
+}
+
+fn victim_kind(member: &Member, leader: Option<&Member>) -> Victim {
+    match member.role {
+        Role::Primary if leader.is_some_and(|leader| leader.name == member.name) => Victim::Leader,
+        Role::Primary => Victim::WaitingPrimary,
+        Role::Safekeeper => Victim::Safekeeper,
+        Role::Pageserver => Victim::Pageserver,
+        Role::Gateway => Victim::Gateway,
+        Role::Store => Victim::Store,
+        #[allow(unreachable_patterns)]
+        _ => Victim::Query,
+    }
+}
+
+/// One fault on its way.
+struct Strike<'a> {
+    machines: &'a Machines,
+    clients: &'a Shared,
+    fault: &'a Fault,
+    victim: &'a Member,
+    rng: StdRng,
+}
+
+impl Strike<'_> {
+    async fn perform(&mut self) -> Result<()> {
+        let Strike { machines, victim, .. } = *self;
+        let lasts = self.fault.lasts;
+        match self.fault.kind {
+            Kind::Kill => self.down_for(lasts, || Ok(())).await?,
+            Kind::Restart => {
+                for _ in 0..3 {
+                    self.down_for(Duration::ZERO, || Ok(())).await?;
+                    sleep(self.up_to(lasts / 2).max(Duration::from_millis(20))).await;
+                }
+            }
+            Kind::Pause => {
+                machines.cluster.pause(&victim.name).await;
+                sleep(lasts).await;
+                machines.cluster.resume(&victim.name).await;
+            }
+            Kind::KillProcess => {
+                self.some_process()?.signal(Signal::SIGKILL);
+                sleep(lasts).await;
+                if !machines.is_running(victim) {
+                    self.down_for(Duration::ZERO, || Ok(())).await?;
+                }
+            }
+            Kind::PauseProcess => {
+                let process = self.some_process()?;
+                process.signal(Signal::SIGSTOP);
+                sleep(lasts).await;
+                process.signal(Signal::SIGCONT);
+            }
+            Kind::EmptyDisk => self.down_for(lasts, || machines.replace_disk(victim, None)).await?,
+            Kind::OldDisk => {
+                let copy = machines.copy_disk(victim).await?;
+                // Longer than its peers need to witness that it has gone further.
+                sleep(lasts + Duration::from_secs(1)).await;
+                let down = self.up_to(lasts);
+                self.down_for(down, || machines.replace_disk(victim, Some(&copy))).await?;
+            }
+            Kind::FlippedBits => self.flip_bits().await?,
+            Kind::Isolation
+            | Kind::OneWayPartition
+            | Kind::PartialPartition
+            | Kind::Split
+            | Kind::Delay
+            | Kind::Resets => {
+                let (links, trouble) = self.network_trouble();
+                machines.network.trouble(links, trouble, sleep(lasts)).await;
+            }
+            Kind::SlowStore => self.trouble_store(&["--latency", "2s..5s"]).await?,
+            Kind::FailingStore => self.trouble_store(&["--errors", "50%"]).await?,
+            Kind::StalledStore => self.trouble_store(&["--stall"]).await?,
+            Kind::Compaction => {
+                let mut command = machines.cluster.command(&["checkpoint", "--compact"]);
+                let _ = timeout(lasts, testkit::try_run(&mut command)).await;
+            }
+            Kind::FailoverInFailover => self.failover_in_failover().await?,
+            Kind::KillEverything => self.kill_everything().await?,
+            Kind::MajorityCrash => self.majority_crash().await?,
+            Kind::HiddenRollback => self.hidden_rollback().await?,
+        }
+        Ok(())
+    }
+
+    fn up_to(&mut self, longest: Duration) -> Duration {
+        longest.mul_f64(self.rng.random())
+    }
+
+    async fn down_for(&self, time: Duration, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.machines.kill(&[self.victim]).await;
+        meanwhile()?;
+        sleep(time).await;
+        self.machines.start_node(self.victim)
+    }
+
+    fn some_process(&mut self) -> Result<Process> {
+        let (cluster, name) = (&self.machines.cluster, &self.victim.name);
+        let (scan, all) = (Processes::scan(), cluster.processes(name));
+        let supervisor = scan.started_with(&cluster.config_file(name)).context("it is down")?;
+        let choices = [Some(supervisor), scan.postmaster_of(supervisor), all.choose(&mut self.rng)];
+        Ok(choices.into_iter().flatten().choose(&mut self.rng).unwrap_or(supervisor).clone())
+    }
+
+    /// Under the running node, which then restarts, so that it reads what it had in memory.
+    async fn flip_bits(&mut self) -> Result<()> {
+        let Strike { machines, victim, .. } = *self;
+        machines.flip_bits(victim, &mut self.rng)?;
+        sleep(self.fault.lasts).await;
+        self.down_for(Duration::ZERO, || Ok(())).await?;
+        // A node may refuse a damaged disk. Its operator then gives it an empty one.
+        persist(async || {
+            sleep(Duration::from_millis(100)).await;
+            if !machines.is_running(victim) {
+                eprintln!("  {} refuses its disk, and gets an empty one", victim.name);
+                machines.replace_disk(victim, None)?;
+                return machines.start_node(victim);
+            }
+            (machines.status(victim).await.state != State::Down).then_some(()).context("no answer")
+        })
+        .await
+    }
+
+    fn network_trouble(&mut self) -> (BTreeSet<Link>, Trouble) {
+        let (victim, rng) = (self.victim.name.as_str(), &mut self.rng);
+        let names = || self.machines.config.members.iter().map(|member| member.name.as_str());
+        let every_link = || names().flat_map(|from| names().map(move |to| Link::new(from, to)));
+        let of_victim = |link: &Link| link.from == victim || link.to == victim;
+        let links = match self.fault.kind {
+            Kind::OneWayPartition => {
+                let is_deaf = rng.random();
+                let end = |link: &Link| victim == if is_deaf { &link.to } else { &link.from };
+                every_link().filter(end).collect()
+            }
+            Kind::PartialPartition => {
+                let odds = |link: &Link| if of_victim(link) { 0.35 } else { 0.05 };
+                let cut = every_link().filter(|link| rng.random_bool(odds(link)));
+                cut.flat_map(|link| [link.reversed(), link]).collect()
+            }
+            Kind::Split => {
+                let side: Vec<_> = names().filter(|name| *name == victim || rng.random()).collect();
+                let is_inside = |name: &String| side.contains(&name.as_str());
+                every_link().filter(|link| is_inside(&link.from) != is_inside(&link.to)).collect()
+            }
+            _ => every_link().filter(of_victim).collect(),
+        };
+        let trouble = match self.fault.kind {
+            Kind::Delay => Trouble::Delay(self.up_to(Duration::from_millis(600))),
+            Kind::Resets => Trouble::Reset,
+            _ => Trouble::Cut,
+        };
+        (links, trouble)
+    }
+
+    async fn trouble_store(&self, options: &[&str]) -> Result<()> {
+        let set = async |options: &[&str]| {
+            let arguments = [&["store-faults"], options].concat();
+            self.machines
+                .cluster
+                .try_tidemark(&arguments)
+                .await
+                .map(drop)
+                .map_err(anyhow::Error::msg)
+        };
+        // Another fault may have the store down just now.
+        persist(async || set(options).await).await?;
+        // Long enough to meet an upload.
+        sleep(self.fault.lasts * 2).await;
+        persist(async || set(&["--clear"]).await).await
+    }
+}

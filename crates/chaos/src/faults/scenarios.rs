@@ -1,0 +1,117 @@
+//! Faults with a story, which random overlaps would seldom tell.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use node::{Member, Role};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tokio::time::sleep;
+
+use super::Strike;
+use crate::clients::persist;
+use crate::history::{Source, Time};
+
+impl<'a> Strike<'a> {
+    fn shuffled(&mut self, keep: impl Fn(&Member) -> bool) -> Vec<&'a Member> {
+        let mut members: Vec<_> =
+            self.machines.config.members.iter().filter(|it| keep(it)).collect();
+        members.shuffle(&mut self.rng);
+        members
+    }
+
+    fn start_all(&self, members: &[&Member]) -> Result<()> {
+        members.iter().try_for_each(|member| self.machines.start_node(member))
+    }
+
+    async fn await_commit(&self) -> Result<()> {
+        let since = self.clients.recorder.now();
+        persist(async || self.has_committed(since).then_some(()).context("no commit")).await
+    }
+
+    fn has_committed(&self, since: Time) -> bool {
+        [Source::Gateway, Source::Primary].iter().any(|way| self.clients.has_served(*way, since))
+    }
+
+    /// Kills the leader, and then each successor somewhere between its election and its first commits.
+    pub(super) async fn failover_in_failover(&mut self) -> Result<()> {
+        let machines = self.machines;
+        let primaries = self.shuffled(|member| member.role == Role::Primary);
+        let mut victim = self.victim;
+        for _ in 0..self.rng.random_range(2..=4) {
+            machines.kill(&[victim]).await;
+            let successor = primaries.iter().find(|primary| primary.name != victim.name);
+            let into_boot = self.up_to(Duration::from_millis(500));
+            sleep(machines.config.lease.mul_f64(0.9) + into_boot).await;
+            machines.start_node(victim)?;
+            victim = successor.context("there is only one primary")?;
+        }
+        Ok(())
+    }
+
+    /// The nodes come back in any order, those that hold nothing durable perhaps with empty disks.
+    pub(super) async fn kill_everything(&mut self) -> Result<()> {
+        let members = self.shuffled(|_| true);
+        self.machines.kill(&members).await;
+        for member in &members {
+            if member.role != Role::Safekeeper && self.rng.random_ratio(1, 3) {
+                self.machines.replace_disk(member, None)?;
+            }
+            sleep(self.up_to(self.fault.lasts / members.len() as u32)).await;
+            self.machines.start_node(member)?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn majority_crash(&mut self) -> Result<()> {
+        let safekeepers = self.shuffled(|member| member.role == Role::Safekeeper);
+        let majority = &safekeepers[..safekeepers.len() / 2 + 1];
+        self.machines.kill(majority).await;
+        let lost = self.clients.recorder.now();
+        sleep(self.fault.lasts).await;
+        ensure!(!self.has_committed(lost), "a commit was acknowledged without a majority");
+
+        self.start_all(&majority[..1])?;
+        self.await_commit().await.context("a majority is back, intact")?;
+        self.start_all(&majority[1..])
+    }
+
+    /// B is down while A and C acknowledge commits. The primaries and C go down, and A returns with
+    /// an older disk, along with B. They are a majority, and only the pageservers know better.
+    pub(super) async fn hidden_rollback(&mut self) -> Result<()> {
+        let machines = self.machines;
+        let safekeepers = self.shuffled(|member| member.role == Role::Safekeeper);
+        let primaries = self.shuffled(|member| member.role == Role::Primary);
+        let (a, others) = safekeepers.split_at(1);
+        let (b, c) = others.split_at(others.len() / 2);
+
+        machines.kill(b).await;
+        let copy = machines.copy_disk(a[0]).await?;
+        self.await_commit().await?;
+        sleep(self.fault.lasts.min(Duration::from_secs(2))).await;
+        self.await_commit().await?;
+        self.await_pageservers().await?;
+
+        machines.kill(&[&primaries, a, c].concat()).await;
+        let lost = self.clients.recorder.now();
+        machines.replace_disk(a[0], Some(&copy))?;
+        self.start_all(&[&primaries, a, b].concat())?;
+        // An election takes one lease, and a starting safekeeper waits for one more at most.
+        sleep(4 * machines.config.lease).await;
+        let went_on = self.has_committed(lost);
+        self.start_all(c)?;
+        ensure!(!went_on, "the cluster did not wait for the safekeeper that has the commits");
+        Ok(())
+    }
+
+    async fn await_pageservers(&self) -> Result<()> {
+        let committed = self.machines.commit_position().await;
+        persist(async || {
+            let mut statuses = self.machines.statuses().await.into_iter();
+            let has_read = statuses
+                .any(|(it, status)| it.role == Role::Pageserver && status.consumed >= committed);
+            has_read.then_some(()).context("no pageserver has read the log")
+        })
+        .await
+    }
+}

@@ -1,0 +1,168 @@
+//! One cluster's life: load, episodes of faults with a recovery after each, and the last inspections.
+
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::checker::{self, Findings};
+use crate::clients::{Clients, Landmark, Load, persist};
+use crate::faults::plan::{self, Fault};
+use crate::faults::{self, Machines, copy_tree};
+use crate::history::{Episode, Event, History, Source};
+
+const CALM_BETWEEN_EPISODES: Duration = Duration::from_millis(300);
+const AUDIT_EVERY: Duration = Duration::from_secs(2);
+const ROWS_AT_WITHIN: Duration = Duration::from_secs(10);
+
+/// Runs the numbered episodes on a cluster of the seed's shape, and judges the history.
+///
+/// The history goes into `evidence`. If it has a violation, so does the cluster's whole directory.
+pub async fn run(
+    seed: u64,
+    episodes: impl Iterator<Item = (u32, Vec<Fault>)>,
+    load: Load,
+    evidence: &Path,
+) -> Result<(History, Findings)> {
+    let shape = plan::shape(seed);
+    eprintln!("Seed {seed}: {}", shape.join(" "));
+    let machines = Machines::start(&shape).await?;
+    persist(async || machines.ensure_whole(None).await).await?;
+    let mut clients = Clients::start(machines.endpoints(), load, seed).await?;
+
+    let over = CancellationToken::new();
+    let suffer = async {
+        let _over = over.drop_guard_ref();
+        endure(&machines, &clients, episodes).await
+    };
+    let (has_recovered, ()) = tokio::join!(suffer, audit(&machines, &clients, seed, &over));
+    clients.finish().await;
+    if has_recovered {
+        inspect(&machines, &clients).await;
+    }
+    clients.shared.recorder.inspect("no process crashes by itself", find_crashes(&machines));
+
+    let history = clients.shared.recorder.take();
+    let findings = checker::check(&history);
+    fs::create_dir_all(evidence)?;
+    history.save(&evidence.join(format!("{seed}.jsonl.zst")))?;
+    if !findings.is_empty() {
+        let kept = evidence.join(format!("{seed}.cluster"));
+        let _ = fs::remove_dir_all(&kept);
+        machines.kill(&machines.config.members.iter().collect::<Vec<_>>()).await;
+        copy_tree(machines.cluster.dir(), &kept).await?;
+        eprintln!("The cluster's files and logs are in {}.", kept.display());
+    }
+    Ok((history, findings))
+}
+
+/// Stops at the first episode from which the cluster does not recover, and says whether there was none.
+async fn endure(
+    machines: &Machines,
+    clients: &Clients,
+    episodes: impl Iterator<Item = (u32, Vec<Fault>)>,
+) -> bool {
+    let recorder = &clients.shared.recorder;
+    if !recorder.inspect("the cluster serves before any fault", recover(machines, clients).await) {
+        return false;
+    }
+    for (number, faults) in episodes {
+        sleep(CALM_BETWEEN_EPISODES).await;
+        eprintln!("Episode {number}");
+        let began = recorder.now();
+        let episode = async {
+            let kinds = faults::inject(machines, &clients.shared, &faults).await?;
+            let healed = recorder.now();
+            recover(machines, clients).await.context("after healing")?;
+            let recovered = recorder.now();
+            recorder.record(Event::Episode(Episode { number, kinds, began, healed, recovered }));
+            Ok(())
+        };
+        if !recorder.inspect(&format!("the cluster survives episode {number}"), episode.await) {
+            return false;
+        }
+    }
+    true
+}
+
+/// Waits until both endpoints serve and every node has caught up. Only then may another disk be lost.
+async fn recover(machines: &Machines, clients: &Clients) -> Result<()> {
+    let (shared, healed) = (&clients.shared, clients.shared.recorder.now());
+    let position = machines.commit_position().await;
+    persist(async || {
+        machines.ensure_whole(position).await?;
+        ensure!(shared.has_served(Source::Gateway, healed), "nothing commits through the gateway");
+        let has_analysts = !clients.endpoints.olap.is_empty();
+        ensure!(!has_analysts || shared.has_served(Source::Latest, healed), "latest is refused");
+        Ok(())
+    })
+    .await
+}
+
+/// Compares the two views at past positions, faults or no faults.
+async fn audit(machines: &Machines, clients: &Clients, seed: u64, over: &CancellationToken) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    while over.run_until_cancelled(sleep(AUDIT_EVERY)).await.is_some() {
+        if let Some(landmark) = clients.shared.some_landmark(&mut rng) {
+            // A fault may keep it from starting, and the position may have expired.
+            let _ = audit_at(machines, clients, &landmark).await;
+        }
+    }
+}
+
+async fn audit_at(machines: &Machines, clients: &Clients, landmark: &Landmark) -> Result<()> {
+    let mut command = machines.cluster.command(&["rows-at", &landmark.position.to_string()]);
+    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut rows_at = command.spawn()?;
+    let pid = Pid::from_raw(rows_at.id().context("it has ended")?.cast_signed());
+    let mut lines = BufReader::new(rows_at.stdout.take().expect("it is piped")).lines();
+    if let Ok(Ok(Some(url))) = timeout(ROWS_AT_WITHIN, lines.next_line()).await {
+        clients.compare_at(landmark, &url).await;
+    }
+    kill(pid, Signal::SIGINT)?;
+    timeout(ROWS_AT_WITHIN, rows_at.wait()).await??;
+    Ok(())
+}
+
+async fn inspect(machines: &Machines, clients: &Clients) {
+    let mut amcheck = testkit::postgres_program("pg_amcheck");
+    amcheck.args(["--install-missing", "--heapallindexed", "--parent-check", "--table=chaos_*"]);
+    amcheck.arg(&clients.endpoints.oltp);
+    let mut checks = vec![
+        ("tables and indexes are sound", amcheck),
+        ("all is published", machines.cluster.command(&["checkpoint"])),
+    ];
+    if !clients.endpoints.olap.is_empty() {
+        checks.push(("the two views are the same", machines.cluster.command(&["verify"])));
+    }
+    for (claim, mut command) in checks {
+        let outcome = async {
+            let output = timeout(testkit::PATIENCE, command.output()).await??;
+            let said = [output.stdout, output.stderr].concat();
+            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&said));
+            Ok(())
+        };
+        clients.shared.recorder.inspect(claim, outcome.await);
+    }
+}
+
+/// A failover would hide a crash of PostgreSQL, and a restart that of a node.
+fn find_crashes(machines: &Machines) -> Result<()> {
+    const SIGNS: [&str; 5] = ["panicked", "PANIC:", "Segmentation fault", "Bus error", ": Aborted"];
+    for member in &machines.config.members {
+        let log = machines.cluster.log(&member.name);
+        if let Some(line) = log.lines().find(|line| SIGNS.iter().any(|sign| line.contains(sign))) {
+            bail!("{}: {line}", member.name);
+        }
+    }
+    Ok(())
+}

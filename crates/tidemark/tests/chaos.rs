@@ -1,0 +1,28 @@
+//! Faults under load, with the history checked against the promises. `make chaos` runs more.
+
+use std::path::Path;
+
+use chaos::clients::Load;
+use chaos::faults::plan::{self, Fault};
+
+async fn endure(seed: u64, episodes: impl Iterator<Item = (u32, Vec<Fault>)>) {
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    let load = Load { rate: (250 * cores).min(4000), writers: (2 * cores).clamp(8, 64) };
+    let evidence = Path::new(env!("CARGO_TARGET_TMPDIR")).join("chaos");
+    let (_, findings) = chaos::trial::run(seed, episodes, load, &evidence).await.unwrap();
+    assert!(findings.is_empty(), "{findings}");
+}
+
+async fn replay(seed: u64, numbers: impl Iterator<Item = u32>) {
+    endure(seed, numbers.map(|number| (number, plan::episode(seed, number)))).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_kind_of_fault_alone() {
+    endure(2, (0..).zip(plan::tour(2))).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn faults_at_random() {
+    replay(1, 0..20).await
+}
