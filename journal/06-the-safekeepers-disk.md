@@ -51,3 +51,5 @@ records is also damaged, and then the peers see the member's position fall.
   zeros would break it at random. Each gets a page header.
 - A sync that failed can succeed when repeated, with the data gone. The process stops, and the next start
   writes the unacknowledged tail again before it syncs and trusts it.
+- About one new group in thirty failed to start when tests ran side by side. `format` released its lock on the
+  directory by closing it, and a child that another thread had just forked still held it. It now unlocks.

@@ -53,8 +53,11 @@ From `make bench-log`, on the same busy machine and disk:
 | Catching up from a peer | 160 to 200 MB/s |
 | One record of 1,000 MB | 9.6 s, with never less than 784 ms of the lease left |
 
-## A test that was wrong
+## Two tests that were wrong
 
 On two cores, the test that freezes a majority saw a commit in 6 runs of 60. Each time, the "frozen" member had
 the records on its disk: `kill` returns before a process's threads have stopped, and it had acknowledged them
 rightly. The tests now wait until the process has stopped. No check was changed, and 60 runs of 60 pass.
+
+Another test hung in 3 runs of 112. It dropped its leader as soon as a majority had the last record, and then
+waited for the third member to be level, which takes a leader. It now keeps the leader, with the same checks.

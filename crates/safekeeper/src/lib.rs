@@ -28,7 +28,7 @@ pub fn format(config: &NodeConfig, start: Lsn, bytes: impl AsRef<[u8]>) -> Resul
 
 /// Serves until the disk fails.
 pub async fn run(config: NodeConfig) -> Result<()> {
-    let stopped = format!("{} has stopped, and nothing that it acknowledged is lost", config.name);
+    let stopped = format!("{} has stopped", config.name);
     serve_until_failure(config).await.context(stopped)
 }
 

@@ -51,7 +51,7 @@ pub struct Disk {
     store: Arc<Store>,
     writer: Writer,
     progress: Progress,
-    _lock: File,
+    _lock: DirectoryLock,
 }
 
 impl Disk {
@@ -87,7 +87,7 @@ impl Disk {
     }
 
     /// Clears away whatever is left: without the control file it means nothing.
-    fn empty(config: &NodeConfig, lock: File) -> Result<Disk> {
+    fn empty(config: &NodeConfig, lock: DirectoryLock) -> Result<Disk> {
         files::replace(&config.dir.join("start"), &LogEnd::default())?;
         let saved = Saved::wiped(group(&config.cluster));
         let control = Control { cluster: config.cluster.id, name: config.name.clone(), saved };
@@ -96,7 +96,7 @@ impl Disk {
         Ok(disk)
     }
 
-    fn recover(config: &NodeConfig, lock: File, control: Control) -> Result<Disk> {
+    fn recover(config: &NodeConfig, lock: DirectoryLock, control: Control) -> Result<Disk> {
         ensure!(
             (control.cluster, &control.name) == (config.cluster.id, &config.name),
             "{} belongs to {} of cluster {}; check the configuration",
@@ -135,7 +135,7 @@ impl Disk {
         Ok(disk)
     }
 
-    fn new(config: &NodeConfig, lock: File, control: Control) -> Result<Disk> {
+    fn new(config: &NodeConfig, lock: DirectoryLock, control: Control) -> Result<Disk> {
         let store = Arc::new(Store::open(config)?);
         let start = store.view().start;
         Ok(Disk {
@@ -219,11 +219,20 @@ impl Disk {
     }
 }
 
-fn lock_directory(config: &NodeConfig) -> Result<File> {
+struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing is not enough: a child that another thread has just forked holds the file too.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
+fn lock_directory(config: &NodeConfig) -> Result<DirectoryLock> {
     let dir = std::path::absolute(&config.dir)?;
     let opened = fs::create_dir_all(&dir).and_then(|()| File::create(dir.join("lock")));
     let lock = opened.with_context(|| format!("cannot write in {}", dir.display()))?;
     lock.try_lock().with_context(|| format!("another safekeeper is using {}", dir.display()))?;
     files::sync_directory(dir.parent().unwrap_or(&dir))?;
-    Ok(lock)
+    Ok(DirectoryLock(lock))
 }

@@ -3,9 +3,11 @@
 use std::fs;
 
 use base::Lsn;
+use logclient::Link;
+use logclient::protocol::{Call, Committed, LogCall};
 use node::State;
 use pgformat::wal::{Encoder, SEGMENT_BYTES};
-use testkit::wait_until;
+use testkit::{PATIENCE, wait_until};
 
 use crate::group::{CLUSTER, Group, START};
 
@@ -120,9 +122,22 @@ async fn bits_that_flip_on_every_running_member_are_never_served() {
     }
     assert!(group.read(written.start, written.end()).await == written.bytes);
 
-    // Only a member that was asked for the damaged record has noticed.
-    let has_repaired = async || (0..3).any(|member| group.log(member).contains("whole again"));
-    wait_until("one is repaired", has_repaired).await;
+    // A member notices only when it is asked for the damaged record, so ask each for everything.
+    for mut link in Link::to_each(&group.config.cluster) {
+        let mut served = Vec::new();
+        wait_until("it has served the whole log", async || {
+            let call = Call::Log(LogCall::Read { from: written.start + served.len() as u64 });
+            let mut answer = link.call(&call, PATIENCE).await.unwrap();
+            while let Committed::Log { bytes, more, .. } = answer {
+                served.extend(bytes);
+                answer = if more { link.next_answer(PATIENCE).await.unwrap() } else { break };
+            }
+            served.len() >= written.bytes.len()
+        })
+        .await;
+        assert!(served == written.bytes);
+    }
+    group.assert_all_have(&written).await;
     writer.commit(1, 100).await;
 }
 

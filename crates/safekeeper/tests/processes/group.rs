@@ -176,6 +176,7 @@ impl Group {
     }
 
     /// Waits until each member that runs is a voter, and all have the same committed log.
+    /// That takes a leader: without one, a member that lags stays where it is.
     pub async fn wait_until_all_are_level(&self) {
         wait_until("all safekeepers vote and have the same log", async || {
             let mut ends = Vec::new();

@@ -106,7 +106,8 @@ async fn after_a_crash_of_two_one_intact_member_is_enough() {
     group.kill(0);
     group.kill(1);
     group.run(1);
-    group.lead().await.commit(1, 100).await;
+    let mut successor = group.lead().await;
+    successor.commit(1, 100).await;
     group.assert_all_have(&written).await;
 }
 

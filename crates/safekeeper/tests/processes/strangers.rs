@@ -81,6 +81,7 @@ async fn a_record_with_a_wrong_checksum_is_never_acknowledged() {
     assert_eq!(writer.committed(), written.end());
     drop(writer);
 
-    group.lead().await.commit(10, 100).await;
+    let mut successor = group.lead().await;
+    successor.commit(10, 100).await;
     group.assert_all_have(&written).await;
 }
