@@ -1,4 +1,4 @@
-.PHONY: build test lint
+.PHONY: build demo test lint
 
 # Where rustup puts cargo, for shells that have not read a profile.
 export PATH := $(PATH):$(HOME)/.cargo/bin
@@ -8,7 +8,12 @@ build:
 	@scripts/install-dependencies
 	cargo build --release --locked --workspace
 
+# Kestrel's job for a minute, with a failover in the middle and a verification at the end.
+demo: build
+	@scripts/demo
+
 test: lint
+	@scripts/python -c ""
 	cargo test --locked --workspace --no-fail-fast
 
 lint:
@@ -53,3 +58,18 @@ SEED ?= $(shell date +%s)
 MINUTES ?= 10
 chaos: build
 	target/release/chaos run --seed $(SEED) --minutes $(MINUTES) $(ARGS)
+
+# About three minutes: what it costs a pageserver to feed the columnar view.
+.PHONY: bench-differences
+bench-differences: build
+	target/release/bench-commit differences $(ARGS)
+
+# The columnar view against the row store, with six times the positions and failovers of `make test`.
+.PHONY: test-exactness
+test-exactness:
+	TIDEMARK_SCALE=6 cargo test --locked -p tidemark --test exactness -- --nocapture
+
+# Commit, then query at once on the analytic endpoint, 100,000 times instead of 6,000, through faults.
+.PHONY: test-freshness
+test-freshness:
+	TIDEMARK_PROBES=100000 cargo test --locked -p tidemark --test analytic a_commit_is_seen -- --nocapture

@@ -38,6 +38,8 @@ pub struct ClusterConfig {
     pub shards: u32,
     #[serde(default)]
     pub pageserver: PageserverConfig,
+    #[serde(default)]
+    pub query: QueryConfig,
     pub postgres: PostgresConfig,
     pub store: StoreConfig,
     pub members: Vec<Member>,
@@ -62,11 +64,42 @@ pub struct PageserverConfig {
     pub disk_bytes: u64,
     /// How much a pageserver gathers in memory before it writes a layer.
     pub memory_table_bytes: u64,
+    /// The usual time from one cut of the columnar tables to the next.
+    #[serde(with = "humantime_serde")]
+    pub cut_interval: Duration,
 }
 
 impl Default for PageserverConfig {
     fn default() -> PageserverConfig {
-        PageserverConfig { disk_bytes: 16 << 30, memory_table_bytes: 64 << 20 }
+        PageserverConfig {
+            disk_bytes: 16 << 30,
+            memory_table_bytes: 64 << 20,
+            cut_interval: Duration::from_secs(10),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct QueryConfig {
+    /// The bound on what a node's running queries hold in memory together.
+    pub memory_bytes: u64,
+    /// How much of its tails a node keeps in memory. The rest is spilled.
+    pub tail_memory_bytes: u64,
+    /// The bound on spilled tails on local disk, and again on what queries spill.
+    pub spill_bytes: u64,
+    /// The bound on the lake's files on local disk.
+    pub cache_bytes: u64,
+}
+
+impl Default for QueryConfig {
+    fn default() -> QueryConfig {
+        QueryConfig {
+            memory_bytes: 8 << 30,
+            tail_memory_bytes: 1 << 30,
+            spill_bytes: 32 << 30,
+            cache_bytes: 16 << 30,
+        }
     }
 }
 
@@ -120,6 +153,7 @@ pub enum Role {
     Pageserver,
     Primary,
     Gateway,
+    Query,
 }
 
 impl fmt::Display for Role {
@@ -130,6 +164,7 @@ impl fmt::Display for Role {
             Role::Pageserver => "pageserver",
             Role::Primary => "primary",
             Role::Gateway => "gateway",
+            Role::Query => "query",
         })
     }
 }

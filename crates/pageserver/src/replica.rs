@@ -6,9 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use base::Lsn;
 use node::{NodeConfig, State};
+use pageclient::protocol::Refusal;
 use tokio::sync::watch;
 
 use crate::disk::{Disk, Owner};
+use crate::feed::Feed;
 use crate::health::{Concern, Health};
 use crate::imaging::Imager;
 use crate::ingest::Ingest;
@@ -16,9 +18,13 @@ use crate::layer_map::{Catalog, LayerMap};
 use crate::metrics::METRICS;
 use crate::remote::{self, Bucket, Remote};
 use crate::shard::Shard;
+use crate::transcoder::Transcoder;
 use crate::{cache, genesis};
 
 const TICK: Duration = Duration::from_millis(200);
+
+/// A client that still wants its answer asks again, so requests that were given up do not pile up.
+const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// The parts that requests are answered with.
 pub struct Replica {
@@ -26,6 +32,19 @@ pub struct Replica {
     pub ingest: Ingest,
     pub imager: Imager,
     pub remote: Remote,
+    pub feed: Feed,
+    pub transcoder: Arc<Transcoder>,
+}
+
+impl Replica {
+    /// Waits a while for the position to be applied.
+    pub async fn reach(&self, position: Lsn) -> Result<(), Refusal> {
+        let shard = &self.shard;
+        tokio::time::timeout(POSITION_WAIT_MAX, shard.until_applied(position)).await.map_err(|_| {
+            let behind = || format!("it has applied {}, not yet {position}", shard.applied());
+            Refusal::Unavailable(shard.health.status().problem.unwrap_or_else(behind))
+        })
+    }
 }
 
 /// Holds the replica while it may answer.
@@ -104,7 +123,10 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
     tracing::info!("following the log from {}", ledger.position());
     let (ingest, ingest_failure) = Ingest::start(shard, ledger);
     let (imager, remote) = (Imager::new(shard.clone()), Remote::new(shard.clone()));
-    let replica = Arc::new(Replica { shard: shard.clone(), ingest, imager, remote });
+    let feed = Feed::new(&shard.config.cluster);
+    let transcoder = Transcoder::new(shard.clone(), remote.tenure())?;
+    let replica =
+        Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed, transcoder });
 
     let serve = async {
         // Every read names the position that it needs, so old layers can answer at once. A replica
@@ -129,6 +151,7 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
         () = replica.ingest.flush_by_age() => Ok(()),
         () = replica.imager.run(|| replica.remote.is_uploader()) => Ok(()),
         () = replica.remote.run() => Ok(()),
+        () = replica.transcoder.run() => Ok(()),
         () = serve => Ok(()),
     }
 }

@@ -1,7 +1,6 @@
 //! Answers clients' questions.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use base::Lsn;
 use bytes::Bytes;
@@ -14,7 +13,7 @@ use pageclient::{Error, PAGE_BYTES, ReadAt, Stripe};
 use pgformat::relation::{BlockNumber, RelFork};
 use tokio::sync::watch;
 
-use crate::metrics::METRICS;
+use crate::metrics::{Counted, METRICS};
 use crate::read::{ReadError, Reader};
 use crate::remote::not_the_uploader;
 use crate::replica::Replica;
@@ -23,9 +22,6 @@ use crate::shard::Shard;
 /// Beyond either of these, a connection's further requests are not read for the time being.
 const REQUESTS_IN_FLIGHT_MAX: usize = 256;
 const UNSENT_BYTES_MAX: usize = 16 << 20;
-
-/// A client that still wants its answer asks again, so requests that were given up do not pile up.
-const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub async fn converse(
     serving: watch::Receiver<Option<Arc<Replica>>>,
@@ -54,21 +50,12 @@ pub async fn converse(
     }
 }
 
-struct InFlight;
-
-impl Drop for InFlight {
-    fn drop(&mut self) {
-        METRICS.requests_in_flight.dec();
-    }
-}
-
 async fn reply(
     replica: Option<Arc<Replica>>,
     Request { id, question }: Request,
     is_alone: bool,
 ) -> Reply {
-    METRICS.requests_in_flight.inc();
-    let _in_flight = InFlight;
+    let _in_flight = Counted::new(&METRICS.requests_in_flight);
     let outcome = match &replica {
         Some(replica) => {
             replica.shard.closing.run_until_cancelled(answer(replica, question, is_alone)).await
@@ -116,7 +103,7 @@ async fn pages(
         let problem = format!("{count} blocks from {first_block} are too many, or another shard's");
         return Err(Error::Failed(problem).into());
     }
-    reach(replica, at.not_before).await?;
+    replica.reach(at.not_before).await?;
     let read = move |_: &Shard, reader: &mut Reader| {
         let position = reader.view.applied.min(at.not_after);
         let mut page = [0; PAGE_BYTES];
@@ -138,7 +125,7 @@ async fn pages(
 }
 
 async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {
-    reach(replica, at).await?;
+    replica.reach(at).await?;
     let reading = replica.clone();
     let read = replica.shard.read(move |_, reader| {
         let newest = reading.ingest.newest_ledger();
@@ -149,25 +136,21 @@ async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {
 }
 
 async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Refusal> {
-    if !compact && replica.shard.layers().catalog.manifest.position >= at {
+    let has_layers = replica.shard.layers().catalog.manifest.position >= at;
+    if !compact && has_layers && replica.transcoder.has_published(at) {
         return Ok(());
     }
     if !replica.remote.is_uploader() {
         return Err(not_the_uploader());
     }
-    reach(replica, at).await?;
+    replica.reach(at).await?;
     replica.ingest.flush(at).await;
     if !compact {
-        return replica.remote.checkpoint(at, false).await;
+        let layers = replica.remote.checkpoint(at, false);
+        return tokio::try_join!(layers, replica.transcoder.checkpoint(at)).map(drop);
     }
+    // Retention reaches back to a cut, so the cut comes first.
+    replica.transcoder.checkpoint(at).await?;
     replica.imager.image_all().await?;
     replica.remote.checkpoint(replica.shard.layers().position(), true).await
-}
-
-async fn reach(replica: &Replica, position: Lsn) -> Result<(), Refusal> {
-    let shard = &replica.shard;
-    tokio::time::timeout(POSITION_WAIT_MAX, shard.until_applied(position)).await.map_err(|_| {
-        let behind = || format!("it has applied {}, not yet {position}", shard.applied());
-        Refusal::Unavailable(shard.health.status().problem.unwrap_or_else(behind))
-    })
 }

@@ -12,13 +12,16 @@
 //! All that concerns a cluster panics on failure. A test that panics prints the end of every node's log, and
 //! with `TIDEMARK_KEEP=1` leaves its directory behind.
 
+mod analytic;
 mod cluster;
+pub mod differential;
 mod faults;
 pub mod oracle;
 mod ports;
 mod sql;
 mod status;
 pub mod stock;
+mod transcoder;
 pub mod workload;
 
 use std::process::Stdio;

@@ -19,9 +19,13 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 #[derive(Serialize)]
 struct Report {
     oltp_url: String,
+    olap_url: Option<String>,
+    catalog_url: Option<String>,
+    catalog_token: String,
     store: StoreReport,
     term: Option<Term>,
     commit_lsn: Option<Lsn>,
+    columnar_lsn: Option<Lsn>,
     nodes: Vec<NodeReport>,
 }
 
@@ -78,7 +82,8 @@ impl Report {
         let processes = Processes::scan();
         let describe = |(member, mut status): (&Member, Status)| {
             let process = processes.started_with(&dir.config_file(&member.name));
-            let postmaster = process.and_then(|process| processes.postmaster_of(process));
+            let primary = process.filter(|_| member.role == Role::Primary);
+            let postmaster = primary.and_then(|process| processes.postmaster_of(process));
             if process.is_some() && status.state == State::Down {
                 status.problem.get_or_insert_with(|| "its process does not answer".to_owned());
             }
@@ -91,13 +96,20 @@ impl Report {
                 log: dir.log_file(&member.name),
                 address: member.address.clone(),
                 metrics_url: format!("http://{}/metrics", member.admin_address),
-                url: (member.role == Role::Primary).then(|| cluster.postgres.url(&member.address)),
+                url: matches!(member.role, Role::Primary | Role::Query)
+                    .then(|| cluster.postgres.url(&member.address)),
             }
         };
         let nodes: Vec<_> = cluster.members.iter().zip(statuses).map(describe).collect();
         let store = cluster.store.clone();
+        // The first query node that is up, so that the URLs work while any is.
+        let queries = cluster.members.iter().zip(&nodes).filter(|(it, _)| it.role == Role::Query);
+        let analytic = queries.min_by_key(|(_, it)| it.status.state != State::Up).map(|(it, _)| it);
         Ok(Report {
             oltp_url: oltp_url(cluster)?,
+            olap_url: analytic.map(|member| cluster.postgres.url(&member.address)),
+            catalog_url: analytic.map(query::catalog_url),
+            catalog_token: query::catalog_token(cluster),
             store: StoreReport {
                 endpoint: store.endpoint,
                 region: store.region,
@@ -109,6 +121,7 @@ impl Report {
             },
             term: nodes.iter().filter_map(|node| node.status.term).max(),
             commit_lsn: nodes.iter().filter_map(|node| node.status.commit).max(),
+            columnar_lsn: nodes.iter().filter_map(|node| node.status.columnar).max(),
             nodes,
         })
     }
@@ -117,8 +130,14 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Transactions  {}", self.oltp_url)?;
+        if let Some(url) = &self.olap_url {
+            writeln!(f, "Analytics     {url}")?;
+        }
         if let (Some(term), Some(commit)) = (self.term, self.commit_lsn) {
             writeln!(f, "Committed     {commit}, in term {term}")?;
+        }
+        if let Some(columnar) = self.columnar_lsn {
+            writeln!(f, "Columnar      {columnar}")?;
         }
         let mut row = |[name, state, address, position, pids, problem]: [&str; 6]| {
             let line =

@@ -1,0 +1,150 @@
+//! Works out from `pg_type` how a column's values are stored and what they are.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pgformat::catalog::{self, FIRST_USER_OID, PgAttribute, PgEnum, PgRange};
+use pgformat::heap::Layout;
+use pgformat::relation::Oid;
+use types::disk::{Form, Printer, Stored};
+use types::{ArrayType, EnumType, NamedType, PgType};
+
+use super::database::{group, grouped, keyed};
+
+/// A type with more parts than this, or that nests deeper, is kept as bytes. Composites of
+/// composites grow exponentially.
+const PARTS_MAX: u32 = 4096;
+const DEPTH_MAX: u32 = 16;
+
+type AttributesByRelation = BTreeMap<Oid, Vec<PgAttribute>>;
+
+pub struct TypeResolver {
+    types: BTreeMap<Oid, catalog::PgType>,
+    /// The element type of each array type.
+    elements: BTreeMap<Oid, Oid>,
+    enums: BTreeMap<Oid, Arc<EnumType>>,
+    /// The bounds' type of each range type and multirange type.
+    bounds: BTreeMap<Oid, Oid>,
+}
+
+impl TypeResolver {
+    pub fn new(
+        types: Vec<catalog::PgType>,
+        mut labels: Vec<PgEnum>,
+        ranges: Vec<PgRange>,
+    ) -> TypeResolver {
+        labels.sort_by(|a, b| a.sort_order.total_cmp(&b.sort_order));
+        let labels = grouped(labels, |label| label.enum_type);
+        let enum_type = |row: &catalog::PgType| {
+            let labels = group(&labels, row.oid).iter().map(|it| (it.oid, it.label.clone()));
+            let name = row.name.clone();
+            Arc::new(EnumType {
+                oid: row.oid,
+                array_oid: row.array,
+                name,
+                labels: labels.collect(),
+            })
+        };
+        let enums = types.iter().filter(|row| row.kind == b'e');
+        let bounds =
+            |it: &PgRange| [it.range_type, it.multirange_type].map(|ty| (ty, it.bound_type));
+        TypeResolver {
+            elements: types.iter().map(|row| (row.array, row.oid)).collect(),
+            enums: enums.map(|row| (row.oid, enum_type(row))).collect(),
+            bounds: ranges.iter().flat_map(bounds).collect(),
+            types: keyed(types, |row| row.oid),
+        }
+    }
+
+    pub fn resolve(&self, column: &PgAttribute, attributes: &AttributesByRelation) -> Stored {
+        let known = self.interpret(column.type_oid, column.modifier, attributes);
+        known.unwrap_or_else(|| self.opaque(column.type_oid, column.layout))
+    }
+
+    /// `None` if the type, or any part of it, is one that we cannot read.
+    pub fn interpret(
+        &self,
+        oid: Oid,
+        modifier: i32,
+        attributes: &AttributesByRelation,
+    ) -> Option<Stored> {
+        Walk { resolver: self, attributes, parts: 0 }.interpret(oid, modifier, 0)
+    }
+
+    pub fn row(&self, oid: Oid) -> Option<&catalog::PgType> {
+        self.types.get(&oid)
+    }
+
+    /// `None` unless it is an array type.
+    pub fn element(&self, oid: Oid) -> Option<Oid> {
+        self.elements.get(&oid).copied()
+    }
+
+    fn opaque(&self, oid: Oid, layout: Layout) -> Stored {
+        Stored { layout, ty: PgType::Opaque(self.named(oid, false)), form: Form::Plain }
+    }
+
+    fn named(&self, oid: Oid, zoned: bool) -> Arc<NamedType> {
+        let name = self.types.get(&oid).map(|row| row.name.clone()).unwrap_or_default();
+        Arc::new(NamedType { oid, name, zoned })
+    }
+}
+
+struct Walk<'a> {
+    resolver: &'a TypeResolver,
+    attributes: &'a AttributesByRelation,
+    parts: u32,
+}
+
+impl Walk<'_> {
+    fn interpret(&mut self, oid: Oid, modifier: i32, depth: u32) -> Option<Stored> {
+        let (resolver, attributes) = (self.resolver, self.attributes);
+        self.parts += 1;
+        if self.parts > PARTS_MAX || depth > DEPTH_MAX {
+            return None;
+        }
+        let mut inner = |oid, modifier| self.interpret(oid, modifier, depth + 1);
+        let row = resolver.types.get(&oid)?;
+        let printed = |form: Form| (PgType::Printed(resolver.named(oid, is_zoned(&form))), form);
+        let (ty, form) = match (row.kind, resolver.elements.get(&oid)) {
+            (b'd', _) => return inner(row.base.0, row.base.1),
+            (b'e', _) => (PgType::Enum(resolver.enums.get(&oid)?.clone()), Form::Plain),
+            (b'r', _) => printed(Form::Range(inner(*resolver.bounds.get(&oid)?, -1)?.into())),
+            (b'm', _) => printed(Form::Multirange(inner(*resolver.bounds.get(&oid)?, -1)?.into())),
+            (b'c', _) => {
+                let field = |field: &PgAttribute| match field.is_dropped {
+                    true => Some((resolver.opaque(field.type_oid, field.layout), false)),
+                    false => Some((inner(field.type_oid, field.modifier)?, true)),
+                };
+                let fields = group(attributes, row.relation).iter().map(field);
+                printed(Form::Composite(fields.collect::<Option<_>>()?))
+            }
+            (b'b', Some(&element)) if row.delimiter == b',' => {
+                let element = inner(element, modifier)?;
+                let ty = Arc::new(ArrayType { oid, element: element.ty.clone() });
+                (PgType::Array(ty), Form::Array(element.into()))
+            }
+            (b'b', None) => match PgType::builtin(oid, modifier) {
+                Some(ty) => (ty, Form::Plain),
+                None if oid < FIRST_USER_OID => {
+                    printed(Form::Printed(Printer::of_builtin(&row.name)?))
+                }
+                // The one type of an extension that is common and is stored as it prints.
+                None if row.name == "citext" => printed(Form::Printed(Printer::Text)),
+                None => return None,
+            },
+            _ => return None,
+        };
+        Some(Stored { layout: row.layout, ty, form })
+    }
+}
+
+/// Whether a value's text depends on the session's time zone.
+fn is_zoned(form: &Form) -> bool {
+    let part = |it: &Stored| matches!(it.ty, PgType::Timestamptz(_)) || is_zoned(&it.form);
+    match form {
+        Form::Plain | Form::Printed(_) => false,
+        Form::Array(inner) | Form::Range(inner) | Form::Multirange(inner) => part(inner),
+        Form::Composite(fields) => fields.iter().any(|(field, _)| part(field)),
+    }
+}
