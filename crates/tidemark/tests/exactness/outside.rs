@@ -6,7 +6,6 @@ use testkit::{Cluster, run};
 use tokio::process::Command;
 
 use crate::churn::{self, Churn};
-use crate::published::Published;
 use crate::scale;
 
 const OFTEN: [&str; 2] = ["--cut-interval", "200ms"];
@@ -18,11 +17,6 @@ async fn check(cluster: &Cluster) {
     cluster.hold_transcoder();
     cluster.psql("CREATE TABLE too_late (); DROP TABLE too_late").await;
     cluster.held_transcoder().await;
-    let (published, token) = (Published::open(cluster), "sesame");
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let router = lake::rest::router(published.lake.clone(), &cluster.config().store, token.into());
-    tokio::spawn(axum::serve(listener, router).into_future());
 
     let package = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut python = Command::new(package.join("../../scripts/python"));
@@ -30,7 +24,7 @@ async fn check(cluster: &Cluster) {
         .arg(package.join("tests/exactness/outside.py"))
         .arg(Cluster::binary())
         .arg(cluster.dir());
-    run(python.arg(url).arg(token)).await;
+    run(&mut python).await;
     cluster.release_transcoder();
 }
 
