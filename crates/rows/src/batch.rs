@@ -35,6 +35,12 @@ impl Batch {
         self.addresses.is_empty()
     }
 
+    pub fn slice(&self, first: usize, rows: usize) -> Batch {
+        let (values, addresses) =
+            (self.values.slice(first, rows), self.addresses.slice(first, rows));
+        Batch { columns: self.columns.clone(), values, addresses }
+    }
+
     /// The same rows as they read at a later position, if the table has not been reset since.
     pub fn conform(&self, columns: &Arc<[Column]>) -> Result<Batch, Unconvertible> {
         if Arc::ptr_eq(&self.columns, columns) {

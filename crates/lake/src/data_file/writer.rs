@@ -61,6 +61,16 @@ impl FileWriter {
 
     /// The batch has the file's columns, and its addresses go on from the last one.
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
+        let mut first = 0;
+        while first < batch.len() {
+            let rows = (batch.len() - first).min(ROW_GROUP_ROWS - self.row_group.rows as usize);
+            self.add_to_row_group(&batch.slice(first, rows))?;
+            first += rows;
+        }
+        Ok(())
+    }
+
+    fn add_to_row_group(&mut self, batch: &Batch) -> Result<()> {
         for address in batch.addresses.values().iter().copied().map(HeapAddress::from_bits) {
             ensure!(self.addresses().last() < Some(address), "{address} is out of heap order");
             self.index.addresses.push(address);

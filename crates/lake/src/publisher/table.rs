@@ -305,10 +305,7 @@ fn by_stripe(batch: &Batch) -> Vec<Batch> {
     let mut start = 0;
     let slice = |addresses: &[u64]| {
         start += addresses.len();
-        let (first, rows) = (start - addresses.len(), addresses.len());
-        let (values, addresses) =
-            (batch.values.slice(first, rows), batch.addresses.slice(first, rows));
-        Batch { columns: batch.columns.clone(), values, addresses }
+        batch.slice(start - addresses.len(), addresses.len())
     };
     batch.addresses.values().chunk_by(|a, b| stripe(a) == stripe(b)).map(slice).collect()
 }

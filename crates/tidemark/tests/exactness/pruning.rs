@@ -56,7 +56,7 @@ async fn statistics_skip_much_and_lose_nothing() {
         plan("n = -5").await.contains("files=1 of 2, tail_rows=0")
     })
     .await;
-    // The last row group, the first for its infinity, the second for its far year, and the updates.
+    // Of four row groups, the first is read for its infinity and the second for its far year.
     let recent = plan("at >= now() - interval '1 minute'").await;
     assert!(recent.contains("row_groups_skipped=1"), "{recent}");
     let early = plan("n < 100000").await;
