@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// With the default interval of 10 s, 84 a minute.
-const OBJECTS_PER_INTERVAL: u32 = 14;
+/// With the default interval of 10 s, 72 a minute, and in no minute more than one cut above that.
+const OBJECTS_PER_INTERVAL: u32 = 12;
 
 /// Readers hold what is newer than the cut in memory, so even hundreds of busy tables get a cut.
 const INTERVALS_MAX: u32 = 6;
@@ -45,34 +45,37 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// Over ten minutes, in which nobody asks for a checkpoint.
-    fn cuts(log_bytes_per_second: u64, objects_per_cut: u32) -> u32 {
+    /// The seconds at which cuts begin, over ten minutes in which nobody asks for a checkpoint.
+    fn cuts(log_bytes_per_second: u64, objects_per_cut: u32) -> Vec<u64> {
         let (start, mut pace) = (Instant::now(), Pace::new(Duration::from_secs(10)));
-        let (mut cuts, mut log_bytes) = (0, 0);
+        let (mut cuts, mut log_bytes) = (Vec::new(), 0);
         for second in 0..600 {
             let now = start + Duration::from_secs(second);
             log_bytes += log_bytes_per_second;
             if pace.is_due(now, log_bytes, false) {
                 pace.note_cut(now, objects_per_cut);
-                (cuts, log_bytes) = (cuts + 1, 0);
+                cuts.push(second);
+                log_bytes = 0;
             }
         }
         cuts
     }
 
     #[test]
-    fn no_rate_of_log_makes_a_hundred_objects_a_minute() {
-        for objects in [1, 5, 19, 25, 80] {
-            for rate in [100, 16 << 20, 1 << 30] {
-                assert!(cuts(rate, objects) * objects < 1000, "{objects} objects, {rate} B/s");
+    fn no_rate_of_log_makes_a_hundred_objects_in_any_minute() {
+        for (objects, rate) in (1..=28).flat_map(|it| [(it, 100), (it, 16 << 20), (it, 1 << 30)]) {
+            let cuts = cuts(rate, objects);
+            for (first, start) in cuts.iter().enumerate() {
+                let count = cuts[first..].partition_point(|second| *second <= start + 60);
+                assert!(count as u32 * objects < 100, "{objects} objects a cut, {rate} B/s");
             }
         }
     }
 
     #[test]
     fn only_an_idle_cluster_goes_without_cuts() {
-        assert_eq!(cuts(0, 1), 0);
-        assert_eq!(cuts(100, 5), 60);
-        assert_eq!(cuts(100, 5000), 10);
+        assert_eq!(cuts(0, 1).len(), 0);
+        assert_eq!(cuts(100, 5).len(), 60);
+        assert_eq!(cuts(100, 5000).len(), 10);
     }
 }

@@ -23,7 +23,7 @@ from pyiceberg.expressions import EqualTo
 
 TIDEMARK, DIR = sys.argv[1:3]
 STATUS = json.loads(subprocess.check_output([TIDEMARK, "status", "--json", "--dir", DIR]))
-URL, TOKEN, STORE = sys.argv[3], sys.argv[4], STATUS["store"]
+URL, TOKEN, STORE = STATUS["catalog_url"], STATUS["catalog_token"], STATUS["store"]
 
 JULIAN_1970 = 2440588
 MICROS_PER_DAY = 86_400_000_000
