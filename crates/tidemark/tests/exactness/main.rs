@@ -9,6 +9,7 @@ mod cuts;
 mod differences;
 mod mirror;
 mod outside;
+mod pruning;
 mod published;
 
 /// Multiplies the length of the random tests. `make test-exactness` raises it.

@@ -1,0 +1,41 @@
+//! `tidemark bench` passes when the answers are right, and fails when a row is dropped.
+
+use serde_json::Value;
+use testkit::{Cluster, wait_until};
+
+const SMALL: &str =
+    "bench --bookings 20000 --rate 300 --connections 8 --analysts 4 --query-rate 8 --json --time";
+
+async fn bench(cluster: &Cluster, time: &str) -> Result<String, String> {
+    cluster.try_tidemark(&SMALL.split(' ').chain([time]).collect::<Vec<_>>()).await
+}
+
+#[tokio::test]
+async fn the_job_runs_and_a_row_dropped_from_the_columnar_view_fails_it() {
+    let cluster = Cluster::start_with(&crate::SLOW_STORE).await;
+    let printed = bench(&cluster, "12s").await.unwrap();
+    let report: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    let count = |pointer| report.pointer(pointer).and_then(Value::as_u64).unwrap();
+    assert_eq!(count("/checks/errors/count"), 0, "{printed}");
+    assert!(count("/checks/acknowledged_bookings") > 0 && count("/commit_to_answer/count") > 0);
+    assert!(count("/checks/answers_compared") > 4, "no answer was sampled: {printed}");
+    assert!(count("/roles/pageserver/memory_mb") > 0);
+
+    crate::verify::drop_a_row(&cluster, "booking").await;
+    bench(&cluster, "1s").await.expect_err("a row is missing");
+}
+
+#[tokio::test]
+async fn an_acknowledged_booking_that_vanishes_fails_the_job() {
+    let cluster = Cluster::start().await;
+    bench(&cluster, "0s").await.unwrap();
+    // Its sailing is put right, so that the audit and both views agree.
+    let vanish = "
+        WITH gone AS (DELETE FROM booking WHERE id = 20001 RETURNING sailing_id, teu, status)
+        UPDATE sailing SET booked_teu = booked_teu - CASE status WHEN 'booked' THEN teu ELSE 0 END
+        FROM gone WHERE id = sailing_id RETURNING id";
+    let meddling = wait_until("a new booking", async || !cluster.psql(vanish).await.is_empty());
+    let (outcome, ()) = tokio::join!(bench(&cluster, "10s"), meddling);
+    let complaint = outcome.expect_err("a booking is missing");
+    assert!(complaint.contains("1 acknowledged bookings are missing"), "{complaint}");
+}
