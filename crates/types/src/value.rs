@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Interval, Numeric, Result, TimeTz};
 
 /// A value by its representation. What it means is in its [`crate::PgType`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+///
+/// `==` is identity, not SQL's equality: NaN is itself, and 0 is not -0.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Value {
     Null,
     Bool(bool),
@@ -42,6 +44,31 @@ pub struct Array {
 pub struct Dimension {
     pub length: i32,
     pub lower_bound: i32,
+}
+
+impl PartialEq for Value {
+    fn eq(&self, other: &Value) -> bool {
+        use Value::*;
+        match (self, other) {
+            (Null, Null) => true,
+            (Bool(a), Bool(b)) => a == b,
+            (Int2(a), Int2(b)) => a == b,
+            (Int4(a), Int4(b)) => a == b,
+            (Int8(a), Int8(b)) => a == b,
+            (Oid(a), Oid(b)) => a == b,
+            (Float4(a), Float4(b)) => a.to_bits() == b.to_bits() || a.is_nan() && b.is_nan(),
+            (Float8(a), Float8(b)) => a.to_bits() == b.to_bits() || a.is_nan() && b.is_nan(),
+            (Numeric(a), Numeric(b)) => a == b,
+            (Text(a), Text(b)) => a == b,
+            (Bytes(a), Bytes(b)) => a == b,
+            (Uuid(a), Uuid(b)) => a == b,
+            (Interval(a), Interval(b)) => a == b,
+            (TimeTz(a), TimeTz(b)) => a == b,
+            (Array(a), Array(b)) => a == b,
+            (Record(a), Record(b)) => a == b,
+            _ => false,
+        }
+    }
 }
 
 impl Value {

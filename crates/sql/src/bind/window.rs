@@ -232,6 +232,9 @@ impl Binder<'_> {
         }
         if units == Units::Range && has_offset {
             order[0].0 = range_key(order[0].0.clone());
+            if has(option::END_PRECEDING | option::START_FOLLOWING) {
+                order[0].0 = only_finite(order[0].0.clone());
+            }
         }
         Ok(WindowFrame::new_bounds(units, start, end))
     }
@@ -285,9 +288,10 @@ fn negative_offset() -> Error {
     SqlState::INVALID_FRAME_OFFSET.error("frame offset must not be negative")
 }
 
+const FAR: i128 = 10i128.pow(37);
+
 /// The key as a whole number to which any offset can be added. Infinities and NaN lie out of reach.
 fn range_key(key: Scalar) -> Scalar {
-    const FAR: i128 = 10i128.pow(37);
     let kernel = crate::functions::kernel!(|call| (value: Any) {
         let is_moment = coerce::category(&call.types[0]) == coerce::Category::Moment;
         let units = match value {
@@ -303,4 +307,21 @@ fn range_key(key: Scalar) -> Scalar {
         types::Numeric::Small { units, scale: 0 }
     });
     Scalar::total("range_key", kernel, vec![key], crate::functions::decimal::shaped(38, 0))
+}
+
+/// No offset moves a null or an infinity, so PostgreSQL keeps its peers even in a frame that
+/// leaves out the current row. DataFusion would not.
+fn only_finite(key: Scalar) -> Scalar {
+    let kernel = |call: &crate::functions::Call| {
+        call.each_row(|mut key| match key[0] {
+            Value::Numeric(types::Numeric::Small { units, .. }) if units.abs() < FAR => {
+                Ok(key.remove(0))
+            }
+            _ => Err(Error::unsupported(
+                "a null or infinite key in a RANGE frame without the current row",
+            )),
+        })
+    };
+    let ty = key.ty.clone();
+    Scalar::call("only_finite", kernel, vec![key], ty)
 }

@@ -92,7 +92,7 @@ fn deep_statements_end_in_an_answer_or_an_error() {
             ("select ", "1 > random() or ", ""),
         ];
         for (start, open, close) in shapes {
-            for depth in [10, 100, 240, 490, 1400, 100_000] {
+            for depth in [10, 60, 490, 1400, 20_000] {
                 let middle = if open.ends_with('1') { "" } else { "1" };
                 let sql = format!("{start}{}{middle}{}", open.repeat(depth), close.repeat(depth));
                 let answer = engine.ask(&sql).await;

@@ -47,3 +47,6 @@ select sum(id) over (order by id rows 1 preceding exclude current row) from item
 select id, rank() over (order by m >= 'calm' desc nulls last), count(*) over (partition by i4 > 0) from edge
 select sum(id) over (order by id rows between 1 preceding and 2 preceding) from item -- refused
 select m, m from item group by cube (1, 2) -- refused
+select id, count(*) over (order by id / 3 range between 4 preceding and 1 preceding), sum(id) over (order by serial desc range between 1 following and 900 following), count(*) over (order by id / 150 range between unbounded preceding and 0 preceding) from item
+select count(*) over (order by shop range between 4 preceding and 1 preceding) from item -- refused
+select id, count(*) over (partition by weight * 'NaN'::float8), sum(id) over (partition by weight * 'NaN'::float8), 0::float8, '-0'::float8 from item
