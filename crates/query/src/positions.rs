@@ -25,6 +25,13 @@ use crate::tail::Space;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_WAIT: Duration = Duration::from_secs(3);
 
+/// How long to wait for the latest roles before taking the newest that the node has, since other
+/// positions must be readable in an outage. In one that is already known, the wait is shorter.
+const ROLES_WAIT: Duration = Duration::from_secs(2);
+const ROLES_WAIT_IN_OUTAGE: Duration = Duration::from_millis(250);
+/// A node that has only just started has none at all.
+const FIRST_ROLES_WAIT: Duration = Duration::from_secs(5);
+
 /// Snapshots are kept this far apart, so that a recent position is a short way from one.
 const LANDMARK_INTERVAL: Duration = Duration::from_secs(1);
 const LANDMARKS_MAX: usize = 8;
@@ -90,7 +97,14 @@ impl Positions {
         match choice {
             Choice::Latest => self.latest(deadline).await.map(Reading::Whole),
             Choice::Available => self.available().map(Reading::Whole),
-            Choice::Exactly(position) => self.exactly(position, deadline).await,
+            Choice::Exactly(position) => {
+                // A privilege that was revoked a moment ago must be gone in the past too.
+                let (reading, _) = tokio::join!(
+                    self.exactly(position, deadline),
+                    timeout_at(deadline, self.latest_if_possible())
+                );
+                reading
+            }
         }
     }
 
@@ -113,6 +127,19 @@ impl Positions {
         let mut health = self.health.lock();
         (health.current_at, health.staleness) = (health.current_at.max(Some(asked_at)), None);
         Ok(snapshot)
+    }
+
+    /// For roles and privileges. It comes with the reason if it is not known to be the latest.
+    pub async fn latest_if_possible(&self) -> Result<(Arc<Snapshot>, Option<Error>)> {
+        let wait = match self.available() {
+            Err(_) => FIRST_ROLES_WAIT,
+            Ok(_) if self.health.lock().staleness.is_some() => ROLES_WAIT_IN_OUTAGE,
+            Ok(_) => ROLES_WAIT,
+        };
+        match self.latest(Instant::now() + wait).await {
+            Ok(snapshot) => Ok((snapshot, None)),
+            Err(error) => Ok((self.available()?, Some(error))),
+        }
     }
 
     async fn reach(&self, position: Lsn, deadline: Instant) -> Option<Arc<Snapshot>> {
@@ -247,11 +274,6 @@ impl Positions {
         }
         self.pasts.lock().retain(|(at, _)| at.elapsed() < PAST_KEPT);
         sleep(PROBE_INTERVAL).await;
-    }
-
-    /// Whether the node has been failing to reach the latest position.
-    pub fn is_stale(&self) -> bool {
-        self.health.lock().staleness.is_some()
     }
 
     pub fn status(&self) -> Status {

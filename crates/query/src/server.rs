@@ -9,7 +9,7 @@ use node::ClusterConfig;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use types::{Error, Result, SqlState};
 
 use crate::metrics::METRICS;
@@ -18,7 +18,6 @@ use crate::protocol::backend::{Authentication, Output, Severity};
 use crate::protocol::frontend::{Body, CancelKey, Input, LOGIN_BYTES_MAX, Opening, violation};
 use crate::protocol::scram::{self, Exchange, Verifier};
 use crate::session::{Session, Settings};
-use crate::snapshot::Snapshot;
 use crate::system_catalogs::SystemCatalogs;
 use crate::tables::Identity;
 
@@ -26,13 +25,6 @@ const SESSIONS_MAX: usize = 4096;
 /// Connections beyond the sessions: those that are logging in, or cancelling.
 const NEWCOMERS_MAX: usize = 4096;
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
-
-/// How long a login waits for the latest roles. After that it takes the newest that the node has,
-/// since `available` must answer in an outage. In one that is known, it waits less.
-const ROLES_WAIT: Duration = Duration::from_secs(2);
-const ROLES_WAIT_IN_OUTAGE: Duration = Duration::from_millis(250);
-/// A node that has only just started has none at all.
-const FIRST_ROLES_WAIT: Duration = Duration::from_secs(5);
 
 /// What all sessions share.
 pub struct Server {
@@ -113,7 +105,7 @@ impl Server {
         let database =
             parameters.remove("database").filter(|it| !it.is_empty()).unwrap_or(user.clone());
 
-        let (snapshot, staleness) = self.roles_now().await?;
+        let (snapshot, staleness) = self.positions.latest_if_possible().await?;
         // An old catalog's "no" is not the truth, and the client should try again.
         let unless_stale = |error| staleness.clone().unwrap_or(error);
         let (catalog, now) = (&snapshot.catalog, crate::session::now());
@@ -169,19 +161,6 @@ impl Server {
             output.flush().await?;
         }
         Err(violation("encryption was asked for again after it was declined"))
-    }
-
-    /// With the reason, if the snapshot is not known to be the latest.
-    async fn roles_now(&self) -> Result<(Arc<Snapshot>, Option<Error>)> {
-        let wait = match self.positions.available() {
-            Err(_) => FIRST_ROLES_WAIT,
-            Ok(_) if self.positions.is_stale() => ROLES_WAIT_IN_OUTAGE,
-            Ok(_) => ROLES_WAIT,
-        };
-        match self.positions.latest(Instant::now() + wait).await {
-            Ok(snapshot) => Ok((snapshot, None)),
-            Err(error) => Ok((self.positions.available()?, Some(error))),
-        }
     }
 
     fn take_seat(self: &Arc<Self>) -> Result<Seat> {

@@ -108,10 +108,10 @@ impl Tables {
         std::mem::take(&mut self.missing.lock())
     }
 
-    /// Names are looked for only in the schemas of the search path that the role may use.
+    /// Names are looked for only in those schemas of the search path that exist and that the role may use.
     pub fn may_search(&self, schema: &str) -> bool {
         let Rights { role, catalog, database } = &self.rights;
-        self.database.schema(schema).is_none_or(|then| {
+        self.database.schema(schema).is_some_and(|then| {
             catalog.roles.may_use(*role, database, database.schemas.get(&then.oid).unwrap_or(then))
         })
     }
@@ -167,7 +167,7 @@ impl Tables {
 
 impl sql::Catalog for Tables {
     fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
-        if !self.may_search(schema) {
+        if self.database.schema(schema).is_some() && !self.may_search(schema) {
             return Err(denied("schema", schema));
         }
         let Some(table) = self.database.table(schema, name) else { return Ok(None) };
@@ -195,15 +195,11 @@ impl sql::Catalog for Tables {
         Ok(Some(Relation::Table { columns: table.columns.iter().map(column).collect(), parts }))
     }
 
-    /// The catalog knows the types that columns have, but not their schemas. So this takes a type
-    /// to be beside its table, and gives none if two might be meant.
     fn named_type(&self, schema: &str, name: &str) -> Option<PgType> {
-        let tables = self.database.tables.values().filter(|table| table.schema == schema);
-        let types = tables.flat_map(|table| table.columns.iter()).map(|column| &column.pg_type);
-        let types = types.map(|ty| ty.element().unwrap_or(ty));
-        let mut named = types.filter(|ty| matches!(ty, PgType::Enum(it) if it.name == name));
-        let first = named.next()?;
-        named.all(|other| other == first).then(|| first.clone())
+        let schema = self.database.schema(schema)?.oid;
+        let (_, ty) =
+            self.database.enums.iter().find(|(at, ty)| *at == schema && ty.name == name)?;
+        Some(PgType::Enum(ty.clone()))
     }
 }
 

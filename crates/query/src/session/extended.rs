@@ -40,7 +40,7 @@ impl Session {
         types: &[u32],
     ) -> Result<()> {
         statement.iter().try_for_each(|statement| self.check_not_failed(statement))?;
-        check_room(&self.statements, "prepared statements")?;
+        check_room(self.statements.len(), "prepared statements")?;
         if self.statements.contains_key(&name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlState::DUPLICATE_STATEMENT.error(message));
@@ -176,7 +176,7 @@ impl Session {
                 SqlState::DUPLICATE_CURSOR.error(format!("cursor \"{name}\" already exists"))
             );
         }
-        check_room(&self.portals, "cursors")
+        check_room(self.portals.len(), "cursors")
     }
 
     /// `None` unless it gives rows.

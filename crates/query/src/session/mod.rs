@@ -31,7 +31,7 @@ use portal::Portal;
 pub use settings::Settings;
 use transaction::Transaction;
 
-/// Of a session's prepared statements, and of its portals.
+/// Of a session's prepared statements, of its portals, and of its savepoints.
 const NAMED_MAX: usize = 10_000;
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -121,7 +121,7 @@ impl Session {
                 METRICS.errors.with_label_values(&[error.code.0]).inc();
                 self.output.report(Severity::Error, error);
                 self.fail();
-                self.is_skipping = true;
+                (self.statement_start, self.is_skipping) = (None, true);
             }
             if matches!(tag, b'Q' | b'S' | b'F') {
                 self.end_implicit_transaction();
@@ -236,10 +236,10 @@ fn canceled(cause: &str) -> Error {
     SqlState::QUERY_CANCELED.error(format!("canceling statement due to {cause}"))
 }
 
-fn check_room<T>(named: &HashMap<String, T>, what: &str) -> Result<()> {
+fn check_room(count: usize, what: &str) -> Result<()> {
     let full =
         || SqlState::PROGRAM_LIMIT_EXCEEDED.error(format!("a session can have {NAMED_MAX} {what}"));
-    (named.len() < NAMED_MAX).then_some(()).ok_or_else(full)
+    (count < NAMED_MAX).then_some(()).ok_or_else(full)
 }
 
 /// As a `timestamptz`.

@@ -3,7 +3,7 @@
 
 use types::{Result, SqlState};
 
-use super::{Session, Settings};
+use super::{Session, Settings, check_room};
 use crate::protocol::backend::{Severity, TransactionStatus};
 use crate::reading::Reading;
 
@@ -104,6 +104,7 @@ impl Session {
     pub(super) fn set_savepoint(&mut self, name: &str) -> Result<()> {
         let (settings, portals) = (self.settings.clone(), self.portals.keys().cloned().collect());
         let block = self.block("SAVEPOINT")?;
+        check_room(block.savepoints.len(), "savepoints")?;
         let (name, settings_after) = (name.to_owned(), block.settings_after.clone());
         block.savepoints.push(Savepoint { name, settings, settings_after, portals });
         Ok(())

@@ -39,10 +39,12 @@ pub fn read_database(
         failure: None,
         schemas: BTreeMap::new(),
         tables: BTreeMap::new(),
+        enums: Vec::new(),
     };
     match Rows::read(row, at, ledger, pages) {
         Ok(rows) => {
             database.tables = rows.tables();
+            database.enums = rows.types.enums();
             database.schemas = rows.schemas;
         }
         Err(Error::Unreadable(why)) => database.failure = Some(why),

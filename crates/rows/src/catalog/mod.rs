@@ -21,8 +21,8 @@ use bytes::Bytes;
 use pgformat::heap::{Layout, Malformed};
 use pgformat::relation::{Oid, RelFile};
 use serde::{Deserialize, Serialize};
-use types::PgType;
 use types::disk::{Decoder, Stored};
+use types::{EnumType, PgType};
 
 pub use access::{Access, Role, Roles};
 pub use cache::CatalogCache;
@@ -48,6 +48,8 @@ pub struct Database {
     pub schemas: BTreeMap<Oid, Schema>,
     /// What users have made. Temporary tables are left out.
     pub tables: BTreeMap<Oid, Arc<Table>>,
+    /// Each with its schema.
+    pub enums: Vec<(Oid, Arc<EnumType>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -71,6 +71,11 @@ impl TypeResolver {
         Walk { resolver: self, attributes, parts: 0 }.interpret(oid, modifier, 0)
     }
 
+    /// Each with its schema.
+    pub fn enums(&self) -> Vec<(Oid, Arc<EnumType>)> {
+        self.enums.iter().map(|(oid, ty)| (self.types[oid].namespace, ty.clone())).collect()
+    }
+
     pub fn row(&self, oid: Oid) -> Option<&catalog::PgType> {
         self.types.get(&oid)
     }

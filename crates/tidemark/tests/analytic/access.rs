@@ -77,7 +77,7 @@ async fn privileges_are_those_of_now_even_in_the_past() {
         ("REVOKE analysts FROM ann", "TABLE hr.pay", "42501"),
     ] {
         answer(&admin, change).await;
-        for read_at in ["latest", &past.to_string()] {
+        for read_at in [&past.to_string(), "latest"] {
             answer(&ann, &format!("SET tidemark.read_at = '{read_at}'")).await;
             let outcome = attempt(&ann, query).await.unwrap_or_else(|(code, _)| code);
             assert_eq!(outcome, expected, "{query} at {read_at} after {change:?}");

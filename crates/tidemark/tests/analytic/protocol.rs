@@ -29,6 +29,7 @@ async fn start(options: &[&str]) -> (Cluster, Client) {
 async fn a_session_behaves_as_postgresql_does() {
     let (cluster, reader) = start(&[]).await;
     let oracle = cluster.connect().await;
+    answer(&oracle, "CREATE SCHEMA unused; CREATE TYPE unused.grade AS ENUM ('b', 'a')").await;
     let script = "
         SELECT * FROM t WHERE id < 4 ORDER BY id
         SELECT 1; ; SELECT 2
@@ -58,6 +59,7 @@ async fn a_session_behaves_as_postgresql_does() {
         PREPARE p AS SELECT 1
         EXECUTE p (1)
         DEALLOCATE p; EXECUTE p
+        SELECT current_schema(), current_schemas(false), 'b'::unused.grade < 'a'
         SET search_path = nowhere; TABLE t
         DISCARD ALL";
     answer(&reader, "RESET ALL").await;
@@ -133,7 +135,9 @@ async fn a_statement_can_be_stopped_and_is_bounded() {
         }
     };
     tokio::select! {
-        code = refusal(&reader, ENDLESS_SUM) => assert_eq!(code, "57014"),
+        rows = patiently("a cancel", reader.query(ENDLESS_SUM, &[])) => {
+            assert_eq!(rows.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+        }
         () = keep_cancelling => {}
     }
 
