@@ -1,5 +1,6 @@
 //! The `tidemark` command: its arguments, and which module answers each.
 
+mod bench;
 mod cluster_dir;
 mod create;
 mod nodes;
@@ -68,6 +69,8 @@ enum Command {
         #[arg(long, value_name = "LSN")]
         at: Option<Lsn>,
     },
+    /// Run Kestrel Freight's job, and check every answer
+    Bench(bench::BenchOptions),
     /// Change how the local object store misbehaves
     StoreFaults(FaultOptions),
     /// Run a safekeeper in the foreground
@@ -139,6 +142,7 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
         Command::RowsAt { lsn } => positions::rows_at(&dir()?, lsn).await,
         Command::Verify { at } => verify::verify(&dir()?, at).await,
+        Command::Bench(options) => bench::bench(&dir()?, options).await,
         Command::StoreFaults(options) => store_faults(&dir()?, options).await,
         Command::Safekeeper(options) => role::run(Role::Safekeeper, options).await,
         Command::Pageserver(options) => role::run(Role::Pageserver, options).await,

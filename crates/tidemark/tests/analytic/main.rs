@@ -1,6 +1,7 @@
 //! The analytic endpoint, as its clients see it.
 
 mod access;
+mod bench;
 mod freshness;
 mod outages;
 mod positions;

@@ -9,7 +9,7 @@ use testkit::workload::Workload;
 use testkit::{Cluster, patiently, wait_until};
 
 /// Takes the publisher's place for good, and publishes a cut that lacks this table's first row.
-async fn drop_a_row(cluster: &Cluster, table: &str) {
+pub async fn drop_a_row(cluster: &Cluster, table: &str) {
     let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
     let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 1 << 26 };
     let lake =

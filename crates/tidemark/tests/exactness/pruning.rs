@@ -1,0 +1,96 @@
+//! A scan skips files and row groups by their statistics, and never one that has a wanted row.
+
+use testkit::Cluster;
+
+const FILTERS: &str = "
+    true
+    n = 262145
+    n IN (1, 399999, 400001, -5)
+    n BETWEEN 131000 AND 140000 OR n > 399990
+    n <> 7 AND n < 10
+    n::bigint >= 399999
+    n < 2.5
+    small = 3 AND n > 300000
+    at >= now() - interval '1 hour'
+    at = 'infinity'
+    at < '1000-01-01'
+    at > '294250-01-01'
+    at::date = '2001-01-01'
+    amount > 100000
+    amount = 'NaN'
+    amount < 0.015
+    word >= repeat('w', 40) || '399990'
+    word = 'a'
+    word IS NULL
+    rare IS NOT NULL
+    NOT (n > 5)";
+
+async fn assert_same_answers(cluster: &Cluster) {
+    for filter in FILTERS.trim().lines() {
+        let query = format!("SELECT count(*), sum(n) FROM t WHERE {filter}");
+        assert_eq!(cluster.olap(&query).await, cluster.psql(&query).await, "{filter}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statistics_skip_much_and_lose_nothing() {
+    let cluster = Cluster::start().await;
+    let setup = "
+        CREATE TABLE t (n int, small smallint, at timestamptz, amount numeric(12, 2), word text, rare int);
+        INSERT INTO t
+        SELECT n, n % 5,
+            CASE n WHEN 10 THEN 'infinity' WHEN 200000 THEN '-infinity' WHEN 140000 THEN '294260-01-01'
+                ELSE now() - interval '7 seconds' * (400000 - n) - interval '3.5 seconds' END,
+            CASE n WHEN 20 THEN 'NaN' ELSE n / 100.0 END, repeat('w', 40) || n, CASE n WHEN 270000 THEN 1 END
+        FROM generate_series(1, 400000) n;
+        DELETE FROM t WHERE at BETWEEN now() - interval '1 hour' AND now() - interval '50 minutes'";
+    cluster.psql(setup).await;
+    cluster.checkpoint().await;
+    cluster.psql("UPDATE t SET word = NULL WHERE n % 1000 = 1; INSERT INTO t VALUES (-5)").await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    let plan = async |filter: &str| {
+        cluster.olap(&format!("EXPLAIN ANALYZE SELECT count(*) FROM t WHERE {filter}")).await
+    };
+    testkit::wait_until("the query node to read the cut", async || {
+        plan("n = -5").await.contains("files=1 of 2, tail_rows=0")
+    })
+    .await;
+    // Of four row groups, the first is read for its infinity and the second for its far year.
+    let recent = plan("at >= now() - interval '1 minute'").await;
+    assert!(recent.contains("row_groups_skipped=1"), "{recent}");
+    let early = plan("n < 100000").await;
+    assert!(early.contains("row_groups_skipped=3"), "{early}");
+    assert_same_answers(&cluster).await;
+
+    for change in [
+        "DELETE FROM t WHERE n % 3 = 0; UPDATE t SET word = 'a', n = n + 2 WHERE n > 399990",
+        "ALTER TABLE t ALTER amount TYPE numeric, DROP rare, ADD rare int DEFAULT 1",
+    ] {
+        cluster.psql(change).await;
+        assert_same_answers(&cluster).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_file_fails_the_queries_that_need_it_by_name() {
+    let cluster = Cluster::start().await;
+    cluster.stop_node("query-1").await;
+    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
+    cluster.checkpoint().await;
+    let mut objects = crate::published::table_objects(&cluster).await.into_keys();
+    let file = objects.find(|path| path.extension().is_some_and(|it| it == "parquet")).unwrap();
+    let mut contents = std::fs::read(&file).unwrap();
+    contents[100] ^= 1;
+    std::fs::write(&file, contents).unwrap();
+    cluster.psql("CREATE TABLE other AS SELECT 1 AS n").await;
+    cluster.checkpoint().await;
+    cluster.start_node("query-1").await;
+    cluster.wait_until_whole().await;
+
+    assert_eq!(cluster.olap("SELECT n FROM other").await, "1");
+    let error =
+        cluster.connect_olap().await.simple_query("SELECT sum(n) FROM t").await.unwrap_err();
+    let message = error.as_db_error().unwrap().message();
+    assert!(message.contains(file.file_name().unwrap().to_str().unwrap()), "{message}");
+}
