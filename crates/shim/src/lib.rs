@@ -1,6 +1,6 @@
 //! The library that is loaded into stock PostgreSQL (`c/`), and the supervisor's end of it.
 //!
-//! README.md argues why the gate and the cache are right. This is the only crate with unsafe code.
+//! README.md argues why the gate and the cache are right.
 
 #![allow(unsafe_code)]
 
