@@ -192,7 +192,11 @@ impl sql::Catalog for Tables {
             let collation = collation.map(|it| it.locale.as_ref().unwrap_or(&it.name).clone());
             TableColumn { name: column.name.clone(), ty: column.pg_type.clone(), collation }
         };
-        Ok(Some(Relation::Table { columns: table.columns.iter().map(column).collect(), parts }))
+        Ok(Some(Relation::Table {
+            columns: table.columns.iter().map(column).collect(),
+            parts,
+            is_partitioned: table.kind == TableKind::Partitioned,
+        }))
     }
 
     fn named_type(&self, schema: &str, name: &str) -> Option<PgType> {

@@ -23,6 +23,8 @@ pub enum Relation {
         /// One, or one for each partition. Each has the columns in order, in their Arrow forms.
         /// Joins are ordered by the row counts in their statistics.
         parts: Vec<Arc<dyn TableProvider>>,
+        /// Otherwise the first part is its own rows.
+        is_partitioned: bool,
     },
     View {
         sql: String,

@@ -13,7 +13,12 @@ pub fn from_datafusion(error: DataFusionError) -> Error {
         return ours.clone();
     }
     match error.find_root() {
-        DataFusionError::NotImplemented(what) => Error::unsupported(format!("this query ({what})")),
+        DataFusionError::NotImplemented(what) | DataFusionError::Plan(what) => {
+            // The rest of the message may be a whole plan.
+            let summary =
+                what.lines().next().unwrap_or_default().chars().take(120).collect::<String>();
+            Error::unsupported(format!("the plan of this query (\"{summary}\")"))
+        }
         DataFusionError::ResourcesExhausted(what) => SqlState::OUT_OF_MEMORY.error(what),
         _ => Error::internal(error.strip_backtrace()),
     }

@@ -1,7 +1,7 @@
 //! The same SQL on both endpoints of a real cluster.
 
 use testkit::differential::generate::{Tally, seeds};
-use testkit::differential::{self, run_script, tpch};
+use testkit::differential::{self, Endpoint, run_script, tpch};
 use testkit::{Cluster, connect};
 use tokio_postgres::Client;
 
@@ -48,4 +48,21 @@ async fn tpch_gets_the_same_answers_after_updates_and_deletes() {
     tpch::change(&rows).await;
     let differences = tpch::compare(&rows, &mut &cluster.connect_olap().await).await;
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[tokio::test]
+async fn a_parent_is_read_with_or_without_its_children() {
+    let cluster = Cluster::start().await;
+    let (rows, columns) = (cluster.connect().await, cluster.connect_olap().await);
+    let setup = "CREATE TABLE parent AS SELECT 1 AS n; CREATE TABLE heir () INHERITS (parent);
+        CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE TABLE part PARTITION OF whole DEFAULT;
+        INSERT INTO heir VALUES (2); INSERT INTO whole VALUES (3)";
+    rows.batch_execute(setup).await.unwrap();
+    for sql in
+        ["TABLE parent", "TABLE ONLY parent", "SELECT * FROM whole, parent WHERE parent.n = 2"]
+    {
+        let (expected, actual) = ((&rows).ask(sql).await, (&columns).ask(sql).await);
+        assert_eq!(differential::difference(sql, &expected, &actual), None);
+    }
+    assert_eq!((&columns).ask("TABLE ONLY whole").await.code(), Some("0A000"));
 }

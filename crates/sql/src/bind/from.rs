@@ -133,10 +133,13 @@ impl Binder<'_> {
         source.schema = Some(schema);
         let bound = match relation {
             Relation::View { sql } => self.view(&sql)?,
-            Relation::Table { parts, .. } if !table.inh && parts.len() > 1 => {
-                return Err(Error::unsupported("ONLY"));
+            Relation::Table { is_partitioned: true, .. } if !table.inh => {
+                return Err(Error::unsupported("ONLY, or COPY, of a partitioned table"));
             }
-            Relation::Table { columns, parts } => {
+            Relation::Table { columns, mut parts, .. } => {
+                if !table.inh {
+                    parts.truncate(1);
+                }
                 let constraints = parts
                     .first()
                     .and_then(|part| part.constraints())

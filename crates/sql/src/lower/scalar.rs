@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, ListArray};
+use datafusion::arrow::array::{ArrayRef, ListArray, new_null_array};
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue, internal_err};
@@ -187,6 +187,15 @@ impl Lowering {
         expr.params.window_frame = call.frame.clone();
         Ok(expr.into())
     }
+}
+
+/// The same column, in an expression that DataFusion cannot prove anything about.
+pub(super) fn unknowable(column: Scalar) -> Scalar {
+    let kernel = |call: &Call| Ok(new_null_array(&DataType::Boolean, call.rows));
+    let varying = Callee { name: "varying", kernel, traits: Traits { total: true, volatile: true } };
+    let ty = column.ty.clone();
+    let arguments = vec![column, Scalar::new(Op::Call(varying), vec![], PgType::Bool)];
+    Scalar::total("unknowable", |call| Ok(call.arguments[0].clone()), arguments, ty)
 }
 
 fn operator(comparison: Comparison) -> Operator {

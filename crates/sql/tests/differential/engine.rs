@@ -159,7 +159,7 @@ impl Engine {
         ));
         let table =
             MemTable::try_new(schema.clone(), partitions).unwrap().with_constraints(constraints);
-        Relation::Table { columns, parts: vec![Arc::new(table)] }
+        Relation::Table { columns, parts: vec![Arc::new(table)], is_partitioned: false }
     }
 }
 

@@ -76,3 +76,6 @@ select id, (select max(x) from (select n as x from edge where edge.id = e.id) s)
 with recursive walk (id, total) as (select id, rent from shop where id > 12 union all select parent, coalesce(total, 0)::numeric(6, 1) from walk join shop using (id)) select * from walk
 with recursive walk (id) as (select 1 union all select w.id + 1 from walk w, (select id from shop order by id limit 3) s where s.id = w.id) select * from walk
 with recursive top as (select id from shop order by id limit 4), walk (id) as (select min(id) from top union all select top.id + 1 from walk join top using (id)) select * from walk
+select a.id, b.id, rank() over (order by a.shop nulls first) from (select * from item where shop = 3) a full join shop b on a.amount = b.id
+select b.shop, a.id from shop a left join (select * from item where shop = 3 and id < 60) b on b.amount = a.id ORDER BY 1, 2
+select one, count(*) from item left join (select id, 1 as one from shop) s on s.id = amount group by one ORDER BY one
