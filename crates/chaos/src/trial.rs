@@ -101,8 +101,7 @@ async fn recover(machines: &Machines, clients: &Clients) -> Result<()> {
     persist(async || {
         machines.ensure_whole(position).await?;
         ensure!(shared.has_served(Source::Gateway, healed), "nothing commits through the gateway");
-        let has_analysts = !clients.endpoints.olap.is_empty();
-        ensure!(!has_analysts || shared.has_served(Source::Latest, healed), "latest is refused");
+        ensure!(shared.has_served(Source::Latest, healed), "latest is refused");
         Ok(())
     })
     .await
@@ -137,13 +136,11 @@ async fn inspect(machines: &Machines, clients: &Clients) {
     let mut amcheck = testkit::postgres_program("pg_amcheck");
     amcheck.args(["--install-missing", "--heapallindexed", "--parent-check", "--table=chaos_*"]);
     amcheck.arg(&clients.endpoints.oltp);
-    let mut checks = vec![
+    let checks = [
         ("tables and indexes are sound", amcheck),
         ("all is published", machines.cluster.command(&["checkpoint"])),
+        ("the two views are the same", machines.cluster.command(&["verify"])),
     ];
-    if !clients.endpoints.olap.is_empty() {
-        checks.push(("the two views are the same", machines.cluster.command(&["verify"])));
-    }
     for (claim, mut command) in checks {
         let outcome = async {
             let output = timeout(testkit::PATIENCE, command.output()).await??;

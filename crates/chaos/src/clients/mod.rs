@@ -256,10 +256,12 @@ async fn commit_prepared(session: &mut Session, age_min: Duration) -> Result<()>
     Ok(())
 }
 
-/// Frees row slots for reuse and freezes rows, far more often than autovacuum would.
+/// Frees row slots for reuse and freezes rows, far more often than autovacuum would. Now and then
+/// it moves all the lists to a new file, which stops the writers for a moment.
 async fn vacuum(mut session: Session) {
     let mut pace = session.shared.pace(0.2);
-    for statement in ["VACUUM chaos_lists", "VACUUM FREEZE chaos_receipts"].iter().cycle() {
+    let routine = ["VACUUM chaos_lists", "VACUUM FREEZE chaos_receipts"].repeat(4);
+    for statement in routine.iter().chain(&["VACUUM FULL chaos_lists"]).cycle() {
         if !pace.next().await {
             return;
         }

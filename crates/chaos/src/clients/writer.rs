@@ -86,19 +86,28 @@ fn script(transaction: &Transaction, rng: &mut StdRng) -> String {
     }
     for Step { key, appends, .. } in &transaction.steps {
         let slot = key.reverse_bits();
-        script += &match appends {
-            false => format!("SELECT key, elements FROM chaos_lists WHERE slot = {slot};"),
-            true => format!(
-                "INSERT INTO chaos_lists AS old VALUES ({slot}, {key}, 1, '{id}') ON CONFLICT (slot)
-                 DO UPDATE SET length = old.length + 1, elements = old.elements || ' {id}'
-                 RETURNING key, elements;"
-            ),
+        let or_update = format!(
+            "ON CONFLICT (slot) DO UPDATE
+             SET length = old.length + 1, elements = old.elements || ' {id}' RETURNING key, elements"
+        );
+        script += &if !appends {
+            format!("SELECT key, elements FROM chaos_lists WHERE slot = {slot};")
+        } else if rng.random_ratio(1, 8) {
+            // The same append, by deleting the row and inserting another.
+            format!(
+                "WITH gone AS (DELETE FROM chaos_lists WHERE slot = {slot} RETURNING *)
+                 INSERT INTO chaos_lists AS old SELECT {slot}, {key},
+                     coalesce(max(length), 0) + 1, concat_ws(' ', max(elements), {id}) FROM gone
+                 {or_update};"
+            )
+        } else {
+            format!("INSERT INTO chaos_lists AS old VALUES ({slot}, {key}, 1, '{id}') {or_update};")
         };
     }
     let appends = transaction.appended_keys().count();
     if appends > 0 {
         if rng.random_ratio(1, 20) {
-            // An element that nobody sent, should a rolled-back subtransaction ever show.
+            // A receipt that nobody sent, should a rolled-back subtransaction ever show.
             script += &format!(
                 "SAVEPOINT s; INSERT INTO chaos_receipts VALUES (4000000000 + {id}, 1, 0, '');
                  ROLLBACK TO s;"

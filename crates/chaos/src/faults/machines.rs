@@ -59,14 +59,14 @@ impl Machines {
     }
 
     pub fn endpoints(&self) -> Endpoints {
-        let urls = |role: &str| {
-            let members = self.config.members.iter().filter(|it| it.role.to_string() == role);
+        let urls = |role| {
+            let members = self.config.with_role(role);
             members.map(|member| self.config.postgres.url(&member.address)).collect::<Vec<_>>()
         };
         Endpoints {
-            oltp: urls("gateway").remove(0),
-            primaries: urls("primary"),
-            olap: urls("query"),
+            oltp: urls(Role::Gateway).remove(0),
+            primaries: urls(Role::Primary),
+            olap: urls(Role::Query),
         }
     }
 

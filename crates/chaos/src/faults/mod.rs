@@ -60,8 +60,7 @@ fn victim_kind(member: &Member, leader: Option<&Member>) -> Victim {
         Role::Pageserver => Victim::Pageserver,
         Role::Gateway => Victim::Gateway,
         Role::Store => Victim::Store,
-        #[allow(unreachable_patterns)]
-        _ => Victim::Query,
+        Role::Query => Victim::Query,
     }
 }
 

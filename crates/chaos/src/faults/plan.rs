@@ -196,7 +196,7 @@ pub fn tour(seed: u64) -> Vec<Vec<Fault>> {
 /// objects are always on the move.
 pub fn shape(seed: u64) -> Vec<&'static str> {
     let rng = &mut StdRng::seed_from_u64(!seed);
-    let choices: [(&str, &[&str]); 7] = [
+    let choices: [(&str, &[&str]); 10] = [
         ("--safekeepers", &["3", "3", "3", "5"]),
         ("--shards", &["1", "1", "2"]),
         ("--store-latency", &["0s", "0s", "20ms..200ms", "20ms..200ms", "2s..5s"]),
@@ -204,6 +204,9 @@ pub fn shape(seed: u64) -> Vec<&'static str> {
         ("--primary-cache", &["8MB", "32MB"]),
         ("--memory-table", &["4MB", "16MB"]),
         ("--set", &["shared_buffers=4MB", "shared_buffers=16MB"]),
+        ("--query-nodes", &["1", "2"]),
+        ("--cut-interval", &["500ms", "2s", "10s"]),
+        ("--tail-memory", &["1MB", "1GB"]),
     ];
     let choose = |(option, values): (_, &[_])| [option, *values.choose(rng).expect("some")];
     choices.into_iter().flat_map(choose).collect()

@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
 use super::Strike;
+use super::network::{Link, Trouble};
 use crate::clients::persist;
 use crate::history::{Source, Time};
 
@@ -92,7 +93,16 @@ impl<'a> Strike<'a> {
         self.await_commit().await?;
         self.await_pageservers().await?;
 
-        machines.kill(&[&primaries, a, c].concat()).await;
+        // The pageservers have read more than the copy holds, but not the last commits.
+        let pageservers = self.shuffled(|member| member.role == Role::Pageserver);
+        let feeds = safekeepers
+            .iter()
+            .flat_map(|from| pageservers.iter().map(|to| Link::new(&from.name, &to.name)));
+        let last_commits = async {
+            sleep(Duration::from_millis(100)).await;
+            machines.kill(&[&primaries, a, c].concat()).await;
+        };
+        machines.network.trouble(feeds.collect(), Trouble::Reset, last_commits).await;
         let lost = self.clients.recorder.now();
         machines.replace_disk(a[0], Some(&copy))?;
         self.start_all(&[&primaries, a, b].concat())?;
