@@ -42,6 +42,10 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     if (event == XACT_EVENT_PRE_COMMIT)
         ForceSyncCommit();
 
+    /* Rows with an identity column's values may be waiting to leave with the reply to ROLLBACK. */
+    if (event == XACT_EVENT_ABORT && TransactionIdIsValid(GetTopTransactionIdIfAny()))
+        gate_note_sequence();
+
     /* A prepared transaction's record is written between this event and the next. */
     if (is_preparing != (event == XACT_EVENT_PRE_PREPARE)) {
         is_preparing = !is_preparing;

@@ -156,6 +156,16 @@ async fn sequences_never_repeat_a_value_that_a_client_saw() -> Result<()> {
         let first_afterwards: i64 = cluster.psql(&draw.replace("max(", "min(")).await.parse()?;
         assert!(first_afterwards > seen, "{first_afterwards} was drawn after {seen}");
     }
+
+    // One message, so the transaction is over before the reply with its value is sent.
+    let draw = r"BEGIN \; INSERT INTO t DEFAULT VALUES RETURNING id \; ROLLBACK";
+    let mut seen = 0;
+    for _ in 0..3 {
+        cluster.failover().await;
+        let next: i64 = cluster.psql(draw).await.parse()?;
+        assert!(next > seen, "{next} was drawn after {seen}");
+        seen = next;
+    }
     Ok(())
 }
 
