@@ -77,6 +77,7 @@ pub struct Shared {
     landmarks: Mutex<VecDeque<Landmark>>,
     /// For each source, when the newest commit or analytic query that succeeded was sent.
     served: Mutex<BTreeMap<Source, Time>>,
+    hushed: Mutex<Vec<Source>>,
     stop: CancellationToken,
 }
 
@@ -116,6 +117,11 @@ impl Shared {
         self.served.lock().get(&source).is_some_and(|sent| *sent > since)
     }
 
+    /// The writers that go these ways wait, until the next call.
+    pub fn hush_writers(&self, sources: &[Source]) {
+        *self.hushed.lock() = sources.to_vec();
+    }
+
     fn pace(&self, per_second: f64) -> Pace {
         let mut ticks = tokio::time::interval(Duration::from_secs_f64(1.0 / per_second));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -149,6 +155,7 @@ impl Clients {
             next_id: AtomicU32::new(1),
             landmarks: Mutex::default(),
             served: Mutex::default(),
+            hushed: Mutex::default(),
             stop: CancellationToken::new(),
         });
         let session = |url: &str, source| Session::new(shared.clone(), url, source);

@@ -21,7 +21,7 @@ pub async fn write(mut session: Session, per_second: f64, mut rng: StdRng) {
     let shared = session.shared.clone();
     let mut pace = shared.pace(per_second);
     while pace.next().await {
-        if !session.connect().await {
+        if shared.hushed.lock().contains(&session.source) || !session.connect().await {
             continue;
         }
         let mut transaction = draw(&session, &mut rng);

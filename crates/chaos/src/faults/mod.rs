@@ -129,6 +129,7 @@ impl Strike<'_> {
                 let _ = timeout(lasts, testkit::try_run(&mut command)).await;
             }
             Kind::FailoverInFailover => self.failover_in_failover().await?,
+            Kind::QuietDeposal => self.quiet_deposal().await?,
             Kind::KillEverything => self.kill_everything().await?,
             Kind::MajorityCrash => self.majority_crash().await?,
             Kind::HiddenRollback => self.hidden_rollback().await?,
@@ -218,7 +219,7 @@ impl Strike<'_> {
         // Another fault may have the store down just now.
         persist(async || set(options).await).await?;
         // Long enough to meet an upload.
-        sleep(self.fault.lasts * 2).await;
+        sleep(self.fault.lasts + Duration::from_secs(2)).await;
         persist(async || set(&["--clear"]).await).await
     }
 }

@@ -47,6 +47,8 @@ pub enum Kind {
     /// No fault, but it uploads, deletes and trims while others go on.
     Compaction,
     FailoverInFailover,
+    /// The leader is replaced while it has no unsent log, so that only its lease holds its replies.
+    QuietDeposal,
     KillEverything,
     /// A majority of safekeepers crash, and one comes back intact.
     MajorityCrash,
@@ -95,6 +97,7 @@ const KINDS: &[(Kind, u32, &[Victim])] = &[
     (StalledStore, 2, &[Store]),
     (Compaction, 3, &[Pageserver]),
     (FailoverInFailover, 3, &[Leader]),
+    (QuietDeposal, 2, &[Leader]),
     (KillEverything, 2, &[Leader]),
     (MajorityCrash, 1, &[Safekeeper]),
     (HiddenRollback, 1, &[Safekeeper]),
@@ -113,8 +116,15 @@ pub struct Fault {
 
 impl Fault {
     fn draw(&(kind, _, victims): &(Kind, u32, &[Victim]), rng: &mut StdRng) -> Fault {
-        // Shorter than a lease, about one, a few, and longer than every node's patience.
-        let ranges = [(50..800, 4), (800..1400, 4), (1400..4000, 5), (4000..12_000, 1)];
+        // Shorter than a lease, about one, a few, longer than a primary's patience, and longer
+        // than the short retention and every timeout.
+        let ranges = [
+            (50..800, 12),
+            (800..1400, 12),
+            (1400..4000, 15),
+            (4000..12_000, 3),
+            (35_000..45_000, 1),
+        ];
         let (range_ms, _) = ranges.choose_weighted(rng, |it| it.1).expect("it has weights").clone();
         Fault {
             kind,
@@ -126,8 +136,8 @@ impl Fault {
     }
 
     /// Whether it picks its own nodes as it goes, and so must have the cluster's processes to itself.
-    pub fn is_scenario(&self) -> bool {
-        matches!(self.kind, FailoverInFailover | KillEverything | MajorityCrash | HiddenRollback)
+    fn is_scenario(&self) -> bool {
+        matches!(self.kind, FailoverInFailover | KillEverything)
     }
 
     /// Whether it stops or starts its victim, so that no other such fault may have the same one.
@@ -149,8 +159,8 @@ impl Fault {
         let harms_log = |fault: &Fault| fault.harms_disk() && fault.victim == Safekeeper;
         let is_local = other.needs_node() && other.victim != Safekeeper;
         match self.kind {
-            // These two claim that commits resume, or that a pageserver is heard.
-            MajorityCrash | HiddenRollback => false,
+            // These claim that commits resume, or that a pageserver is heard.
+            QuietDeposal | MajorityCrash | HiddenRollback => false,
             _ if self.is_scenario() => !other.needs_node() && !other.is_scenario(),
             // A rollback is found only if its witnesses can be reached.
             OldDisk | FlippedBits if harms_log(self) => {
@@ -186,17 +196,18 @@ pub fn episode(seed: u64, number: u32) -> Vec<Fault> {
     faults
 }
 
-/// Every kind of fault once, each alone.
+/// Every kind of fault once, each alone, and none for long.
 pub fn tour(seed: u64) -> Vec<Vec<Fault>> {
     let rng = &mut StdRng::seed_from_u64(seed);
-    KINDS.iter().map(|kind| vec![Fault::draw(kind, rng)]).collect()
+    let shorten = |fault: Fault| Fault { lasts: fault.lasts.min(Duration::from_secs(3)), ..fault };
+    KINDS.iter().map(|kind| vec![shorten(Fault::draw(kind, rng))]).collect()
 }
 
 /// Options for `tidemark up`. Caches and memory tables are small, so that pages, layers and
 /// objects are always on the move.
 pub fn shape(seed: u64) -> Vec<&'static str> {
     let rng = &mut StdRng::seed_from_u64(!seed);
-    let choices: [(&str, &[&str]); 10] = [
+    let choices: [(&str, &[&str]); 12] = [
         ("--safekeepers", &["3", "3", "3", "5"]),
         ("--shards", &["1", "1", "2"]),
         ("--store-latency", &["0s", "0s", "20ms..200ms", "20ms..200ms", "2s..5s"]),
@@ -207,6 +218,9 @@ pub fn shape(seed: u64) -> Vec<&'static str> {
         ("--query-nodes", &["1", "2"]),
         ("--cut-interval", &["500ms", "2s", "10s"]),
         ("--tail-memory", &["1MB", "1GB"]),
+        ("--pageserver-disk", &["64MB", "16GB"]),
+        // The second wraps around within a minute or so.
+        ("--first-xid", &["1000000", "4294900000"]),
     ];
     let choose = |(option, values): (_, &[_])| [option, *values.choose(rng).expect("some")];
     choices.into_iter().flat_map(choose).collect()

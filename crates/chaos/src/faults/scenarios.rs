@@ -13,6 +13,8 @@ use super::network::{Link, Trouble};
 use crate::clients::persist;
 use crate::history::{Source, Time};
 
+const SETTLE: Duration = Duration::from_millis(600);
+
 impl<'a> Strike<'a> {
     fn shuffled(&mut self, keep: impl Fn(&Member) -> bool) -> Vec<&'a Member> {
         let mut members: Vec<_> =
@@ -48,6 +50,25 @@ impl<'a> Strike<'a> {
             victim = successor.context("there is only one primary")?;
         }
         Ok(())
+    }
+
+    /// A busy primary that is cut off soon has a commit that it cannot save, and then answers
+    /// nobody whatever its lease says. This one has only readers.
+    pub(super) async fn quiet_deposal(&mut self) -> Result<()> {
+        let cut_off = self.shuffled(|it| matches!(it.role, Role::Safekeeper | Role::Gateway));
+        let links = cut_off.iter().map(|peer| Link::new(&self.victim.name, &peer.name));
+        let links = links.flat_map(|link| [link.reversed(), link]).collect();
+        self.clients.hush_writers(&[Source::Gateway, Source::Primary]);
+        sleep(SETTLE).await;
+        let successor_commits = async {
+            self.clients.hush_writers(&[Source::Primary]);
+            let committed = self.await_commit().await;
+            sleep(SETTLE).await;
+            committed
+        };
+        let outcome = self.machines.network.trouble(links, Trouble::Cut, successor_commits).await;
+        self.clients.hush_writers(&[]);
+        outcome
     }
 
     /// The nodes come back in any order, those that hold nothing durable perhaps with empty disks.
