@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use base::Lsn;
 use futures::future::join_all;
 use nix::sys::signal::Signal;
+use node::processes::Processes;
 use node::{ClusterConfig, Member, NodeConfig, Role, State};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -72,7 +73,7 @@ impl Machines {
 
     pub fn is_running(&self, member: &Member) -> bool {
         let config_file = self.cluster.config_file(&member.name);
-        node::processes::Processes::scan().started_with(&config_file).is_some()
+        Processes::scan().started_with(&config_file).is_some()
     }
 
     /// As a service manager would: `tidemark node start` would write the configuration again.
@@ -80,7 +81,10 @@ impl Machines {
         let log = self.cluster.dir().join(format!("logs/{}.log", member.name));
         let log = File::options().append(true).open(log)?;
         fs::create_dir_all(self.cluster.node_dir(&member.name))?;
-        Command::new(Cluster::binary())
+        // With that signal ignored, a write past the limit on a file's size fails as on a full disk.
+        Command::new("sh")
+            .args(["-c", r#"trap "" XFSZ; exec "$0" "$@""#])
+            .arg(Cluster::binary())
             .args([&member.role.to_string(), "--config"])
             .arg(self.cluster.config_file(&member.name))
             .arg("--own-session")
@@ -99,7 +103,7 @@ impl Machines {
         };
         let homes: Vec<_> = members.iter().flat_map(home).collect();
         let sweep = async || {
-            let processes = node::processes::Processes::scan().belonging_to(&homes);
+            let processes = Processes::scan().belonging_to(&homes);
             processes.iter().for_each(|process| process.signal(Signal::SIGKILL));
             processes.is_empty()
         };
@@ -155,6 +159,17 @@ impl Machines {
         let dir = self.cluster.node_dir(&member.name);
         fs::remove_dir_all(&dir)?;
         Ok(copy.map_or(Ok(()), |copy| fs::rename(copy, dir))?)
+    }
+
+    /// Makes every write beyond so many bytes of a file fail.
+    pub async fn limit_files(&self, member: &Member, bytes: &str) -> Result<()> {
+        for process in self.cluster.processes(&member.name) {
+            let options = [format!("--pid={}", process.pid), format!("--fsize={bytes}:")];
+            if let Err(error) = testkit::try_run(Command::new("prlimit").args(options)).await {
+                ensure!(!process.is_alive(), "{error}");
+            }
+        }
+        Ok(())
     }
 
     /// Flips bits in the files that are promised to be checked. On a primary that is the page

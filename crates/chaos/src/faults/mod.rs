@@ -93,9 +93,7 @@ impl Strike<'_> {
             Kind::KillProcess => {
                 self.some_process()?.signal(Signal::SIGKILL);
                 sleep(lasts).await;
-                if !machines.is_running(victim) {
-                    self.down_for(Duration::ZERO, || Ok(())).await?;
-                }
+                self.restart_if_stopped().await?;
             }
             Kind::PauseProcess => {
                 let process = self.some_process()?;
@@ -110,6 +108,15 @@ impl Strike<'_> {
                 sleep(lasts + Duration::from_secs(1)).await;
                 let down = self.up_to(lasts);
                 self.down_for(down, || machines.replace_disk(victim, Some(&copy))).await?;
+            }
+            Kind::FullDisk => {
+                let bytes = ["0", "5000", "1000000"].choose(&mut self.rng).expect("some");
+                machines.limit_files(victim, bytes).await?;
+                sleep(lasts + Duration::from_secs(2)).await;
+                machines.limit_files(victim, "unlimited").await?;
+                // It may be on its way out.
+                sleep(Duration::from_millis(500)).await;
+                self.restart_if_stopped().await?;
             }
             Kind::FlippedBits => self.flip_bits().await?,
             Kind::Isolation
@@ -146,6 +153,13 @@ impl Strike<'_> {
         meanwhile()?;
         sleep(time).await;
         self.machines.start_node(self.victim)
+    }
+
+    async fn restart_if_stopped(&self) -> Result<()> {
+        match self.machines.is_running(self.victim) {
+            true => Ok(()),
+            false => self.down_for(Duration::ZERO, || Ok(())).await,
+        }
     }
 
     fn some_process(&mut self) -> Result<Process> {

@@ -32,6 +32,8 @@ pub enum Kind {
     EmptyDisk,
     OldDisk,
     FlippedBits,
+    /// Writes to files fail, or stop short.
+    FullDisk,
     Isolation,
     /// The victim hears nothing, or is not heard.
     OneWayPartition,
@@ -86,6 +88,8 @@ const KINDS: &[(Kind, u32, &[Victim])] = &[
     (EmptyDisk, 5, WITH_DISKS),
     (OldDisk, 5, WITH_DISKS),
     (FlippedBits, 5, WITH_DISKS),
+    // Not a primary: limiting another user's processes takes a privilege that containers lack.
+    (FullDisk, 6, &[Safekeeper, Pageserver, Pageserver, Query, Store]),
     (Isolation, 5, ANY_NODE),
     (OneWayPartition, 5, ANY_NODE),
     (PartialPartition, 5, ANY_NODE),
@@ -143,7 +147,7 @@ impl Fault {
     /// Whether it stops or starts its victim, so that no other such fault may have the same one.
     pub fn needs_node(&self) -> bool {
         self.harms_disk()
-            || matches!(self.kind, Kill | Restart | Pause | KillProcess | PauseProcess)
+            || matches!(self.kind, Kill | Restart | Pause | KillProcess | PauseProcess | FullDisk)
     }
 
     fn harms_disk(&self) -> bool {
