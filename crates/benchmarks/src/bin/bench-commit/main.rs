@@ -5,6 +5,7 @@
 mod differences;
 mod failover;
 mod hot_row;
+mod job;
 mod pages;
 mod pauses;
 mod peer;
@@ -33,7 +34,7 @@ struct Options {
     /// Bookings at the start. Failover is timed with a tenth as many, and with 2.5 times as many
     #[arg(long, default_value_t = 2_000_000)]
     bookings: u64,
-    /// Transactions a second while safekeepers are paused and primaries killed [default: 300 a core]
+    /// Transactions a second in the parts that are not closed loop [default: 300 a core]
     #[arg(long)]
     rate: Option<usize>,
     /// The directory of Kestrel's schema and scripts
@@ -55,11 +56,13 @@ enum Part {
     Pages,
     /// The differences that feed the columnar view: whole tables, a backlog, and small steps
     Differences,
+    /// The whole job, analysts included, against PostgreSQL with two standbys
+    Job,
 }
 
 /// What Tidemark and the peer have in common.
 const SETTINGS: [&str; 4] =
-    ["shared_buffers=2GB", "wal_buffers=64MB", "maintenance_work_mem=512MB", "max_connections=300"];
+    ["shared_buffers=2GB", "wal_buffers=64MB", "maintenance_work_mem=512MB", "max_connections=500"];
 
 impl Options {
     fn rate(&self) -> usize {
@@ -82,6 +85,7 @@ async fn main() -> Result<()> {
             Part::HotRow => hot_row::measure(&options).await?,
             Part::Pauses => pauses::measure(&options).await?,
             Part::Differences => differences::measure(&options).await?,
+            Part::Job => job::measure(&options).await?,
             Part::Pages => pages::measure(&options).await?,
             Part::Failover => failover::measure(&options).await?,
         });

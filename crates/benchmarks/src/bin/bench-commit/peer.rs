@@ -20,11 +20,13 @@ const DURABLE: &str = "
     max_wal_size = 32GB
     checkpoint_timeout = 1h
     min_wal_size = 2GB
-    wal_keep_size = 128MB
+    wal_keep_size = 8GB
+    hot_standby_feedback = on
 ";
 
 pub struct Peer {
     url: String,
+    standby_url: String,
     servers: Vec<StockServer>,
     _ports: Ports,
 }
@@ -32,8 +34,9 @@ pub struct Peer {
 impl Peer {
     pub async fn start() -> Result<Peer> {
         let (ports, password) = (Ports::reserve(), Secret::generate());
-        let url =
-            format!("postgresql://{USER}:{}@127.0.0.1:{}/postgres", password.reveal(), ports.base);
+        let url_at =
+            |port| format!("postgresql://{USER}:{}@127.0.0.1:{port}/postgres", password.reveal());
+        let url = url_at(ports.base);
         let common = format!("{DURABLE}\n{}", SETTINGS.join("\n"));
 
         let genesis = genesis::create(USER, password.reveal(), &InitOptions::default())?;
@@ -47,15 +50,15 @@ impl Peer {
             .await?;
 
         let mut servers = vec![primary];
-        for name in ["s1", "s2"] {
-            let mut standby = StockServer::new(USER)?;
+        for (name, port) in ["s1", "s2"].into_iter().zip(ports.base + 1..) {
+            let mut standby = StockServer::new(USER)?.listening_on(port);
             genesis::unpack(&genesis, &standby.data())?;
             fs::write(standby.data().join("standby.signal"), "")?;
             let follow = format!("primary_conninfo = '{url}?application_name={name}'");
             standby.start(&format!("{common}\n{follow}"), "SELECT true").await?;
             servers.push(standby);
         }
-        let peer = Peer { url, servers, _ports: ports };
+        let peer = Peer { url, standby_url: url_at(ports.base + 1), servers, _ports: ports };
         peer.catch_up().await;
         let durable = testkit::psql(&peer.url, "SHOW fsync; SHOW full_page_writes").await;
         ensure!(durable == "on\non", "the peer is not durable");
@@ -64,6 +67,11 @@ impl Peer {
 
     pub fn url(&self) -> String {
         self.url.clone()
+    }
+
+    /// The standby that analysts use.
+    pub fn standby_url(&self) -> String {
+        self.standby_url.clone()
     }
 
     /// A server that has run for a while reuses its log files. A new one has to fill each with zeros
