@@ -36,7 +36,8 @@ than with no reader, and 15 ms a step. So the figure at 40,000 is not measured: 
 cores. Its profile is flat: copying pages 12% of the pageserver, judging tuples 7%.
 
 All 5.35 million rows came in 0.82 s, with 8 tasks at once. A backlog of 17 s, with 193,000 rows born and
-80,000 ended, took 0.30 s.
+80,000 ended, took 0.30 s. With the machine's load at 127, 20 million rows took 6.2 s, and the pageserver's
+resident memory, sampled every 3 s through that run, was at most 750 MB.
 
 ## The choice and its cost
 
