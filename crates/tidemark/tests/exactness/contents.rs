@@ -96,7 +96,6 @@ impl Contents {
     }
 
     /// What `SELECT *` gives for each table of one database.
-    #[allow(dead_code)]
     pub async fn of_database(client: &Client) -> Contents {
         let mut contents = Contents::default();
         for row in client.query(TABLES, &[&["r", "m", "p"].as_slice()]).await.unwrap() {
@@ -108,7 +107,6 @@ impl Contents {
     }
 
     /// The same tables from another server.
-    #[allow(dead_code)]
     pub async fn read_again(&self, client: &Client, at: Lsn) -> Contents {
         let mut contents = Contents::default();
         for table in self.0.keys() {

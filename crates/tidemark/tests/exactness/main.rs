@@ -1,12 +1,14 @@
 //! The columnar view holds exactly the rows of the row store, at any position.
 //!
 //! `differences` checks what pageservers send, with no file and no SQL in between.
-//! `cuts` checks what they publish, and `outside` what other engines make of that.
+//! `cuts` checks what they publish, `outside` what other engines make of that, and `endpoint` what
+//! query nodes answer.
 
 mod churn;
 mod contents;
 mod cuts;
 mod differences;
+mod endpoint;
 mod mirror;
 mod outside;
 mod published;
