@@ -1,10 +1,12 @@
 //! The analytic endpoint, as its clients see it.
 
 mod access;
+mod bench;
 mod freshness;
 mod outages;
 mod positions;
 mod protocol;
+mod tools;
 mod verify;
 
 use base::Lsn;

@@ -11,6 +11,7 @@ mod differences;
 mod endpoint;
 mod mirror;
 mod outside;
+mod pruning;
 mod published;
 
 /// Multiplies the length of the random tests. `make test-exactness` raises it.
