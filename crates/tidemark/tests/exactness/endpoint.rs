@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use base::Lsn;
 use futures::{StreamExt, stream};
+use node::State;
 use rand::random_range;
 use rand::seq::IndexedRandom;
 use testkit::Cluster;
@@ -73,6 +74,8 @@ async fn make_history(cluster: &Cluster, churn: Churn, restarts: &[&str]) -> His
             cluster.start_node(name).await;
         }
         churn.wait_for_rounds(1).await;
+        // Until it has read a cut from the store, a query node refuses connections with 57P03.
+        cluster.wait_for_state("query-1", State::Up).await;
         check_the_tip(cluster, 5).await;
     }
     History { seams, cuts, inside_transactions: churn.stop().await }
