@@ -22,6 +22,7 @@ pub use catalog::{Catalog, Relation, TableColumn};
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};
 pub use error::from_datafusion;
+pub use functions::signature::{Signature, signatures};
 pub use query::{Description, Field, Plan, Query, configure};
 pub use session::Session;
 pub use statement::{Statement, parse};

@@ -17,6 +17,7 @@ mod math;
 mod memo;
 mod pattern;
 mod series;
+pub mod signature;
 pub mod statistics;
 mod system;
 mod text;

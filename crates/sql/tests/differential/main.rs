@@ -1,6 +1,7 @@
 //! This crate against stock PostgreSQL, with the same tables in both.
 
 mod engine;
+mod functions;
 
 use node::genesis::{self, InitOptions};
 use testkit::differential::{self, run_script};
