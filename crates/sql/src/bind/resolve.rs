@@ -4,6 +4,7 @@ use types::{Error, PgType, Result, SqlState};
 
 use super::Binder;
 use super::coerce::{Category, category, common_type, is_preferred};
+use crate::functions::text::letters;
 use crate::functions::{Body, Declared, Function, TABLE, cast};
 use crate::plan::{Callee, Op, Scalar};
 
@@ -62,12 +63,13 @@ impl Binder<'_> {
                 );
             }
         };
-        if let Some((collation, _)) = Scalar::collation(&given)
-            && function.collated
-            && !matches!(collation, "C.utf8" | "C.UTF-8" | "default")
-        {
-            return Err(Error::unsupported(format!("{name} with collation \"{collation}\"")));
-        }
+        let knows_only_ascii = match Scalar::collation(&given).filter(|_| function.collated) {
+            None | Some(("C.utf8" | "C.UTF-8" | "default", _)) => false,
+            Some(("C" | "POSIX" | "ucs_basic", _)) => true,
+            Some((other, _)) => {
+                return Err(Error::unsupported(format!("{name} with collation \"{other}\"")));
+            }
+        };
         let element = element_type(function, &types).unwrap_or(PgType::Text);
         let array =
             types.iter().find(|ty| ty.element().is_some_and(|own| cast::same_type(own, &element)));
@@ -80,7 +82,10 @@ impl Binder<'_> {
         let mut arguments = vec![];
         for (argument, declared) in given.into_iter().zip(parameters(function)) {
             arguments.push(match declared {
-                Declared::Any | Declared::NonArray => self.settle(argument)?,
+                Declared::Any | Declared::NonArray | Declared::Record => self.settle(argument)?,
+                _ if knows_only_ascii => {
+                    letters::only_ascii(self.cast(argument, &actual(declared)?)?)
+                }
                 _ => self.cast(argument, &actual(declared)?)?,
             });
         }
@@ -151,6 +156,7 @@ fn accepts(function: &Function, types: &[&PgType]) -> bool {
         _ if **ty == PgType::Unknown => true,
         Declared::AnyArray => ty.element().is_some(),
         Declared::NonArray => ty.element().is_none(),
+        Declared::Record => matches!(ty, PgType::Record(_) | PgType::Printed(_)),
         Declared::Constructed => {
             matches!(ty, PgType::Enum(_) | PgType::Array(_) | PgType::Record(_))
         }

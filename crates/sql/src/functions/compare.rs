@@ -9,7 +9,19 @@ use types::{Error, Numeric, PgType, Result, SqlState, Value};
 use super::{Call, Declared, Function, Table, cast, decimal, decimals, form, kernel};
 use crate::plan::{Comparison, Direction, Scalar, SortKey, sorts_by_bytes};
 
+fn count_nulls(call: &Call, are_null: bool) -> Result<ArrayRef> {
+    call.each_row(|all| {
+        Ok(Value::Int4(all.iter().filter(|one| one.is_null() == are_null).count() as i32))
+    })
+}
+
 pub fn register(table: &mut Table) {
+    let counter = |kernel| {
+        Function::new(vec![Declared::Any], Declared::Exact(PgType::Int4), kernel).variadic()
+    };
+    table.add(&["num_nulls"], counter(|call| count_nulls(call, true)));
+    table.add(&["num_nonnulls"], counter(|call| count_nulls(call, false)));
+
     use PgType::*;
     let families: [&[PgType]; 15] = [
         &[Int2, Int4, Int8],
@@ -116,7 +128,7 @@ pub fn check_comparable(ty: &PgType) -> Result<()> {
         PgType::Record(fields) => fields.iter().try_for_each(|(_, ty)| check_comparable(ty)),
         PgType::Json => Err(SqlState::UNDEFINED_FUNCTION
             .error("could not identify an equality operator for type json")),
-        PgType::Jsonb | PgType::Printed(_) | PgType::Opaque(_) => {
+        PgType::Printed(_) | PgType::Opaque(_) => {
             Err(Error::unsupported(format!("comparing values of type {ty}")))
         }
         _ => Ok(()),
@@ -182,6 +194,7 @@ fn write_sortable(value: &Value, ty: &PgType, out: &mut Vec<u8>) -> Result<()> {
         (Value::Text(text), PgType::Bpchar(_)) => {
             write_bytes(text.trim_end_matches(' ').as_bytes(), out)
         }
+        (Value::Text(json), PgType::Jsonb) => super::json::write_sortable(json, out)?,
         (Value::Text(text), _) => write_bytes(text.as_bytes(), out),
         (Value::Bytes(bytes), _) => write_bytes(bytes, out),
         (Value::Uuid(bytes), _) => out.extend(bytes),

@@ -80,6 +80,7 @@ pub enum Declared {
     /// Any type, whatever the other arguments are.
     Any,
     NonArray,
+    Record,
 }
 
 /// A SQL type, and the Rust type that a function's body sees it as.
@@ -147,15 +148,13 @@ pub mod form {
     forms!(types::Numeric, Numerics<'a>, |array, _| Numerics::new(array),
         |numerics, row| Ok(numerics.get(row)); Numeric = Exact(T::NUMERIC));
     forms!(Value, (&'a ArrayRef, &'a PgType), |array, ty| (array, ty),
-        |(array, ty), row| Value::at(*array, row, ty); Element = Declared::Element, Any = Declared::Any,
-        NonArray = Declared::NonArray);
+        |(array, ty), row| Value::at(*array, row, ty); Element = Declared::Element, Any = Declared::Any);
     forms!(types::Array, &'a BinaryViewArray, |array, _| array.as_binary_view(),
         |array, row| match Value::unpack(array.value(row))? {
             Value::Array(array) => Ok(array),
             _ => Err(Error::internal("an array column holds something else")),
         };
-        AnyArray = Declared::AnyArray, TextArray = ArrayOf(&T::Text), Int4Array = ArrayOf(&T::Int4),
-        Float8Array = ArrayOf(&T::Float8));
+        AnyArray = Declared::AnyArray, TextArray = ArrayOf(&T::Text));
 }
 
 /// A column of numerics in either of their forms.

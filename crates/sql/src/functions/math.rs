@@ -85,6 +85,7 @@ pub fn register(table: &mut Table) {
         #[total] "cosh"(x: Float8) -> Float8 = x.cosh();
         #[total] "tanh"(x: Float8) -> Float8 = x.tanh();
         #[total] #[volatile] "random"() -> Float8 = rand::random::<f64>();
+        #[total] #[volatile] "gen_random_uuid"() -> Uuid = uuid::Uuid::new_v4().into_bytes();
     }
 }
 

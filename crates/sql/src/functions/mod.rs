@@ -11,7 +11,9 @@ pub mod compare;
 mod datetime;
 pub mod decimal;
 pub mod folds;
+mod format;
 mod interval;
+mod json;
 mod kernel;
 mod math;
 mod memo;
@@ -20,7 +22,7 @@ mod series;
 pub mod signature;
 pub mod statistics;
 mod system;
-mod text;
+pub mod text;
 mod transcendental;
 
 use std::collections::HashMap;
@@ -40,7 +42,9 @@ pub static TABLE: LazyLock<Table> = LazyLock::new(|| {
     compare::register(&mut table);
     array::register(&mut table);
     datetime::register(&mut table);
+    format::register(&mut table);
     interval::register(&mut table);
+    json::register(&mut table);
     math::register(&mut table);
     pattern::register(&mut table);
     series::register(&mut table);

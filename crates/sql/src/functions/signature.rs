@@ -24,6 +24,7 @@ pub fn signatures() -> Vec<Signature> {
         Declared::ArrayOf(ty) => format!("{ty}[]"),
         Declared::Element => "anyelement".to_owned(),
         Declared::AnyArray | Declared::Constructed => "anyarray".to_owned(),
+        Declared::Record => "record".to_owned(),
         Declared::Any => "any".to_owned(),
         Declared::NonArray => "anynonarray".to_owned(),
     };

@@ -180,7 +180,10 @@ fn sorted_values(input: &Input) -> Result<Scalar> {
 fn percentile(input: &Input, ty: &PgType, name: &'static str, kernel: Kernel) -> Result<Scalar> {
     let fraction = input.arguments[0].clone();
     let ty = if fraction.ty.element().is_some() { cast::array_of(ty)? } else { ty.clone() };
-    Ok(Scalar::call(name, kernel, vec![fraction, sorted_values(input)?], ty))
+    // A fraction is checked even if there are no values.
+    let sorted = sorted_values(input)?;
+    let none = Scalar::constant(Value::Array(Array::default()), sorted.ty.clone());
+    Ok(Scalar::call(name, kernel, vec![fraction, sorted.or_else(none)], ty))
 }
 
 fn each_fraction(
@@ -190,11 +193,15 @@ fn each_fraction(
 ) -> Result<Value> {
     match fraction {
         Value::Float8(fraction) if (0.0..=1.0).contains(&fraction) => {
-            pick(fraction, &sorted.elements)
+            if sorted.elements.is_empty() {
+                Ok(Value::Null)
+            } else {
+                pick(fraction, &sorted.elements)
+            }
         }
         Value::Float8(fraction) => Err(SqlState::OUT_OF_RANGE
             .error(format!("percentile value {fraction} is not between 0 and 1"))),
-        Value::Array(Array { dimensions, elements }) => {
+        Value::Array(Array { dimensions, elements }) if !sorted.elements.is_empty() => {
             let elements =
                 elements.into_iter().map(|fraction| each_fraction(fraction, sorted, pick));
             Ok(Value::Array(Array { dimensions, elements: elements.collect::<Result<_>>()? }))

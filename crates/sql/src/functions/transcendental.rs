@@ -191,6 +191,9 @@ fn log(base: &Numeric, number: &Numeric) -> Result<Numeric> {
 
 fn power(base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
     let is_whole = exponent.trim_scale().scale().is_none_or(|scale| scale == 0);
+    if exponent.is_nan() && base.is_negative() {
+        return Ok(Numeric::NaN);
+    }
     if base.is_zero() && exponent.is_negative() {
         return Err(negative_power_of_zero());
     }

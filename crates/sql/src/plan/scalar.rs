@@ -331,6 +331,9 @@ impl Scalar {
         let each = operands.iter().filter_map(|operand| match &operand.op {
             Op::Collate { name, explicit } => Some((name.as_str(), *explicit)),
             Op::Subquery(subquery) => Scalar::collation(std::slice::from_ref(&subquery.result)),
+            _ if operand.ty == PgType::Name => {
+                Scalar::collation(&operand.args).or(Some(("C", false)))
+            }
             _ if operand.is_collatable() => Scalar::collation(&operand.args),
             _ => None,
         });

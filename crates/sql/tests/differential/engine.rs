@@ -41,6 +41,7 @@ impl Engine {
         let session = Session {
             search_path: vec!["public".to_owned()],
             user: "postgres".to_owned(),
+            settings: [("server_version".to_owned(), "15".to_owned())].into(),
             ..Session::default()
         };
         let config = sql::configure(SessionConfig::new().with_target_partitions(PARTITIONS));

@@ -37,7 +37,9 @@ static VALUES: LazyLock<BTreeMap<String, Vec<String>>> = LazyLock::new(|| {
         let listed = body.lines().filter(|line| !line.is_empty()).flat_map(|line| line.split('¦'));
         let listed: Vec<String> = listed.map(|value| value.replace('⏎', "\n")).collect();
         let keys = match heading.split_once(" in ") {
-            Some((ty, places)) => places.split(' ').map(|place| format!("{ty} in {place}")).collect(),
+            Some((ty, places)) => {
+                places.split(' ').map(|place| format!("{ty} in {place}")).collect()
+            }
             None => vec![heading.to_owned()],
         };
         values.extend(keys.into_iter().map(|key| (key, listed.clone())));
@@ -53,21 +55,32 @@ fn is_listed(list: &str, name: &str) -> bool {
     list.split_whitespace().any(|listed| listed == name)
 }
 
+fn is_unrepeatable(signature: &Signature) -> bool {
+    is_listed(UNREPEATABLE, &format!("{}/{}", signature.name, signature.parameters.len()))
+}
+
 #[test]
 fn every_function_gets_postgresqls_answers_on_edge_values() {
     crate::run(async || {
         let server = crate::reference().await;
-        let mut signatures = sql::signatures();
+        let admitted = sql::signatures();
+        let mut signatures = [
+            admitted.clone(),
+            namesakes(&server.connect("postgres").await.unwrap(), &admitted).await,
+        ]
+        .concat();
         signatures.retain(|signature| !is_listed(NOT_FUNCTIONS, signature.name));
         if let Some(words) = setting("TIDEMARK_FUNCTIONS") {
-            signatures.retain(|signature| words.split(' ').any(|word| signature.name.contains(word)));
+            signatures
+                .retain(|signature| words.split(' ').any(|word| signature.name.contains(word)));
         }
         let queue = Arc::new(Mutex::new(signatures));
         let mut workers = vec![];
         for _ in 0..WORKERS {
             let (reference, queue) = (server.connect("postgres").await.unwrap(), queue.clone());
             workers.push(tokio::spawn(async move {
-                let mut trial = Trial { reference, ours: Engine::new(), outcome: Outcome::default() };
+                let mut trial =
+                    Trial { reference, ours: Engine::new(), outcome: Outcome::default() };
                 let mut outcomes = vec![];
                 let next = || queue.lock().unwrap().pop();
                 while let Some(signature) = next() {
@@ -77,8 +90,30 @@ fn every_function_gets_postgresqls_answers_on_edge_values() {
                 outcomes
             }));
         }
-        report(futures::future::try_join_all(workers).await.unwrap().into_iter().flatten().collect());
+        report(
+            &admitted,
+            futures::future::try_join_all(workers).await.unwrap().into_iter().flatten().collect(),
+        );
     })
+}
+
+/// PostgreSQL's other signatures of the same names, for which a call must not resolve to ours.
+async fn namesakes(reference: &Client, admitted: &[Signature]) -> Vec<Signature> {
+    let all = "SELECT proname::text, proargtypes::regtype[]::text FROM pg_proc WHERE prokind = 'f'
+        UNION SELECT oprname, array_remove(ARRAY[oprleft, oprright], 0)::regtype[]::text FROM pg_operator";
+    let all =
+        format!("SELECT name, ARRAY(SELECT unnest(types::text[])) FROM ({all}) AS t(name, types)");
+    let mut others = vec![];
+    for row in reference.query(&all, &[]).await.unwrap() {
+        let Some(ours) = admitted.iter().find(|ours| ours.name == row.get::<_, &str>(0)) else {
+            continue;
+        };
+        let other = Signature { parameters: row.get(1), is_variadic: false, ..*ours };
+        if !admitted.contains(&other) && other.parameters.iter().all(|ty| VALUES.contains_key(ty)) {
+            others.push(other);
+        }
+    }
+    others
 }
 
 #[derive(Default)]
@@ -89,11 +124,14 @@ struct Outcome {
     differences: Vec<String>,
 }
 
-fn report(outcomes: BTreeMap<Signature, Outcome>) {
+fn report(admitted: &[Signature], outcomes: BTreeMap<Signature, Outcome>) {
     let (mut failures, mut refusals) = (vec![], BTreeMap::<_, Vec<_>>::new());
     for (signature, outcome) in &outcomes {
         failures.extend(outcome.differences.iter().take(SHOWN_MAX).cloned());
-        failures.extend((!outcome.has_value).then(|| format!("no call gave a value: {signature:?}")));
+        failures.extend(
+            (!outcome.has_value && admitted.contains(signature))
+                .then(|| format!("no call gave a value: {signature:?}")),
+        );
         refusals.entry(signature.name).or_default().extend(&outcome.refusals);
     }
     refusals.retain(|_, messages| !messages.is_empty());
@@ -115,26 +153,47 @@ struct Trial {
 impl Trial {
     async fn signature(&mut self, signature: &Signature) {
         let calls = setting("TIDEMARK_CALLS").map_or(CALLS, |calls| calls.parse().unwrap());
-        let seed = format!("{signature:?}").bytes().fold(0u64, |sum, byte| sum.rotate_left(7) ^ u64::from(byte));
+        let seed = format!("{signature:?}")
+            .bytes()
+            .fold(0u64, |sum, byte| sum.rotate_left(7) ^ u64::from(byte));
         let random = &mut StdRng::seed_from_u64(seed);
         for zone in ZONES {
             self.compare(&format!("SET TimeZone = '{zone}'")).await;
             // Each type that a parameter may have is tried in a round of its own.
             for _ in 0..(calls / CALLS).max(1) {
                 let types = draw_types(signature, random);
-                let rows = (0..CALLS / ZONES.len()).map(|_| draw_row(signature.name, &types, random));
+                let rows =
+                    (0..CALLS / ZONES.len()).map(|_| draw_row(signature.name, &types, random));
                 let rows = Vec::from_iter(rows.collect::<BTreeSet<_>>());
                 match signature.is_aggregate {
                     true => self.aggregate(signature, rows, random).await,
                     false => self.scalar(signature, rows).await,
                 }
+                self.resolution(signature, &types, random).await;
             }
         }
     }
 
+    /// Tries arguments of other types and of none, which may select another signature.
+    async fn resolution(&mut self, signature: &Signature, types: &[String], random: &mut StdRng) {
+        if signature.is_aggregate || is_unrepeatable(signature) {
+            return;
+        }
+        let changed = |ty: &String| {
+            if random.random_ratio(1, 3) { any_type(random, true) } else { ty.clone() }
+        };
+        let types: Vec<_> = types.iter().map(changed).collect();
+        let mut row = draw_row(signature.name, &types, random);
+        for (argument, ty) in row.iter_mut().zip(&types).filter(|_| random.random_ratio(1, 3)) {
+            *argument = argument.trim_end_matches(&format!("::{ty}")).to_owned();
+        }
+        self.compare(&format!("SELECT {}", call(signature, &row))).await;
+    }
+
     async fn scalar(&mut self, signature: &Signature, rows: Vec<Vec<String>>) {
-        if is_listed(UNREPEATABLE, &format!("{}/{}", signature.name, signature.parameters.len())) {
-            self.outcome.has_value |= self.compare(&format!("SELECT {} WHERE false", call(signature, &rows[0]))).await;
+        if is_unrepeatable(signature) {
+            self.outcome.has_value |=
+                self.compare(&format!("SELECT {} WHERE false", call(signature, &rows[0]))).await;
             return;
         }
         let mut answered = vec![];
@@ -145,7 +204,8 @@ impl Trial {
         }
         let Some(first) = answered.first().filter(|row| !row.is_empty()) else { return };
         let columns = columns(first.len());
-        self.compare(&format!("SELECT n, {} FROM {}", call(signature, &columns), table(&answered))).await;
+        self.compare(&format!("SELECT n, {} FROM {}", call(signature, &columns), table(&answered)))
+            .await;
         for place in 0..first.len() {
             let mut arguments = first.clone();
             arguments[place] = columns[place].clone();
@@ -154,7 +214,12 @@ impl Trial {
         }
     }
 
-    async fn aggregate(&mut self, signature: &Signature, rows: Vec<Vec<String>>, random: &mut StdRng) {
+    async fn aggregate(
+        &mut self,
+        signature: &Signature,
+        rows: Vec<Vec<String>>,
+        random: &mut StdRng,
+    ) {
         for count in [1, 2, 3, 3, rows.len()] {
             let some: Vec<_> = rows.choose_multiple(random, count).cloned().collect();
             let aggregate = match (signature.name, &columns(some[0].len())[..]) {
@@ -189,6 +254,11 @@ impl Trial {
     }
 }
 
+fn any_type(random: &mut StdRng, may_be_array: bool) -> String {
+    let fits = |ty: &&String| !ty.contains(" in ") && (may_be_array || !ty.ends_with("[]"));
+    VALUES.keys().filter(fits).choose(random).unwrap().clone()
+}
+
 fn draw_types(signature: &Signature, random: &mut StdRng) -> Vec<String> {
     let element = ELEMENTS.choose(random).unwrap();
     let more = if signature.is_variadic { random.random_range(0..4) } else { 0 };
@@ -196,10 +266,7 @@ fn draw_types(signature: &Signature, random: &mut StdRng) -> Vec<String> {
     let draw = |parameter: &String| match parameter.as_str() {
         "anyelement" => element.to_string(),
         "anyarray" => format!("{element}[]"),
-        "any" | "anynonarray" => {
-            let fits = |ty: &&String| !ty.contains(" in ") && (parameter == "any" || !ty.ends_with("[]"));
-            VALUES.keys().filter(fits).choose(random).unwrap().clone()
-        }
+        "any" | "anynonarray" => any_type(random, parameter == "any"),
         // The second is held as `Decimal128`.
         "numeric" => ["numeric", "numeric(12,3)"].choose(random).unwrap().to_string(),
         "character" => "character(6)".to_owned(),
@@ -210,10 +277,18 @@ fn draw_types(signature: &Signature, random: &mut StdRng) -> Vec<String> {
 
 fn draw_row(function: &str, types: &[String], random: &mut StdRng) -> Vec<String> {
     let draw = |(ty, place): (&String, usize)| {
-        let keys = [format!("{ty} in {function}.{place}"), format!("{ty} in {function}"), ty.clone()];
+        let keys =
+            [format!("{ty} in {function}.{place}"), format!("{ty} in {function}"), ty.clone()];
         let values = keys.iter().find_map(|key| VALUES.get(key));
-        let value = values.unwrap_or_else(|| panic!("no edge values of {ty}")).choose(random).unwrap();
+        let values = values.unwrap_or_else(|| panic!("no edge values of {ty}"));
+        let value = match VALUES.get(&format!("pieces of {ty} in {function}.{place}")) {
+            Some(pieces) if random.random() => {
+                (0..random.random_range(1..8)).map(|_| &**pieces.choose(random).unwrap()).collect()
+            }
+            _ => values.choose(random).unwrap().clone(),
+        };
         match random.random_ratio(1, 25) {
+            _ if ty == "record" => value,
             true => format!("NULL::{ty}"),
             false => format!("'{}'::{ty}", value.replace('\'', "''")),
         }
@@ -235,6 +310,11 @@ fn columns(count: usize) -> Vec<String> {
 
 fn table(rows: &[Vec<String>]) -> String {
     let after = |first: String, rest: &[String]| [&[first], rest].concat().join(", ");
-    let numbered: Vec<_> = rows.iter().enumerate().map(|(n, row)| after(n.to_string(), row)).collect();
-    format!("(VALUES ({})) AS t({})", numbered.join("), ("), after("n".to_owned(), &columns(rows[0].len())))
+    let numbered: Vec<_> =
+        rows.iter().enumerate().map(|(n, row)| after(n.to_string(), row)).collect();
+    format!(
+        "(VALUES ({})) AS t({})",
+        numbered.join("), ("),
+        after("n".to_owned(), &columns(rows[0].len()))
+    )
 }

@@ -85,6 +85,10 @@ pub fn register(table: &mut Table) {
             zone_named(zone)?.to_instant(local)?
         };
         "to_timestamp"(seconds: Float8) -> Timestamptz = from_unix(seconds)?;
+        #[volatile] "clock_timestamp"() -> Timestamptz = {
+            let elapsed = std::time::UNIX_EPOCH.elapsed().map_err(Error::internal)?;
+            elapsed.as_micros() as i64 - UNIX_EPOCH_MICROS
+        };
     }
 
     for moment in [PgType::TIMESTAMP, PgType::TIMESTAMPTZ] {
@@ -204,7 +208,9 @@ fn today(call: &Call) -> i64 {
 
 /// The difference field by field. A month that is borrowed is as long as the earlier moment's.
 fn age(a: i64, b: i64, zone: Option<&Zone>) -> Result<Interval> {
-    finite(is_finite_timestamp(a) && is_finite_timestamp(b), ())?;
+    if !is_finite_timestamp(a) || !is_finite_timestamp(b) {
+        return Err(Error::unsupported("the age of an infinite timestamp"));
+    }
     if a < b {
         return age(b, a, zone)?.negate();
     }

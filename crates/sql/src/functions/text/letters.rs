@@ -7,6 +7,9 @@ use std::ops::RangeInclusive;
 
 use types::{Error, Result};
 
+use crate::functions::kernel;
+use crate::plan::Scalar;
+
 /// Where Unicode has added pairs of cases since its version 14.
 const RECENT_CASES: [RangeInclusive<char>; 4] = [
     '\u{1c89}'..='\u{1c8a}',
@@ -87,4 +90,17 @@ pub fn capitalize(text: &str) -> Result<String> {
         changed
     };
     text.chars().map(change).collect()
+}
+
+/// Guards an argument in the collation C, which agrees with C.UTF-8 only on ASCII.
+pub fn only_ascii(argument: Scalar) -> Scalar {
+    if !argument.is_collatable() {
+        return argument;
+    }
+    let kernel = kernel!(|call| (text: Text) match text.is_ascii() {
+        true => text,
+        false => return Err(Error::unsupported("cases and classes beyond ASCII in collation \"C\"")),
+    });
+    let ty = argument.ty.clone();
+    Scalar::call("only_ascii", kernel, vec![argument], ty)
 }

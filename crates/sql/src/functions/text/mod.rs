@@ -41,7 +41,7 @@ pub fn register(table: &mut Table) {
         "substr" | "substring"(text: Text, start: Int4, count: Int4) -> Text =
             characters(text, places(start, Some(count))?);
         #[total] "left"(text: Text, count: Int4) -> Text = characters(text, 0..cut(text, count));
-        "right"(text: Text, count: Int4) -> Text = right(text, count);
+        #[total] "right"(text: Text, count: Int4) -> Text = right(text, count);
         "overlay"(text: Text, new: Text, start: Int4) -> Text =
             overlay(text, new, start, length(new))?;
         "overlay"(text: Text, new: Text, start: Int4, count: Int4) -> Text =
@@ -159,8 +159,7 @@ fn cut(text: &str, count: i32) -> usize {
 }
 
 fn right(text: &str, count: i32) -> &str {
-    // The least integer is its own negation in PostgreSQL, and so leaves nothing out.
-    let skipped = if count < 0 { count.wrapping_neg() } else { length(text) - count };
+    let skipped = if count < 0 { count.saturating_neg() } else { length(text) - count };
     &text[offset(text, skipped.max(0) as usize)..]
 }
 
