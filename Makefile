@@ -59,3 +59,8 @@ test-exactness:
 .PHONY: test-freshness
 test-freshness:
 	TIDEMARK_PROBES=100000 cargo test --locked -p tidemark --test analytic a_commit_is_seen -- --nocapture
+
+# Every function of the analytic endpoint against PostgreSQL, with ten times the calls of `make test`.
+.PHONY: test-functions
+test-functions:
+	TIDEMARK_CALLS=400 cargo test --locked -p tidemark-sql --test differential every_function -- --nocapture

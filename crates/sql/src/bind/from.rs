@@ -194,8 +194,11 @@ impl Binder<'_> {
                 _ => calls.push((naming::column_name(node), self.expr(node)?)),
             }
         }
-        let source =
-            Source { name: calls.first().map(|(name, _)| name.clone()), ..Source::default() };
+        let source = Source {
+            name: calls.first().map(|(name, _)| name.clone()),
+            is_scalar: calls.iter().all(|(_, call)| !matches!(call.ty, PgType::Record(_))),
+            ..Source::default()
+        };
         let alias = item.alias.as_ref().filter(|_| calls.len() == 1);
         let (mut arrays, mut elements, mut fields) = (vec![], vec![], vec![]);
         for (name, call) in calls {

@@ -50,7 +50,7 @@ impl Binder<'_> {
         };
         let (name, candidates) = TABLE.named(name).ok_or_else(|| Error::unsupported(describe()))?;
         let function = match choose(candidates, &types, syntax)[..] {
-            [only] => only,
+            [only] if !is_ambiguous_among_others(name, &types) => only,
             [] if is_surely_undefined(name, &types) => {
                 return Err(
                     SqlState::UNDEFINED_FUNCTION.error(format!("{} does not exist", describe()))
@@ -82,6 +82,7 @@ impl Binder<'_> {
         let mut arguments = vec![];
         for (argument, declared) in given.into_iter().zip(parameters(function)) {
             arguments.push(match declared {
+                _ if name == "pg_typeof" => argument,
                 Declared::Any | Declared::NonArray | Declared::Record => self.settle(argument)?,
                 _ if knows_only_ascii => {
                     letters::only_ascii(self.cast(argument, &actual(declared)?)?)
@@ -127,6 +128,14 @@ fn is_surely_undefined(name: &str, types: &[&PgType]) -> bool {
     complete.contains(&name) && !types.iter().any(is_foreign)
 }
 
+/// PostgreSQL has these for types that we do not compute on too, and so cannot choose.
+fn is_ambiguous_among_others(name: &str, types: &[&PgType]) -> bool {
+    matches!(
+        (name, types),
+        ("trunc", [PgType::Unknown]) | ("@>" | "<@" | "?|", [PgType::Unknown, PgType::Unknown])
+    )
+}
+
 fn parameters(function: &Function) -> impl Iterator<Item = &Declared> {
     let repeated = function.parameters.last().filter(|_| function.variadic);
     function.parameters.iter().chain(repeated.into_iter().cycle())
@@ -153,10 +162,10 @@ fn element_type(function: &Function, types: &[&PgType]) -> Option<PgType> {
 fn accepts(function: &Function, types: &[&PgType]) -> bool {
     let count = function.parameters.len();
     let fits = |(declared, ty): (&Declared, &&PgType)| match declared {
+        Declared::Record => matches!(ty, PgType::Record(_) | PgType::Printed(_)),
         _ if **ty == PgType::Unknown => true,
         Declared::AnyArray => ty.element().is_some(),
         Declared::NonArray => ty.element().is_none(),
-        Declared::Record => matches!(ty, PgType::Record(_) | PgType::Printed(_)),
         Declared::Constructed => {
             matches!(ty, PgType::Enum(_) | PgType::Array(_) | PgType::Record(_))
         }

@@ -103,7 +103,7 @@ pub fn order_key(value: Scalar) -> Result<Scalar> {
 pub fn is_own_key(ty: &PgType) -> bool {
     use PgType::*;
     ty.decimal().is_some()
-        || matches!(ty, Bool | Int2 | Int4 | Int8 | Oid | Text | Varchar(_) | Name | Char | Unknown)
+        || matches!(ty, Bool | Int2 | Int4 | Int8 | Oid | Text | Varchar(_) | Name | Unknown)
         || matches!(ty, Bytea | Uuid | Date | Time(_) | Timestamp(_) | Timestamptz(_))
 }
 
@@ -193,6 +193,10 @@ fn write_sortable(value: &Value, ty: &PgType, out: &mut Vec<u8>) -> Result<()> {
         (Value::Numeric(number), _) => write_numeric(number, out),
         (Value::Text(text), PgType::Bpchar(_)) => {
             write_bytes(text.trim_end_matches(' ').as_bytes(), out)
+        }
+        // A byte beyond ASCII is held as an escape of four characters.
+        (Value::Text(text), PgType::Char) => {
+            write_bytes(&[&[text.len() as u8], text.as_bytes()].concat(), out)
         }
         (Value::Text(json), PgType::Jsonb) => super::json::write_sortable(json, out)?,
         (Value::Text(text), _) => write_bytes(text.as_bytes(), out),

@@ -60,6 +60,15 @@ fn is_unrepeatable(signature: &Signature) -> bool {
 }
 
 #[test]
+fn the_documents_list_every_function() {
+    let listed = include_str!("../../../../docs/functions.md");
+    let names = sql::signatures().into_iter().map(|signature| signature.name);
+    let missing: BTreeSet<_> =
+        names.filter(|name| !listed.contains(&format!("`{name}`"))).collect();
+    assert!(missing.is_empty(), "docs/functions.md lacks {missing:?}");
+}
+
+#[test]
 fn every_function_gets_postgresqls_answers_on_edge_values() {
     crate::run(async || {
         let server = crate::reference().await;
@@ -264,6 +273,7 @@ fn draw_types(signature: &Signature, random: &mut StdRng) -> Vec<String> {
     let more = if signature.is_variadic { random.random_range(0..4) } else { 0 };
     let repeated = signature.parameters.last().into_iter().cycle().take(more);
     let draw = |parameter: &String| match parameter.as_str() {
+        "anyelement" if signature.name.contains("json") => any_type(random, true),
         "anyelement" => element.to_string(),
         "anyarray" => format!("{element}[]"),
         "any" | "anynonarray" => any_type(random, parameter == "any"),

@@ -96,7 +96,8 @@ impl Zone {
         if let Some(zone) = Zone::abbreviated(text).or_else(|| Zone::named(text)) {
             return Ok(zone);
         }
-        if text.len() <= 6 || text.contains(',') {
+        // With a digit it may be one of POSIX's rules, which allow almost any name.
+        if text.len() <= 6 || text.contains(|c: char| c.is_ascii_digit()) {
             return Err(Error::unsupported(format!("time zone abbreviation \"{text}\"")));
         }
         Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("time zone \"{text}\" not recognized")))

@@ -31,11 +31,12 @@ pub fn register(table: &mut Table) {
         (time: TimeTz) Some(of_zoned_time(unit, time)?);
         (i: Interval) Some(of_interval(unit, i)?);
     }
+    let parameters = vec![form::Text::DECLARED, form::Date::DECLARED];
+    table.add(
+        &["date_part"],
+        Function::expanding(parameters, form::Float8::DECLARED, part_of_midnight),
+    );
     functions! { table, call;
-        "date_part"(unit: Text, day: Date) -> Float8 = {
-            let midnight = cast::midnight(day)?;
-            of_moment(Unit::of_field(unit)?, midnight, None)?.map(Part::float)
-        };
         "date_part"(unit: Text, t: Timestamp) -> Float8 =
             of_moment(Unit::of_field(unit)?, t, None)?.map(Part::float);
         "date_part"(unit: Text, t: Timestamptz) -> Float8 =
@@ -47,6 +48,18 @@ pub fn register(table: &mut Table) {
         "date_part"(unit: Text, i: Interval) -> Float8 =
             of_interval(Unit::of_field(unit)?, i)?.float();
     }
+}
+
+/// The date is converted even in rows whose unit is null, unless that is a constant.
+fn part_of_midnight(mut arguments: Vec<Scalar>, ty: &PgType) -> Result<Scalar> {
+    if arguments[0].value() == Some(&Value::Null) {
+        return Ok(Scalar::null(ty.clone()));
+    }
+    arguments[1] = cast::convert(arguments[1].clone(), &PgType::TIMESTAMP)?;
+    let kernel = kernel!(|call| (unit: Text, t: Timestamp) {
+        of_moment(Unit::of_field(unit)?, t, None)?.map(Part::float)
+    });
+    Ok(Scalar::call("date_part", kernel, arguments, ty.clone()))
 }
 
 /// A unit that is always a small whole number is held as `Decimal128`, which groups fast.

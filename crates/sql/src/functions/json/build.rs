@@ -2,7 +2,7 @@
 
 use datafusion::arrow::array::ArrayRef;
 use types::text::{Json, to_string};
-use types::{Dimension, Error, PgType, Result, SqlState, Value};
+use types::{Dimension, Error, PgType, Result, Value};
 
 use super::invalid_parameter;
 use crate::functions::aggregate::{Input, generic, record};
@@ -10,7 +10,7 @@ use crate::functions::{Call, Declared, Function, Table, kernel};
 use crate::plan::Scalar;
 
 pub fn register(table: &mut Table) {
-    use Declared::{Any, AnyArray, Exact};
+    use Declared::{Any, AnyArray, Element, Exact};
     let names = [
         (
             PgType::Json,
@@ -31,12 +31,12 @@ pub fn register(table: &mut Table) {
         let function = |parameters: &[Declared], kernel| {
             Function::new(parameters.to_vec(), Exact(ty.clone()), kernel)
         };
-        table.add(&[to], function(&[Any], to_json));
+        table.add(&[to], function(&[Element], to_json).alike());
         table.add(&[array], function(&[], build_array));
         table.add(&[array], function(&[Any], build_array).variadic());
         table.add(&[object], function(&[], build_object));
         table.add(&[object], function(&[Any], build_object).variadic());
-        table.add(&[array_agg], generic(&[Any], Exact(ty.clone()), aggregate_array));
+        table.add(&[array_agg], generic(&[Element], Exact(ty.clone()), aggregate_array).alike());
         table.add(&[object_agg], generic(&[Any, Any], Exact(ty.clone()), aggregate_object));
     }
     let json = Exact(PgType::Json);
@@ -69,6 +69,9 @@ fn write(call: &Call, value: &Value, ty: &PgType) -> Result<String> {
                 Ok(format!("{}:{}", quote(name.clone()), write(call, value, ty)?))
             });
             format!("{{{}}}", join(members, ",")?)
+        }
+        (Value::Text(json), PgType::Json) if *call.result == PgType::Jsonb => {
+            json.parse::<Json>()?.to_string()
         }
         (_, PgType::Json | PgType::Jsonb | PgType::Int2 | PgType::Int4 | PgType::Int8) => text()?,
         (_, PgType::Float4 | PgType::Float8 | PgType::Numeric(_)) => match text()? {
@@ -110,10 +113,9 @@ fn is_composed(ty: &PgType) -> bool {
     matches!(ty, PgType::Array(_) | PgType::Record(_))
 }
 
-/// `null_key` is the code of the error for a key that is null, which is not the same everywhere.
-fn member(call: &Call, pair: &[Value], types: &[PgType], null_key: SqlState) -> Result<String> {
+fn member(call: &Call, pair: &[Value], types: &[PgType]) -> Result<String> {
     if pair[0].is_null() {
-        return Err(null_key.error("the key of a JSON object must not be null"));
+        return Err(invalid_parameter("the key of a JSON object must not be null"));
     }
     if is_composed(&types[0]) || matches!(types[0], PgType::Json | PgType::Jsonb) {
         return Err(invalid_parameter("key value must be scalar, not array, composite, or json"));
@@ -140,8 +142,7 @@ fn build_object(call: &Call) -> Result<ArrayRef> {
             return Err(invalid_parameter("argument list must have even number of elements"));
         }
         let pairs = values.chunks(2).zip(call.types.chunks(2));
-        let members =
-            pairs.map(|(pair, types)| member(call, pair, types, SqlState::INVALID_PARAMETER_VALUE));
+        let members = pairs.map(|(pair, types)| member(call, pair, types));
         finish(call, format!("{{{}}}", join(members, ", ")?))
     })
 }
@@ -173,7 +174,7 @@ fn aggregate_object(input: &Input, ty: &PgType) -> Result<Scalar> {
         let PgType::Record(fields) = collected_type(call) else { return Err(no_pair()) };
         let types: Vec<PgType> = fields.iter().map(|(_, ty)| ty.clone()).collect();
         let members = pairs.elements.iter().map(|pair| match pair {
-            Value::Record(pair) => member(call, pair, &types, SqlState::INVALID_PARAMETER_VALUE),
+            Value::Record(pair) => member(call, pair, &types),
             _ => Err(no_pair()),
         });
         finish(call, format!("{{ {} }}", join(members, ", ")?))?

@@ -25,8 +25,11 @@ macro_rules! accessors {
             "->"(json: $ty, index: Int4) -> $ty = $element($open(json)?, index).map(Node::json);
             "->>"(json: $ty, index: Int4) -> Text =
                 $element($open(json)?, index).and_then(Node::text);
-            "#>"(json: $ty, path: TextArray) -> $ty =
-                $open(json)?.at(&path.elements).map(Node::json);
+            "#>"(json: $ty, path: TextArray) -> $ty = match $open(json)? {
+                // PostgreSQL keeps the space before a scalar, if that is all there is.
+                whole if path.elements.is_empty() && whole.is_scalar() => Some(json.trim_ascii_end()),
+                whole => whole.at(&path.elements).map(Node::json),
+            };
             "#>>"(json: $ty, path: TextArray) -> Text =
                 $open(json)?.at(&path.elements).and_then(Node::text);
             #[total] $typeof(json: $ty) -> Text = Node::new(json).kind().name();
@@ -96,10 +99,7 @@ fn open_jsonb(json: &str) -> Result<Node<'_>> {
 
 /// A scalar of `jsonb` is also an array of itself.
 fn jsonb_element(node: Node, index: i32) -> Option<Node> {
-    match node.kind() {
-        Kind::Array | Kind::Object => node.element(index),
-        _ => matches!(index, 0 | -1).then_some(node),
-    }
+    if node.is_scalar() { matches!(index, 0 | -1).then_some(node) } else { node.element(index) }
 }
 
 fn invalid_parameter(message: impl Into<String>) -> Error {

@@ -46,6 +46,10 @@ impl<'a> Node<'a> {
         }
     }
 
+    pub fn is_scalar(self) -> bool {
+        !matches!(self.kind(), Kind::Array | Kind::Object)
+    }
+
     pub fn json(self) -> &'a str {
         self.0
     }
@@ -66,7 +70,7 @@ impl<'a> Node<'a> {
     /// The elements of an array, or the keys and values of an object.
     pub fn parts(self) -> impl Iterator<Item = (Option<Node<'a>>, Node<'a>)> {
         let kind = self.kind();
-        let inside = self.0.get(1..).filter(|_| matches!(kind, Kind::Array | Kind::Object));
+        let inside = self.0.get(1..).filter(|_| !self.is_scalar());
         let mut rest = inside.unwrap_or_default();
         std::iter::from_fn(move || {
             let key = if kind == Kind::Object { Some(take(&mut rest)?) } else { None };
