@@ -42,7 +42,7 @@ const PORT: &str = "port";
 const SOCKET_DIRECTORIES: &str = "unix_socket_directories";
 
 const DEFAULTS: &[(&str, &str)] = &[
-    ("max_connections", "1000"),
+    ("max_connections", "2200"),
     ("max_prepared_transactions", "200"),
     ("max_worker_processes", "16"),
     ("min_dynamic_shared_memory", "256MB"),

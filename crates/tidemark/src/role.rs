@@ -21,9 +21,7 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     if options.own_session {
         nix::unistd::setsid().context("cannot start a session")?;
     }
-    let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max)
-        .context("cannot raise the limit on open files")?;
+    raise_file_limit()?;
     // s3s reports every "no such key" as an error.
     crate::start_logging("info,s3s=off");
 
@@ -39,4 +37,10 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
         Role::Gateway => gateway::run(config).await,
         Role::Query => query::run(config).await,
     }
+}
+
+pub fn raise_file_limit() -> Result<()> {
+    let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max)
+        .context("cannot raise the limit on open files")
 }
