@@ -234,9 +234,9 @@ impl Clock {
     }
 }
 
-/// For a date, time or interval in a spelling that is not read here. Without a digit it can be none.
+/// For a date, time or interval in a spelling that is not read here. Letters and spaces can be none.
 fn unknown_spelling(text: &str, ty: &PgType) -> Error {
-    if text.contains(|it: char| it.is_ascii_digit()) {
+    if text.contains(|it: char| !it.is_alphabetic() && !is_space(it)) {
         return Error::unsupported(format!("the spelling \"{text}\" for type {ty}"));
     }
     invalid_datetime(text, ty)
