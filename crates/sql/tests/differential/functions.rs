@@ -17,6 +17,8 @@ use crate::engine::Engine;
 
 const WORKERS: usize = 8;
 const CALLS: usize = 40;
+/// A signature that has only given nulls and errors is tried in up to so many rounds.
+const ROUNDS_MAX: usize = 100;
 /// Differences shown for one signature.
 const SHOWN_MAX: usize = 4;
 const ZONES: [&str; 4] = ["UTC", "America/Sao_Paulo", "Australia/Lord_Howe", "Europe/London"];
@@ -166,9 +168,13 @@ impl Trial {
             .bytes()
             .fold(0u64, |sum, byte| sum.rotate_left(7) ^ u64::from(byte));
         let random = &mut StdRng::seed_from_u64(seed);
-        for zone in ZONES {
+        let needs_value = sql::signatures().contains(signature);
+        for (round, zone) in ZONES.iter().cycle().take(ROUNDS_MAX).enumerate() {
+            if round >= ZONES.len() && (self.outcome.has_value || !needs_value) {
+                break;
+            }
             self.compare(&format!("SET TimeZone = '{zone}'")).await;
-            // Each type that a parameter may have is tried in a round of its own.
+            // Types are drawn anew for each batch of calls.
             for _ in 0..(calls / CALLS).max(1) {
                 let types = draw_types(signature, random);
                 let rows =

@@ -36,7 +36,7 @@ pub struct Part {
     pub stands_alone: bool,
     /// `None` if it holds no group.
     pub structure: Option<Box<Structure>>,
-    automaton: OnceCell<Result<RefCell<(DFA, Cache)>>>,
+    automaton: OnceCell<Result<RefCell<Box<(DFA, Cache)>>>>,
 }
 
 pub enum Structure {
@@ -115,9 +115,9 @@ impl Part {
             let automaton =
                 DFA::builder().configure(config).build(&self.source).map_err(too_complex)?;
             let cache = automaton.create_cache();
-            Ok(RefCell::new((automaton, cache)))
+            Ok(RefCell::new(Box::new((automaton, cache))))
         });
-        let (automaton, cache) = &mut *automaton.as_ref().map_err(Clone::clone)?.borrow_mut();
+        let (automaton, cache) = &mut **automaton.as_ref().map_err(Clone::clone)?.borrow_mut();
         let input = Input::new(text).range(span.start..).anchored(Anchored::Yes);
         let mut state = automaton.start_state_forward(cache, &input).map_err(too_complex)?;
         let mut ends = vec![];
