@@ -29,6 +29,9 @@ enum Command {
         /// Run just these episodes of the seed, such as 7,8,8,8
         #[arg(long, value_delimiter = ',', conflicts_with = "minutes")]
         episodes: Vec<u32>,
+        /// Skip the episodes that lack this fault, such as "OldDisk" or "Pause of Leader"
+        #[arg(long, value_name = "FAULT")]
+        with: Option<String>,
         /// Where histories go, and the files of a cluster that broke a promise
         #[arg(long, value_name = "DIR", default_value = "target/chaos")]
         evidence: PathBuf,
@@ -65,7 +68,7 @@ async fn main() -> Result<ExitCode> {
         findings.is_empty()
     };
     match Command::parse() {
-        Command::Run { mut seed, minutes, episodes, evidence, load } => {
+        Command::Run { mut seed, minutes, episodes, with, evidence, load } => {
             let end = Instant::now() + Duration::from_secs_f64(minutes * 60.0);
             loop {
                 let trial_end = end.min(Instant::now() + TRIAL_MAX);
@@ -74,6 +77,10 @@ async fn main() -> Result<ExitCode> {
                     false => Box::new(episodes.iter().copied()),
                 };
                 let faults = numbers.map(|number| (number, plan::episode(seed, number)));
+                let wanted = with.as_deref().unwrap_or_default();
+                let faults = faults.filter(|(_, faults)| {
+                    faults.iter().any(|fault| fault.to_string().starts_with(wanted))
+                });
                 let (history, findings) = trial::run(seed, faults, load, &evidence).await?;
                 let has_passed = judge(&format!("Seed {seed}"), &history, findings);
                 if !has_passed || !episodes.is_empty() || Instant::now() > end {
