@@ -1,6 +1,8 @@
 //! This crate against stock PostgreSQL, with the same tables in both.
 
 mod engine;
+mod functions;
+
 mod wire;
 
 use node::genesis::{self, InitOptions};

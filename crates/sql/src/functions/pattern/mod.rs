@@ -8,11 +8,12 @@ mod syntax;
 use std::ops::Range;
 use std::rc::Rc;
 
-use types::{Array, Error, Result, SqlState, Value};
+use types::{Array, Error, PgType, Result, SqlState, Value};
 
 use super::memo::Memo;
 use super::text::{check_size, length, offset, text_array};
-use super::{Call, Table, functions};
+use super::{Call, Declared, Function, Table, functions, kernel};
+use crate::plan::Scalar;
 use matcher::Regex;
 use syntax::Options;
 
@@ -29,15 +30,17 @@ macro_rules! operators {
 
 pub fn register(table: &mut Table) {
     like::register(table);
+    const TEXT: Declared = Declared::Exact(PgType::Text);
+    table.add(
+        &["substring"],
+        Function::expanding(vec![TEXT; 3], TEXT, substring_similar).collated(),
+    );
     operators!(table, Text, Bpchar, Name);
     functions! { table, call;
         "similar_to_escape"(pattern: Text) -> Text = similar::to_regex(pattern, "\\")?;
         "similar_to_escape"(pattern: Text, escape: Text) -> Text =
             similar::to_regex(pattern, escape)?;
         #[collated] "substring"(text: Text, pattern: Text) -> Text = substring(text, pattern)?;
-        #[collated] "substring"(text: Text, pattern: Text, escape: Text) -> Text =
-            substring(text, &similar::to_regex(pattern, escape)?)?;
-
         #[collated] "regexp_like"(text: Text, pattern: Text) -> Bool = test(text, pattern, "")?;
         #[collated] "regexp_like"(text: Text, pattern: Text, flags: Text) -> Bool =
             test(text, pattern, flags)?;
@@ -119,6 +122,18 @@ fn substring<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str>> {
     let Some(span) = regex.matches(text, 0, 1)?.pop() else { return Ok(None) };
     let groups = regex.groups(text, span)?;
     Ok(*groups.get(1).unwrap_or(&groups[0]))
+}
+
+/// The pattern is converted even in rows whose text is null, unless that is a constant.
+fn substring_similar(mut arguments: Vec<Scalar>, ty: &PgType) -> Result<Scalar> {
+    let text = arguments.remove(0);
+    if text.value() == Some(&Value::Null) {
+        return Ok(text);
+    }
+    let convert = kernel!(|call| (pattern: Text, escape: Text) similar::to_regex(pattern, escape)?);
+    let regex = Scalar::call("similar_to_escape", convert, arguments, ty.clone());
+    let kernel = kernel!(|call| (text: Text, regex: Text) substring(text, regex)?);
+    Ok(Scalar::call("substring", kernel, vec![text, regex], ty.clone()))
 }
 
 fn positive(number: i32) -> Result<usize> {

@@ -64,10 +64,15 @@ fn boolean(text: &str) -> Result<bool> {
 }
 
 fn integer<T>(text: &str, ty: &PgType, narrow: impl Fn(i64) -> Option<T>) -> Result<T> {
-    let narrowed = match text.trim_matches(is_space).parse::<i64>().map_err(|why| *why.kind()) {
-        Ok(wide) => narrow(wide),
+    // Digits that overflow are noticed before whatever follows them.
+    let trimmed = text.trim_matches(is_space);
+    let sign = usize::from(trimmed.starts_with(['+', '-']));
+    let (number, rest) =
+        trimmed.split_at(sign + trimmed[sign..].bytes().take_while(u8::is_ascii_digit).count());
+    let narrowed = match number.parse::<i64>().map_err(|why| *why.kind()) {
+        Ok(wide) if rest.is_empty() || narrow(wide).is_none() => narrow(wide),
         Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => None,
-        Err(_) => return Err(Error::invalid_text(&ty.to_string(), text)),
+        _ => return Err(Error::invalid_text(&ty.to_string(), text)),
     };
     narrowed.ok_or_else(|| {
         SqlState::OUT_OF_RANGE.error(format!("value \"{text}\" is out of range for type {ty}"))
@@ -229,9 +234,9 @@ impl Clock {
     }
 }
 
-/// For a date, time or interval in a spelling that is not read here. Without a digit it can be none.
+/// For a date, time or interval in a spelling that is not read here. Letters and spaces can be none.
 fn unknown_spelling(text: &str, ty: &PgType) -> Error {
-    if text.contains(|it: char| it.is_ascii_digit()) {
+    if text.contains(|it: char| !it.is_alphabetic() && !is_space(it)) {
         return Error::unsupported(format!("the spelling \"{text}\" for type {ty}"));
     }
     invalid_datetime(text, ty)
