@@ -112,10 +112,10 @@ pub fn configure(mut config: SessionConfig) -> SessionConfig {
     // Scans bring their own partitions. A series or an array must keep its order, as in PostgreSQL.
     options.optimizer.enable_round_robin_repartition = false;
     // Our scans make no use of these filters, and a join can wait for ever to build one.
-options.optimizer.enable_dynamic_filter_pushdown = false;
-options.optimizer.enable_join_dynamic_filter_pushdown = false;
-options.optimizer.enable_topk_dynamic_filter_pushdown = false;
-options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-options.execution.skip_physical_aggregate_schema_check = true;
+    options.optimizer.enable_dynamic_filter_pushdown = false;
+    options.optimizer.enable_join_dynamic_filter_pushdown = false;
+    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
+    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    options.execution.skip_physical_aggregate_schema_check = true;
     config
 }

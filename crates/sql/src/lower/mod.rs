@@ -289,11 +289,11 @@ impl Lowering {
         )?);
         // Only names are relied on, so the sides of a join may come in either order.
         let mark = match kind {
-JoinKind::Mark(mark) => mark,
-JoinKind::Left => return self.forget_constants(join, rel, &rel.inputs[1].columns()),
-JoinKind::Full => return self.forget_constants(join, rel, &rel.columns()),
-_ => return Ok(join),
-};
+            JoinKind::Mark(mark) => mark,
+            JoinKind::Left => return self.forget_constants(join, rel, &rel.inputs[1].columns()),
+            JoinKind::Full => return self.forget_constants(join, rel, &rel.columns()),
+            _ => return Ok(join),
+        };
         let mut exprs: Vec<Expr> = join.schema().columns().into_iter().map(Expr::Column).collect();
         let marked = exprs.pop().map(|expr| expr.alias(self.name(mark.id)));
         exprs.extend(marked);
@@ -301,16 +301,25 @@ _ => return Ok(join),
     }
 
     /// DataFusion takes a column that was constant before an outer join to be constant after it,
-/// though it may now be null, and so leaves out sorts that are needed.
-fn forget_constants(&mut self, join: LogicalPlan, rel: &Rel, optional: &[Column]) -> Result<LogicalPlan> {
-    let output = |column: Column| {
-        let value = if optional.contains(&column) { scalar::unknowable(column.scalar()) } else { column.scalar() };
-        Named { column, value }
-    };
-    project(join, self.named(&rel.columns().into_iter().map(output).collect::<Vec<_>>())?)
-}
+    /// though it may now be null, and so leaves out sorts that are needed.
+    fn forget_constants(
+        &mut self,
+        join: LogicalPlan,
+        rel: &Rel,
+        optional: &[Column],
+    ) -> Result<LogicalPlan> {
+        let output = |column: Column| {
+            let value = if optional.contains(&column) {
+                scalar::unknowable(column.scalar())
+            } else {
+                column.scalar()
+            };
+            Named { column, value }
+        };
+        project(join, self.named(&rel.columns().into_iter().map(output).collect::<Vec<_>>())?)
+    }
 
-fn column(&mut self, id: Id) -> Expr {
+    fn column(&mut self, id: Id) -> Expr {
         ident(self.name(id))
     }
 }

@@ -80,7 +80,8 @@ impl Tally {
             }
             let (mut random, mut sql) = (StdRng::seed_from_u64(seed), String::new());
             grammar.expand("query", random.random_range(0..=3), &mut random, &mut sql);
-            let (expected, actual) = (reference.ask(&sql).await, crate::patiently(&sql, ours.ask(&sql)).await);
+            let (expected, actual) =
+                (reference.ask(&sql).await, crate::patiently(&sql, ours.ask(&sql)).await);
             self.add(&format!("{sql} -- seed {seed}, in {zone}"), &expected, &actual);
         }
     }
