@@ -46,7 +46,8 @@ async fn statistics_skip_much_and_lose_nothing() {
         DELETE FROM t WHERE at BETWEEN now() - interval '1 hour' AND now() - interval '50 minutes'";
     cluster.psql(setup).await;
     cluster.checkpoint().await;
-    cluster.psql("UPDATE t SET word = NULL WHERE n % 1000 = 1; INSERT INTO t VALUES (-5)").await;
+    let second = "UPDATE t SET word = NULL WHERE n % 1000 = 1; INSERT INTO t VALUES (-5)";
+    cluster.psql(&format!("BEGIN; {second}; COMMIT")).await;
     cluster.checkpoint().await;
     cluster.hold_transcoder();
     let plan = async |filter: &str| {
