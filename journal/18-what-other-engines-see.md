@@ -20,6 +20,9 @@ writers. So the two Avro schemas are files in this repository, and the tests hav
 The alternative, a snapshot that lags until a background rewrite is done, would have tables at different positions in one cut.
 The price is that renaming an enum's label in a huge table holds up the cut, though not fresh queries.
 
+A new column's default is Iceberg's `initial-default`. Both engines read that correctly for dates and timestamps too,
+until the tests began to filter on such columns: pyiceberg 0.12 then silently drops the rows that have the default. Those defaults now cost a rewrite.
+
 **Partitions.** At first only partitions were tables. That made a table with heirs quietly return fewer rows than PostgreSQL does
 under its name. Sequence numbers are log positions, so they agree across tables, and a parent's snapshot can simply list its members'
 manifests: two more objects, no rows. It works only while the members number their columns as the parent does; otherwise the catalog

@@ -34,13 +34,22 @@ struct Catalog {
     lake: Arc<Lake>,
     warehouse: Warehouse,
     token: String,
+    /// How to reach the bucket, for clients that have not been told otherwise.
+    defaults: Value,
 }
 
 type Shared = State<Arc<Catalog>>;
 type Answer = Result<Json<Value>, Refusal>;
 
 pub fn router(lake: Arc<Lake>, store: &StoreConfig, token: String) -> Router {
-    let catalog = Arc::new(Catalog { lake, warehouse: Warehouse::new(store), token });
+    let mut defaults = json!({});
+    if let Some(endpoint) = &store.endpoint {
+        defaults = json!({"s3.endpoint": endpoint, "s3.path-style-access": "true", "s3.region": "us-east-1"});
+    }
+    if let Some(region) = &store.region {
+        defaults["s3.region"] = region.as_str().into();
+    }
+    let catalog = Arc::new(Catalog { lake, warehouse: Warehouse::new(store), token, defaults });
     let exists = |answer: Answer| answer.map(|_| StatusCode::NO_CONTENT);
     Router::new()
         .route("/v1/config", get(config))
@@ -85,7 +94,7 @@ async fn config(State(catalog): Shared, Query(query): Query<ConfigQuery>) -> Ans
     let heads = [NAMESPACE, TABLE].map(|route| format!("HEAD {route}"));
     let endpoints = [&gets[..], &heads].concat();
     let overrides = json!({"prefix": database.oid.to_string()});
-    Ok(Json(json!({"defaults": {}, "overrides": overrides, "endpoints": endpoints})))
+    Ok(Json(json!({"defaults": catalog.defaults, "overrides": overrides, "endpoints": endpoints})))
 }
 
 #[derive(Deserialize)]

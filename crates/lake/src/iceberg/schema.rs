@@ -260,13 +260,13 @@ fn reads_the_same(old: &PgType, new: &PgType) -> bool {
     }
 }
 
-/// The value of a column in rows older than it, if it has one that Iceberg can state.
+/// The value of a column in rows older than it, if it has one that other engines get right.
+/// Dates and timestamps are not among them: pyiceberg drops such rows when it filters on the column.
 fn default(column: &Column) -> Option<Json> {
     let ty = &column.pg_type;
     let value =
         Value::at(&column.missing_values(1).ok()?, 0, ty).ok().filter(|it| !it.is_null())?;
     let text = text::to_string(&value, ty, &Zone::utc()).ok()?;
-    let has_plain_year = text.find('-') == Some(4) && !text.ends_with("BC");
     match (Type::of(ty), value) {
         (_, Value::Bool(value)) => Some(value.into()),
         (Type::Int | Type::Long, _) => text.parse::<i64>().ok().map(Json::from),
@@ -274,8 +274,6 @@ fn default(column: &Column) -> Option<Json> {
         (_, Value::Float8(value)) if value.is_finite() => Some(value.into()),
         (Type::Decimal { .. }, _) if text != "NaN" => Some(text.into()),
         (Type::String, _) => Some(text.into()),
-        (Type::Date | Type::Timestamp, _) if has_plain_year => Some(text.replace(' ', "T").into()),
-        (Type::Timestamptz, _) if has_plain_year => Some((text.replace(' ', "T") + ":00").into()),
         _ => None,
     }
 }

@@ -19,7 +19,7 @@ import pyarrow as pa
 import requests
 from psycopg.sql import SQL, Identifier, Literal
 from pyiceberg.catalog.rest import RestCatalog
-from pyiceberg.expressions import EqualTo
+from pyiceberg.expressions import AlwaysTrue, EqualTo
 
 TIDEMARK, DIR = sys.argv[1:3]
 STATUS = json.loads(subprocess.check_output([TIDEMARK, "status", "--json", "--dir", DIR]))
@@ -27,6 +27,16 @@ URL, TOKEN, STORE = STATUS["catalog_url"], STATUS["catalog_token"], STATUS["stor
 
 JULIAN_1970 = 2440588
 MICROS_PER_DAY = 86_400_000_000
+
+# The types to filter on, and which of their values Python can hold.
+FILTERED = {
+    "integer": "true",
+    "bigint": "true",
+    "numeric(12,2)": "c <> 'NaN'",
+    "text": "c ~ '^[a-z0-9 ]+$'",
+    "date": "c BETWEEN '1000-01-01' AND '9000-01-01'",
+    "timestamp with time zone": "c BETWEEN '1000-01-01' AND '9000-01-01'",
+}
 
 TABLES = """
     SELECT nspname, relname, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -45,10 +55,8 @@ COLUMNS = """
 
 def open_pyiceberg():
     settings = {
-        "s3.endpoint": STORE["endpoint"],
         "s3.access-key-id": STORE["access_key"],
         "s3.secret-access-key": STORE["secret_key"],
-        "s3.region": "us-east-1",
     }
     return RestCatalog("lake", uri=URL, token=TOKEN, warehouse="postgres", **settings)
 
@@ -120,31 +128,26 @@ def as_postgres_prints(postgres, found, columns):
     return printed(postgres, SQL("SELECT {} FROM jsonb_array_elements({}) row").format(casts, rows))
 
 
+def equalities(postgres, table, columns):
+    """Filters at the ends of some columns' values, which make an engine trust the manifests' bounds."""
+    for kind, is_ordinary in FILTERED.items():
+        for column in [name for name, its_kind in columns if its_kind == kind][:3]:
+            ends = SQL(f"SELECT min(c), max(c) FROM (SELECT {{}} AS c FROM {{}}) _ WHERE {is_ordinary}")
+            for value in set(postgres.execute(ends.format(Identifier(column), table)).fetchone()) - {None}:
+                yield SQL("{} = {}").format(Identifier(column), value), EqualTo(column, value)
+
+
 def differences(postgres, iceberg, duck, schema, name, oid):
     columns = postgres.execute(COLUMNS, [oid]).fetchall()
-    all_rows = SQL("SELECT * FROM {}").format(Identifier(schema, name))
-    table, quoted = iceberg.load_table((schema, name)), Identifier("lake", schema, name).as_string()
-    reads = [
-        ("pyiceberg", all_rows, lambda: table.scan().to_arrow()),
-        ("DuckDB", all_rows, lambda: duck.sql(f"FROM {quoted}").to_arrow_table()),
-    ]
-    # A filter makes the engines trust the manifests' bounds.
-    for column in [column for column, kind in columns if kind in ("integer", "bigint")][:1]:
-        greatest = SQL("SELECT coalesce(max({}), 0) FROM {}").format(Identifier(column), Identifier(schema, name))
-        value = postgres.execute(greatest).fetchone()[0]
-        where = SQL(" WHERE {} = {}").format(Identifier(column), value)
-        reads += [
-            ("pyiceberg, filtered", all_rows + where, lambda: table.scan(EqualTo(column, value)).to_arrow()),
-            ("DuckDB, filtered", all_rows + where, lambda: duck.sql(f"FROM {quoted}{where.as_string()}").to_arrow_table()),
-        ]
-    for engine, query, read in reads:
-        try:
-            found, expected = as_postgres_prints(postgres, read(), columns), printed(postgres, query)
-            problem = found != expected and f"extra {found - expected!s:.300}, missing {expected - found!s:.300}"
-        except Exception as error:
-            problem = f"{error!r:.600}"
-        if problem:
-            yield f"{engine}: {schema}.{name}: {problem}"
+    table, loaded = Identifier(schema, name), iceberg.load_table((schema, name))
+    for condition, expression in [(SQL("true"), AlwaysTrue()), *equalities(postgres, table, columns)]:
+        query = SQL("SELECT * FROM {} WHERE {}")
+        expected = printed(postgres, query.format(table, condition))
+        for_duck = query.format(Identifier("lake", schema, name), condition).as_string()
+        for engine, scan in [("pyiceberg", loaded.scan(expression).to_arrow), ("DuckDB", duck.sql(for_duck).to_arrow_table)]:
+            found = as_postgres_prints(postgres, scan(), columns)
+            if found != expected:
+                yield f"{engine}: {for_duck}: extra {found - expected!s:.300}, missing {expected - found!s:.300}"
 
 
 def main():

@@ -32,8 +32,14 @@ async fn check(cluster: &Cluster) {
 async fn every_value_and_its_overflow() {
     let cluster = Cluster::start_with(&OFTEN).await;
     cluster.psql(include_str!("values.sql")).await;
-    // Neither engine has a way to return rows without columns.
-    cluster.psql("DROP TABLE no_columns").await;
+    // Neither engine has a way to return rows without columns. A file in which a column has
+    // overflowed has no bounds for it, so some must be ordinary.
+    let rest = "DROP TABLE no_columns;
+        CREATE TABLE ordinary AS
+        SELECT (n * 1.28)::numeric(12, 2) AS amount, current_date + n AS day, repeat('w', 40) || n AS word,
+            now() + n * interval '1 day' AS at
+        FROM generate_series(-100, 100) n";
+    cluster.psql(rest).await;
     check(&cluster).await;
 }
 
@@ -51,8 +57,7 @@ async fn schema_changes_with_and_without_new_files() {
     let followed = "
         DELETE FROM t WHERE gone % 3 = 0;
         ALTER TABLE t ADD late text DEFAULT 'as before', ADD later int, ADD yes bool DEFAULT true,
-            ADD price numeric(6, 2) DEFAULT -1.5, ADD ratio real DEFAULT 0.1, ADD big bigint DEFAULT -1,
-            ADD day date DEFAULT '2027-01-04', ADD since timestamptz DEFAULT '2027-01-04 12:00:00.5+02';
+            ADD price numeric(12, 2) DEFAULT -1.5, ADD ratio real DEFAULT 0.1, ADD big bigint DEFAULT -1;
         ALTER TABLE t ALTER late SET DEFAULT 'from now on', DROP gone;
         ALTER TABLE t RENAME word TO gone;
         ALTER TABLE t ALTER exact TYPE numeric(20, 2), ALTER gone TYPE text;
@@ -67,6 +72,8 @@ async fn schema_changes_with_and_without_new_files() {
         "ALTER TABLE other.u ALTER exact TYPE numeric, ALTER at TYPE timestamptz",
         "ALTER TYPE mood RENAME VALUE 'sad' TO 'glad'",
         "ALTER TABLE other.u ADD never date DEFAULT 'infinity', ADD list int[] DEFAULT '{1}'",
+        "ALTER TABLE other.u ADD day date DEFAULT '2027-01-04'",
+        "ALTER TABLE other.u ADD since timestamptz DEFAULT '2027-01-04 12:00:00.5+02'",
         "TRUNCATE other.u",
     ] {
         cluster.psql(beyond_iceberg).await;
