@@ -1,9 +1,16 @@
-.PHONY: build test lint
+.PHONY: build demo test lint
+
+# Where rustup puts cargo, for shells that have not read a profile.
+export PATH := $(PATH):$(HOME)/.cargo/bin
 
 # Leaves target/release/tidemark.
 build:
 	@scripts/install-dependencies
 	cargo build --release --locked --workspace
+
+# Kestrel's job for a minute, with a failover in the middle and a verification at the end.
+demo: build
+	@scripts/demo
 
 test: lint
 	@scripts/python -c ""
@@ -34,7 +41,7 @@ soak-eviction:
 bench-log:
 	cargo bench --locked --package tidemark-safekeeper --bench log
 
-# More seeds of the quorum's simulation than `make test` runs. A million take about three CPU-hours.
+# More seeds of the quorum's simulation than `make test` runs. A million take two or three CPU-hours.
 .PHONY: simulate
 SEEDS ?= 1000000
 simulate:
@@ -44,6 +51,18 @@ simulate:
 .PHONY: bench-pages
 bench-pages: build
 	target/release/bench-commit pages $(ARGS)
+
+# About fifteen minutes: Kestrel's job on Tidemark and on PostgreSQL with two standbys, in turn.
+.PHONY: bench-job
+bench-job: build
+	target/release/bench-commit job --bookings 20000000 --rate 10000 --seconds 40 $(ARGS)
+
+# Faults under load, with every history checked against docs/promises.md. See crates/chaos/README.md.
+.PHONY: chaos
+SEED ?= $(shell date +%s)
+MINUTES ?= 10
+chaos: build
+	target/release/chaos run --seed $(SEED) --minutes $(MINUTES) $(ARGS)
 
 # About three minutes: what it costs a pageserver to feed the columnar view.
 .PHONY: bench-differences
