@@ -36,8 +36,10 @@ pub struct Part {
     pub stands_alone: bool,
     /// `None` if it holds no group.
     pub structure: Option<Box<Structure>>,
-    automaton: OnceCell<Result<RefCell<Box<(DFA, Cache)>>>>,
+    automaton: OnceCell<Result<Automaton>>,
 }
+
+type Automaton = RefCell<Box<(DFA, Cache)>>;
 
 pub enum Structure {
     Group(usize, Part),
