@@ -24,6 +24,8 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage, Statement};
 use tokio_util::task::AbortOnDropHandle;
 use types::{ColumnBuilder, Error, NamedType, PgType, Result, SqlState, Value, Zone, text};
 
+use crate::tables::Tables;
+
 /// Each may need a server of its own.
 const QUERIES_MAX: usize = 8;
 const SERVERS_KEPT_MAX: usize = 2;
@@ -70,12 +72,15 @@ const CLOSED_FUNCTION: &str = "
        OR proname ~ '_to_xml|^pg_(stat_|show_|is_in_|backend_|postmaster_|config|cursor|current_|prepared_)|^inet_(client|server)_|^txid_'
     LIMIT 1";
 
+/// Started by whichever query comes first.
+type Server = Arc<OnceCell<PrivateRows>>;
+
 pub struct SystemCatalogs {
     cluster: ClusterConfig,
     dir: PathBuf,
     turns: Semaphore,
     /// With when each was last asked for, the most recent first.
-    servers: Mutex<VecDeque<(Lsn, Instant, Arc<OnceCell<PrivateRows>>)>>,
+    servers: Mutex<VecDeque<(Lsn, Instant, Server)>>,
 }
 
 /// One query's use of a server. Dropping it stops the query.
@@ -84,7 +89,7 @@ pub struct Visit<'a> {
     zone: Zone,
     client: Client,
     _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
-    _server: Arc<OnceCell<PrivateRows>>,
+    _server: Server,
     _turn: SemaphorePermit<'a>,
 }
 
@@ -106,7 +111,7 @@ impl SystemCatalogs {
     pub async fn visit<'a>(
         &'a self,
         query: &'a Introspection,
-        position: Lsn,
+        tables: &Tables,
         session: &sql::Session,
     ) -> Result<Visit<'a>> {
         let is_closed = |name: &&String| {
@@ -117,6 +122,7 @@ impl SystemCatalogs {
             return Err(Error::unsupported(format!("system catalog \"{name}\"")));
         }
 
+        let ((user, database), position) = (tables.login_at_position()?, tables.reading.position());
         let turn = self.turns.acquire().await.map_err(Error::internal)?;
         let server = self.server_at(position);
         let start = || PrivateRows::start(&self.cluster, &self.dir, position);
@@ -125,7 +131,7 @@ impl SystemCatalogs {
                 .error(format!("cannot read the system catalogs at {position}: {error:#}"))
         })?;
         let mut config = tokio_postgres::Config::new();
-        config.host_path(rows.socket_dir()).user(&session.user).dbname(&session.database).options(
+        config.host_path(rows.socket_dir()).user(user).dbname(database).options(
             "-c search_path=pg_catalog -c DateStyle=ISO,MDY -c IntervalStyle=postgres -c bytea_output=hex \
              -c extra_float_digits=1 -c standard_conforming_strings=on -c client_connection_check_interval=1s",
         );
@@ -151,7 +157,7 @@ impl SystemCatalogs {
         Ok(Visit { query, zone, client, _connection: connection, _server: server, _turn: turn })
     }
 
-    fn server_at(&self, position: Lsn) -> Arc<OnceCell<PrivateRows>> {
+    fn server_at(&self, position: Lsn) -> Server {
         let mut servers = self.servers.lock();
         let known = servers.iter().position(|(at, _, _)| *at == position);
         let server =

@@ -46,16 +46,20 @@ impl Identity {
     }
 }
 
+#[derive(Clone)]
 pub struct Tables {
     lake: Arc<Lake>,
     pub reading: Reading,
     /// At the position.
     database: Arc<Database>,
+    /// The session's role.
+    reader: u32,
+    /// The reader's, or inside a view usually its owner's.
     rights: Rights,
+    /// Inside a view, the role whose policies PostgreSQL would apply.
+    view_role: Option<u32>,
     /// Tables that were asked for before they were loaded, and so were given without their rows.
-    missing: Mutex<BTreeSet<TableId>>,
-    /// Of the views that the statement has named so far.
-    view_owners: Mutex<BTreeSet<u32>>,
+    missing: Arc<Mutex<BTreeSet<TableId>>>,
 }
 
 #[derive(Clone, Debug)]
@@ -98,8 +102,9 @@ impl Tables {
             reading,
             database,
             rights,
-            missing: Mutex::default(),
-            view_owners: Mutex::default(),
+            reader: who.role,
+            view_role: None,
+            missing: Arc::default(),
         })
     }
 
@@ -108,7 +113,7 @@ impl Tables {
         std::mem::take(&mut self.missing.lock())
     }
 
-    /// Names are looked for only in those schemas of the search path that exist and that the role may use.
+    /// Names are looked for only in schemas that exist, and that the role may use.
     pub fn may_search(&self, schema: &str) -> bool {
         let Rights { role, catalog, database } = &self.rights;
         self.database.schema(schema).is_some_and(|then| {
@@ -116,15 +121,22 @@ impl Tables {
         })
     }
 
+    /// The names that the role and the database had then. Their present ones may have been others'.
+    pub fn login_at_position(&self) -> Result<(&str, &str)> {
+        let role = self.reading.catalog().roles.get(self.reader).ok_or_else(|| {
+            let message = format!("this role does not exist at {}", self.reading.position());
+            SqlState::INVALID_AUTHORIZATION.error(message)
+        })?;
+        Ok((&role.name, &self.database.name))
+    }
+
     pub fn has_table(&self, schema: &str, name: &str) -> bool {
         self.database.table(schema, name).is_some()
     }
 
-    /// What a view reads is checked against the reader's own privileges, not its owner's.
     fn view(&self, table: &Arc<Table>, view: &View) -> Result<Relation> {
         let all: Vec<_> = table.columns.iter().map(|column| column.number).collect();
         self.rights.check(table, &all)?;
-        self.view_owners.lock().extend((!view.is_security_invoker).then_some(table.access.owner));
         let refusal =
             |construct| Error::unsupported(format!("{construct}, in the view \"{}\",", table.name));
         Ok(Relation::View { sql: view.sql.clone().map_err(refusal)? })
@@ -167,7 +179,9 @@ impl Tables {
 
 impl sql::Catalog for Tables {
     fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
-        if self.database.schema(schema).is_some() && !self.may_search(schema) {
+        // A view's names were looked up when it was made.
+        let is_named = self.view_role.is_none() && self.database.schema(schema).is_some();
+        if is_named && !self.may_search(schema) {
             return Err(denied("schema", schema));
         }
         let Some(table) = self.database.table(schema, name) else { return Ok(None) };
@@ -176,8 +190,8 @@ impl sql::Catalog for Tables {
             return self.view(table, view).map(Some);
         }
         // PostgreSQL would apply the policies of a view's owner, even for a reader who is exempt.
-        for owner in &*self.view_owners.lock() {
-            Rights { role: *owner, ..self.rights.clone() }.check_no_policies(table)?;
+        if let Some(role) = self.view_role {
+            Rights { role, ..self.rights.clone() }.check_no_policies(table)?;
         }
         let mut parts = Vec::new();
         for member in self.database.family(table) {
@@ -200,6 +214,20 @@ impl sql::Catalog for Tables {
         let (_, ty) =
             self.database.enums.iter().find(|(at, ty)| *at == schema && ty.name == name)?;
         Some(PgType::Enum(ty.clone()))
+    }
+
+    /// A view lends its owner's privileges, unless that could show more than was meant: our planner
+    /// keeps no barrier, and a grant is on the view as it is now, not as it once was.
+    fn inside_view(&self, schema: &str, name: &str) -> Option<Box<dyn sql::Catalog>> {
+        let then = self.database.table(schema, name)?;
+        let TableKind::View(view) = &then.kind else { return None };
+        let now = self.rights.database.tables.get(&then.id.oid).filter(|now| now.kind == then.kind);
+        let lender = now.filter(|_| !view.is_security_invoker && !view.is_security_barrier);
+        let mut inside = self.clone();
+        inside.rights.role = lender.map_or(self.reader, |view| view.access.owner);
+        let owner = now.unwrap_or(then).access.owner;
+        inside.view_role = Some(if view.is_security_invoker { self.reader } else { owner });
+        Some(Box::new(inside))
     }
 }
 

@@ -14,6 +14,11 @@ pub trait Catalog: Send + Sync {
     fn named_type(&self, _schema: &str, _name: &str) -> Option<PgType> {
         None
     }
+
+    /// Where to look up what a view reads, if that is done with other privileges.
+    fn inside_view(&self, _schema: &str, _name: &str) -> Option<Box<dyn Catalog>> {
+        None
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -39,8 +39,8 @@ impl Session {
             Err(refusal) => refusal,
         };
         let query = context.introspection(query, refusal)?;
-        let (catalogs, position) = (&self.seat.server.catalogs, context.tables.reading.position());
-        catalogs.visit(&query, position, &context.session).await?.describe(types).await
+        let catalogs = &self.seat.server.catalogs;
+        catalogs.visit(&query, &context.tables, &context.session).await?.describe(types).await
     }
 
     pub(super) async fn start_query(
@@ -56,9 +56,12 @@ impl Session {
             Err(refusal) => refusal,
         };
         let query = context.introspection(query, refusal)?;
-        let (catalogs, position) = (&self.seat.server.catalogs, context.tables.reading.position());
-        let (columns, batch) =
-            catalogs.visit(&query, position, &context.session).await?.run(parameters).await?;
+        let catalogs = &self.seat.server.catalogs;
+        let (columns, batch) = catalogs
+            .visit(&query, &context.tables, &context.session)
+            .await?
+            .run(parameters)
+            .await?;
         Ok(Rows::new(columns, futures::stream::iter([Ok(batch)]).boxed()))
     }
 

@@ -168,6 +168,7 @@ impl<'a> Rows<'a> {
             b'v' => TableKind::View(View {
                 sql: self.view_sql(class.oid).map_err(|construct| construct.0),
                 is_security_invoker: is_on(&class.options, "security_invoker"),
+                is_security_barrier: is_on(&class.options, "security_barrier"),
             }),
             b'f' => unavailable("is a foreign table"),
             b'S' => unavailable("is a sequence, whose value only the primary knows"),

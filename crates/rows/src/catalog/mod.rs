@@ -104,6 +104,8 @@ pub struct View {
     pub sql: Result<String, String>,
     /// Whether the reader's privileges count for what it reads, rather than its owner's.
     pub is_security_invoker: bool,
+    /// Whether the reader's own conditions must not see the rows that it hides.
+    pub is_security_barrier: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

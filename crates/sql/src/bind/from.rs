@@ -130,9 +130,9 @@ impl Binder<'_> {
                 }
             });
         };
-        source.schema = Some(schema);
+        source.schema = Some(schema.clone());
         let bound = match relation {
-            Relation::View { sql } => self.view(&sql)?,
+            Relation::View { sql } => self.view(&schema, name, &sql)?,
             Relation::Table { parts, .. } if !table.inh && parts.len() > 1 => {
                 return Err(Error::unsupported("ONLY"));
             }
@@ -159,13 +159,14 @@ impl Binder<'_> {
         Item::new(bound, source, table.alias.as_ref())
     }
 
-    fn view(&mut self, sql: &str) -> Result<Bound> {
+    fn view(&mut self, schema: &str, name: &str, sql: &str) -> Result<Bound> {
         let Some(Statement::Query(query)) = crate::parse(sql)?.pop() else {
             return Err(incomplete());
         };
+        let own = self.catalog.inside_view(schema, name);
         let mut inside = Binder {
             depth: self.depth,
-            ..Binder::new(self.catalog, self.session, vec![], Some(&[]))
+            ..Binder::new(own.as_deref().unwrap_or(self.catalog), self.session, vec![], Some(&[]))
         };
         inside.subquery(query.tree())
     }
