@@ -38,6 +38,9 @@ All from the development build, on 32 cores with a load average of 80 to 95 from
   `verify` took 22 s from the tail and 35 s from the files.
 - `make test-freshness`: 113,557 commits, each read at once from another connection, with two failovers, each
   safekeeper paused in turn and a pageserver paused. None was stale. The mean wait was 30 ms, faults included.
+- Kestrel's job for 170 s at a load average of 120 to 150, where the writers made only 4,500 of 10,000 a second,
+  with the transcoder held for the last two minutes: the freshness wait was 35 ms at p50 and 154 ms at p99. The
+  tail reached 407,000 rows in 53 MB. Reading and applying a step took about 10 ms before the hold and 11 during it.
 
 ## What it costs
 
