@@ -4,6 +4,7 @@ use types::{Error, PgType, Result, SqlState};
 
 use super::Binder;
 use super::coerce::{Category, category, common_type, is_preferred};
+use crate::functions::text::letters;
 use crate::functions::{Body, Declared, Function, TABLE, cast};
 use crate::plan::{Callee, Op, Scalar};
 
@@ -49,7 +50,7 @@ impl Binder<'_> {
         };
         let (name, candidates) = TABLE.named(name).ok_or_else(|| Error::unsupported(describe()))?;
         let function = match choose(candidates, &types, syntax)[..] {
-            [only] => only,
+            [only] if !is_ambiguous_among_others(name, &types) => only,
             [] if is_surely_undefined(name, &types) => {
                 return Err(
                     SqlState::UNDEFINED_FUNCTION.error(format!("{} does not exist", describe()))
@@ -62,12 +63,13 @@ impl Binder<'_> {
                 );
             }
         };
-        if let Some((collation, _)) = Scalar::collation(&given)
-            && function.collated
-            && !matches!(collation, "C.utf8" | "C.UTF-8" | "default")
-        {
-            return Err(Error::unsupported(format!("{name} with collation \"{collation}\"")));
-        }
+        let knows_only_ascii = match Scalar::collation(&given).filter(|_| function.collated) {
+            None | Some(("C.utf8" | "C.UTF-8" | "default", _)) => false,
+            Some(("C" | "POSIX" | "ucs_basic", _)) => true,
+            Some((other, _)) => {
+                return Err(Error::unsupported(format!("{name} with collation \"{other}\"")));
+            }
+        };
         let element = element_type(function, &types).unwrap_or(PgType::Text);
         let array =
             types.iter().find(|ty| ty.element().is_some_and(|own| cast::same_type(own, &element)));
@@ -80,7 +82,11 @@ impl Binder<'_> {
         let mut arguments = vec![];
         for (argument, declared) in given.into_iter().zip(parameters(function)) {
             arguments.push(match declared {
-                Declared::Any | Declared::NonArray => self.settle(argument)?,
+                _ if name == "pg_typeof" => argument,
+                Declared::Any | Declared::NonArray | Declared::Record => self.settle(argument)?,
+                _ if knows_only_ascii => {
+                    letters::only_ascii(self.cast(argument, &actual(declared)?)?)
+                }
                 _ => self.cast(argument, &actual(declared)?)?,
             });
         }
@@ -122,6 +128,14 @@ fn is_surely_undefined(name: &str, types: &[&PgType]) -> bool {
     complete.contains(&name) && !types.iter().any(is_foreign)
 }
 
+/// PostgreSQL has these for types that we do not compute on too, and so cannot choose.
+fn is_ambiguous_among_others(name: &str, types: &[&PgType]) -> bool {
+    matches!(
+        (name, types),
+        ("trunc", [PgType::Unknown]) | ("@>" | "<@" | "?|", [PgType::Unknown, PgType::Unknown])
+    )
+}
+
 fn parameters(function: &Function) -> impl Iterator<Item = &Declared> {
     let repeated = function.parameters.last().filter(|_| function.variadic);
     function.parameters.iter().chain(repeated.into_iter().cycle())
@@ -148,6 +162,7 @@ fn element_type(function: &Function, types: &[&PgType]) -> Option<PgType> {
 fn accepts(function: &Function, types: &[&PgType]) -> bool {
     let count = function.parameters.len();
     let fits = |(declared, ty): (&Declared, &&PgType)| match declared {
+        Declared::Record => matches!(ty, PgType::Record(_) | PgType::Printed(_)),
         _ if **ty == PgType::Unknown => true,
         Declared::AnyArray => ty.element().is_some(),
         Declared::NonArray => ty.element().is_none(),

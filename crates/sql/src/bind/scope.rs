@@ -21,6 +21,8 @@ pub struct Source {
     pub fields: Vec<Field>,
     /// Inside a join, whose own fields stand for these unless they are qualified.
     pub joined: bool,
+    /// A function that returns no rows but single values, which its name then stands for.
+    pub is_scalar: bool,
     /// Its fields' values, if it is a table with a primary key.
     pub primary_key: Vec<Scalar>,
 }
@@ -99,6 +101,9 @@ impl Binder<'_> {
 
     pub(super) fn whole_row(&self, path: &[&str]) -> Result<Scalar> {
         let source = self.source(path)?;
+        if let (true, [only]) = (source.is_scalar, &source.fields[..]) {
+            return only.read();
+        }
         if source.joined {
             // An outer join would make it null, not a row of nulls.
             return Err(Error::unsupported("a whole row of a joined table"));

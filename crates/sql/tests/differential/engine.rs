@@ -1,6 +1,7 @@
 //! This crate alone, over copies in memory of a PostgreSQL database's tables.
 
 use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
@@ -9,6 +10,7 @@ use datafusion::common::{Constraint, Constraints};
 use datafusion::datasource::MemTable;
 use datafusion::physical_plan::collect;
 use datafusion::prelude::{SessionConfig, SessionContext};
+use futures::FutureExt;
 use sql::{Catalog, Format, Query, Relation, Session, Statement, TableColumn};
 use testkit::differential::{Answer, Endpoint, Row};
 use tokio_postgres::Client;
@@ -41,6 +43,7 @@ impl Engine {
         let session = Session {
             search_path: vec!["public".to_owned()],
             user: "postgres".to_owned(),
+            settings: [("server_version".to_owned(), "15".to_owned())].into(),
             ..Session::default()
         };
         let config = sql::configure(SessionConfig::new().with_target_partitions(PARTITIONS));
@@ -52,6 +55,19 @@ impl Engine {
         }
     }
 
+    pub async fn batches(
+        &self,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+    ) -> Result<(Vec<sql::Field>, Vec<RecordBatch>)> {
+        let plan = query.plan(self, &self.session, parameters)?;
+        let physical = plan.physical(&self.context.state()).await?;
+        Ok((
+            plan.columns,
+            collect(physical, self.context.task_ctx()).await.map_err(sql::from_datafusion)?,
+        ))
+    }
+
     /// Each value in the given format.
     pub async fn run(
         &self,
@@ -59,14 +75,11 @@ impl Engine {
         parameters: &[(PgType, Value)],
         format: Format,
     ) -> Result<Vec<Vec<Option<Vec<u8>>>>> {
-        let plan = query.plan(self, &self.session, parameters)?;
-        let physical = plan.physical(&self.context.state()).await?;
+        let (columns, batches) = self.batches(query, parameters).await?;
         let mut rows = vec![];
-        for batch in
-            collect(physical, self.context.task_ctx()).await.map_err(sql::from_datafusion)?
-        {
+        for batch in batches {
             for row in 0..batch.num_rows() {
-                let values = batch.columns().iter().zip(&plan.columns).map(|(column, field)| {
+                let values = batch.columns().iter().zip(&columns).map(|(column, field)| {
                     let mut bytes = vec![];
                     Ok(sql::encode(column, row, &field.ty, format, &self.session.zone, &mut bytes)?
                         .then_some(bytes))
@@ -153,9 +166,9 @@ impl Engine {
 
 impl Endpoint for Engine {
     async fn ask(&mut self, sql: &str) -> Answer {
-        self.answer(sql).await.unwrap_or_else(|error| Answer::Error {
-            code: error.code.0.to_owned(),
-            message: error.message,
+        let answer = AssertUnwindSafe(self.answer(sql)).catch_unwind().await;
+        answer.unwrap_or_else(|_| Err(Error::internal("a panic"))).unwrap_or_else(|error| {
+            Answer::Error { code: error.code.0.to_owned(), message: error.message }
         })
     }
 
