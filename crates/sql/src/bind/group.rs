@@ -26,6 +26,12 @@ impl Binder<'_> {
         for node in &select.group_clause {
             sets = product(&sets, &self.grouping_element(node, fields)?)?;
         }
+        // PostgreSQL makes each copy null on its own if they are named by position.
+        let is_repeated =
+            |key: &Scalar| fields.iter().filter(|field| field.value == *key).count() > 1;
+        if sets.len() > 1 && sets.iter().flatten().any(is_repeated) {
+            return Err(Error::unsupported("selecting a key of grouping sets twice"));
+        }
         if select.group_distinct {
             let within = |a: &[Scalar], b: &[Scalar]| a.iter().all(|key| b.contains(key));
             for set in std::mem::take(&mut sets) {
@@ -88,6 +94,10 @@ impl Grouping {
             if !keys.iter().any(|known: &Named| known.value == *key) {
                 keys.push(Named::fresh(key.clone()));
             }
+        }
+        let is_optional = |key: &Named| !self.sets.iter().all(|set| set.contains(&key.value));
+        if keys.iter().any(|key| key.value.columns().is_empty() && is_optional(key)) {
+            return Err(Error::unsupported("a constant in only some grouping sets"));
         }
         let own = input.columns();
         let (mut aggregates, mut groupings) = (vec![], vec![]);

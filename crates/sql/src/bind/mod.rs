@@ -16,6 +16,7 @@ mod scope;
 mod select;
 mod set_operation;
 mod sublink;
+
 pub mod type_name;
 mod window;
 mod with;
@@ -42,6 +43,7 @@ pub struct Binder<'a> {
     /// The innermost query's is last.
     scopes: Vec<scope::Scope>,
     common_tables: Vec<with::CommonTable>,
+
     depth: usize,
 }
 
@@ -60,6 +62,7 @@ impl<'a> Binder<'a> {
             parameter_values,
             scopes,
             common_tables,
+
             depth: 0,
         }
     }
@@ -180,14 +183,10 @@ fn without_windows(scalar: Scalar, place: &str) -> Result<Scalar> {
 fn repeatable(scalar: Scalar, place: &str) -> Result<Scalar> {
     /// Nested repeats would double a plan's size at each level.
     const PARTS_MAX: usize = 5000;
-    let mut parts = 0;
     if scalar.is_volatile() {
         return Err(Error::unsupported(format!("a volatile function in {place}")));
     }
-    if scalar.any(&mut |_| {
-        parts += 1;
-        parts > PARTS_MAX
-    }) {
+    if scalar.size() > PARTS_MAX {
         return Err(
             SqlState::STATEMENT_TOO_COMPLEX.error(format!("an argument of {place} is too large"))
         );

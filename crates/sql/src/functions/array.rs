@@ -54,8 +54,9 @@ pub fn register(table: &mut Table) {
     add(&["array_replace"], &[AnyArray, Element, Element], AnyArray, |call| {
         with_matches(call, replace)
     });
-    add(&["array_to_string"], &[AnyArray, TEXT], TEXT, join);
-    add(&["array_to_string"], &[AnyArray, TEXT, TEXT], TEXT, join);
+    for parameters in [vec![AnyArray, TEXT], vec![AnyArray, TEXT, TEXT]] {
+        table.add(&["array_to_string"], Function::new(parameters, TEXT, join).alike());
+    }
 }
 
 fn each_pair(call: &Call, body: fn([Value; 2]) -> Result<Value>) -> Result<ArrayRef> {

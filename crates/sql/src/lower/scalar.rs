@@ -23,6 +23,9 @@ use crate::functions::aggregate::Aggregator;
 use crate::functions::{Call, Traits, form};
 use crate::plan::{Callee, Comparison, Direction, Op, Scalar, WindowCall, WindowFunction};
 
+/// A guard repeats its condition, so nested guards would double in size without a bound.
+const GUARD_PARTS_MAX: usize = 100;
+
 impl Lowering {
     pub(super) fn scalar(&mut self, scalar: &Scalar) -> Result<Expr> {
         let args = &scalar.args[..];
@@ -95,7 +98,9 @@ impl Lowering {
             _ => operands.split_at(operands.len() / 2),
         };
         let (a, mut b) = (self.junction(first, decisive)?, self.junction(second, decisive)?);
-        if second.iter().any(Scalar::may_fail) && !first.iter().any(Scalar::is_volatile) {
+        let can_repeat = !first.iter().any(Scalar::is_volatile)
+            && first.iter().map(Scalar::size).sum::<usize>() <= GUARD_PARTS_MAX;
+        if can_repeat && second.iter().any(Scalar::may_fail) {
             let open = if decisive { a.clone().is_not_true() } else { a.clone().is_not_false() };
             b = Expr::Case(Case::new(
                 None,
