@@ -16,7 +16,7 @@ PostgreSQL's answers and errors, at every upgrade. It decorrelates only some sub
 
 **Bind to a small plan of our own**, from PostgreSQL's real grammar, and give DataFusion a finished plan. Chosen.
 Whatever we failed to think of is refused. With few operators, general decorrelation, moving filters, ordering joins and
-dropping columns take about 900 lines together.
+dropping columns take about 750 lines together.
 
 ## The cost
 

@@ -308,15 +308,18 @@ impl Lowering {
         rel: &Rel,
         optional: &[Column],
     ) -> Result<LogicalPlan> {
-        let output = |column: Column| {
+        let output = |(column, place): (Column, i64)| {
             let value = if optional.contains(&column) {
-                scalar::unknowable(column.scalar())
+                scalar::unknowable(column.scalar(), place)
             } else {
                 column.scalar()
             };
             Named { column, value }
         };
-        project(join, self.named(&rel.columns().into_iter().map(output).collect::<Vec<_>>())?)
+        project(
+            join,
+            self.named(&rel.columns().into_iter().zip(0..).map(output).collect::<Vec<_>>())?,
+        )
     }
 
     fn column(&mut self, id: Id) -> Expr {

@@ -189,13 +189,15 @@ impl Lowering {
     }
 }
 
-/// The same column, in an expression that DataFusion cannot prove anything about.
-pub(super) fn unknowable(column: Scalar) -> Scalar {
+/// The same column, in an expression that DataFusion cannot prove to be constant, or equal to that
+/// of another `place`.
+pub(super) fn unknowable(column: Scalar, place: i64) -> Scalar {
     let kernel = |call: &Call| Ok(new_null_array(&DataType::Boolean, call.rows));
     let varying =
         Callee { name: "varying", kernel, traits: Traits { total: true, volatile: true } };
     let ty = column.ty.clone();
-    let arguments = vec![column, Scalar::new(Op::Call(varying), vec![], PgType::Bool)];
+    let arguments =
+        vec![column, Scalar::int8(place), Scalar::new(Op::Call(varying), vec![], PgType::Bool)];
     Scalar::total("unknowable", |call| Ok(call.arguments[0].clone()), arguments, ty)
 }
 

@@ -79,3 +79,4 @@ with recursive top as (select id from shop order by id limit 4), walk (id) as (s
 select a.id, b.id, rank() over (order by a.shop nulls first) from (select * from item where shop = 3) a full join shop b on a.amount = b.id
 select b.shop, a.id from shop a left join (select * from item where shop = 3 and id < 60) b on b.amount = a.id ORDER BY 1, 2
 select one, count(*) from item left join (select id, 1 as one from shop) s on s.id = amount group by one ORDER BY one
+with t as (select * from item where shop = 3 and id < 150) select a.id, b.id, rank() over (partition by b.shop order by b.amount nulls first) from t a full join t b on a.shop = b.amount and a.sold
