@@ -15,7 +15,7 @@ signatures that we lack, so that they cannot resolve to one of ours. A signature
 value fails, and so does a name that docs/functions.md lacks.
 
 Hand-written cases were the alternative. They cover what their author thought of, which is what the
-code covers too. `make test` asks about 45,000 queries, and `make test-functions` about 416,000.
+code covers too. `make test` asks about 45,000 queries, and `make test-functions` about 417,000.
 
 The cost: a loop of calls is slower than a kernel written for one case. Only LIKE with a constant
 pattern uses Arrow's own. JSON is scanned as text for each row.

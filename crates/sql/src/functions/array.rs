@@ -27,6 +27,8 @@ pub fn register(table: &mut Table) {
         #[set] #[alike] "generate_subscripts"(array: AnyArray, number: Int4, reverse: Bool) -> Int4 =
             subscripts(&array, number, reverse);
         #[alike] "trim_array"(array: AnyArray, count: Int4) -> AnyArray = trim(array, count)?;
+        #[collated] "width_bucket"(value: Element, bounds: AnyArray) -> Int4 =
+            bucket(call, value, bounds)?;
         #[alike] "@>"(a: AnyArray, b: AnyArray) -> Bool = !found(call, &a, &b)?.contains(&false);
         #[alike] "<@"(a: AnyArray, b: AnyArray) -> Bool = !found(call, &b, &a)?.contains(&false);
         #[alike] "&&"(a: AnyArray, b: AnyArray) -> Bool = found(call, &a, &b)?.contains(&true);
@@ -194,7 +196,7 @@ fn insert(array: Value, element: Value, at_start: bool) -> Result<Value> {
 
 /// What the elements are compared by. Nulls have one too.
 fn keys(call: &Call, values: &[Value]) -> Result<Vec<Vec<u8>>> {
-    let ty = call.types[0].element().unwrap_or(&call.types[0]);
+    let ty = call.types.iter().find_map(PgType::element).unwrap_or(&call.types[0]);
     compare::check_comparable(ty)?;
     values.iter().map(|value| compare::sortable(value, ty)).collect()
 }
@@ -290,6 +292,25 @@ fn trim(array: Array, count: i32) -> Result<Value> {
         Value::Int4(i32::MIN),
         Value::Int4(upper_bound(outer) - count),
     ]))
+}
+
+/// The bounds should ascend. If they do not, the answer depends on this very way to bisect.
+fn bucket(call: &Call, value: Value, bounds: Array) -> Result<i32> {
+    if bounds.dimensions.len() > 1 {
+        return Err(
+            SqlState::ARRAY_SUBSCRIPT_ERROR.error("thresholds must be one-dimensional array")
+        );
+    }
+    if bounds.elements.iter().any(Value::is_null) {
+        return Err(SqlState::NULL_NOT_ALLOWED.error("thresholds array must not contain NULLs"));
+    }
+    let (value, bounds) = (keys(call, &[value])?.remove(0), keys(call, &bounds.elements)?);
+    let (mut low, mut high) = (0, bounds.len());
+    while low < high {
+        let middle = low.midpoint(high);
+        (low, high) = if value < bounds[middle] { (low, middle) } else { (middle + 1, high) };
+    }
+    Ok(low as i32)
 }
 
 fn subscripts(array: &Array, number: i32, reverse: bool) -> Array {

@@ -3,9 +3,10 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use types::Result;
+use types::{Error, Result};
 
 const ENTRIES_MAX: usize = 16;
+const TEXT_BYTES_MAX: usize = 64 << 10;
 
 /// For a `thread_local!`. The newest entry is the last.
 pub struct Memo<T, Options = ()>(RefCell<Vec<(String, Options, Rc<T>)>>);
@@ -26,6 +27,9 @@ impl<T, Options: PartialEq> Memo<T, Options> {
             entries.iter().rfind(|entry| entry.0 == text && entry.1 == options)
         {
             return Ok(made.clone());
+        }
+        if text.len() > TEXT_BYTES_MAX {
+            return Err(Error::unsupported("a pattern or template of more than 64 kB"));
         }
         let made = Rc::new(make()?);
         if entries.len() == ENTRIES_MAX {

@@ -14,6 +14,12 @@ struct Fields {
     day: i64,
     day_of_year: i64,
     weekday: i64,
+    iso_year: i64,
+    iso_week: i64,
+    iso_day: i64,
+    /// Whether a field of each calendar has been read.
+    is_iso: bool,
+    is_gregorian: bool,
     hour: i64,
     is_pm: i64,
     has_twelve_hours: bool,
@@ -169,7 +175,16 @@ impl Reader<'_> {
         const WHOLE: usize = usize::MAX;
         let keyword = field.keyword;
         fields.has_twelve_hours |= matches!(keyword, "HH" | "HH12" | "AM" | "PM" | "A.M." | "P.M.");
+        fields.is_iso |= keyword.starts_with('I');
+        fields.is_gregorian |=
+            keyword.starts_with('Y') || matches!(keyword, "MONTH" | "MON" | "MM" | "DD" | "DDD");
+        if fields.is_iso && fields.is_gregorian {
+            return Err(invalid("invalid combination of date conventions"));
+        }
         let (target, width) = match keyword {
+            "IYYY" => (&mut fields.iso_year, 4),
+            "IW" => (&mut fields.iso_week, 2),
+            "ID" if fields.iso_day == 0 => (&mut fields.iso_day, 1),
             "MONTH" => return set(&mut fields.month, self.name(&MONTH_NAMES, WHOLE)?),
             "MON" => return set(&mut fields.month, self.name(&MONTH_NAMES, 3)?),
             "DAY" | "DY" if fields.weekday == 0 => {
@@ -219,6 +234,9 @@ impl Reader<'_> {
         set(target, value)?;
         match keyword {
             "YYY" | "YY" | "Y" if taken < 4 => *target = nearest_to_2020(value),
+            "ID" if !(1..=7).contains(&value) => {
+                return Err(Error::unsupported("a day of the week outside 1 to 7"));
+            }
             "MS" => *target *= 10i64.pow(3u32.saturating_sub(taken as u32)),
             "US" | "FF1" | "FF2" | "FF3" | "FF4" | "FF5" | "FF6" => {
                 *target *= 10i64.pow(6u32.saturating_sub(taken as u32))
@@ -264,7 +282,21 @@ impl Fields {
         Ok((day, ((hour * 60 + self.minute) * 60 + self.second) * MICROS_PER_SECOND + micros))
     }
 
+    fn day_of_iso_week(&self) -> Result<i64> {
+        let is_plain = (1..10_000).contains(&self.iso_year) && (1..=53).contains(&self.iso_week);
+        if !is_plain || self.is_bc != 0 || self.weekday != 0 {
+            return Err(Error::unsupported(
+                "an ISO date that is not a year, a week, and perhaps a day's number",
+            ));
+        }
+        let first_week = week_start(CivilDate { year: self.iso_year, month: 1, day: 4 }.days());
+        Ok(first_week + (self.iso_week - 1) * 7 + (self.iso_day - 1).max(0))
+    }
+
     fn day(&self) -> Result<i64> {
+        if self.is_iso {
+            return self.day_of_iso_week();
+        }
         let year = if self.is_bc == 1 { -self.year } else { self.year };
         let or_first = |value| if value == 0 { 1 } else { value };
         let date = CivilDate {

@@ -87,7 +87,10 @@ impl Regex {
             && from <= text.len()
             && let Some(found) = self.finder.find(Input::new(text).range(from..))
         {
-            let ends = self.root.ends(text, found.start()..text.len())?;
+            // The shortest match ends no later than the library's.
+            let is_shortest = self.root.preference == Some(Preference::Shortest);
+            let limit = if is_shortest { found.end() } else { text.len() };
+            let ends = self.root.ends(text, found.start()..limit)?;
             let end = ends.first().copied().unwrap_or(found.end());
             let next_character = text[end..].chars().next().map_or(1, char::len_utf8);
             from = if end == found.start() { end + next_character } else { end };

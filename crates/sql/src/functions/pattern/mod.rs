@@ -75,9 +75,16 @@ pub fn register(table: &mut Table) {
             Array::list(groups_of_each(text, &regex, limit)?)
         };
         #[collated] "regexp_replace"(text: Text, pattern: Text, new: Text) -> Text =
-            replace(call, text, pattern, new, "")?;
+            replace(call, [text, pattern, new], 1, None, "")?;
         #[collated] "regexp_replace"(text: Text, pattern: Text, new: Text, flags: Text) -> Text =
-            replace(call, text, pattern, new, flags)?;
+            replace(call, [text, pattern, new], 1, None, flags)?;
+        #[collated] "regexp_replace"(text: Text, pattern: Text, new: Text, start: Int4) -> Text =
+            replace(call, [text, pattern, new], start, None, "")?;
+        #[collated] "regexp_replace"(text: Text, pattern: Text, new: Text, start: Int4, n: Int4)
+            -> Text = replace(call, [text, pattern, new], start, Some(n), "")?;
+        #[collated]
+        "regexp_replace"(text: Text, pattern: Text, new: Text, start: Int4, n: Int4, flags: Text)
+            -> Text = replace(call, [text, pattern, new], start, Some(n), flags)?;
         #[collated] "regexp_split_to_array"(text: Text, pattern: Text) -> TextArray =
             split(text, pattern, "")?;
         #[collated] "regexp_split_to_array"(text: Text, pattern: Text, flags: Text) -> TextArray =
@@ -143,10 +150,12 @@ fn positive(number: i32) -> Result<usize> {
 
 fn matches_from(text: &str, pattern: &str, start: i32, flags: &str) -> Result<Vec<Range<usize>>> {
     let (skipped, regex) = (positive(start)? - 1, compile(pattern, flags)?);
-    if skipped > length(text) as usize {
-        return Ok(vec![]);
-    }
-    regex.matches(text, offset(text, skipped), usize::MAX)
+    regex.matches(text, search_start(text, skipped), usize::MAX)
+}
+
+/// The byte after so many characters. Past the end not even an empty match is found.
+fn search_start(text: &str, skipped: usize) -> usize {
+    if skipped > 0 && skipped > length(text) as usize { usize::MAX } else { offset(text, skipped) }
 }
 
 fn nth(text: &str, pattern: &str, start: i32, n: i32, flags: &str) -> Result<Option<Range<usize>>> {
@@ -169,10 +178,24 @@ fn groups_of_each(text: &str, regex: &Regex, limit: usize) -> Result<Vec<Value>>
     regex.matches(text, 0, limit)?.into_iter().map(array).collect()
 }
 
-fn replace(call: &Call, text: &str, pattern: &str, new: &str, flags: &str) -> Result<String> {
+/// Replaces the `n`th match, or all if that is 0. Without it the flags decide.
+fn replace(
+    call: &Call,
+    [text, pattern, new]: [&str; 3],
+    start: i32,
+    n: Option<i32>,
+    flags: &str,
+) -> Result<String> {
+    let skipped = positive(start)? - 1;
+    let n = n.map(|n| if n == 0 { Ok(0) } else { positive(n) }).transpose()?;
     let (regex, limit) = compile_global(pattern, flags)?;
+    let (passed, limit) = match n {
+        None => (0, limit),
+        Some(0) => (0, usize::MAX),
+        Some(n) => (n - 1, n),
+    };
     let (mut out, mut copied) = (String::with_capacity(text.len()), 0);
-    for span in regex.matches(text, 0, limit)? {
+    for span in regex.matches(text, search_start(text, skipped), limit)?.into_iter().skip(passed) {
         out.push_str(&text[copied..span.start]);
         copied = span.end;
         let (mut rest, mut groups) = (new, vec![]);
