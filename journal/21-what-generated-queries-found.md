@@ -7,6 +7,7 @@ grammar then found the following, mostly in DataFusion's physical operators, whi
 | Found | Cause | Now |
 |---|---|---|
 | **Wrong ranks** after an outer join | DataFusion remembers that a filter made a column constant, even when the join has since made it null, and drops the sort | The optional side's columns pass through a function that it cannot see into |
+| **Wrong ranks** after a full join, once in 100,800 queries, after that fix | Two columns that equalled one constant before the join are still taken to be equal | Each column's function is a different one |
 | **Wrong sums** over `RANGE ... AND 5 PRECEDING` with null keys | Rows are answered before all their peers have come | Refused if such a frame meets a null or infinite key |
 | **Wrong rows** from a subquery correlated on `-0` (a hand-written query) | Its joins take 0 and -0 for one value | Floats pass into subqueries as their bits |
 | **A query that never ends**, with no CPU in use | Not traced; it went with the joins' dynamic filters | Those are off. Our scan made no use of them |
@@ -15,7 +16,18 @@ grammar then found the following, mostly in DataFusion's physical operators, whi
 | A panic on a window over a NaN constant | Ours: an expression was not equal to itself | Constants compare by identity |
 | `HAVING true` taken for the grouping key `true` | Ours | Refused |
 
-The first and the fourth appeared only after the grammar learned to put constants and filters under outer joins, on a
+The wrong ranks and the hang appeared only after the grammar learned to put constants and filters under outer joins, on a
 hunch. Before that, 27,000 queries had shown neither. A grammar finds what it can say: extend it with each new
 construct, and run `make test-sql` at each upgrade of DataFusion.
 
+## The last run
+
+| | Queries | Same rows | Both fail | Only we fail | Only PostgreSQL fails | Different |
+|---|---|---|---|---|---|---|
+| The SQL crate on tables in memory, seeds 0 to 100,000 | 100,000 | 89,380 | 9,814 | 700 | 106 | 0 |
+| Both endpoints of a cluster, seeds 200,000 to 209,000 | 9,000 | 7,988 | 946 | 62 | 4 | 0 |
+
+Of the 700, about 150 are refusals: a subquery that must be shared inside another correlated one (92), `age` of an
+infinite timestamp (58), and a plan that fails DataFusion's own check (at least 4, cause not traced). The rest are overflows
+and divisions by zero; in those that we read, PostgreSQL's plan had skipped the expression and ours had not. The 106 are the
+reverse. The first row's seeds are also those that the fixes were made against; the second's were new.

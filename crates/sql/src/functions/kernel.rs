@@ -285,7 +285,7 @@ macro_rules! functions {
                 vec![$(<$crate::functions::form::$form as $crate::functions::Form>::DECLARED),*],
                 <$crate::functions::form::$result as $crate::functions::Form>::DECLARED,
                 $crate::functions::kernel!(|$call| ($($argument: $form),*) $body),
-            )$(.$attribute($($($setting),*)?))*,
+            ).strict()$(.$attribute($($($setting),*)?))*,
         );
     )*};
 }

@@ -107,6 +107,8 @@ pub struct Traits {
     pub total: bool,
     /// It may give another result each time.
     pub volatile: bool,
+    /// It is known to give null if any argument is.
+    pub strict: bool,
 }
 
 impl Function {
@@ -134,6 +136,11 @@ impl Function {
 
     pub fn total(mut self) -> Function {
         self.traits.total = true;
+        self
+    }
+
+    pub fn strict(mut self) -> Function {
+        self.traits.strict = true;
         self
     }
 

@@ -193,8 +193,11 @@ impl Lowering {
 /// of another `place`.
 pub(super) fn unknowable(column: Scalar, place: i64) -> Scalar {
     let kernel = |call: &Call| Ok(new_null_array(&DataType::Boolean, call.rows));
-    let varying =
-        Callee { name: "varying", kernel, traits: Traits { total: true, volatile: true } };
+    let varying = Callee {
+        name: "varying",
+        kernel,
+        traits: Traits { total: true, volatile: true, strict: false },
+    };
     let ty = column.ty.clone();
     let arguments =
         vec![column, Scalar::int8(place), Scalar::new(Op::Call(varying), vec![], PgType::Bool)];

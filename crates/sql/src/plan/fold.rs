@@ -16,7 +16,9 @@ pub fn fold(scalar: &mut Scalar, session: &Session) -> Result<()> {
         _ => scalar.args.iter_mut().try_for_each(|arg| fold(arg, session))?,
     }
     let constants: Option<Vec<&Value>> = scalar.args.iter().map(Scalar::value).collect();
+    let has_null = scalar.args.iter().any(|arg| arg.value() == Some(&Value::Null));
     let value = match (&scalar.op, constants.as_deref()) {
+        (Op::Call(callee), _) if callee.traits.strict && has_null => Value::Null,
         (Op::Collate { .. }, _) => {
             *scalar = scalar.args.remove(0);
             return Ok(());
@@ -36,7 +38,6 @@ pub fn fold(scalar: &mut Scalar, session: &Session) -> Result<()> {
             compare::constants(*comparison, a, b, &scalar.args[0].ty)?
         }
         (Op::Compare(comparison), _) => {
-            let has_null = scalar.args.iter().any(|arg| arg.value() == Some(&Value::Null));
             if !has_null || *comparison == Comparison::NotDistinct {
                 compare_before_widening(&mut scalar.args);
                 return Ok(());

@@ -210,7 +210,7 @@ impl Scalar {
 
     /// A call that cannot fail.
     pub fn total(name: &'static str, kernel: Kernel, args: Vec<Scalar>, ty: PgType) -> Scalar {
-        let traits = Traits { total: true, volatile: false };
+        let traits = Traits { total: true, ..Traits::default() };
         Scalar::new(Op::Call(Callee { name, kernel, traits }), args, ty)
     }
 

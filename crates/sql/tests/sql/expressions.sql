@@ -38,3 +38,4 @@ select 1 +
 select xmlelement(name a) -- refused
 select ctid from edge -- refused
 select no_such_function(1) -- refused
+select null::int + 1 / i4 from edge
