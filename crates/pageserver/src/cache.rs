@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use base::Lsn;
 use futures::StreamExt;
@@ -23,6 +24,12 @@ const FETCHES_MAX: usize = 12;
 /// Warming up leaves some fetches to reads, and some disk to new layers.
 const WARMING_FETCHES_MAX: usize = 8;
 const WARM_PERCENT_OF_DISK: u64 = 75;
+
+/// A scan asks the same layers for page after page. If they do not all fit, each would evict the
+/// next, and every page would wait for the store. So fetched layers that are still being read may
+/// exceed the disk's bound, by this much.
+const OVERDRAFT_BYTES: u64 = 1 << 30;
+const STILL_READ_WITHIN: Duration = Duration::from_secs(15);
 
 pub struct Fetches {
     permits: Semaphore,
@@ -147,6 +154,10 @@ pub fn evict(shard: &Shard) {
     for resident in residents {
         if excess == 0 {
             break;
+        }
+        let is_still_read = resident.was_fetched && resident.used.elapsed() < STILL_READ_WITHIN;
+        if is_still_read && excess <= OVERDRAFT_BYTES {
+            continue;
         }
         shard.disk.remove(&resident.layer);
         METRICS.evictions.inc();
