@@ -230,8 +230,10 @@ static void discard_damaged(uint32 bucket, PageKey key)
     LWLockAcquire(lock_of(bucket), LW_EXCLUSIVE);
     slot = *link_to(bucket, key);
     if (slot != 0) {
-        elog(slots[slot].queue == EVICTABLE ? LOG : PANIC, "block %u of relation file %u/%u is damaged in %s",
-             key.block, key.database, key.number, CACHE_FILE);
+        elog(LOG, "block %u of relation file %u/%u is damaged in %s", key.block, key.database, key.number, CACHE_FILE);
+        /* Not by PANIC, whose "internal error" no client retries. This is a failover like any other. */
+        if (slots[slot].queue != EVICTABLE)
+            _exit(2);
         release(slot);
     }
     LWLockRelease(lock_of(bucket));
