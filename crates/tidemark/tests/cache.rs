@@ -97,3 +97,19 @@ async fn a_damaged_cache_costs_time_and_not_the_answer() {
     }
     assert_eq!(cluster.psql(&format!("{SUM} WHERE padding !~ 'damage'")).await, TOTAL);
 }
+
+#[tokio::test]
+async fn damage_to_a_page_that_exists_nowhere_else_is_a_failover_like_any_other() {
+    let cluster = Cluster::start_with(&["--set", "shared_buffers=1MB"]).await;
+    let (leader, open) = (cluster.leader().await, cluster.connect().await);
+    open.batch_execute(&format!("BEGIN; {FILL}")).await.unwrap();
+
+    let file = std::fs::OpenOptions::new().write(true).open(cache_file(&cluster).await).unwrap();
+    for offset in (8000..file.metadata().unwrap().len()).step_by(8192) {
+        file.write_all_at(b"damage", offset).unwrap();
+    }
+    let error = open.batch_execute(SUM).await.unwrap_err();
+    let is_retried = |code: &str| code.starts_with("08") || code.starts_with("57P");
+    assert!(error.code().is_none_or(|code| is_retried(code.code())), "{error:?}");
+    cluster.leader_after(&leader).await;
+}

@@ -1,4 +1,6 @@
 //! Faults under load, with the history checked against the promises. `make chaos` runs more.
+//!
+//! Every seed that has ever failed is kept here. A change to the plan's draws changes what they mean.
 
 use std::path::Path;
 
@@ -25,4 +27,22 @@ async fn every_kind_of_fault_alone() {
 #[tokio::test(flavor = "multi_thread")]
 async fn faults_at_random() {
     replay(1, 0..20).await
+}
+
+/// The layers outgrow the pageservers' disks while the store is slow. Scans once never finished.
+#[tokio::test(flavor = "multi_thread")]
+async fn seed_311() {
+    replay(311, 0..13).await
+}
+
+/// Bits flip in a cached page that exists nowhere else. A client once got an internal error.
+#[tokio::test(flavor = "multi_thread")]
+async fn seed_505() {
+    replay(505, [12; 3].into_iter()).await
+}
+
+/// A pageserver was once started while the one before it still held its port.
+#[tokio::test(flavor = "multi_thread")]
+async fn seed_112() {
+    replay(112, 22..24).await
 }

@@ -1,6 +1,7 @@
 //! The cluster as so many machines: their processes, their disks, and the network between them.
 
 use std::fs::{self, File};
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -107,7 +108,11 @@ impl Machines {
             processes.iter().for_each(|process| process.signal(Signal::SIGKILL));
             processes.is_empty()
         };
-        wait_until("nodes to die", sweep).await
+        wait_until("nodes to die", sweep).await;
+        // A dying process loses the command line that it is found by before it lets go of its ports.
+        for address in members.iter().flat_map(|member| [&member.address, &member.admin_address]) {
+            wait_until("a port to be free", async || TcpListener::bind(address).is_ok()).await;
+        }
     }
 
     pub async fn status(&self, member: &Member) -> node::Status {
