@@ -78,3 +78,14 @@ test-exactness:
 .PHONY: test-freshness
 test-freshness:
 	TIDEMARK_PROBES=100000 cargo test --locked -p tidemark --test analytic a_commit_is_seen -- --nocapture
+
+# Every function of the analytic endpoint against PostgreSQL, with ten times the calls of `make test`.
+.PHONY: test-functions
+test-functions:
+	TIDEMARK_CALLS=400 cargo test --locked -p tidemark-sql --test differential every_function -- --nocapture
+
+# 100,000 generated queries on both endpoints of a cluster, instead of 1,000. About a quarter of an hour.
+.PHONY: test-sql
+QUERIES ?= 0..100000
+test-sql:
+	TIDEMARK_SQL_SEEDS=$(QUERIES) cargo test --locked -p tidemark --test sql generated -- --nocapture

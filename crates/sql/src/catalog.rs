@@ -14,6 +14,11 @@ pub trait Catalog: Send + Sync {
     fn named_type(&self, _schema: &str, _name: &str) -> Option<PgType> {
         None
     }
+
+    /// Where to look up what a view reads, if that is done with other privileges.
+    fn inside_view(&self, _schema: &str, _name: &str) -> Option<Box<dyn Catalog>> {
+        None
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -23,6 +28,8 @@ pub enum Relation {
         /// One, or one for each partition. Each has the columns in order, in their Arrow forms.
         /// Joins are ordered by the row counts in their statistics.
         parts: Vec<Arc<dyn TableProvider>>,
+        /// Otherwise the first part is its own rows.
+        is_partitioned: bool,
     },
     View {
         sql: String,

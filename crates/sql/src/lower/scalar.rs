@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, ListArray};
+use datafusion::arrow::array::{ArrayRef, ListArray, new_null_array};
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue, internal_err};
@@ -22,6 +22,9 @@ use crate::error::external;
 use crate::functions::aggregate::Aggregator;
 use crate::functions::{Call, Traits, form};
 use crate::plan::{Callee, Comparison, Direction, Op, Scalar, WindowCall, WindowFunction};
+
+/// A guard repeats its condition, so nested guards would double in size without a bound.
+const GUARD_PARTS_MAX: usize = 100;
 
 impl Lowering {
     pub(super) fn scalar(&mut self, scalar: &Scalar) -> Result<Expr> {
@@ -95,7 +98,9 @@ impl Lowering {
             _ => operands.split_at(operands.len() / 2),
         };
         let (a, mut b) = (self.junction(first, decisive)?, self.junction(second, decisive)?);
-        if second.iter().any(Scalar::may_fail) && !first.iter().any(Scalar::is_volatile) {
+        let can_repeat = !first.iter().any(Scalar::is_volatile)
+            && first.iter().map(Scalar::size).sum::<usize>() <= GUARD_PARTS_MAX;
+        if can_repeat && second.iter().any(Scalar::may_fail) {
             let open = if decisive { a.clone().is_not_true() } else { a.clone().is_not_false() };
             b = Expr::Case(Case::new(
                 None,
@@ -182,6 +187,18 @@ impl Lowering {
         expr.params.window_frame = call.frame.clone();
         Ok(expr.into())
     }
+}
+
+/// The same column, in an expression that DataFusion cannot prove to be constant, or equal to that
+/// of another `place`.
+pub(super) fn unknowable(column: Scalar, place: i64) -> Scalar {
+    let kernel = |call: &Call| Ok(new_null_array(&DataType::Boolean, call.rows));
+    let varying =
+        Callee { name: "varying", kernel, traits: Traits { total: true, volatile: true } };
+    let ty = column.ty.clone();
+    let arguments =
+        vec![column, Scalar::int8(place), Scalar::new(Op::Call(varying), vec![], PgType::Bool)];
+    Scalar::total("unknowable", |call| Ok(call.arguments[0].clone()), arguments, ty)
 }
 
 fn operator(comparison: Comparison) -> Operator {

@@ -265,6 +265,11 @@ impl Scalar {
         test(self) || self.args.iter().any(|arg| arg.any(test))
     }
 
+    /// How many parts it has.
+    pub fn size(&self) -> usize {
+        1 + self.args.iter().map(Scalar::size).sum::<usize>()
+    }
+
     pub fn has(&self, test: impl Fn(&Op) -> bool) -> bool {
         self.any(&mut |part| test(&part.op))
     }
@@ -331,6 +336,9 @@ impl Scalar {
         let each = operands.iter().filter_map(|operand| match &operand.op {
             Op::Collate { name, explicit } => Some((name.as_str(), *explicit)),
             Op::Subquery(subquery) => Scalar::collation(std::slice::from_ref(&subquery.result)),
+            _ if operand.ty == PgType::Name => {
+                Scalar::collation(&operand.args).or(Some(("C", false)))
+            }
             _ if operand.is_collatable() => Scalar::collation(&operand.args),
             _ => None,
         });

@@ -36,8 +36,10 @@ pub struct Part {
     pub stands_alone: bool,
     /// `None` if it holds no group.
     pub structure: Option<Box<Structure>>,
-    automaton: OnceCell<Result<RefCell<(DFA, Cache)>>>,
+    automaton: OnceCell<Result<Automaton>>,
 }
+
+type Automaton = RefCell<Box<(DFA, Cache)>>;
 
 pub enum Structure {
     Group(usize, Part),
@@ -85,7 +87,10 @@ impl Regex {
             && from <= text.len()
             && let Some(found) = self.finder.find(Input::new(text).range(from..))
         {
-            let ends = self.root.ends(text, found.start()..text.len())?;
+            // The shortest match ends no later than the library's.
+            let is_shortest = self.root.preference == Some(Preference::Shortest);
+            let limit = if is_shortest { found.end() } else { text.len() };
+            let ends = self.root.ends(text, found.start()..limit)?;
             let end = ends.first().copied().unwrap_or(found.end());
             let next_character = text[end..].chars().next().map_or(1, char::len_utf8);
             from = if end == found.start() { end + next_character } else { end };
@@ -115,9 +120,9 @@ impl Part {
             let automaton =
                 DFA::builder().configure(config).build(&self.source).map_err(too_complex)?;
             let cache = automaton.create_cache();
-            Ok(RefCell::new((automaton, cache)))
+            Ok(RefCell::new(Box::new((automaton, cache))))
         });
-        let (automaton, cache) = &mut *automaton.as_ref().map_err(Clone::clone)?.borrow_mut();
+        let (automaton, cache) = &mut **automaton.as_ref().map_err(Clone::clone)?.borrow_mut();
         let input = Input::new(text).range(span.start..).anchored(Anchored::Yes);
         let mut state = automaton.start_state_forward(cache, &input).map_err(too_complex)?;
         let mut ends = vec![];

@@ -1,0 +1,21 @@
+# What generated queries found
+
+About 200 hand-written adversarial queries agreed with PostgreSQL on their first run, apart from one spelling of a
+timestamp, a sum of floats, an overflow that we do not raise, and a whole row's type. So did TPC-H. Random queries from a
+grammar then found the following, mostly in DataFusion's physical operators, which we had assumed could not matter.
+
+| Found | Cause | Now |
+|---|---|---|
+| **Wrong ranks** after an outer join | DataFusion remembers that a filter made a column constant, even when the join has since made it null, and drops the sort | The optional side's columns pass through a function that it cannot see into |
+| **Wrong sums** over `RANGE ... AND 5 PRECEDING` with null keys | Rows are answered before all their peers have come | Refused if such a frame meets a null or infinite key |
+| **Wrong rows** from a subquery correlated on `-0` (a hand-written query) | Its joins take 0 and -0 for one value | Floats pass into subqueries as their bits |
+| **A query that never ends**, with no CPU in use | Not traced; it went with the joins' dynamic filters | Those are off. Our scan made no use of them |
+| A panic on `ORDER BY ... LIMIT 0` | Its top-k asserts that k is positive | An empty plan |
+| Plans that fail DataFusion's own check | It cannot reason about the order of a comparison of bytes | We sort only by columns |
+| A panic on a window over a NaN constant | Ours: an expression was not equal to itself | Constants compare by identity |
+| `HAVING true` taken for the grouping key `true` | Ours | Refused |
+
+The first and the fourth appeared only after the grammar learned to put constants and filters under outer joins, on a
+hunch. Before that, 27,000 queries had shown neither. A grammar finds what it can say: extend it with each new
+construct, and run `make test-sql` at each upgrade of DataFusion.
+
