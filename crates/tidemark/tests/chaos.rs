@@ -37,12 +37,19 @@ async fn seed_311() {
 
 /// Bits flip in a cached page that exists nowhere else. A client once got an internal error.
 #[tokio::test(flavor = "multi_thread")]
-async fn seed_505() {
-    replay(505, [12; 3].into_iter()).await
+async fn seeds_505_and_701() {
+    replay(505, 12..13).await;
+    replay(701, 22..23).await;
 }
 
 /// A pageserver was once started while the one before it still held its port.
 #[tokio::test(flavor = "multi_thread")]
 async fn seed_112() {
     replay(112, 22..24).await
+}
+
+/// An old position is read while the store is down. That was once an internal error.
+#[tokio::test(flavor = "multi_thread")]
+async fn seed_312() {
+    replay(312, 20..25).await
 }

@@ -24,6 +24,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use lake::{Condition, DataFile, FileReader, ROW_GROUP_ROWS, Values};
 use rows::catalog::arrow_schema;
+use types::SqlState;
 
 use super::{TableScan, estimate};
 
@@ -207,8 +208,7 @@ impl ExecutionPlan for ScanExec {
 
         let (schema, baseline) = (self.schema(), BaselineMetrics::new(&self.metrics, partition));
         let batch = move |values: anyhow::Result<Values>| {
-            let Values { rows, arrays } =
-                values.map_err(|error| DataFusionError::Execution(format!("{error:#}")))?;
+            let Values { rows, arrays } = values.map_err(unreadable)?;
             baseline.record_output(rows);
             let options = RecordBatchOptions::new().with_row_count(Some(rows));
             Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
@@ -230,6 +230,11 @@ impl ExecutionPlan for ScanExec {
             (0..self.partitions.len()).filter(is_asked).flat_map(|it| &self.partitions[it]);
         Ok(Arc::new(estimate(&self.schema(), shares.map(Share::rows).sum())))
     }
+}
+
+/// Usually the store is away, so the client should see an error that is worth a retry.
+fn unreadable(error: anyhow::Error) -> DataFusionError {
+    DataFusionError::External(SqlState::IO_ERROR.error(format!("{error:#}")).into())
 }
 
 impl DisplayAs for ScanExec {
