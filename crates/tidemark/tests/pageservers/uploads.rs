@@ -108,7 +108,8 @@ async fn a_stalled_store_holds_up_nothing_but_uploads_and_trimming() {
     assert!(cluster.node_dir("safekeeper-1").join("wal").join(unpublished_segment).exists());
 
     // The backlog is a dozen layers, and becomes one. The checkpoint itself may add another.
-    assert!(files(&cluster.node_dir(REPLICAS[0]), "changes").len() >= layers_before + 12);
+    let layers = || files(&cluster.node_dir(REPLICAS[0]), "changes").len();
+    testkit::wait_until("the backlog to be written", async || layers() >= layers_before + 12).await;
     cluster.tidemark(&["store-faults", "--clear"]).await;
     cluster.tidemark(&["checkpoint", "--compact"]).await;
     assert!(files(&bucket.join("pages"), "changes").len() <= layers_before + 3);
