@@ -52,10 +52,10 @@ simulate:
 bench-pages: build
 	target/release/bench-commit pages $(ARGS)
 
-# About fifteen minutes: Kestrel's job on Tidemark and on PostgreSQL with two standbys, in turn.
+# About eight minutes: Kestrel's job on Tidemark and on PostgreSQL with two standbys, in turn.
 .PHONY: bench-job
 bench-job: build
-	target/release/bench-commit job --bookings 20000000 --rate 10000 --seconds 40 $(ARGS)
+	target/release/bench-commit job $(or $(ARGS),--bookings 5000000 --rate 10000 --seconds 30)
 
 # Faults under load, with every history checked against docs/promises.md. See crates/chaos/README.md.
 .PHONY: chaos

@@ -47,3 +47,5 @@ log's end by as long as pages stay cached, and a pageserver is seldom made to wa
   PostgreSQL shows that only after a crash. Here it showed after an eviction, as 0 rows of 100. The shim
   always copies by file.
 - We pinned `zero_damaged_pages`, and so broke autovacuum, which sets it for itself.
+- Read-ahead took a jump of more than four blocks for the end of a scan. Parallel workers share a small table four
+  blocks at a time, and one run fetched 9,301 pages in 3,623 requests. A scan may now skip 32.

@@ -31,3 +31,14 @@ Of the 700, about 150 are refusals: a subquery that must be shared inside anothe
 infinite timestamp (58), and a plan that fails DataFusion's own check (at least 4, cause not traced). The rest are overflows
 and divisions by zero; in those that we read, PostgreSQL's plan had skipped the expression and ours had not. The 106 are the
 reverse. The first row's seeds are also those that the fixes were made against; the second's were new.
+
+## What they could not find
+
+An independent trial by hand found three faults that no generated query reaches, since they lie in the database
+around the query or in time.
+
+- `ALTER SYSTEM SET timezone` and a database's own `DateStyle` were ignored. We had filed that under output formats,
+  but they decide which day a timestamp falls on and how `01/02/2020` is read. The first is now applied, and a stored
+  setting that cannot be honoured refuses queries.
+- A user's own `upper(varchar)` lost to the built-in. A name that a user has also defined is now refused.
+- A nested loop in which few pairs match ignored cancel for over a minute. It now gets its rows 256 at a time.

@@ -11,8 +11,11 @@ use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::prelude::SessionConfig;
 use node::config::QueryConfig;
+
+use crate::pace::PaceExec;
 
 pub fn engine(limits: &QueryConfig, spill: &Path) -> Result<SessionState> {
     let runtime = RuntimeEnvBuilder::new()
@@ -38,7 +41,12 @@ impl PhysicalOptimizerRule for YieldAfterJoins {
         plan: Arc<dyn ExecutionPlan>,
         _: &ConfigOptions,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let wrap = |node: Arc<dyn ExecutionPlan>| {
+        let wrap = |mut node: Arc<dyn ExecutionPlan>| {
+            if let ("NestedLoopJoinExec", &[whole, streamed]) = (node.name(), &node.children()[..])
+            {
+                let inputs = vec![whole.clone(), Arc::new(PaceExec(streamed.clone())) as _];
+                node = replace_children_if_necessary(node, inputs)?;
+            }
             Ok(match node.name().contains("Join") {
                 true => Transformed::yes(Arc::new(CooperativeExec::new(node)) as _),
                 false => Transformed::no(node),

@@ -7,6 +7,7 @@
 mod engine;
 mod follower;
 mod metrics;
+mod pace;
 mod positions;
 mod protocol;
 mod reading;

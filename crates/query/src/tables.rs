@@ -220,6 +220,10 @@ impl sql::Catalog for Tables {
         Some(PgType::Enum(ty.clone()))
     }
 
+    fn is_overloaded(&self, name: &str) -> bool {
+        self.database.overloads.contains(name)
+    }
+
     /// A view lends its owner's privileges, unless that could show more than was meant: our planner
     /// keeps no barrier, and a grant is on the view as it is now, not as it once was.
     fn inside_view(&self, schema: &str, name: &str) -> Option<Box<dyn sql::Catalog>> {

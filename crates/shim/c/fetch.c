@@ -8,8 +8,8 @@
 #define POLL_MS 100
 #define MESSAGE_BYTES_MAX 4096
 
-/* A scan skips the blocks that are in shared buffers, and is still a scan. */
-#define SCAN_GAP_BLOCKS_MAX 4
+/* A scan skips the blocks that are in shared buffers or that parallel workers take, and is still a scan. */
+#define SCAN_GAP_BLOCKS_MAX 32
 
 /* How many windows a scan keeps on their way. */
 #define WINDOWS_AHEAD 3
@@ -140,7 +140,7 @@ static bool is_in_flight(PageKey key)
 /* Told of every read. The window grows by a page with each step of a scan, and shuts at a jump. */
 void read_ahead_note(ReadAhead *ahead, PageKey key)
 {
-    uint32 window_max = Min(channel->cache_pages_max / 32, REQUEST_PAGES_MAX);
+    uint32 window_max = Min(channel->cache_pages_max / 64, REQUEST_PAGES_MAX);
 
     if (key.block - ahead->last_block - 1 < SCAN_GAP_BLOCKS_MAX)
         ahead->window = Min(ahead->window + 1, window_max);

@@ -15,6 +15,11 @@ pub trait Catalog: Send + Sync {
         None
     }
 
+    /// Whether a user has made a function or an operator of this name, which a call might mean.
+    fn is_overloaded(&self, _name: &str) -> bool {
+        false
+    }
+
     /// Where to look up what a view reads, if that is done with other privileges.
     fn inside_view(&self, _schema: &str, _name: &str) -> Option<Box<dyn Catalog>> {
         None

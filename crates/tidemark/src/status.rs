@@ -22,6 +22,8 @@ struct Report {
     olap_url: Option<String>,
     catalog_url: Option<String>,
     catalog_token: String,
+    /// Null: there is no dashboard yet.
+    dashboard_url: Option<String>,
     store: StoreReport,
     term: Option<Term>,
     commit_lsn: Option<Lsn>,
@@ -110,6 +112,7 @@ impl Report {
             olap_url: analytic.map(|member| cluster.postgres.url(&member.address)),
             catalog_url: analytic.map(query::catalog_url),
             catalog_token: query::catalog_token(cluster),
+            dashboard_url: None,
             store: StoreReport {
                 endpoint: store.endpoint,
                 region: store.region,

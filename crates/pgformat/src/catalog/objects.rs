@@ -274,6 +274,7 @@ pub struct PgProc {
     pub oid: Oid,
     pub name: String,
     pub namespace: Oid,
+    pub argument_types: Vec<Oid>,
 }
 
 impl CatalogRow for PgProc {
@@ -281,13 +282,20 @@ impl CatalogRow for PgProc {
     const RELATION: Oid = 1255;
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        Ok(PgProc { oid: row.oid()?, name: row.name()?, namespace: row.oid()? })
+        Ok(PgProc {
+            oid: row.oid()?,
+            name: row.name()?,
+            namespace: row.oid()?,
+            argument_types: row.after("iiiiiicccccccssi")?.oid_vector()?,
+        })
     }
 }
 
 pub struct PgOperator {
     pub oid: Oid,
     pub name: String,
+    /// The first is 0 for a prefix operator.
+    pub operand_types: [Oid; 2],
 }
 
 impl CatalogRow for PgOperator {
@@ -295,6 +303,10 @@ impl CatalogRow for PgOperator {
     const RELATION: Oid = 2617;
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        Ok(PgOperator { oid: row.oid()?, name: row.name()? })
+        Ok(PgOperator {
+            oid: row.oid()?,
+            name: row.name()?,
+            operand_types: [row.after("iiccc")?.oid()?, row.oid()?],
+        })
     }
 }

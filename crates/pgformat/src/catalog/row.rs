@@ -97,6 +97,11 @@ impl<'a, E: From<Malformed>> Row<'a, E> {
         Ok(self.array(Layout::new(2, b's'), int2)?.unwrap_or_default())
     }
 
+    pub(super) fn oid_vector(&mut self) -> Result<Vec<Oid>, E> {
+        let oid = |element: &[u8]| Ok(Reader::new(element).u32()?);
+        Ok(self.array(Layout::new(4, b'i'), oid)?.unwrap_or_default())
+    }
+
     /// `None` if the object has the default privileges of its kind.
     pub(super) fn acl(&mut self) -> Result<Option<Vec<Grant>>, E> {
         self.array(ACL_ITEM, |element| {

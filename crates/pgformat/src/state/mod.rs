@@ -130,7 +130,11 @@ impl ClusterState {
                 self.databases.remove(database);
                 self.catalogs.dropped(*database);
             }
-            Effect::AutoConf(contents) => self.auto_conf = contents.clone(),
+            Effect::AutoConf(contents) => {
+                self.auto_conf = contents.clone();
+                // Readers take it together with the roles' and databases' own settings.
+                self.catalogs.changed(0);
+            }
         }
     }
 

@@ -116,6 +116,7 @@ impl Session {
     }
 
     fn context(&self, reading: Reading) -> Result<Context> {
+        self.settings.require_honoured()?;
         let (positions, who) = (&self.seat.server.positions, &self.identity);
         let now = positions.available()?.catalog.clone();
         let tables = Tables::new(positions.lake.clone(), reading, now, who)?;

@@ -134,6 +134,8 @@ pub struct Settings {
     /// What `RESET` goes back to.
     at_login: Arc<Values>,
     zone: Zone,
+    /// Stored settings that would change answers and cannot be honoured, each with its value.
+    unhonoured: Arc<Values>,
 }
 
 impl Settings {
@@ -150,11 +152,20 @@ impl Settings {
             defaults.chain([("is_superuser", is_superuser), ("session_authorization", &role.name)]);
         let values =
             Arc::new(values.map(|(name, value)| (name.to_lowercase(), value.into())).collect());
-        let mut settings = Settings { values, at_login: Arc::default(), zone: Zone::utc() };
+        let mut settings = Settings {
+            values,
+            at_login: Arc::default(),
+            zone: Zone::utc(),
+            unhonoured: Arc::default(),
+        };
         for (name, value) in stored {
-            // The client is told the styles that are in force, but not whose privileges.
-            if let (Err(error), "role") = (settings.set(name, Some(value)), name) {
-                return Err(error);
+            match (settings.set(name, Some(value)), known(name)) {
+                (Err(error), _) if name == "role" => return Err(error),
+                (Err(_), Some((_, _, Kind::Only(_) | Kind::Integer(..) | Kind::Zone))) => {
+                    Arc::make_mut(&mut settings.unhonoured)
+                        .insert(name.to_lowercase(), value.into());
+                }
+                _ => {}
             }
         }
         let options = parse_options(&asked.remove("options").unwrap_or_default())?;
@@ -177,8 +188,20 @@ impl Settings {
         if key == TIME_ZONE {
             self.zone = Zone::from_setting(&value)?;
         }
+        if self.unhonoured.contains_key(&key) {
+            Arc::make_mut(&mut self.unhonoured).remove(&key);
+        }
         Arc::make_mut(&mut self.values).insert(key, value);
         Ok(())
+    }
+
+    /// Fails while the transaction endpoint would read or print a value in another way.
+    pub fn require_honoured(&self) -> Result<()> {
+        self.unhonoured.first_key_value().map_or(Ok(()), |(name, value)| {
+            Err(Error::unsupported(format!(
+                "the stored setting {name} = '{value}', unless the session sets its own,"
+            )))
+        })
     }
 
     pub fn reset_all(&mut self) -> Result<()> {

@@ -55,7 +55,7 @@ impl Roles {
         self.roles.values()
     }
 
-    /// What `ALTER ROLE` and `ALTER DATABASE` have set for a session. A later one overrides.
+    /// What `ALTER SYSTEM`, `ROLE` and `DATABASE` have set for a session. A later one overrides.
     pub fn settings(&self, role: Oid, database: Oid) -> impl Iterator<Item = (&str, &str)> {
         let levels = [(0, 0), (0, database), (role, 0), (role, database)];
         let settings = levels.into_iter().filter_map(|level| self.settings.get(&level));

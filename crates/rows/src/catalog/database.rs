@@ -1,6 +1,6 @@
 //! Puts one database's tables together from its catalogs' rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use base::Lsn;
@@ -40,11 +40,13 @@ pub fn read_database(
         schemas: BTreeMap::new(),
         tables: BTreeMap::new(),
         enums: Vec::new(),
+        overloads: BTreeSet::new(),
     };
     match Rows::read(row, at, ledger, pages) {
         Ok(rows) => {
             database.tables = rows.tables();
             database.enums = rows.types.enums();
+            database.overloads = rows.overloads();
             database.schemas = rows.schemas;
         }
         Err(Error::Unreadable(why)) => database.failure = Some(why),
@@ -112,11 +114,7 @@ impl<'a> Rows<'a> {
             collations: keyed(scanner.scan()?, |collation: &PgCollation| collation.oid),
             children: grouped(children, |link| link.parent),
             indexes: grouped(indexes, |index| index.table),
-            routines: if view_queries.is_empty() {
-                Routines::default()
-            } else {
-                Routines::read(&mut scanner)?
-            },
+            routines: Routines::read(&mut scanner)?,
             view_queries,
             classes,
         })

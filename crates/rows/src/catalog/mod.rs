@@ -11,7 +11,7 @@ mod scan;
 mod type_resolver;
 mod views;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -50,6 +50,8 @@ pub struct Database {
     pub tables: BTreeMap<Oid, Arc<Table>>,
     /// Each with its schema.
     pub enums: Vec<(Oid, Arc<EnumType>)>,
+    /// The names of users' functions and operators that PostgreSQL might choose over a built-in one.
+    pub overloads: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

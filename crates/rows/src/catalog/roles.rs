@@ -28,6 +28,16 @@ pub fn read_roles(scanner: &mut Scanner) -> Result<Roles, Error> {
     roles.values_mut().for_each(|role| role.member_of.sort_unstable());
 
     let rows = scanner.scan::<PgDbRoleSetting>()?.into_iter();
-    let settings = rows.map(|row| ((row.role, row.database), row.settings)).collect();
+    let mut settings: BTreeMap<_, _> =
+        rows.map(|row| ((row.role, row.database), row.settings)).collect();
+    // What ALTER SYSTEM has set comes first, since all the others override it.
+    let system = String::from_utf8_lossy(scanner.ledger.state().auto_conf());
+    settings.entry((0, 0)).or_default().splice(..0, system.lines().filter_map(system_setting));
     Ok(Roles { roles, settings })
+}
+
+/// From `name = 'value'`, as ALTER SYSTEM writes it, to `name=value`, as the catalog has it.
+fn system_setting(line: &str) -> Option<String> {
+    let (name, value) = line.strip_suffix('\'')?.split_once(" = '")?;
+    Some(format!("{name}={}", value.replace("''", "'").replace(r"\\", r"\")))
 }

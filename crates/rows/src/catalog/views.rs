@@ -1,6 +1,6 @@
 //! Names what a view's query refers to, so that it can be written as SQL.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pgformat::catalog::{FIRST_USER_OID, PgOperator, PgProc};
 use pgformat::relation::Oid;
@@ -18,7 +18,6 @@ const PSEUDO_TYPE: u8 = b'p';
 const DOMAIN: u8 = b'd';
 
 /// The catalogs that only views need.
-#[derive(Default)]
 pub struct Routines {
     functions: BTreeMap<Oid, PgProc>,
     operators: BTreeMap<Oid, PgOperator>,
@@ -34,6 +33,22 @@ impl Routines {
 }
 
 impl Rows<'_> {
+    /// Those of extensions' own types are left out: `citext` has an `=`, which no other type can use.
+    pub fn overloads(&self) -> BTreeSet<String> {
+        let is_computed_on = |&oid: &Oid| {
+            let oid = self.types.element(oid).unwrap_or(oid);
+            oid < FIRST_USER_OID
+                || self.types.row(oid).is_some_and(|it| matches!(it.kind, b'd' | b'e'))
+        };
+        let functions = self.routines.functions.range(FIRST_USER_OID..);
+        let operators = self.routines.operators.range(FIRST_USER_OID..);
+        (functions.map(|(_, it)| (&it.name, &it.argument_types[..])))
+            .chain(operators.map(|(_, it)| (&it.name, &it.operand_types[..])))
+            .filter(|(_, types)| types.iter().all(is_computed_on))
+            .map(|(name, _)| name.clone())
+            .collect()
+    }
+
     pub fn view_sql(&self, view: Oid) -> Result {
         let action = found(self.view_queries.get(&view))?;
         let columns: Vec<_> = group(&self.attributes, view).iter().map(|it| &*it.name).collect();
@@ -59,7 +74,7 @@ impl Names for Rows<'_> {
 
     /// A user's function could have the name of one that a query node knows.
     fn function(&self, function: Oid) -> Result {
-        let PgProc { oid, name, namespace } = found(self.routines.functions.get(&function))?;
+        let PgProc { oid, name, namespace, .. } = found(self.routines.functions.get(&function))?;
         if *oid >= FIRST_USER_OID || *namespace != PG_CATALOG {
             return Err(Unsupported(format!("the user-defined function {name}")));
         }
@@ -67,7 +82,7 @@ impl Names for Rows<'_> {
     }
 
     fn operator(&self, operator: Oid) -> Result {
-        let PgOperator { oid, name } = found(self.routines.operators.get(&operator))?;
+        let PgOperator { oid, name, .. } = found(self.routines.operators.get(&operator))?;
         if *oid >= FIRST_USER_OID {
             return Err(Unsupported(format!("the user-defined operator {name}")));
         }

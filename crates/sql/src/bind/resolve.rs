@@ -48,6 +48,12 @@ impl Binder<'_> {
                 (Syntax::Function, _) => format!("function {name}({})", types.join(", ")),
             }
         };
+        if self.catalog.is_overloaded(name) {
+            return Err(Error::unsupported(format!(
+                "{}, whose name a user has also defined,",
+                describe()
+            )));
+        }
         let (name, candidates) = TABLE.named(name).ok_or_else(|| Error::unsupported(describe()))?;
         let function = match choose(candidates, &types, syntax)[..] {
             [only] if !is_ambiguous_among_others(name, &types) => only,

@@ -120,12 +120,48 @@ async fn the_extended_protocol_binds_in_binary_and_pages_through_portals() {
 }
 
 #[tokio::test]
+async fn a_stored_setting_is_honoured_or_queries_are_refused() {
+    let (cluster, _) = start(&[]).await;
+    cluster.psql("ALTER SYSTEM SET timezone = 'Asia/Tokyo'").await;
+    assert_eq!(cluster.olap("SELECT timestamptz '2020-01-01 20:00+00'::date").await, "2020-01-02");
+
+    cluster.psql("ALTER DATABASE postgres SET datestyle = 'ISO, DMY'").await;
+    let ambiguous = "SELECT date '01/02/2020'";
+    assert_eq!(refusal(&cluster.connect_olap().await, ambiguous).await, "0A000");
+    assert_eq!(
+        cluster.olap(&format!("SET datestyle = 'ISO, MDY'; {ambiguous}")).await,
+        "2020-01-02"
+    );
+    cluster.verify().await;
+}
+
+#[tokio::test]
+async fn a_built_in_is_not_taken_for_a_users_function_of_the_same_name() {
+    let (cluster, reader) = start(&[]).await;
+    cluster
+        .psql(
+            "CREATE EXTENSION citext; CREATE EXTENSION hstore;
+             CREATE FUNCTION upper(varchar) RETURNS text RETURN 'mine';
+             CREATE FUNCTION alike(varchar, varchar) RETURNS bool RETURN true;
+             CREATE OPERATOR <> (FUNCTION = alike, LEFTARG = varchar, RIGHTARG = varchar)",
+        )
+        .await;
+    assert_eq!(refusal(&reader, "SELECT upper(note::varchar) FROM t").await, "0A000");
+    assert_eq!(refusal(&reader, "SELECT note::varchar <> note::varchar FROM t").await, "0A000");
+    assert_eq!(cluster.olap("SELECT max(id) FROM t WHERE note || 'x' = note || 'x'").await, "1000");
+}
+
+#[tokio::test]
 async fn a_statement_can_be_stopped_and_is_bounded() {
     let (cluster, reader) = start(&["--query-memory", "64MB"]).await;
     assert_eq!(
         refusal(&reader, &format!("SET statement_timeout = 200; {ENDLESS_SUM}")).await,
         "57014"
     );
+
+    let few_pairs_match = "SET statement_timeout = 200;
+        SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 5000000) b WHERE a + b = 7 * a::bigint";
+    assert_eq!(refusal(&reader, few_pairs_match).await, "57014");
 
     // A cancel that comes before the statement is lost, as it is in PostgreSQL.
     let keep_cancelling = async {
