@@ -2,7 +2,7 @@
 
 The first version that does Kestrel's whole job. Later versions are measured against it.
 
-**Commit `21435e876fdaebb03537c36f5eb0ca4247e99538`, tagged `baseline`.**
+**Commit `c95c544522cfe67ede7ae5feb5b83e2f4d81028b`, tagged `baseline`.**
 
 All figures are from an otherwise idle 32-core virtual machine (AMD EPYC, one disk), with the cluster and the load
 on it, every fsync on, and the store at 2 to 5 s a request. These runs are smaller and much shorter than the job as
