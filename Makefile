@@ -89,3 +89,8 @@ test-functions:
 QUERIES ?= 0..100000
 test-sql:
 	TIDEMARK_SQL_SEEDS=$(QUERIES) cargo test --locked -p tidemark --test sql generated -- --nocapture
+
+# One transaction of 3 GB, with a safekeeper down meanwhile. It needs about 20 GB of disk.
+.PHONY: test-huge
+test-huge:
+	TIDEMARK_TRANSACTION_MB=3000 cargo test --locked -p tidemark --test large_log a_huge_transaction

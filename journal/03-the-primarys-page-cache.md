@@ -48,4 +48,5 @@ log's end by as long as pages stay cached, and a pageserver is seldom made to wa
   always copies by file.
 - We pinned `zero_damaged_pages`, and so broke autovacuum, which sets it for itself.
 - Read-ahead took a jump of more than four blocks for the end of a scan. Parallel workers share a small table four
-  blocks at a time, and one run fetched 9,301 pages in 3,623 requests. A scan may now skip 32.
+  blocks at a time, and one run fetched 9,301 pages in 3,623 requests. A scan may now skip 32, which gives 11 pages
+  a request. The cost is that such workers fetch about each page twice.
