@@ -38,7 +38,7 @@ async fn seed_311() {
 /// Bits flip in a cached page that exists nowhere else. A client once got an internal error.
 #[tokio::test(flavor = "multi_thread")]
 async fn seeds_505_and_701() {
-    replay(505, 12..13).await;
+    replay(505, [12; 3].into_iter()).await;
     replay(701, 22..23).await;
 }
 

@@ -7,7 +7,7 @@ use tokio_postgres::Client;
 
 use crate::{SLOW_STORE, answer, attempt, position, query_metric};
 
-const TOTALS: &str = "SELECT count(*), sum(id), sum(n), max(note) FROM t";
+const TOTALS: &str = "SELECT count(*), sum(id), sum(n), sum(length(note)), max(note) FROM t";
 
 async fn cluster_with_table(options: &[&str]) -> (Cluster, Client) {
     let cluster = Cluster::start_with(&[&SLOW_STORE, options].concat()).await;
@@ -33,7 +33,7 @@ async fn fails_in_time(reader: &Client) -> String {
 #[tokio::test]
 async fn latest_answers_from_the_tail_while_no_file_is_written() {
     let (cluster, writer) = cluster_with_table(&["--tail-memory", "2MB"]).await;
-    answer(&writer, "INSERT INTO t SELECT id, 0, (id::bigint * 1000000007)::text FROM generate_series(1, 50000) id")
+    answer(&writer, "INSERT INTO t SELECT id, 0, md5(id::text) FROM generate_series(1, 50000) id")
         .await;
     cluster.wait_for_cut(cluster.position().await).await;
     let reader = cluster.connect_olap().await;
@@ -51,7 +51,7 @@ async fn latest_answers_from_the_tail_while_no_file_is_written() {
     let mut held_totals = None;
     for round in 1..=10 {
         let changes = format!(
-            "INSERT INTO t SELECT id, 0, (id::bigint * 1000000007)::text FROM generate_series({round} * 100000, {round} * 100000 + 30000) id;
+            "INSERT INTO t SELECT id, 0, md5(id::text) FROM generate_series({round} * 100000, {round} * 100000 + 30000) id;
              UPDATE t SET n = n + 1 WHERE id % 20 = {round};
              DELETE FROM t WHERE id % 101 = {round}"
         );
@@ -121,7 +121,7 @@ async fn without_a_feed_latest_says_how_far_behind_it_is() {
     assert!(position(&reader, "SELECT tidemark_position()").await < committed);
 
     cluster.resume("pageserver-2").await;
-    assert_eq!(cluster.olap(TOTALS).await, "3|2|2|x");
+    assert_eq!(cluster.olap(TOTALS).await, "3|2|2|2|x");
 }
 
 #[tokio::test]
