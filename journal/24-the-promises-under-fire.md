@@ -68,3 +68,14 @@ Samples are small, and a silence includes the time that the fault itself lasted.
 
 The longest silences last as long as a partial partition does, because nothing routes around one: `latest` was
 refused for all 37 s in which a query node could not get a majority's answer. That is in the limits.
+
+## One failure that is not explained
+
+`exactness/cuts::random_schema_changes_with_a_failing_store` failed once, in one of two runs of the whole suite. For two
+minutes its three sessions never managed to swap the tables `t0` and `t1`, and the last error was that `t0` did not
+exist. No comparison had failed, and the only faults were the store's. The primary's last log lines include
+`type "t1" already exists` a millisecond before `relation "t1" does not exist`. That may be a passing race between
+the sessions. It may also be a row type that has outlived its table, which would keep the table from being created
+again, and then the question is whether stock PostgreSQL does the same. The directory was not kept. The test is
+unchanged. To find out, run it with `TIDEMARK_KEEP=1` until it fails and look at `pg_type`, and run
+`schemas.grammar` against a stock server.
