@@ -90,6 +90,8 @@ struct Session {
     lease_from: Option<Time>,
     gap_at: Option<Time>,
     kept_from: Lsn,
+    /// Where its log ended when its first append arrived.
+    first_end: Option<Lsn>,
     ack_is_due: bool,
 }
 
@@ -101,6 +103,7 @@ pub struct Acceptor {
     marks: Marks,
     phase: Phase,
     damaged: bool,
+    has_caught_up: bool,
     flushed: LogEnd,
     received: Lsn,
     /// It may be beyond this member's log.
@@ -134,6 +137,7 @@ impl Acceptor {
             saved: disk.saved,
             phase,
             damaged: false,
+            has_caught_up: false,
             flushed: disk.flushed,
             received: disk.flushed.end,
             leader_commit: disk.commit,
@@ -286,6 +290,8 @@ impl Acceptor {
         let has_grown = flushed != self.flushed;
         (self.flushed, self.received) = (flushed, received);
         self.note_own_mark();
+        let first_end = self.session.as_ref().and_then(|session| session.first_end);
+        self.has_caught_up |= first_end.is_some_and(|end| flushed.end >= end);
         self.advance_phase(now);
         self.acknowledge(has_grown);
         self.catch_up(now);
@@ -375,6 +381,7 @@ impl Acceptor {
             token,
             standing: self.standing(),
             would_vote: self.would_vote(now),
+            has_caught_up: self.has_caught_up,
             promised: self.saved.promised,
             flushed: self.flushed,
             last_term: self.history().tip(self.flushed.end).term,
@@ -459,6 +466,7 @@ impl Acceptor {
             lease_from: None,
             gap_at: None,
             kept_from: Lsn::ZERO,
+            first_end: None,
             ack_is_due: true,
         });
         if lead.sent >= session.heard {
@@ -480,6 +488,7 @@ impl Acceptor {
             rejoin.note_append(&append, self.saved.incarnation);
         }
         if let Some(session) = &mut self.session {
+            session.first_end.get_or_insert(append.end);
             session.kept_from = session.kept_from.max(append.kept_from);
             if append.start > self.received {
                 session.gap_at = session.gap_at.max(Some(append.lead.sent));

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use base::Lsn;
 
+use crate::rules::Rule;
 use crate::{Group, MemberId, Report, Tip};
 
 /// Give it only reports that were asked for after the question arose.
@@ -21,8 +22,12 @@ impl LatestPosition {
     /// The answer, once there is one. Until then, keep polling.
     pub fn add(&mut self, member: MemberId, report: &Report) -> Option<Lsn> {
         self.committed = self.committed.max(report.commit);
+        // An election also asks the pageservers whether a disk was rolled back. A reader cannot
+        // afford to, so it waits for a leader to vouch for a member that has restarted.
+        let is_vouched_for =
+            report.has_caught_up || !Rule::RestartedMemberCatchesUpForReaders.holds();
         // Later reports would move the goal for as long as the log grows.
-        if report.remembers() && self.tips.len() < self.group.majority() {
+        if report.remembers() && is_vouched_for && self.tips.len() < self.group.majority() {
             self.tips.entry(member).or_insert(report.tip());
         }
         // The greatest log of a majority holds all that was acknowledged, as in an election. Its

@@ -74,6 +74,8 @@ pub struct Report {
     pub token: u64,
     pub standing: Standing,
     pub would_vote: bool,
+    /// Since it started, it has had all of a leader's log. Until then its disk may be an old one.
+    pub has_caught_up: bool,
     pub promised: Term,
     pub flushed: LogEnd,
     pub last_term: Term,

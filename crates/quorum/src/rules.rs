@@ -20,6 +20,7 @@ pub enum Rule {
     ForgottenVotesAreDiscarded,
     WitnessesAreBelieved,
     ConsumedLogIsAdopted,
+    RestartedMemberCatchesUpForReaders,
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ const LOST: &str = "lacks committed log";
 const TWO_LEADERS: &str = "has two leaders";
 const TWO_LEASES: &str = "began in the lease of";
 const DIVERGED: &str = "has another log";
+const STALE: &str = "the latest position is wrong";
 const NOT_DURABLE: &str = "not on a majority's disks";
 
 fn assert_fails_without(rule: Rule, test: fn(), expected: &str) {
@@ -58,6 +59,7 @@ without! {
     ForgottenVotesAreDiscarded: wiped_member_has_voted_for_a_candidate => LOST,
     WitnessesAreBelieved: rollback_seen_by_a_peer => LOST,
     ConsumedLogIsAdopted: rollback_seen_by_a_pageserver => LOST,
+    RestartedMemberCatchesUpForReaders: rollback_seen_by_a_pageserver => STALE,
 }
 
 #[test]

@@ -318,11 +318,14 @@ pub fn wiped_member_and_a_laggard() {
     world.crash(C);
     world.wipe(A);
     world.start(B);
+    world.ask_for_latest_position();
     world.assert_cannot_win(P2);
+    assert!(!world.has_answer());
 
     world.start(C);
     world.settle();
     assert!(world.has(A, acknowledged));
+    world.run_until("the analyst has an answer", |world| world.has_answer());
 }
 
 /// A and B have elected P2. A, wiped, must not help P1 and C to commit behind its back.
@@ -396,9 +399,12 @@ pub fn rollback_seen_by_a_pageserver() {
     world.crash(C);
     world.swap_disk(A, backup);
     world.start(B);
+    world.ask_for_latest_position();
     world.assert_cannot_win(P2);
+    assert!(!world.has_answer());
 
     world.start(C);
     world.settle();
     assert!(world.has(A, acknowledged));
+    world.run_until("the analyst has an answer", |world| world.has_answer());
 }
