@@ -69,13 +69,22 @@ Samples are small, and a silence includes the time that the fault itself lasted.
 The longest silences last as long as a partial partition does, because nothing routes around one: `latest` was
 refused for all 37 s in which a query node could not get a majority's answer. That is in the limits.
 
-## One failure that is not explained
+## A failure that was PostgreSQL's own
 
-`exactness/cuts::random_schema_changes_with_a_failing_store` failed once, in one of two runs of the whole suite. For two
-minutes its three sessions never managed to swap the tables `t0` and `t1`, and the last error was that `t0` did not
-exist. No comparison had failed, and the only faults were the store's. The primary's last log lines include
-`type "t1" already exists` a millisecond before `relation "t1" does not exist`. That may be a passing race between
-the sessions. It may also be a row type that has outlived its table, which would keep the table from being created
-again, and then the question is whether stock PostgreSQL does the same. The directory was not kept. The test is
-unchanged. To find out, run it with `TIDEMARK_KEEP=1` until it fails and look at `pg_type`, and run
-`schemas.grammar` against a stock server.
+`exactness/cuts::random_schema_changes_with_a_failing_store` failed once: for two minutes the table `t0` could not be
+created again, because its row type had outlived it. We suspected our page cache. But the same grammar against a stock
+15.20, with nothing of ours, also broke the catalog, in one of ten runs of 30 s. This loses a column within a few tries:
+
+```sql
+BEGIN; ALTER TABLE t RENAME a TO z;    -- one session
+VACUUM FULL pg_attribute;              -- another, and while it runs:
+ROLLBACK;                              -- the first
+```
+
+Locks on catalogs are released before the commit, so the rewrite meets an update in progress. As we read
+`rewriteheap.c`, it puts the old version aside until it has seen the new one. If that is dead by then, it discards both,
+though the old one lives again.
+
+So the test was wrong to assume that PostgreSQL survives its workload. The rewrite of a catalog now runs while the other
+sessions stand between two statements. Their transactions stay open across it, so our reader still meets rewritten catalogs
+with uncommitted rows, which then commit or abort. No rule was removed, and no limit changed.

@@ -16,6 +16,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use testkit::{Cluster, PATIENCE, try_connect};
+use tokio::sync::RwLock;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::{Client, Error};
@@ -37,6 +38,8 @@ struct Shared {
     successes: Mutex<BTreeMap<&'static str, usize>>,
     last_errors: Mutex<BTreeMap<&'static str, String>>,
     inside_transactions: Mutex<Vec<Lsn>>,
+    /// Shared by the statements that are running, or had by one that is marked `\solo`.
+    floor: RwLock<()>,
 }
 
 impl Churn {
@@ -48,8 +51,8 @@ impl Churn {
             let (symbol, text) = line.split_once(": ").expect("a rule");
             rules.entry(symbol).or_default().push(text);
         }
-        let (successes, last_errors, inside_transactions) = Default::default();
-        let shared = Arc::new(Shared { rules, successes, last_errors, inside_transactions });
+        let (successes, last_errors, inside_transactions, floor) = Default::default();
+        let shared = Arc::new(Shared { rules, successes, last_errors, inside_transactions, floor });
         let session = |_| run_session(cluster.url(), shared.clone());
         Churn { sessions: (0..sessions).map(session).collect(), shared }
     }
@@ -71,6 +74,7 @@ impl Churn {
 
     /// Gives positions at which a transaction had written and was still open.
     pub async fn stop(mut self) -> Vec<Lsn> {
+        let _no_solo = self.shared.floor.read().await;
         self.sessions.shutdown().await;
         std::mem::take(&mut self.shared.inside_transactions.lock().unwrap())
     }
@@ -98,15 +102,15 @@ impl Session<'_> {
         if self.random.random_bool(0.3) {
             return self.attempt("alone").await.map(drop);
         }
-        self.client.batch_execute("BEGIN").await?;
+        self.execute("BEGIN").await?;
         for _ in 0..self.random.random_range(1..=5) {
             if self.random.random_bool(0.4) {
-                self.client.batch_execute("SAVEPOINT s").await?;
+                self.execute("SAVEPOINT s").await?;
                 let is_kept = self.attempt("step").await? && self.random.random_bool(0.6);
                 let end = if is_kept { "RELEASE s" } else { "ROLLBACK TO s" };
-                self.client.batch_execute(end).await?;
+                self.execute(end).await?;
             } else if !self.attempt("step").await? {
-                return self.client.batch_execute("ROLLBACK").await;
+                return self.execute("ROLLBACK").await;
             }
         }
         let row = self.client.query_one("SELECT pg_current_wal_insert_lsn()::text", &[]).await?;
@@ -133,7 +137,13 @@ impl Session<'_> {
     }
 
     /// `COPY … FROM STDIN <<< a;b` copies two lines. `query \gexec` runs what the query gives.
+    /// During `statement \solo` the other sessions stand still, with their transactions open.
     async fn execute(&self, statement: &str) -> Result<(), Error> {
+        if let Some(statement) = statement.strip_suffix(r"\solo") {
+            let _alone = self.shared.floor.write().await;
+            return self.client.batch_execute(statement).await;
+        }
+        let _among_others = self.shared.floor.read().await;
         if let Some((statements, lines)) = statement.split_once(" <<< ") {
             let (before, copy) = statements.rsplit_once(';').unwrap_or(("", statements));
             self.client.batch_execute(before).await?;
