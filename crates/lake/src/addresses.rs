@@ -4,9 +4,14 @@
 //! with the number of its first row. A full page is one run.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use pageclient::STRIPE_BLOCKS;
 use pgformat::heap::HeapAddress;
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+
+use crate::cut::LiveInStripe;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Gaps", into = "Gaps")]
@@ -24,6 +29,11 @@ struct Run {
 impl Run {
     fn end(&self) -> u64 {
         self.first.saturating_add(self.rows.into())
+    }
+
+    /// No page has so many slots that a run could leave it.
+    fn stripe(&self) -> u32 {
+        HeapAddress::from_bits(self.first).block / STRIPE_BLOCKS
     }
 
     fn end_row(&self) -> u32 {
@@ -55,6 +65,33 @@ impl AddressMap {
 
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.runs[..])
+    }
+
+    /// The rows that came from one stripe.
+    pub fn rows_of(&self, stripe: u32) -> Range<u32> {
+        let first_row = |runs_before: usize| {
+            self.runs.get(runs_before).map_or(self.rows(), |run| run.first_row)
+        };
+        first_row(self.runs.partition_point(|run| run.stripe() < stripe))
+            ..first_row(self.runs.partition_point(|run| run.stripe() <= stripe))
+    }
+
+    /// Each of these rows, with its address.
+    pub fn of_rows(&self, rows: Range<u32>) -> impl Iterator<Item = (u32, HeapAddress)> {
+        let runs = &self.runs[self.runs.partition_point(|run| run.end_row() <= rows.start)..];
+        let all = runs.iter().flat_map(|run| (run.first_row..).zip(run.first..run.end()));
+        all.skip_while(move |(row, _)| *row < rows.start)
+            .take_while(move |(row, _)| *row < rows.end)
+            .map(|(row, address)| (row, HeapAddress::from_bits(address)))
+    }
+
+    pub fn live_by_stripe(&self, deleted: &RoaringBitmap) -> Arc<[LiveInStripe]> {
+        let count = |runs: &[Run]| {
+            let rows = runs[0].first_row..runs[runs.len() - 1].end_row();
+            let live = rows.len() as u32 - deleted.range_cardinality(rows) as u32;
+            (live > 0).then_some(LiveInStripe { stripe: runs[0].stripe(), rows: live })
+        };
+        self.runs.chunk_by(|a, b| a.stripe() == b.stripe()).filter_map(count).collect()
     }
 
     /// Calls `found` for each of `rows` that came from one of the ascending `addresses`. The time
@@ -140,6 +177,14 @@ mod tests {
             stored.iter().for_each(|address| map.push(*address));
             let map: AddressMap = unseal(&seal(&map)).unwrap();
             prop_assert_eq!((map.first(), map.last()), (stored.first().copied(), stored.last().copied()));
+
+            let listed = (0..).zip(stored.iter().copied());
+            let window = listed.clone().skip(start as usize).take(rows as usize);
+            prop_assert!(map.of_rows(start..start + rows).eq(window));
+            for stripe in [0, 1, u32::MAX / STRIPE_BLOCKS] {
+                let own = listed.clone().filter(|(_, it)| it.block / STRIPE_BLOCKS == stripe);
+                prop_assert!(map.of_rows(map.rows_of(stripe)).eq(own));
+            }
 
             let mut found = Vec::new();
             map.find(start..start + rows, &wanted, |row| found.push(row));

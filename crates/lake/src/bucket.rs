@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -37,16 +37,31 @@ impl InFlight {
     }
 }
 
+/// The bucket no longer has the bytes that were put there. Asking again will not help.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{key} in the bucket is {problem}")]
+pub struct Lost {
+    pub key: Arc<str>,
+    problem: &'static str,
+}
+
 pub async fn fetch(store: &dyn ObjectStore, extent: &Extent) -> Result<Bytes> {
+    let (path, lost) =
+        (Path::from(&*extent.key), |problem| Lost { key: extent.key.clone(), problem });
     for _ in 0..FETCH_ATTEMPTS {
         METRICS.fetches.inc();
-        let contents = store.get_range(&Path::from(&*extent.key), extent.range()).await;
-        let contents = contents.with_context(|| format!("cannot read {extent} in the bucket"))?;
-        if extent.matches(&contents) {
-            return Ok(contents);
+        match store.get_range(&path, extent.range()).await {
+            Ok(contents) if extent.matches(&contents) => return Ok(contents),
+            Ok(_) => {}
+            Err(object_store::Error::NotFound { .. }) => bail!(lost("missing")),
+            Err(error) => {
+                let size = store.head(&path).await.map_or(u64::MAX, |object| object.size);
+                ensure!(size >= extent.range().end, lost("damaged: it is cut short"));
+                return Err(error).with_context(|| format!("cannot read {extent} in the bucket"));
+            }
         }
     }
-    bail!("{extent} in the bucket is damaged: its checksum is wrong")
+    bail!(lost("damaged: its checksum is wrong"))
 }
 
 /// Objects on their way to the bucket. Dropping it abandons them.

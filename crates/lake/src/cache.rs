@@ -4,7 +4,7 @@
 //! restart. That pass leaves a checksum of each block in memory, against which every later read is
 //! checked. So nothing needs an fsync, and a damaged file only costs fetching it again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
@@ -19,11 +19,13 @@ use futures::future::{BoxFuture, Shared};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 
-use crate::bucket::{self, InFlight};
+use crate::bucket::{self, InFlight, Lost};
 use crate::extent::{Blob, Extent};
 use crate::metrics::METRICS;
 
 const BLOCK_BYTES: u64 = 16 << 10;
+
+const LOST_REMEMBERED_MAX: usize = 64;
 
 type Load = Shared<BoxFuture<'static, Result<Bytes, Arc<anyhow::Error>>>>;
 
@@ -34,6 +36,8 @@ pub struct Cache {
     in_flight: InFlight,
     files: Mutex<Files>,
     loads: Mutex<HashMap<Extent, Load>>,
+    /// The latest is first.
+    lost: Mutex<VecDeque<Lost>>,
 }
 
 /// What is on disk, by file name, and in what order it was last used.
@@ -61,6 +65,7 @@ impl Cache {
             in_flight: InFlight::new(),
             files: Mutex::default(),
             loads: Mutex::default(),
+            lost: Mutex::default(),
         };
         cache.take_stock().with_context(|| format!("cannot keep a cache in {}", dir.display()))?;
         Ok(Arc::new(cache))
@@ -96,6 +101,23 @@ impl Cache {
             self.load(extent).await?;
         }
         Ok(())
+    }
+
+    /// Reads from the bucket, and keeps nothing but the news if the bytes are lost.
+    pub async fn fetch_past(&self, extent: &Extent) -> Result<Bytes> {
+        let fetched = bucket::fetch(&*self.store, extent).await;
+        if let Some(found) = fetched.as_ref().err().and_then(|it| it.downcast_ref::<Lost>()) {
+            METRICS.lost_files.inc();
+            let mut lost = self.lost.lock();
+            lost.retain(|known| known.key != found.key);
+            lost.push_front(found.clone());
+            lost.truncate(LOST_REMEMBERED_MAX);
+        }
+        fetched
+    }
+
+    pub fn lost(&self) -> Vec<Lost> {
+        self.lost.lock().iter().cloned().collect()
     }
 
     pub async fn read_blob(self: &Arc<Self>, blob: &Blob) -> Result<Bytes> {
@@ -159,7 +181,10 @@ impl Cache {
             async move { task.await? }.map(|loaded| loaded.map_err(Arc::new)).boxed().shared()
         };
         let load = self.loads.lock().entry(extent.clone()).or_insert_with(start).clone();
-        load.await.map_err(|error| anyhow!("{error:#}"))
+        load.await.map_err(|error| match error.downcast_ref::<Lost>() {
+            Some(lost) => lost.clone().into(),
+            None => anyhow!("{error:#}"),
+        })
     }
 
     async fn recover_or_fetch(self: &Arc<Self>, extent: &Extent) -> Result<Bytes> {
@@ -168,7 +193,7 @@ impl Cache {
         if let Some(contents) = tokio::task::spawn_blocking(move || cache.recover(&wanted)).await? {
             return Ok(contents);
         }
-        let contents = bucket::fetch(&*self.store, extent).await?;
+        let contents = self.fetch_past(extent).await?;
         let (cache, extent) = (self.clone(), extent.clone());
         let keep = move || {
             cache.insert(&extent, &contents);

@@ -4,23 +4,47 @@
 //! listings of all other groups stay in the objects of earlier cuts.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use base::Lsn;
 use pgformat::heap::HeapAddress;
+use roaring::RoaringBitmap;
 use rows::{Catalog, Column, Cursor, TableId, TableKind};
 use serde::{Deserialize, Serialize};
 
+use crate::data_file::FileIndex;
 use crate::extent::{Blob, Extent};
 use crate::iceberg::{Manifest, Snapshot};
 use crate::sealed::{seal, unseal};
 use crate::statistics::Statistics;
 
+/// Names a cut: when it was begun, in milliseconds since 1970, but always later than the cut before.
+/// A position would not do, because a cut that only compacts may have its predecessor's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp(pub u64);
+
+impl Stamp {
+    pub fn ago(age: Duration) -> Stamp {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Stamp(now.saturating_sub(age).as_millis() as u64)
+    }
+
+    pub fn time(self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.0)
+    }
+
+    pub(crate) fn successor(self) -> Stamp {
+        Stamp::ago(Duration::ZERO).max(Stamp(self.0 + 1))
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Cut {
     pub position: Lsn,
+    pub stamp: Stamp,
     /// Where a difference from this cut starts.
     pub cursor: Cursor,
     pub catalog: Arc<Catalog>,
@@ -73,6 +97,15 @@ impl Table {
         self.groups.iter().flat_map(|group| group.files.iter())
     }
 
+    /// For each stripe, the files that have live rows of it.
+    pub fn files_by_stripe(&self) -> BTreeMap<u32, Vec<&DataFile>> {
+        let mut by_stripe = BTreeMap::<_, Vec<_>>::new();
+        for file in self.files() {
+            file.live.iter().for_each(|live| by_stripe.entry(live.stripe).or_default().push(file));
+        }
+        by_stripe
+    }
+
     /// Whether the files' statistics speak of this column. Its type may have changed since the cut.
     pub fn has_statistics_for(&self, column: &Column) -> bool {
         self.columns.iter().any(|own| own.number == column.number && own.pg_type == column.pg_type)
@@ -103,16 +136,67 @@ pub struct DataFile {
     /// The part of it that holds its index of addresses and row groups.
     pub(crate) index: Extent,
     /// The cut that added it.
-    pub added: Lsn,
+    pub added: Stamp,
+    /// Its rows were visible in cuts at these positions. Only a merged file has more than one.
+    pub positions: RangeInclusive<Lsn>,
+    /// Whether it is part of a stripe's image, from which pages are rebuilt.
+    pub is_image: bool,
     pub first_address: HeapAddress,
     pub last_address: HeapAddress,
     /// Iceberg numbers a table's rows in the order that they were written.
     pub(crate) first_row_id: u64,
     pub statistics: Arc<Statistics>,
+    /// About what its rows take in memory.
+    pub(crate) value_bytes: u64,
     pub deleted: Option<DeletionVector>,
+    /// The stripes in which it has live rows, in order.
+    pub live: Arc<[LiveInStripe]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiveInStripe {
+    pub stripe: u32,
+    pub rows: u32,
 }
 
 impl DataFile {
+    /// A file that is in no cut yet.
+    pub(crate) fn new(stored: StoredFile, index: &FileIndex, position: Lsn) -> Result<DataFile> {
+        let ends = index.addresses.first().zip(index.addresses.last());
+        let (first_address, last_address) = ends.context("a data file must have a row")?;
+        let mut statistics = Statistics::default();
+        index.row_groups.iter().for_each(|row_group| statistics.merge(row_group));
+        Ok(DataFile {
+            contents: stored.contents,
+            index: stored.index,
+            added: Stamp::default(),
+            positions: position..=position,
+            is_image: false,
+            first_address,
+            last_address,
+            first_row_id: 0,
+            statistics: Arc::new(statistics),
+            value_bytes: index.value_bytes,
+            deleted: None,
+            live: index.addresses.live_by_stripe(&RoaringBitmap::new()),
+        })
+    }
+
+    pub fn stored(&self) -> StoredFile {
+        StoredFile { contents: self.contents.clone(), index: self.index.clone() }
+    }
+
+    /// The objects that a reader of its rows needs.
+    pub fn keys(&self) -> impl Iterator<Item = &str> {
+        let vector = self.deleted.iter().map(|vector| &*vector.blob.extent.key);
+        std::iter::once(&*self.contents.key).chain(vector)
+    }
+
+    pub fn live_rows_in(&self, stripe: u32) -> u64 {
+        let found = self.live.binary_search_by_key(&stripe, |live| live.stripe);
+        found.map_or(0, |at| self.live[at].rows.into())
+    }
+
     pub fn rows(&self) -> u64 {
         self.statistics.rows
     }
@@ -128,6 +212,13 @@ impl DataFile {
     }
 }
 
+/// Where a data file is. All else about it is in its index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredFile {
+    pub contents: Extent,
+    pub(crate) index: Extent,
+}
+
 /// All the rows of one file that have ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeletionVector {
@@ -135,7 +226,7 @@ pub struct DeletionVector {
     pub blob: Blob,
     pub rows: u64,
     /// The cut that wrote it.
-    pub added: Lsn,
+    pub added: Stamp,
 }
 
 /// A cut's object while it is being put together.

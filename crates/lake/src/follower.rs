@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use base::Lsn;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 
-use crate::cut::Cut;
+use crate::cut::{Cut, Stamp};
 use crate::extent::Extent;
 use crate::reader::Lake;
 
@@ -41,9 +40,11 @@ impl Lake {
     }
 
     async fn advance(&self, newest: &Newest) -> Result<()> {
-        let published = self.refresh().await?.unwrap_or_default();
-        let current = newest.borrow().as_ref().map(|cut| cut.position);
-        if current >= Some(published) {
+        let head = self.refreshed_head().await?.head;
+        let (published, stamp) =
+            head.newest().map(|entry| (entry.position, entry.stamp)).unwrap_or_default();
+        let current = newest.borrow().as_ref().map(|cut| cut.stamp);
+        if current >= Some(stamp) {
             return Ok(());
         }
         let cut = self.cut_at_or_before(published).await?;
@@ -65,7 +66,7 @@ impl Lake {
 
     /// What `cut` has added since `previous`, newest first, up to half of the cache. Queries that
     /// still read the previous cut need the other half.
-    fn worth_fetching(&self, cut: &Cut, previous: Lsn) -> Vec<Extent> {
+    fn worth_fetching(&self, cut: &Cut, previous: Stamp) -> Vec<Extent> {
         let vectors = cut.files().filter_map(|file| file.deleted.as_ref());
         let vectors = vectors.map(|vector| (vector.added, &vector.blob.extent));
         let files = cut.files().map(|file| (file.added, &file.contents));

@@ -11,6 +11,7 @@ use object_store::{GetOptions, ObjectStore, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::RETRY_PAUSE;
+use crate::cut::Stamp;
 use crate::extent::Extent;
 use crate::sealed::{seal, unseal};
 
@@ -33,8 +34,8 @@ pub struct Head {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub position: Lsn,
-    /// A time by which the position had been committed. It never decreases from cut to cut.
-    pub unix_ms: u64,
+    /// Also a time by which the position had been committed.
+    pub stamp: Stamp,
     pub extent: Extent,
 }
 

@@ -14,8 +14,11 @@ pub struct Metrics {
     pub deleted_rows: IntGauge,
     pub rewritten_tables: IntCounter,
     pub mismatches: IntCounter,
+    pub entered_images: IntCounter,
+    pub merged_files: IntCounter,
 
     pub fetches: IntCounter,
+    pub lost_files: IntCounter,
     pub cache_bytes: IntGauge,
     pub cache_damaged: IntCounter,
     pub memory_bytes: IntGauge,
@@ -33,8 +36,11 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     deleted_rows: gauge("deleted_rows", "Rows masked by the newest cut's deletion vectors"),
     rewritten_tables: counter("rewritten_tables_total", "Tables whose files were all replaced"),
     mismatches: counter("mismatches_total", "Times that an ended row was not in the lake once"),
+    entered_images: counter("entered_images_total", "Stripe images that entered a cut"),
+    merged_files: counter("merged_files_total", "Small data files merged into larger ones"),
 
     fetches: counter("fetches_total", "Reads of unchanging objects from the bucket"),
+    lost_files: counter("lost_files_total", "Reads that found an object missing or damaged"),
     cache_bytes: gauge("cache_bytes", "Files cached on local disk"),
     cache_damaged: counter("cache_damaged_total", "Cached files that had to be fetched again"),
     memory_bytes: gauge("memory_bytes", "Parsed listings, footers, indexes and deletion vectors"),

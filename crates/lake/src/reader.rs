@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::Lsn;
@@ -13,8 +13,9 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
+use crate::bucket::{Lost, RETRY_PAUSE, Uploads};
 use crate::cache::Cache;
-use crate::cut::{Cut, CutObject, DataFile, Group, Listing, Table};
+use crate::cut::{Cut, CutObject, DataFile, Group, Listing, Stamp, Table};
 use crate::data_file::FileIndex;
 use crate::extent::{Blob, Extent};
 use crate::head::{Entry, StoredHead};
@@ -91,7 +92,7 @@ impl Lake {
 
     /// Answers may overtake each other, so the later of the two heads is kept, and given.
     pub(crate) fn note_head(&self, found: StoredHead) -> StoredHead {
-        let age = |it: &StoredHead| (it.head.generation, it.head.newest().map(|cut| cut.position));
+        let age = |it: &StoredHead| (it.head.generation, it.head.newest().map(|cut| cut.stamp));
         let mut known = self.head.lock();
         let later = known.take().filter(|known| age(known) > age(&found)).unwrap_or(found);
         known.insert(later).clone()
@@ -108,8 +109,8 @@ impl Lake {
 
     /// The position of the cut that a read of the state `retention` ago would start from.
     pub async fn oldest_needed(&self, retention: Duration) -> Result<Lsn> {
-        let expired_ms = unix_ms().saturating_sub(retention.as_millis() as u64);
-        let entry = self.find(|entry| entry.unix_ms <= expired_ms).await?;
+        let expired = Stamp::ago(retention);
+        let entry = self.find(|entry| entry.stamp <= expired).await?;
         Ok(entry.map_or(Lsn::ZERO, |entry| entry.position))
     }
 
@@ -150,6 +151,35 @@ impl Lake {
         Ok(())
     }
 
+    /// For bytes that the caller keeps in another form. Tries until the store gives an answer.
+    pub async fn fetch_uncached(&self, extent: &Extent) -> Result<Bytes, Lost> {
+        loop {
+            match self.cache.fetch_past(extent).await.map_err(|error| error.downcast()) {
+                Ok(contents) => return Ok(contents),
+                Err(Ok(lost)) => return Err(lost),
+                Err(Err(error)) => tracing::warn!("{error:#}"),
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// The objects that this node lately found lost. Some may not be needed any more.
+    pub fn lost(&self) -> Vec<Lost> {
+        self.cache.lost()
+    }
+
+    /// Caches a data file that this node has written.
+    pub fn keep(&self, file: &DataFile, contents: &[u8]) {
+        let index = file.index.range();
+        self.cache.insert(&file.index, &contents[index.start as usize..index.end as usize]);
+        self.cache.insert(&file.contents, contents);
+    }
+
+    /// For objects that are no cut's own.
+    pub fn uploads(&self) -> Uploads {
+        Uploads::new(self.store.clone())
+    }
+
     pub(crate) async fn deleted_rows(&self, file: &DataFile) -> Result<Arc<RoaringBitmap>> {
         let Some(vector) = &file.deleted else { return Ok(Arc::default()) };
         self.parse(&vector.blob, |blob| Ok((puffin::read_vector(&blob)?, blob.len()))).await
@@ -187,8 +217,4 @@ impl Lake {
         let value = self.parsed.get_or_insert_async(blob, load).await?.value.downcast().ok();
         value.with_context(|| format!("{} is referred to as two different things", blob.extent))
     }
-}
-
-pub(crate) fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

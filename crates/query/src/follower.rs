@@ -60,11 +60,11 @@ impl Follower {
         let mut opening = pin!(self.open_step());
         let diff = loop {
             let cut = self.cuts.borrow_and_update().clone().unwrap_or_default();
-            if cut.position >= self.current.position && cut.position > self.current.cut.position {
+            if cut.position >= self.current.position && cut.stamp > self.current.cut.stamp {
                 self.start_from(cut);
                 return Ok(());
             }
-            if cut.position > self.current.cut.position && self.bridge.is_none() {
+            if cut.stamp > self.current.cut.stamp && self.bridge.is_none() {
                 self.bridge = Some(AbortOnDropHandle::new(tokio::spawn(self.read_bridge(cut))));
             }
             tokio::select! {

@@ -248,7 +248,7 @@ impl Positions {
         METRICS.tail_rows.set(snapshot.tail_rows() as i64);
 
         let mut landmarks = self.landmarks.lock();
-        if before.is_some_and(|before| before.cut.position != snapshot.cut.position) {
+        if before.is_some_and(|before| before.cut.stamp != snapshot.cut.stamp) {
             landmarks.clear();
         }
         if landmarks.front().is_none_or(|(at, _)| at.elapsed() >= LANDMARK_INTERVAL) {

@@ -3,6 +3,7 @@
 //! The index lies where Parquet's readers do not look. It shares the file's life, and the
 //! publisher can fetch it without the rows.
 
+mod batches;
 mod form;
 mod layout;
 mod reader;
@@ -26,6 +27,8 @@ pub struct FileIndex {
     pub columns: Arc<[Column]>,
     pub addresses: AddressMap,
     pub row_groups: Vec<Statistics>,
+    /// About what the rows take in memory.
+    pub value_bytes: u64,
 }
 
 impl FileIndex {

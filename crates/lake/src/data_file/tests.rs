@@ -118,7 +118,7 @@ async fn lake_with(columns: &Arc<[Column]>, arrays: Vec<ArrayRef>) -> (Arc<Lake>
         let addresses = UInt64Array::from_iter_values(part.map(|row| address(row).to_bits()));
         writer.write(&Batch::new(columns.clone(), arrays, addresses).unwrap()).unwrap();
     }
-    let (file, contents) = writer.finish("file.parquet".into(), Lsn(1), 0).unwrap();
+    let (file, contents) = writer.finish("file.parquet".into(), Lsn(1)).unwrap();
     let store = Arc::new(InMemory::new());
     store.put(&"file.parquet".into(), contents.into()).await.unwrap();
     let limits = CacheLimits { disk_bytes: 0, memory_bytes: 1 << 20 };

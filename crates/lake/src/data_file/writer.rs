@@ -14,7 +14,7 @@ use rows::{Batch, Column, HeapAddress};
 use super::layout::Layout;
 use super::{FileIndex, form};
 use crate::addresses::AddressMap;
-use crate::cut::DataFile;
+use crate::cut::{DataFile, StoredFile};
 use crate::extent::Extent;
 use crate::sealed::seal;
 use crate::statistics::{ColumnStatistics, Statistics};
@@ -41,7 +41,8 @@ impl FileWriter {
             .with_properties(properties)
             .with_skip_arrow_metadata(true);
         let parquet = ArrowWriter::try_new_with_options(Vec::new(), layout.arrow.clone(), options)?;
-        let index = FileIndex { columns, addresses: AddressMap::default(), row_groups: Vec::new() };
+        let (addresses, row_groups) = (AddressMap::default(), Vec::new());
+        let index = FileIndex { columns, addresses, row_groups, value_bytes: 0 };
         Ok(FileWriter {
             parquet,
             layout,
@@ -87,7 +88,10 @@ impl FileWriter {
             let overflow = place.overflow.map(|_| form::overflow(values, &stored, ty));
             arrays
                 .extend([stored].into_iter().chain(overflow.transpose().with_context(in_column)?));
-            self.row_group_bytes += long_value_bytes(values);
+            let long_bytes = long_value_bytes(values);
+            let width = values.data_type().primitive_width().unwrap_or(size_of::<u128>());
+            self.row_group_bytes += long_bytes;
+            self.index.value_bytes += (long_bytes + width * values.len()) as u64;
         }
         let addresses: Int64Array = batch.addresses.unary(u64::cast_signed);
         arrays.push(Arc::new(addresses));
@@ -110,35 +114,17 @@ impl FileWriter {
         Ok(())
     }
 
-    pub fn finish(
-        mut self,
-        key: String,
-        added: Lsn,
-        first_row_id: u64,
-    ) -> Result<(DataFile, Bytes)> {
+    /// `position` is where the rows are visible.
+    pub fn finish(mut self, key: String, position: Lsn) -> Result<(DataFile, Bytes)> {
         self.end_row_group()?;
-        let ends = self.addresses().first().zip(self.addresses().last());
-        let (first_address, last_address) = ends.context("a data file must have a row")?;
-        let mut statistics = Statistics::default();
-        self.index.row_groups.iter().for_each(|row_group| statistics.merge(row_group));
-
         let sealed = seal(&self.index);
         let index = Extent::part(key, self.parquet.bytes_written() as u64, &sealed);
         self.parquet.write_all(&sealed)?;
         let place = format!("{:?}", index.range());
         self.parquet.append_key_value_metadata(KeyValue::new("tidemark.index".into(), place));
         let contents = Bytes::from(self.parquet.into_inner()?);
-        let file = DataFile {
-            contents: Extent::whole(index.key.clone(), &contents),
-            index,
-            added,
-            first_address,
-            last_address,
-            first_row_id,
-            statistics: Arc::new(statistics),
-            deleted: None,
-        };
-        Ok((file, contents))
+        let stored = StoredFile { contents: Extent::whole(index.key.clone(), &contents), index };
+        Ok((DataFile::new(stored, &self.index, position)?, contents))
     }
 }
 

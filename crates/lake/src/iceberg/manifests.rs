@@ -4,12 +4,11 @@ use std::sync::LazyLock;
 
 use anyhow::Result;
 use apache_avro::{Codec, Writer};
-use base::Lsn;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::{Schema, Warehouse};
-use crate::cut::DataFile;
+use crate::cut::{DataFile, Stamp};
 use crate::statistics::Bound;
 
 static MANIFEST_ENTRY: LazyLock<apache_avro::Schema> =
@@ -33,8 +32,8 @@ pub struct Manifest {
     pub key: String,
     bytes: u64,
     content: Content,
-    written: Lsn,
-    oldest_file: Lsn,
+    written: Stamp,
+    oldest_file: Stamp,
     added: Count,
     existing: Count,
     first_row_id: Option<i64>,
@@ -50,7 +49,7 @@ struct Count {
 pub struct ManifestWriter<'a> {
     pub warehouse: &'a Warehouse,
     pub schema: &'a Schema,
-    pub position: Lsn,
+    pub stamp: Stamp,
 }
 
 impl ManifestWriter<'_> {
@@ -83,8 +82,8 @@ impl ManifestWriter<'_> {
             key,
             bytes: contents.len() as u64,
             content,
-            written: self.position,
-            oldest_file: oldest_file.map_or(self.position, |number| Lsn(number as u64)),
+            written: self.stamp,
+            oldest_file: oldest_file.map_or(self.stamp, |number| Stamp(number as u64)),
             added: count(Status::Added),
             existing: count(Status::Existing),
             first_row_id: entries.iter().filter_map(|entry| entry.data_file.first_row_id).min(),
@@ -115,8 +114,8 @@ impl ManifestWriter<'_> {
             first_row_id: manifest.first_row_id,
         };
         let header = [
-            ("snapshot-id", self.position.0.to_string()),
-            ("sequence-number", self.position.0.to_string()),
+            ("snapshot-id", self.stamp.0.to_string()),
+            ("sequence-number", self.stamp.0.to_string()),
             ("first-row-id", first_row_id.to_string()),
         ];
         write(&MANIFEST_FILE, &header, &manifests.map(entry).collect::<Vec<_>>())
@@ -173,8 +172,8 @@ impl ManifestWriter<'_> {
         Some(self.entry(vector.added, description))
     }
 
-    fn entry(&self, added: Lsn, data_file: FileDescription) -> Entry {
-        let status = if added == self.position { Status::Added } else { Status::Existing };
+    fn entry(&self, added: Stamp, data_file: FileDescription) -> Entry {
+        let status = if added == self.stamp { Status::Added } else { Status::Existing };
         let number = Some(added.0 as i64);
         Entry {
             status: status as i32,

@@ -1,7 +1,7 @@
 //! Iceberg, version 3: what other engines read. Tidemark writes all of it, and reads back only the
 //! deletion vectors.
 //!
-//! A snapshot's id and sequence number are both the position of the cut that made it.
+//! A snapshot's id and sequence number are both the stamp of the cut that made it.
 
 mod manifests;
 pub mod puffin;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{Schema, Warehouse};
-use crate::cut::{DataFile, Group};
+use crate::cut::{DataFile, Group, Stamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -16,8 +16,7 @@ pub struct Snapshot {
     /// The table's directory in the bucket.
     pub directory: String,
     /// The last cut that changed the table.
-    pub position: Lsn,
-    pub unix_ms: u64,
+    pub stamp: Stamp,
     pub schema: Schema,
     pub first_row_id: u64,
     pub next_row_id: u64,
@@ -28,7 +27,7 @@ pub struct Snapshot {
 impl Snapshot {
     /// The table's metadata file. `cut` is the position of any cut that has this snapshot.
     pub fn metadata(&self, groups: &[&Group], warehouse: &Warehouse, cut: Lsn) -> Value {
-        let id = self.position.0;
+        let id = self.stamp.0;
         let files = || groups.iter().flat_map(|group| group.files.iter());
         let total = |of: fn(&DataFile) -> u64| files().map(of).sum::<u64>().to_string();
         json!({
@@ -36,7 +35,7 @@ impl Snapshot {
             "table-uuid": uuid::Uuid::from_u128(self.table_uuid).to_string(),
             "location": warehouse.url(&self.directory),
             "last-sequence-number": id,
-            "last-updated-ms": self.unix_ms,
+            "last-updated-ms": id,
             "last-column-id": Schema::LAST_FIELD_ID,
             "current-schema-id": self.schema.id,
             "schemas": [self.schema.to_json()],
@@ -52,7 +51,7 @@ impl Snapshot {
             "snapshots": [{
                 "snapshot-id": id,
                 "sequence-number": id,
-                "timestamp-ms": self.unix_ms,
+                "timestamp-ms": id,
                 "schema-id": self.schema.id,
                 "manifest-list": warehouse.url(&self.manifest_list_key),
                 "first-row-id": self.first_row_id,
@@ -68,7 +67,7 @@ impl Snapshot {
                     "total-equality-deletes": "0",
                 },
             }],
-            "snapshot-log": [{"snapshot-id": id, "timestamp-ms": self.unix_ms}],
+            "snapshot-log": [{"snapshot-id": id, "timestamp-ms": id}],
             "metadata-log": [],
         })
     }

@@ -36,7 +36,7 @@ pub async fn write(
     let is_same = |before: &&Family| {
         before.members == ids
             && before.snapshot.schema.fields == schema.fields
-            && members.iter().all(|member| member.snapshot.position <= before.snapshot.position)
+            && members.iter().all(|member| member.snapshot.stamp <= before.snapshot.stamp)
     };
     if let Some(before) = before.filter(is_same) {
         return Ok(Some(before.clone()));

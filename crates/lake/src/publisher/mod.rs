@@ -1,6 +1,9 @@
 //! Makes the next cut from the newest one and a difference, and publishes it.
 
 mod family;
+mod files;
+mod images;
+mod merge;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -13,22 +16,18 @@ use base::Lsn;
 use rows::{Catalog, Changes, Cursor, TableId};
 
 use crate::bucket::Uploads;
-use crate::cut::{Cut, CutObject, DataFile, Family, Table};
+use crate::cut::{Cut, CutObject, DataFile, Family, Stamp, Table};
 use crate::extent::Extent;
 use crate::head::{CUTS_PER_PAGE, Deposed, Entry, Head, StoredHead};
 use crate::iceberg::{Schema, Warehouse};
 use crate::metrics::METRICS;
-use crate::reader::{Lake, unix_ms};
+use crate::reader::Lake;
 use crate::sealed::seal;
-pub use table::Mismatch;
+pub use files::Mismatch;
+pub use images::StripeImage;
+use merge::Merging;
 use table::TableDraft;
-
-/// A table whose live rows take more than this is never written anew just to tidy it.
-const TIDY_BYTES_MAX: u64 = 64 << 20;
-
-/// Tidying waits until it saves this many dead rows, or a file for each this many that it writes.
-const TIDY_ROWS: u64 = 32 << 10;
-const TIDY_FILES_MIN: u64 = 32;
+pub use table::directory as table_directory;
 
 /// The right to publish, for as long as nobody claims it with a greater generation.
 pub struct Publisher {
@@ -62,17 +61,10 @@ impl Publisher {
         &self.newest
     }
 
-    /// Small tables that have become mostly dead rows or small files. The next difference should
-    /// reset them.
-    pub fn untidy_tables(&self) -> BTreeSet<TableId> {
-        let is_untidy = |table: &Table| {
-            let total = |of: fn(&DataFile) -> u64| table.files().map(of).sum::<u64>();
-            let (rows, live) = (total(DataFile::rows), total(DataFile::live_rows));
-            total(|file| file.contents.bytes * file.live_rows() / file.rows()) <= TIDY_BYTES_MAX
-                && (rows - live > live + TIDY_ROWS
-                    || total(|_| 1) > TIDY_FILES_MIN + live / TIDY_ROWS)
-        };
-        self.newest.tables.iter().filter(|(_, table)| is_untidy(table)).map(|(id, _)| *id).collect()
+    /// The tables of the newest cut that have a file or deletion vectors in this object.
+    pub fn tables_using(&self, key: &str) -> impl Iterator<Item = TableId> {
+        let uses = move |file: &DataFile| file.keys().any(|own| own == key);
+        self.newest.tables.iter().filter(move |(_, it)| it.files().any(uses)).map(|(id, _)| *id)
     }
 
     /// The tables whose files other engines would misread under `catalog`. A difference that leads
@@ -93,24 +85,25 @@ impl Publisher {
         catalog: Arc<Catalog>,
         reset: BTreeSet<TableId>,
     ) -> Result<Draft> {
-        ensure!(position > self.newest.position, "a cut at {position} would not be the newest");
+        ensure!(position >= self.newest.position, "a cut at {position} would not be the newest");
         ensure!(
             self.outdated_tables(&catalog).is_subset(&reset),
             "a table whose files are outdated at {position} was not reset"
         );
-        let previous_ms = self.head.head.newest().map_or(0, |entry| entry.unix_ms);
         let output = Output {
             lake: self.lake.clone(),
             warehouse: self.warehouse.clone(),
             position,
-            unix_ms: unix_ms().max(previous_ms),
+            stamp: self.newest.stamp.successor(),
             attempt: rand::random(),
             keys: 0,
+            entered_files: 0,
             uploads: Uploads::new(self.lake.store.clone()),
             object: CutObject::default(),
         };
         let (head, base) = (self.head.clone(), self.newest.clone());
-        Ok(Draft { output, head, base, catalog, reset, current: None, finished: BTreeMap::new() })
+        let (images, merging, finished) = Default::default();
+        Ok(Draft { output, head, base, catalog, reset, images, merging, current: None, finished })
     }
 
     /// The one write that makes a cut visible. It waits for as long as the store does not answer.
@@ -118,9 +111,8 @@ impl Publisher {
         let Uploaded { previous, next, cut, .. } = uploaded;
         let found = self.lake.note_head(previous.replace(&*self.lake.store, next.clone()).await);
         ensure!(*found.head == next, Deposed(found.head.generation));
-        let began_ms = next.newest().map_or(0, |entry| entry.unix_ms);
         METRICS.cuts.inc();
-        METRICS.cut_seconds.observe(unix_ms().saturating_sub(began_ms) as f64 / 1000.0);
+        METRICS.cut_seconds.observe(cut.stamp.time().elapsed().unwrap_or_default().as_secs_f64());
         METRICS.live_files.set(cut.files().count() as i64);
         METRICS.deleted_rows.set(cut.files().map(|it| (it.rows() - it.live_rows()) as i64).sum());
         (self.head, self.newest) = (found, cut);
@@ -135,6 +127,8 @@ pub struct Draft {
     base: Arc<Cut>,
     catalog: Arc<Catalog>,
     reset: BTreeSet<TableId>,
+    images: BTreeMap<TableId, Vec<StripeImage>>,
+    merging: Merging,
     current: Option<TableDraft>,
     finished: BTreeMap<TableId, Arc<Table>>,
 }
@@ -144,10 +138,18 @@ pub struct Uploaded {
     previous: StoredHead,
     next: Head,
     cut: Arc<Cut>,
+    /// How many it adds to the lake.
     pub objects: u32,
 }
 
 impl Draft {
+    /// Makes this cut compact too: these images enter it, and small files that were added before
+    /// `settled` may be merged. Comes before any changes.
+    pub fn compact(&mut self, images: Vec<StripeImage>, settled: Stamp) {
+        images.into_iter().for_each(|it| self.images.entry(it.table).or_default().push(it));
+        self.merging = Merging::of_files_before(settled);
+    }
+
     /// The changes of one table must come together.
     pub async fn apply(&mut self, changes: Changes) -> Result<()> {
         if let Some(done) = self.current.take_if(|draft| draft.id != changes.table) {
@@ -155,19 +157,22 @@ impl Draft {
         }
         let draft = match self.current.take() {
             Some(draft) => draft,
-            None => self.start_table(changes.table)?,
+            None => self.start_table(changes.table).await?,
         };
         self.current.insert(draft).apply(changes, &mut self.output).await
     }
 
-    fn start_table(&self, id: TableId) -> Result<TableDraft> {
+    async fn start_table(&mut self, id: TableId) -> Result<TableDraft> {
         ensure!(!self.finished.contains_key(&id), "the changes of {id} came in two parts");
         let Some(table) = self.catalog.table(id) else {
             anyhow::bail!("{id} has changes and is not in the catalog");
         };
         let (base, is_reset) = (self.base.tables.get(&id).cloned(), self.reset.contains(&id));
         ensure!(base.is_some() || is_reset, "{id} is not in the last cut and was not reset");
-        Ok(TableDraft::new(id, table.columns.clone(), base, is_reset))
+        let mut draft = TableDraft::new(id, table.columns.clone(), base, is_reset);
+        let images = self.images.remove(&id).unwrap_or_default();
+        draft.compact(images, &mut self.merging, &mut self.output).await?;
+        Ok(draft)
     }
 
     async fn finish_table(&mut self, draft: TableDraft) -> Result<()> {
@@ -186,7 +191,8 @@ impl Draft {
             if cursor.failures().contains_key(&table.id) {
                 self.finished.remove(&table.id);
             } else if !self.finished.contains_key(&table.id) {
-                self.finish_table(self.start_table(table.id)?).await?;
+                let unchanged = self.start_table(table.id).await?;
+                self.finish_table(unchanged).await?;
             }
         }
 
@@ -199,7 +205,7 @@ impl Draft {
             }
         }
 
-        let (position, unix_ms) = (output.position, output.unix_ms);
+        let (position, stamp) = (output.position, output.stamp);
         let mut next = Head::clone(&previous.head);
         if next.recent.len() >= CUTS_PER_PAGE {
             let page = std::mem::take(&mut next.recent);
@@ -207,12 +213,12 @@ impl Draft {
             next.pages.push(Entry { extent, ..page[0].clone() });
         }
         let object = std::mem::take(&mut output.object);
-        let object = object.finish(&Cut { position, cursor, catalog, tables, families });
+        let object = object.finish(&Cut { position, stamp, cursor, catalog, tables, families });
         let extent = output.upload_and_keep("lake/cuts", "cut", object).await;
-        let objects = output.uploads.finish().await?;
+        let objects = output.uploads.finish().await? + output.entered_files;
         // The publisher goes on from what any reader would find.
         let cut = output.lake.cut(&extent).await?;
-        next.recent.push(Entry { position, unix_ms, extent });
+        next.recent.push(Entry { position, stamp, extent });
         Ok(Uploaded { previous, next, cut, objects })
     }
 }
@@ -222,10 +228,12 @@ struct Output {
     lake: Arc<Lake>,
     warehouse: Warehouse,
     position: Lsn,
-    unix_ms: u64,
-    /// Keeps this attempt's objects apart from those of any other at the same position.
+    stamp: Stamp,
+    /// Keeps this attempt's objects apart from those of any other with the same stamp.
     attempt: u64,
     keys: u32,
+    /// Of images, which others have uploaded.
+    entered_files: u32,
     uploads: Uploads,
     object: CutObject,
 }
@@ -233,8 +241,8 @@ struct Output {
 impl Output {
     fn new_key(&mut self, directory: &str, extension: &str) -> String {
         self.keys += 1;
-        let (position, attempt, number) = (self.position.0, self.attempt, self.keys);
-        format!("{directory}/{position:016x}-{attempt:016x}-{number}.{extension}")
+        let (stamp, attempt, number) = (self.stamp.0, self.attempt, self.keys);
+        format!("{directory}/{stamp:016x}-{attempt:016x}-{number}.{extension}")
     }
 
     /// For what the publisher will read again.

@@ -1,15 +1,14 @@
 //! One table's part of a cut: born rows become data files, and ended rows deletion vectors.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
-use futures::{StreamExt, TryStreamExt};
+use anyhow::Result;
 use pageclient::STRIPE_BLOCKS;
-use roaring::RoaringBitmap;
 use rows::{Batch, Changes, Column, HeapAddress, TableId};
 
-use super::Output;
+use super::files::{OlderFiles, Remains};
+use super::merge::Merging;
+use super::{Output, StripeImage, images, merge};
 use crate::cut::{DataFile, DeletionVector, Group, Table};
 use crate::data_file::FileWriter;
 use crate::extent::{Blob, Extent};
@@ -28,16 +27,6 @@ const FILES_PER_GROUP: usize = 1024;
 
 /// Ended addresses are looked up this many at a time, since each round goes through every file.
 const ENDED_PER_ROUND: usize = 1 << 20;
-const LOOKUPS_AT_ONCE: usize = 64;
-
-/// The lake and the pages disagree, which only a defect can cause.
-#[derive(Debug, thiserror::Error)]
-#[error("{ended} rows of {table} have ended, and the lake has {found} at their addresses")]
-pub struct Mismatch {
-    pub table: TableId,
-    ended: usize,
-    found: u64,
-}
 
 pub struct TableDraft {
     pub id: TableId,
@@ -46,10 +35,9 @@ pub struct TableDraft {
     base: Option<Arc<Table>>,
     is_reset: bool,
     ended: Vec<HeapAddress>,
-    /// The whole new deletion vector of each file that has lost a row.
-    deleted: HashMap<Arc<str>, RoaringBitmap>,
+    older: OlderFiles,
     writer: Option<FileWriter>,
-    added: Vec<DataFile>,
+    born: Vec<DataFile>,
     next_row_id: u64,
 }
 
@@ -60,6 +48,7 @@ impl TableDraft {
         base: Option<Arc<Table>>,
         is_reset: bool,
     ) -> TableDraft {
+        let kept = base.as_ref().filter(|_| !is_reset).map(|base| base.groups.clone());
         TableDraft {
             id,
             columns,
@@ -68,9 +57,9 @@ impl TableDraft {
             base,
             is_reset,
             ended: Vec::new(),
-            deleted: HashMap::new(),
+            older: OlderFiles::new(id, kept.unwrap_or_default()),
             writer: None,
-            added: Vec::new(),
+            born: Vec::new(),
         }
     }
 
@@ -85,42 +74,30 @@ impl TableDraft {
         Ok(())
     }
 
-    fn kept_groups(&self) -> &[Group] {
-        self.base.as_ref().filter(|_| !self.is_reset).map_or(&[], |base| &base.groups)
+    /// Comes before any changes, so that those find the rows where this leaves them.
+    pub async fn compact(
+        &mut self,
+        images: Vec<StripeImage>,
+        merging: &mut Merging,
+        output: &mut Output,
+    ) -> Result<()> {
+        let small = merging.choose(self.older.all());
+        if let Some(writer) = merge::rewrite(&output.lake, &small, &self.columns).await? {
+            let mut merged = self.upload(writer, output).await?;
+            merged.positions = merge::positions(&small);
+            self.older.replace(&small, merged);
+        }
+        for image in images {
+            let entered = images::enter(&image, &mut self.older, &output.lake).await?;
+            output.entered_files += entered as u32;
+        }
+        Ok(())
     }
 
-    /// An address is in many files, and in all but one of them its row is deleted already.
     async fn delete_ended(&mut self, lake: &Lake) -> Result<()> {
         let mut ended = std::mem::take(&mut self.ended);
         ended.sort_unstable();
-        let groups = self.kept_groups().to_vec();
-        let files = groups.iter().flat_map(|group| group.files.iter());
-        let loads =
-            files.filter(|file| !file.candidates(&ended).is_empty()).map(|file| async move {
-                let index = file.index.as_blob();
-                let (index, deleted) =
-                    tokio::try_join!(lake.file_index(&index), lake.deleted_rows(file))?;
-                anyhow::Ok((file, index, deleted))
-            });
-        let mut loaded =
-            futures::stream::iter(Vec::from_iter(loads)).buffer_unordered(LOOKUPS_AT_ONCE);
-
-        let mut found = 0;
-        while let Some((file, index, before)) = loaded.try_next().await? {
-            let mut rows = RoaringBitmap::new();
-            index.addresses.find(0..u32::MAX, file.candidates(&ended), |row| _ = rows.insert(row));
-            let key = &file.contents.key;
-            rows -= self.deleted.get(key).unwrap_or(&before);
-            if !rows.is_empty() {
-                found += rows.len();
-                *self.deleted.entry(key.clone()).or_insert_with(|| (*before).clone()) |= rows;
-            }
-        }
-        if found != ended.len() as u64 {
-            METRICS.mismatches.inc();
-            bail!(Mismatch { table: self.id, ended: ended.len(), found });
-        }
-        Ok(())
+        self.older.delete(&ended, lake).await
     }
 
     async fn write(&mut self, stripe: &Batch, output: &mut Output) -> Result<()> {
@@ -143,34 +120,50 @@ impl TableDraft {
     }
 
     async fn close_file(&mut self, output: &mut Output) -> Result<()> {
-        let Some(writer) = self.writer.take() else { return Ok(()) };
-        let key = output.new_key(&format!("{}/data", self.directory), "parquet");
-        let (file, contents) = writer.finish(key, output.position, self.next_row_id)?;
-        let index = file.index.range();
-        output.lake.cache.insert(&file.index, &contents[index.start as usize..index.end as usize]);
-        output.uploads.start(&file.contents.key, contents).await;
-        self.next_row_id += file.rows();
-        self.added.push(file);
+        if let Some(writer) = self.writer.take() {
+            let file = self.upload(writer, output).await?;
+            self.born.push(file);
+        }
         Ok(())
+    }
+
+    async fn upload(&self, writer: FileWriter, output: &mut Output) -> Result<DataFile> {
+        let key = output.new_key(&format!("{}/data", self.directory), "parquet");
+        let (file, contents) = writer.finish(key, output.position)?;
+        // It is read again when it is merged, or compared with an image.
+        output.lake.keep(&file, &contents);
+        output.uploads.start(&file.contents.key, contents).await;
+        Ok(file)
     }
 
     pub async fn finish(mut self, output: &mut Output) -> Result<Arc<Table>> {
         self.delete_ended(&output.lake).await?;
         self.close_file(output).await?;
-        let has_same_rows = !self.is_reset && self.added.is_empty() && self.deleted.is_empty();
+        let has_same_files = !self.is_reset && self.born.is_empty() && self.older.is_unchanged();
         let base = self.base.clone();
-        if let Some(base) = base.as_ref().filter(|it| has_same_rows && it.columns == self.columns) {
+        if let Some(base) = base.as_ref().filter(|it| has_same_files && it.columns == self.columns)
+        {
             return Ok(base.clone());
         }
 
         METRICS.rewritten_tables.inc_by((self.is_reset && base.is_some()).into());
         let before = base.as_ref().map(|base| &base.snapshot);
-        let kept = self.kept_groups().to_vec();
-        let files = kept.iter().flat_map(|group| group.files.iter()).chain(&self.added);
+        let (mut kept, mut added) = (self.older.groups.clone(), self.older.take_moved());
+        added.append(&mut self.born);
+        for file in &mut added {
+            (file.added, file.first_row_id) = (output.stamp, self.next_row_id);
+            self.next_row_id += file.rows();
+        }
+        let files = kept.iter().flat_map(|group| group.files.iter()).chain(&added);
         let schema = Schema::new(&self.columns, files, before.map(|before| &before.schema));
 
+        // Compaction empties old groups. Those that have dwindled join the new files.
+        let last = kept.len().saturating_sub(1);
+        let dwindled = kept.extract_if(..last, |group| group.files.len() < FILES_PER_GROUP / 4);
+        let rejoining: Vec<_> = dwindled.flat_map(|group| group.files.to_vec()).collect();
+        added.splice(..0, rejoining);
+
         // New files fill up the last group before they start another.
-        let added = std::mem::take(&mut self.added);
         let room = kept.last().map_or(0, |last| FILES_PER_GROUP.saturating_sub(last.files.len()));
         let (filling, rest) = added.split_at(room.min(added.len()));
         let mut groups = Vec::new();
@@ -196,13 +189,14 @@ impl TableDraft {
         output: &mut Output,
     ) -> Result<Option<Group>> {
         let old_files = before.map_or(&[][..], |group| &group.files);
-        let has_lost_rows = old_files.iter().any(|it| self.deleted.contains_key(&it.contents.key));
+        let all = || old_files.iter().chain(added);
+        let has_lost_rows = all().any(|file| self.older.has_lost_rows(file));
         if !has_lost_rows && added.is_empty() {
             return Ok(before.cloned());
         }
-        let mut files = self.write_vectors(old_files, output).await;
+        let has_same_vectors = !has_lost_rows && added.iter().all(|file| file.deleted.is_none());
+        let files = self.write_vectors(all(), output).await;
         let has_same_files = files.len() == old_files.len() && added.is_empty();
-        files.extend_from_slice(added);
         if files.is_empty() {
             return Ok(None);
         }
@@ -211,7 +205,7 @@ impl TableDraft {
             Some(before) => before.data_manifest.clone(),
             None => self.write_manifest(Content::Data, &files, schema, output).await?,
         };
-        let delete_manifest = if !has_lost_rows {
+        let delete_manifest = if has_same_vectors {
             before.and_then(|before| before.delete_manifest.clone())
         } else if files.iter().any(|file| file.deleted.is_some()) {
             Some(self.write_manifest(Content::Deletes, &files, schema, output).await?)
@@ -223,19 +217,24 @@ impl TableDraft {
     }
 
     /// The files that still have a live row, with their new deletion vectors.
-    async fn write_vectors(&mut self, files: &[DataFile], output: &mut Output) -> Vec<DataFile> {
+    async fn write_vectors(
+        &mut self,
+        files: impl Iterator<Item = &DataFile>,
+        output: &mut Output,
+    ) -> Vec<DataFile> {
         let mut puffin = PuffinWriter::new();
         let (mut kept, mut vectors) = (Vec::new(), Vec::new());
-        for file in files {
-            if let Some(mut deleted) = self.deleted.remove(&file.contents.key) {
-                if deleted.len() == file.rows() {
+        for mut file in files.cloned() {
+            if let Some(Remains { mut deleted, live }) = self.older.take_remains(&file) {
+                if live.is_empty() {
                     continue;
                 }
                 deleted.optimize();
                 let range = puffin.add_vector(&output.warehouse.url(&file.contents.key), &deleted);
                 vectors.push((kept.len(), range, deleted.len()));
+                file.live = live;
             }
-            kept.push(file.clone());
+            kept.push(file);
         }
         if !vectors.is_empty() {
             let directory = format!("{}/data", self.directory);
@@ -243,7 +242,7 @@ impl TableDraft {
                 output.upload_and_keep(&directory, "puffin", puffin.finish()).await;
             for (index, range, rows) in vectors {
                 let blob = Blob { extent: extent.clone(), range };
-                kept[index].deleted = Some(DeletionVector { blob, rows, added: output.position });
+                kept[index].deleted = Some(DeletionVector { blob, rows, added: output.stamp });
             }
         }
         kept
@@ -278,8 +277,7 @@ pub async fn write_snapshot(
     let metadata_directory = format!("{directory}/metadata");
     let snapshot = Snapshot {
         table_uuid: previous.map_or_else(|| uuid::Uuid::new_v4().as_u128(), |it| it.table_uuid),
-        position: output.position,
-        unix_ms: output.unix_ms,
+        stamp: output.stamp,
         first_row_id: previous.map_or(0, |previous| previous.next_row_id),
         manifest_list_key: output.new_key(&metadata_directory, "list.avro"),
         metadata_key: output.new_key(&metadata_directory, "metadata.json"),
@@ -297,7 +295,7 @@ pub async fn write_snapshot(
 }
 
 fn manifest_writer<'a>(schema: &'a Schema, output: &'a Output) -> ManifestWriter<'a> {
-    ManifestWriter { warehouse: &output.warehouse, schema, position: output.position }
+    ManifestWriter { warehouse: &output.warehouse, schema, stamp: output.stamp }
 }
 
 fn by_stripe(batch: &Batch) -> Vec<Batch> {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use ::feed::{Diff, FeedClient, ReadAt, Request};
 use anyhow::Result;
 use base::Lsn;
-use lake::{CacheLimits, Deposed, Lake, Mismatch, Publisher, Warehouse};
+use lake::{CacheLimits, Deposed, Lake, Mismatch, Publisher, Stamp, Warehouse};
 use pageclient::protocol::Refusal;
 use rows::{Cursor, Scope, TableId};
 use tokio::sync::watch;
@@ -32,7 +32,10 @@ const TICK: Duration = Duration::from_millis(50);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(500);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
 
-/// For deletion vectors and files' indexes. The publisher reads no rows back.
+/// An image usually enters a cut within this many intervals of the cut that it was made at.
+const IMAGE_TRANSIT_INTERVALS: u32 = 12;
+
+/// For deletion vectors, files' indexes, and the files that compaction reads back.
 const CACHE: CacheLimits = CacheLimits { disk_bytes: 2 << 30, memory_bytes: 256 << 20 };
 
 pub struct Transcoder {
@@ -174,6 +177,8 @@ impl Turn<'_> {
         let started = Instant::now();
         let mut diff = self.open_diff(publisher).await?;
         let mut draft = publisher.draft(diff.position, diff.catalog.clone(), diff.reset.clone())?;
+        let interval = self.transcoder.shard.config.cluster.pageserver.cut_interval;
+        draft.compact(Vec::new(), Stamp::ago(interval * IMAGE_TRANSIT_INTERVALS));
         while let Some(changes) = diff.next().await? {
             draft.apply(changes).await?;
         }
@@ -191,7 +196,7 @@ impl Turn<'_> {
         let mut request = Request {
             from: publisher.newest().cursor.clone(),
             to: ReadAt::at_least(self.transcoder.shard.applied()),
-            scope: Scope { only: None, reset: &publisher.untidy_tables() | &self.suspect },
+            scope: Scope { only: None, reset: self.suspect.clone() },
         };
         let diff = match self.feed.diff(request.clone()).await {
             Err(error @ ::feed::Error::OutsideRetention { .. }) => {

@@ -1,0 +1,157 @@
+//! The files that hold a table's rows of the last cut, as the next one deletes and moves those rows.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use futures::{Stream, StreamExt, TryStreamExt};
+use roaring::RoaringBitmap;
+use rows::{HeapAddress, TableId};
+
+use crate::cut::{DataFile, Group, LiveInStripe};
+use crate::data_file::FileIndex;
+use crate::metrics::METRICS;
+use crate::reader::Lake;
+
+const LOOKUPS_AT_ONCE: usize = 64;
+
+/// The lake and the pages disagree, which only a defect can cause.
+#[derive(Debug, thiserror::Error)]
+#[error("{sought} rows of {table} are sought, and the lake has {found} at their addresses")]
+pub struct Mismatch {
+    pub table: TableId,
+    sought: usize,
+    found: u64,
+}
+
+pub struct OlderFiles {
+    table: TableId,
+    pub groups: Vec<Group>,
+    /// New files with old rows: images, and what small files were merged into.
+    moved: Vec<DataFile>,
+    /// For each file that has lost a row.
+    remains: HashMap<Arc<str>, Remains>,
+}
+
+#[derive(Default)]
+pub struct Remains {
+    /// The whole new deletion vector.
+    pub deleted: RoaringBitmap,
+    /// If there is none, the file leaves the table.
+    pub live: Arc<[LiveInStripe]>,
+}
+
+/// A file with what it takes to find its rows, as the last cut left them.
+struct Opened {
+    key: Arc<str>,
+    index: Arc<FileIndex>,
+    deleted: Arc<RoaringBitmap>,
+}
+
+impl OlderFiles {
+    pub fn new(table: TableId, groups: Vec<Group>) -> OlderFiles {
+        OlderFiles { table, groups, moved: Vec::new(), remains: HashMap::new() }
+    }
+
+    /// Those that still have a live row.
+    pub fn all(&self) -> impl Iterator<Item = &DataFile> {
+        let all = self.groups.iter().flat_map(|group| group.files.iter()).chain(&self.moved);
+        all.filter(|file| self.remains.get(&file.contents.key).is_none_or(|it| !it.live.is_empty()))
+    }
+
+    pub fn is_unchanged(&self) -> bool {
+        self.moved.is_empty() && self.remains.is_empty()
+    }
+
+    pub fn has_lost_rows(&self, file: &DataFile) -> bool {
+        self.remains.contains_key(&file.contents.key)
+    }
+
+    pub fn take_remains(&mut self, file: &DataFile) -> Option<Remains> {
+        self.remains.remove(&file.contents.key)
+    }
+
+    pub fn take_moved(&mut self) -> Vec<DataFile> {
+        std::mem::take(&mut self.moved)
+    }
+
+    /// Deletes the rows at these ascending addresses. An address is in many files, and in all but
+    /// one of them its row is deleted already.
+    pub async fn delete(&mut self, ended: &[HeapAddress], lake: &Lake) -> Result<()> {
+        let files = self.all().filter(|file| !file.candidates(ended).is_empty());
+        let mut opened = open(files.cloned().collect(), lake);
+        let mut found = 0;
+        while let Some(file) = opened.try_next().await? {
+            let mut rows = RoaringBitmap::new();
+            file.index.addresses.find(0..u32::MAX, ended, |row| _ = rows.insert(row));
+            found += self.delete_rows(&file, rows).len();
+        }
+        self.require_found(ended.len(), found)
+    }
+
+    /// Puts a file that has all the live rows of others in their place.
+    pub fn replace(&mut self, files: &[DataFile], merged: DataFile) {
+        self.remains.extend(files.iter().map(|it| (it.contents.key.clone(), Remains::default())));
+        self.moved.push(merged);
+    }
+
+    /// Moves a stripe's live rows from some files to others, which have them at the same addresses.
+    /// Whatever else those have has ended.
+    pub async fn move_stripe(
+        &mut self,
+        stripe: u32,
+        from: Vec<DataFile>,
+        to: Vec<DataFile>,
+        lake: &Lake,
+    ) -> Result<()> {
+        let mut addresses = Vec::new();
+        let mut opened = open(from, lake);
+        while let Some(file) = opened.try_next().await? {
+            let rows = file.index.addresses.rows_of(stripe);
+            let moving = self.delete_rows(&file, rows.clone().collect());
+            let all = file.index.addresses.of_rows(rows);
+            addresses.extend(all.filter(|(row, _)| moving.contains(*row)).map(|(_, it)| it));
+        }
+        addresses.sort_unstable();
+
+        let mut found = 0;
+        let mut opened = open(to.clone(), lake);
+        while let Some(file) = opened.try_next().await? {
+            let mut ended = RoaringBitmap::new();
+            let rows = ended.insert_range(0..file.index.addresses.rows());
+            file.index.addresses.find(0..u32::MAX, &addresses, |row| _ = ended.remove(row));
+            found += rows - self.delete_rows(&file, ended).len();
+        }
+        self.moved.extend(to);
+        self.require_found(addresses.len(), found)
+    }
+
+    /// Gives those of the rows that were live.
+    fn delete_rows(&mut self, file: &Opened, mut rows: RoaringBitmap) -> RoaringBitmap {
+        let before = self.remains.get(&file.key).map_or(&*file.deleted, |it| &it.deleted);
+        rows -= before;
+        if !rows.is_empty() {
+            let deleted = before | &rows;
+            let live = file.index.addresses.live_by_stripe(&deleted);
+            self.remains.insert(file.key.clone(), Remains { deleted, live });
+        }
+        rows
+    }
+
+    fn require_found(&self, sought: usize, found: u64) -> Result<()> {
+        if found != sought as u64 {
+            METRICS.mismatches.inc();
+            bail!(Mismatch { table: self.table, sought, found });
+        }
+        Ok(())
+    }
+}
+
+fn open(files: Vec<DataFile>, lake: &Lake) -> impl Stream<Item = Result<Opened>> + Unpin {
+    let open_one = move |file: DataFile| async move {
+        let index = file.index.as_blob();
+        let (index, deleted) = tokio::try_join!(lake.file_index(&index), lake.deleted_rows(&file))?;
+        Ok(Opened { key: file.contents.key, index, deleted })
+    };
+    futures::stream::iter(files).map(open_one).buffer_unordered(LOOKUPS_AT_ONCE)
+}

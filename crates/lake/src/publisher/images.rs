@@ -1,0 +1,60 @@
+//! How a stripe's image enters a cut.
+//!
+//! An image is made at an earlier cut's position, so it has just the stripe's rows of that cut. Those
+//! that live on are the stripe's live rows in the files up to that position. They move to the image,
+//! and all its other rows are deleted from the start.
+
+use anyhow::Result;
+use base::Lsn;
+use futures::future::try_join_all;
+use rows::TableId;
+
+use super::files::OlderFiles;
+use crate::cut::{DataFile, StoredFile};
+use crate::metrics::METRICS;
+use crate::reader::Lake;
+
+/// The rows of one stripe of a table at the position of a cut.
+#[derive(Clone, Debug)]
+pub struct StripeImage {
+    pub table: TableId,
+    pub stripe: u32,
+    pub position: Lsn,
+    pub files: Vec<StoredFile>,
+}
+
+impl StripeImage {
+    /// Which of a table's files would give up rows to this image. It enters only if there are some.
+    pub fn replaces<'a>(&self, files: impl IntoIterator<Item = &'a DataFile>) -> Vec<&'a DataFile> {
+        let is_older = |file: &&DataFile| {
+            file.live_rows_in(self.stripe) > 0 && *file.positions.start() <= self.position
+        };
+        let older: Vec<_> = files.into_iter().filter(is_older).collect();
+        // Of a file that was merged from both sides of the image, nobody knows which rows are older.
+        let is_in_the_way = |file: &&DataFile| {
+            *file.positions.end() > self.position
+                || self.files.iter().any(|own| own.contents == file.contents)
+        };
+        if older.iter().any(is_in_the_way) { Vec::new() } else { older }
+    }
+
+    /// Fetches what a cut needs of the image, if that is not here yet.
+    pub async fn load(&self, lake: &Lake) -> Result<Vec<DataFile>> {
+        let load = async |stored: &StoredFile| {
+            let index = lake.file_index(&stored.index.as_blob()).await?;
+            Ok(DataFile { is_image: true, ..DataFile::new(stored.clone(), &index, self.position)? })
+        };
+        try_join_all(self.files.iter().map(load)).await
+    }
+}
+
+/// Says how many files have entered.
+pub async fn enter(image: &StripeImage, older: &mut OlderFiles, lake: &Lake) -> Result<usize> {
+    let replaced: Vec<_> = image.replaces(older.all()).into_iter().cloned().collect();
+    if replaced.is_empty() {
+        return Ok(0);
+    }
+    older.move_stripe(image.stripe, replaced, image.load(lake).await?, lake).await?;
+    METRICS.entered_images.inc();
+    Ok(image.files.len())
+}
