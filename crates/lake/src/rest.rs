@@ -43,7 +43,7 @@ type Answer = Result<Json<Value>, Refusal>;
 
 pub fn router(lake: Arc<Lake>, store: &StoreConfig, token: String) -> Router {
     let mut defaults = json!({});
-    if let Some(endpoint) = &store.endpoint {
+    if let Some(endpoint) = store.url() {
         defaults = json!({"s3.endpoint": endpoint, "s3.path-style-access": "true", "s3.region": "us-east-1"});
     }
     if let Some(region) = &store.region {

@@ -1,15 +1,26 @@
 //! Each node's HTTP endpoint: `/status` for the other nodes and the command, `/metrics` for Prometheus.
+//!
+//! Every request must carry the cluster's [`token`], but for one from this machine for `/metrics`.
 
-use std::sync::LazyLock;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use axum::extract::Request;
+use axum::http::{Method, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use base::{ClusterId, Lsn, Term};
+use hyper_util::service::TowerToHyperService;
 use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+use wire::lobby::Visitor;
+use wire::{Secret, Tls};
 
 use crate::config::{self, ClusterConfig, Member, NodeConfig};
+use crate::http;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -67,12 +78,64 @@ pub async fn serve_with(
     status: impl Fn() -> Status + Clone + Send + Sync + 'static,
     routes: Router,
 ) -> Result<()> {
+    serve_with_outsiders(config, status, routes, Router::new()).await
+}
+
+/// As [`serve_with`], and with routes for outsiders, which must authenticate their own requests.
+pub async fn serve_with_outsiders(
+    config: &NodeConfig,
+    status: impl Fn() -> Status + Clone + Send + Sync + 'static,
+    routes: Router,
+    for_outsiders: Router,
+) -> Result<()> {
     let listener = config::listen(&config.me()?.admin_address).await?;
     let (cluster, name) = (config.cluster.id, config.name.clone());
     let answer = move || async move { Json(Answer { cluster, name, status: status() }) };
     let routes = routes.route("/status", get(answer)).route("/metrics", get(metrics));
-    tokio::spawn(axum::serve(listener, routes).into_future());
+    let token = token(&config.cluster);
+    let guard =
+        move |Extension(visitor), request, next| guard(token.clone(), visitor, request, next);
+    let routes = routes.route_layer(middleware::from_fn(guard)).merge(for_outsiders);
+    tokio::spawn(http::serve(
+        listener,
+        config.cluster.tls.clone(),
+        TowerToHyperService::new(routes),
+    ));
     Ok(())
+}
+
+pub fn token(cluster: &ClusterConfig) -> Secret {
+    cluster.secret.derive("the token for status and metrics")
+}
+
+async fn guard(token: Secret, visitor: Visitor, request: Request, next: Next) -> Response {
+    let given = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
+    let given = given.and_then(|value| value.strip_prefix(b"Bearer ")).unwrap_or_default();
+    if bool::from(given.ct_eq(token.reveal().as_bytes())) {
+        visitor.admit();
+    } else if request.uri().path() != "/metrics" || !visitor.is_local() {
+        let advice = "send admin_token of `tidemark status --json` as a bearer token\n";
+        return (StatusCode::UNAUTHORIZED, advice).into_response();
+    }
+    next.run(request).await
+}
+
+/// A request to a member's endpoint, with the token and, where it is due, TLS.
+pub fn request(
+    cluster: &ClusterConfig,
+    member: &Member,
+    method: Method,
+    path: &str,
+) -> reqwest::RequestBuilder {
+    // Kept for its connections. Only tests talk to more than one cluster.
+    static CLIENT: Mutex<Option<(Tls, reqwest::Client)>> = Mutex::new(None);
+    let mut kept = CLIENT.lock().expect("a panic ends the process");
+    kept.take_if(|(tls, _)| *tls != cluster.tls);
+    let (_, client) = kept.get_or_insert_with(|| {
+        (cluster.tls.clone(), http::client(&cluster.tls).build().expect("it needs no resources"))
+    });
+    let url = http::url(&cluster.tls, &member.admin_address, path);
+    client.request(method, url).bearer_auth(token(cluster).reveal())
 }
 
 async fn metrics() -> String {
@@ -85,11 +148,8 @@ pub async fn status_of(
     member: &Member,
     timeout: Duration,
 ) -> Result<Status> {
-    static CLIENT: LazyLock<reqwest::Client> = LazyLock::new(|| {
-        reqwest::Client::builder().no_proxy().build().expect("a plain HTTP client can be built")
-    });
-    let request = CLIENT.get(format!("http://{}/status", member.admin_address)).timeout(timeout);
-    let answer: Answer = async { request.send().await?.json().await }
+    let request = request(cluster, member, Method::GET, "/status").timeout(timeout);
+    let answer: Answer = async { request.send().await?.error_for_status()?.json().await }
         .await
         .with_context(|| format!("{} does not answer at {}", member.name, member.admin_address))?;
     anyhow::ensure!(

@@ -1,28 +1,45 @@
 //! The one way to the object store, whether it is the local one or a cloud's.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use object_store::ObjectStore;
 use object_store::aws::{AmazonS3Builder, S3ConditionalPut};
+use object_store::client::{ClientOptions, HttpClient, HttpConnector};
 use object_store::prefix::PrefixStore;
+use wire::Tls;
 
 use crate::config::StoreConfig;
 
 /// The object that holds the database as it was created.
 pub const GENESIS: &str = "genesis";
 
+/// The same as `object_store` gives a cloud.
+const REQUEST_WITHIN: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+struct LocalConnector(Tls);
+
+impl HttpConnector for LocalConnector {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = crate::http::client(&self.0).timeout(REQUEST_WITHIN).build();
+        client.map(HttpClient::new).map_err(|error| object_store::Error::Generic {
+            store: "the local store",
+            source: error.into(),
+        })
+    }
+}
+
 pub fn open(config: &StoreConfig) -> Result<Arc<dyn ObjectStore>> {
     // The environment's credentials, endpoints and proxies are meant for a cloud.
     let mut builder = match config.local {
-        Some(_) => AmazonS3Builder::new()
-            .with_proxy_url("http://unused")
-            .with_proxy_excludes("*,0.0.0.0/0,::/0"),
+        Some(_) => AmazonS3Builder::new().with_http_connector(LocalConnector(config.tls.clone())),
         None => AmazonS3Builder::from_env(),
     };
     builder =
         builder.with_bucket_name(&config.bucket).with_conditional_put(S3ConditionalPut::ETagMatch);
-    if let Some(endpoint) = &config.endpoint {
+    if let Some(endpoint) = &config.url() {
         builder = builder.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http://"));
     }
     if let Some(region) = &config.region {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use base::ClusterId;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
-use wire::{Credentials, Secret};
+use wire::{Credentials, Secret, Tls};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,6 +42,8 @@ pub struct ClusterConfig {
     pub query: QueryConfig,
     pub postgres: PostgresConfig,
     pub store: StoreConfig,
+    #[serde(default, skip_serializing_if = "Tls::is_absent")]
+    pub tls: Tls,
     pub members: Vec<Member>,
 }
 
@@ -114,6 +116,9 @@ pub struct StoreConfig {
     pub region: Option<String>,
     pub access_key: Option<String>,
     pub secret_key: Option<Secret>,
+    /// The cluster's own, copied on loading: the local store is known by its certificates.
+    #[serde(skip)]
+    pub tls: Tls,
     /// Present if a member of the cluster serves this bucket.
     pub local: Option<LocalStoreConfig>,
 }
@@ -174,10 +179,20 @@ impl NodeConfig {
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("cannot read {}", path.display()))?;
         // The parser's full message quotes the line, which may hold a secret.
-        let config: NodeConfig = toml::from_str(&text).map_err(|error| {
+        let mut config: NodeConfig = toml::from_str(&text).map_err(|error| {
             anyhow::anyhow!("{} is not a node's configuration: {}", path.display(), error.message())
         })?;
-        config.me()?;
+        config.cluster.use_tls(config.cluster.tls.clone());
+        let me = config.me()?;
+        for address in [&me.address, &me.admin_address] {
+            anyhow::ensure!(
+                wire::tls::is_loopback(address) || !config.cluster.tls.is_absent(),
+                "{} would listen beyond loopback, on {address}, and {} has no certificates; \
+                 copy [cluster.tls] from a file that \"tidemark up\" made",
+                me.name,
+                path.display()
+            );
+        }
         Ok(config)
     }
 
@@ -188,7 +203,12 @@ impl NodeConfig {
 
 impl ClusterConfig {
     pub fn credentials(&self) -> Credentials {
-        Credentials { cluster: self.id, secret: self.secret.clone() }
+        Credentials { cluster: self.id, secret: self.secret.clone(), tls: self.tls.clone() }
+    }
+
+    pub fn use_tls(&mut self, tls: Tls) {
+        self.store.tls = tls.clone();
+        self.tls = tls;
     }
 
     pub fn member(&self, name: &str) -> Result<&Member> {
@@ -200,6 +220,17 @@ impl ClusterConfig {
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(move |member| member.role == role)
+    }
+}
+
+impl StoreConfig {
+    /// The endpoint. The local store's is `https` wherever nodes encrypt, whatever was written.
+    pub fn url(&self) -> Option<String> {
+        let endpoint = self.endpoint.as_ref()?;
+        Some(match endpoint.strip_prefix("http://").filter(|_| self.local.is_some()) {
+            Some(address) => crate::http::url(&self.tls, address.trim_end_matches('/'), ""),
+            None => endpoint.clone(),
+        })
     }
 }
 

@@ -5,9 +5,10 @@ pub mod bucket;
 pub mod clock;
 pub mod config;
 pub mod genesis;
+pub mod http;
 pub mod postgres;
 pub mod processes;
 
 pub use admin::{State, Status};
 pub use config::{ClusterConfig, Member, NodeConfig, Role};
-pub use wire::Secret;
+pub use wire::{Secret, Stream, Tls, lobby, tls};

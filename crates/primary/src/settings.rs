@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use node::Tls;
 use node::config::PostgresConfig;
 use shim::ShimDirectory;
 
@@ -41,6 +42,9 @@ const PORT: &str = "port";
 
 const SOCKET_DIRECTORIES: &str = "unix_socket_directories";
 
+const CERTIFICATE_FILE: &str = "server.crt";
+const KEY_FILE: &str = "server.key";
+
 const DEFAULTS: &[(&str, &str)] = &[
     ("max_connections", "2200"),
     ("max_prepared_transactions", "200"),
@@ -70,6 +74,12 @@ const PRIVATE: &[(&str, &str)] = &[
     ("jit", "off"),
 ];
 
+const ANYONE: &[&str] = &["host all all all"];
+const ENCRYPTED: &[&str] = &["hostssl all all all"];
+const ENCRYPTED_OR_LOCAL: &[&str] =
+    &["hostssl all all all", "host all all 127.0.0.0/8", "host all all ::1/128"];
+const OWN_SOCKET: &[&str] = &["local all all"];
+
 const SHARED_BUFFERS_BYTES_MIN: u64 = 16 << 20;
 
 #[derive(Clone)]
@@ -79,8 +89,9 @@ pub struct Settings {
     adjustable: Vec<(String, String)>,
     /// Leave out what ALTER SYSTEM has stored.
     pub ignore_stored: bool,
-    /// The one line of `pg_hba.conf`.
-    admission: &'static str,
+    /// Who may connect, as the leading fields of the lines of `pg_hba.conf`.
+    admission: &'static [&'static str],
+    tls: Tls,
 }
 
 /// Refuses a cluster's configuration that names a pinned setting.
@@ -117,7 +128,8 @@ impl Settings {
             pinned,
             adjustable: Vec::new(),
             ignore_stored: false,
-            admission: "host all all all scram-sha-256",
+            admission: ANYONE,
+            tls: Tls::default(),
         };
         DEFAULTS.iter().for_each(|(name, value)| settings.set(name, value));
         let memory_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
@@ -148,23 +160,43 @@ impl Settings {
         let mut settings = Settings::for_standby(config, ":5432", prepared_count)?;
         settings.pinned.retain(|(name, _)| *name != SOCKET_DIRECTORIES);
         settings.pinned.push((SOCKET_DIRECTORIES, "/proc/self/cwd".to_owned()));
-        settings.admission = "local all all trust";
+        settings.admission = OWN_SOCKET;
         PRIVATE.iter().for_each(|(name, value)| settings.set(name, value));
         Ok(settings)
+    }
+
+    /// Offers TLS with the endpoints' certificate, and insists on it where the gateway does.
+    pub fn with_tls(mut self, tls: &Tls) -> Settings {
+        let Some(config) = tls.config() else { return self };
+        let files =
+            [("ssl_cert_file", CERTIFICATE_FILE), ("ssl_key_file", KEY_FILE), ("ssl", "on")];
+        self.pinned.extend(files.map(|(name, value)| (name, value.to_owned())));
+        self.admission = match (config.plain_clients, config.on_loopback) {
+            (true, _) => ANYONE,
+            (false, true) => ENCRYPTED,
+            (false, false) => ENCRYPTED_OR_LOCAL,
+        };
+        Settings { tls: tls.clone(), ..self }
     }
 
     fn set(&mut self, name: &str, value: impl ToString) {
         self.adjustable.push((name.to_owned(), value.to_string()));
     }
 
-    pub fn files(&self) -> [(&'static str, String); 3] {
+    pub fn files(&self) -> Vec<(&'static str, String)> {
         let line = |(name, value): &(String, String)| {
             format!("{name} = '{}'\n", value.replace('\\', "\\\\").replace('\'', "''"))
         };
-        [
+        let method = if self.admission == OWN_SOCKET { "trust" } else { "scram-sha-256" };
+        let mut files = vec![
             ("postgresql.conf", self.adjustable.iter().map(line).collect()),
-            ("pg_hba.conf", format!("{}\n", self.admission)),
+            ("pg_hba.conf", self.admission.iter().map(|who| format!("{who} {method}\n")).collect()),
             ("pg_ident.conf", String::new()),
-        ]
+        ];
+        if let Some(identity) = self.tls.config().map(|config| config.endpoint_identity()) {
+            files.push((CERTIFICATE_FILE, identity.certificate.clone()));
+            files.push((KEY_FILE, identity.key.reveal().to_owned()));
+        }
+        files
     }
 }

@@ -22,7 +22,6 @@ mod tail;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use hmac::{Hmac, Mac};
 use lake::{CacheLimits, Lake};
 use node::{ClusterConfig, Member, NodeConfig};
 
@@ -57,7 +56,13 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let (watched, memory) = (positions.clone(), engine.runtime_env().memory_pool.clone());
     let catalog = lake::rest::router(lake, &cluster.store, catalog_token(cluster));
     let routes = axum::Router::new().nest(CATALOG_PATH, catalog);
-    node::admin::serve_with(&config, move || watched.status(), routes).await?;
+    node::admin::serve_with_outsiders(
+        &config,
+        move || watched.status(),
+        axum::Router::new(),
+        routes,
+    )
+    .await?;
     let catalogs = SystemCatalogs::new(cluster.clone(), spill);
     let server = Arc::new(Server::new(cluster.clone(), positions.clone(), engine, catalogs));
     let watch = async {
@@ -85,13 +90,11 @@ pub async fn run(config: NodeConfig) -> Result<()> {
 }
 
 /// Where a query node serves Iceberg's REST catalog.
-pub fn catalog_url(member: &Member) -> String {
-    format!("http://{}{CATALOG_PATH}", member.admin_address)
+pub fn catalog_url(cluster: &ClusterConfig, member: &Member) -> String {
+    node::http::url(&cluster.tls, &member.admin_address, CATALOG_PATH)
 }
 
 /// The same on every node, and no clue to the cluster's secret.
 pub fn catalog_token(cluster: &ClusterConfig) -> String {
-    let mac = Hmac::<sha2::Sha256>::new_from_slice(cluster.secret.reveal().as_bytes());
-    let mac = mac.expect("a key may have any length").chain_update("the catalog's token");
-    format!("{:x}", mac.finalize().into_bytes())
+    cluster.secret.derive("the catalog's token").reveal().to_owned()
 }

@@ -8,39 +8,31 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use hyper::Request;
 use hyper::body::Incoming;
-use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use node::Tls;
 use node::config::StoreConfig;
-use prometheus::{IntCounterVec, IntGauge, register_int_counter_vec, register_int_gauge};
+use prometheus::{IntCounterVec, register_int_counter_vec};
 use s3s::auth::SimpleAuth;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpError, HttpResponse, s3_error};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
 
 use crate::api::Api;
 use crate::bucket::Bucket;
 use crate::faults::{self, ControlRoute, Failure, Faults};
 use crate::uploads::Uploads;
 
-/// Further clients wait in the kernel's queue.
-const CONNECTIONS_MAX: usize = 4096;
-/// Longer than clients keep an idle connection, so that they are the ones to close it.
-const IDLE_MAX: Duration = Duration::from_secs(300);
-
 static REQUESTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     let labels = ["method", "status"];
     register_int_counter_vec!("tidemark_store_requests_total", "Requests answered", &labels)
         .unwrap()
 });
-static CONNECTIONS: LazyLock<IntGauge> = LazyLock::new(|| {
-    register_int_gauge!("tidemark_store_connections", "Open connections").unwrap()
-});
 
 #[derive(Clone)]
 pub struct Server {
     s3: S3Service,
+    tls: Tls,
     faults: watch::Sender<Faults>,
 }
 
@@ -65,7 +57,7 @@ impl Server {
         });
         s3.set_auth(SimpleAuth::from_single(access_key, secret_key.reveal()));
         s3.set_route(ControlRoute(faults.clone()));
-        Ok(Server { s3: s3.build(), faults })
+        Ok(Server { s3: s3.build(), tls: config.tls.clone(), faults })
     }
 
     pub(crate) fn faults(&self) -> watch::Receiver<Faults> {
@@ -74,41 +66,17 @@ impl Server {
 
     /// Serves for ever.
     pub async fn serve(self, listener: TcpListener) {
-        let slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-        while let Ok(slot) = slots.clone().acquire_owned().await {
-            match listener.accept().await {
-                Ok((stream, _)) => {
-                    let server = self.clone();
-                    tokio::spawn(async move {
-                        CONNECTIONS.inc();
-                        server.converse(stream).await;
-                        CONNECTIONS.dec();
-                        drop(slot);
-                    });
-                }
-                Err(error) => {
-                    tracing::warn!("cannot accept a connection: {error}");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
+        let tls = self.tls.clone();
+        let service = service_fn(move |request: Request<Incoming>| {
+            let server = self.clone();
+            async move {
+                let method = standard_name(request.method());
+                let response = server.answer(request.map(Body::from)).await?;
+                REQUESTS.with_label_values(&[method, response.status().as_str()]).inc();
+                Ok::<_, HttpError>(response)
             }
-        }
-    }
-
-    async fn converse(&self, stream: TcpStream) {
-        let _ = stream.set_nodelay(true);
-        let service = service_fn(|request: Request<Incoming>| async {
-            let method = standard_name(request.method());
-            let response = self.answer(request.map(Body::from)).await?;
-            REQUESTS.with_label_values(&[method, response.status().as_str()]).inc();
-            Ok::<_, HttpError>(response)
         });
-        let connection = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_MAX)
-            .serve_connection(TokioIo::new(stream), service);
-        if let Err(error) = connection.await {
-            tracing::debug!("a connection ended early: {error}");
-        }
+        node::http::serve(listener, tls, service).await
     }
 
     async fn answer(&self, request: Request<Body>) -> Result<HttpResponse, HttpError> {

@@ -187,10 +187,10 @@ impl Cluster {
     /// The sum of a node's metric over its labels, or of one series if `metric` has its labels.
     /// One that the node does not report is 0.
     pub async fn metric(&self, name: &str, metric: &str) -> f64 {
-        let url =
-            format!("http://{}/metrics", self.config().member(name).expect("a node").admin_address);
-        let client = reqwest::Client::builder().no_proxy().build().expect("an HTTP client");
-        let text = patiently(&url, async { client.get(&url).send().await?.text().await }).await;
+        let config = self.config();
+        let member = config.member(name).expect("a node");
+        let request = node::admin::request(&config, member, reqwest::Method::GET, "/metrics");
+        let text = patiently("metrics", async { request.send().await?.text().await }).await;
         let text = text.unwrap_or_else(|error| panic!("{name} gives no metrics: {error}"));
         let series = text
             .lines()

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.toml       the cluster and its secrets; it exists once the cluster does
+//! authority.pem      the certificate by which clients verify the endpoints
 //! config/NAME.toml   made from it whenever a node starts
 //! logs/NAME.log
 //! nodes/NAME/        a node's own; may be deleted while the node is down
@@ -45,6 +46,10 @@ impl ClusterDir {
 
     pub fn cluster_file(&self) -> PathBuf {
         self.root.join("cluster.toml")
+    }
+
+    pub fn authority_file(&self) -> PathBuf {
+        self.root.join("authority.pem")
     }
 
     pub fn configs(&self) -> PathBuf {
@@ -117,6 +122,7 @@ impl ClusterDir {
         let mut cluster: ClusterConfig = toml::from_str(&text).map_err(|error| {
             anyhow::anyhow!("{} is damaged: {}", path.display(), error.message())
         })?;
+        cluster.use_tls(cluster.tls.clone());
         // A cluster that was moved or copied must not reach back to where it was.
         if let Some(local) = &mut cluster.store.local {
             local.dir = self.bucket();
@@ -125,6 +131,9 @@ impl ClusterDir {
     }
 
     pub fn save(&self, cluster: &ClusterConfig) -> Result<()> {
+        if let Some(tls) = cluster.tls.config() {
+            write_private(&self.authority_file(), tls.authority.as_bytes())?;
+        }
         write_private(&self.cluster_file(), toml::to_string(cluster)?.as_bytes())
     }
 

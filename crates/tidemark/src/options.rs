@@ -1,6 +1,7 @@
 //! The options of `up`, and the cluster that they describe.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -12,7 +13,8 @@ use humantime::parse_duration;
 use node::config::{LocalStoreConfig, PageserverConfig, PostgresConfig, QueryConfig, StoreConfig};
 use node::genesis::InitOptions;
 use node::postgres::Postgres;
-use node::{ClusterConfig, Member, Role, Secret};
+use node::tls::{Identity, TlsConfig};
+use node::{ClusterConfig, Member, Role, Secret, Tls};
 
 use crate::cluster_dir::ClusterDir;
 
@@ -65,6 +67,15 @@ pub struct UpOptions {
     /// Delay each safekeeper's acknowledgements, as a network would [default: 0s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     ack_delay: Option<Duration>,
+    /// The endpoints' certificate chain, in PEM [default: one from the cluster's own authority]
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// That certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// Insist on TLS on loopback too, as everywhere else [default: false]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    tls_on_loopback: Option<bool>,
 
     #[arg(long, hide = true, value_parser = parse_duration)]
     lease: Option<Duration>,
@@ -177,6 +188,7 @@ impl UpOptions {
             pageserver: PageserverConfig::default(),
             query: QueryConfig::default(),
             store,
+            tls: Tls::default(),
             members,
         };
         assign_ports(&mut cluster, PORT_BASE);
@@ -229,7 +241,25 @@ impl UpOptions {
             *bytes = asked.map_or(*bytes, |size| size.as_u64());
         }
         cluster.postgres.settings.extend(self.set.iter().cloned());
+        cluster.use_tls(self.adjusted_tls(&cluster.tls)?);
         Ok(())
+    }
+
+    fn adjusted_tls(&self, tls: &Tls) -> Result<Tls> {
+        let mut config = match tls.config() {
+            Some(config) => config.clone(),
+            None => TlsConfig::generate(&["localhost", "127.0.0.1", "::1"])?,
+        };
+        if let (Some(certificate), Some(key)) = (&self.tls_certificate, &self.tls_key) {
+            let read = |path: &PathBuf| {
+                std::fs::read_to_string(path)
+                    .with_context(|| format!("cannot read {}", path.display()))
+            };
+            let (certificate, key) = (read(certificate)?, Secret::new(read(key)?));
+            config.endpoint = Some(Identity { certificate, key });
+        }
+        config.on_loopback = self.tls_on_loopback.unwrap_or(config.on_loopback);
+        Ok(Some(config).try_into()?)
     }
 }
 

@@ -22,6 +22,10 @@ struct Report {
     olap_url: Option<String>,
     catalog_url: Option<String>,
     catalog_token: String,
+    /// For status and metrics.
+    admin_token: String,
+    /// The certificate by which clients can verify the endpoints, unless the user supplied theirs.
+    authority_file: PathBuf,
     /// Null: there is no dashboard yet.
     dashboard_url: Option<String>,
     store: StoreReport,
@@ -97,7 +101,7 @@ impl Report {
                 dir: dir.node_dir(&member.name),
                 log: dir.log_file(&member.name),
                 address: member.address.clone(),
-                metrics_url: format!("http://{}/metrics", member.admin_address),
+                metrics_url: node::http::url(&cluster.tls, &member.admin_address, "/metrics"),
                 url: matches!(member.role, Role::Primary | Role::Query)
                     .then(|| cluster.postgres.url(&member.address)),
             }
@@ -110,11 +114,13 @@ impl Report {
         Ok(Report {
             oltp_url: oltp_url(cluster)?,
             olap_url: analytic.map(|member| cluster.postgres.url(&member.address)),
-            catalog_url: analytic.map(query::catalog_url),
+            catalog_url: analytic.map(|member| query::catalog_url(cluster, member)),
             catalog_token: query::catalog_token(cluster),
+            admin_token: node::admin::token(cluster).reveal().to_owned(),
+            authority_file: dir.authority_file(),
             dashboard_url: None,
             store: StoreReport {
-                endpoint: store.endpoint,
+                endpoint: store.url(),
                 region: store.region,
                 bucket: store.bucket,
                 prefix: store.prefix,

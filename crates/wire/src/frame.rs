@@ -4,23 +4,25 @@ use bytes::{Buf, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
+use crate::stream::{ReadHalf, WriteHalf};
 use crate::{Error, Protocol};
 
 const HEADER_BYTES: usize = 8;
 const READ_BYTES_MIN: usize = 16 << 10;
 
 pub struct Sender {
-    stream: OwnedWriteHalf,
+    stream: WriteHalf,
     queued: Vec<u8>,
     written: usize,
+    /// TLS may still hold some of what has been written.
+    is_unflushed: bool,
     protocol: Protocol,
 }
 
 impl Sender {
-    pub(crate) fn new(stream: OwnedWriteHalf, protocol: Protocol) -> Sender {
-        Sender { stream, queued: Vec::new(), written: 0, protocol }
+    pub(crate) fn new(stream: WriteHalf, protocol: Protocol) -> Sender {
+        Sender { stream, queued: Vec::new(), written: 0, is_unflushed: false, protocol }
     }
 
     pub fn protocol(&self) -> Protocol {
@@ -48,9 +50,9 @@ impl Sender {
         Ok(())
     }
 
-    /// The bytes that are queued and not yet written.
+    /// The bytes that are queued and not yet written. It is 0 only if there is nothing to flush.
     pub fn queued_bytes(&self) -> usize {
-        self.queued.len() - self.written
+        (self.queued.len() - self.written).max(usize::from(self.is_unflushed))
     }
 
     /// If this is cancelled, the next call goes on where it stopped.
@@ -58,9 +60,12 @@ impl Sender {
         if self.written > self.queued.len() / 2 {
             self.queued.drain(..std::mem::take(&mut self.written));
         }
-        while self.queued_bytes() > 0 {
+        while self.written < self.queued.len() {
             self.written += self.stream.write(&self.queued[self.written..]).await?;
+            self.is_unflushed = true;
         }
+        self.stream.flush().await?;
+        self.is_unflushed = false;
         self.queued.clear();
         self.written = 0;
         Ok(())
@@ -68,13 +73,13 @@ impl Sender {
 }
 
 pub struct Receiver {
-    stream: OwnedReadHalf,
+    stream: ReadHalf,
     buffer: BytesMut,
     pub(crate) frame_bytes_max: usize,
 }
 
 impl Receiver {
-    pub(crate) fn new(stream: OwnedReadHalf, frame_bytes_max: usize) -> Receiver {
+    pub(crate) fn new(stream: ReadHalf, frame_bytes_max: usize) -> Receiver {
         Receiver { stream, buffer: BytesMut::new(), frame_bytes_max }
     }
 

@@ -4,9 +4,8 @@ use base::ClusterId;
 use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
-use tokio::net::TcpStream;
 
-use crate::{Credentials, Error, Protocol, Receiver, Sender};
+use crate::{Credentials, Error, Protocol, Receiver, Sender, Stream};
 
 /// All that a stranger can make a node buffer.
 const HANDSHAKE_FRAME_BYTES_MAX: usize = 256;
@@ -25,13 +24,13 @@ struct Hello {
 }
 
 pub async fn shake(
-    stream: TcpStream,
+    stream: Stream,
     side: Side,
     credentials: &Credentials,
     protocols: &[Protocol],
 ) -> Result<(Sender, Receiver), Error> {
-    stream.set_nodelay(true)?;
-    let (reader, writer) = stream.into_split();
+    stream.socket().set_nodelay(true)?;
+    let (reader, writer) = stream.into_split()?;
     let mut receiver = Receiver::new(reader, HANDSHAKE_FRAME_BYTES_MAX);
 
     // A server listens first, so that it can answer in the client's protocol.

@@ -1,25 +1,29 @@
 //! Connections between nodes: a handshake, then checksummed frames of bounded size.
 //!
-//! A frame is one value in postcard's encoding. What the values mean is each protocol's business.
+//! Off loopback all of it is inside TLS. A frame is one value in postcard's encoding. What the values mean is
+//! each protocol's business.
 
 mod frame;
 mod handshake;
+pub mod lobby;
+mod stream;
+pub mod tls;
 
 use std::fmt;
 use std::io;
 use std::time::Duration;
 
 use base::ClusterId;
+use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 
 pub use frame::{Receiver, Sender};
+pub use stream::Stream;
+pub use tls::Tls;
 
 /// A peer that has not proved itself by then is dropped.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// How long to wait when the process has run out of descriptors.
-const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 /// What a connection is for. Both ends must name the same one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +50,13 @@ impl Secret {
     pub fn reveal(&self) -> &str {
         &self.0
     }
+
+    /// A secret for one purpose, which is no clue to this one.
+    pub fn derive(&self, purpose: &str) -> Secret {
+        let mac = Hmac::<sha2::Sha256>::new_from_slice(self.0.as_bytes());
+        let mac = mac.expect("a key may have any length").chain_update(purpose);
+        Secret(format!("{:x}", mac.finalize().into_bytes()))
+    }
 }
 
 impl fmt::Debug for Secret {
@@ -59,6 +70,7 @@ impl fmt::Debug for Secret {
 pub struct Credentials {
     pub cluster: ClusterId,
     pub secret: Secret,
+    pub tls: Tls,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -91,7 +103,7 @@ pub async fn connect(
     protocol: Protocol,
 ) -> Result<(Sender, Receiver), Error> {
     let connecting = async {
-        let stream = TcpStream::connect(address).await?;
+        let stream = credentials.tls.connect_node(TcpStream::connect(address).await?).await?;
         handshake::shake(stream, handshake::Side::Client, credentials, &[protocol]).await
     };
     tokio::time::timeout(HANDSHAKE_TIMEOUT, connecting)
@@ -112,7 +124,10 @@ async fn accept_any(
     credentials: &Credentials,
     protocols: &[Protocol],
 ) -> Result<(Sender, Receiver), Error> {
-    let accepting = handshake::shake(stream, handshake::Side::Server, credentials, protocols);
+    let accepting = async {
+        let stream = credentials.tls.accept_node(stream).await?;
+        handshake::shake(stream, handshake::Side::Server, credentials, protocols).await
+    };
     tokio::time::timeout(HANDSHAKE_TIMEOUT, accepting).await.map_err(|_| Error::HandshakeTimeout)?
 }
 
@@ -142,34 +157,24 @@ pub async fn serve_any<const COUNT: usize, H, F, E>(
     E: fmt::Display,
 {
     const { assert!(COUNT > 0) };
-    loop {
-        let (stream, peer) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                tokio::time::sleep(ACCEPT_RETRY).await;
-                continue;
-            }
-        };
+    lobby::serve(listener, move |stream, visitor| {
         let (credentials, handle) = (credentials.clone(), handle.clone());
-        tokio::spawn(async move {
+        async move {
+            let peer = visitor.address();
             match accept_any(stream, &credentials, &protocols).await {
                 Ok((sender, receiver)) => {
-                    let protocol = sender.protocol();
+                    visitor.admit();
+                    let name = sender.protocol().name;
                     if let Err(error) = handle(sender, receiver).await {
-                        tracing::info!(
-                            "the {} connection from {peer} ended: {error:#}",
-                            protocol.name
-                        );
+                        tracing::info!("the {name} connection from {peer} ended: {error:#}");
                     }
                 }
                 Err(Error::Closed) => {}
-                Err(error) => {
-                    tracing::warn!("refused a connection from {peer}: {error}")
-                }
+                Err(error) => visitor.refuse(error),
             }
-        });
-    }
+        }
+    })
+    .await
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ const ECHO: Protocol = Protocol { name: "echo", version: 1, frame_bytes_max: 1 <
 type Ends = Result<(Sender, Receiver), Error>;
 
 fn member(cluster: u64, secret: &str) -> Credentials {
-    Credentials { cluster: ClusterId(cluster), secret: Secret::new(secret) }
+    Credentials { cluster: ClusterId(cluster), secret: Secret::new(secret), tls: Tls::default() }
 }
 
 async fn listen() -> (String, impl Future<Output = Ends>) {
@@ -52,5 +52,30 @@ async fn noise_is_an_error() {
         stream.write_all(noise).await.unwrap();
         let error = server.await.err().unwrap().to_string();
         assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn inside_tls_only_the_clusters_own_authority_is_believed() {
+    let encrypting = || {
+        let config = tls::TlsConfig { on_loopback: true, ..tls::TlsConfig::generate(&[]).unwrap() };
+        Credentials { tls: Some(config).try_into().unwrap(), ..member(1, "open") }
+    };
+    let ours = encrypting();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let server = async || accept(listener.accept().await?.0, &ours, ECHO).await;
+
+    let (client, served) = tokio::join!(connect(&address, &ours, ECHO), server());
+    let ((mut sender, _receiver), (_sender, mut receiver)) = (client.unwrap(), served.unwrap());
+    let large = "x".repeat(900_000);
+    let (sent, received) = tokio::join!(sender.send(&large), receiver.receive::<String>());
+    assert!(sent.is_ok() && received.unwrap() == large);
+    drop(sender);
+    assert!(matches!(receiver.receive::<String>().await, Err(Error::Closed)));
+
+    for stranger in [encrypting(), member(1, "open")] {
+        let (client, served) = tokio::join!(connect(&address, &stranger, ECHO), server());
+        assert!(client.is_err() && served.is_err());
     }
 }
