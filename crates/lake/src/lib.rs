@@ -18,12 +18,12 @@ mod metrics;
 mod publisher;
 mod reader;
 pub mod rest;
-mod sealed;
+pub mod sealed;
 mod statistics;
 
 pub use bucket::{Lost, Uploads};
 pub use cut::{Cut, DataFile, Stamp, StoredFile, Table};
-pub use data_file::{FileReader, LiveRows, ROW_GROUP_ROWS, Values};
+pub use data_file::{ColumnChunk, FileReader, FileWriter, LiveRows, ROW_GROUP_ROWS, Values};
 pub use digest::Digest;
 pub use extent::Extent;
 pub use head::Deposed;

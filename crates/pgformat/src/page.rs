@@ -22,15 +22,16 @@ pub const HAS_FREE_LINES: u16 = 0x0001;
 pub const ALL_VISIBLE: u16 = 0x0004;
 
 // Offsets of the header's fields.
-const FLAGS: usize = 10;
-const LOWER: usize = 12;
-const UPPER: usize = 14;
-const SPECIAL: usize = 16;
-const SIZE_AND_VERSION: usize = 18;
-const PRUNE_XID: usize = 20;
+pub(crate) const CHECKSUM: usize = 8;
+pub(crate) const FLAGS: usize = 10;
+pub(crate) const LOWER: usize = 12;
+pub(crate) const UPPER: usize = 14;
+pub(crate) const SPECIAL: usize = 16;
+pub(crate) const SIZE_AND_VERSION: usize = 18;
+pub(crate) const PRUNE_XID: usize = 20;
 
-const LAYOUT_VERSION: u16 = 4;
-const LINE_POINTER_BYTES: usize = 4;
+pub(crate) const LAYOUT_VERSION: u16 = 4;
+pub(crate) const LINE_POINTER_BYTES: usize = 4;
 
 /// Why a page cannot be read or changed as asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -93,7 +94,7 @@ impl LinePointer {
         }
     }
 
-    fn to_bits(self) -> u32 {
+    pub(crate) fn to_bits(self) -> u32 {
         u32::from(self.offset & 0x7FFF) | (self.state as u32) << 15 | u32::from(self.length) << 17
     }
 }
@@ -200,6 +201,13 @@ impl<B: Borrow<PageBytes>> Page<B> {
 
     fn special_start(&self) -> usize {
         get_u16(self.bytes(), SPECIAL).into()
+    }
+}
+
+impl<'a> Page<&'a PageBytes> {
+    /// All of the page, for as long as its bytes live.
+    pub fn borrowed(&self) -> &'a PageBytes {
+        self.0
     }
 }
 

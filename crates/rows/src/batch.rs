@@ -4,11 +4,13 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow_array::{RecordBatch, RecordBatchOptions, UInt64Array};
+use base::Lsn;
 use pgformat::heap::{HeapAddress, Layout, Malformed, Tuple};
+use pgformat::state::ClusterState;
 use pgformat::toast::Datum;
 use types::disk::Decoder;
 
-use crate::catalog::{Storage, arrow_schema};
+use crate::catalog::arrow_schema;
 use crate::toast::ToastReader;
 use crate::{Column, Error, Pages, Table, Unconvertible, conform};
 
@@ -67,7 +69,7 @@ impl Batch {
     }
 }
 
-pub(crate) struct BatchBuilder<'a> {
+pub struct BatchBuilder<'a> {
     columns: &'a Arc<[Column]>,
     /// One for each attribute. Those of dropped columns are only stepped over.
     attributes: Vec<(Layout, Option<(&'a Column, Decoder<'a>)>)>,
@@ -77,13 +79,15 @@ pub(crate) struct BatchBuilder<'a> {
 }
 
 impl<'a> BatchBuilder<'a> {
-    pub fn new(table: &'a Table, storage: &Storage, toast: ToastReader<'a>) -> BatchBuilder<'a> {
+    /// For tuples that are visible at `at`, of a table that has rows of its own.
+    pub fn new(table: &'a Table, at: Lsn, state: &'a ClusterState) -> BatchBuilder<'a> {
+        let toast = ToastReader::new(table.storage.as_ref().and_then(|it| it.toast), at, state);
         let mut columns = table.columns.iter().peekable();
         let attribute = |(number, &layout)| {
             let column = columns.next_if(|column| column.number == number);
             (layout, column.map(|column| (column, column.decoder())))
         };
-        let attributes = (1..).zip(&storage.layouts).map(attribute).collect();
+        let attributes = (1..).zip(table.layouts()).map(attribute).collect();
         BatchBuilder { columns: &table.columns, attributes, toast, addresses: Vec::new(), bytes: 0 }
     }
 

@@ -11,7 +11,7 @@ pub mod diff;
 mod source;
 mod toast;
 
-pub use batch::Batch;
+pub use batch::{Batch, BatchBuilder};
 pub use catalog::{Catalog, Column, Database, Table, TableId, TableKind};
 pub use conform::{Unconvertible, conform};
 pub use cursor::Cursor;

@@ -23,7 +23,7 @@ pub enum Error {
 
 impl Error {
     /// Says where the unreadable thing is.
-    pub(crate) fn within(self, place: impl fmt::Display) -> Error {
+    pub fn within(self, place: impl fmt::Display) -> Error {
         match self {
             Error::Unreadable(why) => Error::Unreadable(format!("{place}: {why}")),
             other => other,

@@ -4,6 +4,7 @@
 //! publisher can fetch it without the rows.
 
 mod batches;
+mod chunk;
 mod form;
 mod layout;
 mod reader;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::addresses::AddressMap;
 use crate::statistics::{ColumnStatistics, Statistics};
+pub use chunk::ColumnChunk;
 pub use reader::{FileReader, LiveRows, Values};
 pub use writer::{FileWriter, ROW_GROUP_ROWS};
 

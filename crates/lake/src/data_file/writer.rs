@@ -105,7 +105,12 @@ impl FileWriter {
         Ok(())
     }
 
-    fn end_row_group(&mut self) -> Result<()> {
+    /// How many row groups have ended.
+    pub fn row_groups(&self) -> usize {
+        self.index.row_groups.len()
+    }
+
+    pub fn end_row_group(&mut self) -> Result<()> {
         if self.row_group.rows > 0 {
             self.parquet.flush()?;
             self.index.row_groups.push(std::mem::take(&mut self.row_group));

@@ -32,6 +32,10 @@ impl Layout {
         }
     }
 
+    pub fn is_fixed(self) -> bool {
+        self.length.is_some()
+    }
+
     /// The first offset at or after this one where a value can begin.
     pub fn align(self, offset: usize) -> usize {
         let mask = usize::from(self.alignment).saturating_sub(1);
@@ -63,6 +67,17 @@ impl<'a> Attributes<'a> {
     /// `None` for a null.
     #[inline]
     pub fn read(&mut self, layout: Layout) -> Result<Option<Datum<'a>>, Malformed> {
+        Ok(self.step(layout)?.map(|(_, datum)| datum))
+    }
+
+    /// The value as it lies there, with its length word and without padding. Empty for a null.
+    pub fn read_stored(&mut self, layout: Layout) -> Result<&'a [u8], Malformed> {
+        Ok(self.step(layout)?.map_or(&[], |(start, _)| &self.bytes[start..self.offset]))
+    }
+
+    /// Returns where the value begins too.
+    #[inline]
+    fn step(&mut self, layout: Layout) -> Result<Option<(usize, Datum<'a>)>, Malformed> {
         let index = self.index;
         self.index += 1;
         if self.present.get(index / 8).is_some_and(|bits| bits >> (index % 8) & 1 == 0) {
@@ -79,8 +94,8 @@ impl<'a> Attributes<'a> {
             Some(length) => Datum::Plain(rest.take(length.into())?),
             None => Datum::read(&mut rest)?,
         };
-        self.offset = self.bytes.len() - rest.remaining();
-        Ok(Some(datum))
+        let start = std::mem::replace(&mut self.offset, self.bytes.len() - rest.remaining());
+        Ok(Some((start.min(self.offset), datum)))
     }
 }
 

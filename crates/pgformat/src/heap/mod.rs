@@ -1,5 +1,6 @@
 //! A table's pages: where each version of a row is, whether it is visible, and its attributes.
 
+mod assembly;
 mod attributes;
 mod visibility;
 
@@ -7,6 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use assembly::{PageHeader, TupleHeader, clear_free_space};
 pub use attributes::{Array, Attributes, Dimension, Layout};
 pub use visibility::Visibility;
 
@@ -19,13 +21,16 @@ use crate::relation::BlockNumber;
 // Offsets of the fields of a tuple's header. The null bitmap follows them.
 pub(crate) const XMIN: usize = 0;
 pub(crate) const XMAX: usize = 4;
+pub(crate) const COMMAND: usize = 8;
+pub(crate) const NEXT_VERSION: usize = 12;
 pub(crate) const INFOMASK2: usize = 18;
 pub(crate) const INFOMASK: usize = 20;
 pub(crate) const COLUMNS_OFFSET: usize = 22;
 pub(crate) const FIXED_BYTES: usize = 23;
 
-/// In the infomask.
+// In the infomask.
 const HAS_NULLS: u16 = 0x0001;
+const HAS_POINTERS: u16 = 0x0004;
 /// In the second infomask.
 const ATTRIBUTE_COUNT: u16 = 0x07FF;
 
@@ -90,10 +95,10 @@ impl<'a> HeapPage<'a> {
     }
 
     /// `None` if the slot is past the last, unused, dead or only a redirect.
-    pub fn tuple(&self, slot: u16) -> Result<Option<Tuple<'_>>, Malformed> {
+    pub fn tuple(&self, slot: u16) -> Result<Option<Tuple<'a>>, Malformed> {
         match &self.0 {
             Some(page) if page.line(slot).is_ok_and(|line| line.state == LineState::Normal) => {
-                Tuple::new(page.item(slot)?).map(Some)
+                Tuple::new(&page.borrowed()[page.item_range(slot)?]).map(Some)
             }
             _ => Ok(None),
         }
@@ -116,6 +121,11 @@ impl<'a> Tuple<'a> {
     /// Columns that were added to the table later are not among them.
     pub fn attribute_count(self) -> usize {
         (get_u16(self.0, INFOMASK2) & ATTRIBUTE_COUNT).into()
+    }
+
+    /// Whether some value of it is out of line.
+    pub fn has_pointers(self) -> bool {
+        self.infomask() & HAS_POINTERS != 0
     }
 
     pub fn attributes(self) -> Attributes<'a> {

@@ -225,6 +225,16 @@ impl Table {
         self.storage.as_ref().map(|storage| storage.file)
     }
 
+    /// The file of the chunks of its values that are out of line.
+    pub fn toast_file(&self) -> Option<RelFile> {
+        Some(self.storage.as_ref()?.toast?.chunks)
+    }
+
+    /// Of every attribute of its tuples, dropped ones too.
+    pub fn layouts(&self) -> &[Layout] {
+        self.storage.as_ref().map_or(&[], |storage| &storage.layouts)
+    }
+
     pub fn column(&self, name: &str) -> Option<&Column> {
         self.columns.iter().find(|column| column.name == name)
     }
@@ -254,6 +264,10 @@ impl Column {
         let mut decoder = self.decoder();
         (0..rows).try_for_each(|_| decoder.push(self.missing.as_deref()).map(drop))?;
         Ok(decoder.finish())
+    }
+
+    pub fn stored(&self) -> &Stored {
+        &self.stored
     }
 
     pub(crate) fn decoder(&self) -> Decoder<'_> {

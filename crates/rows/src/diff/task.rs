@@ -11,7 +11,6 @@ use super::plan::Comparison;
 use super::{Changes, Piece, Place, Progress};
 use crate::batch::BatchBuilder;
 use crate::cursor::Unsettled;
-use crate::toast::ToastReader;
 use crate::{Error, Pages, TableId};
 
 /// A piece ends with the row that takes it past this. One page can point to gigabytes.
@@ -60,8 +59,7 @@ impl Task {
 
     fn compare(&self, pages: &mut dyn Pages) -> Result<(Piece, Option<Task>), Error> {
         let Comparison { table, storage, before, after } = &*self.comparison;
-        let toast = ToastReader::new(storage.toast, after.position, after.ledger.state());
-        let born = BatchBuilder::new(table, storage, toast);
+        let born = BatchBuilder::new(table, after.position, after.ledger.state());
         let mut findings = Findings { ended: Vec::new(), born, unsettled: Unsettled::default() };
         let (mut old, mut new) = ([0; PAGE_BYTES], [0; PAGE_BYTES]);
         let mut next = self.first;

@@ -1,5 +1,6 @@
-//! Values as they lie in tuples, into their form in Arrow.
+//! Values as they lie in tuples, into their form in Arrow and back.
 
+mod encode;
 mod jsonb;
 mod nested;
 mod printed;
@@ -9,6 +10,7 @@ use pgformat::heap::{Layout, Malformed};
 use pgformat::record::Reader;
 use serde::{Deserialize, Serialize};
 
+pub use encode::Encoder;
 pub use printed::Printer;
 
 use crate::{ColumnBuilder, Interval, Numeric, PgType, TimeTz, Value};

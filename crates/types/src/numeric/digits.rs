@@ -49,6 +49,28 @@ impl Numeric {
         (exponent.div_euclid(4) as i16, groups)
     }
 
+    /// Passes what [`Numeric::to_groups`] gives to `consume`, with no allocation for most numbers.
+    #[inline]
+    pub fn with_groups<T>(&self, consume: impl FnOnce(i16, &[u16]) -> T) -> T {
+        if let Numeric::Small { units, scale } = *self
+            && let Ok(magnitude @ 1..) = u64::try_from(units.unsigned_abs())
+            && let Some(mut rest) =
+                magnitude.checked_mul([1, 1000, 100, 10][usize::from(scale % 4)])
+        {
+            let mut groups = [0; 5];
+            let mut first = groups.len();
+            while rest > 0 {
+                first -= 1;
+                (groups[first], rest) = ((rest % 10_000) as u16, rest / 10_000);
+            }
+            let weight = (groups.len() - first) as i16 - 1 - scale.div_ceil(4).cast_signed();
+            let zeros = groups.iter().rev().take_while(|&&group| group == 0).count();
+            return consume(weight, &groups[first..groups.len() - zeros]);
+        }
+        let (weight, groups) = self.to_groups();
+        consume(weight, &groups)
+    }
+
     /// The cast from a float, which keeps `digits` significant digits.
     pub fn from_float(float: f64, digits: usize) -> Numeric {
         let precision = digits - 1;

@@ -1,14 +1,12 @@
 //! The header of a heap tuple, as far as redo changes it.
 
 use super::Xmax;
-use crate::heap::{self, COLUMNS_OFFSET, FIXED_BYTES, INFOMASK, INFOMASK2, XMAX, XMIN};
+use crate::heap::{
+    self, COLUMNS_OFFSET, COMMAND, FIXED_BYTES, INFOMASK, INFOMASK2, NEXT_VERSION, XMAX, XMIN,
+};
 use crate::page::{self, LineState, PageError, PageMut};
 use crate::record::Reader;
 use crate::redo::{Problem, Result};
-
-// Offsets of the header's fields that only redo looks at.
-const COMMAND: usize = 8;
-const NEXT_VERSION: usize = 12;
 
 /// The log keeps the last three fields. The others follow from the record.
 pub(super) const LOGGED_HEADER_BYTES: usize = FIXED_BYTES - INFOMASK2;
