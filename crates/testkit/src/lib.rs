@@ -20,6 +20,7 @@ pub mod oracle;
 mod ports;
 mod sql;
 mod status;
+pub mod still;
 pub mod stock;
 mod transcoder;
 pub mod workload;

@@ -13,6 +13,7 @@ mod mirror;
 mod outside;
 mod pruning;
 mod published;
+mod skeletons;
 
 /// Multiplies the length of the random tests. `make test-exactness` raises it.
 fn scale() -> usize {
