@@ -63,7 +63,7 @@ pub fn take_apart(stripe: Stripe, toast: &mut dyn Pages, keys: Keys) -> Result<I
 
     let write_skeleton = || {
         let has_rows = file.row_groups() > 0;
-        let data_file = has_rows.then(|| file.finish(keys.data_file, at, 0)).transpose()?;
+        let data_file = has_rows.then(|| file.finish(keys.data_file, at)).transpose()?;
         let (chunks, contents) = match &data_file {
             Some((file, it)) => {
                 (ColumnChunk::all(&file.contents.key, it, &table.columns)?, it.clone())
