@@ -94,3 +94,14 @@ test-sql:
 .PHONY: test-huge
 test-huge:
 	TIDEMARK_TRANSACTION_MB=3000 cargo test --locked -p tidemark --test large_log a_huge_transaction
+
+# The dashboard in a real browser. Debian has the package; elsewhere, put a `chromium` on the PATH.
+.PHONY: test-browser
+test-browser:
+	@scripts/install-dependencies --browser
+	cargo test --locked --workspace --test browser
+
+# deploy/alerts.yml against made-up outages. It needs Prometheus's promtool.
+.PHONY: test-alerts
+test-alerts:
+	promtool test rules crates/tidemark/tests/operating/alerts_test.yml

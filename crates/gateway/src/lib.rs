@@ -27,8 +27,8 @@ const LISTEN_BACKLOG: u32 = 16_384;
 /// More workers pass on fewer messages at each waking, and wait longer for a busy machine's cores.
 const CORES_PER_WORKER: usize = 8;
 
-/// Runs the gateway role.
-pub async fn run(config: NodeConfig) -> Result<()> {
+/// Runs the gateway role. `pages` are served beside its status, to whomever they admit.
+pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     let address = &config.me()?.address;
     let listener = listen(address).await.with_context(|| format!("cannot listen on {address}"))?;
     let workers = start_workers().context("cannot start the gateway's threads")?;
@@ -40,7 +40,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         let problem = term.is_none().then(|| "no primary leads".to_owned());
         Status { state: State::Up, term, problem, ..Status::default() }
     };
-    node::admin::serve(&config, status).await?;
+    node::admin::serve_with_outsiders(&config, status, axum::Router::new(), pages).await?;
 
     // A session takes two descriptors.
     let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE)?;

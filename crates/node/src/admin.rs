@@ -21,6 +21,7 @@ use wire::{Secret, Tls};
 
 use crate::config::{self, ClusterConfig, Member, NodeConfig};
 use crate::http;
+use crate::vitals::{self, Disk, Timeline, Vitals};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -41,6 +42,8 @@ pub struct Status {
     pub term: Option<Term>,
     /// The greatest position that the node knows to be committed.
     pub commit: Option<Lsn>,
+    /// How far a primary's PostgreSQL has written the log.
+    pub written: Option<Lsn>,
     /// A safekeeper's log end on disk.
     pub flushed: Option<Lsn>,
     /// How much of the log a pageserver or a query node has applied.
@@ -53,6 +56,21 @@ pub struct Status {
     pub postmaster_pid: Option<u32>,
     /// What is wrong, in one sentence.
     pub problem: Option<String>,
+    pub disk: Option<Disk>,
+    /// A safekeeper's, by which a lag in bytes can be told in seconds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeline: Option<Timeline>,
+}
+
+impl Status {
+    /// How far the node itself has come in the log.
+    pub fn position(&self) -> Option<Lsn> {
+        self.consumed.or(self.flushed).or(self.commit)
+    }
+
+    pub fn is_serving(&self) -> bool {
+        matches!(self.state, State::Up | State::Leading | State::Waiting)
+    }
 }
 
 /// A status with its sender's name, so that a reused address is not taken for the node.
@@ -90,8 +108,14 @@ pub async fn serve_with_outsiders(
 ) -> Result<()> {
     let listener = config::listen(&config.me()?.admin_address).await?;
     let (cluster, name) = (config.cluster.id, config.name.clone());
+    let vitals = Vitals::start(config, status.clone());
+    let status = move || vitals.added_to(status());
+    let (measured, checked) = (status.clone(), status.clone());
     let answer = move || async move { Json(Answer { cluster, name, status: status() }) };
-    let routes = routes.route("/status", get(answer)).route("/metrics", get(metrics));
+    let routes = routes.route("/status", get(answer));
+    let routes = routes.route("/metrics", get(move || async move { metrics(&measured()) }));
+    let for_outsiders =
+        for_outsiders.route("/health", get(move || async move { health(&checked()) }));
     let token = token(&config.cluster);
     let guard =
         move |Extension(visitor), request, next| guard(token.clone(), visitor, request, next);
@@ -108,10 +132,14 @@ pub fn token(cluster: &ClusterConfig) -> Secret {
     cluster.secret.derive("the token for status and metrics")
 }
 
-async fn guard(token: Secret, visitor: Visitor, request: Request, next: Next) -> Response {
-    let given = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
+pub fn bears(headers: &header::HeaderMap, token: &Secret) -> bool {
+    let given = headers.get(header::AUTHORIZATION).map(|value| value.as_bytes());
     let given = given.and_then(|value| value.strip_prefix(b"Bearer ")).unwrap_or_default();
-    if bool::from(given.ct_eq(token.reveal().as_bytes())) {
+    given.ct_eq(token.reveal().as_bytes()).into()
+}
+
+async fn guard(token: Secret, visitor: Visitor, request: Request, next: Next) -> Response {
+    if bears(request.headers(), &token) {
         visitor.admit();
     } else if request.uri().path() != "/metrics" || !visitor.is_local() {
         let advice = "send admin_token of `tidemark status --json` as a bearer token\n";
@@ -138,7 +166,17 @@ pub fn request(
     client.request(method, url).bearer_auth(token(cluster).reveal())
 }
 
-async fn metrics() -> String {
+/// For load balancers and supervisors, which need no token. A node is well if it serves with no problem.
+fn health(status: &Status) -> (StatusCode, &'static str) {
+    match (status.is_serving(), &status.problem) {
+        (true, None) => (StatusCode::OK, "well\n"),
+        (true, Some(_)) => (StatusCode::SERVICE_UNAVAILABLE, "troubled\n"),
+        (false, _) => (StatusCode::SERVICE_UNAVAILABLE, "catching up\n"),
+    }
+}
+
+fn metrics(status: &Status) -> String {
+    vitals::export(status);
     prometheus::TextEncoder::new().encode_to_string(&prometheus::gather()).unwrap_or_default()
 }
 

@@ -6,8 +6,10 @@ pub mod clock;
 pub mod config;
 pub mod genesis;
 pub mod http;
+pub mod logs;
 pub mod postgres;
 pub mod processes;
+pub mod vitals;
 
 pub use admin::{State, Status};
 pub use config::{ClusterConfig, Member, NodeConfig, Role};

@@ -186,6 +186,7 @@ impl Supervisor {
                 state: State::Leading,
                 term: Some(leader.term()),
                 commit: Some(commit),
+                written: Some(channel.written()),
                 postmaster_pid: Some(postmaster_pid),
                 problem: no_lease
                     .or_else(|| self.throttle.complaint(commit))

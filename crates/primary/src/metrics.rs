@@ -17,6 +17,12 @@ metric!(BOOT_SECONDS: Gauge = register_gauge(
     "From the last election won until PostgreSQL accepted connections"
 ));
 metric!(LOG_BYTES: IntCounter = register_int_counter("tidemark_primary_log_bytes_total", "Log sent to the safekeepers"));
+metric!(COMMITS: IntCounter = register_int_counter("tidemark_primary_commits_total", "Transactions that a majority has saved"));
+metric!(COMMIT_SECONDS: Histogram = register_histogram(
+    "tidemark_primary_commit_seconds",
+    "From sending a group of commits until a majority has saved it",
+    exponential_buckets(125e-6, 2f64.sqrt(), 32).expect("the buckets grow")
+));
 metric!(UNCOMMITTED_BYTES: IntGauge = register_int_gauge(
     "tidemark_primary_uncommitted_bytes",
     "Log that is sent and not yet on a majority"

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Result;
 use base::{ClusterId, Lsn};
@@ -68,6 +69,8 @@ struct Outgoing {
 struct Batch {
     whole_records_end: Lsn,
     drained_to: Lsn,
+    commits: u64,
+    sent_at: Instant,
 }
 
 impl Outgoing {
@@ -88,8 +91,12 @@ impl Outgoing {
     fn take_whole_records(&mut self, drain: impl FnOnce(&mut Vec<u8>) -> Lsn) -> Result<Bytes> {
         let (sent_before, scanned) = (self.sent(), self.partial.len());
         let drained_to = drain(&mut self.partial);
-        let whole_records_end = self.scanner.skim(&self.partial[scanned..])?.end;
-        self.waiting.push_back(Batch { whole_records_end, drained_to });
+        let (mut input, mut commits) = (&self.partial[scanned..], 0);
+        while let Some(record) = self.scanner.next(&mut input)? {
+            commits += u64::from(record.is_commit());
+        }
+        let (whole_records_end, sent_at) = (self.sent(), Instant::now());
+        self.waiting.push_back(Batch { whole_records_end, drained_to, commits, sent_at });
         Ok(match whole_records_end.bytes_since(sent_before) as usize {
             0 => Bytes::new(),
             length => {
@@ -103,6 +110,10 @@ impl Outgoing {
         while let Some(batch) = self.waiting.pop_front_if(|batch| batch.whole_records_end <= commit)
         {
             self.open_to = batch.drained_to;
+            if batch.commits > 0 {
+                metrics::COMMITS.inc_by(batch.commits);
+                metrics::COMMIT_SECONDS.observe(batch.sent_at.elapsed().as_secs_f64());
+            }
         }
         self.open_to.max(commit)
     }

@@ -67,6 +67,7 @@ impl Server {
         let mut command = postgres.server_command("postgres");
         // In a group of its own, it is not told of a Ctrl-C before the gate has been shut.
         command.stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);
+        command.stderr(node::logs::for_postgres()?);
         shim.launch(&mut command, channel, &settings.pinned);
         let postmaster =
             Command::from(command).kill_on_drop(true).spawn().context("cannot run PostgreSQL")?;

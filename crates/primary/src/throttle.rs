@@ -31,6 +31,8 @@ pub struct Throttle {
 
 impl Throttle {
     pub fn start(pages: PageClient) -> Throttle {
+        // An alert on its rate must see it at zero first.
+        metrics::THROTTLED_SECONDS.inc_by(0.0);
         let (sender, applied) = watch::channel(None);
         tokio::spawn(async move {
             while sender

@@ -36,6 +36,7 @@ use crate::tail::Space;
 pub const SQL_THREAD: &str = "sql";
 
 const CATALOG_PATH: &str = "/catalog";
+const TABLES_LISTED: usize = 200;
 const LAKE_MEMORY_BYTES: u64 = 512 << 20;
 
 /// Runs the query role.
@@ -54,12 +55,18 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let positions = Arc::new(Positions::new(cluster, lake.clone(), space));
 
     let (watched, memory) = (positions.clone(), engine.runtime_env().memory_pool.clone());
+    let listed = positions.clone();
+    let list_tables = async move || {
+        axum::Json(
+            listed.available().map(|it| it.largest_tables(TABLES_LISTED)).unwrap_or_default(),
+        )
+    };
     let catalog = lake::rest::router(lake, &cluster.store, catalog_token(cluster));
     let routes = axum::Router::new().nest(CATALOG_PATH, catalog);
     node::admin::serve_with_outsiders(
         &config,
         move || watched.status(),
-        axum::Router::new(),
+        axum::Router::new().route("/tables", axum::routing::get(list_tables)),
         routes,
     )
     .await?;

@@ -1,12 +1,13 @@
 //! Every table at one position: a cut, and each table's tail since that cut.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
 use feed::{Diff, ReadAt, Request};
-use lake::{Cut, Lake};
+use lake::{Cut, DataFile, Lake};
 use rows::{Catalog, Cursor, Table, TableId};
 use types::{Error, SqlState};
 
@@ -22,6 +23,17 @@ pub struct Snapshot {
     cursor: Cursor,
     /// Of the tables that have changed since the cut.
     tails: BTreeMap<TableId, Arc<Tail>>,
+}
+
+/// All but the tail is as of the cut.
+#[derive(serde::Serialize)]
+pub struct TableSize {
+    name: String,
+    rows: u64,
+    bytes: u64,
+    files: usize,
+    deleted_rows: u64,
+    tail_rows: usize,
 }
 
 impl Snapshot {
@@ -67,6 +79,31 @@ impl Snapshot {
 
     pub fn tail_rows(&self) -> usize {
         self.tails.values().map(|tail| tail.rows()).sum()
+    }
+
+    /// The tables with the most rows, for an operator's eyes.
+    pub fn largest_tables(&self, count: usize) -> Vec<TableSize> {
+        let tables = self
+            .catalog
+            .databases
+            .values()
+            .flat_map(|database| database.tables.values().map(|table| (&database.name, table)));
+        let size = |(database, table): (&String, &Arc<Table>)| {
+            let (stored, tail) = (self.cut.tables.get(&table.id), self.tails.get(&table.id));
+            let files = || stored.iter().flat_map(|stored| stored.files());
+            (stored.is_some() || tail.is_some()).then(|| TableSize {
+                name: format!("{database}.{}.{}", table.schema, table.name),
+                rows: files().map(DataFile::live_rows).sum(),
+                bytes: files().map(|file| file.contents.bytes).sum(),
+                files: files().count(),
+                deleted_rows: files().map(|file| file.rows() - file.live_rows()).sum(),
+                tail_rows: tail.map_or(0, |tail| tail.rows()),
+            })
+        };
+        let mut sizes: Vec<_> = tables.filter_map(size).collect();
+        sizes.sort_by_key(|size| Reverse(size.rows + size.tail_rows as u64));
+        sizes.truncate(count);
+        sizes
     }
 
     /// Fills in where the table's own rows are.

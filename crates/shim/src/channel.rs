@@ -54,6 +54,11 @@ impl Channel {
         Ok(channel)
     }
 
+    /// How far PostgreSQL has written its log.
+    pub fn written(&self) -> Lsn {
+        Lsn(self.words().written.get())
+    }
+
     /// Moves the ring's new bytes to the end of `out`, and returns the position that they reach.
     ///
     /// Only one task may drain a channel.

@@ -12,6 +12,7 @@ pub struct Status {
     pub olap_url: Option<String>,
     pub catalog_url: Option<String>,
     pub catalog_token: String,
+    pub dashboard_url: String,
     pub store: StoreStatus,
     pub term: Option<Term>,
     pub commit_lsn: Option<Lsn>,

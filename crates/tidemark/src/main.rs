@@ -3,6 +3,7 @@
 mod bench;
 mod cluster_dir;
 mod create;
+mod import;
 mod nodes;
 mod options;
 mod positions;
@@ -17,7 +18,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use base::Lsn;
-use clap::{Args, Parser, Subcommand};
+use clap::error::ErrorKind;
+use clap::{Args, CommandFactory, Parser, Subcommand};
 use node::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -26,9 +28,18 @@ use crate::cluster_dir::ClusterDir;
 use crate::options::{Latency, UpOptions};
 use crate::role::RoleOptions;
 
-/// PostgreSQL whose commits are saved by a quorum, and whose pages live in an object store.
+const EXAMPLES: &str = "\
+Examples:
+  tidemark up --detach                         a whole cluster on this machine
+  tidemark status                              its URLs, and anything that is wrong
+  tidemark import postgresql://me@host/shop    copy a database in
+  tidemark rows-at 0/5A3C1D8                   PostgreSQL as it was at a position
+  tidemark bench --rate 5000 --seconds 30      load, with every answer checked
+  source <(tidemark completions bash)          complete these with Tab";
+
+/// PostgreSQL whose commits are saved by a quorum, and whose tables are live Iceberg tables.
 #[derive(Parser)]
-#[command(name = "tidemark", version)]
+#[command(name = "tidemark", version, after_help = EXAMPLES)]
 struct Arguments {
     /// Where the cluster on this machine keeps everything
     #[arg(long, global = true, default_value = ".tidemark")]
@@ -69,10 +80,14 @@ enum Command {
         #[arg(long, value_name = "LSN")]
         at: Option<Lsn>,
     },
+    /// Copy a PostgreSQL database into the cluster, and check the copy
+    Import(import::ImportOptions),
     /// Run Kestrel Freight's job, and check every answer
     Bench(bench::BenchOptions),
     /// Change how the local object store misbehaves
     StoreFaults(FaultOptions),
+    /// Print a script by which a shell completes this command
+    Completions { shell: clap_complete::Shell },
     /// Run a safekeeper in the foreground
     Safekeeper(RoleOptions),
     /// Run a pageserver in the foreground
@@ -114,14 +129,13 @@ struct FaultOptions {
 
 fn main() -> ExitCode {
     abort_on_panic();
-    let arguments = Arguments::parse();
-    let outcome =
-        tokio::runtime::Runtime::new().context("cannot start threads").and_then(|runtime| {
-            let outcome = runtime.block_on(run(arguments));
-            // A role that has failed must not linger for a thread that is stuck on its disk.
-            runtime.shutdown_background();
-            outcome
-        });
+    let outcome = parse_arguments().and_then(|arguments| {
+        let runtime = tokio::runtime::Runtime::new().context("cannot start threads")?;
+        let outcome = runtime.block_on(run(arguments));
+        // A role that has failed must not linger for a thread that is stuck on its disk.
+        runtime.shutdown_background();
+        outcome
+    });
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     let sentence = format!("{error:#}").split_whitespace().collect::<Vec<_>>().join(" ");
     progress(format_args!("{ERROR_PREFIX}{sentence}"));
@@ -130,6 +144,21 @@ fn main() -> ExitCode {
 
 /// Starts the last line of a process that failed, which is how `up` finds the reason in a node's log.
 const ERROR_PREFIX: &str = "error: ";
+
+/// A mistake is told in one sentence, without the summary of usage that would follow it.
+fn parse_arguments() -> Result<Arguments> {
+    Arguments::try_parse().map_err(|error| {
+        if !error.use_stderr()
+            || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand
+        {
+            error.exit();
+        }
+        let text = error.to_string();
+        let paragraphs = text.trim_start_matches(ERROR_PREFIX).split("\n\n").map(str::trim);
+        let is_news = |text: &&str| !text.starts_with("Usage:") && !text.starts_with("For more");
+        anyhow::anyhow!("{}", paragraphs.filter(is_news).collect::<Vec<_>>().join("; "))
+    })
+}
 
 async fn run(arguments: Arguments) -> Result<()> {
     let dir = || ClusterDir::at(&arguments.dir);
@@ -141,7 +170,9 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Node(NodeCommand::Stop { name }) => nodes::stop(&dir()?, &name).await,
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
         Command::RowsAt { lsn } => positions::rows_at(&dir()?, lsn).await,
-        Command::Verify { at } => verify::verify(&dir()?, at).await,
+        Command::Verify { at } => verify::verify(&dir()?, at, None).await,
+        Command::Import(options) => import::import(&dir()?, options).await,
+        Command::Completions { shell } => completions(shell),
         Command::Bench(options) => bench::bench(&dir()?, options).await,
         Command::StoreFaults(options) => store_faults(&dir()?, options).await,
         Command::Safekeeper(options) => role::run(Role::Safekeeper, options).await,
@@ -151,6 +182,12 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Gateway(options) => role::run(Role::Gateway, options).await,
         Command::Store(options) => role::run(Role::Store, options).await,
     }
+}
+
+fn completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "tidemark", &mut script);
+    output(String::from_utf8(script)?)
 }
 
 async fn store_faults(dir: &ClusterDir, options: FaultOptions) -> Result<()> {
@@ -194,11 +231,12 @@ fn progress(text: impl std::fmt::Display) {
 
 /// Sends the libraries' events to stderr. `RUST_LOG` overrides `filter`.
 fn start_logging(filter: &str) {
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| filter.into()))
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .init();
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| filter.into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match node::logs::are_json() {
+        true => log.json().flatten_event(true).init(),
+        false => log.with_ansi(std::io::stderr().is_terminal()).init(),
+    }
 }
 
 /// From this call on, a request to end no longer kills the process but completes the future.

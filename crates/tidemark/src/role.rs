@@ -34,7 +34,10 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
         Role::Safekeeper => safekeeper::run(config).await,
         Role::Pageserver => pageserver::run(config).await,
         Role::Primary => primary::run(config).await,
-        Role::Gateway => gateway::run(config).await,
+        Role::Gateway => {
+            let dashboard = monitor::dashboard::start(&config.cluster);
+            gateway::run(config, dashboard).await
+        }
         Role::Query => query::run(config).await,
     }
 }

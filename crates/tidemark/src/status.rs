@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use base::{Lsn, Term};
+use base::Lsn;
+use monitor::{Lag, Problem, Severity, Sighting, Survey};
 use node::processes::Processes;
 use node::{ClusterConfig, Member, Role, State, Status};
 use serde::Serialize;
@@ -26,12 +27,10 @@ struct Report {
     admin_token: String,
     /// The certificate by which clients can verify the endpoints, unless the user supplied theirs.
     authority_file: PathBuf,
-    /// Null: there is no dashboard yet.
     dashboard_url: Option<String>,
     store: StoreReport,
-    term: Option<Term>,
-    commit_lsn: Option<Lsn>,
-    columnar_lsn: Option<Lsn>,
+    #[serde(flatten)]
+    survey: Survey,
     nodes: Vec<NodeReport>,
 }
 
@@ -48,14 +47,11 @@ struct StoreReport {
 
 #[derive(Serialize)]
 struct NodeReport {
-    name: String,
-    role: Role,
     #[serde(flatten)]
-    status: Status,
+    sighting: Sighting,
     pids: Vec<u32>,
     dir: PathBuf,
     log: PathBuf,
-    address: String,
     metrics_url: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     url: Option<String>,
@@ -83,34 +79,35 @@ pub async fn ask_all(cluster: &ClusterConfig) -> Vec<Status> {
 
 impl Report {
     async fn gather(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<Report> {
-        let statuses = ask_all(cluster).await;
+        let survey = Survey::take(cluster, ANSWER_WITHIN).await;
         // Looked for afterwards, so that a primary that was seen leading has its postmaster.
         let processes = Processes::scan();
-        let describe = |(member, mut status): (&Member, Status)| {
+        let describe = |(member, mut sighting): (&Member, Sighting)| {
             let process = processes.started_with(&dir.config_file(&member.name));
             let primary = process.filter(|_| member.role == Role::Primary);
             let postmaster = primary.and_then(|process| processes.postmaster_of(process));
+            let status = &mut sighting.status;
             if process.is_some() && status.state == State::Down {
                 status.problem.get_or_insert_with(|| "its process does not answer".to_owned());
             }
             NodeReport {
-                name: member.name.clone(),
-                role: member.role,
-                status,
+                sighting,
                 pids: process.into_iter().chain(postmaster).map(|process| process.pid).collect(),
                 dir: dir.node_dir(&member.name),
                 log: dir.log_file(&member.name),
-                address: member.address.clone(),
                 metrics_url: node::http::url(&cluster.tls, &member.admin_address, "/metrics"),
                 url: matches!(member.role, Role::Primary | Role::Query)
                     .then(|| cluster.postgres.url(&member.address)),
             }
         };
-        let nodes: Vec<_> = cluster.members.iter().zip(statuses).map(describe).collect();
+        let nodes: Vec<_> =
+            cluster.members.iter().zip(survey.nodes.clone()).map(describe).collect();
         let store = cluster.store.clone();
         // The first query node that is up, so that the URLs work while any is.
         let queries = cluster.members.iter().zip(&nodes).filter(|(it, _)| it.role == Role::Query);
-        let analytic = queries.min_by_key(|(_, it)| it.status.state != State::Up).map(|(it, _)| it);
+        let analytic =
+            queries.min_by_key(|(_, it)| it.sighting.status.state != State::Up).map(|(it, _)| it);
+        let gateway = cluster.with_role(Role::Gateway).next();
         Ok(Report {
             oltp_url: oltp_url(cluster)?,
             olap_url: analytic.map(|member| cluster.postgres.url(&member.address)),
@@ -118,7 +115,7 @@ impl Report {
             catalog_token: query::catalog_token(cluster),
             admin_token: node::admin::token(cluster).reveal().to_owned(),
             authority_file: dir.authority_file(),
-            dashboard_url: None,
+            dashboard_url: gateway.map(|member| monitor::dashboard::url(cluster, member)),
             store: StoreReport {
                 endpoint: store.url(),
                 region: store.region,
@@ -128,9 +125,7 @@ impl Report {
                 secret_key: store.secret_key.map(|key| key.reveal().to_owned()),
                 dir: store.local.map(|local| local.dir),
             },
-            term: nodes.iter().filter_map(|node| node.status.term).max(),
-            commit_lsn: nodes.iter().filter_map(|node| node.status.commit).max(),
-            columnar_lsn: nodes.iter().filter_map(|node| node.status.columnar).max(),
+            survey,
             nodes,
         })
     }
@@ -138,35 +133,71 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "Transactions  {}", self.oltp_url)?;
-        if let Some(url) = &self.olap_url {
-            writeln!(f, "Analytics     {url}")?;
-        }
-        if let (Some(term), Some(commit)) = (self.term, self.commit_lsn) {
-            writeln!(f, "Committed     {commit}, in term {term}")?;
-        }
-        if let Some(columnar) = self.columnar_lsn {
-            writeln!(f, "Columnar      {columnar}")?;
-        }
-        let mut row = |[name, state, address, position, pids, problem]: [&str; 6]| {
-            let line =
-                format!("{name:<14}{state:<13}{address:<17}{position:<13}{pids:<17}{problem}");
-            write!(f, "\n{}", line.trim_end())
+        let survey = &self.survey;
+        let behind = |position: Option<Lsn>, lag: Option<Lag>| {
+            Some(format!("{}, behind by {}", position?, lag?))
         };
-        row(["NODE", "STATE", "ADDRESS", "POSITION", "PIDS", ""])?;
-        for NodeReport { name, status, address, pids, .. } in &self.nodes {
-            let state = match status.state {
-                State::Up => "up",
-                State::CatchingUp => "catching up",
-                State::Leading => "leading",
-                State::Waiting => "waiting",
-                State::Down => "down",
+        let leads =
+            |leader: &Sighting| Some(format!("{}, in term {}", leader.name, leader.status.term?));
+        for (title, fact) in [
+            ("Transactions", Some(self.oltp_url.clone())),
+            ("Analytics", self.olap_url.clone()),
+            ("Dashboard", self.dashboard_url.clone()),
+            ("Leader", survey.leader().and_then(leads)),
+            ("Committed", survey.commit_lsn.map(|position| position.to_string())),
+            ("In the store", behind(survey.archived_lsn, survey.archived_lag)),
+            ("Columnar", behind(survey.columnar_lsn, survey.columnar_lag)),
+        ] {
+            fact.map_or(Ok(()), |fact| writeln!(f, "{title:<14}{fact}"))?;
+        }
+        writeln!(f)?;
+        self.write_nodes(f)?;
+        if survey.problems.is_empty() {
+            return write!(f, "\nAll is well.");
+        }
+        for Problem { severity, what, remedy, runbook } in &survey.problems {
+            let severity = match severity {
+                Severity::Outage => "OUTAGE",
+                Severity::Warning => "warning",
             };
-            let position = status.consumed.or(status.flushed).or(status.commit);
-            let position = position.map(|position| position.to_string()).unwrap_or_default();
-            let pids = pids.iter().map(u32::to_string).collect::<Vec<_>>().join(" ");
-            row([name, state, address, &position, &pids, status.problem.as_deref().unwrap_or("")])?;
+            write!(f, "\n{severity:<9}{what}\n{:<9}{remedy} (Runbook: {runbook})", "")?;
         }
         Ok(())
+    }
+}
+
+impl Report {
+    fn write_nodes(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let heading = ["NODE", "STATE", "ADDRESS", "POSITION", "BEHIND", "PIDS"].map(String::from);
+        let rows: Vec<_> =
+            [heading].into_iter().chain(self.nodes.iter().map(NodeReport::row)).collect();
+        let width = |column: usize| rows.iter().map(|row| row[column].len() + 2).max().unwrap_or(0);
+        for row in &rows {
+            let cells = row.iter().enumerate().map(|(at, cell)| format!("{cell:<0$}", width(at)));
+            writeln!(f, "{}", cells.collect::<String>().trim_end())?;
+        }
+        Ok(())
+    }
+}
+
+impl NodeReport {
+    fn row(&self) -> [String; 6] {
+        let Sighting { name, address, status, lag, .. } = &self.sighting;
+        let state = match status.state {
+            State::Up => "up",
+            State::CatchingUp => "catching up",
+            State::Leading => "leading",
+            State::Waiting => "waiting",
+            State::Down if self.pids.is_empty() => "down",
+            State::Down => "down (its process does not answer)",
+        };
+        [
+            name.clone(),
+            state.to_owned(),
+            address.clone(),
+            status.position().map(|position| position.to_string()).unwrap_or_default(),
+            lag.map(|lag| lag.to_string()).unwrap_or_default(),
+            self.pids.iter().map(u32::to_string).collect::<Vec<_>>().join(" "),
+        ]
     }
 }

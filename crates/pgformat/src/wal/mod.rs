@@ -7,6 +7,8 @@ mod scanner;
 
 use base::Lsn;
 
+use crate::record::Rmgr;
+
 pub use base::LogEnd;
 pub use encoder::{Encoder, page_header};
 pub use scanner::{ScanError, Scanner};
@@ -39,6 +41,13 @@ pub struct RawRecord<'a> {
 }
 
 impl RawRecord<'_> {
+    /// Whether it commits a transaction, going by its header alone.
+    pub fn is_commit(&self) -> bool {
+        let Some(&[info, rmgr]) = self.bytes.get(16..18) else { return false };
+        rmgr == Rmgr::Transaction as u8
+            && matches!(Rmgr::Transaction.operation_name(info), Some("COMMIT" | "COMMIT_PREPARED"))
+    }
+
     pub fn log_end(&self) -> LogEnd {
         LogEnd { end: self.end, last_record: self.start }
     }

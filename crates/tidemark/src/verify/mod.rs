@@ -60,7 +60,8 @@ struct Totals {
     different: Vec<String>,
 }
 
-pub async fn verify(dir: &ClusterDir, at: Option<Lsn>) -> Result<()> {
+/// Of all the databases, or `only` one.
+pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Result<()> {
     start_logging("error");
     let cluster = dir.load()?;
     let mut interrupted = pin!(interruption()?);
@@ -79,7 +80,7 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>) -> Result<()> {
     let verification = Verification { cluster: &cluster, position, rows_url: rows.url() };
     let totals = tokio::select! {
         () = interrupted => Err(interruption()),
-        totals = verification.all_databases() => totals,
+        totals = verification.databases(only) => totals,
     };
     rows.stop().await;
 
@@ -89,7 +90,7 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>) -> Result<()> {
 }
 
 impl Verification<'_> {
-    async fn all_databases(&self) -> Result<Totals> {
+    async fn databases(&self, only: Option<&str>) -> Result<Totals> {
         let feed = FeedClient::new(self.cluster);
         let (_, then) = feed.catalog(ReadAt::exactly(self.position)).await?;
         let (_, now) = feed.catalog(ReadAt::at_least(self.position)).await?;
@@ -101,6 +102,9 @@ impl Verification<'_> {
         let totals = Mutex::default();
         for row in client.query(list, &[]).await? {
             let (oid, name): (u32, &str) = (row.get(0), row.get(1));
+            if only.is_some_and(|only| only != name) {
+                continue;
+            }
             match now.databases.get(&oid).filter(|database| database.allows_connections) {
                 Some(current) => self.database(name, current, &then, &totals).await?,
                 None => {

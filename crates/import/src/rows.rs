@@ -1,0 +1,135 @@
+//! Moving the rows, and reading them back.
+
+use std::hash::{BuildHasher, RandomState};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use tokio::io::{AsyncBufReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::process::Child;
+
+use crate::server::{Server, finish};
+use crate::snapshot::{Snapshot, Table};
+
+/// Each piece is a transaction. A large one would pin the primary's cache, and hold up `latest`.
+const PIECE_BYTES: u64 = 128 << 20;
+const BUFFER_BYTES: usize = 256 << 10;
+const BAR: &str = "{wide_bar} {percent:>3}%  {bytes} of {total_bytes}, {eta} left";
+
+/// What was read from the source.
+pub struct Copy {
+    /// Keyed afresh, so no difference can hide twice.
+    hasher: RandomState,
+    digests: Vec<Digest>,
+}
+
+/// Of a bag of rows, in any order.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Digest {
+    rows: u64,
+    sum: u64,
+}
+
+impl Digest {
+    fn add(&mut self, other: Digest) {
+        *self = Digest { rows: self.rows + other.rows, sum: self.sum.wrapping_add(other.sum) };
+    }
+}
+
+pub async fn copy(source: &Snapshot, target: &Server, jobs: usize) -> Result<Copy> {
+    let (hasher, bar) = (RandomState::new(), bar(&source.tables));
+    let pieces = source.tables.iter().enumerate().flat_map(|(index, table)| {
+        let conditions = conditions(table, source.scans_page_ranges);
+        let bytes = table.bytes / conditions.len() as u64;
+        conditions.into_iter().map(move |condition| (index, table, condition, bytes))
+    });
+    let copy_piece = async |(index, table, condition, bytes): (usize, &Table, String, u64)| {
+        let reader = source.read(&copy_out(table, &condition))?;
+        let columns =
+            if table.columns.is_empty() { String::new() } else { format!("({})", table.columns) };
+        let mut writer = target.psql(&[&format!("COPY {} {columns} FROM STDIN", table.name)])?;
+        let input = writer.stdin.take().expect("it is a pipe");
+        let passed = tokio::spawn(pass(reader, input, hasher.clone(), bar.clone(), bytes)).await?;
+        // When the writer refuses a row, all that the reader knows is that a pipe broke.
+        let digest = finish(writer).await.and(passed);
+        anyhow::Ok((index, digest.with_context(|| format!("cannot copy {}", table.name))?))
+    };
+    let mut digests = vec![Digest::default(); source.tables.len()];
+    let mut copied = stream::iter(pieces).map(copy_piece).buffer_unordered(jobs);
+    while let Some((index, digest)) = copied.try_next().await? {
+        digests[index].add(digest);
+    }
+    drop(copied);
+    Ok(Copy { hasher, digests })
+}
+
+impl Copy {
+    /// Gives the number of rows, if each table has just those that were read from the source.
+    pub async fn check(&self, tables: &[Table], target: &Server, jobs: usize) -> Result<u64> {
+        let bar = bar(tables);
+        let check = async |(table, sent): (&Table, &Digest)| {
+            let reader = target.psql(&[&copy_out(table, "true")])?;
+            let read =
+                pass(reader, tokio::io::sink(), self.hasher.clone(), bar.clone(), table.bytes);
+            let found = tokio::spawn(read).await?;
+            let found = found.with_context(|| format!("cannot read {} back", table.name))?;
+            ensure!(
+                found == *sent,
+                "the copy of {} differs from the source: it has {} rows, and the source {}",
+                table.name,
+                found.rows,
+                sent.rows
+            );
+            Ok(found.rows)
+        };
+        let checked = stream::iter(tables.iter().zip(&self.digests)).map(check);
+        checked.buffer_unordered(jobs).try_fold(0, async |sum, rows| Ok(sum + rows)).await
+    }
+}
+
+/// One for each piece of the table. Together they select every row once.
+fn conditions(table: &Table, scans_page_ranges: bool) -> Vec<String> {
+    let count = if scans_page_ranges { table.bytes.div_ceil(PIECE_BYTES).max(1) } else { 1 };
+    let start = |piece: u64| format!("'({},0)'", table.pages * piece / count);
+    let condition = |piece| match piece + 1 {
+        next if next < count => format!("ctid >= {} AND ctid < {}", start(piece), start(next)),
+        _ => format!("ctid >= {}", start(piece)),
+    };
+    (0..count).map(condition).collect()
+}
+
+fn copy_out(table: &Table, condition: &str) -> String {
+    format!("COPY (SELECT {} FROM ONLY {} WHERE {condition}) TO STDOUT", table.columns, table.name)
+}
+
+/// Passes the reader's lines on, and moves the bar by `bytes` in all.
+async fn pass(
+    mut reader: Child,
+    output: impl AsyncWrite + Unpin,
+    hasher: RandomState,
+    bar: ProgressBar,
+    mut bytes: u64,
+) -> Result<Digest> {
+    let input = reader.stdout.take().expect("it is a pipe");
+    let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
+    let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
+    let (mut digest, mut line) = (Digest::default(), Vec::new());
+    while input.read_until(b'\n', &mut line).await? > 0 {
+        digest.add(Digest { rows: 1, sum: hasher.hash_one(&line) });
+        output.write_all(&line).await?;
+        let step = bytes.min(line.len() as u64);
+        bytes -= step;
+        bar.inc(step);
+        line.clear();
+    }
+    output.flush().await?;
+    finish(reader).await?;
+    bar.inc(bytes);
+    Ok(digest)
+}
+
+/// It is drawn only on a terminal.
+fn bar(tables: &[Table]) -> ProgressBar {
+    let style = ProgressStyle::with_template(BAR).expect("the template is well formed");
+    ProgressBar::new(tables.iter().map(|table| table.bytes).sum()).with_style(style)
+}

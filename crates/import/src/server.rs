@@ -1,0 +1,134 @@
+//! Running PostgreSQL's client programs against one database.
+
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use node::postgres::Postgres;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use serde::de::DeserializeOwned;
+use tokio::io::AsyncWriteExt;
+use tokio::process::{Child, Command};
+use url::Url;
+
+/// Both servers must print every value alike and without loss, whatever they have stored.
+const SESSION: &str = "SET TimeZone = UTC; SET DateStyle = ISO, MDY; SET IntervalStyle = postgres; \
+    SET extra_float_digits = 3; SET bytea_output = hex; SET xmloption = content; \
+    SET lc_monetary = 'C'; SET search_path = pg_catalog; SET row_security = off; \
+    SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
+    SET default_transaction_read_only = off; SET client_min_messages = warning";
+
+#[derive(Clone)]
+pub struct Server {
+    /// What errors call it.
+    pub title: &'static str,
+    /// Without the password, since anyone can read a process's arguments.
+    url: Url,
+    password: Option<String>,
+    pub encoding: &'static str,
+    programs: PathBuf,
+}
+
+impl Server {
+    pub fn at(url: &str, title: &'static str) -> Result<Server> {
+        let url = Url::parse(url).ok().filter(|url| url.scheme().starts_with("postgres"));
+        let mut url =
+            url.with_context(|| format!("{title} must be a URL like postgresql://user@host/name"))?;
+        let decoded = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
+        let mut password = url.password().map(decoded);
+        let _ = url.set_password(None);
+        let mut parameters = Vec::new();
+        for parameter in url.query().into_iter().flat_map(|query| query.split('&')) {
+            match parameter.strip_prefix("password=") {
+                Some(given) => password = Some(decoded(given)),
+                None => parameters.push(parameter),
+            }
+        }
+        let query = parameters.join("&");
+        url.set_query(Some(query.as_str()).filter(|query| !query.is_empty()));
+        Ok(Server {
+            title,
+            url,
+            password,
+            encoding: "UTF8",
+            programs: Postgres::find()?.program(""),
+        })
+    }
+
+    pub fn database(&self, name: &str) -> Server {
+        let mut server = self.clone();
+        server.url.set_path(&utf8_percent_encode(name, NON_ALPHANUMERIC).to_string());
+        server
+    }
+
+    pub fn with_encoding_of(self, other: &Server) -> Server {
+        Server { encoding: other.encoding, ..self }
+    }
+
+    pub fn command(&self, program: &str) -> Command {
+        let mut command = Command::new(self.programs.join(program));
+        command.args(["--no-password", "--dbname", self.url.as_str()]);
+        command.env("PGCLIENTENCODING", self.encoding).env("PGCONNECT_TIMEOUT", "30");
+        command.envs(self.password.iter().map(|password| ("PGPASSWORD", password)));
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command.kill_on_drop(true);
+        command
+    }
+
+    /// A session that runs these statements and ends. With none, it runs its standard input.
+    pub fn psql(&self, statements: &[&str]) -> Result<Child> {
+        let mut psql = self.command("psql");
+        psql.args(["--no-psqlrc", "--quiet", "--no-align", "--tuples-only"]);
+        psql.args(["--set=ON_ERROR_STOP=1", "--command", SESSION]);
+        psql.args(statements.iter().flat_map(|statement| ["--command", statement]));
+        psql.args(statements.is_empty().then_some("--file=-")).spawn().context("cannot run psql")
+    }
+
+    /// The script goes through a pipe, and so may hold secrets.
+    pub async fn execute(&self, script: &str) -> Result<Vec<u8>> {
+        let mut psql = self.psql(&[])?;
+        let mut input = psql.stdin.take().expect("it is a pipe");
+        // If psql ends early, its own complaint says more than the broken pipe.
+        let write = async move { input.write_all(script.as_bytes()).await };
+        let (_, output) = tokio::join!(write, finish(psql));
+        output.with_context(|| format!("{} failed", self.title))
+    }
+
+    pub async fn query<Row: DeserializeOwned>(&self, query: &str) -> Result<Vec<Row>> {
+        Ok(serde_json::from_slice(&self.execute(&as_json(query)).await?)?)
+    }
+}
+
+/// A statement that gives the query's rows as one line of JSON.
+pub fn as_json(query: &str) -> String {
+    format!("SELECT coalesce(jsonb_agg(answer), '[]') FROM ({query}) answer;\n")
+}
+
+/// Waits for a program. Gives the rest of its output, or fails with its complaint.
+pub async fn finish(program: Child) -> Result<Vec<u8>> {
+    let output = program.wait_with_output().await?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success() || !complaint.is_empty(), "it ended with {}", output.status);
+    output.status.success().then_some(output.stdout).ok_or_else(|| anyhow!("{}", complaint.trim()))
+}
+
+pub fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_password_stays_out_of_the_arguments() {
+        for url in [
+            "postgresql://ann:a%40b@host/db?sslmode=require",
+            "postgresql://ann@host/db?password=a%40b&sslmode=require",
+        ] {
+            let server = Server::at(url, "it").unwrap();
+            assert_eq!(server.url.as_str(), "postgresql://ann@host/db?sslmode=require");
+            assert_eq!(server.password.as_deref(), Some("a@b"));
+        }
+    }
+}

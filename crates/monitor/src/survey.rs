@@ -1,0 +1,103 @@
+//! Every node's status at one moment, and how far each is behind the committed log.
+
+use std::fmt;
+use std::time::Duration;
+
+use base::{Lsn, Term};
+use bytesize::ByteSize;
+use futures::future::join_all;
+use node::vitals::Timeline;
+use node::{ClusterConfig, Member, Role, State, Status};
+use serde::Serialize;
+
+use crate::diagnosis::{Problem, diagnose};
+
+/// Scripts rely on these names, in `tidemark status --json`.
+#[derive(Clone, Serialize)]
+pub struct Survey {
+    pub term: Option<Term>,
+    pub commit_lsn: Option<Lsn>,
+    pub archived_lsn: Option<Lsn>,
+    pub archived_lag: Option<Lag>,
+    pub columnar_lsn: Option<Lsn>,
+    pub columnar_lag: Option<Lag>,
+    /// The most serious comes first.
+    pub problems: Vec<Problem>,
+    #[serde(skip)]
+    pub nodes: Vec<Sighting>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct Sighting {
+    pub name: String,
+    pub role: Role,
+    pub shard: Option<u32>,
+    pub address: String,
+    #[serde(flatten)]
+    pub status: Status,
+    pub lag: Option<Lag>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Lag {
+    pub bytes: u64,
+    /// Since the first of those bytes was committed, as far back as a running safekeeper remembers.
+    pub seconds: f64,
+}
+
+impl Survey {
+    /// Asks all the nodes at once. One that does not answer in time is down.
+    pub async fn take(cluster: &ClusterConfig, wait: Duration) -> Survey {
+        let ask = async |member| {
+            (member, node::admin::status_of(cluster, member, wait).await.unwrap_or_default())
+        };
+        Survey::of(join_all(cluster.members.iter().map(ask)).await)
+    }
+
+    pub(crate) fn of(mut answers: Vec<(&Member, Status)>) -> Survey {
+        let timelines: Vec<Timeline> =
+            answers.iter_mut().filter_map(|(_, status)| status.timeline.take()).collect();
+        let statuses = || answers.iter().map(|(_, status)| status);
+        let commit_lsn = statuses().filter_map(|status| status.commit).max();
+        let lag = |position: Option<Lsn>| {
+            let (position, commit) = position.zip(commit_lsn)?;
+            let ages = timelines.iter().map(|timeline| timeline.time_since_passing(position));
+            let seconds = ages.max().unwrap_or_default().as_secs_f64();
+            Some(Lag { bytes: commit.bytes_since(position), seconds })
+        };
+        let sight = |(member, status): &(&Member, Status)| Sighting {
+            name: member.name.clone(),
+            role: member.role,
+            shard: (member.role == Role::Pageserver).then_some(member.shard),
+            address: member.address.clone(),
+            lag: lag(status.position()),
+            status: status.clone(),
+        };
+        let archived_lsn = statuses().filter_map(|status| status.archived).max();
+        let columnar_lsn = statuses().filter_map(|status| status.columnar).max();
+        let mut survey = Survey {
+            term: statuses().filter_map(|status| status.term).max(),
+            commit_lsn,
+            archived_lsn,
+            archived_lag: lag(archived_lsn),
+            columnar_lsn,
+            columnar_lag: lag(columnar_lsn),
+            problems: Vec::new(),
+            nodes: answers.iter().map(sight).collect(),
+        };
+        survey.problems = diagnose(&survey);
+        survey
+    }
+
+    /// A deposed primary may still think that it leads.
+    pub fn leader(&self) -> Option<&Sighting> {
+        let leading = self.nodes.iter().filter(|node| node.status.state == State::Leading);
+        leading.max_by_key(|node| node.status.term)
+    }
+}
+
+impl fmt::Display for Lag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{}, {:.1} s", ByteSize(self.bytes).display().si(), self.seconds))
+    }
+}

@@ -1,0 +1,42 @@
+//! `tidemark import`: copies a database in, then compares its two views as `verify` does.
+
+use anyhow::Result;
+use clap::{Args, value_parser};
+use import::{Import, Imported};
+use node::Role;
+
+use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
+use crate::{interruption, output, progress, status, verify};
+
+#[derive(Args)]
+pub struct ImportOptions {
+    /// The database to copy, on PostgreSQL 15 or older. PGPASSWORD or ~/.pgpass may give the password
+    url: String,
+    /// An empty database of the cluster to fill [default: the one with the source's name]
+    #[arg(long, value_name = "NAME")]
+    database: Option<String>,
+    /// How many connections to use on each side
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..=64))]
+    jobs: u16,
+}
+
+pub async fn import(dir: &ClusterDir, options: ImportOptions) -> Result<()> {
+    let cluster = dir.load()?;
+    ensure_dir(&dir.scratch(), PASSABLE)?;
+    let import = Import {
+        source_url: &options.url,
+        cluster_url: &status::oltp_url(&cluster)?,
+        database: options.database.as_deref(),
+        jobs: options.jobs.into(),
+        scratch: &dir.scratch(),
+        tell: &|news| progress(news),
+    };
+    let Imported { database, tables, rows } = import.run(interruption()?).await?;
+    output(format_args!(
+        "The database {database} equals its source: {rows} rows in {tables} tables."
+    ))?;
+    if cluster.with_role(Role::Query).next().is_some() {
+        verify::verify(dir, None, Some(&database)).await?;
+    }
+    Ok(())
+}

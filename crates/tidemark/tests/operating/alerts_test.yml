@@ -1,0 +1,32 @@
+# For promtool: a cluster that loses a safekeeper, and whose store then stalls.
+rule_files: [../../../../deploy/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tidemark", node="safekeeper-1", role="safekeeper"}', values: 1x30}
+      - {series: 'up{job="tidemark", node="safekeeper-2", role="safekeeper"}', values: 1x20 0x9}
+      - {series: 'up{job="tidemark", node="safekeeper-3", role="safekeeper"}', values: 1x5 0x24}
+      - {series: 'tidemark_state{node="safekeeper-1", role="safekeeper", state="serving"}', values: 1x30}
+      - {series: 'tidemark_state{node="safekeeper-2", role="safekeeper", state="serving"}', values: 1x20 stale}
+      - {series: 'tidemark_state{node="safekeeper-3", role="safekeeper", state="serving"}', values: 1x5 stale}
+      - {series: 'tidemark_position_bytes{node="safekeeper-1", position="commit"}', values: 0+1e8x30}
+      - {series: 'tidemark_position_bytes{node="safekeeper-1", position="archived"}', values: 0+1e8x5 5e8x24}
+      - {series: 'tidemark_position_bytes{node="query-1", position="own"}', values: 0+1e8x10 1e9x19}
+      - {series: 'tidemark_disk_bytes{node="safekeeper-1", role="safekeeper", part="all"}', values: 1e10x30}
+      - {series: 'tidemark_disk_bytes{node="safekeeper-1", role="safekeeper", part="free"}', values: 9e9x5 9e9-1e8x24}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="TidemarkNoPrimary"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="TidemarkNoPrimary"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TidemarkRedundancyLost"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="TidemarkNoPrimary"})
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="TidemarkRedundancyLost"}', value: 2}
+          - {labels: '{alertname="TidemarkNoMajority"}', value: 1}
+          - {labels: '{alertname="TidemarkNodeLags"}', value: 1}
+          - {labels: '{alertname="TidemarkBacklog"}', value: 1}
+          - {labels: '{alertname="TidemarkDiskFilling"}', value: 1}

@@ -1,0 +1,5 @@
+//! What an operator does with a cluster: watching it, and getting data in and out.
+
+mod examples;
+mod importing;
+mod watching;

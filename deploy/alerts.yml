@@ -1,0 +1,82 @@
+# Prometheus alert rules for a cluster. Each names its heading in docs/runbook.md.
+# They expect every node in the job "tidemark", with the labels node, role and, for pageservers, shard.
+groups:
+  - name: tidemark-redundancy
+    rules:
+      - alert: TidemarkNoPrimary
+        expr: (sum(tidemark_state{state="leading"}) or vector(0)) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: No primary leads, runbook: No primary leads}
+      - alert: TidemarkNoMajority
+        expr: >
+          (sum(tidemark_state{role="safekeeper", state="serving"}) or vector(0))
+            <= count(up{job="tidemark", role="safekeeper"}) / 2
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: No majority of the safekeepers can vote, runbook: A safekeeper is down}
+      - alert: TidemarkShardUnserved
+        expr: >
+          count by (shard) (up{job="tidemark", role="pageserver"})
+            unless sum by (shard) (tidemark_state{role="pageserver", state="serving"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No pageserver serves shard {{ $labels.shard }}", runbook: A pageserver is down}
+      - alert: TidemarkRedundancyLost
+        expr: up{job="tidemark"} unless on (node) tidemark_state{state="serving"} == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} is down or catching up", runbook: First steps}
+      - alert: TidemarkNodeTroubled
+        expr: tidemark_state{state="troubled"} == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} reports a problem", runbook: A node reports a problem}
+
+  - name: tidemark-lag
+    rules:
+      # Against where the log was a while ago, since nodes are not scraped at the same instant.
+      - alert: TidemarkNodeLags
+        expr: >
+          tidemark_position_bytes{position="own"}
+            < on () group_left max(tidemark_position_bytes{position="commit"} offset 1m)
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} is over a minute behind", runbook: A node lags}
+      - alert: TidemarkQueriesWait
+        expr: >
+          histogram_quantile(0.99, sum by (le) (rate(tidemark_query_freshness_wait_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: Queries wait over a second for the latest position, runbook: A node lags}
+      - alert: TidemarkWritersSlowed
+        expr: rate(tidemark_primary_throttled_seconds_total[1m]) > 0.1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: Writers are slowed for the pageservers' sake, runbook: A node lags}
+
+  - name: tidemark-backlog
+    rules:
+      - alert: TidemarkBacklog
+        expr: >
+          max by (position) (tidemark_position_bytes{position=~"archived|columnar"}) + 16 * 1024 * 1024
+            < on () group_left max(tidemark_position_bytes{position="commit"} offset 5m)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.position }} position is over five minutes behind"
+          runbook: The object store is failing
+      - alert: TidemarkLakeDiffers
+        expr: increase(tidemark_lake_mismatches_total[15m]) > 0
+        labels: {severity: page}
+        annotations: {summary: The lake and the pages disagreed, runbook: The two views differ}
+
+  - name: tidemark-disk
+    rules:
+      - alert: TidemarkDiskFilling
+        expr: >
+          tidemark_disk_bytes{part="free"} < ignoring (part) tidemark_disk_bytes{part="all"} / 10
+            or predict_linear(tidemark_disk_bytes{part="free", role="safekeeper"}[15m], 2 * 3600) < 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.node }} is filling", runbook: A disk is filling}
