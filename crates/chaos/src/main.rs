@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use chaos::clients::{Clients, Endpoints, Load};
-use chaos::faults::plan;
+use chaos::faults::plan::Plan;
 use chaos::history::History;
 use chaos::report::{self, Report};
 use chaos::{checker, trial};
@@ -15,6 +15,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// A history is held in memory, so a long run takes a new cluster, and the next seed, this often.
 const TRIAL_MAX: Duration = Duration::from_secs(180);
+/// More than fit in that time.
+const EPISODES_MAX: u32 = 5000;
 
 #[derive(Parser)]
 #[command(about)]
@@ -26,17 +28,21 @@ enum Command {
         seed: u64,
         #[arg(long, default_value_t = 3.0)]
         minutes: f64,
-        /// Run just these episodes of the seed, such as 7,8,8,8
+        /// Run just these episodes of the seed, such as 7,8
         #[arg(long, value_delimiter = ',', conflicts_with = "minutes")]
         episodes: Vec<u32>,
         /// Skip the episodes that lack this fault, such as "OldDisk" or "Pause of Leader"
         #[arg(long, value_name = "FAULT")]
         with: Option<String>,
-        /// Where histories go, and the files of a cluster that broke a promise
-        #[arg(long, value_name = "DIR", default_value = "target/chaos")]
-        evidence: PathBuf,
         #[command(flatten)]
-        load: Load,
+        trial: TrialOptions,
+    },
+    /// Follow a saved plan: that of a run that failed, or one of those in `crates/chaos/plans`
+    Replay {
+        #[arg(value_name = "FILE")]
+        plan: PathBuf,
+        #[command(flatten)]
+        trial: TrialOptions,
     },
     /// Load a cluster whose faults come from elsewhere, until interrupted, and check the history
     Record {
@@ -57,6 +63,15 @@ enum Command {
     },
 }
 
+#[derive(clap::Args)]
+struct TrialOptions {
+    /// Where histories go, and the plan and the files of a cluster that broke a promise
+    #[arg(long, value_name = "DIR", default_value = "target/chaos")]
+    evidence: PathBuf,
+    #[command(flatten)]
+    load: Load,
+}
+
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
     let mut report = Report::default();
@@ -68,26 +83,38 @@ async fn main() -> Result<ExitCode> {
         findings.is_empty()
     };
     match Command::parse() {
-        Command::Run { mut seed, minutes, episodes, with, evidence, load } => {
+        Command::Run {
+            mut seed,
+            minutes,
+            episodes,
+            with,
+            trial: TrialOptions { evidence, load },
+        } => {
             let end = Instant::now() + Duration::from_secs_f64(minutes * 60.0);
             loop {
-                let trial_end = end.min(Instant::now() + TRIAL_MAX);
-                let numbers: Box<dyn Iterator<Item = u32>> = match episodes.is_empty() {
-                    true => Box::new((0..).take_while(move |_| Instant::now() < trial_end)),
-                    false => Box::new(episodes.iter().copied()),
+                let (mut plan, deadline) = match episodes.is_empty() {
+                    true => {
+                        let deadline = end.min(Instant::now() + TRIAL_MAX);
+                        (Plan::draw(seed, 0..EPISODES_MAX), Some(deadline))
+                    }
+                    false => (Plan::draw(seed, episodes.iter().copied()), None),
                 };
-                let faults = numbers.map(|number| (number, plan::episode(seed, number)));
                 let wanted = with.as_deref().unwrap_or_default();
-                let faults = faults.filter(|(_, faults)| {
+                plan.episodes.retain(|_, faults| {
                     faults.iter().any(|fault| fault.to_string().starts_with(wanted))
                 });
-                let (history, findings) = trial::run(seed, faults, load, &evidence).await?;
+                let (history, findings) = trial::run(&plan, deadline, load, &evidence).await?;
                 let has_passed = judge(&format!("Seed {seed}"), &history, findings);
                 if !has_passed || !episodes.is_empty() || Instant::now() > end {
                     break;
                 }
                 seed += 1;
             }
+        }
+        Command::Replay { plan, trial: TrialOptions { evidence, load } } => {
+            let (history, findings) =
+                trial::run(&Plan::load(&plan)?, None, load, &evidence).await?;
+            judge(&plan.display().to_string(), &history, findings);
         }
         Command::Record { endpoints, minutes, history: file, load } => {
             let time = Duration::from_secs_f64(minutes * 60.0);
@@ -114,6 +141,7 @@ async fn record(endpoints: Endpoints, load: Load, time: Duration, file: &Path) -
     History::default().save(file)?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut clients = Clients::start(endpoints, load, rand::random()).await?;
+    clients.probe().await?;
     eprintln!("Recording.");
     tokio::select! {
         () = tokio::time::sleep(time) => {}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, kill};
@@ -16,7 +16,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::checker::{self, Findings};
 use crate::clients::{Clients, Landmark, Load, persist};
-use crate::faults::plan::{self, Fault};
+use crate::faults::kinds::{Fault, Kind};
+use crate::faults::plan::Plan;
 use crate::faults::{self, Machines, copy_tree};
 use crate::history::{Episode, Event, History, Source};
 
@@ -24,21 +25,30 @@ const CALM_BETWEEN_EPISODES: Duration = Duration::from_millis(300);
 const AUDIT_EVERY: Duration = Duration::from_secs(2);
 const ROWS_AT_WITHIN: Duration = Duration::from_secs(10);
 
-/// Runs the numbered episodes on a cluster of the seed's shape, and judges the history.
+/// Follows the plan, as far as it gets by the deadline, and judges the history.
 ///
-/// The history goes into `evidence`. If it has a violation, so does the cluster's whole directory.
+/// The history goes into `evidence`. If it has a violation, so do the plan and the cluster's whole
+/// directory.
 pub async fn run(
-    seed: u64,
-    episodes: impl Iterator<Item = (u32, Vec<Fault>)>,
+    plan: &Plan,
+    deadline: Option<Instant>,
     load: Load,
     evidence: &Path,
 ) -> Result<(History, Findings)> {
-    let shape = plan::shape(seed);
-    eprintln!("Seed {seed}: {}", shape.join(" "));
-    let machines = Machines::start(&shape).await?;
+    let seed = plan.seed;
+    eprintln!("Seed {seed}: {}", plan.shape);
+    let machines = Machines::start(&plan.shape.split(' ').collect::<Vec<_>>()).await?;
     persist(async || machines.ensure_whole(None).await).await?;
     let mut clients = Clients::start(machines.endpoints(), load, seed).await?;
+    if plan.probes {
+        clients.probe().await?;
+    }
 
+    let mut so_far = Plan { episodes: Default::default(), ..plan.clone() };
+    let episodes = plan.episodes.clone().into_iter();
+    let episodes = episodes
+        .take_while(|_| deadline.is_none_or(|deadline| Instant::now() < deadline))
+        .inspect(|(number, faults)| drop(so_far.episodes.insert(*number, faults.clone())));
     let over = CancellationToken::new();
     let suffer = async {
         let _over = over.drop_guard_ref();
@@ -49,13 +59,18 @@ pub async fn run(
     if has_recovered {
         inspect(&machines, &clients).await;
     }
-    clients.shared.recorder.inspect("no process crashes by itself", find_crashes(&machines));
+    clients
+        .shared
+        .recorder
+        .inspect("no process crashes by itself", find_crashes(&machines, &so_far));
+    clients.shared.recorder.inspect("no log holds a secret", find_secrets(&machines));
 
     let history = clients.shared.recorder.take();
     let findings = checker::check(&history);
     fs::create_dir_all(evidence)?;
     history.save(&evidence.join(format!("{seed}.jsonl.zst")))?;
     if !findings.is_empty() {
+        so_far.save(&evidence.join(format!("{seed}.plan.jsonl")))?;
         let kept = evidence.join(format!("{seed}.cluster"));
         let _ = fs::remove_dir_all(&kept);
         machines.kill(&machines.config.members.iter().collect::<Vec<_>>()).await;
@@ -153,13 +168,34 @@ async fn inspect(machines: &Machines, clients: &Clients) {
 }
 
 /// A failover would hide a crash of PostgreSQL, and a restart that of a node.
-fn find_crashes(machines: &Machines) -> Result<()> {
+///
+/// PostgreSQL's own answer to a disk that has no space for its log is to panic and abort.
+fn find_crashes(machines: &Machines, plan: &Plan) -> Result<()> {
     const SIGNS: [&str; 5] = ["panicked", "PANIC:", "Segmentation fault", "Bus error", ": Aborted"];
+    let lacked_space = plan.episodes.values().flatten().any(|fault| fault.kind == Kind::NoSpace);
     for member in &machines.config.members {
         let log = machines.cluster.log(&member.name);
-        if let Some(line) = log.lines().find(|line| SIGNS.iter().any(|sign| line.contains(sign))) {
-            bail!("{}: {line}", member.name);
+        let mut aborts_due = 0;
+        for line in log.lines().filter(|line| SIGNS.iter().any(|sign| line.contains(sign))) {
+            if lacked_space && line.contains("PANIC:") && line.contains("No space left on device") {
+                aborts_due += 1;
+            } else if aborts_due > 0 && line.contains(": Aborted") {
+                aborts_due -= 1;
+            } else {
+                bail!("{}: {line}", member.name);
+            }
         }
+    }
+    Ok(())
+}
+
+fn find_secrets(machines: &Machines) -> Result<()> {
+    let config = &machines.config;
+    let secrets = [&config.secret, &config.postgres.password].into_iter();
+    let secrets: Vec<_> = secrets.chain(&config.store.secret_key).map(|it| it.reveal()).collect();
+    for member in &config.members {
+        let log = machines.cluster.log(&member.name);
+        ensure!(!secrets.iter().any(|secret| log.contains(secret)), "that of {} does", member.name);
     }
     Ok(())
 }

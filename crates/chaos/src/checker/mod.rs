@@ -41,6 +41,8 @@ pub enum Violation {
     RepeatedSequenceValue,
     /// A server reported an internal error or corrupt data.
     InternalError,
+    /// A statement was cancelled that its own client had not asked to cancel.
+    StrayCancel,
     FailedInspection,
     /// The history lacks what a judgement needs.
     Inconclusive,
@@ -158,6 +160,9 @@ fn check_inspections(history: &History, findings: &mut Findings) {
         let class = refusal.sqlstate.as_ref().and_then(|code| code.get(..2));
         if matches!(class, Some("XX" | "23")) {
             findings.add(Violation::InternalError, format_args!("{refusal:?}"));
+        }
+        if refusal.sqlstate.as_deref() == Some("57014") {
+            findings.add(Violation::StrayCancel, format_args!("{refusal:?}"));
         }
     }
 }

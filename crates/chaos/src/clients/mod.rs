@@ -1,5 +1,7 @@
 //! The load. Clients need only URLs, so the cluster may be anywhere and the faults anybody's.
 
+mod parcels;
+mod probes;
 mod reader;
 mod session;
 mod writer;
@@ -38,6 +40,7 @@ const HOT_KEYS: Key = 256;
 const TRANSACTIONS_PER_KEY: u32 = 6;
 const LANDMARKS_MAX: usize = 4096;
 const WRITERS_PER_PRIMARY: u32 = 4;
+const SESSION_PROBES: u32 = 4;
 const READS_PER_SECOND: u32 = 20;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -122,6 +125,11 @@ impl Shared {
         *self.hushed.lock() = sources.to_vec();
     }
 
+    /// Records that a probe's claim is false.
+    fn refute(&self, claim: &str, evidence: impl std::fmt::Display) {
+        self.recorder.inspect(claim, Err(anyhow::anyhow!("{evidence}")));
+    }
+
     fn pace(&self, per_second: f64) -> Pace {
         let mut ticks = tokio::time::interval(Duration::from_secs_f64(1.0 / per_second));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -188,6 +196,28 @@ impl Clients {
         Ok(Clients { shared, endpoints, tasks })
     }
 
+    /// Adds the clients that know what their answers must be, and record only those that are not.
+    pub async fn probe(&mut self) -> Result<()> {
+        let session = |url: &str, source| Session::new(self.shared.clone(), url, source);
+        let oltp = || session(&self.endpoints.oltp, Source::Gateway);
+        oltp().patient().run(parcels::SCHEMA).await.context("cannot create the tables")?;
+        let olap = || self.endpoints.olap.iter().map(|url| session(url, Source::Latest));
+
+        self.tasks.spawn(parcels::ship(oltp(), olap().collect()));
+        self.tasks.spawn(probes::make_tables(oltp(), olap().collect()));
+        for number in 0..SESSION_PROBES {
+            self.tasks.spawn(probes::keep_state(oltp(), number));
+        }
+        self.tasks.spawn(probes::cancel(oltp()));
+        for session in olap() {
+            self.tasks.spawn(probes::write_to_analytic(session));
+        }
+        for session in olap().chain([oltp()]) {
+            self.tasks.spawn(probes::guess_password(session));
+        }
+        Ok(())
+    }
+
     /// Asks a `rows-at` and every analytic endpoint the same question.
     pub async fn compare_at(&self, landmark: &Landmark, rows_at_url: &str) {
         let analytic = self.endpoints.olap.iter().map(|url| (url.as_str(), Source::AtPosition));
@@ -252,9 +282,10 @@ async fn keep_house(mut session: Session) {
 }
 
 async fn commit_prepared(session: &mut Session, age_min: Duration) -> Result<()> {
+    // After a jump of the clock, one may have been prepared in the future.
     let abandoned = format!(
         "SELECT gid FROM pg_prepared_xacts
-         WHERE gid LIKE 'chaos %' AND prepared < now() - interval '{} ms'",
+         WHERE gid LIKE 'chaos %' AND prepared NOT BETWEEN now() - interval '{} ms' AND now()",
         age_min.as_millis()
     );
     for row in session.run(&abandoned).await?.rows()? {

@@ -15,13 +15,13 @@ use super::Shared;
 use crate::history::{Event, Key, List, Refusal, Source};
 
 /// Longer than any pause that is planned, so that a client hears what a woken node says.
-const REPLY_WITHIN: Duration = Duration::from_secs(20);
+pub const REPLY_WITHIN: Duration = Duration::from_secs(20);
 const RECONNECT_AFTER: Duration = Duration::from_millis(25);
 
 pub struct Session {
     pub shared: Arc<Shared>,
     pub source: Source,
-    url: String,
+    pub url: String,
     reply_within: Duration,
     connection: Option<(Client, AbortOnDropHandle<()>)>,
 }
@@ -57,6 +57,15 @@ impl Session {
         Ok(())
     }
 
+    /// For what [`Session::run`] cannot send. Its errors are not recorded.
+    pub fn client(&self) -> Option<&Client> {
+        self.connection.as_ref().map(|(client, _)| client)
+    }
+
+    pub fn disconnect(&mut self) {
+        self.connection = None;
+    }
+
     /// Sends statements in one message. After an error, no transaction is open.
     pub async fn run(&mut self, script: &str) -> Result<Results> {
         if self.connection.is_none() {
@@ -85,7 +94,7 @@ impl Session {
     }
 }
 
-fn sqlstate(error: &anyhow::Error) -> Option<&SqlState> {
+pub fn sqlstate(error: &anyhow::Error) -> Option<&SqlState> {
     error.downcast_ref::<tokio_postgres::Error>()?.code()
 }
 

@@ -18,6 +18,7 @@ use rand::rngs::StdRng;
 use testkit::{Cluster, wait_until};
 use tokio::process::Command;
 
+use super::hardware::Hardware;
 use super::network::{Link, Network};
 use crate::clients::Endpoints;
 
@@ -28,6 +29,7 @@ pub struct Machines {
     /// With the nodes' own addresses, which no fault affects.
     pub config: ClusterConfig,
     pub network: Network,
+    pub hardware: Hardware,
 }
 
 impl Machines {
@@ -35,8 +37,8 @@ impl Machines {
     pub async fn start(options: &[&str]) -> Result<Machines> {
         let cluster = Cluster::start_with(options).await;
         cluster.down().await;
-        let mut machines =
-            Machines { config: cluster.config(), cluster, network: Network::default() };
+        let (network, hardware) = (Network::default(), Hardware::new()?);
+        let mut machines = Machines { config: cluster.config(), cluster, network, hardware };
         for member in machines.config.members.clone() {
             machines.reroute(&member.name).await?;
         }
@@ -82,8 +84,10 @@ impl Machines {
         let log = self.cluster.dir().join(format!("logs/{}.log", member.name));
         let log = File::options().append(true).open(log)?;
         fs::create_dir_all(self.cluster.node_dir(&member.name))?;
+        let mut command = Command::new("sh");
+        self.hardware.install(&mut command, &member.name, self.cluster.dir())?;
         // With that signal ignored, a write past the limit on a file's size fails as on a full disk.
-        Command::new("sh")
+        command
             .args(["-c", r#"trap "" XFSZ; exec "$0" "$@""#])
             .arg(Cluster::binary())
             .args([&member.role.to_string(), "--config"])
@@ -113,6 +117,14 @@ impl Machines {
         for address in members.iter().flat_map(|member| [&member.address, &member.admin_address]) {
             wait_until("a port to be free", async || TcpListener::bind(address).is_ok()).await;
         }
+    }
+
+    pub async fn pause(&self, members: &[&Member]) {
+        join_all(members.iter().map(|member| self.cluster.pause(&member.name))).await;
+    }
+
+    pub async fn resume(&self, members: &[&Member]) {
+        join_all(members.iter().map(|member| self.cluster.resume(&member.name))).await;
     }
 
     pub async fn status(&self, member: &Member) -> node::Status {
@@ -177,28 +189,43 @@ impl Machines {
         Ok(())
     }
 
-    /// Flips bits in the files that are promised to be checked. On a primary that is the page
-    /// cache alone: the rest are PostgreSQL's own files, which have no checksums.
-    pub fn flip_bits(&self, member: &Member, rng: &mut StdRng) -> Result<()> {
+    /// The files in the node's directory.
+    pub fn files(&self, member: &Member) -> Vec<PathBuf> {
         let mut files = Vec::new();
         list_files(&self.cluster.node_dir(&member.name), &mut files);
-        files.retain(|file| member.role != Role::Primary || file.ends_with("tidemark.cache"));
-        for path in files {
-            let Ok(file) = File::options().read(true).write(true).open(&path) else { continue };
-            let length = file.metadata()?.len();
-            // Damage to a small file tends to stop the node, and then the rest goes untested.
-            if length == 0 || (length < 4096 && !rng.random_ratio(1, 8)) {
-                continue;
-            }
-            for _ in 0..rng.random_range(1..=16) {
-                let (offset, mut byte) = (rng.random_range(0..length), [0]);
-                if file.read_exact_at(&mut byte, offset).is_ok() {
-                    file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], offset)?;
-                }
+        files
+    }
+
+    /// Those that were there, and that the node still has open or mapped, as far as `/proc` shows.
+    pub fn unnamed_files(&self, member: &Member) -> Vec<PathBuf> {
+        let dir = self.cluster.node_dir(&member.name);
+        let is_unnamed = |target: PathBuf| {
+            target.starts_with(&dir) && target.to_string_lossy().ends_with(" (deleted)")
+        };
+        let processes = self.cluster.processes(&member.name).into_iter();
+        let tables = processes
+            .flat_map(|it| ["fd", "map_files"].map(|table| format!("/proc/{}/{table}", it.pid)));
+        let links = tables.flat_map(fs::read_dir).flatten().flatten().map(|link| link.path());
+        links.filter(|link| fs::read_link(link).is_ok_and(is_unnamed)).collect()
+    }
+}
+
+pub fn flip_bits(files: &[PathBuf], rng: &mut StdRng) -> Result<()> {
+    for path in files {
+        let Ok(file) = File::options().read(true).write(true).open(path) else { continue };
+        let length = file.metadata()?.len();
+        // Damage to a small file tends to stop the node, and then the rest goes untested.
+        if length == 0 || (length < 4096 && !rng.random_ratio(1, 8)) {
+            continue;
+        }
+        for _ in 0..rng.random_range(1..=16) {
+            let (offset, mut byte) = (rng.random_range(0..length), [0]);
+            if file.read_exact_at(&mut byte, offset).is_ok() {
+                file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], offset)?;
             }
         }
-        Ok(())
     }
+    Ok(())
 }
 
 pub async fn copy_tree(from: &Path, to: &Path) -> Result<()> {

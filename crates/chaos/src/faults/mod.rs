@@ -1,8 +1,11 @@
 //! Carries out a [`plan`]. Each fault heals what it broke before it returns.
 
+mod hardware;
+pub mod kinds;
 mod machines;
 mod network;
 pub mod plan;
+mod rollbacks;
 mod scenarios;
 
 use std::collections::BTreeSet;
@@ -19,9 +22,15 @@ use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 
 use crate::clients::{Shared, persist};
+use hardware::Dial;
+use kinds::{Fault, Kind, Victim};
 pub use machines::{Machines, copy_tree};
 use network::{Link, Trouble};
-use plan::{Fault, Kind, Victim};
+
+/// A few seconds, more than S3 allows a signature, more than the retention, and years.
+const CLOCK_JUMPS_SECONDS: [i64; 4] = [5, 20 * 60, 2 * 86_400, 3650 * 86_400];
+/// Long enough to meet an upload, or a layer that is written.
+const BETWEEN_WRITES: Duration = Duration::from_secs(2);
 
 /// Injects these faults, and gives the names of those that found a victim.
 pub async fn inject(
@@ -112,25 +121,47 @@ impl Strike<'_> {
             Kind::FullDisk => {
                 let bytes = ["0", "5000", "1000000"].choose(&mut self.rng).expect("some");
                 machines.limit_files(victim, bytes).await?;
-                sleep(lasts + Duration::from_secs(2)).await;
+                sleep(lasts + BETWEEN_WRITES).await;
                 machines.limit_files(victim, "unlimited").await?;
-                // It may be on its way out.
-                sleep(Duration::from_millis(500)).await;
-                self.restart_if_stopped().await?;
+                self.restart_if_stopping().await?;
             }
-            Kind::FlippedBits => self.flip_bits().await?,
+            Kind::NoSpace => {
+                machines.hardware.set(
+                    &victim.name,
+                    Dial::NoOverwrites,
+                    self.rng.random_range(0..2),
+                )?;
+                self.turn(Dial::NoSpace, 1, lasts + BETWEEN_WRITES).await?;
+                self.restart_if_stopping().await?;
+            }
+            Kind::FailedSync => {
+                self.turn(Dial::SyncsFail, 1, lasts + BETWEEN_WRITES).await?;
+                self.restart_if_stopping().await?;
+            }
+            Kind::HungDisk => self.turn(Dial::DiskHangs, 1, lasts).await?,
+            Kind::ClockJump => {
+                let seconds = CLOCK_JUMPS_SECONDS.choose(&mut self.rng).expect("some");
+                let seconds = if self.rng.random() { *seconds } else { -seconds };
+                eprintln!("  the clock of {} jumps by {seconds} s", victim.name);
+                self.turn(Dial::ClockAheadSeconds, seconds, lasts + BETWEEN_WRITES).await?;
+            }
+            Kind::FlippedBits | Kind::FlippedBitsAnywhere => self.flip_bits().await?,
             Kind::Isolation
             | Kind::OneWayPartition
             | Kind::PartialPartition
             | Kind::Split
             | Kind::Delay
-            | Kind::Resets => {
+            | Kind::Loss
+            | Kind::Resets
+            | Kind::BlackHole
+            | Kind::LostReplies => {
                 let (links, trouble) = self.network_trouble();
                 machines.network.trouble(links, trouble, sleep(lasts)).await;
             }
             Kind::SlowStore => self.trouble_store(&["--latency", "2s..5s"]).await?,
             Kind::FailingStore => self.trouble_store(&["--errors", "50%"]).await?,
             Kind::StalledStore => self.trouble_store(&["--stall"]).await?,
+            Kind::LyingStore => self.turn(Dial::ReadsLie, 1, lasts + BETWEEN_WRITES).await?,
             Kind::Compaction => {
                 let mut command = machines.cluster.command(&["checkpoint", "--compact"]);
                 let _ = timeout(lasts, testkit::try_run(&mut command)).await;
@@ -140,6 +171,8 @@ impl Strike<'_> {
             Kind::KillEverything => self.kill_everything().await?,
             Kind::MajorityCrash => self.majority_crash().await?,
             Kind::HiddenRollback => self.hidden_rollback().await?,
+            Kind::LoneWitness => self.lone_witness().await?,
+            Kind::MajorityCannotSync => self.majority_cannot_sync().await?,
         }
         Ok(())
     }
@@ -162,6 +195,18 @@ impl Strike<'_> {
         }
     }
 
+    /// A node that has just met a failure may be on its way out.
+    async fn restart_if_stopping(&self) -> Result<()> {
+        sleep(Duration::from_millis(500)).await;
+        self.restart_if_stopped().await
+    }
+
+    async fn turn(&self, dial: Dial, value: i64, time: Duration) -> Result<()> {
+        self.machines.hardware.set(&self.victim.name, dial, value)?;
+        sleep(time).await;
+        self.machines.hardware.set(&self.victim.name, dial, 0)
+    }
+
     fn some_process(&mut self) -> Result<Process> {
         let (cluster, name) = (&self.machines.cluster, &self.victim.name);
         let (scan, all) = (Processes::scan(), cluster.processes(name));
@@ -173,7 +218,15 @@ impl Strike<'_> {
     /// Under the running node, which then restarts, so that it reads what it had in memory.
     async fn flip_bits(&mut self) -> Result<()> {
         let Strike { machines, victim, .. } = *self;
-        machines.flip_bits(victim, &mut self.rng)?;
+        let mut files = machines.files(victim);
+        if self.fault.kind == Kind::FlippedBitsAnywhere {
+            // Not in a program: that would be damage to memory.
+            files.retain(|file| file.extension().is_none_or(|extension| extension != "so"));
+            files.extend(machines.unnamed_files(victim));
+        } else if victim.role == Role::Primary {
+            files.retain(|file| file.ends_with("tidemark.cache"));
+        }
+        machines::flip_bits(&files, &mut self.rng)?;
         sleep(self.fault.lasts).await;
         self.down_for(Duration::ZERO, || Ok(())).await?;
         // A node may refuse a damaged disk. Its operator then gives it an empty one.
@@ -210,11 +263,15 @@ impl Strike<'_> {
                 let is_inside = |name: &String| side.contains(&name.as_str());
                 every_link().filter(|link| is_inside(&link.from) != is_inside(&link.to)).collect()
             }
+            Kind::LostReplies => every_link().filter(|link| link.from == victim).collect(),
             _ => every_link().filter(of_victim).collect(),
         };
         let trouble = match self.fault.kind {
             Kind::Delay => Trouble::Delay(self.up_to(Duration::from_millis(600))),
+            Kind::Loss => Trouble::Loss(self.rng.random_range(0.01..0.4)),
             Kind::Resets => Trouble::Reset,
+            Kind::BlackHole => Trouble::BlackHole,
+            Kind::LostReplies => Trouble::LostReplies,
             _ => Trouble::Cut,
         };
         (links, trouble)
@@ -232,8 +289,7 @@ impl Strike<'_> {
         };
         // Another fault may have the store down just now.
         persist(async || set(options).await).await?;
-        // Long enough to meet an upload.
-        sleep(self.fault.lasts + Duration::from_secs(2)).await;
+        sleep(self.fault.lasts + BETWEEN_WRITES).await;
         persist(async || set(&["--clear"]).await).await
     }
 }

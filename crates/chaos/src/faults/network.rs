@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -15,6 +15,11 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 const BUFFER_BYTES: usize = 128 << 10;
+/// Linux's least.
+const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// A proxy's kernel answers keepalives and takes data, so a node's own would never give up on a
+/// dead connection. This stands in for that.
+const PEER_DEAD_AFTER: Duration = Duration::from_secs(30);
 
 /// One direction between two nodes, whichever of them dialled.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +44,12 @@ pub enum Trouble {
     Delay(Duration),
     /// Connections break as soon as they carry anything.
     Reset,
+    /// This share of what is sent is lost, and sent again.
+    Loss(f64),
+    /// Connections that are to carry anything go silent, with no reset.
+    BlackHole,
+    /// Connections can be made, but half of what they are to carry breaks them.
+    LostReplies,
 }
 
 /// Faults overlap, so each has its own entry.
@@ -129,6 +140,7 @@ impl Route {
             let read = from.read_buf(&mut buffer).await;
             // The news that a connection has ended has to cross too.
             self.cross(link).await?;
+            self.strike_connection(link).await?;
             if read? == 0 {
                 return Ok(to.shutdown().await?);
             }
@@ -146,7 +158,28 @@ impl Route {
                     self.troubles.subscribe().wait_for(is_open).await?;
                 }
                 Trouble::Delay(delay) => tokio::time::sleep(delay).await,
-                Trouble::Reset => anyhow::bail!("reset"),
+                Trouble::Reset => bail!("reset"),
+                Trouble::Loss(share) => {
+                    let losses = (0..5).take_while(|_| rand::random_bool(share)).count();
+                    tokio::time::sleep(RESEND_AFTER * ((1 << losses) - 1)).await;
+                }
+                Trouble::BlackHole | Trouble::LostReplies => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The troubles that let a connection be made first.
+    async fn strike_connection(&self, link: &Link) -> Result<()> {
+        let troubles: Vec<_> = self.troubles.borrow().on(link).collect();
+        for trouble in troubles {
+            match trouble {
+                Trouble::BlackHole => {
+                    tokio::time::sleep(PEER_DEAD_AFTER).await;
+                    bail!("timed out");
+                }
+                Trouble::LostReplies if rand::random() => bail!("reset"),
+                _ => {}
             }
         }
         Ok(())

@@ -9,30 +9,31 @@ use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
 use super::Strike;
+use super::hardware::Dial;
 use super::network::{Link, Trouble};
 use crate::clients::persist;
 use crate::history::{Source, Time};
 
-const SETTLE: Duration = Duration::from_millis(600);
+pub(super) const SETTLE: Duration = Duration::from_millis(600);
 
 impl<'a> Strike<'a> {
-    fn shuffled(&mut self, keep: impl Fn(&Member) -> bool) -> Vec<&'a Member> {
+    pub(super) fn shuffled(&mut self, keep: impl Fn(&Member) -> bool) -> Vec<&'a Member> {
         let mut members: Vec<_> =
             self.machines.config.members.iter().filter(|it| keep(it)).collect();
         members.shuffle(&mut self.rng);
         members
     }
 
-    fn start_all(&self, members: &[&Member]) -> Result<()> {
+    pub(super) fn start_all(&self, members: &[&Member]) -> Result<()> {
         members.iter().try_for_each(|member| self.machines.start_node(member))
     }
 
-    async fn await_commit(&self) -> Result<()> {
+    pub(super) async fn await_commit(&self) -> Result<()> {
         let since = self.clients.recorder.now();
         persist(async || self.has_committed(since).then_some(()).context("no commit")).await
     }
 
-    fn has_committed(&self, since: Time) -> bool {
+    pub(super) fn has_committed(&self, since: Time) -> bool {
         [Source::Gateway, Source::Primary].iter().any(|way| self.clients.has_served(*way, since))
     }
 
@@ -98,51 +99,22 @@ impl<'a> Strike<'a> {
         self.start_all(&majority[1..])
     }
 
-    /// B is down while A and C acknowledge commits. The primaries and C go down, and A returns with
-    /// an older disk, along with B. They are a majority, and only the pageservers know better.
-    pub(super) async fn hidden_rollback(&mut self) -> Result<()> {
+    /// What is written but not synced is not saved.
+    pub(super) async fn majority_cannot_sync(&mut self) -> Result<()> {
         let machines = self.machines;
         let safekeepers = self.shuffled(|member| member.role == Role::Safekeeper);
-        let primaries = self.shuffled(|member| member.role == Role::Primary);
-        let (a, others) = safekeepers.split_at(1);
-        let (b, c) = others.split_at(others.len() / 2);
-
-        machines.kill(b).await;
-        let copy = machines.copy_disk(a[0]).await?;
-        self.await_commit().await?;
-        sleep(self.fault.lasts.min(Duration::from_secs(2))).await;
-        self.await_commit().await?;
-        self.await_pageservers().await?;
-
-        // The pageservers have read more than the copy holds, but not the last commits.
-        let pageservers = self.shuffled(|member| member.role == Role::Pageserver);
-        let feeds = safekeepers
-            .iter()
-            .flat_map(|from| pageservers.iter().map(|to| Link::new(&from.name, &to.name)));
-        let last_commits = async {
-            sleep(Duration::from_millis(100)).await;
-            machines.kill(&[&primaries, a, c].concat()).await;
+        let majority = &safekeepers[..safekeepers.len() / 2 + 1];
+        let set = |value| {
+            majority
+                .iter()
+                .try_for_each(|it| machines.hardware.set(&it.name, Dial::SyncsFail, value))
         };
-        machines.network.trouble(feeds.collect(), Trouble::Reset, last_commits).await;
+        set(1)?;
         let lost = self.clients.recorder.now();
-        machines.replace_disk(a[0], Some(&copy))?;
-        self.start_all(&[&primaries, a, b].concat())?;
-        // An election takes one lease, and a starting safekeeper waits for one more at most.
-        sleep(4 * machines.config.lease).await;
-        let went_on = self.has_committed(lost);
-        self.start_all(c)?;
-        ensure!(!went_on, "the cluster did not wait for the safekeeper that has the commits");
-        Ok(())
-    }
-
-    async fn await_pageservers(&self) -> Result<()> {
-        let committed = self.machines.commit_position().await;
-        persist(async || {
-            let mut statuses = self.machines.statuses().await.into_iter();
-            let has_read = statuses
-                .any(|(it, status)| it.role == Role::Pageserver && status.consumed >= committed);
-            has_read.then_some(()).context("no pageserver has read the log")
-        })
-        .await
+        sleep(self.fault.lasts.max(SETTLE)).await;
+        ensure!(!self.has_committed(lost), "a commit was acknowledged that no majority had synced");
+        machines.kill(majority).await;
+        set(0)?;
+        self.start_all(majority)
     }
 }

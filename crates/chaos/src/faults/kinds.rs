@@ -1,0 +1,221 @@
+//! The kinds of fault, whom each may hit, and which may overlap.
+
+use std::fmt;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Victim {
+    Leader,
+    WaitingPrimary,
+    Safekeeper,
+    Pageserver,
+    Query,
+    Gateway,
+    Store,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    Kill,
+    /// Killed and started again at once, several times.
+    Restart,
+    Pause,
+    /// Only one of the leader's processes: the supervisor, the postmaster or a backend.
+    KillProcess,
+    PauseProcess,
+    EmptyDisk,
+    OldDisk,
+    FlippedBits,
+    /// Also in the files that a primary's PostgreSQL writes, and in those that have no name.
+    FlippedBitsAnywhere,
+    /// A limit on the size of files, which the kernel enforces with `EFBIG`.
+    FullDisk,
+    /// `ENOSPC`.
+    NoSpace,
+    FailedSync,
+    HungDisk,
+    /// The wall clock jumps, by seconds or years, and later jumps back.
+    ClockJump,
+    Isolation,
+    /// The victim hears nothing, or is not heard.
+    OneWayPartition,
+    /// Some of the victim's links, and a few of others'.
+    PartialPartition,
+    /// The victim and about half of the others, from the rest.
+    Split,
+    Delay,
+    /// Lost packets, which TCP sends again after ever longer waits.
+    Loss,
+    Resets,
+    /// Connections go silent, with no reset, though new ones work.
+    BlackHole,
+    /// The victim does what it is asked, and the connection breaks before its reply.
+    LostReplies,
+    SlowStore,
+    FailingStore,
+    StalledStore,
+    /// What is read from the store has flipped bits.
+    LyingStore,
+    /// No fault, but it uploads, deletes and trims while others go on.
+    Compaction,
+    FailoverInFailover,
+    /// The leader is replaced while it has no unsent log, so that only its lease holds its replies.
+    QuietDeposal,
+    KillEverything,
+    /// A majority of safekeepers crash, and one comes back intact.
+    MajorityCrash,
+    /// The only voter that had some commits comes back with an older disk.
+    HiddenRollback,
+    /// The same, when just one pageserver knows better and the query nodes are behind.
+    LoneWitness,
+    /// A majority of safekeepers can write but not sync.
+    MajorityCannotSync,
+}
+
+use {Kind::*, Victim::*};
+
+const ANY_NODE: &[Victim] = &[
+    Leader,
+    Leader,
+    Leader,
+    WaitingPrimary,
+    Safekeeper,
+    Safekeeper,
+    Safekeeper,
+    Pageserver,
+    Pageserver,
+    Pageserver,
+    Query,
+    Query,
+    Gateway,
+    Store,
+];
+const WITH_DISKS: &[Victim] = &[Leader, Safekeeper, Safekeeper, Pageserver, Pageserver, Query];
+const WRITERS: &[Victim] = &[Leader, Leader, Safekeeper, Pageserver, Pageserver, Query, Store];
+
+/// Each kind, its weight, and whom it may hit.
+pub(super) const KINDS: &[(Kind, u32, &[Victim])] = &[
+    (Kill, 8, ANY_NODE),
+    (Restart, 4, ANY_NODE),
+    (Pause, 8, ANY_NODE),
+    (KillProcess, 2, &[Leader]),
+    (PauseProcess, 2, &[Leader]),
+    (EmptyDisk, 5, WITH_DISKS),
+    (OldDisk, 5, WITH_DISKS),
+    (FlippedBits, 5, WITH_DISKS),
+    (FlippedBitsAnywhere, 2, &[Leader, Query]),
+    // Not a primary: limiting another user's processes takes a privilege that containers lack.
+    (FullDisk, 2, &[Safekeeper, Pageserver, Pageserver, Query, Store]),
+    (NoSpace, 6, WRITERS),
+    (FailedSync, 5, WRITERS),
+    (HungDisk, 4, WRITERS),
+    (ClockJump, 6, ANY_NODE),
+    (Isolation, 5, ANY_NODE),
+    (OneWayPartition, 5, ANY_NODE),
+    (PartialPartition, 5, ANY_NODE),
+    (Split, 3, &[Leader]),
+    (Delay, 3, ANY_NODE),
+    (Loss, 3, ANY_NODE),
+    (Resets, 3, ANY_NODE),
+    (BlackHole, 3, ANY_NODE),
+    (LostReplies, 4, &[Leader, Safekeeper, Pageserver, Store, Store]),
+    (SlowStore, 2, &[Store]),
+    (FailingStore, 3, &[Store]),
+    (StalledStore, 2, &[Store]),
+    (LyingStore, 2, &[Store]),
+    (Compaction, 5, &[Pageserver]),
+    (FailoverInFailover, 3, &[Leader]),
+    (QuietDeposal, 2, &[Leader]),
+    (KillEverything, 2, &[Leader]),
+    (MajorityCrash, 1, &[Safekeeper]),
+    (HiddenRollback, 1, &[Safekeeper]),
+    (LoneWitness, 1, &[Pageserver]),
+    (MajorityCannotSync, 1, &[Safekeeper]),
+];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub kind: Kind,
+    pub victim: Victim,
+    /// From the episode's start.
+    #[serde(with = "humantime_serde")]
+    pub after: Duration,
+    #[serde(with = "humantime_serde")]
+    pub lasts: Duration,
+    /// For the choices that are left, such as which safekeeper.
+    pub seed: u64,
+}
+
+impl Fault {
+    pub(super) fn draw(&(kind, _, victims): &(Kind, u32, &[Victim]), rng: &mut StdRng) -> Fault {
+        // Shorter than a lease, about one, a few, longer than a primary's patience, and longer
+        // than the short retention and every timeout.
+        let ranges = [
+            (50..800, 12),
+            (800..1400, 12),
+            (1400..4000, 15),
+            (4000..12_000, 3),
+            (35_000..45_000, 1),
+        ];
+        let (range_ms, _) = ranges.choose_weighted(rng, |it| it.1).expect("it has weights").clone();
+        Fault {
+            kind,
+            victim: *victims.choose(rng).expect("it is not empty"),
+            after: Duration::ZERO,
+            lasts: Duration::from_millis(rng.random_range(range_ms)),
+            seed: rng.random(),
+        }
+    }
+
+    /// Whether it picks its own nodes as it goes, and so must have the cluster's processes to itself.
+    fn is_scenario(&self) -> bool {
+        matches!(self.kind, FailoverInFailover | KillEverything)
+    }
+
+    /// Whether it stops or starts its victim, so that no other such fault may have the same one.
+    pub fn needs_node(&self) -> bool {
+        self.harms_disk()
+            || matches!(self.kind, Kill | Restart | Pause | KillProcess | PauseProcess)
+            || matches!(self.kind, FullDisk | NoSpace | FailedSync | HungDisk)
+    }
+
+    fn harms_disk(&self) -> bool {
+        matches!(self.kind, EmptyDisk | OldDisk | FlippedBits | FlippedBitsAnywhere)
+    }
+
+    fn only_troubles_store(&self) -> bool {
+        matches!(self.kind, SlowStore | FailingStore | StalledStore | LyingStore)
+    }
+
+    /// Whether the promises still hold if `other` happens at the same time.
+    pub(super) fn tolerates(&self, other: &Fault) -> bool {
+        let harms_log = |fault: &Fault| fault.harms_disk() && fault.victim == Safekeeper;
+        let is_local = other.needs_node() && other.victim != Safekeeper;
+        match self.kind {
+            // These claim that commits resume, or that a pageserver is heard.
+            QuietDeposal | MajorityCrash | HiddenRollback | LoneWitness | MajorityCannotSync => {
+                false
+            }
+            _ if self.is_scenario() => !other.needs_node() && !other.is_scenario(),
+            // A rollback is found only if its witnesses can be reached.
+            OldDisk | FlippedBits if harms_log(self) => {
+                is_local || other.only_troubles_store() || other.kind == Compaction
+            }
+            _ => !(harms_log(self) && harms_log(other)),
+        }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match KINDS.iter().any(|(kind, _, victims)| *kind == self.kind && victims.len() > 1) {
+            true => write!(f, "{:?} of {:?}", self.kind, self.victim),
+            false => write!(f, "{:?}", self.kind),
+        }
+    }
+}

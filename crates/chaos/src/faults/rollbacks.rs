@@ -1,0 +1,129 @@
+//! A safekeeper's disk is rolled back while nearly all that could tell are away.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use node::{Member, Role};
+use tokio::time::sleep;
+
+use super::Strike;
+use super::network::{Link, Trouble};
+use super::scenarios::SETTLE;
+use crate::clients::persist;
+use crate::history::{Source, Time};
+
+/// How the query nodes come to be behind.
+#[derive(Clone, Copy, Debug)]
+enum Absence {
+    CutOff,
+    Paused,
+    Killed,
+}
+
+const ABSENCES: [Absence; 3] = [Absence::CutOff, Absence::Paused, Absence::Killed];
+
+impl Strike<'_> {
+    /// B is down while A and C acknowledge commits. The primaries and C go down, and A returns with
+    /// an older disk, along with B. They are a majority, and only the pageservers know better.
+    pub(super) async fn hidden_rollback(&mut self) -> Result<()> {
+        let machines = self.machines;
+        let safekeepers = self.shuffled(|member| member.role == Role::Safekeeper);
+        let primaries = self.shuffled(|member| member.role == Role::Primary);
+        let (a, others) = safekeepers.split_at(1);
+        let (b, c) = others.split_at(others.len() / 2);
+
+        machines.kill(b).await;
+        let copy = machines.copy_disk(a[0]).await?;
+        self.await_commit().await?;
+        sleep(self.fault.lasts.min(Duration::from_secs(2))).await;
+        self.await_commit().await?;
+        self.await_reader(|member| member.role == Role::Pageserver).await?;
+
+        // The pageservers have read more than the copy holds, but not the last commits.
+        let pageservers = self.shuffled(|member| member.role == Role::Pageserver);
+        let feeds = links(&safekeepers, &pageservers);
+        let last_commits = async {
+            sleep(Duration::from_millis(100)).await;
+            machines.kill(&[&primaries, a, c].concat()).await;
+        };
+        machines.network.trouble(feeds, Trouble::Reset, last_commits).await;
+        let lost = self.clients.recorder.now();
+        machines.replace_disk(a[0], Some(&copy))?;
+        self.start_all(&[&primaries, a, b].concat())?;
+        self.ensure_it_waits_for(c, lost).await
+    }
+
+    /// The same, with nothing left to chance. The copy is of a log that is all committed, so that
+    /// A and B agree on where it ends, and so do the query nodes and all pageservers but one.
+    ///
+    /// Consecutive seeds give each absence of the query nodes, with each pageserver as the witness.
+    pub(super) async fn lone_witness(&mut self) -> Result<()> {
+        let machines = self.machines;
+        let safekeepers = self.shuffled(|member| member.role == Role::Safekeeper);
+        let primaries = self.shuffled(|member| member.role == Role::Primary);
+        let queries = self.shuffled(|member| member.role == Role::Query);
+        let (a, others) = safekeepers.split_at(1);
+        let (b, c) = others.split_at(others.len() / 2);
+        let mut ignorant: Vec<_> = machines.config.with_role(Role::Pageserver).collect();
+        let variant = self.fault.seed as usize;
+        let absence = ABSENCES[variant % ABSENCES.len()];
+        let witness = ignorant.remove(variant / ABSENCES.len() % ignorant.len());
+        eprintln!("  only {} will know, and the query nodes are {absence:?}", witness.name);
+
+        self.clients.hush_writers(&[Source::Gateway, Source::Primary]);
+        sleep(SETTLE).await;
+        machines.kill(b).await;
+        let copy = machines.copy_disk(a[0]).await?;
+        match absence {
+            Absence::CutOff => {}
+            Absence::Paused => machines.pause(&queries).await,
+            Absence::Killed => machines.kill(&queries).await,
+        }
+        let mut news = links(&safekeepers, &ignorant);
+        news.extend(links(&[witness], &queries));
+        let commits = async {
+            self.clients.hush_writers(&[]);
+            self.await_commit().await?;
+            self.await_reader(|member| member.name == witness.name).await?;
+            sleep(SETTLE).await;
+            machines.kill(&[&primaries, a, c].concat()).await;
+            anyhow::Ok(())
+        };
+        machines.network.trouble(news, Trouble::Reset, commits).await?;
+
+        let lost = self.clients.recorder.now();
+        machines.replace_disk(a[0], Some(&copy))?;
+        self.start_all(&[&primaries, a, b].concat())?;
+        match absence {
+            Absence::CutOff => {}
+            Absence::Paused => machines.resume(&queries).await,
+            Absence::Killed => self.start_all(&queries)?,
+        }
+        self.ensure_it_waits_for(c, lost).await
+    }
+
+    async fn ensure_it_waits_for(&self, absent: &[&Member], lost: Time) -> Result<()> {
+        // An election takes one lease, and a starting safekeeper waits for one more at most.
+        sleep(4 * self.machines.config.lease).await;
+        let went_on = self.has_committed(lost);
+        self.start_all(absent)?;
+        ensure!(!went_on, "the cluster did not wait for the safekeeper that has the commits");
+        Ok(())
+    }
+
+    /// Until one of these nodes has read all that is committed now.
+    async fn await_reader(&self, counts: impl Fn(&Member) -> bool) -> Result<()> {
+        let committed = self.machines.commit_position().await;
+        persist(async || {
+            let mut statuses = self.machines.statuses().await.into_iter();
+            let has_read = statuses.any(|(it, status)| counts(it) && status.consumed >= committed);
+            has_read.then_some(()).context("no pageserver has read the log")
+        })
+        .await
+    }
+}
+
+fn links(from: &[&Member], to: &[&Member]) -> BTreeSet<Link> {
+    from.iter().flat_map(|from| to.iter().map(|to| Link::new(&from.name, &to.name))).collect()
+}
