@@ -125,6 +125,11 @@ impl Shared {
         *self.hushed.lock() = sources.to_vec();
     }
 
+    /// Those that only now and then write wait for as long as any writers do.
+    fn is_any_hushed(&self) -> bool {
+        !self.hushed.lock().is_empty()
+    }
+
     /// Records that a probe's claim is false.
     fn refute(&self, claim: &str, evidence: impl std::fmt::Display) {
         self.recorder.inspect(claim, Err(anyhow::anyhow!("{evidence}")));

@@ -78,6 +78,9 @@ pub async fn ship(oltp: Session, olap: Vec<Session>) {
     let mut pace = shared.pace(WRITES_PER_SECOND);
     let mut turn = 0;
     while pace.next().await {
+        if shared.is_any_hushed() {
+            continue;
+        }
         turn += 1;
         // The later half is written once and then left to grow cold.
         let id = if turn < PARCELS_MAX { turn } else { rand::random_range(0..PARCELS_MAX / 2) };

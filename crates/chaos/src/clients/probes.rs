@@ -20,6 +20,9 @@ pub async fn make_tables(mut oltp: Session, mut olap: Vec<Session>) {
     let mut pace = shared.pace(0.5);
     let mut round = 0_u64;
     while pace.next().await {
+        if shared.is_any_hushed() {
+            continue;
+        }
         round += 1;
         // A round whose outcome is unknown may yet commit, so each has a name of its own.
         let script = format!(
@@ -56,7 +59,7 @@ pub async fn keep_state(mut session: Session, number: u32) {
     let mut round = 0;
     while pace.next().await {
         round += 1;
-        if !session.connect().await {
+        if shared.is_any_hushed() || !session.connect().await {
             continue;
         }
         let client = session.client().expect("it has just connected");

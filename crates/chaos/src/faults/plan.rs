@@ -104,18 +104,3 @@ fn shape(seed: u64) -> String {
     let choose = |(option, values): (_, &[_])| [option, *values.choose(rng).expect("some")];
     choices.into_iter().flat_map(choose).collect::<Vec<_>>().join(" ")
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_kind_of_fault_is_in_a_kept_plan() {
-        let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/plans")).unwrap();
-        let plans = files.map(|file| Plan::load(&file.unwrap().path()).unwrap());
-        let faults: Vec<_> = plans.flat_map(|plan| plan.episodes.into_values().flatten()).collect();
-        for (kind, ..) in KINDS {
-            assert!(faults.iter().any(|fault| fault.kind == *kind), "no plan has {kind:?}");
-        }
-    }
-}

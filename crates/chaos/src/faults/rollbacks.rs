@@ -1,6 +1,8 @@
 //! A safekeeper's disk is rolled back while nearly all that could tell are away.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -72,9 +74,9 @@ impl Strike<'_> {
         eprintln!("  only {} will know, and the query nodes are {absence:?}", witness.name);
 
         self.clients.hush_writers(&[Source::Gateway, Source::Primary]);
-        sleep(SETTLE).await;
+        sleep(SETTLE / 4).await;
         machines.kill(b).await;
-        let copy = machines.copy_disk(a[0]).await?;
+        let copy = self.copy_while_idle(a[0]).await?;
         match absence {
             Absence::CutOff => {}
             Absence::Paused => machines.pause(&queries).await,
@@ -86,9 +88,15 @@ impl Strike<'_> {
             self.clients.hush_writers(&[]);
             self.await_commit().await?;
             self.await_reader(|member| member.name == witness.name).await?;
-            sleep(SETTLE).await;
-            machines.kill(&[&primaries, a, c].concat()).await;
-            anyhow::Ok(())
+            // Or a query node that catches up with the witness would be right by luck.
+            let last_commits = async {
+                sleep(SETTLE / 2).await;
+                self.await_commit().await?;
+                machines.kill(&[&primaries, a, c].concat()).await;
+                anyhow::Ok(())
+            };
+            let feed = links(&safekeepers, &[witness]);
+            machines.network.trouble(feed, Trouble::Reset, last_commits).await
         };
         machines.network.trouble(news, Trouble::Reset, commits).await?;
 
@@ -101,6 +109,21 @@ impl Strike<'_> {
             Absence::Killed => self.start_all(&queries)?,
         }
         self.ensure_it_waits_for(c, lost).await
+    }
+
+    /// Vacuum and PostgreSQL's own processes write now and then, whatever the writers do.
+    async fn copy_while_idle(&self, safekeeper: &Member) -> Result<PathBuf> {
+        let mut copy = PathBuf::new();
+        persist(async || {
+            let _ = fs::remove_dir_all(&copy);
+            let end = self.machines.status(safekeeper).await.flushed;
+            sleep(SETTLE).await;
+            copy = self.machines.copy_disk(safekeeper).await?;
+            let status = self.machines.status(safekeeper).await;
+            (status.flushed == end && status.commit == end).then_some(()).context("the log moves")
+        })
+        .await?;
+        Ok(copy)
     }
 
     async fn ensure_it_waits_for(&self, absent: &[&Member], lost: Time) -> Result<()> {
