@@ -34,6 +34,9 @@ enum Command {
         /// Skip the episodes that lack this fault, such as "OldDisk" or "Pause of Leader"
         #[arg(long, value_name = "FAULT")]
         with: Option<String>,
+        /// Skip the episodes that have this fault; may be repeated
+        #[arg(long, value_name = "FAULT")]
+        without: Vec<String>,
         #[command(flatten)]
         trial: TrialOptions,
     },
@@ -88,6 +91,7 @@ async fn main() -> Result<ExitCode> {
             minutes,
             episodes,
             with,
+            without,
             trial: TrialOptions { evidence, load },
         } => {
             let end = Instant::now() + Duration::from_secs_f64(minutes * 60.0);
@@ -101,7 +105,8 @@ async fn main() -> Result<ExitCode> {
                 };
                 let wanted = with.as_deref().unwrap_or_default();
                 plan.episodes.retain(|_, faults| {
-                    faults.iter().any(|fault| fault.to_string().starts_with(wanted))
+                    let has = |name: &str| faults.iter().any(|it| it.to_string().starts_with(name));
+                    has(wanted) && !without.iter().any(|name| has(name))
                 });
                 let (history, findings) = trial::run(&plan, deadline, load, &evidence).await?;
                 let has_passed = judge(&format!("Seed {seed}"), &history, findings);

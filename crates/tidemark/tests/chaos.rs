@@ -59,3 +59,13 @@ async fn seed_312() {
 async fn a_rollback_with_one_witness() {
     replay(3).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_that_are_full_fail_or_hang() {
+    replay(4).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clocks_that_jump_and_networks_that_lose() {
+    replay(5).await
+}
