@@ -70,8 +70,12 @@ impl Survey {
             role: member.role,
             shard: (member.role == Role::Pageserver).then_some(member.shard),
             address: member.address.clone(),
-            lag: lag(status.position()),
-            status: status.clone(),
+            lag: lag(status.position()).filter(|_| member.role != Role::Primary),
+            // Nodes answer at slightly different times, and all that is committed was written.
+            status: Status {
+                written: status.written.and(status.written.max(commit_lsn)),
+                ..status.clone()
+            },
         };
         let archived_lsn = statuses().filter_map(|status| status.archived).max();
         let columnar_lsn = statuses().filter_map(|status| status.columnar).max();

@@ -65,7 +65,7 @@ pub struct Status {
 impl Status {
     /// How far the node itself has come in the log.
     pub fn position(&self) -> Option<Lsn> {
-        self.consumed.or(self.flushed).or(self.commit)
+        self.consumed.or(self.flushed).or(self.written).or(self.commit)
     }
 
     pub fn is_serving(&self) -> bool {

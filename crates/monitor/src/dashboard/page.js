@@ -25,7 +25,7 @@ function bytes(size) {
   return `${short(size / 1000 ** power)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
 }
 
-const positionOf = (node) => node.consumed ?? node.flushed ?? node.commit;
+const positionOf = (node) => node.consumed ?? node.flushed ?? node.written ?? node.commit;
 
 function showVerdict(kind, text) {
   const verdict = document.getElementById("verdict");
@@ -51,7 +51,7 @@ function progressOf(nodes, role) {
 }
 
 function showFlow({ cluster, leader, nodes }) {
-  const note = (lag) => (lag ? `behind by ${behind(lag)}` : "unknown");
+  const note = (lag) => (lag ? `${behind(lag)} behind` : "unknown");
   const stage = (title, position, detail) =>
     element("li", {}, element("h3", {}, title), element("b", {}, position ?? "–"), element("small", {}, detail));
   const lagging = (title, position, lag) => stage(title, position, note(lag));
