@@ -112,6 +112,35 @@ impl fmt::Display for ClusterId {
     }
 }
 
+/// One history of a cluster. A restore from the bucket begins the next, which may use the same
+/// positions and terms for other records. So nothing of one epoch may ever meet another's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u32);
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Something of another epoch was met, so one of the two is from before a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{what} is of epoch {theirs}, and this node's configuration says epoch = {ours}; since the \
+     cluster was restored, every node needs the epoch that \"tidemark restore\" named"
+)]
+pub struct OtherEpoch {
+    pub what: &'static str,
+    pub ours: Epoch,
+    pub theirs: Epoch,
+}
+
+impl Epoch {
+    pub fn require(self, what: &'static str, theirs: Epoch) -> Result<(), OtherEpoch> {
+        if theirs == self { Ok(()) } else { Err(OtherEpoch { what, ours: self, theirs }) }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

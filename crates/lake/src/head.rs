@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use base::Lsn;
+use base::{Epoch, Lsn};
 use bytes::Bytes;
 use object_store::{GetOptions, ObjectStore, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,7 @@ pub const CUTS_PER_PAGE: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
+    pub epoch: Epoch,
     /// The publisher's turn as uploader. A greater generation fences every lesser one.
     pub generation: u64,
     /// Each holds the entries of its cuts, and is listed as the first of them. Oldest first.

@@ -18,6 +18,7 @@ mod metrics;
 mod publisher;
 mod reader;
 pub mod rest;
+mod rewind;
 pub mod sealed;
 mod statistics;
 
@@ -30,4 +31,5 @@ pub use head::Deposed;
 pub use iceberg::Warehouse;
 pub use publisher::{Draft, Mismatch, Publisher, StripeImage, Uploaded, table_directory};
 pub use reader::{CacheLimits, Lake};
+pub use rewind::rewind;
 pub use statistics::{Bound, Condition, Statistics, Test};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use base::Lsn;
+use base::{Epoch, Lsn};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::ObjectStore;
@@ -37,6 +37,7 @@ pub struct CacheLimits {
 pub struct Lake {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) cache: Arc<Cache>,
+    epoch: Epoch,
     parsed: quick_cache::sync::Cache<Blob, Parsed, ByMemory>,
     head: Mutex<Option<StoredHead>>,
 }
@@ -60,6 +61,7 @@ impl Lake {
     /// Does not wait for the store. `cache_dir` is the lake's alone, and may hold an earlier cache.
     pub fn open(
         store: Arc<dyn ObjectStore>,
+        epoch: Epoch,
         cache_dir: &Path,
         limits: CacheLimits,
     ) -> Result<Arc<Lake>> {
@@ -76,7 +78,7 @@ impl Lake {
             Default::default(),
             Default::default(),
         );
-        Ok(Arc::new(Lake { store, cache, parsed, head: Mutex::default() }))
+        Ok(Arc::new(Lake { store, cache, epoch, parsed, head: Mutex::default() }))
     }
 
     /// Reads the head again, and gives the newest cut's position.
@@ -86,16 +88,16 @@ impl Lake {
 
     pub(crate) async fn refreshed_head(&self) -> Result<StoredHead> {
         let known = self.head.lock().clone().unwrap_or_default();
-        let found = known.refreshed(&*self.store).await?;
-        Ok(self.note_head(found))
+        self.note_head(known.refreshed(&*self.store).await?)
     }
 
     /// Answers may overtake each other, so the later of the two heads is kept, and given.
-    pub(crate) fn note_head(&self, found: StoredHead) -> StoredHead {
+    pub(crate) fn note_head(&self, found: StoredHead) -> Result<StoredHead> {
+        self.epoch.require("the lake", found.head.epoch)?;
         let age = |it: &StoredHead| (it.head.generation, it.head.newest().map(|cut| cut.stamp));
         let mut known = self.head.lock();
         let later = known.take().filter(|known| age(known) > age(&found)).unwrap_or(found);
-        known.insert(later).clone()
+        Ok(known.insert(later).clone())
     }
 
     /// The newest cut at or before `position` in the head that was last read. Before the first cut

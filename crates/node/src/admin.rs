@@ -12,7 +12,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use base::{ClusterId, Lsn, Term};
+use base::{ClusterId, Epoch, Lsn, Term};
 use hyper_util::service::TowerToHyperService;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
@@ -77,6 +77,7 @@ impl Status {
 #[derive(Serialize, Deserialize)]
 struct Answer {
     cluster: ClusterId,
+    epoch: Epoch,
     name: String,
     #[serde(flatten)]
     status: Status,
@@ -107,11 +108,11 @@ pub async fn serve_with_outsiders(
     for_outsiders: Router,
 ) -> Result<()> {
     let listener = config::listen(&config.me()?.admin_address).await?;
-    let (cluster, name) = (config.cluster.id, config.name.clone());
+    let (cluster, epoch, name) = (config.cluster.id, config.cluster.epoch, config.name.clone());
     let vitals = Vitals::start(config, status.clone());
     let status = move || vitals.added_to(status());
     let (measured, checked) = (status.clone(), status.clone());
-    let answer = move || async move { Json(Answer { cluster, name, status: status() }) };
+    let answer = move || async move { Json(Answer { cluster, epoch, name, status: status() }) };
     let routes = routes.route("/status", get(answer));
     let routes = routes.route("/metrics", get(move || async move { metrics(&measured()) }));
     let for_outsiders =
@@ -198,5 +199,9 @@ pub async fn status_of(
         answer.cluster,
         member.name
     );
+    // The store outlasts a restore.
+    if member.role != config::Role::Store {
+        cluster.epoch.require("the node that answers", answer.epoch)?;
+    }
     Ok(answer.status)
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use base::ClusterId;
+use base::{ClusterId, Epoch};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use wire::{Credentials, Secret, Tls};
@@ -24,6 +24,9 @@ pub struct NodeConfig {
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
     pub id: ClusterId,
+    /// What the last `tidemark restore` named.
+    #[serde(default)]
+    pub epoch: Epoch,
     /// What nodes prove to each other.
     pub secret: Secret,
     /// How long a safekeeper's acknowledgement keeps it from voting for another primary.
@@ -203,7 +206,12 @@ impl NodeConfig {
 
 impl ClusterConfig {
     pub fn credentials(&self) -> Credentials {
-        Credentials { cluster: self.id, secret: self.secret.clone(), tls: self.tls.clone() }
+        Credentials {
+            cluster: self.id,
+            epoch: self.epoch,
+            secret: self.secret.clone(),
+            tls: self.tls.clone(),
+        }
     }
 
     pub fn use_tls(&mut self, tls: Tls) {

@@ -1,14 +1,17 @@
 //! The log in the bucket, under `log/`.
 //!
-//! An object is a run of log bytes, compressed with zstd and named for its range. Runs end where a
-//! manifest's position was, so the last, partial segment is there too. Two uploaders may write runs
-//! that overlap; they agree, because only committed log is archived.
+//! An object is a run of whole records, compressed with zstd and named for its epoch and range. Runs
+//! end where a manifest's position was, so the last, partial segment is there too. Two uploaders of
+//! one epoch may write runs that overlap; they agree, because only committed log is archived. An
+//! earlier epoch's runs count only up to where the restores since have left that history.
 
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use base::Lsn;
-use futures::{StreamExt, TryStreamExt};
+use base::{Epoch, Lsn};
+use futures::{Stream, StreamExt, TryStreamExt};
+use logclient::LogReader;
+use node::NodeConfig;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use pgformat::wal::{SEGMENT_BYTES, segment_name, segment_start};
@@ -16,66 +19,144 @@ use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 
 use crate::manifest::Manifest;
 use crate::remote::manifest_path;
+use crate::restore::Restores;
 use crate::sealed::unseal;
 
-pub(crate) const DIRECTORY: &str = "log";
+const DIRECTORY: &str = "log";
 
 /// Names the format.
 const SUFFIX: &str = ".v1.zst";
 
 const COMPRESSION_LEVEL: i32 = 1;
+
+/// A run is held in memory while it is sent or read, so these bound the memory.
+const RUN_BYTES_MAX: u64 = 128 << 20;
+const UPLOADS_MAX: usize = 4;
 const DOWNLOADS_MAX: usize = 8;
 
-pub(crate) fn path(run: &Range<Lsn>) -> Path {
-    Path::from(format!("{DIRECTORY}/{:016X}-{:016X}{SUFFIX}", run.start.0, run.end.0))
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub path: Path,
+    /// The part of it that is in the cluster's history. That may be none.
+    pub range: Range<Lsn>,
 }
 
-pub(crate) fn parse_path(path: &Path) -> Option<Range<Lsn>> {
-    let (start, end) = path.filename()?.strip_suffix(SUFFIX)?.split_once('-')?;
-    let position = |digits| u64::from_str_radix(digits, 16).ok().map(Lsn);
-    Some(position(start)?..position(end)?)
+impl Run {
+    fn new(epoch: Epoch, range: Range<Lsn>) -> Run {
+        let name = format!("{:016X}-{:016X}-{epoch}{SUFFIX}", range.start.0, range.end.0);
+        Run { path: Path::from(format!("{DIRECTORY}/{name}")), range }
+    }
+
+    fn parse(path: &Path, restores: &Restores) -> Option<Run> {
+        let mut fields = path.filename()?.strip_suffix(SUFFIX)?.split('-');
+        let mut position = || u64::from_str_radix(fields.next()?, 16).ok().map(Lsn);
+        let (start, end) = (position()?, position()?);
+        let epoch = Epoch(fields.next()?.parse().ok()?);
+        Some(Run { path: path.clone(), range: start..end.min(restores.end_of(epoch)) })
+    }
+
+    async fn read(&self, store: &dyn ObjectStore) -> Result<Vec<u8>> {
+        let Run { path, range } = self;
+        let compressed = async { store.get(path).await?.bytes().await }.await;
+        let compressed = compressed.with_context(|| format!("cannot read {path} in the bucket"))?;
+        let log = tokio::task::spawn_blocking(move || zstd::decode_all(&compressed[..])).await?;
+        let mut log = log.with_context(|| format!("{path} in the bucket is damaged"))?;
+        let length = range.end.bytes_since(range.start) as usize;
+        ensure!(log.len() >= length, "{path} in the bucket is cut short");
+        log.truncate(length);
+        Ok(log)
+    }
 }
 
-pub(crate) fn compress(log: &[u8]) -> std::io::Result<Vec<u8>> {
+/// Copies committed log from the safekeepers. The range begins and ends where records do.
+pub async fn upload(store: &dyn ObjectStore, config: &NodeConfig, range: Range<Lsn>) -> Result<()> {
+    let put = |path: Path, bytes: Vec<u8>| async move {
+        let written = store.put(&path, bytes.into()).await;
+        written.map(drop).with_context(|| format!("cannot write {path} in the bucket"))
+    };
+    upload_with(config, range, put).await
+}
+
+pub(crate) async fn upload_with<F: Future<Output = Result<()>>>(
+    config: &NodeConfig,
+    range: Range<Lsn>,
+    put: impl Fn(Path, Vec<u8>) -> F,
+) -> Result<()> {
+    let next_run = |(mut reader, start): (LogReader, Lsn)| async move {
+        let mut log = Vec::new();
+        let left = range.end.bytes_since(start);
+        while (log.len() as u64) < left.min(RUN_BYTES_MAX) {
+            log.extend(&reader.next().await?.bytes[..]);
+        }
+        log.truncate(left as usize);
+        let run = Run::new(config.cluster.epoch, start..start + log.len() as u64);
+        let end = run.range.end;
+        anyhow::Ok((start < end).then_some(((run, log), (reader, end))))
+    };
+    let put = &put;
+    let upload = |(run, log): (Run, Vec<u8>)| async move {
+        put(run.path, tokio::task::spawn_blocking(move || compress(&log)).await??).await
+    };
+    let reader = LogReader::new(config, range.start);
+    let runs = futures::stream::try_unfold((reader, range.start), next_run);
+    runs.try_for_each_concurrent(UPLOADS_MAX, upload).await
+}
+
+fn compress(log: &[u8]) -> std::io::Result<Vec<u8>> {
     let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
     compressor.include_checksum(true)?;
     compressor.compress(log)
 }
 
-/// The runs that hold the archived log, in order and without a gap.
-pub async fn runs(store: &dyn ObjectStore) -> Result<Vec<Range<Lsn>>> {
-    let manifest = store.get(&manifest_path(0)).await.context("no log has been archived")?;
-    let manifest: Manifest =
-        unseal(&manifest.bytes().await?).context("cannot read the manifest")?;
-    let objects: Vec<_> = store.list(Some(&DIRECTORY.into())).try_collect().await?;
-    let all = objects.iter().filter_map(|object| parse_path(&object.location));
-    Ok(unbroken_runs(all.collect(), manifest.position))
+/// Every run in the bucket, in no order.
+pub async fn list(store: &dyn ObjectStore) -> Result<Vec<Run>> {
+    let directory = DIRECTORY.into();
+    let objects = async { Ok(store.list(Some(&directory)).try_collect::<Vec<_>>().await?) };
+    let (objects, restores) = tokio::try_join!(objects, Restores::read(store))?;
+    Ok(objects.iter().filter_map(|object| Run::parse(&object.location, &restores)).collect())
 }
 
-/// Those that join up with `published`. A deletion that was cut short leaves stray runs before
-/// them, and an upload that was cut short leaves some after.
-fn unbroken_runs(mut all: Vec<Range<Lsn>>, published: Lsn) -> Vec<Range<Lsn>> {
-    all.sort_by_key(|run| (run.start, std::cmp::Reverse(run.end)));
-    let mut runs: Vec<Range<Lsn>> = Vec::new();
+/// Those that join up with `published`, in order. A deletion that was cut short leaves stray runs
+/// before them, and an upload that was cut short leaves some after.
+pub(crate) fn unbroken_runs(mut all: Vec<Run>, published: Lsn) -> Vec<Run> {
+    all.retain(|run| !run.range.is_empty());
+    all.sort_by_key(|run| (run.range.start, std::cmp::Reverse(run.range.end)));
+    let mut runs: Vec<Run> = Vec::new();
     for run in all {
-        match runs.last() {
-            Some(last) if run.end <= last.end => {}
-            Some(last) if run.start <= last.end => runs.push(run),
-            _ if run.start < published => runs = vec![run],
+        match runs.last().map(|last| last.range.end) {
+            Some(end) if run.range.end <= end => {}
+            Some(end) if run.range.start <= end => runs.push(run),
+            _ if run.range.start <= published => runs = vec![run],
             _ => break,
         }
     }
-    if runs.last().is_some_and(|last| published <= last.end) { runs } else { Vec::new() }
+    if runs.last().is_some_and(|last| published <= last.range.end) { runs } else { Vec::new() }
 }
 
-/// The log bytes of one run.
-pub async fn read_run(store: &dyn ObjectStore, run: &Range<Lsn>) -> Result<Vec<u8>> {
-    let path = path(run);
-    let compressed = store.get(&path).await?.bytes().await?;
-    let log = tokio::task::spawn_blocking(move || zstd::decode_all(&compressed[..])).await?;
-    let log = log.with_context(|| format!("{path} in the bucket is damaged"))?;
-    ensure!(log.len() as u64 == run.end.bytes_since(run.start), "{path} has the wrong length");
-    Ok(log)
+/// Of `all`, the runs that hold `range` without a gap.
+pub(crate) fn covering(all: Vec<Run>, range: &Range<Lsn>) -> Result<Vec<Run>> {
+    let mut runs = unbroken_runs(all, range.start);
+    runs.retain(|run| run.range.end.min(range.end) > run.range.start.max(range.start));
+    let reached = runs.last().map_or(range.start, |last| last.range.end);
+    ensure!(reached >= range.end, "the log from {reached} is missing from the bucket");
+    Ok(runs)
+}
+
+/// The log in `range`, piece after piece.
+pub async fn read(
+    store: &dyn ObjectStore,
+    range: Range<Lsn>,
+) -> Result<impl Stream<Item = Result<Vec<u8>>>> {
+    let runs = if range.is_empty() { Vec::new() } else { covering(list(store).await?, &range)? };
+    let download = move |run: Run| async move { anyhow::Ok((run.read(store).await?, run.range)) };
+    let mut at = range.start;
+    let next_piece = move |(mut log, run): (Vec<u8>, Range<Lsn>)| {
+        log.truncate(range.end.bytes_since(run.start) as usize);
+        log.drain(..at.bytes_since(run.start) as usize);
+        at = at + log.len() as u64;
+        log
+    };
+    Ok(futures::stream::iter(runs).map(download).buffered(DOWNLOADS_MAX).map_ok(next_piece))
 }
 
 /// Writes the archive into `dir` as PostgreSQL's segment files, the last one padded with zeros,
@@ -84,24 +165,23 @@ pub async fn restore_segments(
     store: &dyn ObjectStore,
     dir: &std::path::Path,
 ) -> Result<Range<Lsn>> {
-    let runs = runs(store).await?;
+    let manifest = store.get(&manifest_path(0)).await.context("no log has been archived")?;
+    let manifest: Manifest =
+        unseal(&manifest.bytes().await?).context("cannot read the manifest")?;
+    let runs = unbroken_runs(list(store).await?, manifest.position);
     let (first, last) =
         runs.first().zip(runs.last()).context("the published log is not in the bucket")?;
-    let restored = Lsn(first.start.0.next_multiple_of(SEGMENT_BYTES))..last.end;
+    let restored = Lsn(first.range.start.0.next_multiple_of(SEGMENT_BYTES))..last.range.end;
     tokio::fs::create_dir_all(dir).await?;
 
-    let downloads: Vec<_> =
-        runs.iter().map(|run| async move { (run, read_run(store, run).await) }).collect();
-    let mut downloads = futures::stream::iter(downloads).buffered(DOWNLOADS_MAX);
-    while let Some((run, log)) = downloads.next().await {
-        let log = log?;
-        let mut at = run.start.max(restored.start);
-        while at < run.end {
-            let end = run.end.min(segment_start(at) + SEGMENT_BYTES);
-            let bytes =
-                &log[at.bytes_since(run.start) as usize..end.bytes_since(run.start) as usize];
+    let (mut pieces, mut at) = (Box::pin(read(store, restored.clone()).await?), restored.start);
+    while let Some(piece) = pieces.try_next().await? {
+        let mut rest = &piece[..];
+        while !rest.is_empty() {
+            let room = (segment_start(at) + SEGMENT_BYTES).bytes_since(at) as usize;
+            let (bytes, after) = rest.split_at(room.min(rest.len()));
             write_into_segment(dir, at, bytes).await?;
-            at = end;
+            (at, rest) = (at + bytes.len() as u64, after);
         }
     }
     Ok(restored)
@@ -124,7 +204,8 @@ mod tests {
     #[test]
     fn stray_and_overlapping_runs_are_left_out() {
         let runs = |ends: &[(u64, u64)]| {
-            ends.iter().map(|&(start, end)| Lsn(start)..Lsn(end)).collect::<Vec<_>>()
+            let run = |&(start, end)| Run::new(Epoch(0), Lsn(start)..Lsn(end));
+            ends.iter().map(run).collect::<Vec<_>>()
         };
         let all = runs(&[(0, 1), (3, 5), (3, 6), (4, 5), (5, 8), (8, 9), (10, 12)]);
         assert_eq!(unbroken_runs(all.clone(), Lsn(8)), runs(&[(3, 6), (5, 8), (8, 9)]));

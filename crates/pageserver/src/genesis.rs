@@ -13,6 +13,16 @@ use crate::layer::{Entry, EntryKind, Key, Layer, LayerKind, Span};
 use crate::ledger::Ledger;
 use crate::relations::{RelationChange, Relations};
 
+pub fn check_owner(genesis: &Genesis, cluster: &ClusterConfig) -> Result<()> {
+    ensure!(
+        genesis.cluster_id() == cluster.id,
+        "the bucket belongs to cluster {}, not {}; check the configuration",
+        genesis.cluster_id(),
+        cluster.id
+    );
+    Ok(())
+}
+
 pub fn write_layers(
     encoded: &[u8],
     cluster: &ClusterConfig,
@@ -20,12 +30,7 @@ pub fn write_layers(
     disk: &Disk,
 ) -> Result<Vec<Arc<Layer>>> {
     let genesis = Genesis::decode(encoded)?;
-    ensure!(
-        genesis.cluster_id() == cluster.id,
-        "the bucket belongs to cluster {}, not {}; check the configuration",
-        genesis.cluster_id(),
-        cluster.id
-    );
+    check_owner(&genesis, cluster)?;
     let log_end = genesis.log_end();
     let span = Span { start: log_end.end, end: log_end.end, ended_by: SystemTime::now() };
 

@@ -21,6 +21,7 @@ mod read;
 mod relations;
 mod remote;
 mod replica;
+pub mod restore;
 mod retention;
 mod sealed;
 mod service;

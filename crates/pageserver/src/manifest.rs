@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use base::Lsn;
+use base::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::layer::{Layer, LayerKind};
@@ -14,6 +14,7 @@ pub struct Generation(pub u64);
 /// Its layers alone answer any read from its first snapshot to `position`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
+    pub epoch: Epoch,
     /// Counts the writes, so that no two have the same bytes and so the same entity tag.
     pub revision: u64,
     pub generation: Generation,
@@ -27,6 +28,15 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    pub fn check_shards(&self, configured: u32) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.revision == 0 || self.shards == configured,
+            "the bucket holds {} shards, and the configuration says {configured}",
+            self.shards
+        );
+        Ok(())
+    }
+
     /// The oldest readable position.
     pub fn oldest(&self) -> Lsn {
         let snapshots = self.layers.iter().filter(|it| it.layer.kind == LayerKind::Snapshot);

@@ -72,7 +72,9 @@ pub async fn live(
     let number = config.me()?.shard;
     let owner = Owner { cluster: config.cluster.id, shard: number, shards: config.cluster.shards };
     let disk = Disk::open(&config.dir, owner)?;
-    let (layers, source) = match disk.load_catalog()?.map(LayerMap::new) {
+    // Layers from before a restore may hold changes that the cluster has given up.
+    let catalog = disk.load_catalog()?.filter(|it| it.manifest.epoch == config.cluster.epoch);
+    let (layers, source) = match catalog.map(LayerMap::new) {
         Some(layers) if source == Source::Disk => (layers, Source::Disk),
         _ => (LayerMap::new(catalog_from_bucket(config, bucket, &disk).await?), Source::Bucket),
     };
@@ -100,7 +102,7 @@ async fn catalog_from_bucket(config: &NodeConfig, bucket: &Bucket, disk: &Disk) 
     let genesis_path = node::bucket::GENESIS.into();
     let (stored, genesis) = tokio::join!(bucket.manifest(shard), bucket.get(&genesis_path));
     let manifest = stored?.manifest;
-    remote::check_fit(&manifest, config.cluster.shards)?;
+    remote::check_fit(&manifest, &config.cluster)?;
     let mut own = Vec::new();
     if manifest.layers.is_empty() {
         let genesis = genesis.context("the bucket holds no database; check the configuration")?;

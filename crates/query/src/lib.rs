@@ -49,7 +49,8 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         .with_context(|| format!("cannot create {}", spill.display()))?;
 
     let cache = CacheLimits { disk_bytes: limits.cache_bytes, memory_bytes: LAKE_MEMORY_BYTES };
-    let lake = Lake::open(node::bucket::open(&cluster.store)?, &config.dir.join("cache"), cache)?;
+    let store = node::bucket::open(&cluster.store)?;
+    let lake = Lake::open(store, cluster.epoch, &config.dir.join("cache"), cache)?;
     let (engine, space) = (engine::engine(limits, &spill)?, Space::new(spill.clone(), limits));
     space.register_metrics()?;
     let positions = Arc::new(Positions::new(cluster, lake.clone(), space));

@@ -10,19 +10,30 @@ mod serve;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use base::Lsn;
+use base::{LogEnd, Lsn};
 use node::{NodeConfig, State, Status};
 use quorum::Standing;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::disk::{Disk, Store};
+pub use crate::disk::{Memory, memory, set_aside_old_epoch};
 use crate::janitor::{Chores, Janitor};
 
 /// Makes a voting member of a new cluster, whose log begins with `bytes` at the segment `start`.
-///
-/// Nothing else does: a safekeeper that finds its directory empty takes itself for wiped.
 pub fn format(config: &NodeConfig, start: Lsn, bytes: impl AsRef<[u8]>) -> Result<()> {
-    Disk::format(config, start, bytes.as_ref())
+    found(config, LogEnd { end: start, last_record: Lsn::ZERO }, std::iter::once(Ok(bytes)))
+}
+
+/// Makes a voting member that has promised nothing, with this committed log after `start`. That is
+/// safe only once for each member in each epoch.
+///
+/// Nothing else makes one: a safekeeper that finds its directory empty takes itself for wiped.
+pub fn found(
+    config: &NodeConfig,
+    start: LogEnd,
+    log: impl Iterator<Item = Result<impl AsRef<[u8]>>>,
+) -> Result<()> {
+    Disk::format(config, start, log)
         .with_context(|| format!("cannot create {} in {}", config.name, config.dir.display()))
 }
 

@@ -62,7 +62,10 @@ impl Cluster {
         // As root, this is the hard case: PostgreSQL's user cannot reach its directory by name.
         fs::set_permissions(&dir, fs::Permissions::from_mode(0o700)).expect("it is ours");
         let janitor = std::process::Command::new("sh")
-            .args(["-c", r#"read word; "$0" down --dir "$1"; [ "$word" = keep ] || rm -rf "$1""#])
+            .args([
+                "-c",
+                r#"read word; "$0" down --now --dir "$1"; [ "$word" = keep ] || rm -rf "$1""#,
+            ])
             .args([Cluster::binary(), dir.clone()])
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

@@ -8,6 +8,7 @@
 //! nodes/NAME/        a node's own; may be deleted while the node is down
 //! bucket/            the local store's objects
 //! scratch/           for rows-at
+//! stopped            where the log ends, while the bucket is known to have all of it
 //! creating/          only until the cluster exists
 //! ```
 
@@ -84,6 +85,10 @@ impl ClusterDir {
         self.root.join("scratch")
     }
 
+    pub fn stopped_file(&self) -> PathBuf {
+        self.root.join("stopped")
+    }
+
     pub fn creating(&self) -> PathBuf {
         self.root.join("creating")
     }
@@ -154,7 +159,15 @@ pub fn ensure_dir(path: &Path, mode: u32) -> Result<()> {
 }
 
 pub fn remove_dir(path: &Path) -> Result<()> {
-    match fs::remove_dir_all(path) {
+    make_removal_durable(path, fs::remove_dir_all(path))
+}
+
+pub fn remove_file(path: &Path) -> Result<()> {
+    make_removal_durable(path, fs::remove_file(path))
+}
+
+fn make_removal_durable(path: &Path, outcome: io::Result<()>) -> Result<()> {
+    match outcome {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         outcome => outcome
             .and_then(|()| sync_parent(path))

@@ -7,6 +7,7 @@ mod import;
 mod nodes;
 mod options;
 mod positions;
+mod restore;
 mod role;
 mod status;
 mod up;
@@ -53,7 +54,11 @@ enum Command {
     /// Create or resume a cluster on this machine
     Up(Box<UpOptions>),
     /// Stop every process of the cluster
-    Down,
+    Down {
+        /// Do not first put the last of the log in the object store
+        #[arg(long)]
+        now: bool,
+    },
     /// Show the cluster's address and each node's state
     Status {
         /// Print one JSON object
@@ -69,6 +74,8 @@ enum Command {
         #[arg(long)]
         compact: bool,
     },
+    /// Go on from what the object store holds, when most safekeepers have lost their disks
+    Restore(restore::RestoreOptions),
     /// Run a read-only PostgreSQL at a position in the log, until interrupted
     RowsAt {
         /// A position, such as 0/5A3C1D8
@@ -164,11 +171,12 @@ async fn run(arguments: Arguments) -> Result<()> {
     let dir = || ClusterDir::at(&arguments.dir);
     match arguments.command {
         Command::Up(options) => up::up(&dir()?, &options).await,
-        Command::Down => nodes::down(&dir()?).await,
+        Command::Down { now } => nodes::down(&dir()?, now).await,
         Command::Status { json } => status::print(&dir()?, json).await,
         Command::Node(NodeCommand::Start { name }) => nodes::start(&dir()?, &name).await,
         Command::Node(NodeCommand::Stop { name }) => nodes::stop(&dir()?, &name).await,
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
+        Command::Restore(options) => restore::restore(&dir()?, options).await,
         Command::RowsAt { lsn } => positions::rows_at(&dir()?, lsn).await,
         Command::Verify { at } => verify::verify(&dir()?, at, None).await,
         Command::Import(options) => import::import(&dir()?, options).await,

@@ -13,6 +13,7 @@ use node::processes::{self, Processes};
 use node::{ClusterConfig, Member, Role};
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, PRIVATE, ensure_dir, remove_dir, write_private};
+use crate::restore::clean_stop;
 use crate::{ERROR_PREFIX, progress, status};
 
 pub const POLL_EVERY: Duration = Duration::from_millis(20);
@@ -41,6 +42,9 @@ impl Started {
             processes::end(&dir.homes_of(name)).await?;
         }
         await_free_ports(member).await?;
+        if member.role == Role::Safekeeper {
+            clean_stop::withdraw(dir)?;
+        }
 
         ensure_dir(&dir.configs(), PRIVATE)?;
         ensure_dir(&dir.logs(), PRIVATE)?;
@@ -96,6 +100,24 @@ impl Started {
         }
         Ok(())
     }
+}
+
+/// Starts those of `members` that are not running. The caller holds the cluster's lock.
+pub async fn start_missing(
+    dir: &ClusterDir,
+    cluster: &ClusterConfig,
+    members: impl Iterator<Item = &Member>,
+    started: &mut Vec<Started>,
+) -> Result<()> {
+    let running = Processes::scan();
+    let is_missing = |it: &&Member| running.started_with(&dir.config_file(&it.name)).is_none();
+    let mut members: Vec<_> = members.filter(is_missing).collect();
+    // Roles are ordered so that each comes after those that it needs.
+    members.sort_by_key(|member| member.role);
+    for member in members {
+        started.push(Started::spawn(dir, cluster, member).await?);
+    }
+    Ok(())
 }
 
 /// Ends these nodes, and whatever they started.
@@ -174,9 +196,23 @@ pub async fn stop(dir: &ClusterDir, name: &str) -> Result<()> {
 }
 
 /// `tidemark down`. It works on a cluster that is half made, damaged or deleted.
-pub async fn down(dir: &ClusterDir) -> Result<()> {
+pub async fn down(dir: &ClusterDir, now: bool) -> Result<()> {
     let _lock = if dir.root().is_dir() { Some(dir.lock().await?) } else { None };
-    let was_running = processes::end(&dir.homes()).await?;
+    let was_running = !Processes::scan().belonging_to(&dir.homes()).is_empty();
+    let archived = match dir.load() {
+        Ok(cluster) if was_running && !now => {
+            Some(clean_stop::archive_last_log(dir, &cluster).await)
+        }
+        _ => None,
+    };
+    processes::end(&dir.homes()).await?;
+    match archived {
+        Some(Ok(position)) => clean_stop::note(dir, position)?,
+        Some(Err(why)) => progress(format_args!(
+            "The last of the log could not be put in the bucket: {why:#}. Keep the safekeepers' disks."
+        )),
+        None => {}
+    }
     if fs::exists(dir.cluster_file())? {
         // A rows-at that has just lost its PostgreSQL may be deleting its part at the same time.
         let _ = remove_dir(&dir.scratch());

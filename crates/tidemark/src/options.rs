@@ -179,6 +179,7 @@ impl UpOptions {
         };
         let mut cluster = ClusterConfig {
             id,
+            epoch: Default::default(),
             secret: Secret::generate(),
             lease: LEASE,
             retention: RETENTION,

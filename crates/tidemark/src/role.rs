@@ -7,6 +7,8 @@ use clap::Args;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use node::{NodeConfig, Role};
 
+use crate::restore::epoch;
+
 #[derive(Args)]
 pub struct RoleOptions {
     /// The node's configuration file
@@ -29,9 +31,20 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     let (name, configured) = (config.name.clone(), config.me()?.role);
     anyhow::ensure!(configured == role, "{name} is a {configured}, not a {role}");
     tracing::info!("{name} starts, version {}", env!("CARGO_PKG_VERSION"));
+    let cluster = config.cluster.clone();
+    tokio::select! {
+        outcome = serve(role, config) => outcome,
+        superseded = epoch::until_superseded(&cluster), if role != Role::Store => Err(superseded),
+    }
+}
+
+async fn serve(role: Role, config: NodeConfig) -> Result<()> {
     match role {
         Role::Store => store::run(config).await,
-        Role::Safekeeper => safekeeper::run(config).await,
+        Role::Safekeeper => {
+            epoch::enter(&config).await?;
+            safekeeper::run(config).await
+        }
         Role::Pageserver => pageserver::run(config).await,
         Role::Primary => primary::run(config).await,
         Role::Gateway => {

@@ -16,7 +16,7 @@ use tokio_postgres::NoTls;
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir};
 use crate::nodes::{self, POLL_EVERY, Started};
 use crate::options::UpOptions;
-use crate::{create, interruption, output, progress, status};
+use crate::{create, interruption, output, progress, restore, status};
 
 /// How long the cluster may go without answering while no pageserver gets any further.
 const STALL_MAX: Duration = Duration::from_secs(60);
@@ -48,7 +48,7 @@ pub async fn up(dir: &ClusterDir, options: &UpOptions) -> Result<()> {
     }
     progress("Interrupt this command to stop it.");
     tokio::select! {
-        () = interrupted => nodes::down(dir).await,
+        () = interrupted => nodes::down(dir, false).await,
         () = watch(dir, started) => Ok(()),
     }
 }
@@ -62,7 +62,7 @@ async fn bring_up(
     options.check_settings(&Postgres::find()?)?;
     ensure_dir(dir.root(), PASSABLE)?;
     let lock = dir.lock().await?;
-    let cluster = match dir.load_if_created()? {
+    let mut cluster = match dir.load_if_created()? {
         Some(cluster) => {
             progress(format_args!("Resuming the cluster in {}.", dir.root().display()));
             adjust(dir, options, cluster)?
@@ -74,17 +74,8 @@ async fn bring_up(
     };
     remove_dir(&dir.creating())?;
 
-    let running = Processes::scan();
-    let mut members: Vec<_> = cluster
-        .members
-        .iter()
-        .filter(|member| running.started_with(&dir.config_file(&member.name)).is_none())
-        .collect();
-    // Roles are ordered so that each comes after those that it needs.
-    members.sort_by_key(|member| member.role);
-    for member in members {
-        started.push(Started::spawn(dir, &cluster, member).await?);
-    }
+    restore::restore_if_lost(dir, &mut cluster, started).await?;
+    nodes::start_missing(dir, &cluster, cluster.members.iter(), started).await?;
     drop(lock);
 
     let url = status::oltp_url(&cluster)?;

@@ -1,6 +1,6 @@
 //! Each end says who it is, and proves that it knows the cluster's secret without sending it.
 
-use base::ClusterId;
+use base::{ClusterId, Epoch};
 use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
@@ -20,6 +20,7 @@ pub enum Side {
 struct Hello {
     protocol: String,
     cluster: ClusterId,
+    epoch: Epoch,
     challenge: [u8; 16],
 }
 
@@ -47,6 +48,7 @@ pub async fn shake(
     let ours = Hello {
         protocol: describe(&protocol),
         cluster: credentials.cluster,
+        epoch: credentials.epoch,
         challenge: rand::random(),
     };
     sender.send(&ours).await?;
@@ -57,6 +59,7 @@ pub async fn shake(
     if theirs.cluster != ours.cluster {
         return Err(Error::OtherCluster { ours: ours.cluster, theirs: theirs.cluster });
     }
+    ours.epoch.require("the peer", theirs.epoch)?;
     if theirs.protocol != ours.protocol {
         return Err(Error::OtherProtocol {
             ours: ours.protocol,

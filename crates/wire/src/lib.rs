@@ -13,7 +13,7 @@ use std::fmt;
 use std::io;
 use std::time::Duration;
 
-use base::ClusterId;
+use base::{ClusterId, Epoch};
 use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
@@ -69,6 +69,7 @@ impl fmt::Debug for Secret {
 #[derive(Clone, Debug)]
 pub struct Credentials {
     pub cluster: ClusterId,
+    pub epoch: Epoch,
     pub secret: Secret,
     pub tls: Tls,
 }
@@ -85,6 +86,8 @@ pub enum Error {
         "the peer belongs to another cluster ({theirs}, not {ours}); check the addresses in the configuration"
     )]
     OtherCluster { ours: ClusterId, theirs: ClusterId },
+    #[error(transparent)]
+    OtherEpoch(#[from] base::OtherEpoch),
     #[error(
         "the peer speaks {theirs}, not {ours}; check the addresses in the configuration and the nodes' versions"
     )]

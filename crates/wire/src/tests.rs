@@ -7,7 +7,12 @@ const ECHO: Protocol = Protocol { name: "echo", version: 1, frame_bytes_max: 1 <
 type Ends = Result<(Sender, Receiver), Error>;
 
 fn member(cluster: u64, secret: &str) -> Credentials {
-    Credentials { cluster: ClusterId(cluster), secret: Secret::new(secret), tls: Tls::default() }
+    Credentials {
+        cluster: ClusterId(cluster),
+        epoch: Default::default(),
+        secret: Secret::new(secret),
+        tls: Tls::default(),
+    }
 }
 
 async fn listen() -> (String, impl Future<Output = Ends>) {

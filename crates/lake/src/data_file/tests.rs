@@ -122,7 +122,10 @@ async fn lake_with(columns: &Arc<[Column]>, arrays: Vec<ArrayRef>) -> (Arc<Lake>
     let store = Arc::new(InMemory::new());
     store.put(&"file.parquet".into(), contents.into()).await.unwrap();
     let limits = CacheLimits { disk_bytes: 0, memory_bytes: 1 << 20 };
-    (Lake::open(store, tempfile::tempdir().unwrap().path(), limits).unwrap(), file)
+    (
+        Lake::open(store, Default::default(), tempfile::tempdir().unwrap().path(), limits).unwrap(),
+        file,
+    )
 }
 
 /// The first of the wanted columns. As text, since NaN does not equal itself.

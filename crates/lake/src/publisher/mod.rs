@@ -47,7 +47,7 @@ impl Publisher {
         let mut head = lake.refreshed_head().await?;
         while head.head.generation < generation {
             let claim = Head { generation, ..Head::clone(&head.head) };
-            head = lake.note_head(head.replace(&*lake.store, claim).await);
+            head = lake.note_head(head.replace(&*lake.store, claim).await)?;
         }
         ensure!(head.head.generation == generation, Deposed(head.head.generation));
         let newest = match head.head.newest() {
@@ -109,7 +109,7 @@ impl Publisher {
     /// The one write that makes a cut visible. It waits for as long as the store does not answer.
     pub async fn publish(&mut self, uploaded: Uploaded) -> Result<()> {
         let Uploaded { previous, next, cut, .. } = uploaded;
-        let found = self.lake.note_head(previous.replace(&*self.lake.store, next.clone()).await);
+        let found = self.lake.note_head(previous.replace(&*self.lake.store, next.clone()).await)?;
         ensure!(*found.head == next, Deposed(found.head.generation));
         METRICS.cuts.inc();
         METRICS.cut_seconds.observe(cut.stamp.time().elapsed().unwrap_or_default().as_secs_f64());

@@ -22,7 +22,7 @@ impl Bucket {
     fn fresh_node(&self) -> Arc<Lake> {
         let cache = self.caches.path().join(rand::random::<u64>().to_string());
         let limits = CacheLimits { disk_bytes: 1 << 20, memory_bytes: 1 << 20 };
-        Lake::open(self.store.clone(), &cache, limits).unwrap()
+        Lake::open(self.store.clone(), Default::default(), &cache, limits).unwrap()
     }
 
     async fn claim(&self, generation: u64) -> Result<Publisher> {

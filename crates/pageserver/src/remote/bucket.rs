@@ -46,6 +46,10 @@ impl Bucket {
         Bucket { store, shard, health }
     }
 
+    pub fn store(&self) -> &dyn ObjectStore {
+        &*self.store
+    }
+
     pub fn layer_path(&self, published: &Published) -> Path {
         let Published { generation, layer } = published;
         Path::from(format!("pages/{}/{}/{}", self.shard, generation.0, layer.file_name()))

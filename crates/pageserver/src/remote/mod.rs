@@ -14,13 +14,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use base::Lsn;
-use node::{Member, Role, State, Status};
+use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::protocol::Refusal;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-pub use bucket::{Bucket, manifest_path};
-use bucket::{Deposed, Stored};
+pub use bucket::{Bucket, Deposed, Stored, manifest_path};
 
 use crate::health::Concern;
 use crate::layer_map::LayerMap;
@@ -130,7 +129,7 @@ impl Remote {
         let mut progressed = Instant::now();
         loop {
             let found = shard.bucket.manifest_after(shard.number, &latest).await?;
-            check_fit(&found.manifest, shard.config.cluster.shards)?;
+            check_fit(&found.manifest, &shard.config.cluster)?;
             if found.manifest.revision != latest.manifest.revision {
                 (silent_since, progressed) = (None, Instant::now());
             }
@@ -194,13 +193,9 @@ impl Remote {
     }
 }
 
-pub fn check_fit(manifest: &Manifest, shards: u32) -> Result<()> {
-    ensure!(
-        manifest.revision == 0 || manifest.shards == shards,
-        "the bucket holds {} shards, and the configuration says {shards}",
-        manifest.shards
-    );
-    Ok(())
+pub fn check_fit(manifest: &Manifest, cluster: &ClusterConfig) -> Result<()> {
+    cluster.epoch.require("the bucket", manifest.epoch)?;
+    manifest.check_shards(cluster.shards)
 }
 
 pub fn not_the_uploader() -> Refusal {
@@ -228,6 +223,7 @@ impl OtherShards {
     async fn least(&mut self, shard: &Shard, value: fn(&Manifest) -> Lsn) -> Result<Lsn> {
         let refreshed = self.0.iter_mut().map(|(number, stored)| async {
             *stored = shard.bucket.manifest_after(*number, stored).await?;
+            check_fit(&stored.manifest, &shard.config.cluster)?;
             anyhow::Ok(value(&stored.manifest))
         });
         let values = futures::future::try_join_all(refreshed).await?;

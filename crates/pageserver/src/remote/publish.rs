@@ -9,9 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use base::Lsn;
+use base::{Epoch, Lsn};
 use futures::{StreamExt, TryStreamExt};
-use logclient::LogReader;
 use pgformat::wal::segment_start;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -33,8 +32,6 @@ const ROUND_CHANGE_BYTES_MAX: u64 = 2 << 30;
 /// An object is held in memory while it is sent, so these bound a round's memory.
 const MERGED_BYTES_MAX: u64 = 128 << 20;
 const LAYER_UPLOADS_MAX: usize = 8;
-const LOG_RUN_BYTES_MAX: u64 = 128 << 20;
-const LOG_UPLOADS_MAX: usize = 4;
 
 /// A snapshot is due once the change layers since the last are this many times its size...
 const CHANGE_BYTES_PER_SNAPSHOT_BYTE: u64 = 32;
@@ -88,7 +85,12 @@ async fn round(shard: &Arc<Shard>, previous: Stored, compact: bool) -> Result<St
 
     let new_layers =
         manifest.layers.iter().filter(|it| layers.is_own(it.layer.id)).cloned().collect();
-    let log_start = previous.manifest.position.max(segment_start(layers.oldest()));
+    let log_start = match previous.manifest.layers.is_empty() {
+        // A restored safekeeper has nothing before the genesis's position.
+        true if manifest.epoch > Epoch(0) => layers.oldest(),
+        true => segment_start(layers.oldest()),
+        false => previous.manifest.position,
+    };
     tokio::try_join!(upload_layers(shard, new_layers), upload_log(shard, log_start..tip.end))?;
     let stored = shard.bucket.publish(&previous, manifest).await?;
 
@@ -178,6 +180,7 @@ fn next_manifest(
     let added = new.iter().map(|layer| Published { generation, layer: layer.clone() });
     let layers = previous.layers.iter().cloned().chain(added);
     Manifest {
+        epoch: previous.epoch,
         revision: previous.revision + 1,
         generation,
         uploader: previous.uploader.clone(),
@@ -203,24 +206,11 @@ async fn upload_log(shard: &Arc<Shard>, range: Range<Lsn>) -> Result<()> {
     if shard.number != 0 || range.is_empty() {
         return Ok(());
     }
-    let next_run = |(mut reader, start): (LogReader, Lsn)| async move {
-        let mut log = Vec::new();
-        let left = range.end.bytes_since(start);
-        while (log.len() as u64) < left.min(LOG_RUN_BYTES_MAX) {
-            log.extend(&reader.next().await?.bytes[..]);
-        }
-        log.truncate(left as usize);
-        let end = start + log.len() as u64;
-        anyhow::Ok((start < end).then_some(((start..end, log), (reader, end))))
-    };
-    let upload = |(run, log): (Range<Lsn>, Vec<u8>)| async move {
-        let compressed = shard.blocking(move |_| archive::compress(&log)).await?;
-        shard.bucket.put(&archive::path(&run), compressed.into()).await;
+    let put = |path, bytes: Vec<u8>| async move {
+        shard.bucket.put(&path, bytes.into()).await;
         Ok(())
     };
-    let reader = LogReader::new(&shard.config, range.start);
-    let runs = futures::stream::try_unfold((reader, range.start), next_run);
-    runs.try_for_each_concurrent(LOG_UPLOADS_MAX, upload).await
+    archive::upload_with(&shard.config, range, put).await
 }
 
 fn bytes_of(layers: &[Arc<Layer>]) -> u64 {

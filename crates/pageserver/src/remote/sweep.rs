@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use object_store::path::Path;
-use pgformat::wal::segment_start;
 
 use super::{Deposed, OtherShards};
 use crate::archive;
@@ -54,12 +53,11 @@ async fn find_old_log(shard: &Shard) -> Result<Vec<Path>> {
         return Ok(Vec::new());
     }
     let mut others = OtherShards::new(shard);
-    let (oldest, mut runs) =
-        tokio::join!(others.least(shard, Manifest::oldest), shard.bucket.list(archive::DIRECTORY));
-    // The segment of the last byte before it stays whole, because a log is resumed by segments.
-    let needed_from = segment_start(base::Lsn(oldest?.0.saturating_sub(1)));
-    runs.retain(|path| archive::parse_path(path).is_some_and(|run| run.end <= needed_from));
-    Ok(runs)
+    let (oldest, runs) =
+        tokio::join!(others.least(shard, Manifest::oldest), archive::list(shard.bucket.store()));
+    let (oldest, runs) = (oldest?, runs?.into_iter());
+    let is_old = |run: &archive::Run| run.range.is_empty() || run.range.end <= oldest;
+    Ok(runs.filter(is_old).map(|run| run.path).collect())
 }
 
 /// Checks the generation even with nothing to delete, which is how an idle uploader learns that it

@@ -53,7 +53,8 @@ impl Transcoder {
         // Until the cuts are known, any position may be one that they need.
         *shard.retention_hold.lock() = Lsn::ZERO;
         let store = node::bucket::open(&shard.config.cluster.store)?;
-        let lake = Lake::open(store, &shard.config.dir.join("lake"), CACHE)?;
+        let lake =
+            Lake::open(store, shard.config.cluster.epoch, &shard.config.dir.join("lake"), CACHE)?;
         let (published, wanted) = Default::default();
         Ok(Arc::new(Transcoder { shard, lake, tenure, published, wanted }))
     }

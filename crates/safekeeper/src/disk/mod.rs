@@ -6,6 +6,7 @@
 //! | `start` | where the log begins | when it is trimmed |
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
 //! | `progress` | how far the log was synced and committed, and the peers' marks | before each acknowledgement, and synced later |
+//! | `epoch-N/` | all of those, from before a restore | never again, and not read |
 
 mod files;
 mod segments;
@@ -17,10 +18,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use base::{ClusterId, LogEnd, Lsn};
+use base::{ClusterId, Epoch, LogEnd, Lsn};
 use logclient::protocol::group;
 use node::NodeConfig;
-use pgformat::wal::{ScanError, segment_start};
+use pgformat::wal::{LOG_PAGE_BYTES, ScanError, page_header, segment_start};
 use quorum::{Marks, Recovered, Saved};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,7 @@ use writer::Writer;
 #[derive(Serialize, Deserialize)]
 struct Control {
     cluster: ClusterId,
+    epoch: Epoch,
     name: String,
     saved: Saved,
 }
@@ -55,13 +57,19 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn format(config: &NodeConfig, start: Lsn, bytes: &[u8]) -> Result<()> {
-        ensure!(start == segment_start(start), "the log must begin where a segment does");
+    pub fn format(
+        config: &NodeConfig,
+        start: LogEnd,
+        log: impl Iterator<Item = Result<impl AsRef<[u8]>>>,
+    ) -> Result<()> {
         let lock = lock_directory(config)?;
         ensure!(!config.dir.join("control").exists(), "it is a safekeeper's directory already");
         let mut disk = Disk::empty(config, lock)?;
-        disk.restart(LogEnd { end: start, last_record: Lsn::ZERO }, &[])?;
-        disk.writer.append(bytes)?;
+        disk.restart(start, &blank_preamble(config.cluster.id, start.end))?;
+        for bytes in log {
+            disk.writer.append(bytes?.as_ref())?;
+            disk.sync()?;
+        }
         let (flushed, received) = disk.sync()?;
         ensure!(flushed.end == received, "the log's first bytes end inside a record");
         disk.note_progress(flushed, flushed.end, &disk.progress.marks.clone())?;
@@ -90,7 +98,8 @@ impl Disk {
     fn empty(config: &NodeConfig, lock: DirectoryLock) -> Result<Disk> {
         files::replace(&config.dir.join("start"), &LogEnd::default())?;
         let saved = Saved::wiped(group(&config.cluster));
-        let control = Control { cluster: config.cluster.id, name: config.name.clone(), saved };
+        let (cluster, epoch) = (config.cluster.id, config.cluster.epoch);
+        let control = Control { cluster, epoch, name: config.name.clone(), saved };
         let mut disk = Disk::new(config, lock, control)?;
         disk.cut(LogEnd::default(), Lsn::MAX)?;
         Ok(disk)
@@ -104,6 +113,7 @@ impl Disk {
             control.name,
             control.cluster
         );
+        config.cluster.epoch.require("the safekeeper's directory", control.epoch)?;
         ensure!(
             config.dir.join("start").exists(),
             "{} has lost its file \"start\"; if the other safekeepers are well, empty it",
@@ -217,6 +227,58 @@ impl Disk {
         self.writer = Writer::new(self.store.clone(), end);
         Ok(())
     }
+}
+
+/// What a safekeeper's directory holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Memory {
+    /// It is empty, or from before the last restore.
+    None,
+    /// It was found empty, and has not caught up since.
+    Rejoining,
+    /// All that the member has promised and acknowledged, as far as it can tell.
+    Whole,
+}
+
+pub fn memory(config: &NodeConfig) -> Result<Memory> {
+    Ok(match files::load::<Control>(&config.dir.join("control"))? {
+        Some(control) if control.epoch < config.cluster.epoch => Memory::None,
+        Some(control) if control.saved.rejoining => Memory::Rejoining,
+        Some(_) => Memory::Whole,
+        None => Memory::None,
+    })
+}
+
+/// Empties a directory from before a restore. Its log is kept aside, since it may be the only copy
+/// of commits that the restore could not reach.
+pub fn set_aside_old_epoch(config: &NodeConfig) -> Result<()> {
+    let _lock = lock_directory(config)?;
+    let control = files::load::<Control>(&config.dir.join("control"))?;
+    let is_old = |it: &Control| it.cluster == config.cluster.id && it.epoch < config.cluster.epoch;
+    let Some(Control { epoch, .. }) = control.filter(is_old) else { return Ok(()) };
+    let aside = config.dir.join(format!("epoch-{epoch}"));
+    fs::create_dir_all(&aside)?;
+    // The control file goes last: without it, what is left would be cleared away.
+    for name in ["wal", "start", "progress", "control"] {
+        if fs::exists(config.dir.join(name))? {
+            fs::rename(config.dir.join(name), aside.join(name))?;
+            files::sync_directory(&aside)?;
+            files::sync_directory(&config.dir)?;
+        }
+    }
+    tracing::warn!("the log from before the restore is kept in {}", aside.display());
+    Ok(())
+}
+
+/// Stands in for the log between a segment's start and `start`. Stock tools need its page headers.
+fn blank_preamble(cluster: ClusterId, start: Lsn) -> Vec<u8> {
+    let mut preamble = Vec::new();
+    for page in (segment_start(start).0..start.0).step_by(LOG_PAGE_BYTES as usize) {
+        preamble.extend(page_header(cluster, Lsn(page), 0));
+        preamble.resize(preamble.len().next_multiple_of(LOG_PAGE_BYTES as usize), 0);
+    }
+    preamble.truncate(start.bytes_since(segment_start(start)) as usize);
+    preamble
 }
 
 struct DirectoryLock(File);

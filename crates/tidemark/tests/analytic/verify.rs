@@ -13,7 +13,8 @@ pub async fn drop_a_row(cluster: &Cluster, table: &str) {
     let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
     let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 1 << 26 };
     let lake =
-        Lake::open(node::bucket::open(&config.store).unwrap(), cache.path(), limits).unwrap();
+        Lake::open(node::bucket::open(&config.store).unwrap(), config.epoch, cache.path(), limits)
+            .unwrap();
     let mut publisher =
         Publisher::claim(lake, Warehouse::new(&config.store), u64::MAX).await.unwrap();
 

@@ -26,7 +26,10 @@ impl Published {
         let store = node::bucket::open(&cluster.config().store).unwrap();
         let cache = tempfile::tempdir().unwrap();
         let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 64 << 20 };
-        Published { lake: Lake::open(store, cache.path(), limits).unwrap(), _cache: cache }
+        Published {
+            lake: Lake::open(store, cluster.config().epoch, cache.path(), limits).unwrap(),
+            _cache: cache,
+        }
     }
 
     pub async fn newest(&self) -> Arc<Cut> {

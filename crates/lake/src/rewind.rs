@@ -1,0 +1,48 @@
+//! The lake's part in a restore. Cuts may be ahead of the log that the bucket has.
+
+use std::ops::RangeInclusive;
+
+use anyhow::Result;
+use base::{Epoch, Lsn};
+use object_store::ObjectStore;
+
+use crate::bucket;
+use crate::head::{Entry, Head, StoredHead};
+use crate::sealed::unseal;
+
+/// Begins an epoch of the lake, at the newest cut within `readable`, or with no cut if there is none.
+/// `generation` must be greater than any publisher's so far.
+pub async fn rewind(
+    store: &dyn ObjectStore,
+    epoch: Epoch,
+    generation: u64,
+    readable: RangeInclusive<Lsn>,
+) -> Result<()> {
+    let mut stored = StoredHead::default().refreshed(store).await?;
+    loop {
+        let next = Head { epoch, generation, ..rewound(store, &stored.head, &readable).await? };
+        stored = stored.replace(store, next.clone()).await;
+        if *stored.head == next {
+            return Ok(());
+        }
+    }
+}
+
+async fn rewound(
+    store: &dyn ObjectStore,
+    head: &Head,
+    readable: &RangeInclusive<Lsn>,
+) -> Result<Head> {
+    let is_reached = |entry: &Entry| entry.position <= *readable.end();
+    let mut head = head.clone();
+    head.recent.retain(is_reached);
+    head.pages.retain(is_reached);
+    if head.recent.is_empty()
+        && let Some(page) = head.pages.pop()
+    {
+        head.recent = unseal(&bucket::fetch(store, &page.extent).await?)?;
+        head.recent.retain(is_reached);
+    }
+    let is_usable = head.newest().is_some_and(|newest| readable.contains(&newest.position));
+    Ok(if is_usable { head } else { Head::default() })
+}

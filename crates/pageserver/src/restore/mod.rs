@@ -1,0 +1,142 @@
+//! Begins a new epoch from what the bucket holds, for when the safekeepers' log is lost.
+//!
+//! The new epoch's log goes on from the end of the archived log. Whatever is ahead of that, in a
+//! manifest or a cut, is given up by the same conditional write that fences its writer. The record
+//! of the restore is written last, and no node can start in the new epoch before it. So a restore
+//! that is cut short anywhere can simply be run again.
+
+mod record;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use base::{Epoch, LogEnd, Lsn};
+use futures::future::try_join_all;
+use node::{ClusterConfig, Role};
+use object_store::ObjectStore;
+use pgformat::genesis::Genesis;
+
+use crate::archive;
+use crate::disk::{Disk, Owner};
+use crate::health::Health;
+use crate::layer::LayerKind;
+use crate::layer_map::{Catalog, LayerMap};
+use crate::manifest::{Generation, Manifest};
+use crate::read::{Reader, View};
+use crate::remote::{Bucket, Deposed, Stored};
+pub use record::{Restore, Restores};
+
+/// What was in the bucket a moment ago. Taking it changes nothing.
+pub struct Survey {
+    /// In the bucket's epoch, whatever the configuration said.
+    pub cluster: ClusterConfig,
+    /// The end of the archived log.
+    pub reach: Lsn,
+    store: Arc<dyn ObjectStore>,
+    restores: Restores,
+    genesis: LogEnd,
+    shards: Vec<(Bucket, Stored)>,
+    runs: Vec<archive::Run>,
+}
+
+impl Survey {
+    pub async fn take(cluster: &ClusterConfig) -> Result<Survey> {
+        let (store, health) = (node::bucket::open(&cluster.store)?, Arc::new(Health::new()));
+        let read_shard = async |number| {
+            let bucket = Bucket::new(store.clone(), number, health.clone());
+            let stored = bucket.manifest(number).await?;
+            stored.manifest.check_shards(cluster.shards)?;
+            anyhow::Ok((bucket, stored))
+        };
+        let shards = try_join_all((0..cluster.shards).map(read_shard));
+        let (restores, genesis, shards) =
+            tokio::try_join!(Restores::read(&*store), genesis_end(&*store, cluster), shards)?;
+        // After the manifests, so that it has all the log that they count on.
+        let runs = archive::list(&*store).await?;
+        let published = shards.first().context("there is no shard")?.1.manifest.position;
+        let published = published.max(genesis.end);
+        let unbroken = archive::unbroken_runs(runs.clone(), published);
+        let reach = unbroken.last().map_or(published, |last| last.range.end);
+        let cluster = ClusterConfig { epoch: restores.epoch(), ..cluster.clone() };
+        Ok(Survey { cluster, reach, store, restores, genesis, shards, runs })
+    }
+
+    /// Fences the history so far, and begins a new one at the end of the archived log. That may be
+    /// further than this survey found, if a pageserver is still uploading.
+    pub async fn restore(mut self) -> Result<Restore> {
+        loop {
+            match self.try_to_restore().await {
+                Err(error) if error.is::<Deposed>() => self = Survey::take(&self.cluster).await?,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_to_restore(&self) -> Result<Restore> {
+        // An attempt that was cut short, or another that is under way, may have written some.
+        let epochs = self.shards.iter().map(|(_, stored)| stored.manifest.epoch);
+        let epoch = Epoch(epochs.fold(self.cluster.epoch, Epoch::max).0 + 1);
+        let rewind = |(_, stored): &(_, Stored)| {
+            let next = rewound(&stored.manifest, epoch, self.reach)?;
+            Ok(Manifest { shards: self.cluster.shards, ..next })
+        };
+        let manifests: Vec<_> = self.shards.iter().map(rewind).collect::<Result<_>>()?;
+
+        let (number, last) = (manifests.iter().enumerate().min_by_key(|(_, it)| it.position))
+            .context("there is no shard")?;
+        let log_start = match last.layers.is_empty() {
+            true => self.genesis,
+            false => self.log_end(number, last).await?,
+        };
+        archive::covering(self.runs.clone(), &(log_start.end..self.reach))?;
+
+        let (generation, oldest) = (manifests[0].generation.0, manifests[0].oldest());
+        let writes = self.shards.iter().zip(manifests);
+        try_join_all(writes.map(|((bucket, stored), next)| bucket.publish(stored, next))).await?;
+        lake::rewind(&*self.store, epoch, generation, oldest..=self.reach).await?;
+
+        let founders = self.cluster.with_role(Role::Safekeeper).map(|it| it.name.clone()).collect();
+        let restore = Restore { epoch, position: self.reach, log_start, founders };
+        self.restores.add(&*self.store, restore.clone()).await?;
+        Ok(restore)
+    }
+
+    /// Where the last record of a manifest begins is known only to its ledger.
+    async fn log_end(&self, shard: usize, manifest: &Manifest) -> Result<LogEnd> {
+        let (bucket, scratch) = (&self.shards[shard].0, tempfile::tempdir()?);
+        let (cluster, shards) = (self.cluster.id, self.cluster.shards);
+        let disk = Disk::open(scratch.path(), Owner { cluster, shard: shard as u32, shards })?;
+        let layers = LayerMap::new(Catalog { manifest: manifest.clone().into(), own: Vec::new() });
+        let fetch = async |layer| {
+            let path = bucket.layer_path(&layers.published(&layer).context("it is published")?);
+            let bytes = bucket.get(&path).await.filter(|bytes| layer.is_intact(bytes));
+            let bytes = bytes.with_context(|| format!("{path} is missing or damaged"))?;
+            anyhow::Ok(disk.store_fetched(&layer, &bytes)?)
+        };
+        try_join_all(layers.ledger_layers(manifest.position).into_iter().map(fetch)).await?;
+        let view = View { applied: manifest.position, layers: layers.into(), ..View::default() };
+        Ok(Reader::new(&view, &disk).ledger(manifest.position)?.log_end)
+    }
+}
+
+async fn genesis_end(store: &dyn ObjectStore, cluster: &ClusterConfig) -> Result<LogEnd> {
+    let bytes = record::get(store, node::bucket::GENESIS).await?;
+    let (bytes, _) = bytes.context("the bucket holds no database; check the configuration")?;
+    let genesis = Genesis::decode(&bytes)?;
+    crate::genesis::check_owner(&genesis, cluster)?;
+    Ok(genesis.log_end())
+}
+
+/// The manifest as it would have been had it stopped at the last layer that ends by `position`.
+/// Its shard makes the rest again from the log.
+fn rewound(manifest: &Manifest, epoch: Epoch, position: Lsn) -> Result<Manifest> {
+    let oldest = manifest.oldest();
+    ensure!(oldest <= position, "the bucket's pages begin at {oldest}, and its log ends before");
+    let layers = manifest.layers.iter().map(|published| &published.layer);
+    let ends = layers.filter(|it| it.kind != LayerKind::Images).map(|layer| layer.span.end);
+    let position = ends.filter(|end| *end <= position).max().unwrap_or(Lsn::ZERO);
+    let mut next = manifest.clone();
+    next.layers.retain(|published| published.layer.span.end <= position);
+    let (revision, generation) = (next.revision + 1, Generation(next.generation.0 + 1));
+    Ok(Manifest { epoch, revision, generation, position, ..next })
+}

@@ -1,0 +1,99 @@
+//! What the bucket remembers of restores.
+//!
+//! ```text
+//! epochs/restores      every restore so far; not there before the first
+//! epochs/N/NAME        that safekeeper has been made a founder of epoch N
+//! ```
+
+use anyhow::{Context, Result, ensure};
+use base::{Epoch, LogEnd, Lsn};
+use bytes::Bytes;
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use serde::{Deserialize, Serialize};
+
+use crate::sealed::{seal, unseal};
+
+const KEY: &str = "epochs/restores";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restore {
+    /// The one that it began.
+    pub epoch: Epoch,
+    /// Up to here, its log is the previous epoch's.
+    pub position: Lsn,
+    /// The safekeepers begin with the log from here, because some shard has no layers beyond it.
+    pub log_start: LogEnd,
+    /// The safekeepers that the epoch begins with.
+    pub founders: Vec<String>,
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Restores {
+    all: Vec<Restore>,
+    version: Option<UpdateVersion>,
+}
+
+impl Restores {
+    pub async fn read(store: &dyn ObjectStore) -> Result<Restores> {
+        let Some((bytes, version)) = get(store, KEY).await? else { return Ok(Restores::default()) };
+        let all = unseal(&bytes).with_context(|| format!("cannot use {KEY} in the bucket"))?;
+        Ok(Restores { all, version: Some(version) })
+    }
+
+    pub fn last(&self) -> Option<&Restore> {
+        self.all.last()
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.last().map_or(Epoch::default(), |last| last.epoch)
+    }
+
+    /// How much of that epoch's log is part of the cluster's history.
+    pub(crate) fn end_of(&self, epoch: Epoch) -> Lsn {
+        let later = self.all.iter().filter(|restore| restore.epoch > epoch);
+        later.map(|restore| restore.position).fold(Lsn::MAX, Lsn::min)
+    }
+
+    pub(super) async fn add(&self, store: &dyn ObjectStore, restore: Restore) -> Result<()> {
+        let all: Vec<_> = self.all.iter().cloned().chain([restore]).collect();
+        let mode = self.version.clone().map_or(PutMode::Create, PutMode::Update);
+        ensure!(put(store, KEY, seal(&all), mode).await?, "another restore is under way");
+        Ok(())
+    }
+}
+
+impl Restore {
+    /// True for the first who asks under each founder's name, and never again. That one cannot have
+    /// promised or acknowledged anything in this epoch, so its empty disk has forgotten nothing.
+    pub async fn admit_founder(&self, store: &dyn ObjectStore, name: &str) -> Result<bool> {
+        let (key, token) = (format!("epochs/{}/{name}", self.epoch), rand::random::<u128>());
+        Ok(self.founders.iter().any(|founder| founder == name)
+            && put(store, &key, seal(&token), PutMode::Create).await?)
+    }
+}
+
+pub async fn get(store: &dyn ObjectStore, key: &str) -> Result<Option<(Bytes, UpdateVersion)>> {
+    let read = async {
+        let found = store.get(&key.into()).await?;
+        let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
+        Ok((found.bytes().await?, UpdateVersion { e_tag, version }))
+    };
+    match read.await {
+        Err(Error::NotFound { .. }) => Ok(None),
+        outcome => outcome.map(Some).with_context(|| format!("cannot read {key} in the bucket")),
+    }
+}
+
+/// A conditional write. False if someone else's came first.
+async fn put(store: &dyn ObjectStore, key: &str, bytes: Vec<u8>, mode: PutMode) -> Result<bool> {
+    let outcome = store.put_opts(&key.into(), bytes.clone().into(), mode.into()).await;
+    // An error, even a failed condition, may follow a write of ours that succeeded.
+    if outcome.is_ok() || get(store, key).await?.is_some_and(|(found, _)| found == bytes) {
+        return Ok(true);
+    }
+    match outcome {
+        Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(false),
+        _ => outcome.map(|_| false).with_context(|| format!("cannot write {key} in the bucket")),
+    }
+}

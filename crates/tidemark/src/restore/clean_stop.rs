@@ -1,0 +1,63 @@
+//! A clean stop: `down` puts the last of the log in the bucket, and notes where it ends.
+//!
+//! PostgreSQL goes on logging after a `checkpoint`, so only `down` can know that the bucket has it
+//! all. The note is withdrawn before any safekeeper starts again.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use base::Lsn;
+use node::{ClusterConfig, Role, processes};
+
+use super::{archive_log, as_client, ask_safekeepers, can_commit};
+use crate::cluster_dir::{ClusterDir, remove_file, write_private};
+use crate::status;
+
+/// Enough for an election and for a few requests to a slow store.
+const ARCHIVE_WITHIN: Duration = Duration::from_secs(20);
+
+/// Ends the primaries, and archives all that is committed. Gives the end of the log.
+pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<Lsn> {
+    let primaries = cluster.with_role(Role::Primary).flat_map(|it| dir.homes_of(&it.name));
+    processes::end(&Vec::from_iter(primaries)).await?;
+    let (safekeepers, statuses) = tokio::join!(ask_safekeepers(cluster), status::ask_all(cluster));
+    ensure!(can_commit(cluster, &safekeepers), "most safekeepers are not up");
+    let nodes = || cluster.members.iter().zip(&statuses);
+    let mut stores = nodes().filter(|(member, _)| member.role == Role::Store);
+    ensure!(stores.all(|(_, status)| status.state != node::State::Down), "the store is down");
+    // The other shards' manifests say nothing of the log.
+    let witnesses = nodes().filter(|(member, _)| member.shard == 0);
+    let archived = witnesses.filter_map(|(_, status)| status.archived).max();
+
+    let archive = async {
+        let start = match archived.filter(|archived| *archived > Lsn::ZERO) {
+            Some(archived) => archived,
+            None => pageserver::restore::Survey::take(cluster).await?.reach,
+        };
+        // Only a leader can settle what becomes of the records that the primary had under way.
+        let leader = logclient::campaign(&as_client(cluster)).await?;
+        let end = leader.inherited().end;
+        archive_log(cluster, start..end).await.map(|()| end)
+    };
+    let archived = tokio::time::timeout(ARCHIVE_WITHIN, archive).await;
+    archived.ok().with_context(|| format!("that took more than {ARCHIVE_WITHIN:?}"))?
+}
+
+/// No safekeeper may be running.
+pub fn note(dir: &ClusterDir, position: Lsn) -> Result<()> {
+    write_private(&dir.stopped_file(), position.to_string().as_bytes())
+}
+
+pub fn withdraw(dir: &ClusterDir) -> Result<()> {
+    remove_file(&dir.stopped_file())
+}
+
+/// Where the log ends, if the cluster was stopped cleanly and has not run since.
+pub fn position(dir: &ClusterDir) -> Result<Option<Lsn>> {
+    let path = dir.stopped_file();
+    match std::fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        text => Ok(text.with_context(|| format!("cannot read {}", path.display()))?.parse().ok()),
+    }
+}

@@ -1,0 +1,82 @@
+//! A node's side of a restore: stopping if it belongs to a history that was given up, and for a
+//! safekeeper, becoming a founder of the new one.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use base::{Epoch, Term};
+use futures::StreamExt;
+use node::{ClusterConfig, NodeConfig, Role};
+use pageserver::archive;
+use pageserver::restore::{Restore, Restores};
+use safekeeper::Memory;
+use tokio::time::sleep;
+
+use super::ask_safekeepers;
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// Completes if the bucket has been restored behind this node's back. Nothing of the new epoch
+/// listens to such a node, but its peers from the old one would go on taking commits with it.
+pub async fn until_superseded(cluster: &ClusterConfig) -> anyhow::Error {
+    loop {
+        let read = async { Restores::read(&*node::bucket::open(&cluster.store)?).await };
+        if let Ok(restores) = read.await
+            && let Err(other) = cluster.epoch.require("the bucket", restores.epoch())
+            && other.theirs > other.ours
+        {
+            return other.into();
+        }
+        sleep(WATCH_INTERVAL).await;
+    }
+}
+
+/// Gets a safekeeper's directory ready, the first time that it starts in a restored cluster.
+pub async fn enter(config: &NodeConfig) -> Result<()> {
+    let cluster = &config.cluster;
+    if cluster.epoch == Epoch::default() || safekeeper::memory(config)? != Memory::None {
+        return Ok(());
+    }
+    let store = node::bucket::open(&cluster.store)?;
+    let restores = loop {
+        // The others do not need a founder any more, so rejoining does not wait for the store.
+        let restores = tokio::select! {
+            biased;
+            () = until_elected(cluster) => return safekeeper::set_aside_old_epoch(config),
+            restores = Restores::read(&*store) => restores,
+        };
+        match restores {
+            Ok(restores) => break restores,
+            Err(error) => tracing::warn!("{error:#}"),
+        }
+        sleep(RETRY_PAUSE).await;
+    };
+    cluster.epoch.require("the bucket", restores.epoch())?;
+    found(config, restores.last().context("the bucket has not been restored")?).await
+}
+
+async fn until_elected(cluster: &ClusterConfig) {
+    while !ask_safekeepers(cluster).await.iter().any(|peer| peer.term > Some(Term(0))) {
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Makes a safekeeper a founder if it has not been one. Otherwise it will rejoin, as if wiped.
+pub async fn found(config: &NodeConfig, restore: &Restore) -> Result<()> {
+    safekeeper::set_aside_old_epoch(config)?;
+    let store = node::bucket::open(&config.cluster.store)?;
+    let safekeepers = config.cluster.with_role(Role::Safekeeper).map(|member| &member.name);
+    if !safekeepers.eq(&restore.founders) || !restore.admit_founder(&*store, &config.name).await? {
+        return Ok(());
+    }
+    let (config, restore) = (config.clone(), restore.clone());
+    let runtime = tokio::runtime::Handle::current();
+    let format = move || {
+        let log = archive::read(&*store, restore.log_start.end..restore.position);
+        let mut log = Box::pin(runtime.block_on(log)?);
+        let pieces = std::iter::from_fn(|| runtime.block_on(log.next()));
+        safekeeper::found(&config, restore.log_start, pieces)
+    };
+    tokio::task::spawn_blocking(format).await?
+}

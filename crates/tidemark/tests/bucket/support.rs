@@ -1,0 +1,49 @@
+//! Looking at a whole database, and at the bucket's files.
+
+use std::path::{Path, PathBuf};
+
+use node::Role;
+use testkit::{Cluster, psql, run};
+use tokio::process::Command;
+
+const DATABASES: &str = "SELECT datname FROM pg_database WHERE datallowconn ORDER BY 1";
+
+const CHECKSUMS: &str = r"
+    SELECT format($$SELECT %L, count(*), md5(string_agg(concat(ctid, xmin, whole.*), '' ORDER BY ctid))
+                    FROM ONLY %s whole$$, oid::regclass, oid::regclass)
+    FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence = 'p' AND relispopulated
+    ORDER BY oid \gexec";
+
+pub fn url_of_database(cluster: &Cluster, name: &str) -> String {
+    format!("{}/{name}", cluster.url().rsplit_once('/').unwrap().0)
+}
+
+/// A line for each table of each database, which covers every row's values and heap address.
+pub async fn checksums(cluster: &Cluster) -> Vec<String> {
+    let mut lines = Vec::new();
+    for database in cluster.psql(DATABASES).await.lines() {
+        let tables = psql(&url_of_database(cluster, database), CHECKSUMS).await;
+        lines.extend(tables.lines().map(|line| format!("{database}.{line}")));
+    }
+    lines
+}
+
+pub fn names(cluster: &Cluster, role: Role) -> Vec<String> {
+    cluster.config().with_role(role).map(|member| member.name.clone()).collect()
+}
+
+pub fn bucket(cluster: &Cluster) -> PathBuf {
+    cluster.dir().join("bucket")
+}
+
+/// Replaces `to` with a copy of `from`.
+pub async fn copy_dir(from: &Path, to: &Path) {
+    let _ = std::fs::remove_dir_all(to);
+    run(Command::new("cp").arg("--archive").arg(from).arg(to)).await;
+}
+
+#[track_caller]
+pub fn assert_fails<T: std::fmt::Debug>(outcome: Result<T, String>, expected: &str) {
+    let complaint = outcome.expect_err(expected);
+    assert!(complaint.contains(expected), "{complaint}");
+}
