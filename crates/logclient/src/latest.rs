@@ -5,13 +5,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use base::Lsn;
 use node::ClusterConfig;
-use quorum::{Group, LatestPosition, Marks, MemberId, Poll, Reply, Report, Request};
+use quorum::{Gossip, LatestPosition, MemberId, Report};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::Link;
-use crate::protocol::{ANSWER_TIMEOUT, Call, group};
+use crate::{Directory, Link};
+
+const QUEUED_REPORTS_MAX: usize = 8;
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
@@ -45,13 +46,14 @@ struct Rounds {
 
 impl CommitRounds {
     pub fn start(cluster: &ClusterConfig) -> CommitRounds {
-        let (group, rounds, mut tasks) = (group(cluster), watch::Sender::default(), JoinSet::new());
-        let (open, links) = (watch::Sender::new(None), Link::to_each(cluster));
-        let (reporter, reports) = mpsc::channel(links.len());
-        for (member, link) in group.members().zip(links) {
-            tasks.spawn(poll(group, member, link, open.subscribe(), reporter.clone()));
-        }
-        tasks.spawn(run_rounds(group, rounds.clone(), open, reports));
+        let (rounds, open) = (watch::Sender::default(), watch::Sender::new(None));
+        let (reporter, reports) = mpsc::channel(QUEUED_REPORTS_MAX);
+        let (directory, opened, mut tasks) =
+            (Directory::of(cluster), open.subscribe(), JoinSet::new());
+        tasks.spawn(directory.clone().with_each(move |link| {
+            poll(directory.clone(), link, opened.clone(), reporter.clone())
+        }));
+        tasks.spawn(run_rounds(rounds.clone(), open, reports));
         CommitRounds { rounds, _tasks: tasks }
     }
 
@@ -70,7 +72,6 @@ impl CommitRounds {
 }
 
 async fn run_rounds(
-    group: Group,
     rounds: watch::Sender<Rounds>,
     open: watch::Sender<Option<u64>>,
     mut reports: mpsc::Receiver<(MemberId, Report)>,
@@ -80,12 +81,12 @@ async fn run_rounds(
         let _ = requests.wait_for(|rounds| rounds.requested >= round).await;
         rounds.send_modify(|rounds| rounds.begun = round);
         open.send_replace(Some(round));
-        let mut latest = LatestPosition::new(group);
+        let mut latest = LatestPosition::default();
         let position = loop {
             let Some((member, report)) = reports.recv().await else { return };
             // A safekeeper that was paused answers a round that is long over.
             if report.token == round
-                && let Some(position) = latest.add(member, &report)
+                && let Some(position) = latest.add(member, report)
             {
                 break position;
             }
@@ -97,18 +98,17 @@ async fn run_rounds(
 
 /// Asks one safekeeper again and again while a round is open.
 async fn poll(
-    group: Group,
-    member: MemberId,
+    directory: Directory,
     mut link: Link,
     mut open: watch::Receiver<Option<u64>>,
     reporter: mpsc::Sender<(MemberId, Report)>,
 ) {
     while let Ok(Some(round)) = open.wait_for(Option::is_some).await.map(|open| *open) {
-        let call = Call::Quorum(Request::Poll(Poll { token: round, marks: Marks::new(group) }));
         let began = Instant::now();
         loop {
-            if let Ok(Reply::Report(report)) = link.call(&call, ANSWER_TIMEOUT).await {
-                let _ = reporter.send((member, report)).await;
+            if let Ok(report) = link.poll(round, Gossip::default()).await {
+                directory.learn(&report.known.roster);
+                let _ = reporter.send((link.seat().id, report)).await;
             }
             let pause = (began.elapsed() / POLL_BACKOFF).min(POLL_INTERVAL_MAX);
             if timeout(pause, open.wait_for(|open| *open != Some(round))).await.is_ok() {

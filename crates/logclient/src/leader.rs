@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -15,8 +15,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::Directory;
 use crate::proposer::{Proposer, Role};
-use crate::protocol::{group, now};
+use crate::protocol::{now, timing};
 
 /// How long a pageserver that does not answer can hold up an election, and how often all are asked.
 const WITNESS_INTERVAL: Duration = Duration::from_millis(400);
@@ -47,12 +48,12 @@ pub struct Leader {
 /// Cancelling this is safe.
 pub async fn campaign(config: &NodeConfig) -> Result<Leader> {
     let cluster = &config.cluster;
-    ensure!(group(cluster).size > 0, "the cluster's configuration has no safekeeper");
+    let directory = Directory::of(cluster);
     loop {
-        let candidate = Mutex::new(Role::candidate(group(cluster)));
+        let candidate = Mutex::new(Role::candidate(timing(cluster)));
         ask_pageservers(cluster, &candidate).await;
         let mut tasks = JoinSet::new();
-        let proposer = Proposer::start(cluster, candidate.into_inner(), &mut tasks);
+        let proposer = Proposer::start(&directory, candidate.into_inner(), &mut tasks);
         let mut progress = proposer.progress.subscribe();
 
         // The no-op is this term's first record, and commits all that is before it.

@@ -1,13 +1,19 @@
 //! The safekeepers' log as other nodes use it: [`campaign`] to write it, [`LogReader`] to follow
-//! it, and [`committed_position`] to learn how far it has come.
+//! it, and [`committed_position`] to learn how far it has come. All find the safekeepers
+//! through the [`Directory`], and a [`Change`] makes them others.
 
+mod change;
+mod directory;
 mod latest;
 mod leader;
 mod link;
 mod proposer;
 pub mod protocol;
 mod reader;
+pub mod signpost;
 
+pub use change::Change;
+pub use directory::{Directory, Survey};
 pub use latest::{CommitRounds, committed_position};
 pub use leader::{Leader, Progress, campaign};
 pub use link::Link;

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use node::{ClusterConfig, Member};
+use anyhow::{Context, Result, bail};
+use node::ClusterConfig;
+use quorum::{Gossip, Poll, Reply, Report, Request, Seat};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until, timeout};
 use wire::{Credentials, Receiver, Sender};
 
-use crate::protocol::{Call, PROTOCOL, safekeepers};
+use crate::protocol::{ANSWER_TIMEOUT, Call, PROTOCOL};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -16,7 +17,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Link {
-    safekeeper: Member,
+    safekeeper: Seat,
     credentials: Credentials,
     connection: Option<(Sender, Receiver)>,
     next_attempt: Instant,
@@ -25,20 +26,38 @@ pub struct Link {
 }
 
 impl Link {
-    /// One for each safekeeper, in the order of their [`quorum::MemberId`].
-    pub fn to_each(cluster: &ClusterConfig) -> Vec<Link> {
-        let link = |safekeeper: &Member| Link {
-            safekeeper: safekeeper.clone(),
+    /// If the configuration has the safekeeper, its address wins: that is the way from this node.
+    pub fn to(cluster: &ClusterConfig, seat: &Seat) -> Link {
+        let address = cluster.member(&seat.name).map_or(&seat.address, |member| &member.address);
+        Link {
+            safekeeper: Seat { address: address.clone(), ..seat.clone() },
             credentials: cluster.credentials(),
             connection: None,
             next_attempt: Instant::now(),
             failure: None,
-        };
-        safekeepers(cluster).into_iter().map(link).collect()
+        }
+    }
+
+    pub fn seat(&self) -> &Seat {
+        &self.safekeeper
     }
 
     /// Makes a call and gives its first answer. After cancelling this, do not use the link again.
     pub async fn call<T: DeserializeOwned>(&mut self, call: &Call, wait: Duration) -> Result<T> {
+        self.tell(call).await?;
+        self.next_answer(wait).await
+    }
+
+    pub async fn poll(&mut self, token: u64, known: Gossip) -> Result<Report> {
+        match self.call(&Call::Quorum(Request::Poll(Poll { token, known })), ANSWER_TIMEOUT).await?
+        {
+            Reply::Report(report) => Ok(report),
+            _ => bail!("{} has answered a poll with no report", self.safekeeper.name),
+        }
+    }
+
+    /// Makes a call, and waits for no answer.
+    pub(crate) async fn tell(&mut self, call: &Call) -> Result<()> {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => self.connect().await?,
@@ -47,7 +66,7 @@ impl Link {
             return Err(self.failed(error.into()));
         }
         self.connection = Some(connection);
-        self.next_answer(wait).await
+        Ok(())
     }
 
     /// Gives a further answer to the last call.
@@ -64,7 +83,11 @@ impl Link {
     pub(crate) async fn connect(&mut self) -> Result<(Sender, Receiver)> {
         sleep_until(self.next_attempt).await;
         self.next_attempt = Instant::now() + CONNECT_INTERVAL;
-        let connecting = wire::connect(&self.safekeeper.address, &self.credentials, PROTOCOL);
+        let connecting = async {
+            let mut connection =
+                wire::connect(&self.safekeeper.address, &self.credentials, PROTOCOL).await?;
+            connection.0.send(&Call::MeantFor(self.safekeeper.id)).await.map(|()| connection)
+        };
         match timeout(CONNECT_TIMEOUT, connecting).await {
             Ok(Ok(connection)) => {
                 if self.failure.take().is_some() {
@@ -79,7 +102,7 @@ impl Link {
 
     pub(crate) fn failed(&mut self, error: anyhow::Error) -> anyhow::Error {
         self.connection = None;
-        let Member { name, address, .. } = &self.safekeeper;
+        let Seat { name, address, .. } = &self.safekeeper;
         let error = error.context(format!("cannot reach {name} at {address}"));
         let failure = format!("{error:#}");
         if self.failure.as_ref() != Some(&failure) {

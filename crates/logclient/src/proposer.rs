@@ -10,18 +10,17 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use base::Lsn;
-use node::ClusterConfig;
 use node::clock::BootTime;
 use parking_lot::Mutex;
 use prometheus::{IntGauge, register_int_gauge};
-use quorum::{Candidate, Group, Limits, MemberId, Reply, Request};
+use quorum::{Candidate, Limits, MemberId, Reply, Request, Timing};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use wire::{Receiver, Sender};
 
-use crate::protocol::{Call, group, now};
-use crate::{Link, Progress};
+use crate::protocol::{Call, now};
+use crate::{Directory, Link, Progress};
 
 const LIMITS: Limits = Limits {
     append_bytes_max: 256 << 10,
@@ -46,8 +45,8 @@ pub enum Role {
 }
 
 impl Role {
-    pub fn candidate(group: Group) -> Role {
-        Role::Candidate(Box::new(Candidate::new(group, LIMITS, rand::random())))
+    pub fn candidate(timing: Timing) -> Role {
+        Role::Candidate(Box::new(Candidate::new(timing, LIMITS, rand::random())))
     }
 }
 
@@ -55,22 +54,21 @@ pub struct Proposer {
     pub role: Mutex<Role>,
     /// Also signalled when an election is won.
     pub progress: watch::Sender<Progress>,
-    may_have_request: Vec<Notify>,
+    may_have_request: Notify,
 }
 
 impl Proposer {
     /// It runs, at first as a candidate, until `tasks` is dropped.
-    pub fn start(cluster: &ClusterConfig, role: Role, tasks: &mut JoinSet<()>) -> Arc<Proposer> {
-        let group = group(cluster);
+    pub fn start(directory: &Directory, role: Role, tasks: &mut JoinSet<()>) -> Arc<Proposer> {
         let proposer = Arc::new(Proposer {
             role: Mutex::new(role),
             progress: watch::Sender::default(),
-            may_have_request: group.members().map(|_| Notify::new()).collect(),
+            may_have_request: Notify::new(),
         });
-        for (member, link) in group.members().zip(Link::to_each(cluster)) {
-            tasks.spawn(proposer.clone().keep_connected(member, link));
-        }
-        tasks.spawn(proposer.clone().tick());
+        let connected = proposer.clone();
+        tasks
+            .spawn(directory.clone().with_each(move |link| connected.clone().keep_connected(link)));
+        tasks.spawn(proposer.clone().tick(directory.clone()));
         proposer
     }
 
@@ -82,15 +80,16 @@ impl Proposer {
     }
 
     fn wake_senders(&self) {
-        self.may_have_request.iter().for_each(Notify::notify_one);
+        self.may_have_request.notify_waiters();
     }
 
-    async fn tick(self: Arc<Self>) {
+    async fn tick(self: Arc<Self>, directory: Directory) {
         loop {
             sleep(TICK).await;
             self.wake_senders();
             if let Role::Leader(leader) = &*self.role.lock() {
                 BACKLOG_BYTES.set(leader.backlog_bytes() as i64);
+                directory.learn(&leader.known().roster);
                 self.publish(leader);
             }
         }
@@ -113,7 +112,8 @@ impl Proposer {
         });
     }
 
-    async fn keep_connected(self: Arc<Self>, member: MemberId, mut link: Link) {
+    async fn keep_connected(self: Arc<Self>, mut link: Link) {
+        let member = link.seat().id;
         loop {
             let Ok((sender, receiver)) = link.connect().await else { continue };
             self.with_leader(|leader| leader.reconnected(member));
@@ -130,8 +130,9 @@ impl Proposer {
 
     async fn send_requests(&self, member: MemberId, mut sender: Sender) -> Result<Infallible> {
         loop {
+            let woken = self.may_have_request.notified();
             let Some(request) = self.next_request(member) else {
-                self.may_have_request[member.0].notified().await;
+                woken.await;
                 continue;
             };
             let is_full = matches!(&request, Request::Append(append) if append.bytes.len() == LIMITS.append_bytes_max);

@@ -5,13 +5,13 @@ use std::time::Duration;
 use base::{Lsn, Term};
 use bytes::Bytes;
 use node::clock::BootTime;
-use node::{ClusterConfig, Member, Role};
-use quorum::{Fetch, Group, Request, Time};
+use node::{ClusterConfig, Role};
+use quorum::{Fetch, MemberId, Request, Seat, Time, Timing};
 use serde::{Deserialize, Serialize};
 
 /// The largest frame is a segment's worth of log in front of a trimmed log's start.
 pub const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "safekeeper", version: 1, frame_bytes_max: 17 << 20 };
+    wire::Protocol { name: "safekeeper", version: 2, frame_bytes_max: 17 << 20 };
 
 /// A safekeeper that needs longer for a [`LogCall`] sends empty pieces meanwhile.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,6 +22,8 @@ pub enum Call {
     /// Answered with any number of [`quorum::Reply`].
     Quorum(Request),
     Log(LogCall),
+    /// Comes first, and is not answered. An old address may be another safekeeper's by now.
+    MeantFor(MemberId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,15 +52,22 @@ pub enum Committed {
     },
 }
 
-/// The safekeepers, in the order of their [`quorum::MemberId`].
-pub fn safekeepers(cluster: &ClusterConfig) -> Vec<&Member> {
-    let mut members: Vec<_> = cluster.with_role(Role::Safekeeper).collect();
-    members.sort_by_key(|member| &member.name);
-    members
+/// A name stands for one safekeeper for the whole life of a cluster.
+pub fn member_id(name: &str) -> MemberId {
+    MemberId(crc32c::crc32c(name.as_bytes()) as usize)
 }
 
-pub fn group(cluster: &ClusterConfig) -> Group {
-    Group { size: safekeepers(cluster).len(), lease: cluster.lease }
+pub fn seat(name: &str, address: &str) -> Seat {
+    Seat { id: member_id(name), name: name.to_owned(), address: address.to_owned() }
+}
+
+/// The safekeepers in this node's configuration, who may no longer be the members.
+pub fn configured_seats(cluster: &ClusterConfig) -> Vec<Seat> {
+    cluster.with_role(Role::Safekeeper).map(|member| seat(&member.name, &member.address)).collect()
+}
+
+pub fn timing(cluster: &ClusterConfig) -> Timing {
+    Timing { lease: cluster.lease }
 }
 
 /// The boot clock, as the quorum takes it.

@@ -4,6 +4,7 @@
 //! all the others too, and takes the first answer. Committed log is the same everywhere, so it does
 //! not matter why one was silent: dead, paused, cut off from the primary, or merely idle.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -13,13 +14,14 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use node::NodeConfig;
+use quorum::Seat;
 use rand::seq::SliceRandom;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::Link;
 use crate::protocol::{ANSWER_TIMEOUT, Call, Committed, LogCall};
+use crate::{Directory, Link};
 
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(20);
 
@@ -72,9 +74,14 @@ impl LogReader {
     /// `from` is the end of a record, or the start of the log.
     pub fn new(config: &NodeConfig, from: Lsn) -> LogReader {
         let (sender, chunks) = mpsc::channel(READ_AHEAD_CHUNKS_MAX);
-        let mut idle = Link::to_each(&config.cluster);
-        idle.shuffle(&mut rand::rng());
-        let mut sources = Sources { idle, asked: FuturesUnordered::new(), position: from };
+        let mut sources = Sources {
+            directory: Directory::of(&config.cluster),
+            seats: Vec::new(),
+            idle: Vec::new(),
+            asked: FuturesUnordered::new(),
+            position: from,
+        };
+        sources.follow_directory();
         let mut task = JoinSet::new();
         task.spawn(async move {
             loop {
@@ -108,6 +115,9 @@ enum Answer {
 }
 
 struct Sources {
+    directory: Directory,
+    /// Those that have a link, idle or asked.
+    seats: Vec<Seat>,
     /// The last of these is the one to ask first.
     idle: Vec<Link>,
     asked: FuturesUnordered<BoxFuture<'static, (Link, Answer)>>,
@@ -127,6 +137,7 @@ impl Sources {
                     if let Some((error, _)) = trimmed.filter(|(_, at)| *at <= Instant::now()) {
                         return Err(error);
                     }
+                    self.follow_directory();
                     while self.ask_one() {}
                     ask_others_at = Instant::now() + ASK_OTHERS_AFTER;
                     continue;
@@ -149,6 +160,17 @@ impl Sources {
             }
             self.idle.insert(0, link);
         }
+    }
+
+    fn follow_directory(&mut self) {
+        let mut links = self.directory.links();
+        for gone in self.idle.extract_if(.., |old| links.iter().all(|it| it.seat() != old.seat())) {
+            self.seats.retain(|seat| seat != gone.seat());
+        }
+        links.retain(|link| !self.seats.contains(link.seat()));
+        links.shuffle(&mut rand::rng());
+        self.seats.extend(links.iter().map(|link| link.seat().clone()));
+        self.idle.extend(links);
     }
 
     fn ask_one(&mut self) -> bool {
@@ -190,20 +212,25 @@ async fn read(link: &mut Link, from: Lsn) -> Result<Answer> {
 
 /// Tells the safekeepers, in the background, how much of the log is in the object store.
 #[derive(Clone)]
-pub struct ArchiveReporter(watch::Sender<Lsn>);
+pub struct ArchiveReporter {
+    archived: watch::Sender<Lsn>,
+    _task: Arc<JoinSet<()>>,
+}
 
 impl ArchiveReporter {
     pub fn new(config: &NodeConfig) -> ArchiveReporter {
         let archived = watch::Sender::default();
-        for link in Link::to_each(&config.cluster) {
-            tokio::spawn(keep_reporting(link, archived.subscribe()));
-        }
-        ArchiveReporter(archived)
+        let (news, mut task) = (archived.subscribe(), JoinSet::new());
+        task.spawn(
+            Directory::of(&config.cluster)
+                .with_each(move |link| keep_reporting(link, news.clone())),
+        );
+        ArchiveReporter { archived, _task: Arc::new(task) }
     }
 
     /// Lets the safekeepers drop the log before `position`.
     pub fn report(&self, position: Lsn) {
-        self.0.send_modify(|archived| *archived = position.max(*archived));
+        self.archived.send_modify(|archived| *archived = position.max(*archived));
     }
 }
 

@@ -31,6 +31,9 @@ impl HttpConnector for LocalConnector {
     }
 }
 
+/// The object that says where the safekeepers are, once they have been changed.
+pub const SAFEKEEPERS: &str = "safekeepers";
+
 pub fn open(config: &StoreConfig) -> Result<Arc<dyn ObjectStore>> {
     // The environment's credentials, endpoints and proxies are meant for a cloud.
     let mut builder = match config.local {

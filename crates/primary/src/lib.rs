@@ -16,6 +16,7 @@ mod throttle;
 use std::time::Duration;
 
 use anyhow::Result;
+use logclient::{Directory, signpost};
 use node::{NodeConfig, State, Status};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
@@ -28,6 +29,9 @@ pub use settings::check as check_settings;
 const PAUSE_AFTER_FAILED_BOOT: Duration = Duration::from_millis(500);
 
 pub async fn run(config: NodeConfig) -> Result<()> {
+    // Opened here, so that its work stays off the commit thread.
+    let safekeepers = Directory::of(&config.cluster);
+    tokio::spawn(signpost::keep_up_to_date(config.cluster.clone(), safekeepers));
     let (status, current) = watch::channel(Status { state: State::Waiting, ..Status::default() });
     let mut supervisor = Supervisor::new(config.clone(), commit_thread()?, status)?;
     node::admin::serve(&config, move || current.borrow().clone()).await?;

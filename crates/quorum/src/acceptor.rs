@@ -8,74 +8,13 @@ use std::collections::BTreeSet;
 
 use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::rejoin::{Canvass, Rejoin};
 use crate::rules::Rule;
 use crate::{
-    Ack, Address, Append, Fetch, Fetched, Group, Incarnation, Lead, Mark, Marks, MemberId, Offer,
-    Poll, Reply, Report, Request, Standing, TermHistory, Time,
+    Ack, Address, Append, Effect, Fetch, Fetched, Gossip, Incarnation, Lead, Mark, MemberId, Offer,
+    Poll, Recovered, Reply, Report, Request, Saved, Standing, TermHistory, Time, Timing,
 };
-
-/// What must be on disk before anything that depends on it is said.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Saved {
-    pub incarnation: Incarnation,
-    pub rejoining: bool,
-    pub promised: Term,
-    pub history: TermHistory,
-    /// Saved for the incarnations in them.
-    pub marks: Marks,
-}
-
-impl Saved {
-    /// A member of a new cluster, whose log has the same beginning as the others'.
-    pub fn founder(group: Group) -> Saved {
-        Saved {
-            incarnation: Incarnation(0),
-            rejoining: false,
-            promised: Term(0),
-            history: TermHistory::default(),
-            marks: Marks::new(group),
-        }
-    }
-
-    /// A member that finds its disk empty.
-    pub fn wiped(group: Group) -> Saved {
-        Saved { rejoining: true, ..Saved::founder(group) }
-    }
-}
-
-/// What a starting safekeeper found on its disk, all of it synced.
-#[derive(Clone, Debug)]
-pub struct Recovered {
-    pub saved: Saved,
-    pub flushed: LogEnd,
-    /// These two are written without waiting, so they may be older than what was known.
-    pub commit: Lsn,
-    pub marks: Marks,
-}
-
-/// Each effect but an append must be durable before the next one is carried out.
-#[derive(Debug)]
-pub enum Effect {
-    Save(Saved),
-    Append {
-        start: Lsn,
-        bytes: Bytes,
-    },
-    Truncate(LogEnd),
-    /// Drop the whole log, and begin it again further on.
-    Restart {
-        start: LogEnd,
-        preamble: Bytes,
-    },
-    Reply(Address, Reply),
-    Poll(MemberId, Poll),
-    Fetch(MemberId, Fetch),
-    /// Something that an operator should know.
-    Warn(String),
-}
 
 enum Phase {
     Starting { unheard: BTreeSet<MemberId>, until: Time },
@@ -96,11 +35,11 @@ struct Session {
 }
 
 pub struct Acceptor {
-    group: Group,
+    timing: Timing,
     me: MemberId,
     run: u64,
     saved: Saved,
-    marks: Marks,
+    known: Gossip,
     phase: Phase,
     damaged: bool,
     has_caught_up: bool,
@@ -119,21 +58,22 @@ pub struct Acceptor {
 
 impl Acceptor {
     /// `run` must differ from that of each earlier start of this member, so draw it at random.
-    pub fn new(group: Group, me: MemberId, run: u64, disk: Recovered, now: Time) -> Acceptor {
+    pub fn new(timing: Timing, me: MemberId, run: u64, disk: Recovered, now: Time) -> Acceptor {
         let phase = if disk.saved.rejoining {
             Phase::Rejoining(Rejoin::new())
         } else {
-            let unheard = group.members().filter(|member| *member != me).collect();
-            Phase::Starting { unheard, until: now + group.lease }
+            let unheard =
+                disk.saved.known.roster.members().filter(|member| *member != me).collect();
+            Phase::Starting { unheard, until: now + timing.lease }
         };
         // Leases are not on disk, so one may have been granted just before the crash. The extra
         // heartbeats let a leader that is alive claim this member before a rival can.
-        let first_vote = now + group.lease + group.heartbeat() * 3;
+        let first_vote = now + timing.lease + timing.heartbeat() * 3;
         let mut acceptor = Acceptor {
-            group,
+            timing,
             me,
             run,
-            marks: disk.saved.marks.clone(),
+            known: disk.saved.known.clone(),
             saved: disk.saved,
             phase,
             damaged: false,
@@ -149,7 +89,7 @@ impl Acceptor {
             effects: Vec::new(),
         };
         acceptor.try_next_donor();
-        acceptor.learn(&disk.marks);
+        acceptor.learn(&Gossip { marks: disk.marks, ..Gossip::default() });
         acceptor
     }
 
@@ -179,8 +119,8 @@ impl Acceptor {
         self.leader_commit.min(self.flushed.end)
     }
 
-    pub fn marks(&self) -> &Marks {
-        &self.marks
+    pub fn known(&self) -> &Gossip {
+        &self.known
     }
 
     /// Whether the leader has dropped log that this member has yet to get.
@@ -200,14 +140,15 @@ impl Acceptor {
     pub fn request(&mut self, now: Time, from: Address, request: Request) {
         match request {
             Request::Poll(poll) => {
-                self.learn(&poll.marks);
+                self.learn(&poll.known);
                 self.reply(from, Reply::Report(self.report(now, poll.token)));
             }
-            Request::Vote { term, marks } => {
-                self.learn(&marks);
+            Request::Vote { term, known } => {
+                self.learn(&known);
                 self.vote(now, from, term);
             }
-            Request::Follow { lead, history } => {
+            Request::Follow { lead, history, known } => {
+                self.learn(&known);
                 if self.admits(from, lead) {
                     self.follow(history);
                     self.hear_leader(now, from, lead);
@@ -223,40 +164,50 @@ impl Acceptor {
             }
             // The leases of earlier terms had ended before this one was won.
             Request::Resign { term } if term == self.saved.promised => self.no_vote_until = now,
+            Request::Wish(wish) => {
+                if let Some(session) = &self.session {
+                    self.reply(session.address, Reply::Wish(wish));
+                }
+            }
             Request::Commit { .. } | Request::Resign { .. } => {}
         }
     }
 
     /// A peer's answer to an [`Effect::Poll`].
     pub fn polled(&mut self, peer: MemberId, report: Report) {
-        self.learn(&report.marks);
+        self.learn(&report.known);
         if report.token != self.run {
             return;
         }
+        let knows_me = report.known.marks.of(self.me).incarnation == self.saved.incarnation;
         match &mut self.phase {
             Phase::Starting { unheard, .. } => {
                 unheard.remove(&peer);
             }
             Phase::Rejoining(Rejoin::Surveying(canvass)) => {
-                if canvass.add(self.group, &self.marks, peer, report).is_some() {
-                    let last = self.marks.of(self.me).incarnation;
+                canvass.add(peer, report);
+                if canvass.promised(&self.known).is_some() {
+                    let last = self.known.marks.of(self.me).incarnation;
                     self.saved.incarnation = Incarnation(last.0.saturating_add(1));
                     self.phase = Phase::Rejoining(Rejoin::Registering(Canvass::default()));
                     self.save();
                 }
             }
-            Phase::Rejoining(Rejoin::Registering(canvass)) => {
-                if report.marks.of(self.me).incarnation == self.saved.incarnation
-                    && let Some(promised) = canvass.add(self.group, &self.marks, peer, report)
-                {
+            Phase::Rejoining(Rejoin::Registering(canvass)) if knows_me => {
+                canvass.add(peer, report);
+                if let Some(promised) = canvass.promised(&self.known) {
                     if Rule::RejoinerLearnsPromises.holds() {
                         self.saved.promised = self.saved.promised.max(promised);
                     }
-                    self.phase = Phase::Rejoining(Rejoin::CatchingUp { goal: None });
+                    let canvass = std::mem::take(canvass);
+                    self.phase = Phase::Rejoining(Rejoin::CatchingUp { canvass, goal: None });
                     self.save();
                 }
             }
-            Phase::Rejoining(Rejoin::CatchingUp { .. }) | Phase::Member => {}
+            Phase::Rejoining(Rejoin::CatchingUp { canvass, .. }) if knows_me => {
+                canvass.add(peer, report);
+            }
+            Phase::Rejoining(_) | Phase::Member => {}
         }
     }
 
@@ -269,7 +220,7 @@ impl Acceptor {
             Offer::Log { start, bytes, more } => {
                 self.extend_log(start, bytes);
                 self.donor = peer;
-                self.fetch_deadline = more.then(|| now + self.group.heartbeat() * 4);
+                self.fetch_deadline = more.then(|| now + self.timing.heartbeat() * 4);
             }
             Offer::Trimmed { start, preamble } if start.end > self.flushed.end => {
                 self.effects.push(Effect::Restart { start, preamble });
@@ -296,11 +247,8 @@ impl Acceptor {
         self.acknowledge(has_grown);
         self.catch_up(now);
         if now >= self.next_poll {
-            self.next_poll = now + self.group.heartbeat();
-            for peer in self.group.members().filter(|peer| *peer != self.me) {
-                let poll = Poll { token: self.run, marks: self.marks.clone() };
-                self.effects.push(Effect::Poll(peer, poll));
-            }
+            self.next_poll = now + self.timing.heartbeat();
+            self.effects.push(Effect::Poll(Poll { token: self.run, known: self.known.clone() }));
         }
     }
 
@@ -311,28 +259,29 @@ impl Acceptor {
     /// None while this member has no incarnation of its own.
     fn own_mark(&self) -> Option<Mark> {
         let Saved { incarnation, promised, .. } = self.saved;
+        let roster = self.saved.known.roster.edition();
         match self.phase {
             Phase::Rejoining(Rejoin::Surveying(_)) => None,
             Phase::Rejoining(Rejoin::Registering(_)) => {
                 Some(Mark { incarnation, ..Mark::default() })
             }
             _ if promised > self.followed() => {
-                Some(Mark { incarnation, promised, flushed: Lsn(0) })
+                Some(Mark { incarnation, promised, flushed: Lsn(0), roster })
             }
-            _ => Some(Mark { incarnation, promised, flushed: self.flushed.end }),
+            _ => Some(Mark { incarnation, promised, flushed: self.flushed.end, roster }),
         }
     }
 
     fn note_own_mark(&mut self) {
         if let Some(mark) = self.own_mark() {
-            self.marks.raise(self.me, mark);
+            self.known.marks.raise(self.me, mark);
         }
     }
 
-    fn learn(&mut self, marks: &Marks) {
-        self.marks.merge(marks);
-        self.face_witness(marks.of(self.me));
-        if self.marks.has_incarnation_unknown_to(&self.saved.marks) {
+    fn learn(&mut self, gossip: &Gossip) {
+        self.known.merge(gossip);
+        self.face_witness(gossip.marks.of(self.me));
+        if self.known.must_replace(&self.saved.known) {
             self.save();
         }
     }
@@ -346,7 +295,7 @@ impl Acceptor {
                 "this disk has been rolled back: it was seen at {witnessed:?} and is at {own:?}; \
                  it will not vote or count until it has caught up"
             )));
-            self.marks.raise(self.me, witnessed);
+            self.known.marks.raise(self.me, witnessed);
             self.phase = Phase::Rejoining(Rejoin::new());
             self.session = None;
             self.saved.rejoining = true;
@@ -360,7 +309,7 @@ impl Acceptor {
                 self.phase = Phase::Member;
             }
             Phase::Rejoining(rejoin)
-                if rejoin.has_caught_up(self.followed(), self.flushed.end)
+                if rejoin.has_caught_up(&self.known, self.followed(), self.flushed.end)
                     || matches!(rejoin, Rejoin::CatchingUp { .. })
                         && !Rule::RejoinerCatchesUp.holds() =>
             {
@@ -386,7 +335,7 @@ impl Acceptor {
             flushed: self.flushed,
             last_term: self.history().tip(self.flushed.end).term,
             commit: self.history().tip(self.commit()),
-            marks: self.marks.clone(),
+            known: self.known.clone(),
         }
     }
 
@@ -401,7 +350,7 @@ impl Acceptor {
             self.save();
         }
         // Time for the winner to show up, so that a rival does not start another election at once.
-        self.no_vote_until = now + self.group.lease / 4;
+        self.no_vote_until = now + self.timing.lease / 4;
         let (report, history) = (self.report(now, 0), self.history().clone());
         self.reply(candidate, Reply::Voted { report, history });
     }
@@ -454,9 +403,10 @@ impl Acceptor {
         self.save();
     }
 
-    /// Notes a message of the leader's, and says whether that is the one being followed.
+    /// Notes a message of the leader's, and says whether that is the one being followed, and its
+    /// roster has been saved.
     fn hear_leader(&mut self, now: Time, address: Address, lead: Lead) -> bool {
-        if lead.term != self.followed() {
+        if lead.term != self.followed() || lead.roster > self.known.roster.edition() {
             self.reply(address, Reply::NotFollowing);
             return false;
         }
@@ -476,7 +426,7 @@ impl Acceptor {
         if lead.claims_lease {
             session.lease_from = session.lease_from.max(Some(lead.sent));
             if Rule::NoVoteDuringLease.holds() {
-                self.no_vote_until = now + self.group.lease;
+                self.no_vote_until = now + self.timing.lease;
             }
         }
         true
@@ -512,7 +462,7 @@ impl Acceptor {
     }
 
     fn acknowledge(&mut self, has_news: bool) {
-        let (counts, mark) = (self.standing() == Standing::Voting, self.marks.of(self.me));
+        let (counts, mark) = (self.standing() == Standing::Voting, self.known.marks.of(self.me));
         if let Some(session) = &mut self.session
             && (std::mem::take(&mut session.ack_is_due) || has_news)
         {
@@ -528,23 +478,24 @@ impl Acceptor {
         if !self.is_behind() || self.fetch_deadline.is_some_and(|deadline| now <= deadline) {
             return;
         }
-        if self.fetch_deadline.is_some() {
+        if self.fetch_deadline.is_some() || self.donor == self.me {
             self.try_next_donor();
         }
-        self.fetch_deadline = Some(now + self.group.heartbeat() * 4);
+        self.fetch_deadline = Some(now + self.timing.heartbeat() * 4);
         let fetch = Fetch { from: self.flushed, history: self.history().clone() };
         self.effects.push(Effect::Fetch(self.donor, fetch));
     }
 
     fn try_next_donor(&mut self) {
-        let after = |member: MemberId| MemberId((member.0 + 1) % self.group.size);
-        let next = after(self.donor);
-        self.donor = if next == self.me { after(next) } else { next };
+        let peers = self.known.roster.members().filter(|peer| *peer != self.me);
+        let next = peers.min_by_key(|peer| (*peer <= self.donor, *peer));
+        self.donor = next.unwrap_or(self.me);
     }
 
     fn save(&mut self) {
+        self.saved.known.roster = self.known.roster.clone();
         self.note_own_mark();
-        self.saved.marks = self.marks.clone();
+        self.saved.known.marks = self.known.marks.clone();
         self.effects.push(Effect::Save(self.saved.clone()));
     }
 

@@ -1,33 +1,34 @@
 //! Winning a term, without disturbing a leader that is alive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::{Lsn, Term};
 
 use crate::rules::Rule;
 use crate::{
-    Group, Leader, Limits, Marks, MemberId, Poll, Reply, Report, Request, TermHistory, Time, Tip,
+    Gossip, Leader, Limits, MemberId, Poll, Reply, Report, Request, TermHistory, Time, Timing, Tip,
 };
 
 struct Ballot {
     term: Term,
     opened: Time,
-    unasked: Vec<MemberId>,
+    unasked: BTreeSet<MemberId>,
     votes: BTreeMap<MemberId, (Report, TermHistory)>,
 }
 
 /// It polls for ever, and opens a ballot whenever a majority would vote. So a ballot that is split
 /// or lost needs no timeout: its voters become willing again.
 ///
+/// It begins with no roster, so ask it about any safekeeper that may know one.
 /// It must never be given a reply that was meant for another candidate.
 pub struct Candidate {
-    group: Group,
+    timing: Timing,
     limits: Limits,
     patience: Duration,
-    marks: Marks,
+    known: Gossip,
     reports: BTreeMap<MemberId, Report>,
-    next_poll: Vec<Time>,
+    next_poll: BTreeMap<MemberId, Time>,
     willing_since: Option<Time>,
     ballot: Option<Ballot>,
     /// The most that any reader is known to have consumed.
@@ -36,15 +37,15 @@ pub struct Candidate {
 
 impl Candidate {
     /// `luck`, from 0 to 1, keeps rivals from asking at the same moment. Draw it at random.
-    pub fn new(group: Group, limits: Limits, luck: f64) -> Candidate {
+    pub fn new(timing: Timing, limits: Limits, luck: f64) -> Candidate {
         Candidate {
-            group,
+            timing,
             limits,
             // When a majority comes back, a leader that is alive gets this long to claim it first.
-            patience: group.heartbeat().mul_f64(0.5 + luck),
-            marks: Marks::new(group),
+            patience: timing.heartbeat().mul_f64(0.5 + luck),
+            known: Gossip::default(),
             reports: BTreeMap::new(),
-            next_poll: vec![Time(0); group.size],
+            next_poll: BTreeMap::new(),
             willing_since: None,
             ballot: None,
             consumed: Tip::default(),
@@ -60,14 +61,14 @@ impl Candidate {
     pub fn next_request(&mut self, now: Time, member: MemberId) -> Option<Request> {
         self.consider_ballot(now);
         if let Some(ballot) = &mut self.ballot
-            && ballot.unasked.contains(&member)
+            && ballot.unasked.remove(&member)
         {
-            ballot.unasked.retain(|unasked| *unasked != member);
-            return Some(Request::Vote { term: ballot.term, marks: self.marks.clone() });
+            return Some(Request::Vote { term: ballot.term, known: self.known.clone() });
         }
-        (now >= self.next_poll[member.0]).then(|| {
-            self.next_poll[member.0] = now + self.group.heartbeat();
-            Request::Poll(Poll { token: now.0, marks: self.marks.clone() })
+        let next_poll = self.next_poll.entry(member).or_default();
+        (now >= *next_poll).then(|| {
+            *next_poll = now + self.timing.heartbeat();
+            Request::Poll(Poll { token: now.0, known: self.known.clone() })
         })
     }
 
@@ -75,19 +76,19 @@ impl Candidate {
     pub fn reply(&mut self, now: Time, member: MemberId, reply: Reply) -> Option<Leader> {
         match reply {
             Reply::Report(report) => {
-                self.marks.merge(&report.marks);
+                self.known.merge(&report.known);
                 if self.reports.get(&member).is_none_or(|known| known.token <= report.token) {
                     self.reports.insert(member, report);
                 }
                 None
             }
             Reply::Voted { report, history } => {
-                self.marks.merge(&report.marks);
+                self.known.merge(&report.known);
                 let ballot = self.ballot.as_mut().filter(|it| it.term == report.promised)?;
                 ballot.votes.insert(member, (report, history));
                 self.count_votes(now)
             }
-            Reply::Ack(_) | Reply::Superseded(_) | Reply::NotFollowing => None,
+            Reply::Ack(_) | Reply::Superseded(_) | Reply::NotFollowing | Reply::Wish(_) => None,
         }
     }
 
@@ -97,13 +98,15 @@ impl Candidate {
     }
 
     fn best_of_willing(&self, now: Time) -> Option<Tip> {
-        let willing = self.reports.values().filter(|report| {
-            let asked = Time(report.token);
-            let is_fresh = asked + self.group.lease > now
-                && self.ballot.as_ref().is_none_or(|ballot| asked > ballot.opened);
-            is_fresh && report.would_vote
-        });
-        let needed = if Rule::PollBeforeVote.holds() { self.group.majority() } else { 1 };
+        let roster = &self.known.roster;
+        let willing =
+            roster.voters().filter_map(|voter| self.reports.get(&voter)).filter(|report| {
+                let asked = Time(report.token);
+                let is_fresh = asked + self.timing.lease > now
+                    && self.ballot.as_ref().is_none_or(|ballot| asked > ballot.opened);
+                is_fresh && report.would_vote
+            });
+        let needed = if Rule::PollBeforeVote.holds() { roster.majority() } else { 1 };
         willing.clone().map(Report::tip).max().filter(|_| willing.count() >= needed)
     }
 
@@ -117,29 +120,35 @@ impl Candidate {
             self.willing_since = None;
         } else if now >= *self.willing_since.get_or_insert(now) + self.patience {
             let promised = self.reports.values().map(|report| report.promised);
-            let highest = promised.chain(self.ballot.as_ref().map(|ballot| ballot.term)).max();
+            let highest = promised.chain(self.ballot.as_ref().map(|ballot| ballot.term));
+            let highest = highest.fold(self.known.roster.edition().term, Term::max);
             self.ballot = Some(Ballot {
-                term: highest.unwrap_or_default().next(),
+                term: highest.next(),
                 opened: now,
-                unasked: self.group.members().collect(),
+                unasked: self.known.roster.voters().collect(),
                 votes: BTreeMap::new(),
             });
         }
     }
 
     fn count_votes(&mut self, now: Time) -> Option<Leader> {
-        // A member that has lost its memory since it voted will not keep the promise.
-        if Rule::ForgottenVotesAreDiscarded.holds() {
-            let votes = &mut self.ballot.as_mut()?.votes;
-            votes.retain(|member, (report, _)| !self.marks.has_forgotten(*member, &report.marks));
+        let (ballot, known) = (self.ballot.as_ref()?, &self.known);
+        let votes = known.roster.voters().filter_map(|voter| {
+            let vote @ (report, _) = ballot.votes.get(&voter)?;
+            // A member that has lost its memory since it voted will not keep the promise.
+            let is_forgotten = known.has_forgotten(voter, &report.known)
+                && Rule::ForgottenVotesAreDiscarded.holds();
+            (known.has_roster_of(&report.known) && !is_forgotten).then_some(vote)
+        });
+        if votes.clone().count() < known.roster.majority() {
+            return None;
         }
-        let ballot = self.ballot.as_ref().filter(|it| it.votes.len() >= self.group.majority())?;
-        let (best, history) = ballot.votes.values().max_by_key(|(report, _)| {
+        let (best, history) = votes.max_by_key(|(report, _)| {
             (Rule::TermOutranksLength.holds().then_some(report.last_term), report.flushed.end)
         })?;
         self.may_adopt(best.tip()).then(|| {
             let history = history.continued(ballot.term, best.flushed);
-            Leader::new(self.group, self.limits, history, best.flushed, self.marks.clone(), now)
+            Leader::new(self.timing, self.limits, history, best.flushed, known.clone(), now)
         })
     }
 }

@@ -5,34 +5,41 @@ use std::collections::BTreeMap;
 use base::Lsn;
 
 use crate::rules::Rule;
-use crate::{Group, MemberId, Report, Tip};
+use crate::{Gossip, MemberId, Report, Tip};
 
 /// Give it only reports that were asked for after the question arose.
+#[derive(Default)]
 pub struct LatestPosition {
-    group: Group,
-    tips: BTreeMap<MemberId, Tip>,
+    known: Gossip,
+    reports: BTreeMap<MemberId, Report>,
+    /// Set once: later reports would move it for as long as the log grows.
+    goal: Option<Tip>,
     committed: Tip,
 }
 
 impl LatestPosition {
-    pub fn new(group: Group) -> LatestPosition {
-        LatestPosition { group, tips: BTreeMap::new(), committed: Tip::default() }
-    }
-
     /// The answer, once there is one. Until then, keep polling.
-    pub fn add(&mut self, member: MemberId, report: &Report) -> Option<Lsn> {
+    pub fn add(&mut self, member: MemberId, report: Report) -> Option<Lsn> {
         self.committed = self.committed.max(report.commit);
+        self.known.merge(&report.known);
         // An election also asks the pageservers whether a disk was rolled back. A reader cannot
         // afford to, so it waits for a leader to vouch for a member that has restarted.
         let is_vouched_for =
             report.has_caught_up || !Rule::RestartedMemberCatchesUpForReaders.holds();
-        // Later reports would move the goal for as long as the log grows.
-        if report.remembers() && is_vouched_for && self.tips.len() < self.group.majority() {
-            self.tips.entry(member).or_insert(report.tip());
+        if report.remembers() && is_vouched_for {
+            self.reports.insert(member, report);
         }
-        // The greatest log of a majority holds all that was acknowledged, as in an election. Its
-        // end may never be committed, but then a later term's first record will be.
-        let goal = self.tips.values().max().filter(|_| self.tips.len() >= self.group.majority())?;
-        (self.committed >= *goal).then_some(self.committed.end)
+        self.goal = self.goal.or_else(|| self.greatest_log_of_majority());
+        // That end may never be committed, but then a later term's first record will be.
+        (self.committed >= self.goal?).then_some(self.committed.end)
+    }
+
+    /// It holds all that was acknowledged, as in an election.
+    fn greatest_log_of_majority(&self) -> Option<Tip> {
+        let report =
+            |voter| self.reports.get(&voter).filter(|it| self.known.has_roster_of(&it.known));
+        let roster = &self.known.roster;
+        let greatest = roster.voters().filter_map(report).map(Report::tip).max();
+        greatest.filter(|_| roster.has_majority(|voter| report(voter).is_some()))
     }
 }

@@ -3,13 +3,17 @@
 //! A leader queues nothing. Whoever runs it asks for a member's next request when that member's
 //! connection can take one, so a slow member costs the others nothing.
 
+use std::collections::BTreeMap;
+
 use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
 
 use crate::backlog::Backlog;
 use crate::pace::Pace;
 use crate::rules::Rule;
-use crate::{Ack, Append, Group, Lead, Marks, MemberId, Reply, Request, TermHistory, Time};
+use crate::{
+    Ack, Append, Edition, Gossip, Lead, MemberId, Reply, Request, Roster, TermHistory, Time, Timing,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -30,6 +34,7 @@ struct Follower {
     rewound: Time,
     pace: Pace,
     told_commit: Lsn,
+    told_roster: Edition,
     told_resignation: bool,
     /// From its latest acknowledgement.
     heard: Time,
@@ -53,13 +58,14 @@ enum Tenure {
 }
 
 pub struct Leader {
-    group: Group,
+    timing: Timing,
     limits: Limits,
     history: TermHistory,
     inherited: LogEnd,
-    marks: Marks,
+    known: Gossip,
+    roster_issued: Time,
     backlog: Backlog,
-    followers: Vec<Follower>,
+    followers: BTreeMap<MemberId, Follower>,
     commit: Option<Lsn>,
     commit_moved: Time,
     lease_until: Time,
@@ -70,28 +76,36 @@ pub struct Leader {
 
 impl Leader {
     pub(crate) fn new(
-        group: Group,
+        timing: Timing,
         limits: Limits,
         history: TermHistory,
         inherited: LogEnd,
-        marks: Marks,
+        known: Gossip,
         now: Time,
     ) -> Leader {
-        Leader {
-            group,
+        let roster = known.roster.reissued(history.leader_term());
+        let mut leader = Leader {
+            timing,
             limits,
             history,
             inherited,
-            marks,
+            known,
+            roster_issued: now,
             backlog: Backlog::new(inherited.end),
-            followers: group.members().map(|_| Follower::default()).collect(),
+            followers: BTreeMap::new(),
             commit: None,
             commit_moved: now,
             lease_until: Time(0),
             majority_answered: now,
             last_progress: now,
             tenure: Tenure::Leading,
-        }
+        };
+        leader.issue(now, roster);
+        leader
+    }
+
+    pub fn known(&self) -> &Gossip {
+        &self.known
     }
 
     pub fn term(&self) -> Term {
@@ -145,14 +159,15 @@ impl Leader {
 
     /// What was sent to `member` may be lost, and it may have restarted.
     pub fn reconnected(&mut self, member: MemberId) {
-        let follower = &mut self.followers[member.0];
-        (follower.follows, follower.next_heartbeat) = (false, Time(0));
+        if let Some(follower) = self.followers.get_mut(&member) {
+            (follower.follows, follower.next_heartbeat) = (false, Time(0));
+        }
     }
 
     /// What to send to `member` now. Ask after each append and reply, and once in each heartbeat.
     pub fn next_request(&mut self, now: Time, member: MemberId) -> Option<Request> {
         // The only member that had the adopted log may have died. Another election adopts less.
-        if self.commit.is_none() && now > self.last_progress + self.group.lease * 3 {
+        if self.commit.is_none() && now > self.last_progress + self.timing.lease * 3 {
             self.resign();
         }
         let (term, commit) = (self.term(), self.commit.unwrap_or_default());
@@ -160,18 +175,20 @@ impl Leader {
             term,
             sent: now,
             claims_lease: self.claims_lease(now),
-            witnessed: self.marks.of(member),
+            witnessed: self.known.marks.of(member),
+            roster: self.known.roster.edition(),
         };
-        let bytes_max = self.room(now, &self.followers[member.0]);
-        let follower = &mut self.followers[member.0];
+        let bytes_max = self.room(now, self.followers.get(&member)?);
+        let follower = self.followers.get_mut(&member)?;
         if self.tenure != Tenure::Leading {
             let is_due = self.tenure == Tenure::Resigned
                 && !std::mem::replace(&mut follower.told_resignation, true);
             return is_due.then_some(Request::Resign { term });
         }
 
+        let lacks_roster = follower.told_roster < lead.roster;
         let bytes = self.backlog.read(follower.next, bytes_max);
-        if bytes.is_empty() && now < follower.next_heartbeat {
+        if bytes.is_empty() && !lacks_roster && now < follower.next_heartbeat {
             // While anything is uncommitted, another acknowledgement is coming: tell them then.
             let is_due = commit == self.backlog.end() && follower.told_commit < commit;
             return (is_due && follower.follows).then(|| {
@@ -179,9 +196,11 @@ impl Leader {
                 Request::Commit { term, commit }
             });
         }
-        follower.next_heartbeat = now + self.group.heartbeat();
-        if !follower.follows {
-            return Some(Request::Follow { lead, history: self.history.clone() });
+        follower.next_heartbeat = now + self.timing.heartbeat();
+        if !follower.follows || lacks_roster {
+            follower.told_roster = lead.roster;
+            let (history, known) = (self.history.clone(), self.known.clone());
+            return Some(Request::Follow { lead, history, known });
         }
         let start = follower.next;
         follower.pace.spend(bytes.len());
@@ -197,9 +216,17 @@ impl Leader {
                 self.note_ack(now, member, ack);
                 self.advance_commit(now);
                 self.renew_lease(now);
+                self.advance_roster(now);
+            }
+            Reply::Wish(wish) => {
+                if let Some(roster) = self.known.roster.granting(&wish) {
+                    self.issue(now, roster);
+                }
             }
             Reply::Superseded(term) if term > self.term() => self.tenure = Tenure::Deposed,
-            Reply::NotFollowing => self.followers[member.0].follows = false,
+            Reply::NotFollowing => {
+                self.followers.entry(member).and_modify(|follower| follower.follows = false);
+            }
             Reply::Ack(_) | Reply::Superseded(_) | Reply::Report(_) | Reply::Voted { .. } => {}
         }
     }
@@ -208,7 +235,7 @@ impl Leader {
     fn room(&self, now: Time, follower: &Follower) -> usize {
         let Limits { append_bytes_max, in_flight_bytes_max, .. } = self.limits;
         // If commits stand still, they may be waiting for this very member.
-        let commits_flow = now < self.commit_moved + self.group.heartbeat();
+        let commits_flow = now < self.commit_moved + self.timing.heartbeat();
         let is_passed = |position: Lsn| commits_flow && Some(position) < self.commit;
         // What is in flight to a paused member hits its disk all at once when it wakes.
         let window = in_flight_bytes_max / if is_passed(follower.received) { 4 } else { 1 };
@@ -223,15 +250,15 @@ impl Leader {
 
     /// A leader that hears from no majority must not keep the members that hear it from voting.
     fn claims_lease(&self, now: Time) -> bool {
-        now < self.majority_answered + self.group.lease
+        now < self.majority_answered + self.timing.lease
     }
 
     fn note_ack(&mut self, now: Time, member: MemberId, ack: Ack) {
-        let follower = &mut self.followers[member.0];
-        if ack.heard < follower.heard || ack.mark < self.marks.of(member) {
+        let Some(follower) = self.followers.get_mut(&member) else { return };
+        if ack.heard < follower.heard || ack.mark < self.known.marks.of(member) {
             return;
         }
-        self.marks.raise(member, ack.mark);
+        self.known.marks.raise(member, ack.mark);
         if ack.received > follower.received {
             self.last_progress = now;
         }
@@ -251,9 +278,12 @@ impl Leader {
         follower.credit = ack.counts.then_some(credit);
     }
 
-    fn of_majority<T: Copy + Ord>(&self, value: fn(Credit) -> T) -> Option<T> {
-        let credits = self.followers.iter().filter_map(|follower| follower.credit);
-        self.group.reached_by_majority(credits.map(value))
+    fn of_majority<T: Copy + Ord>(&self, value: impl Fn(Credit) -> T) -> Option<T> {
+        self.known.roster.reached_by_majority(|voter| self.credit(voter).map(&value))
+    }
+
+    fn credit(&self, member: MemberId) -> Option<Credit> {
+        self.followers.get(&member)?.credit
     }
 
     fn advance_commit(&mut self, now: Time) {
@@ -262,25 +292,63 @@ impl Leader {
         let is_own = |end: &Lsn| *end > self.inherited.end || !Rule::OnlyOwnTermCommits.holds();
         if let Some(commit) = on_majority.filter(is_own).filter(|new| Some(*new) > self.commit) {
             let bytes = commit.bytes_since(self.commit.unwrap_or(self.inherited.end));
-            self.followers.iter_mut().for_each(|it| it.pace.earn(self.limits, now, bytes));
+            self.followers.values_mut().for_each(|it| it.pace.earn(self.limits, now, bytes));
             (self.commit, self.commit_moved) = (Some(commit), now);
         }
 
         let Some(commit) = self.commit else { return };
-        let slowest = self.followers.iter().map(|follower| follower.received).min();
+        let slowest = self.followers.values().map(|follower| follower.received).min();
         let oldest_kept = Lsn(commit.0.saturating_sub(self.limits.kept_bytes_max));
         self.backlog.forget_before(slowest.unwrap_or(commit).clamp(oldest_kept, commit));
     }
 
+    /// When the latest claim that a majority has granted was sent.
+    fn leased_from(&self) -> Option<Time> {
+        self.of_majority(|credit| credit.lease_from).flatten()
+    }
+
     fn renew_lease(&mut self, now: Time) {
-        if let Some(from) = self.of_majority(|credit| credit.lease_from).flatten() {
-            self.lease_until = self.lease_until.max(from + self.group.usable_lease());
+        if let Some(from) = self.leased_from() {
+            self.lease_until = self.lease_until.max(from + self.timing.usable_lease());
         }
         let was_claiming = self.claims_lease(now);
         let answered = self.of_majority(|credit| credit.answered).unwrap_or_default();
         self.majority_answered = self.majority_answered.max(answered);
         if !was_claiming && self.claims_lease(now) {
-            self.followers.iter_mut().for_each(|follower| follower.next_heartbeat = now);
+            self.followers.values_mut().for_each(|follower| follower.next_heartbeat = now);
         }
+    }
+
+    /// Takes the next step of a change of members, once nothing rests on an earlier roster.
+    fn advance_roster(&mut self, now: Time) {
+        let roster = &self.known.roster;
+        let Some(commit) = self.commit.filter(|_| !roster.is_settled()) else { return };
+        // A member grants a lease only if it has saved the roster that the claim names.
+        let is_saved = self.leased_from() > Some(self.roster_issued)
+            || !Rule::RosterIsSavedBeforeNextStep.holds();
+        let carries_log = self.of_majority(|credit| credit.flushed) >= Some(commit)
+            || !Rule::LogIsCarriedBeforeNextStep.holds();
+        // Close enough that commits may wait for it.
+        let is_ready = |member| {
+            self.credit(member).is_some_and(|credit| {
+                now < credit.answered + self.timing.lease / 4
+                    && commit.bytes_since(credit.flushed) <= self.limits.in_flight_bytes_max / 4
+            })
+        };
+        if is_saved
+            && carries_log
+            && let Some(next) = roster.next_step(is_ready)
+        {
+            self.issue(now, next);
+        }
+    }
+
+    /// The roster counts from this moment, before any member has it.
+    fn issue(&mut self, now: Time, roster: Roster) {
+        self.followers.retain(|member, _| roster.duty(*member).is_some());
+        for member in roster.members() {
+            self.followers.entry(member).or_default();
+        }
+        (self.known.roster, self.roster_issued) = (roster, now);
     }
 }

@@ -6,7 +6,7 @@
 mod acceptor;
 mod backlog;
 mod candidate;
-mod group;
+mod effect;
 mod history;
 mod latest;
 mod leader;
@@ -14,17 +14,21 @@ mod marks;
 mod message;
 mod pace;
 mod rejoin;
+mod roster;
 mod rules;
 #[cfg(test)]
 mod simulation;
+mod timing;
 
-pub use acceptor::{Acceptor, Effect, Recovered, Saved};
+pub use acceptor::Acceptor;
 pub use candidate::Candidate;
-pub use group::{Group, MemberId, Time};
+pub use effect::{Effect, Recovered, Saved};
 pub use history::{TermHistory, Tip};
 pub use latest::LatestPosition;
 pub use leader::{Leader, Limits};
-pub use marks::{Incarnation, Mark, Marks};
+pub use marks::{Gossip, Incarnation, Mark, Marks};
 pub use message::{
     Ack, Address, Append, Fetch, Fetched, Lead, Offer, Poll, Reply, Report, Request, Standing,
 };
+pub use roster::{Duty, Edition, MemberId, Roster, Seat, Wish};
+pub use timing::{Time, Timing};

@@ -1,9 +1,12 @@
 //! What nodes remember of each safekeeper, so that one which has lost its memory is found out.
 
+use std::collections::BTreeMap;
+
 use base::{Lsn, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, MemberId};
+use crate::rules::Rule;
+use crate::{Edition, MemberId, Roster};
 
 /// How many times a safekeeper has lost its memory and joined as a new member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,39 +19,57 @@ pub struct Mark {
     pub promised: Term,
     /// Zero until the safekeeper follows the promised term's leader, who may yet cut its log.
     pub flushed: Lsn,
+    pub roster: Edition,
 }
 
-/// The highest mark known of each member.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Marks(Vec<Mark>);
+/// The highest mark known of each safekeeper. That of a removed one is kept, in case it returns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks(BTreeMap<MemberId, Mark>);
 
 impl Marks {
-    pub fn new(group: Group) -> Marks {
-        Marks(vec![Mark::default(); group.size])
-    }
-
     pub fn of(&self, member: MemberId) -> Mark {
-        self.0.get(member.0).copied().unwrap_or_default()
+        self.0.get(&member).copied().unwrap_or_default()
     }
 
     pub(crate) fn raise(&mut self, member: MemberId, mark: Mark) {
-        if let Some(known) = self.0.get_mut(member.0) {
-            *known = mark.max(*known);
+        let known = self.0.entry(member).or_default();
+        *known = mark.max(*known);
+    }
+
+    fn has_incarnation_unknown_to(&self, other: &Marks) -> bool {
+        self.0.iter().any(|(member, mark)| mark.incarnation > other.of(*member).incarnation)
+    }
+}
+
+/// What every node passes on. A roster never travels without marks, so new members inherit what
+/// the old ones knew of each other.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gossip {
+    pub roster: Roster,
+    pub marks: Marks,
+}
+
+impl Gossip {
+    pub fn merge(&mut self, other: &Gossip) {
+        other.marks.0.iter().for_each(|(member, mark)| self.marks.raise(*member, *mark));
+        if other.roster.edition() > self.roster.edition() {
+            self.roster = other.roster.clone();
         }
     }
 
-    pub(crate) fn merge(&mut self, other: &Marks) {
-        for (known, mark) in self.0.iter_mut().zip(&other.0) {
-            *known = (*mark).max(*known);
-        }
+    /// Whether this holds anything that must be on disk before it is repeated, and `saved` lacks.
+    pub(crate) fn must_replace(&self, saved: &Gossip) -> bool {
+        self.roster.edition() > saved.roster.edition()
+            || self.marks.has_incarnation_unknown_to(&saved.marks)
     }
 
-    pub(crate) fn has_incarnation_unknown_to(&self, other: &Marks) -> bool {
-        self.0.iter().zip(&other.0).any(|(ours, theirs)| ours.incarnation > theirs.incarnation)
+    /// Whether `sent` came from a member that had this very roster. Only those make a majority.
+    pub fn has_roster_of(&self, sent: &Gossip) -> bool {
+        sent.roster.edition() == self.roster.edition() || !Rule::OneRosterIsCounted.holds()
     }
 
-    /// Whether `member` has lost its memory since it sent the marks `sent`.
-    pub(crate) fn has_forgotten(&self, member: MemberId, sent: &Marks) -> bool {
-        self.of(member).incarnation > sent.of(member).incarnation
+    /// Whether `member` has lost its memory since it sent `sent`.
+    pub(crate) fn has_forgotten(&self, member: MemberId, sent: &Gossip) -> bool {
+        self.marks.of(member).incarnation > sent.marks.of(member).incarnation
     }
 }

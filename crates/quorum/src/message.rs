@@ -4,7 +4,7 @@ use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, Marks, TermHistory, Time, Tip};
+use crate::{Edition, Gossip, Mark, TermHistory, Time, Tip, Wish};
 
 /// Where a request came from. It means something only to whoever runs the acceptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,12 +15,13 @@ pub enum Request {
     Poll(Poll),
     Vote {
         term: Term,
-        marks: Marks,
+        known: Gossip,
     },
-    /// A leader's first message: cut what is not in this history.
+    /// A leader's first message, sent again with each new roster: cut what is not in this history.
     Follow {
         lead: Lead,
         history: TermHistory,
+        known: Gossip,
     },
     Append(Append),
     /// News of the commit position when there is no log to carry it. It is not answered.
@@ -32,6 +33,8 @@ pub enum Request {
     Resign {
         term: Term,
     },
+    /// From an operator, to be passed on to the leader. It is not answered.
+    Wish(Wish),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +50,7 @@ pub enum Reply {
     Superseded(Term),
     /// The member is there, but cannot follow this leader yet.
     NotFollowing,
+    Wish(Wish),
 }
 
 /// Asks for a report and promises nothing. From a candidate, this is the pre-vote.
@@ -54,7 +58,7 @@ pub enum Reply {
 pub struct Poll {
     /// Repeated in the report, by which the asker knows that it is fresh.
     pub token: u64,
-    pub marks: Marks,
+    pub known: Gossip,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +84,7 @@ pub struct Report {
     pub flushed: LogEnd,
     pub last_term: Term,
     pub commit: Tip,
-    pub marks: Marks,
+    pub known: Gossip,
 }
 
 impl Report {
@@ -89,7 +93,7 @@ impl Report {
     }
 
     /// Whether the member still knows everything that it has ever answered.
-    pub(crate) fn remembers(&self) -> bool {
+    pub fn remembers(&self) -> bool {
         matches!(self.standing, Standing::Voting | Standing::Damaged)
     }
 }
@@ -102,6 +106,7 @@ pub struct Lead {
     pub claims_lease: bool,
     /// The highest mark that the leader knows of the receiver.
     pub witnessed: Mark,
+    pub roster: Edition,
 }
 
 /// A piece of the log, which may begin and end inside a record. An empty one is a heartbeat.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use base::{Lsn, Term};
 
-use crate::{Append, Group, Incarnation, Marks, MemberId, Report};
+use crate::{Append, Gossip, Incarnation, MemberId, Report};
 
 #[derive(Debug)]
 pub enum Rejoin {
@@ -13,7 +13,8 @@ pub enum Rejoin {
     /// Waiting until a majority knows the new one, and learning what they have promised.
     Registering(Canvass),
     /// Following a leader, up to where its log ended once it knew the new incarnation.
-    CatchingUp { goal: Option<(Term, Lsn)> },
+    /// The canvass goes on, because the voters may change meanwhile.
+    CatchingUp { canvass: Canvass, goal: Option<(Term, Lsn)> },
 }
 
 impl Rejoin {
@@ -24,7 +25,7 @@ impl Rejoin {
     pub fn note_append(&mut self, append: &Append, incarnation: Incarnation) {
         // An append from before the loss may still arrive, and its end would be too early.
         let is_fresh = append.lead.witnessed.incarnation == incarnation;
-        if let Rejoin::CatchingUp { goal } = self
+        if let Rejoin::CatchingUp { goal, .. } = self
             && is_fresh
             && goal.is_none_or(|(term, _)| term != append.lead.term)
         {
@@ -32,8 +33,9 @@ impl Rejoin {
         }
     }
 
-    pub fn has_caught_up(&self, followed: Term, flushed: Lsn) -> bool {
-        matches!(*self, Rejoin::CatchingUp { goal: Some((term, end)) } if term == followed && flushed >= end)
+    pub fn has_caught_up(&self, known: &Gossip, followed: Term, flushed: Lsn) -> bool {
+        let Rejoin::CatchingUp { canvass, goal: Some((term, end)) } = self else { return false };
+        *term == followed && flushed >= *end && canvass.promised(known).is_some()
     }
 }
 
@@ -42,19 +44,21 @@ impl Rejoin {
 pub struct Canvass(BTreeMap<MemberId, Report>);
 
 impl Canvass {
-    /// Adds a report. Once a majority has reported, gives the greatest term that they promised.
-    pub fn add(
-        &mut self,
-        group: Group,
-        known: &Marks,
-        peer: MemberId,
-        report: Report,
-    ) -> Option<Term> {
+    pub fn add(&mut self, peer: MemberId, report: Report) {
         if report.remembers() {
             self.0.insert(peer, report);
         }
-        self.0.retain(|peer, report| !known.has_forgotten(*peer, &report.marks));
-        let promised = self.0.values().map(|report| report.promised).max();
-        promised.filter(|_| self.0.len() >= group.majority())
+    }
+
+    /// Once a majority has reported, the greatest term that they promised.
+    pub fn promised(&self, known: &Gossip) -> Option<Term> {
+        let report = |voter| {
+            let counts = |it: &&Report| {
+                known.has_roster_of(&it.known) && !known.has_forgotten(voter, &it.known)
+            };
+            self.0.get(&voter).filter(counts)
+        };
+        let promised = known.roster.voters().filter_map(report).map(|it| it.promised).max();
+        promised.filter(|_| known.roster.has_majority(|voter| report(voter).is_some()))
     }
 }

@@ -21,6 +21,10 @@ pub enum Rule {
     WitnessesAreBelieved,
     ConsumedLogIsAdopted,
     RestartedMemberCatchesUpForReaders,
+    OneRosterIsCounted,
+    NewLeaderReissuesRoster,
+    RosterIsSavedBeforeNextStep,
+    LogIsCarriedBeforeNextStep,
 }
 
 #[cfg(test)]

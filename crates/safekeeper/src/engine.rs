@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use logclient::protocol::{group, now, safekeepers};
+use anyhow::Result;
+use logclient::protocol::{member_id, now, timing};
 use node::NodeConfig;
 use quorum::{Acceptor, Address, Effect, Fetched, MemberId, Recovered, Reply, Report, Request};
 use tokio::net::TcpListener;
@@ -57,14 +57,14 @@ pub fn start(
     chores: Arc<Chores>,
     tasks: &mut JoinSet<Result<()>>,
 ) -> Result<mpsc::Sender<Event>> {
-    let me = member_id(config)?;
+    let me = member_id(&config.name);
     let (events, inbox) = mpsc::channel(QUEUED_EVENTS_MAX);
     let server = Server::new(config, disk.store(), chores, events.clone(), Handle::current());
     let engine = Engine {
-        acceptor: Acceptor::new(group(&config.cluster), me, rand::random(), recovered, now()),
+        acceptor: Acceptor::new(timing(&config.cluster), me, rand::random(), recovered, now()),
         store: disk.store(),
         disk,
-        peers: Peers::start(&config.cluster, &events, tasks),
+        peers: Peers::start(config, &events, tasks),
         connections: BTreeMap::new(),
         last_warning: String::new(),
     };
@@ -89,11 +89,6 @@ pub fn start(
     })?;
     tasks.spawn(async { ended.await? });
     Ok(events)
-}
-
-pub fn member_id(config: &NodeConfig) -> Result<MemberId> {
-    let index = safekeepers(&config.cluster).iter().position(|member| member.name == config.name);
-    index.map(MemberId).with_context(|| format!("{} is not a safekeeper", config.name))
 }
 
 impl Engine {
@@ -139,7 +134,7 @@ impl Engine {
         let (flushed, received) = self.disk.sync()?;
         self.acceptor.synced(now(), flushed, received);
         let acceptor = &self.acceptor;
-        self.disk.note_progress(flushed, acceptor.commit(), acceptor.marks())?;
+        self.disk.note_progress(flushed, acceptor.commit(), &acceptor.known().marks)?;
         self.carry_out_effects()?;
 
         let acceptor = &self.acceptor;
@@ -147,6 +142,10 @@ impl Engine {
             if view.standing != acceptor.standing() || view.promised != acceptor.promised() {
                 let (standing, term) = (acceptor.standing(), acceptor.promised());
                 tracing::info!("{standing:?} in term {term}, with the log up to {}", flushed.end);
+            }
+            if view.roster.edition() != acceptor.known().roster.edition() {
+                view.roster = acceptor.known().roster.clone();
+                tracing::info!("the members are {}", view.roster);
             }
             (view.flushed, view.commit) = (flushed, acceptor.commit());
             (view.promised, view.standing) = (acceptor.promised(), acceptor.standing());
@@ -179,7 +178,7 @@ impl Engine {
                         replies.try_send((Instant::now(), reply)).ok();
                     }
                 }
-                Effect::Poll(peer, poll) => self.peers.poll(peer, poll),
+                Effect::Poll(poll) => self.peers.poll(poll),
                 Effect::Fetch(peer, fetch) => self.peers.fetch(peer, fetch),
                 Effect::Warn(warning) => self.warn(warning),
             }

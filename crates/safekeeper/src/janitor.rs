@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::{LogEnd, Lsn};
-use logclient::Link;
+use logclient::Directory;
 use node::NodeConfig;
 use pgformat::wal::{SEGMENT_BYTES, segment_start};
-use quorum::{Fetch, MemberId, Offer};
+use quorum::{Fetch, Offer};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::disk::{BATCH_BYTES, Store, Unreadable, View};
-use crate::engine::{Event, member_id};
+use crate::engine::Event;
 use crate::metrics::METRICS;
 use crate::peers;
 
@@ -85,7 +85,7 @@ impl Janitor {
     async fn scrub(&self) -> Result<()> {
         let mut view = self.store.view();
         let (mut good, mut goal) = (view.start, view.flushed.end);
-        let (mut damaged_at, mut peers) = (None, self.links_to_peers()?);
+        let (mut damaged_at, mut turn) = (None, 0);
         loop {
             let now = self.store.view();
             if now.generation != view.generation {
@@ -105,7 +105,7 @@ impl Janitor {
                         tracing::warn!("the log is damaged after {}: {problem}", good.end);
                         self.events.send(Event::Damaged(true)).await.ok();
                     }
-                    self.repair(&mut peers, good).await?;
+                    self.repair(&mut turn, good).await?;
                 }
             }
         }
@@ -116,9 +116,13 @@ impl Janitor {
         Ok(())
     }
 
-    /// Asks the first peer for the log after `good`. If it has none, another is first next time.
-    async fn repair(&self, peers: &mut [Link], good: LogEnd) -> Result<()> {
-        let Some(link) = peers.first_mut() else { return Ok(()) };
+    /// Asks the peer whose turn it is for the log after `good`. If it has none, the turn passes.
+    async fn repair(&self, turn: &mut usize, good: LogEnd) -> Result<()> {
+        let mut peers = Directory::of(&self.config.cluster).links();
+        peers.retain(|peer| peer.seat().name != self.config.name);
+        let Some(link) = turn.checked_rem(peers.len()).map(|index| &mut peers[index]) else {
+            return Ok(());
+        };
         let view = self.store.view();
         let mut answer =
             peers::fetch(link, Fetch { from: good, history: view.history.clone() }).await;
@@ -138,7 +142,7 @@ impl Janitor {
                     return self.blocking(&view, move |store, _| store.trim(start)).await;
                 }
                 _ => {
-                    peers.rotate_left(1);
+                    *turn += 1;
                     return Ok(());
                 }
             }
@@ -181,13 +185,6 @@ impl Janitor {
     ) -> Result<()> {
         let (store, view) = (self.store.clone(), view.clone());
         spawn_blocking(move || work(&store, &view)).await?
-    }
-
-    fn links_to_peers(&self) -> Result<Vec<Link>> {
-        let MemberId(me) = member_id(&self.config)?;
-        let mut links = Link::to_each(&self.config.cluster);
-        links.remove(me);
-        Ok(links)
     }
 }
 

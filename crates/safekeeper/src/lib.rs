@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use base::{LogEnd, Lsn};
+use logclient::protocol::member_id;
 use node::{NodeConfig, State, Status};
-use quorum::Standing;
+use quorum::{Duty, MemberId, Standing};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::disk::{Disk, Store};
@@ -55,20 +56,28 @@ async fn serve_until_failure(config: NodeConfig) -> Result<()> {
     tasks.spawn(Janitor::new(&config, store.clone(), chores.clone(), events).run());
     tasks.spawn(janitor::prepare_segments(store.clone()));
     tasks.spawn(janitor::sync_progress(store.clone()));
-    node::admin::serve(&config, move || status(&store, &chores)).await?;
+    let me = member_id(&config.name);
+    node::admin::serve(&config, move || status(me, &store, &chores)).await?;
     tasks.join_next().await.context("no task was started")??
 }
 
-fn status(store: &Store, chores: &Chores) -> Status {
+fn status(me: MemberId, store: &Store, chores: &Chores) -> Status {
     let view = store.view();
+    let duty = view.roster.duty(me);
     let problem = match view.standing {
+        _ if duty.is_none() && !view.roster.seats().is_empty() => {
+            Some("it is not a member: it has been removed, or is yet to be added")
+        }
+        _ if duty == Some(Duty::Joining) => {
+            Some("it is being added, and votes once it has caught up")
+        }
         Standing::Starting | Standing::Voting => None,
         Standing::Rejoining => Some(
             "its disk was empty or rolled back; rejoining takes a primary and a majority without it",
         ),
         Standing::Damaged => Some("part of its log is damaged, and is being fetched from a peer"),
     };
-    let is_up = view.standing == Standing::Voting && !view.is_behind;
+    let is_up = view.standing == Standing::Voting && !view.is_behind && duty != Some(Duty::Joining);
     Status {
         state: if is_up { State::Up } else { State::CatchingUp },
         term: Some(view.promised),

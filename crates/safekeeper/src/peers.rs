@@ -1,74 +1,75 @@
 //! A safekeeper's calls to the others. Each kind has at most one call under way to each peer.
 
 use anyhow::{Result, ensure};
-use logclient::Link;
-use logclient::protocol::{ANSWER_TIMEOUT, Call, LogCall, group};
-use node::ClusterConfig;
+use futures::FutureExt;
+use logclient::protocol::{ANSWER_TIMEOUT, Call, LogCall, member_id};
+use logclient::{Directory, Link};
+use node::NodeConfig;
 use pgformat::wal::SEGMENT_BYTES;
-use quorum::{Fetch, Fetched, MemberId, Offer, Poll, Reply, Request};
-use tokio::sync::mpsc;
+use quorum::{Fetch, Fetched, MemberId, Offer, Poll};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::engine::Event;
 
+/// A call that a busy peer has not been given yet is replaced by the next.
 pub struct Peers {
-    polls: Vec<mpsc::Sender<Poll>>,
-    fetches: Vec<mpsc::Sender<Fetch>>,
+    directory: Directory,
+    polls: watch::Sender<Option<Poll>>,
+    fetches: watch::Sender<Option<(MemberId, Fetch)>>,
 }
 
 impl Peers {
     pub fn start(
-        cluster: &ClusterConfig,
+        config: &NodeConfig,
         events: &mpsc::Sender<Event>,
         tasks: &mut JoinSet<Result<()>>,
     ) -> Peers {
-        let mut peers = Peers { polls: Vec::new(), fetches: Vec::new() };
-        let links = Link::to_each(cluster).into_iter().zip(Link::to_each(cluster));
-        for (peer, (poll_link, fetch_link)) in group(cluster).members().zip(links) {
-            let (polls, inbox) = mpsc::channel(1);
-            tasks.spawn(keep_polling(peer, poll_link, inbox, events.clone()));
-            peers.polls.push(polls);
-            let (fetches, inbox) = mpsc::channel(1);
-            tasks.spawn(keep_fetching(peer, fetch_link, inbox, events.clone()));
-            peers.fetches.push(fetches);
-        }
-        peers
+        let (me, directory) = (member_id(&config.name), Directory::of(&config.cluster));
+        let (polls, fetches) = (watch::Sender::new(None), watch::Sender::new(None));
+        let (inbox, answers) = (polls.subscribe(), events.clone());
+        let polling = move |link| keep_polling(me, link, inbox.clone(), answers.clone());
+        tasks.spawn(directory.clone().with_each(polling).map(Ok));
+        let (inbox, answers) = (fetches.subscribe(), events.clone());
+        let fetching = move |link| keep_fetching(link, inbox.clone(), answers.clone());
+        tasks.spawn(directory.clone().with_each(fetching).map(Ok));
+        Peers { directory, polls, fetches }
     }
 
-    /// Dropped if the peer is busy. The acceptor asks again.
-    pub fn poll(&self, peer: MemberId, poll: Poll) {
-        self.polls[peer.0].try_send(poll).ok();
+    pub fn poll(&self, poll: Poll) {
+        self.directory.learn(&poll.known.roster);
+        self.polls.send_replace(Some(poll));
     }
 
-    /// Dropped if the peer is busy. The acceptor asks again.
     pub fn fetch(&self, peer: MemberId, fetch: Fetch) {
-        self.fetches[peer.0].try_send(fetch).ok();
+        self.fetches.send_replace(Some((peer, fetch)));
     }
 }
 
 async fn keep_polling(
-    peer: MemberId,
+    me: MemberId,
     mut link: Link,
-    mut polls: mpsc::Receiver<Poll>,
+    mut polls: watch::Receiver<Option<Poll>>,
     events: mpsc::Sender<Event>,
-) -> Result<()> {
-    while let Some(poll) = polls.recv().await {
-        let call = Call::Quorum(Request::Poll(poll));
-        if let Ok(Reply::Report(report)) = link.call(&call, ANSWER_TIMEOUT).await {
+) {
+    let peer = link.seat().id;
+    while peer != me && polls.changed().await.is_ok() {
+        let Some(Poll { token, known }) = polls.borrow_and_update().clone() else { continue };
+        if let Ok(report) = link.poll(token, known).await {
             events.send(Event::Polled(peer, report)).await.ok();
         }
     }
-    // The engine has ended, and it is the one to say why.
-    std::future::pending().await
 }
 
 async fn keep_fetching(
-    peer: MemberId,
     mut link: Link,
-    mut fetches: mpsc::Receiver<Fetch>,
+    mut fetches: watch::Receiver<Option<(MemberId, Fetch)>>,
     events: mpsc::Sender<Event>,
-) -> Result<()> {
-    while let Some(asked) = fetches.recv().await {
+) {
+    let peer = link.seat().id;
+    while fetches.changed().await.is_ok() {
+        let latest = fetches.borrow_and_update().clone();
+        let Some((_, asked)) = latest.filter(|(donor, _)| *donor == peer) else { continue };
         let term = asked.history.leader_term();
         let mut answer = fetch(&mut link, asked).await;
         loop {
@@ -81,7 +82,6 @@ async fn keep_fetching(
             answer = next_piece(&mut link).await;
         }
     }
-    std::future::pending().await
 }
 
 pub async fn fetch(link: &mut Link, fetch: Fetch) -> Result<Fetched> {

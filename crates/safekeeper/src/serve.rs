@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use base::{LogEnd, Lsn};
 use bytes::Bytes;
-use logclient::protocol::{Call, Committed, LogCall, PROTOCOL};
+use logclient::protocol::{Call, Committed, LogCall, PROTOCOL, member_id};
 use node::NodeConfig;
-use quorum::{Address, Fetch, Fetched, Offer, Reply, Request};
+use quorum::{Address, Fetch, Fetched, MemberId, Offer, Reply, Request};
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -31,12 +31,15 @@ const READ_WAIT: Duration = Duration::from_millis(500);
 /// Log that was only just written is in the kernel's cache, and is read without a change of thread.
 const CACHED_TAIL_BYTES: u64 = 256 << 10;
 
+const MISDIRECTED_WAIT: Duration = Duration::from_secs(2);
+
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A peer that vanished without closing its connection is dropped after this long.
 const IDLE_MAX: Duration = Duration::from_secs(600);
 
 pub struct Server {
+    me: MemberId,
     credentials: Credentials,
     ack_delay: Duration,
     store: Arc<Store>,
@@ -55,8 +58,17 @@ impl Server {
         background: Handle,
     ) -> Arc<Server> {
         let (credentials, ack_delay) = (config.cluster.credentials(), config.cluster.ack_delay);
-        let connections = AtomicU64::new(0);
-        Arc::new(Server { credentials, ack_delay, store, chores, events, background, connections })
+        let (me, connections) = (member_id(&config.name), AtomicU64::new(0));
+        Arc::new(Server {
+            me,
+            credentials,
+            ack_delay,
+            store,
+            chores,
+            events,
+            background,
+            connections,
+        })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
@@ -65,16 +77,30 @@ impl Server {
         wire::serve(listener, credentials, PROTOCOL, handle).await;
     }
 
-    async fn connection(self: Arc<Self>, sender: Sender, mut receiver: Receiver) -> Result<()> {
-        let ended = match receiver.receive().await? {
-            Call::Quorum(first) => self.serve_quorum(sender, receiver, first).await,
-            Call::Log(first) => {
-                self.background.spawn(self.clone().serve_log(sender, receiver, first)).await?
-            }
-        };
-        match ended {
+    async fn connection(self: Arc<Self>, sender: Sender, receiver: Receiver) -> Result<()> {
+        match self.serve_calls(sender, receiver).await {
             Err(error) if matches!(error.downcast_ref(), Some(wire::Error::Closed)) => Ok(()),
             ended => ended,
+        }
+    }
+
+    async fn serve_calls(self: Arc<Self>, sender: Sender, mut receiver: Receiver) -> Result<()> {
+        loop {
+            match timeout(IDLE_MAX, receiver.receive()).await?? {
+                Call::MeantFor(member) if member == self.me => {}
+                Call::MeantFor(_) => {
+                    // Or the caller would be back at once.
+                    sleep(MISDIRECTED_WAIT).await;
+                    bail!("it takes this address for another safekeeper's");
+                }
+                Call::Quorum(first) => return self.serve_quorum(sender, receiver, first).await,
+                Call::Log(first) => {
+                    return self
+                        .background
+                        .spawn(self.clone().serve_log(sender, receiver, first))
+                        .await?;
+                }
+            }
         }
     }
 

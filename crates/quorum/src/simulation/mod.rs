@@ -1,9 +1,10 @@
 //! Runs the real acceptor, candidate and leader on a simulated network, disks and clocks.
 //!
 //! `world` moves the messages, `safekeeper` and `primary` stand in for the processes, and `checker`
-//! watches. `random` draws faults from a seed, `scenarios` scripts them, and `mutations` shows that
+//! watches. `random` draws faults from a seed, `scenarios` and `changes` script them, and `mutations` shows that
 //! the two together notice when a rule is missing.
 
+mod changes;
 mod checker;
 mod mutations;
 mod primary;
@@ -16,9 +17,10 @@ use std::time::Duration;
 
 use base::{LogEnd, Lsn};
 
-use crate::Limits;
+use crate::{Limits, MemberId, Seat, Timing};
 
 const LEASE: Duration = Duration::from_secs(1);
+const TIMING: Timing = Timing { lease: LEASE };
 
 /// A record is a number that no other record has.
 type Record = [u8; 8];
@@ -37,6 +39,10 @@ const LIMITS: Limits = Limits {
 fn whole_records(bytes: usize) -> LogEnd {
     let end = (bytes - bytes % RECORD_BYTES) as u64;
     LogEnd { end: Lsn(end), last_record: Lsn(end.saturating_sub(RECORD_BYTES as u64)) }
+}
+
+fn seat(id: MemberId) -> Seat {
+    Seat { id, name: String::new(), address: String::new() }
 }
 
 fn offset(position: Lsn) -> usize {

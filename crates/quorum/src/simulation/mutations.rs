@@ -2,7 +2,9 @@
 
 use std::panic::catch_unwind;
 
-use super::{random, scenarios};
+use super::changes::*;
+use super::random;
+use super::scenarios::*;
 use crate::rules::{REMOVED, Rule};
 
 const LOST: &str = "lacks committed log";
@@ -27,7 +29,7 @@ macro_rules! without {
     ($($rule:ident: $scenario:ident => $failure:expr,)*) => {
         fn check(rule: Rule) {
             match rule {
-                $(Rule::$rule => assert_fails_without(rule, scenarios::$scenario, $failure),)*
+                $(Rule::$rule => assert_fails_without(rule, $scenario, $failure),)*
             }
         }
         $(
@@ -60,6 +62,10 @@ without! {
     WitnessesAreBelieved: rollback_seen_by_a_peer => LOST,
     ConsumedLogIsAdopted: rollback_seen_by_a_pageserver => LOST,
     RestartedMemberCatchesUpForReaders: rollback_seen_by_a_pageserver => STALE,
+    OneRosterIsCounted: reports_from_before_a_change => STALE,
+    NewLeaderReissuesRoster: two_leaders_leave_different_steps => LOST,
+    RosterIsSavedBeforeNextStep: removed_members_miss_the_change => TWO_LEASES,
+    LogIsCarriedBeforeNextStep: joiners_lack_the_last_commit => LOST,
 }
 
 #[test]
@@ -69,4 +75,29 @@ fn the_random_search_also_finds_missing_rules_unaided() {
     assert_fails_without(Rule::TermOutranksLength, search, LOST);
     assert_fails_without(Rule::OnlyAgreedLogIsFetched, search, DIVERGED);
     assert_fails_without(Rule::NoVoteJustAfterStart, search, TWO_LEASES);
+}
+
+#[test]
+fn zz_survey() {
+    std::panic::set_hook(Box::new(|_| {}));
+    std::thread::scope(|s| {
+        for rule in [
+            Rule::OneRosterIsCounted,
+            Rule::NewLeaderReissuesRoster,
+            Rule::RosterIsSavedBeforeNextStep,
+            Rule::LogIsCarriedBeforeNextStep,
+        ] {
+            s.spawn(move || {
+                REMOVED.set(Some(rule));
+                let f: Vec<_> = (0..3000)
+                    .filter_map(|seed| {
+                        catch_unwind(|| random::run_changing_seed(seed, false))
+                            .err()
+                            .map(|p| (seed, p.downcast_ref::<String>().cloned()))
+                    })
+                    .collect();
+                println!("{rule:?} {} {:?}", f.len(), &f[..f.len().min(3)]);
+            });
+        }
+    });
 }

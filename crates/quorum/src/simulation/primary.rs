@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::Record;
 use super::checker::Checker;
 use super::world::{Message, Socket};
-use crate::{Candidate, Group, Leader, MemberId, Reply, Time};
+use crate::{Candidate, Leader, MemberId, Reply, Roster, Time};
 
 pub enum Role {
     Down,
@@ -17,6 +17,8 @@ pub struct Primary {
     /// Each campaign has connections of its own, so replies to an earlier one are lost.
     pub campaign: u64,
     pub role: Role,
+    /// The roster that the last reply was counted by.
+    pub counted_by: Roster,
 }
 
 impl Primary {
@@ -32,6 +34,7 @@ impl Primary {
         match &mut self.role {
             Role::Down => None,
             Role::Leader(leader) => {
+                self.counted_by = leader.known().roster.clone();
                 leader.reply(now, from, reply);
                 None
             }
@@ -52,9 +55,10 @@ impl Primary {
         })
     }
 
-    pub fn requests(&mut self, now: Time, group: Group) -> Vec<(Socket, Message)> {
+    /// A candidate asks every machine, members or not.
+    pub fn requests(&mut self, now: Time, machines: usize) -> Vec<(Socket, Message)> {
         let mut requests = Vec::new();
-        for member in group.members() {
+        for member in (0..machines).map(MemberId) {
             while let Some(request) = match &mut self.role {
                 Role::Down => None,
                 Role::Candidate(candidate) => candidate.next_request(now, member),

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::safekeeper::Disk;
 use super::world::{Message, Node, Packet, Weather, World};
@@ -16,6 +16,8 @@ use super::{offset, whole_records};
 use crate::{MemberId, Poll, Request};
 
 pub const SEEDS: u64 = 10_000;
+pub const CHANGING_SEEDS: u64 = 3_000;
+const SPARES: usize = 3;
 const STORM_STEPS: usize = 400;
 const STEP: Duration = Duration::from_millis(30);
 
@@ -62,12 +64,23 @@ const FAULTS: [Fault; 14] = {
 struct Storm {
     world: World,
     backups: Vec<Option<Disk>>,
+    changes_members: bool,
 }
 
-/// Even seeds have three members, and odd ones five.
 pub fn run_seed(seed: u64, trace: bool) -> World {
+    run_storm(seed, 0, trace)
+}
+
+/// Besides, an operator keeps asking for other members, also in the middle of a change.
+pub fn run_changing_seed(seed: u64, trace: bool) -> World {
+    run_storm(seed, SPARES, trace)
+}
+
+/// Even seeds begin with three members, and odd ones with five.
+fn run_storm(seed: u64, spares: usize, trace: bool) -> World {
     let size = if seed.is_multiple_of(2) { 3 } else { 5 };
-    let mut storm = Storm { world: World::new(size, seed), backups: vec![None; size] };
+    let (world, backups) = (World::with_spares(size, spares, seed), vec![None; size + spares]);
+    let mut storm = Storm { world, backups, changes_members: spares > 0 };
     storm.world.trace = trace;
     for node in storm.world.nodes() {
         let rate_percent = storm.world.dice.random_range(96..=104);
@@ -101,6 +114,12 @@ impl Storm {
                 let member = self.any_safekeeper();
                 self.world.safekeeper(member).disk.sync_notes();
             }
+            if self.changes_members && self.world.dice.random_bool(0.1) {
+                let mut members: Vec<_> = self.world.machines().map(Node::from).collect();
+                members.shuffle(&mut self.world.dice);
+                members.truncate(self.world.dice.random_range(3..=5));
+                self.world.wish_for(&members);
+            }
             if self.world.dice.random_bool(fault_rate) {
                 let fault = *faults.choose(&mut self.world.dice).unwrap();
                 self.inflict(fault);
@@ -131,7 +150,7 @@ impl Storm {
     }
 
     fn any_safekeeper(&mut self) -> Node {
-        MemberId(self.world.dice.random_range(0..self.world.group.size)).into()
+        MemberId(self.world.dice.random_range(0..self.world.safekeepers.len())).into()
     }
 
     /// A leader as often as any other node, since that is where the trouble is.
@@ -168,7 +187,7 @@ impl Storm {
                 let mut starved = world.nodes();
                 starved.retain(|_| world.dice.random_bool(0.6));
                 let deaf = (0..world.primaries.len())
-                    .map(|_| world.dice.random_range(0..world.group.size));
+                    .map(|_| world.dice.random_range(0..world.safekeepers.len()));
                 let deaf: Vec<_> = deaf.map(|member| Node::from(MemberId(member))).collect();
                 world.lose(move |packet| match packet.from {
                     Node::Primary(index) if packet.to == deaf[index] => true,
@@ -214,21 +233,27 @@ impl Storm {
 
     /// Nothing is promised if a majority loses its disks.
     fn majority_remembers_without(&self, member: MemberId) -> bool {
-        let others = self.world.safekeepers.iter().filter(|other| other.id != member);
-        others.filter(|other| !other.disk.saved.rejoining).count() >= self.world.group.majority()
+        let safekeepers = &self.world.safekeepers;
+        let remembers =
+            |other: MemberId| other != member && !safekeepers[other.0].disk.saved.rejoining;
+        if !self.changes_members {
+            return self.world.roster().has_majority(remembers);
+        }
+        // Any three may soon be the voters.
+        safekeepers.iter().all(|it| it.id == member || !it.has_lost_a_disk || remembers(it.id))
     }
 
     /// Nor is anything promised after a rollback that no reachable node has witnessed.
     fn roll_back_before_a_witness(&mut self, member: MemberId) {
         let Some(backup) = &self.backups[member.0] else { return };
         let testimony = self.world.safekeepers.iter().find_map(|peer| {
-            let marks = peer.acceptor.as_ref()?.marks();
-            let is_witness = peer.id != member && marks.of(member) > backup.mark_at_most();
+            let known = peer.acceptor.as_ref()?.known();
+            let is_witness = peer.id != member && known.marks.of(member) > backup.mark_at_most();
             is_witness.then(|| Packet {
                 from: peer.id.into(),
                 to: member.into(),
                 campaign: 0,
-                message: Message::Request(Request::Poll(Poll { token: 0, marks: marks.clone() })),
+                message: Message::Request(Request::Poll(Poll { token: 0, known: known.clone() })),
             })
         });
         if let Some(testimony) = testimony {
@@ -244,12 +269,22 @@ fn number_from_environment(name: &str) -> Option<u64> {
 
 #[test]
 fn every_seed_keeps_one_history_and_recovers() {
+    run_seeds(SEEDS, run_seed);
+}
+
+#[test]
+fn every_seed_keeps_one_history_while_the_members_change() {
+    let changes = run_seeds(CHANGING_SEEDS, run_changing_seed);
+    assert!(changes > 5, "the storms leave nothing to check");
+}
+
+/// Gives the mean number of rosters in a storm.
+fn run_seeds(usual_count: u64, run_seed: fn(u64, bool) -> World) -> u64 {
     if let Some(seed) = number_from_environment("TIDEMARK_SEED") {
-        run_seed(seed, true);
-        return;
+        return run_seed(seed, true).roster().edition().number;
     }
-    let seeds = number_from_environment("TIDEMARK_SEEDS").unwrap_or(SEEDS);
-    let [next, terms, bytes] = [const { AtomicU64::new(0) }; 3];
+    let seeds = number_from_environment("TIDEMARK_SEEDS").unwrap_or(usual_count);
+    let [next, terms, bytes, rosters] = [const { AtomicU64::new(0) }; 4];
     let work = || {
         while let seed = next.fetch_add(1, Ordering::Relaxed)
             && seed < seeds
@@ -258,6 +293,7 @@ fn every_seed_keeps_one_history_and_recovers() {
                 next.store(seeds, Ordering::Relaxed);
                 panic!("run it again with TIDEMARK_SEED={seed}");
             };
+            rosters.fetch_add(world.roster().edition().number, Ordering::Relaxed);
             terms.fetch_add(world.checker.terms_won() as u64, Ordering::Relaxed);
             bytes.fetch_add(world.checker.committed.len() as u64, Ordering::Relaxed);
         }
@@ -268,8 +304,10 @@ fn every_seed_keeps_one_history_and_recovers() {
         }
     });
     let (terms, records) = (terms.into_inner(), bytes.into_inner() / super::RECORD_BYTES as u64);
-    println!("{seeds} seeds, {terms} terms won, {records} records committed");
+    let rosters = rosters.into_inner();
+    println!("{seeds} seeds, {terms} terms won, {rosters} rosters, {records} records committed");
     assert!(terms > 2 * seeds && records > 20 * seeds, "the storms leave nothing to check");
+    rosters / seeds
 }
 
 #[test]

@@ -5,10 +5,10 @@ use bytes::Bytes;
 
 use super::checker::Checker;
 use super::world::{Message, Node, Socket};
-use super::{FIRST_RECORD, RECORD_BYTES, offset, whole_records};
+use super::{FIRST_RECORD, RECORD_BYTES, TIMING, offset, whole_records};
 use crate::{
-    Acceptor, Effect, Fetch, Fetched, Group, Mark, Marks, MemberId, Offer, Recovered, Reply,
-    Request, Saved, Time,
+    Acceptor, Effect, Fetch, Fetched, Mark, Marks, MemberId, Offer, Poll, Recovered, Reply,
+    Request, Roster, Saved, Time,
 };
 
 const FETCH_BYTES_MAX: usize = 8 * RECORD_BYTES;
@@ -27,16 +27,16 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn formatted(group: Group) -> Disk {
-        Disk::new(Saved::founder(group), FIRST_RECORD.to_vec())
+    pub fn formatted(roster: Roster) -> Disk {
+        Disk::new(Saved::founder(roster), FIRST_RECORD.to_vec())
     }
 
-    pub fn empty(group: Group) -> Disk {
-        Disk::new(Saved::wiped(group), Vec::new())
+    pub fn empty() -> Disk {
+        Disk::new(Saved::wiped(), Vec::new())
     }
 
     fn new(saved: Saved, log: Vec<u8>) -> Disk {
-        let noted = (Lsn(log.len() as u64), saved.marks.clone());
+        let noted = (Lsn(log.len() as u64), saved.known.marks.clone());
         let (start, synced) = (LogEnd::default(), log.len());
         Disk { saved, log, start, synced, noted_and_synced: noted.clone(), noted }
     }
@@ -49,7 +49,8 @@ impl Disk {
     /// No mark that was given while the disk was in this state is higher.
     pub fn mark_at_most(&self) -> Mark {
         let Saved { incarnation, promised, .. } = self.saved;
-        Mark { incarnation, promised, flushed: Lsn(self.log.len() as u64) }
+        let roster = self.saved.known.roster.edition();
+        Mark { incarnation, promised, flushed: Lsn(self.log.len() as u64), roster }
     }
 
     /// Of what was not synced, only the first `lucky_bytes` of the log survive.
@@ -78,6 +79,8 @@ impl Disk {
 
 pub struct Safekeeper {
     pub id: MemberId,
+    /// Whom it asks while it has no roster.
+    contacts: Vec<MemberId>,
     pub disk: Disk,
     pub acceptor: Option<Acceptor>,
     pub has_lost_a_disk: bool,
@@ -87,10 +90,12 @@ pub struct Safekeeper {
 }
 
 impl Safekeeper {
-    pub fn new(group: Group, id: MemberId) -> Safekeeper {
+    pub fn new(founders: &Roster, id: MemberId) -> Safekeeper {
+        let is_founder = founders.duty(id).is_some();
         Safekeeper {
             id,
-            disk: Disk::formatted(group),
+            contacts: founders.members().collect(),
+            disk: if is_founder { Disk::formatted(founders.clone()) } else { Disk::empty() },
             acceptor: None,
             has_lost_a_disk: false,
             writes_left: None,
@@ -98,13 +103,13 @@ impl Safekeeper {
         }
     }
 
-    pub fn start(&mut self, group: Group, run: u64, now: Time) {
+    pub fn start(&mut self, run: u64, now: Time) {
         let flushed = whole_records(self.disk.log.len());
         self.disk.truncate(flushed);
         let (commit, marks) = self.disk.noted.clone();
         let (saved, commit) = (self.disk.saved.clone(), commit.max(self.disk.start.end));
         let recovered = Recovered { saved, flushed, commit, marks };
-        self.acceptor = Some(Acceptor::new(group, self.id, run, recovered, now));
+        self.acceptor = Some(Acceptor::new(TIMING, self.id, run, recovered, now));
         self.writes_left = None;
     }
 
@@ -127,7 +132,7 @@ impl Safekeeper {
         let (Some(acceptor), disk) = (&mut self.acceptor, &mut self.disk) else { return };
         disk.synced = disk.log.len();
         acceptor.synced(now, whole_records(disk.synced), Lsn(disk.synced as u64));
-        disk.noted = (acceptor.commit(), acceptor.marks().clone());
+        disk.noted = (acceptor.commit(), acceptor.known().marks.clone());
         let followed = disk.saved.history.leader_term();
         checker.holds(followed, &disk.log, disk.start.end, acceptor.commit());
         self.carry_out_effects(checker);
@@ -137,7 +142,10 @@ impl Safekeeper {
         for effect in self.acceptor.as_mut().map(Acceptor::take_effects).unwrap_or_default() {
             let (to, message) = match effect {
                 Effect::Reply(to, reply) => (to.into(), Message::Reply(reply)),
-                Effect::Poll(peer, poll) => (peer.into(), Message::Request(Request::Poll(poll))),
+                Effect::Poll(poll) => {
+                    self.poll_peers(&poll);
+                    continue;
+                }
                 Effect::Fetch(peer, fetch) => (peer.into(), Message::Fetch(fetch)),
                 Effect::Warn(_) => continue,
                 _ if self.writes_left == Some(0) => {
@@ -151,6 +159,14 @@ impl Safekeeper {
                 }
             };
             self.outbox.push((to, message));
+        }
+    }
+
+    fn poll_peers(&mut self, poll: &Poll) {
+        let members: Vec<_> = poll.known.roster.members().collect();
+        let peers = if members.is_empty() { &self.contacts } else { &members };
+        for peer in peers.iter().filter(|peer| **peer != self.id) {
+            self.outbox.push(((*peer).into(), Message::Request(Request::Poll(poll.clone()))));
         }
     }
 

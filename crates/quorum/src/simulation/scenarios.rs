@@ -6,16 +6,16 @@ use super::world::{Message, Node, Packet, World};
 use super::{LEASE, LIMITS, RECORD_BYTES, Record};
 use crate::{MemberId, Reply, Request, Standing};
 
-const A: Node = Node::Safekeeper(MemberId(0));
-const B: Node = Node::Safekeeper(MemberId(1));
-const C: Node = Node::Safekeeper(MemberId(2));
-const P1: Node = Node::Primary(0);
-const P2: Node = Node::Primary(1);
-const P3: Node = Node::Primary(2);
+pub const A: Node = Node::Safekeeper(MemberId(0));
+pub const B: Node = Node::Safekeeper(MemberId(1));
+pub const C: Node = Node::Safekeeper(MemberId(2));
+pub const P1: Node = Node::Primary(0);
+pub const P2: Node = Node::Primary(1);
+pub const P3: Node = Node::Primary(2);
 
 impl World {
     /// Three safekeepers, level with each other, that P1 leads.
-    fn led_by_p1() -> World {
+    pub fn led_by_p1() -> World {
         let mut world = World::new(3, 0);
         world.elect(P1);
         world.commit(P1);
@@ -23,45 +23,45 @@ impl World {
         world
     }
 
-    fn elect(&mut self, primary: Node) {
+    pub fn elect(&mut self, primary: Node) {
         self.start(primary);
         self.run_until("it is elected", |world| world.has_won(primary));
     }
 
-    fn commit(&mut self, primary: Node) -> Record {
+    pub fn commit(&mut self, primary: Node) -> Record {
         let record = self.append(primary).expect("it leads");
         self.run_until("the record is committed", |world| world.checker.is_committed(record));
         record
     }
 
     /// Appends a record that only `member` can be reached with.
-    fn append_to(&mut self, primary: Node, member: Node) -> Record {
+    pub fn append_to(&mut self, primary: Node, member: Node) -> Record {
         let record = self.append(primary).expect("it leads");
         self.run_until("the member has the record", |world| world.has(member, record));
         self.run_for(LEASE / 100);
         record
     }
 
-    fn settle(&mut self) {
+    pub fn settle(&mut self) {
         self.run_until("all members are level", |world| world.is_level());
     }
 
-    fn assert_cannot_win(&mut self, primary: Node) {
+    pub fn assert_cannot_win(&mut self, primary: Node) {
         self.start(primary);
         self.run_for(LEASE * 5);
         assert!(!self.has_won(primary), "{primary:?} has won");
     }
 }
 
-fn asks_for_vote(packet: &Packet) -> bool {
+pub fn asks_for_vote(packet: &Packet) -> bool {
     matches!(packet.message, Message::Request(Request::Vote { .. }))
 }
 
-fn asks_to_follow(packet: &Packet) -> bool {
+pub fn asks_to_follow(packet: &Packet) -> bool {
     matches!(packet.message, Message::Request(Request::Follow { .. }))
 }
 
-fn acknowledges(packet: &Packet) -> bool {
+pub fn acknowledges(packet: &Packet) -> bool {
     matches!(packet.message, Message::Reply(Reply::Ack(_)))
 }
 

@@ -10,10 +10,10 @@ use rand::{Rng, SeedableRng};
 use super::checker::Checker;
 use super::primary::{Primary, Role};
 use super::safekeeper::{Disk, Safekeeper};
-use super::{LEASE, LIMITS, Record, offset};
+use super::{LEASE, LIMITS, Record, TIMING, offset, seat};
 use crate::{
-    Address, Candidate, Fetch, Fetched, Group, LatestPosition, Marks, MemberId, Poll, Reply,
-    Request, Standing, Time, Tip,
+    Address, Candidate, Fetch, Fetched, Gossip, LatestPosition, MemberId, Poll, Reply, Request,
+    Roster, Standing, Time, Tip, Wish,
 };
 
 const PRIMARIES: usize = 3;
@@ -117,7 +117,6 @@ struct Clock {
 type Filter = Box<dyn Fn(&Packet) -> bool>;
 
 pub struct World {
-    pub group: Group,
     pub dice: SmallRng,
     pub weather: Weather,
     pub checker: Checker,
@@ -142,14 +141,20 @@ pub struct World {
 impl World {
     /// A new cluster in calm weather, with its safekeepers running and no primary.
     pub fn new(size: usize, seed: u64) -> World {
-        let group = Group { size, lease: LEASE };
+        World::with_spares(size, 0, seed)
+    }
+
+    /// Spares run on empty disks, and are not members.
+    pub fn with_spares(founders: usize, spares: usize, seed: u64) -> World {
+        let size = founders + spares;
+        let founders = Roster::of_founders((0..founders).map(MemberId).map(seat));
+        let primary = |_| Primary { campaign: 0, role: Role::Down, counted_by: founders.clone() };
         let mut world = World {
-            group,
             dice: SmallRng::seed_from_u64(seed),
             weather: Weather::default(),
             checker: Checker::new(),
-            safekeepers: group.members().map(|id| Safekeeper::new(group, id)).collect(),
-            primaries: (0..PRIMARIES).map(|_| Primary { campaign: 0, role: Role::Down }).collect(),
+            safekeepers: (0..size).map(|id| Safekeeper::new(&founders, MemberId(id))).collect(),
+            primaries: (0..PRIMARIES).map(primary).collect(),
             consumed: Tip::default(),
             now: Time(0),
             trace: false,
@@ -168,13 +173,17 @@ impl World {
             let phase = world.dice.random_range(0..TICK.as_micros() as u64);
             world.schedule(phase, Event::Tick(node));
         }
-        group.members().for_each(|member| world.start(member.into()));
+        world.machines().for_each(|member| world.start(member.into()));
         world
+    }
+
+    pub fn machines(&self) -> impl Iterator<Item = MemberId> + use<> {
+        (0..self.safekeepers.len()).map(MemberId)
     }
 
     pub fn nodes(&self) -> Vec<Node> {
         let primaries = (0..PRIMARIES).map(Node::Primary);
-        self.group.members().map(Node::from).chain(primaries).chain([Node::Analyst]).collect()
+        self.machines().map(Node::from).chain(primaries).chain([Node::Analyst]).collect()
     }
 
     // Faults.
@@ -189,10 +198,10 @@ impl World {
         let now = self.time_of(node);
         match node {
             Node::Safekeeper(member) if self.safekeepers[member.0].acceptor.is_none() => {
-                self.safekeepers[member.0].start(self.group, self.dice.random(), now);
+                self.safekeepers[member.0].start(self.dice.random(), now);
             }
             Node::Primary(index) if matches!(self.primaries[index].role, Role::Down) => {
-                let mut candidate = Candidate::new(self.group, LIMITS, self.dice.random());
+                let mut candidate = Candidate::new(TIMING, LIMITS, self.dice.random());
                 candidate.witness_consumed(self.consumed.term, self.consumed.end);
                 self.primaries[index].role = Role::Candidate(Box::new(candidate));
             }
@@ -230,7 +239,7 @@ impl World {
     }
 
     pub fn wipe(&mut self, node: Node) {
-        self.swap_disk(node, Disk::empty(self.group));
+        self.swap_disk(node, Disk::empty());
     }
 
     pub fn pause(&mut self, node: Node, duration: Duration) {
@@ -284,10 +293,26 @@ impl World {
 
     pub fn ask_for_latest_position(&mut self) {
         let must_include = self.checker.committed.len();
-        self.question = Some((self.events_made, LatestPosition::new(self.group), must_include));
+        self.question = Some((self.events_made, LatestPosition::default(), must_include));
+    }
+
+    /// An operator asks for these members, and each safekeeper passes it on.
+    pub fn wish_for(&mut self, members: &[Node]) {
+        let seats = members.iter().map(|member| seat(self.safekeeper(*member).id)).collect();
+        let wish =
+            Message::Request(Request::Wish(Wish { edition: self.roster().edition(), seats }));
+        let wishes = self.machines().map(|member| (member.into(), wish.clone())).collect();
+        self.send(Node::Analyst, wishes);
     }
 
     // Looking and waiting.
+
+    /// The newest that any node has.
+    pub fn roster(&self) -> &Roster {
+        let leaders = self.primaries.iter().filter_map(|it| Some(&it.leader()?.known().roster));
+        let saved = self.safekeepers.iter().map(|it| &it.disk.saved.known.roster);
+        leaders.chain(saved).max_by_key(|roster| roster.edition()).expect("there are safekeepers")
+    }
 
     pub fn safekeeper(&mut self, node: Node) -> &mut Safekeeper {
         let Node::Safekeeper(member) = node else { panic!("{node:?} is no safekeeper") };
@@ -315,15 +340,17 @@ impl World {
         self.question.is_none()
     }
 
-    /// Whether every safekeeper votes, and has just the committed log.
+    /// Whether every member votes, and has just the committed log.
     pub fn is_level(&self) -> bool {
         let committed = self.checker.committed.len();
-        self.safekeepers.iter().all(|Safekeeper { acceptor, disk, .. }| {
-            acceptor.as_ref().is_some_and(|acceptor| {
-                acceptor.standing() == Standing::Voting
-                    && [offset(acceptor.commit()), disk.log.len()] == [committed; 2]
+        let mut members = self.roster().members().map(|member| &self.safekeepers[member.0]);
+        self.roster().is_settled()
+            && members.all(|Safekeeper { acceptor, disk, .. }| {
+                acceptor.as_ref().is_some_and(|acceptor| {
+                    acceptor.standing() == Standing::Voting
+                        && [offset(acceptor.commit()), disk.log.len()] == [committed; 2]
+                })
             })
-        })
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -446,7 +473,7 @@ impl World {
             (Node::Safekeeper(member), Node::Analyst, Message::Reply(Reply::Report(report))) => {
                 if let Some((number, latest, must_include)) = &mut self.question
                     && report.token == *number
-                    && let Some(answer) = latest.add(member, &report)
+                    && let Some(answer) = latest.add(member, report)
                 {
                     let right = *must_include..=self.checker.committed.len();
                     assert!(right.contains(&offset(answer)), "the latest position is wrong");
@@ -467,15 +494,16 @@ impl World {
     fn run_primary(&mut self, index: usize) {
         let node = Node::Primary(index);
         let now = self.time_of(node);
-        let requests = self.primaries[index].requests(now, self.group);
+        let requests = self.primaries[index].requests(now, self.safekeepers.len());
         self.send(node, requests);
         let Some(leader) = self.primaries[index].leader() else { return };
         let lease_until = self.true_time(node, leader.lease_until());
         self.checker.relies_on_lease(self.now, leader.term(), lease_until);
         if let Some(log) = self.checker.commits(leader.term(), leader.commit().unwrap_or(Lsn(0))) {
-            let may_have_had = |it: &&Safekeeper| it.disk.has_synced(log) || it.has_lost_a_disk;
-            let holders = self.safekeepers.iter().filter(may_have_had).count();
-            assert!(holders >= self.group.majority(), "a commit is not on a majority's disks");
+            let may_have_had = |it: &Safekeeper| it.disk.has_synced(log) || it.has_lost_a_disk;
+            let roster = &self.primaries[index].counted_by;
+            let is_durable = roster.has_majority(|voter| may_have_had(&self.safekeepers[voter.0]));
+            assert!(is_durable, "a commit is not on a majority's disks");
         }
         if leader.is_deposed() {
             self.restart(node);
@@ -484,8 +512,8 @@ impl World {
 
     fn run_analyst(&mut self) {
         let Some((token, ..)) = self.question else { return };
-        let poll = Message::Request(Request::Poll(Poll { token, marks: Marks::new(self.group) }));
-        let polls = self.group.members().map(|member| (member.into(), poll.clone())).collect();
+        let poll = Message::Request(Request::Poll(Poll { token, known: Gossip::default() }));
+        let polls = self.machines().map(|member| (member.into(), poll.clone())).collect();
         self.send(Node::Analyst, polls);
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// The format, the payload's length, the payload, and a CRC-32C of those.
 pub fn seal(value: &impl Serialize) -> Vec<u8> {

@@ -2,7 +2,7 @@
 //!
 //! | File | Holds | Written |
 //! |---|---|---|
-//! | `control` | the promise, the term history, the incarnations | before each vote or new leader |
+//! | `control` | the promise, the term history, the roster, the incarnations | before each vote, new leader or new roster |
 //! | `start` | where the log begins | when it is trimmed |
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
 //! | `progress` | how far the log was synced and committed, and the peers' marks | before each acknowledgement, and synced later |
@@ -19,10 +19,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use base::{ClusterId, Epoch, LogEnd, Lsn};
-use logclient::protocol::group;
+use logclient::protocol::configured_seats;
 use node::NodeConfig;
 use pgformat::wal::{LOG_PAGE_BYTES, ScanError, page_header, segment_start};
-use quorum::{Marks, Recovered, Saved};
+use quorum::{Marks, Recovered, Roster, Saved};
 use serde::{Deserialize, Serialize};
 
 pub use store::{BATCH_BYTES, Records, Store, Unreadable, View};
@@ -74,7 +74,7 @@ impl Disk {
         ensure!(flushed.end == received, "the log's first bytes end inside a record");
         disk.note_progress(flushed, flushed.end, &disk.progress.marks.clone())?;
         disk.store.sync_progress()?;
-        disk.save(Saved::founder(group(&config.cluster)))
+        disk.save(Saved::founder(Roster::of_founders(configured_seats(&config.cluster))))
     }
 
     pub fn open(config: &NodeConfig) -> Result<(Disk, Recovered)> {
@@ -97,7 +97,7 @@ impl Disk {
     /// Clears away whatever is left: without the control file it means nothing.
     fn empty(config: &NodeConfig, lock: DirectoryLock) -> Result<Disk> {
         files::replace(&config.dir.join("start"), &LogEnd::default())?;
-        let saved = Saved::wiped(group(&config.cluster));
+        let saved = Saved::wiped();
         let (cluster, epoch) = (config.cluster.id, config.cluster.epoch);
         let control = Control { cluster, epoch, name: config.name.clone(), saved };
         let mut disk = Disk::new(config, lock, control)?;
@@ -152,7 +152,7 @@ impl Disk {
             progress: Progress {
                 flushed: start,
                 commit: start.end,
-                marks: control.saved.marks.clone(),
+                marks: control.saved.known.marks.clone(),
             },
             control,
             control_path: config.dir.join("control"),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use node::NodeConfig;
 use parking_lot::Mutex;
 use pgformat::wal::{SEGMENT_BYTES, Scanner, segment_start};
-use quorum::{Standing, TermHistory};
+use quorum::{Roster, Standing, TermHistory};
 use tokio::sync::watch;
 
 use super::files::{self, NamedFile};
@@ -28,6 +28,7 @@ pub struct View {
     pub history: TermHistory,
     pub promised: Term,
     pub standing: Standing,
+    pub roster: Roster,
     pub is_behind: bool,
     /// Raised before any log is cut or trimmed. A read is good only if it is the same afterwards.
     pub generation: u64,
@@ -77,6 +78,7 @@ impl Store {
                 history: TermHistory::default(),
                 promised: Term(0),
                 standing: Standing::Starting,
+                roster: Roster::default(),
                 is_behind: false,
                 generation: 0,
             }),

@@ -3,7 +3,6 @@
 use std::fs;
 
 use base::Lsn;
-use logclient::Link;
 use logclient::protocol::{Call, Committed, LogCall};
 use node::State;
 use pgformat::wal::{Encoder, SEGMENT_BYTES};
@@ -123,7 +122,7 @@ async fn bits_that_flip_on_every_running_member_are_never_served() {
     assert!(group.read(written.start, written.end()).await == written.bytes);
 
     // A member notices only when it is asked for the damaged record, so ask each for everything.
-    for mut link in Link::to_each(&group.config.cluster) {
+    for mut link in (0..3).map(|member| group.link(member)) {
         let mut served = Vec::new();
         wait_until("it has served the whole log", async || {
             let call = Call::Log(LogCall::Read { from: written.start + served.len() as u64 });

@@ -7,7 +7,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use base::{ClusterId, LogEnd, Lsn};
-use logclient::{Leader, LogReader, campaign};
+use logclient::protocol::seat;
+use logclient::{Leader, Link, LogReader, campaign};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
@@ -56,6 +57,11 @@ impl Group {
 
     pub fn member(&self, member: usize) -> &Member {
         &self.config.cluster.members[member]
+    }
+
+    pub fn link(&self, member: usize) -> Link {
+        let Member { name, address, .. } = self.member(member);
+        Link::to(&self.config.cluster, &seat(name, address))
     }
 
     pub fn dir(&self, member: usize) -> PathBuf {
@@ -240,7 +246,7 @@ fn configuration(size: usize, base_port: u16) -> NodeConfig {
            retention = "1h"
            shards = 1
            postgres = {{ superuser = "unused", password = "unused", cache_bytes = 0 }}
-           store = {{ bucket = "unused" }}"#
+           store = {{ bucket = "unused", endpoint = "http://127.0.0.1:1", access_key = "", secret_key = "" }}"#
     );
     for (index, port) in (0..=size).zip((base_port..).step_by(2)) {
         let role = if index < size { "safekeeper" } else { "pageserver" };

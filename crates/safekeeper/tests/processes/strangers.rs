@@ -55,7 +55,7 @@ async fn a_read_from_inside_a_record_gets_nothing_and_harms_nothing() {
     writer.commit(10, 10_000).await;
     group.wait_until_all_are_level().await;
     let start = writer.written().start;
-    let mut link = logclient::Link::to_each(&group.config.cluster).remove(0);
+    let mut link = group.link(0);
     let page_start = Lsn(start.0.next_multiple_of(8192));
     for from in [start + 1, start + 8, page_start, page_start + 3, Lsn(page_start.0 - 1), Lsn::MAX]
     {

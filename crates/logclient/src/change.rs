@@ -1,0 +1,90 @@
+//! Asks the leader for other safekeepers, and waits while it makes the change.
+//!
+//! All that is asked for is saved in the roster, so nothing depends on the asker staying alive.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use quorum::{MemberId, Request, Roster, Seat, Wish};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::protocol::Call;
+use crate::{Directory, Link, Survey};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Making it twice is the same as making it once.
+#[derive(Clone, Debug, Default)]
+pub struct Change {
+    pub add: Vec<Seat>,
+    pub remove: Vec<MemberId>,
+}
+
+impl Change {
+    /// None if the roster's goal has this change already.
+    fn wish(&self, roster: &Roster) -> Option<Wish> {
+        let mut seats: Vec<_> = roster.goal().cloned().collect();
+        seats.retain(|seat| !self.remove.contains(&seat.id));
+        for new in &self.add {
+            if seats.iter().all(|seat| seat.id != new.id) {
+                seats.push(new.clone());
+            }
+        }
+        seats.iter().ne(roster.goal()).then(|| Wish { edition: roster.edition(), seats })
+    }
+
+    /// Returns once those who were removed are not needed any more. `show` is called meanwhile.
+    pub async fn make(&self, directory: &Directory, show: impl FnMut(&Survey)) -> Result<Roster> {
+        let wishes = watch::Sender::new(None);
+        tokio::select! {
+            () = directory.clone().with_each(|link| pass_on(link, wishes.subscribe())) => unreachable!(),
+            outcome = self.pursue(directory, &wishes, show) => outcome,
+        }
+    }
+
+    async fn pursue(
+        &self,
+        directory: &Directory,
+        wishes: &watch::Sender<Option<Wish>>,
+        mut show: impl FnMut(&Survey),
+    ) -> Result<Roster> {
+        let (mut granted_in, mut committed_before) = (None, None);
+        loop {
+            let survey = directory.survey();
+            show(&survey);
+            let (roster, wish) = (&survey.roster, self.wish(&survey.roster));
+            if let Some(wish) = wish {
+                // A leader that dies may take a wish with it. One that lives does not forget.
+                ensure!(
+                    granted_in != Some(roster.edition().term),
+                    "another command has undone this change"
+                );
+                ensure!(
+                    !survey.is_confirmed() || !wish.seats.is_empty(),
+                    "that would leave no safekeeper"
+                );
+                wishes.send_replace(Some(wish));
+            } else if survey.is_confirmed() {
+                granted_in = Some(roster.edition().term);
+                if roster.is_settled() {
+                    let commit = survey.reports.values().map(|report| report.commit).max();
+                    let commit = *committed_before.get_or_insert(commit.unwrap_or_default());
+                    if survey.majority_has(|report| report.commit >= commit) {
+                        return Ok(survey.roster);
+                    }
+                }
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+}
+
+async fn pass_on(mut link: Link, mut wishes: watch::Receiver<Option<Wish>>) {
+    while wishes.changed().await.is_ok() {
+        let wish = wishes.borrow_and_update().clone();
+        if let Some(wish) = wish {
+            link.tell(&Call::Quorum(Request::Wish(wish))).await.ok();
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Where the safekeepers are now, however old this node's configuration is.
+//!
+//! The configuration and the bucket only say whom to ask. The roster comes from the safekeepers, and
+//! the quorum's state machines learn it for themselves, so nothing here can make a wrong majority.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use node::ClusterConfig;
+use parking_lot::Mutex;
+use quorum::{Gossip, MemberId, Report, Roster, Seat};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::protocol::configured_seats;
+use crate::{Link, signpost};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const REPORT_AGE_MAX: Duration = Duration::from_secs(1);
+
+/// How often to check that a majority answers, and to look elsewhere if none does.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// It keeps itself up to date in the background, until its last clone is dropped.
+#[derive(Clone)]
+pub struct Directory {
+    state: Arc<State>,
+    _tasks: Arc<JoinSet<Infallible>>,
+}
+
+struct State {
+    cluster: ClusterConfig,
+    contacts: watch::Sender<Contacts>,
+    reports: watch::Sender<BTreeMap<MemberId, (Instant, Report)>>,
+}
+
+#[derive(Clone, PartialEq)]
+struct Contacts {
+    roster: Roster,
+    /// Others that are worth asking while no majority of the roster answers.
+    leads: Vec<Seat>,
+}
+
+/// The newest roster that is known, and what the safekeepers have said in the last second.
+pub struct Survey {
+    pub roster: Roster,
+    pub reports: BTreeMap<MemberId, Report>,
+}
+
+impl Survey {
+    /// Whether a majority has this roster, and reports what `holds` asks for.
+    pub fn majority_has(&self, holds: impl Fn(&Report) -> bool) -> bool {
+        self.roster.has_majority(|voter| {
+            self.reports.get(&voter).is_some_and(|report| {
+                report.remembers()
+                    && report.known.roster.edition() == self.roster.edition()
+                    && holds(report)
+            })
+        })
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.majority_has(|_| true)
+    }
+}
+
+impl Directory {
+    /// A process has one for each cluster, so that a short-lived reader need not search again.
+    pub fn of(cluster: &ClusterConfig) -> Directory {
+        static OPEN: Mutex<Vec<(Weak<State>, Weak<JoinSet<Infallible>>)>> = Mutex::new(Vec::new());
+        let mut open = OPEN.lock();
+        open.retain(|(_, tasks)| tasks.strong_count() > 0);
+        let identity = |cluster: &ClusterConfig| {
+            (cluster.id, cluster.secret.clone(), configured_seats(cluster))
+        };
+        let found = open.iter().find_map(|(state, tasks)| {
+            let state = state.upgrade().filter(|it| identity(&it.cluster) == identity(cluster))?;
+            Some(Directory { state, _tasks: tasks.upgrade()? })
+        });
+        found.unwrap_or_else(|| {
+            let new = Directory::start(cluster);
+            open.push((Arc::downgrade(&new.state), Arc::downgrade(&new._tasks)));
+            new
+        })
+    }
+
+    fn start(cluster: &ClusterConfig) -> Directory {
+        let contacts = Contacts { roster: Roster::default(), leads: configured_seats(cluster) };
+        let state = Arc::new(State {
+            cluster: cluster.clone(),
+            contacts: watch::Sender::new(contacts),
+            reports: watch::Sender::default(),
+        });
+        let (mut tasks, poller) = (JoinSet::new(), state.clone());
+        tasks.spawn(state.clone().with_each(move |link| poller.clone().keep_polling(link)));
+        tasks.spawn(state.clone().keep_searching());
+        Directory { state, _tasks: Arc::new(tasks) }
+    }
+
+    /// For a caller that has heard of a roster sooner than the directory would.
+    pub fn learn(&self, roster: &Roster) {
+        self.state.learn(roster);
+    }
+
+    pub fn survey(&self) -> Survey {
+        self.state.survey()
+    }
+
+    /// Waits until a survey meets `condition`.
+    pub async fn survey_when(&self, condition: impl Fn(&Survey) -> bool) -> Survey {
+        let mut reports = self.state.reports.subscribe();
+        loop {
+            let survey = self.survey();
+            if condition(&survey) {
+                return survey;
+            }
+            reports.changed().await.expect("this holds the sender");
+        }
+    }
+
+    /// A new link to each safekeeper that is worth asking now.
+    pub fn links(&self) -> Vec<Link> {
+        self.state.links()
+    }
+
+    /// Runs a task for each safekeeper, for as long as that one is worth asking.
+    pub async fn with_each<F>(self, task: impl Fn(Link) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.state.clone().with_each(task).await;
+    }
+}
+
+impl State {
+    fn learn(&self, roster: &Roster) {
+        self.contacts.send_if_modified(|contacts| {
+            let is_newer = roster.edition() > contacts.roster.edition();
+            if is_newer {
+                contacts.roster = roster.clone();
+            }
+            is_newer
+        });
+    }
+
+    fn survey(&self) -> Survey {
+        let roster = self.contacts.borrow().roster.clone();
+        let reports = self.reports.borrow();
+        let fresh = reports.iter().filter(|(_, (heard, _))| heard.elapsed() < REPORT_AGE_MAX);
+        Survey { roster, reports: fresh.map(|(id, (_, report))| (*id, report.clone())).collect() }
+    }
+
+    fn links(&self) -> Vec<Link> {
+        let Contacts { roster, leads } = &*self.contacts.borrow();
+        let members = roster.seats().iter().map(|(seat, _)| seat);
+        let seats: BTreeMap<_, _> =
+            leads.iter().chain(members).map(|seat| (seat.id, seat)).collect();
+        seats.into_values().map(|seat| Link::to(&self.cluster, seat)).collect()
+    }
+
+    async fn with_each<F>(self: Arc<Self>, task: impl Fn(Link) -> F) -> Infallible
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let mut contacts = self.contacts.subscribe();
+        let mut running: Vec<(Seat, AbortOnDropHandle<()>)> = Vec::new();
+        loop {
+            let links = self.links();
+            running.retain(|(seat, _)| links.iter().any(|link| link.seat() == seat));
+            for link in links {
+                if running.iter().all(|(seat, _)| seat != link.seat()) {
+                    running.push((
+                        link.seat().clone(),
+                        AbortOnDropHandle::new(tokio::spawn(task(link))),
+                    ));
+                }
+            }
+            contacts.changed().await.expect("this holds the sender");
+        }
+    }
+
+    async fn keep_polling(self: Arc<Self>, mut link: Link) {
+        loop {
+            if let Ok(report) = link.poll(0, Gossip::default()).await {
+                self.learn(&report.known.roster);
+                self.reports.send_modify(|reports| {
+                    reports.insert(link.seat().id, (Instant::now(), report));
+                });
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn keep_searching(self: Arc<Self>) -> Infallible {
+        loop {
+            sleep(SEARCH_INTERVAL).await;
+            let mut leads = Vec::new();
+            if !self.survey().is_confirmed() {
+                leads = configured_seats(&self.cluster);
+                leads.extend(signpost::read(&self.cluster).await);
+            }
+            self.contacts.send_if_modified(|contacts| {
+                std::mem::replace(&mut contacts.leads, leads) != contacts.leads
+            });
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! An object in the bucket that lists the safekeepers, for a node that knows none of those now alive.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use node::ClusterConfig;
+use node::bucket::SAFEKEEPERS;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use quorum::{Roster, Seat};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::Directory;
+
+const FORMAT: u32 = 1;
+const STORE_WAIT_MAX: Duration = Duration::from_secs(20);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Signpost {
+    format: u32,
+    roster: Roster,
+}
+
+/// Nothing if the members have never changed, or the store does not answer.
+pub(crate) async fn read(cluster: &ClusterConfig) -> Vec<Seat> {
+    let reading = async { load(&node::bucket::open(&cluster.store)?).await };
+    let Ok(Ok((roster, _))) = timeout(STORE_WAIT_MAX, reading).await else { return Vec::new() };
+    roster.seats().iter().map(|(seat, _)| seat.clone()).collect()
+}
+
+/// Does nothing if the bucket has a newer roster.
+pub async fn write(cluster: &ClusterConfig, roster: &Roster) -> Result<()> {
+    let bucket = node::bucket::open(&cluster.store)?;
+    let contents = serde_json::to_vec(&Signpost { format: FORMAT, roster: roster.clone() })?;
+    let writing = async {
+        loop {
+            let (listed, mode) = load(&bucket).await?;
+            if listed.edition() >= roster.edition() {
+                return anyhow::Ok(());
+            }
+            match bucket.put_opts(&SAFEKEEPERS.into(), contents.clone().into(), mode.into()).await {
+                Err(
+                    object_store::Error::Precondition { .. }
+                    | object_store::Error::AlreadyExists { .. },
+                ) => {}
+                outcome => return Ok(outcome.map(drop)?),
+            }
+        }
+    };
+    let outcome = timeout(STORE_WAIT_MAX, writing).await.context("the store does not answer");
+    outcome.flatten().context("cannot list the safekeepers in the bucket")
+}
+
+/// For the primaries, so that a change is recorded though its command has died.
+pub async fn keep_up_to_date(cluster: ClusterConfig, directory: Directory) {
+    let mut written = Roster::default();
+    loop {
+        let is_news = |roster: &Roster| roster.has_ever_changed() && *roster != written;
+        let roster = directory.survey_when(|survey| is_news(&survey.roster)).await.roster;
+        match write(&cluster, &roster).await {
+            Ok(()) => written = roster,
+            Err(error) => {
+                tracing::warn!("{error:#}");
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+/// Also gives the condition on which it may be replaced. One that is damaged lists nobody.
+async fn load(bucket: &impl ObjectStore) -> Result<(Roster, PutMode)> {
+    let object = match bucket.get(&SAFEKEEPERS.into()).await {
+        Err(object_store::Error::NotFound { .. }) => {
+            return Ok((Roster::default(), PutMode::Create));
+        }
+        object => object?,
+    };
+    let version =
+        UpdateVersion { e_tag: object.meta.e_tag.clone(), version: object.meta.version.clone() };
+    let signpost = serde_json::from_slice(&object.bytes().await?)
+        .unwrap_or(Signpost { format: FORMAT, roster: Roster::default() });
+    ensure!(
+        signpost.format == FORMAT,
+        "\"{SAFEKEEPERS}\" was written by another version of Tidemark"
+    );
+    Ok((signpost.roster, PutMode::Update(version)))
+}
