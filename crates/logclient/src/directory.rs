@@ -71,7 +71,8 @@ impl Survey {
 impl Directory {
     /// A process has one for each cluster, so that a short-lived reader need not search again.
     pub fn of(cluster: &ClusterConfig) -> Directory {
-        static OPEN: Mutex<Vec<(Weak<State>, Weak<JoinSet<Infallible>>)>> = Mutex::new(Vec::new());
+        type WeakDirectory = (Weak<State>, Weak<JoinSet<Infallible>>);
+        static OPEN: Mutex<Vec<WeakDirectory>> = Mutex::new(Vec::new());
         let mut open = OPEN.lock();
         open.retain(|(_, tasks)| tasks.strong_count() > 0);
         let identity = |cluster: &ClusterConfig| {

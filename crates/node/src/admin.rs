@@ -2,6 +2,7 @@
 //!
 //! Every request must carry the cluster's [`token`], but for one from this machine for `/metrics`.
 
+use std::fmt;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -32,6 +33,18 @@ pub enum State {
     Waiting,
     #[default]
     Down,
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            State::Up => "up",
+            State::CatchingUp => "catching up",
+            State::Leading => "leading",
+            State::Waiting => "waiting",
+            State::Down => "down",
+        })
+    }
 }
 
 /// What a node says of itself. Each role fills in what it knows.

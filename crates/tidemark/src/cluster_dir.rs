@@ -117,6 +117,11 @@ impl ClusterDir {
         })
     }
 
+    /// The cluster in a node's configuration file, if one is named, and otherwise this one.
+    pub fn load_unless(&self, node_config: Option<&Path>) -> Result<ClusterConfig> {
+        node_config.map_or_else(|| self.load(), |path| Ok(NodeConfig::load(path)?.cluster))
+    }
+
     pub fn load_if_created(&self) -> Result<Option<ClusterConfig>> {
         let path = self.cluster_file();
         let text = match fs::read_to_string(&path) {

@@ -9,6 +9,7 @@ mod options;
 mod positions;
 mod restore;
 mod role;
+mod safekeepers;
 mod status;
 mod up;
 mod verify;
@@ -68,6 +69,8 @@ enum Command {
     /// Start or stop one node
     #[command(subcommand)]
     Node(NodeCommand),
+    /// List, replace, add or remove safekeepers, while the cluster runs
+    Safekeepers(safekeepers::Options),
     /// Wait until all that is committed is in the object store
     Checkpoint {
         /// Also image every changed stripe, and delete what retention no longer needs
@@ -175,6 +178,7 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Status { json } => status::print(&dir()?, json).await,
         Command::Node(NodeCommand::Start { name }) => nodes::start(&dir()?, &name).await,
         Command::Node(NodeCommand::Stop { name }) => nodes::stop(&dir()?, &name).await,
+        Command::Safekeepers(options) => safekeepers::run(&dir()?, options).await,
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
         Command::Restore(options) => restore::restore(&dir()?, options).await,
         Command::RowsAt { lsn } => positions::rows_at(&dir()?, lsn).await,

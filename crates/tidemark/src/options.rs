@@ -192,7 +192,10 @@ impl UpOptions {
             tls: Tls::default(),
             members,
         };
-        assign_ports(&mut cluster, PORT_BASE);
+        for (member, port) in cluster.members.iter_mut().zip((u32::from(PORT_BASE)..).step_by(2)) {
+            (member.address, member.admin_address) = addresses(port);
+        }
+        move_ports(&mut cluster, PORT_BASE)?;
         self.adjust(&mut cluster)?;
         Ok(cluster)
     }
@@ -200,8 +203,12 @@ impl UpOptions {
     /// Applies the options that can change in a cluster's life, and refuses changes to the others.
     pub fn adjust(&self, cluster: &mut ClusterConfig) -> Result<()> {
         let count = |role| cluster.with_role(role).count() as u32;
+        let safekeepers = count(Role::Safekeeper);
+        ensure!(
+            self.safekeepers.is_none_or(|asked| asked == safekeepers),
+            "this cluster has {safekeepers} safekeepers; \"tidemark safekeepers resize\" changes that"
+        );
         for (option, asked, actual) in [
-            ("safekeepers", self.safekeepers, count(Role::Safekeeper)),
             ("shards", self.shards, cluster.shards),
             ("query-nodes", self.query_nodes, count(Role::Query)),
             ("primaries", self.primaries, count(Role::Primary)),
@@ -225,7 +232,7 @@ impl UpOptions {
             (local.latency_min, local.latency_max) = (latency.min, latency.max);
         }
         if let Some(base) = self.port {
-            assign_ports(cluster, base);
+            move_ports(cluster, base)?;
         }
         cluster.lease = self.lease.unwrap_or(cluster.lease);
         cluster.retention = self.retention.unwrap_or(cluster.retention);
@@ -264,15 +271,38 @@ impl UpOptions {
     }
 }
 
-/// Two to each member. The gateway is the first, so applications connect to `base` itself.
-fn assign_ports(cluster: &mut ClusterConfig, base: u16) {
-    for (member, port) in cluster.members.iter_mut().zip((u32::from(base)..).step_by(2)) {
-        member.address = format!("127.0.0.1:{port}");
-        member.admin_address = format!("127.0.0.1:{}", port + 1);
+/// Each member has two ports.
+fn addresses(port: u32) -> (String, String) {
+    (format!("127.0.0.1:{port}"), format!("127.0.0.1:{}", port + 1))
+}
+
+fn port_of(member: &Member) -> Result<u32> {
+    let port = member.address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    port.with_context(|| format!("the address of {} has no port", member.name))
+}
+
+/// The gateway is the first member, so applications connect to the base itself.
+fn port_base(cluster: &ClusterConfig) -> Result<u32> {
+    port_of(cluster.members.first().context("the cluster has no nodes")?)
+}
+
+/// For a new member.
+pub fn free_addresses(cluster: &ClusterConfig) -> Result<(String, String)> {
+    let mut pairs = (port_base(cluster)?..).take(PORTS).step_by(2).map(addresses);
+    let free = pairs.find(|(address, _)| cluster.members.iter().all(|it| it.address != *address));
+    free.with_context(|| format!("another node does not fit in the cluster's {PORTS} ports"))
+}
+
+fn move_ports(cluster: &mut ClusterConfig, base: u16) -> Result<()> {
+    let old_base = port_base(cluster)?;
+    for member in &mut cluster.members {
+        let offset = port_of(member)?.saturating_sub(old_base);
+        (member.address, member.admin_address) = addresses(u32::from(base) + offset);
     }
     let store =
         cluster.with_role(Role::Store).next().map(|store| format!("http://{}", store.address));
     cluster.store.endpoint = store.or(cluster.store.endpoint.take());
+    Ok(())
 }
 
 /// `2s..5s`, or one duration.

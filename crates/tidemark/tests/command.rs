@@ -211,7 +211,7 @@ async fn a_cluster_that_has_existed_is_never_made_anew() {
     cluster.up(&["--set", "work_mem=7MB"]).await;
     assert_fails(cluster.try_up(&["--retention", "1h"]).await, "running with other options");
     cluster.down().await;
-    assert_fails(cluster.try_up(&["--safekeepers", "5"]).await, "created with --safekeepers 3");
+    assert_fails(cluster.try_up(&["--safekeepers", "5"]).await, "has 3 safekeepers");
 
     let (file, aside) = (cluster.dir().join("cluster.toml"), cluster.dir().join("aside"));
     fs::rename(&file, &aside).unwrap();

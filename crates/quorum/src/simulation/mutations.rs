@@ -76,28 +76,3 @@ fn the_random_search_also_finds_missing_rules_unaided() {
     assert_fails_without(Rule::OnlyAgreedLogIsFetched, search, DIVERGED);
     assert_fails_without(Rule::NoVoteJustAfterStart, search, TWO_LEASES);
 }
-
-#[test]
-fn zz_survey() {
-    std::panic::set_hook(Box::new(|_| {}));
-    std::thread::scope(|s| {
-        for rule in [
-            Rule::OneRosterIsCounted,
-            Rule::NewLeaderReissuesRoster,
-            Rule::RosterIsSavedBeforeNextStep,
-            Rule::LogIsCarriedBeforeNextStep,
-        ] {
-            s.spawn(move || {
-                REMOVED.set(Some(rule));
-                let f: Vec<_> = (0..3000)
-                    .filter_map(|seed| {
-                        catch_unwind(|| random::run_changing_seed(seed, false))
-                            .err()
-                            .map(|p| (seed, p.downcast_ref::<String>().cloned()))
-                    })
-                    .collect();
-                println!("{rule:?} {} {:?}", f.len(), &f[..f.len().min(3)]);
-            });
-        }
-    });
-}

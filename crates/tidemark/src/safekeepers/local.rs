@@ -1,0 +1,80 @@
+//! Makes and deletes the safekeepers of a cluster on this machine, around a change of members.
+
+use std::fs::{self, File};
+
+use anyhow::{Context, Result};
+use logclient::Change;
+use logclient::protocol::{configured_seats, seat};
+use node::{ClusterConfig, Member, Role, processes};
+use quorum::{Duty, Roster, Seat};
+
+use crate::cluster_dir::{ClusterDir, remove_dir};
+use crate::{nodes, options, progress};
+
+pub struct Local<'a> {
+    dir: &'a ClusterDir,
+    /// Or one command would delete a safekeeper that another is about to add.
+    _lock: File,
+}
+
+impl Local<'_> {
+    pub fn lock(dir: &ClusterDir) -> Result<Local<'_>> {
+        let lock = File::create(dir.root().join("safekeepers.lock"))?;
+        lock.try_lock()
+            .context("another command is changing the safekeepers; wait, or interrupt it")?;
+        Ok(Local { dir, _lock: lock })
+    }
+
+    /// Starts those that an earlier command was adding, and `count` more, which it gives.
+    pub async fn start_joiners(
+        &self,
+        count: usize,
+        roster: &Roster,
+        change: &Change,
+    ) -> Result<Vec<Seat>> {
+        let lock = self.dir.lock().await?;
+        let mut cluster = self.dir.load()?;
+        let mut seats = configured_seats(&cluster);
+        seats.retain(|seat| !change.remove.contains(&seat.id));
+        let with = |duty| seats.iter().filter(move |seat| roster.duty(seat.id) == duty).cloned();
+        // A command that died may have made some that the leader never heard of.
+        let mut new: Vec<_> = with(None).take(count).collect();
+        while new.len() < count {
+            let member = self.new_member(&cluster)?;
+            new.push(seat(&member.name, &member.address));
+            cluster.members.push(member);
+        }
+        self.dir.save(&cluster)?;
+        drop(lock);
+        for joiner in with(Some(Duty::Joining)).chain(new.clone()) {
+            nodes::start(self.dir, &joiner.name).await?;
+        }
+        Ok(new)
+    }
+
+    /// A removed safekeeper leaves its log behind, which keeps its name from being used again.
+    fn new_member(&self, cluster: &ClusterConfig) -> Result<Member> {
+        let is_unused =
+            |name: &String| cluster.member(name).is_err() && !self.dir.log_file(name).exists();
+        let name = (1..).map(|number| format!("safekeeper-{number}")).find(is_unused);
+        let (address, admin_address) = options::free_addresses(cluster)?;
+        let name = name.context("there is no name left")?;
+        Ok(Member { name, role: Role::Safekeeper, address, admin_address, shard: 0 })
+    }
+
+    pub async fn delete_all_but(self, roster: &Roster) -> Result<()> {
+        let _lock = self.dir.lock().await?;
+        let mut cluster = self.dir.load()?;
+        for Seat { id, name, .. } in configured_seats(&cluster) {
+            if roster.duty(id).is_none() {
+                processes::end(&self.dir.homes_of(&name)).await?;
+                remove_dir(&self.dir.node_dir(&name))?;
+                fs::remove_file(self.dir.config_file(&name)).ok();
+                cluster.members.retain(|member| member.name != name);
+                self.dir.save(&cluster)?;
+                progress(format_args!("Deleted {name}."));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! `tidemark safekeepers`: shows and changes the members. The primary does the changing.
+
+mod local;
+mod view;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand, value_parser};
+use logclient::protocol::{member_id, seat};
+use logclient::{Change, Directory, Link, Survey, signpost};
+use node::ClusterConfig;
+use quorum::{Gossip, Mark, MemberId, Seat};
+use tokio::time::timeout;
+
+use crate::cluster_dir::ClusterDir;
+use crate::{output, progress};
+use local::Local;
+pub use view::{has_heard_all, status_of};
+
+/// Long enough to ask a slow bucket where the safekeepers have gone.
+const FIND_WITHIN: Duration = Duration::from_secs(15);
+
+#[derive(Args)]
+#[command(after_help = "\
+Examples:
+  tidemark safekeepers replace safekeeper-2
+  tidemark safekeepers resize 5
+  tidemark safekeepers replace safekeeper-2 --with safekeeper-4=10.0.3.7:7406 --config node.toml
+
+A change goes on if this command dies, and running it again is safe. On another machine, first start
+the new safekeeper on an empty directory, under a name that the cluster has never had.")]
+pub struct Options {
+    /// Any node's configuration file, for a cluster that `up` did not make
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Show the members, and how far each has come
+    List {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Put a new safekeeper in the place of another, dead or alive
+    Replace {
+        name: String,
+        /// A safekeeper that is running [default: a new one on this machine]
+        #[arg(long, value_name = "NAME=HOST:PORT", value_parser = parse_seat)]
+        with: Option<Seat>,
+    },
+    /// Add safekeepers on this machine, or remove some, the dead ones first
+    Resize {
+        #[arg(value_parser = value_parser!(u8).range(1..=9))]
+        count: u8,
+    },
+    /// Add safekeepers that are running
+    Add {
+        #[arg(required = true, value_name = "NAME=HOST:PORT", value_parser = parse_seat)]
+        seats: Vec<Seat>,
+    },
+    /// Remove safekeepers, also ones that are still being added
+    Remove {
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
+}
+
+fn parse_seat(text: &str) -> Result<Seat> {
+    let (name, address) = text.split_once('=').context("it takes the form NAME=HOST:PORT")?;
+    Ok(seat(name, address))
+}
+
+pub async fn run(dir: &ClusterDir, options: Options) -> Result<()> {
+    let cluster = dir.load_unless(options.config.as_deref())?;
+    let directory = Directory::of(&cluster);
+    if let Action::List { json } = options.action {
+        return view::list(&directory, json).await;
+    }
+    let local = options.config.is_none().then(|| Local::lock(dir)).transpose()?;
+    let survey = timeout(FIND_WITHIN, directory.survey_when(Survey::is_confirmed)).await.context(
+        "a majority of the safekeepers must answer before any can be added or removed; \
+         \"tidemark safekeepers list\" shows which do",
+    )?;
+    let (mut change, more) = plan(options.action, &survey)?;
+    if let Some(local) = &local {
+        change.add.extend(local.start_joiners(more, &survey.roster, &change).await?);
+    } else {
+        ensure!(
+            more == 0,
+            "with --config, start the new safekeepers and name them as NAME=HOST:PORT"
+        );
+    }
+    for new in change.add.iter().filter(|new| survey.roster.duty(new.id).is_none()) {
+        check_newcomer(&cluster, new).await?;
+    }
+
+    let roster = change.make(&directory, view::reporter()).await?;
+    if roster.has_ever_changed()
+        && let Err(error) = signpost::write(&cluster, &roster).await
+    {
+        progress(format_args!("Warning: {error:#}. The primaries keep trying."));
+    }
+    match local {
+        Some(local) => local.delete_all_but(&roster).await?,
+        None => {
+            progress("Done. Safekeepers that were removed can be stopped, and their disks erased.")
+        }
+    }
+    output(roster)
+}
+
+/// What is left to ask for, and how many safekeepers must be made for it.
+fn plan(action: Action, survey: &Survey) -> Result<(Change, usize)> {
+    let known = |name: &String| {
+        let id = member_id(name);
+        let was_seen = survey.reports.values().any(|it| it.known.marks.of(id) != Mark::default());
+        ensure!(
+            was_seen || survey.roster.duty(id).is_some(),
+            "there is no safekeeper named {name}"
+        );
+        Ok(id)
+    };
+    let mut goal: Vec<MemberId> = survey.roster.goal().map(|seat| seat.id).collect();
+    let (add, remove, more) = match action {
+        Action::List { .. } => Default::default(),
+        Action::Replace { name, with } => {
+            let old = known(&name)?;
+            ensure!(
+                with.as_ref().is_none_or(|new| new.id != old),
+                "the new safekeeper needs a new name"
+            );
+            let more = usize::from(with.is_none() && goal.contains(&old));
+            (with.into_iter().collect(), vec![old], more)
+        }
+        Action::Resize { count } => {
+            goal.sort_by_key(|member| !survey.reports.get(member).is_some_and(|it| it.remembers()));
+            let surplus = goal.split_off(goal.len().min(count.into()));
+            (Vec::new(), surplus, usize::from(count) - goal.len())
+        }
+        Action::Add { seats } => (seats, Vec::new(), 0),
+        Action::Remove { names } => {
+            (Vec::new(), names.iter().map(known).collect::<Result<_>>()?, 0)
+        }
+    };
+    for new in &add {
+        if let Some((old, _)) = survey.roster.seats().iter().find(|(old, _)| old.id == new.id) {
+            ensure!(
+                old == new,
+                "{} is a member already, at {}; use a new name",
+                old.name,
+                old.address
+            );
+        }
+    }
+    Ok((Change { add, remove }, more))
+}
+
+/// A mistyped address would leave the change waiting for ever.
+async fn check_newcomer(cluster: &ClusterConfig, new: &Seat) -> Result<()> {
+    let answer = Link::to(cluster, new).poll(0, Gossip::default()).await;
+    answer.map(drop).with_context(|| format!("start {} before it is added", new.name))
+}
