@@ -1,5 +1,7 @@
 //! A primary holds nothing that matters, and a replaced one can do no harm.
 
+mod safekeepers;
+
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
@@ -40,6 +42,15 @@ impl Load {
                 self.acknowledged.lock().unwrap().insert(n);
             }
         }
+    }
+
+    /// Commits go on, and the analytic endpoint sees the last of them at once.
+    async fn wait_for_fresh_read(&self, cluster: &Cluster) {
+        self.wait_for_more_commits().await;
+        let analyst = cluster.connect_olap().await;
+        let last = *self.acknowledged.lock().unwrap().last().unwrap();
+        let rows = analyst.query(&format!("SELECT n FROM credit WHERE n = {last}"), &[]).await;
+        assert_eq!(rows.unwrap().len(), 1, "a read was stale");
     }
 
     async fn wait_for_more_commits(&self) {
