@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::protocol::Call;
-use crate::{Directory, Link, Survey};
+use crate::{Census, Directory, Link};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -35,7 +35,7 @@ impl Change {
     }
 
     /// Returns once those who were removed are not needed any more. `show` is called meanwhile.
-    pub async fn make(&self, directory: &Directory, show: impl FnMut(&Survey)) -> Result<Roster> {
+    pub async fn make(&self, directory: &Directory, show: impl FnMut(&Census)) -> Result<Roster> {
         let wishes = watch::Sender::new(None);
         tokio::select! {
             () = directory.clone().with_each(|link| pass_on(link, wishes.subscribe())) => unreachable!(),
@@ -47,13 +47,13 @@ impl Change {
         &self,
         directory: &Directory,
         wishes: &watch::Sender<Option<Wish>>,
-        mut show: impl FnMut(&Survey),
+        mut show: impl FnMut(&Census),
     ) -> Result<Roster> {
         let (mut granted_in, mut committed_before) = (None, None);
         loop {
-            let survey = directory.survey();
-            show(&survey);
-            let (roster, wish) = (&survey.roster, self.wish(&survey.roster));
+            let census = directory.census();
+            show(&census);
+            let (roster, wish) = (&census.roster, self.wish(&census.roster));
             if let Some(wish) = wish {
                 // A leader that dies may take a wish with it. One that lives does not forget.
                 ensure!(
@@ -61,17 +61,17 @@ impl Change {
                     "another command has undone this change"
                 );
                 ensure!(
-                    !survey.is_confirmed() || !wish.seats.is_empty(),
+                    !census.is_confirmed() || !wish.seats.is_empty(),
                     "that would leave no safekeeper"
                 );
                 wishes.send_replace(Some(wish));
-            } else if survey.is_confirmed() {
+            } else if census.is_confirmed() {
                 granted_in = Some(roster.edition().term);
                 if roster.is_settled() {
-                    let commit = survey.reports.values().map(|report| report.commit).max();
+                    let commit = census.reports.values().map(|report| report.commit).max();
                     let commit = *committed_before.get_or_insert(commit.unwrap_or_default());
-                    if survey.majority_has(|report| report.commit >= commit) {
-                        return Ok(survey.roster);
+                    if census.majority_has(|report| report.commit >= commit) {
+                        return Ok(census.roster);
                     }
                 }
             }

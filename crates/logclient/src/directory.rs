@@ -8,12 +8,12 @@ use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use node::ClusterConfig;
+use node::{ClusterConfig, Status};
 use parking_lot::Mutex;
-use quorum::{Gossip, MemberId, Report, Roster, Seat};
+use quorum::{Gossip, MemberId, Report, Roster, Seat, Standing};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::protocol::configured_seats;
@@ -46,12 +46,12 @@ struct Contacts {
 }
 
 /// The newest roster that is known, and what the safekeepers have said in the last second.
-pub struct Survey {
+pub struct Census {
     pub roster: Roster,
     pub reports: BTreeMap<MemberId, Report>,
 }
 
-impl Survey {
+impl Census {
     /// Whether a majority has this roster, and reports what `holds` asks for.
     pub fn majority_has(&self, holds: impl Fn(&Report) -> bool) -> bool {
         self.roster.has_majority(|voter| {
@@ -65,6 +65,26 @@ impl Survey {
 
     pub fn is_confirmed(&self) -> bool {
         self.majority_has(|_| true)
+    }
+
+    /// Whether the roster is known, and each of its members that `matters` has answered.
+    pub fn has_heard_all(&self, matters: impl Fn(&Seat) -> bool) -> bool {
+        let is_awaited = |seat: &Seat| matters(seat) && !self.reports.contains_key(&seat.id);
+        !self.roster.seats().is_empty()
+            && !self.roster.seats().iter().any(|(seat, _)| is_awaited(seat))
+    }
+
+    /// A member's status, as far as the quorum's protocol tells it.
+    pub fn status_of(&self, seat: &Seat) -> Status {
+        let Some(report) = self.reports.get(&seat.id) else { return Status::default() };
+        let is_up = report.standing == Standing::Voting && report.has_caught_up;
+        Status {
+            state: if is_up { node::State::Up } else { node::State::CatchingUp },
+            term: Some(report.promised),
+            commit: Some(report.commit.end),
+            flushed: Some(report.flushed.end),
+            ..Status::default()
+        }
     }
 }
 
@@ -107,20 +127,26 @@ impl Directory {
         self.state.learn(roster);
     }
 
-    pub fn survey(&self) -> Survey {
-        self.state.survey()
+    pub fn census(&self) -> Census {
+        self.state.census()
     }
 
-    /// Waits until a survey meets `condition`.
-    pub async fn survey_when(&self, condition: impl Fn(&Survey) -> bool) -> Survey {
+    /// Waits until a census meets `condition`.
+    pub async fn census_when(&self, condition: impl Fn(&Census) -> bool) -> Census {
         let mut reports = self.state.reports.subscribe();
         loop {
-            let survey = self.survey();
-            if condition(&survey) {
-                return survey;
+            let census = self.census();
+            if condition(&census) {
+                return census;
             }
             reports.changed().await.expect("this holds the sender");
         }
+    }
+
+    /// Gives what there is at the deadline, if not everything.
+    pub async fn census_of(&self, matters: impl Fn(&Seat) -> bool, deadline: Instant) -> Census {
+        let complete = self.census_when(|census| census.has_heard_all(&matters));
+        timeout_at(deadline, complete).await.unwrap_or_else(|_| self.census())
     }
 
     /// A new link to each safekeeper that is worth asking now.
@@ -148,11 +174,11 @@ impl State {
         });
     }
 
-    fn survey(&self) -> Survey {
+    fn census(&self) -> Census {
         let roster = self.contacts.borrow().roster.clone();
         let reports = self.reports.borrow();
         let fresh = reports.iter().filter(|(_, (heard, _))| heard.elapsed() < REPORT_AGE_MAX);
-        Survey { roster, reports: fresh.map(|(id, (_, report))| (*id, report.clone())).collect() }
+        Census { roster, reports: fresh.map(|(id, (_, report))| (*id, report.clone())).collect() }
     }
 
     fn links(&self) -> Vec<Link> {
@@ -200,7 +226,7 @@ impl State {
         loop {
             sleep(SEARCH_INTERVAL).await;
             let mut leads = Vec::new();
-            if !self.survey().is_confirmed() {
+            if !self.census().is_confirmed() {
                 leads = configured_seats(&self.cluster);
                 leads.extend(signpost::read(&self.cluster).await);
             }

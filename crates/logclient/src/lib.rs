@@ -13,7 +13,7 @@ mod reader;
 pub mod signpost;
 
 pub use change::Change;
-pub use directory::{Directory, Survey};
+pub use directory::{Census, Directory};
 pub use latest::{CommitRounds, committed_position};
 pub use leader::{Leader, Progress, campaign};
 pub use link::Link;

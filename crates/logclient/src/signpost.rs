@@ -57,7 +57,7 @@ pub async fn keep_up_to_date(cluster: ClusterConfig, directory: Directory) {
     let mut written = Roster::default();
     loop {
         let is_news = |roster: &Roster| roster.has_ever_changed() && *roster != written;
-        let roster = directory.survey_when(|survey| is_news(&survey.roster)).await.roster;
+        let roster = directory.census_when(|census| is_news(&census.roster)).await.roster;
         match write(&cluster, &roster).await {
             Ok(()) => written = roster,
             Err(error) => {

@@ -6,9 +6,12 @@ use std::time::Duration;
 use base::{Lsn, Term};
 use bytesize::ByteSize;
 use futures::future::join_all;
+use logclient::Directory;
+use logclient::protocol::member_id;
 use node::vitals::Timeline;
 use node::{ClusterConfig, Member, Role, State, Status};
 use serde::Serialize;
+use tokio::time::Instant;
 
 use crate::diagnosis::{Problem, diagnose};
 
@@ -47,11 +50,32 @@ pub struct Lag {
 
 impl Survey {
     /// Asks all the nodes at once. One that does not answer in time is down.
-    pub async fn take(cluster: &ClusterConfig, wait: Duration) -> Survey {
+    ///
+    /// The safekeepers are those of their own roster, which the configuration may be older than.
+    pub async fn take(cluster: &ClusterConfig, directory: &Directory, wait: Duration) -> Survey {
         let ask = async |member| {
             (member, node::admin::status_of(cluster, member, wait).await.unwrap_or_default())
         };
-        Survey::of(join_all(cluster.members.iter().map(ask)).await)
+        let deadline = Instant::now() + wait;
+        let mut answers = join_all(cluster.members.iter().map(ask)).await;
+        if answers.iter().all(|(_, status)| status.state == State::Down) {
+            return Survey::of(answers);
+        }
+        let is_added = |name: &str| cluster.member(name).is_err();
+        let census = directory.census_of(|seat| is_added(&seat.name), deadline).await;
+        let seats = census.roster.seats().iter().map(|(seat, _)| seat);
+        let added: Vec<_> = seats
+            .filter(|seat| is_added(&seat.name))
+            .map(|seat| (Member::safekeeper(&seat.name, &seat.address, ""), census.status_of(seat)))
+            .collect();
+        answers.retain(|(member, status)| {
+            let is_removed = member.role == Role::Safekeeper
+                && census.roster.has_ever_changed()
+                && census.roster.duty(member_id(&member.name)).is_none();
+            !is_removed || status.state != State::Down
+        });
+        answers.extend(added.iter().map(|(member, status)| (member, status.clone())));
+        Survey::of(answers)
     }
 
     pub(crate) fn of(mut answers: Vec<(&Member, Status)>) -> Survey {

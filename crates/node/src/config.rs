@@ -242,6 +242,13 @@ impl StoreConfig {
     }
 }
 
+impl Member {
+    pub fn safekeeper(name: &str, address: &str, admin_address: &str) -> Member {
+        let [name, address, admin_address] = [name, address, admin_address].map(str::to_owned);
+        Member { name, role: Role::Safekeeper, address, admin_address, shard: 0 }
+    }
+}
+
 impl PostgresConfig {
     /// The superuser's URL for the database `postgres` on the server at `address`.
     pub fn url(&self, address: &str) -> String {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::Lsn;
+use logclient::Directory;
 use monitor::{Lag, Problem, Severity, Sighting, Survey};
 use node::processes::Processes;
 use node::{ClusterConfig, Member, Role, State, Status};
@@ -79,10 +80,15 @@ pub async fn ask_all(cluster: &ClusterConfig) -> Vec<Status> {
 
 impl Report {
     async fn gather(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<Report> {
-        let survey = Survey::take(cluster, ANSWER_WITHIN).await;
+        let survey = Survey::take(cluster, &Directory::of(cluster), ANSWER_WITHIN).await;
         // Looked for afterwards, so that a primary that was seen leading has its postmaster.
         let processes = Processes::scan();
-        let describe = |(member, mut sighting): (&Member, Sighting)| {
+        let describe = |mut sighting: Sighting| {
+            // A safekeeper that was added by its address has no files or processes here.
+            let Ok(member) = cluster.member(&sighting.name) else {
+                let (pids, dir, log, metrics_url, url) = Default::default();
+                return NodeReport { sighting, pids, dir, log, metrics_url, url };
+            };
             let process = processes.started_with(&dir.config_file(&member.name));
             let primary = process.filter(|_| member.role == Role::Primary);
             let postmaster = primary.and_then(|process| processes.postmaster_of(process));
@@ -100,13 +106,12 @@ impl Report {
                     .then(|| cluster.postgres.url(&member.address)),
             }
         };
-        let nodes: Vec<_> =
-            cluster.members.iter().zip(survey.nodes.clone()).map(describe).collect();
+        let nodes: Vec<_> = survey.nodes.iter().cloned().map(describe).collect();
         let store = cluster.store.clone();
         // The first query node that is up, so that the URLs work while any is.
-        let queries = cluster.members.iter().zip(&nodes).filter(|(it, _)| it.role == Role::Query);
-        let analytic =
-            queries.min_by_key(|(_, it)| it.sighting.status.state != State::Up).map(|(it, _)| it);
+        let queries = survey.nodes.iter().filter(|it| it.role == Role::Query);
+        let analytic = queries.min_by_key(|it| it.status.state != State::Up);
+        let analytic = analytic.map(|it| cluster.member(&it.name)).transpose()?;
         let gateway = cluster.with_role(Role::Gateway).next();
         Ok(Report {
             oltp_url: oltp_url(cluster)?,
@@ -184,16 +189,12 @@ impl NodeReport {
     fn row(&self) -> [String; 6] {
         let Sighting { name, address, status, lag, .. } = &self.sighting;
         let state = match status.state {
-            State::Up => "up",
-            State::CatchingUp => "catching up",
-            State::Leading => "leading",
-            State::Waiting => "waiting",
-            State::Down if self.pids.is_empty() => "down",
-            State::Down => "down (its process does not answer)",
+            State::Down if !self.pids.is_empty() => "down (its process does not answer)".to_owned(),
+            state => state.to_string(),
         };
         [
             name.clone(),
-            state.to_owned(),
+            state,
             address.clone(),
             status.position().map(|position| position.to_string()).unwrap_or_default(),
             lag.map(|lag| lag.to_string()).unwrap_or_default(),

@@ -79,11 +79,12 @@ async fn watch(cluster: ClusterConfig, board: Arc<Board>) {
         let response = request.timeout(ANSWER_WITHIN).send().await.ok()?;
         response.error_for_status().ok()?.text().await.ok()
     };
+    let safekeepers = logclient::Directory::of(&cluster);
     let (mut plots, mut ticks) = (Plots::default(), tokio::time::interval(INTERVAL));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
-        let survey = Survey::take(&cluster, ANSWER_WITHIN).await;
+        let survey = Survey::take(&cluster, &safekeepers, ANSWER_WITHIN).await;
         let running = |role| {
             let nodes = survey.nodes.iter().filter(move |node| node.role == role);
             nodes.filter(|node| node.status.state != State::Down).map(|node| node.name.as_str())

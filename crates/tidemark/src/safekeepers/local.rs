@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use anyhow::{Context, Result};
 use logclient::Change;
 use logclient::protocol::{configured_seats, seat};
-use node::{ClusterConfig, Member, Role, processes};
+use node::{ClusterConfig, Member, processes};
 use quorum::{Duty, Roster, Seat};
 
 use crate::cluster_dir::{ClusterDir, remove_dir};
@@ -59,7 +59,7 @@ impl Local<'_> {
         let name = (1..).map(|number| format!("safekeeper-{number}")).find(is_unused);
         let (address, admin_address) = options::free_addresses(cluster)?;
         let name = name.context("there is no name left")?;
-        Ok(Member { name, role: Role::Safekeeper, address, admin_address, shard: 0 })
+        Ok(Member::safekeeper(&name, &address, &admin_address))
     }
 
     pub async fn delete_all_but(self, roster: &Roster) -> Result<()> {

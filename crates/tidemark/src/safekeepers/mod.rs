@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, value_parser};
 use logclient::protocol::{member_id, seat};
-use logclient::{Change, Directory, Link, Survey, signpost};
+use logclient::{Census, Change, Directory, Link, signpost};
 use node::ClusterConfig;
 use quorum::{Gossip, Mark, MemberId, Seat};
 use tokio::time::timeout;
@@ -17,7 +17,6 @@ use tokio::time::timeout;
 use crate::cluster_dir::ClusterDir;
 use crate::{output, progress};
 use local::Local;
-pub use view::{has_heard_all, status_of};
 
 /// Long enough to ask a slow bucket where the safekeepers have gone.
 const FIND_WITHIN: Duration = Duration::from_secs(15);
@@ -83,20 +82,20 @@ pub async fn run(dir: &ClusterDir, options: Options) -> Result<()> {
         return view::list(&directory, json).await;
     }
     let local = options.config.is_none().then(|| Local::lock(dir)).transpose()?;
-    let survey = timeout(FIND_WITHIN, directory.survey_when(Survey::is_confirmed)).await.context(
+    let census = timeout(FIND_WITHIN, directory.census_when(Census::is_confirmed)).await.context(
         "a majority of the safekeepers must answer before any can be added or removed; \
          \"tidemark safekeepers list\" shows which do",
     )?;
-    let (mut change, more) = plan(options.action, &survey)?;
+    let (mut change, more) = plan(options.action, &census)?;
     if let Some(local) = &local {
-        change.add.extend(local.start_joiners(more, &survey.roster, &change).await?);
+        change.add.extend(local.start_joiners(more, &census.roster, &change).await?);
     } else {
         ensure!(
             more == 0,
             "with --config, start the new safekeepers and name them as NAME=HOST:PORT"
         );
     }
-    for new in change.add.iter().filter(|new| survey.roster.duty(new.id).is_none()) {
+    for new in change.add.iter().filter(|new| census.roster.duty(new.id).is_none()) {
         check_newcomer(&cluster, new).await?;
     }
 
@@ -116,17 +115,17 @@ pub async fn run(dir: &ClusterDir, options: Options) -> Result<()> {
 }
 
 /// What is left to ask for, and how many safekeepers must be made for it.
-fn plan(action: Action, survey: &Survey) -> Result<(Change, usize)> {
+fn plan(action: Action, census: &Census) -> Result<(Change, usize)> {
     let known = |name: &String| {
         let id = member_id(name);
-        let was_seen = survey.reports.values().any(|it| it.known.marks.of(id) != Mark::default());
+        let was_seen = census.reports.values().any(|it| it.known.marks.of(id) != Mark::default());
         ensure!(
-            was_seen || survey.roster.duty(id).is_some(),
+            was_seen || census.roster.duty(id).is_some(),
             "there is no safekeeper named {name}"
         );
         Ok(id)
     };
-    let mut goal: Vec<MemberId> = survey.roster.goal().map(|seat| seat.id).collect();
+    let mut goal: Vec<MemberId> = census.roster.goal().map(|seat| seat.id).collect();
     let (add, remove, more) = match action {
         Action::List { .. } => Default::default(),
         Action::Replace { name, with } => {
@@ -139,7 +138,7 @@ fn plan(action: Action, survey: &Survey) -> Result<(Change, usize)> {
             (with.into_iter().collect(), vec![old], more)
         }
         Action::Resize { count } => {
-            goal.sort_by_key(|member| !survey.reports.get(member).is_some_and(|it| it.remembers()));
+            goal.sort_by_key(|member| !census.reports.get(member).is_some_and(|it| it.remembers()));
             let surplus = goal.split_off(goal.len().min(count.into()));
             (Vec::new(), surplus, usize::from(count) - goal.len())
         }
@@ -149,7 +148,7 @@ fn plan(action: Action, survey: &Survey) -> Result<(Change, usize)> {
         }
     };
     for new in &add {
-        if let Some((old, _)) = survey.roster.seats().iter().find(|(old, _)| old.id == new.id) {
+        if let Some((old, _)) = census.roster.seats().iter().find(|(old, _)| old.id == new.id) {
             ensure!(
                 old == new,
                 "{} is a member already, at {}; use a new name",

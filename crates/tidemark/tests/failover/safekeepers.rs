@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Stdio;
 
-use node::{Member, NodeConfig, Role};
+use node::{Member, NodeConfig};
 use testkit::{Cluster, Ports, wait_until};
 use tokio::process::Command;
 
@@ -85,14 +85,7 @@ async fn a_change_outlives_its_command_and_the_primary() {
         (config.name, config.dir) = ("far".to_owned(), cluster.node_dir("far"));
         let [address, admin_address] = [0, 1].map(|n| format!("127.0.0.1:{}", ports.base + n));
         let seat = format!("far={address}");
-        let role = Role::Safekeeper;
-        config.cluster.members.push(Member {
-            name: "far".into(),
-            role,
-            address,
-            admin_address,
-            shard: 0,
-        });
+        config.cluster.members.push(Member::safekeeper("far", &address, &admin_address));
         let old_config = cluster.config_file("gateway-1");
         let replace = [
             "safekeepers",
