@@ -95,9 +95,8 @@ impl Directory {
         static OPEN: Mutex<Vec<WeakDirectory>> = Mutex::new(Vec::new());
         let mut open = OPEN.lock();
         open.retain(|(_, tasks)| tasks.strong_count() > 0);
-        let identity = |cluster: &ClusterConfig| {
-            (cluster.id, cluster.secret.clone(), configured_seats(cluster))
-        };
+        let identity =
+            |cluster: &ClusterConfig| (cluster.id, cluster.epoch, configured_seats(cluster));
         let found = open.iter().find_map(|(state, tasks)| {
             let state = state.upgrade().filter(|it| identity(&it.cluster) == identity(cluster))?;
             Some(Directory { state, _tasks: tasks.upgrade()? })

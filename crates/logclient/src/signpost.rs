@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use base::Epoch;
 use node::ClusterConfig;
 use node::bucket::SAFEKEEPERS;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
@@ -16,27 +17,35 @@ const FORMAT: u32 = 1;
 const STORE_WAIT_MAX: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Signpost {
     format: u32,
+    /// A restore begins the editions again.
+    epoch: Epoch,
     roster: Roster,
 }
 
 /// Nothing if the members have never changed, or the store does not answer.
 pub(crate) async fn read(cluster: &ClusterConfig) -> Vec<Seat> {
     let reading = async { load(&node::bucket::open(&cluster.store)?).await };
-    let Ok(Ok((roster, _))) = timeout(STORE_WAIT_MAX, reading).await else { return Vec::new() };
+    let Ok(Ok((Signpost { roster, .. }, _))) = timeout(STORE_WAIT_MAX, reading).await else {
+        return Vec::new();
+    };
     roster.seats().iter().map(|(seat, _)| seat.clone()).collect()
 }
 
 /// Does nothing if the bucket has a newer roster.
 pub async fn write(cluster: &ClusterConfig, roster: &Roster) -> Result<()> {
     let bucket = node::bucket::open(&cluster.store)?;
-    let contents = serde_json::to_vec(&Signpost { format: FORMAT, roster: roster.clone() })?;
+    let contents = serde_json::to_vec(&Signpost {
+        format: FORMAT,
+        epoch: cluster.epoch,
+        roster: roster.clone(),
+    })?;
     let writing = async {
         loop {
             let (listed, mode) = load(&bucket).await?;
-            if listed.edition() >= roster.edition() {
+            if (listed.epoch, listed.roster.edition()) >= (cluster.epoch, roster.edition()) {
                 return anyhow::Ok(());
             }
             match bucket.put_opts(&SAFEKEEPERS.into(), contents.clone().into(), mode.into()).await {
@@ -69,20 +78,20 @@ pub async fn keep_up_to_date(cluster: ClusterConfig, directory: Directory) {
 }
 
 /// Also gives the condition on which it may be replaced. One that is damaged lists nobody.
-async fn load(bucket: &impl ObjectStore) -> Result<(Roster, PutMode)> {
+async fn load(bucket: &impl ObjectStore) -> Result<(Signpost, PutMode)> {
     let object = match bucket.get(&SAFEKEEPERS.into()).await {
         Err(object_store::Error::NotFound { .. }) => {
-            return Ok((Roster::default(), PutMode::Create));
+            return Ok((Signpost::default(), PutMode::Create));
         }
         object => object?,
     };
     let version =
         UpdateVersion { e_tag: object.meta.e_tag.clone(), version: object.meta.version.clone() };
     let signpost = serde_json::from_slice(&object.bytes().await?)
-        .unwrap_or(Signpost { format: FORMAT, roster: Roster::default() });
+        .unwrap_or(Signpost { format: FORMAT, ..Signpost::default() });
     ensure!(
         signpost.format == FORMAT,
         "\"{SAFEKEEPERS}\" was written by another version of Tidemark"
     );
-    Ok((signpost.roster, PutMode::Update(version)))
+    Ok((signpost, PutMode::Update(version)))
 }
