@@ -241,7 +241,7 @@ impl Visit<'_> {
 fn columns_of(statement: &Statement) -> Vec<Field> {
     let field = |column: &tokio_postgres::Column| {
         let (oid, name) = (column.type_().oid(), column.type_().name().to_owned());
-        let printed = || PgType::Printed(NamedType { oid, name, zoned: false }.into());
+        let printed = || PgType::Printed(NamedType::other(oid, name));
         let ty = PgType::builtin(oid, column.type_modifier()).unwrap_or_else(printed);
         Field { name: column.name().to_owned(), ty }
     };

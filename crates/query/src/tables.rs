@@ -14,8 +14,8 @@ use lake::Lake;
 use parking_lot::Mutex;
 use rows::catalog::{Role, View};
 use rows::{Catalog, Column, Database, Table, TableId, TableKind};
-use sql::{Relation, TableColumn};
-use types::{Error, PgType, Result, SqlState};
+use sql::{Part, Relation, TableColumn};
+use types::{Definitions, Error, Result, SqlState};
 
 use crate::reading::Reading;
 use crate::snapshot::empty_scan;
@@ -195,16 +195,13 @@ impl sql::Catalog for Tables {
         }
         let mut parts = Vec::new();
         for member in self.database.family(table) {
-            parts.extend(self.part(table, member)?);
+            parts.extend(self.part(table, member)?.map(|rows| Part { oid: member.id.oid, rows }));
         }
-        let column = |column: &Column| {
-            let is_default = |locale: &str| ["C.UTF-8", "C.utf8"].contains(&locale);
-            let collation = column
-                .collation
-                .as_ref()
-                .filter(|it| !it.locale.as_deref().is_some_and(is_default));
-            let collation = collation.map(|it| it.locale.as_ref().unwrap_or(&it.name).clone());
-            TableColumn { name: column.name.clone(), ty: column.pg_type.clone(), collation }
+        let column = |column: &Column| TableColumn {
+            name: column.name.clone(),
+            ty: column.pg_type.clone(),
+            domain: column.domain,
+            collation: column.collation.clone(),
         };
         Ok(Some(Relation::Table {
             columns: table.columns.iter().map(column).collect(),
@@ -213,15 +210,12 @@ impl sql::Catalog for Tables {
         }))
     }
 
-    fn named_type(&self, schema: &str, name: &str) -> Option<PgType> {
-        let schema = self.database.schema(schema)?.oid;
-        let (_, ty) =
-            self.database.enums.iter().find(|(at, ty)| *at == schema && ty.name == name)?;
-        Some(PgType::Enum(ty.clone()))
+    fn definitions(&self) -> &Definitions {
+        &self.database.definitions
     }
 
-    fn is_overloaded(&self, name: &str) -> bool {
-        self.database.overloads.contains(name)
+    fn relation_names(&self) -> Vec<(u32, &str, &str)> {
+        self.database.tables.iter().map(|(oid, it)| (*oid, &*it.schema, &*it.name)).collect()
     }
 
     /// A view lends its owner's privileges, unless that could show more than was meant: our planner

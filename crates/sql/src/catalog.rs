@@ -3,21 +3,18 @@
 use std::sync::Arc;
 
 use datafusion::catalog::TableProvider;
-use types::{PgType, Result};
+use types::{Collation, Definitions, PgType, Result};
 
 /// One database at one position.
 pub trait Catalog: Send + Sync {
     /// Fails if the relation exists but cannot be read.
     fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>>;
 
-    /// A type that is not built in, such as an enum.
-    fn named_type(&self, _schema: &str, _name: &str) -> Option<PgType> {
-        None
-    }
+    fn definitions(&self) -> &Definitions;
 
-    /// Whether a user has made a function or an operator of this name, which a call might mean.
-    fn is_overloaded(&self, _name: &str) -> bool {
-        false
+    /// The oid, schema and name of each relation, in the order of the oids.
+    fn relation_names(&self) -> Vec<(u32, &str, &str)> {
+        vec![]
     }
 
     /// Where to look up what a view reads, if that is done with other privileges.
@@ -30,9 +27,8 @@ pub trait Catalog: Send + Sync {
 pub enum Relation {
     Table {
         columns: Vec<TableColumn>,
-        /// One, or one for each partition. Each has the columns in order, in their Arrow forms.
-        /// Joins are ordered by the row counts in their statistics.
-        parts: Vec<Arc<dyn TableProvider>>,
+        /// One, or one for each partition.
+        parts: Vec<Part>,
         /// Otherwise the first part is its own rows.
         is_partitioned: bool,
     },
@@ -42,18 +38,32 @@ pub enum Relation {
 }
 
 #[derive(Clone, Debug)]
+pub struct Part {
+    pub oid: u32,
+    /// The columns in order, in their Arrow forms. Joins are ordered by its statistics.
+    pub rows: Arc<dyn TableProvider>,
+}
+
+#[derive(Clone, Debug)]
 pub struct TableColumn {
     pub name: String,
     pub ty: PgType,
-    /// `None` for C.UTF-8, and for a type that has no collation.
-    pub collation: Option<String>,
+    /// The oid of its domain, or of its elements'.
+    pub domain: Option<u32>,
+    /// `None` for the database's default, and for a type that has no collation.
+    pub collation: Option<Collation>,
 }
 
 /// A database with no tables.
-pub struct Empty;
+#[derive(Default)]
+pub struct Empty(Definitions);
 
 impl Catalog for Empty {
     fn relation(&self, _: &str, _: &str) -> Result<Option<Relation>> {
         Ok(None)
+    }
+
+    fn definitions(&self) -> &Definitions {
+        &self.0
     }
 }

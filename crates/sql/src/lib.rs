@@ -19,7 +19,7 @@ mod query;
 mod session;
 mod statement;
 
-pub use catalog::{Catalog, Relation, TableColumn};
+pub use catalog::{Catalog, Part, Relation, TableColumn};
 pub use copy::CopyFormat;
 pub use encode::{Format, decode, encode};
 pub use error::from_datafusion;

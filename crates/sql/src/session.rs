@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use types::Zone;
+use types::{Collation, Zone};
 
 #[derive(Clone, Debug, Default)]
 pub struct Session {
     pub zone: Zone,
+    /// The database's default.
+    pub collation: Collation,
     /// Schema names, with `$user` already replaced.
     pub search_path: Vec<String>,
     pub user: String,

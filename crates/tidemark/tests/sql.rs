@@ -1,17 +1,14 @@
 //! The same SQL on both endpoints of a real cluster.
 
-use testkit::differential::generate::{Tally, seeds};
+use testkit::differential::generate::{self, LANES, Tally, seeds};
 use testkit::differential::{self, Endpoint, run_script, tpch};
 use testkit::{Cluster, connect};
 use tokio_postgres::Client;
 
-/// Both endpoints of a new database with the tables of `data.sql`.
-async fn database(cluster: &Cluster, name: &str) -> (Client, Client) {
-    cluster.psql(&format!("CREATE DATABASE {name}")).await;
+async fn endpoints(cluster: &Cluster, database: &str) -> (Client, Client) {
     let url = cluster.url();
-    let rows = connect(&format!("{}{name}", url.strip_suffix("postgres").unwrap())).await;
-    rows.batch_execute(&differential::data()).await.unwrap();
-    (rows, cluster.connect_olap_to(name).await)
+    let rows = connect(&format!("{}{database}", url.strip_suffix("postgres").unwrap())).await;
+    (rows, cluster.connect_olap_to(database).await)
 }
 
 #[tokio::test]
@@ -19,7 +16,9 @@ async fn scripts_get_the_same_answers() {
     let cluster = Cluster::start().await;
     let mut differences = vec![];
     for (index, script) in differential::scripts().iter().enumerate() {
-        let (rows, columns) = database(&cluster, &format!("script_{index}")).await;
+        cluster.psql(&format!("CREATE DATABASE script_{index}")).await;
+        let (rows, columns) = endpoints(&cluster, &format!("script_{index}")).await;
+        rows.batch_execute(&differential::data()).await.unwrap();
         // Half read the tail, and half Parquet.
         if index % 2 == 0 {
             cluster.checkpoint().await;
@@ -32,11 +31,13 @@ async fn scripts_get_the_same_answers() {
 #[tokio::test]
 async fn generated_queries_get_the_same_answers() {
     let cluster = Cluster::start().await;
-    let (rows, columns) = database(&cluster, "generated").await;
-    cluster.checkpoint().await;
-    let mut tally = Tally::default();
-    tally.run(seeds(1000), &rows, &mut &columns).await;
-    tally.conclude();
+    let lane = async |lane| {
+        cluster.psql(&generate::create_database(lane)).await;
+        let (rows, columns) = endpoints(&cluster, &format!("lane_{lane}")).await;
+        let cut = async || _ = cluster.checkpoint().await;
+        generate::run_lane(lane, seeds(1500), &rows, &mut &columns, cut).await
+    };
+    Tally::conclude(futures::future::join_all((0..LANES).map(lane)).await);
 }
 
 #[tokio::test]

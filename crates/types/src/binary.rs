@@ -22,7 +22,7 @@ pub fn encode(value: &Value, ty: &PgType, out: &mut Vec<u8>) -> Result<()> {
         (_, PgType::Printed(_) | PgType::Opaque(_)) => {
             return Err(Error::unsupported(format!("the binary format of type {ty}")));
         }
-        (Value::Oid(_), PgType::Enum(_)) => {
+        (Value::Oid(_), PgType::Enum(labels)) if labels.oid != crate::EnumType::REGCLASS => {
             out.extend(text::to_string(value, ty, &Zone::utc())?.bytes())
         }
         (Value::Text(text), PgType::Jsonb) => {

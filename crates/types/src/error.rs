@@ -9,6 +9,8 @@ impl SqlState {
     pub const PROTOCOL_VIOLATION: Self = Self("08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self("0A000");
     pub const CARDINALITY_VIOLATION: Self = Self("21000");
+    pub const DATA_EXCEPTION: Self = Self("22000");
+    pub const STRING_TOO_LONG: Self = Self("22001");
     pub const OUT_OF_RANGE: Self = Self("22003");
     pub const NULL_NOT_ALLOWED: Self = Self("22004");
     pub const INVALID_DATETIME_FORMAT: Self = Self("22007");
@@ -33,6 +35,8 @@ impl SqlState {
     pub const INVALID_TEXT: Self = Self("22P02");
     pub const INVALID_BINARY: Self = Self("22P03");
     pub const UNTRANSLATABLE_CHARACTER: Self = Self("22P05");
+    pub const NOT_NULL_VIOLATION: Self = Self("23502");
+    pub const CHECK_VIOLATION: Self = Self("23514");
     pub const ACTIVE_TRANSACTION: Self = Self("25001");
     pub const READ_ONLY: Self = Self("25006");
     pub const NO_ACTIVE_TRANSACTION: Self = Self("25P01");
@@ -65,6 +69,8 @@ impl SqlState {
     pub const INDETERMINATE_DATATYPE: Self = Self("42P18");
     pub const INVALID_RECURSION: Self = Self("42P19");
     pub const WINDOWING_ERROR: Self = Self("42P20");
+    pub const COLLATION_MISMATCH: Self = Self("42P21");
+    pub const INDETERMINATE_COLLATION: Self = Self("42P22");
     pub const OUT_OF_MEMORY: Self = Self("53200");
     pub const TOO_MANY_CONNECTIONS: Self = Self("53300");
     pub const PROGRAM_LIMIT_EXCEEDED: Self = Self("54000");

@@ -5,8 +5,10 @@
 
 pub mod binary;
 mod column;
+pub mod definitions;
 pub mod disk;
 mod error;
+pub mod named;
 mod numeric;
 mod pg_type;
 pub mod text;
@@ -14,9 +16,11 @@ pub mod time;
 mod value;
 
 pub use column::ColumnBuilder;
+pub use definitions::{Collation, Definitions};
 pub use error::{Error, Result, SqlState};
+pub use named::NamedType;
 pub use numeric::{DECIMAL_NAN, Numeric, Rounding, big_power_of_ten};
-pub use pg_type::{ArrayType, EnumType, NamedType, NumericShape, PgType};
+pub use pg_type::{ArrayType, EnumType, NumericShape, PgType};
 pub use time::{Interval, TimeTz, Zone};
 pub use value::{Array, Dimension, Value};
 

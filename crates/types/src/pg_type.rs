@@ -6,6 +6,8 @@ use std::sync::Arc;
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 
+use crate::named::{self, Kind, NamedType};
+
 /// A type with its modifier. A domain is its base type, as it is in PostgreSQL's results.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PgType {
@@ -49,7 +51,7 @@ pub enum PgType {
     Array(Arc<ArrayType>),
     /// A row made by a query, held like an array.
     Record(Arc<[(String, PgType)]>),
-    /// Held as its text, and only passed through: ranges, network addresses, composites.
+    /// Held as its text: ranges, network addresses, composites.
     Printed(Arc<NamedType>),
     /// Held as its bytes on disk. A query that touches it fails.
     Opaque(Arc<NamedType>),
@@ -80,15 +82,10 @@ pub struct ArrayType {
     pub element: PgType,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct NamedType {
-    pub oid: u32,
-    pub name: String,
-    /// Whether the text holds a `timestamptz`, printed in UTC, and so is wrong in another zone.
-    pub zoned: bool,
-}
-
 impl EnumType {
+    /// A `regclass` is held as an enum whose labels are the names of all tables.
+    pub const REGCLASS: u32 = 2205;
+
     pub fn label(&self, oid: u32) -> Option<&str> {
         self.labels.iter().find(|(known, _)| *known == oid).map(|(_, label)| label.as_str())
     }
@@ -168,8 +165,12 @@ impl PgType {
     /// The most digits that `Decimal128` holds.
     pub const DECIMAL_DIGITS_MAX: u16 = 38;
 
-    /// The built-in type or array type with this oid, if it has a variant of its own.
+    /// The built-in type or array type with this oid, if queries can name it.
     pub fn builtin(oid: u32, modifier: i32) -> Option<PgType> {
+        if let Some(known) = named::BUILTINS.iter().find(|b| b.oid == oid || b.array_oid == oid) {
+            let ty = PgType::Printed(known.clone());
+            return if known.oid == oid { Some(ty) } else { ty.array() };
+        }
         let known = BUILTINS.iter().find(|b| oid != 0 && (b.oid == oid || b.array_oid == oid))?;
         let ty = known.ty.with_modifier(modifier);
         if known.oid == oid { Some(ty) } else { ty.array() }
@@ -177,7 +178,9 @@ impl PgType {
 
     /// The built-in type that `pg_type` lists under this name.
     pub fn builtin_named(name: &str) -> Option<PgType> {
-        BUILTINS.iter().find(|b| b.catalog_name == name).map(|b| b.ty.clone())
+        let printed = || named::BUILTINS.iter().find(|b| b.name == name).cloned();
+        let own = BUILTINS.iter().find(|b| b.catalog_name == name).map(|b| b.ty.clone());
+        own.or_else(|| printed().map(PgType::Printed))
     }
 
     /// The type of arrays of this type.
@@ -185,6 +188,7 @@ impl PgType {
         let oid = match self {
             PgType::Enum(ty) => ty.array_oid,
             PgType::Record(_) => RECORD_ARRAY_OID,
+            PgType::Printed(ty) if ty.array_oid != 0 => ty.array_oid,
             _ => self.as_builtin().map(|b| b.array_oid).filter(|oid| *oid != 0)?,
         };
         Some(PgType::Array(Arc::new(ArrayType { oid, element: self.clone() })))
@@ -194,6 +198,14 @@ impl PgType {
         match self {
             PgType::Array(array) => Some(&array.element),
             _ => None,
+        }
+    }
+
+    /// What a type that is held as its text is. Any other gives [`Kind::Other`].
+    pub fn kind(&self) -> &Kind {
+        match self {
+            PgType::Printed(named) => &named.kind,
+            _ => &Kind::Other,
         }
     }
 

@@ -7,8 +7,8 @@ mod row;
 mod shared;
 
 pub use objects::{
-    PgAttribute, PgClass, PgCollation, PgEnum, PgIndex, PgInherits, PgNamespace, PgOperator,
-    PgProc, PgRange, PgRewrite, PgType,
+    Locales, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint, PgEnum, PgIndex, PgInherits,
+    PgNamespace, PgOperator, PgProc, PgRange, PgRewrite, PgType,
 };
 pub use row::{Grant, Privilege, Row};
 pub use shared::{PgAuthId, PgAuthMembers, PgDatabase, PgDbRoleSetting};

@@ -110,6 +110,9 @@ pub struct PgType {
     pub layout: Layout,
     /// Of a domain, its base type and that one's modifier.
     pub base: (Oid, i32),
+    /// Of a domain.
+    pub is_not_null: bool,
+    pub collation: Oid,
 }
 
 impl CatalogRow for PgType {
@@ -128,7 +131,9 @@ impl CatalogRow for PgType {
             relation: row.oid()?,
             array: row.after("ii")?.oid()?,
             layout: Layout::new(length, row.after("iiiiiii")?.char()?),
-            base: (row.after("cc")?.oid()?, row.int4()?),
+            is_not_null: row.after("c")?.bool()?,
+            base: (row.oid()?, row.int4()?),
+            collation: row.after("i")?.oid()?,
         })
     }
 }
@@ -190,8 +195,30 @@ impl CatalogRow for PgRange {
 pub struct PgCollation {
     pub oid: Oid,
     pub name: String,
-    /// `None` unless the C library provides it.
-    pub locale: Option<String>,
+    pub namespace: Oid,
+    pub is_deterministic: bool,
+    pub locales: Locales,
+}
+
+/// Of a collation or a database.
+#[derive(PartialEq)]
+pub struct Locales {
+    pub collate: String,
+    pub ctype: String,
+    /// If there is one, ICU is used in place of the C library.
+    pub icu: Option<String>,
+    pub version: Option<String>,
+}
+
+impl Locales {
+    pub(super) fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
+        Ok(Locales {
+            collate: row.text()?.unwrap_or_default(),
+            ctype: row.text()?.unwrap_or_default(),
+            icu: row.text()?,
+            version: row.text()?,
+        })
+    }
 }
 
 impl CatalogRow for PgCollation {
@@ -200,7 +227,13 @@ impl CatalogRow for PgCollation {
     const TOAST: Option<(Oid, Oid)> = Some((6175, 6176));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        Ok(PgCollation { oid: row.oid()?, name: row.name()?, locale: row.after("iicci")?.text()? })
+        Ok(PgCollation {
+            oid: row.oid()?,
+            name: row.name()?,
+            namespace: row.oid()?,
+            is_deterministic: row.after("ic")?.bool()?,
+            locales: Locales::read(row.after("i")?)?,
+        })
     }
 }
 
@@ -274,6 +307,8 @@ pub struct PgProc {
     pub oid: Oid,
     pub name: String,
     pub namespace: Oid,
+    pub is_variadic: bool,
+    pub defaults: i16,
     pub argument_types: Vec<Oid>,
 }
 
@@ -286,7 +321,9 @@ impl CatalogRow for PgProc {
             oid: row.oid()?,
             name: row.name()?,
             namespace: row.oid()?,
-            argument_types: row.after("iiiiiicccccccssi")?.oid_vector()?,
+            is_variadic: row.after("iiii")?.oid()? != 0,
+            defaults: row.after("icccccccs")?.int2()?,
+            argument_types: row.after("i")?.oid_vector()?,
         })
     }
 }
@@ -294,6 +331,7 @@ impl CatalogRow for PgProc {
 pub struct PgOperator {
     pub oid: Oid,
     pub name: String,
+    pub namespace: Oid,
     /// The first is 0 for a prefix operator.
     pub operand_types: [Oid; 2],
 }
@@ -306,7 +344,49 @@ impl CatalogRow for PgOperator {
         Ok(PgOperator {
             oid: row.oid()?,
             name: row.name()?,
-            operand_types: [row.after("iiccc")?.oid()?, row.oid()?],
+            namespace: row.oid()?,
+            operand_types: [row.after("iccc")?.oid()?, row.oid()?],
         })
+    }
+}
+
+pub struct PgCast {
+    pub oid: Oid,
+    pub source: Oid,
+    pub target: Oid,
+    pub is_implicit: bool,
+}
+
+impl CatalogRow for PgCast {
+    const NAME: &str = "pg_cast";
+    const RELATION: Oid = 2605;
+
+    fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
+        Ok(PgCast {
+            oid: row.oid()?,
+            source: row.oid()?,
+            target: row.oid()?,
+            is_implicit: row.after("i")?.char()? == b'i',
+        })
+    }
+}
+
+pub struct PgConstraint {
+    /// 0 unless it is a domain's.
+    pub domain: Oid,
+    /// Of a user's domain: its condition, as the text of a node tree.
+    pub check: Option<String>,
+}
+
+impl CatalogRow for PgConstraint {
+    const NAME: &str = "pg_constraint";
+    const RELATION: Oid = 2606;
+    const TOAST: Option<(Oid, Oid)> = Some((2832, 2833));
+
+    fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
+        let (_oid, _name, domain) = (row.oid()?, row.name()?, row.after("icccci")?.oid()?);
+        let is_wanted = domain >= FIRST_USER_OID;
+        let check = if is_wanted { row.after("iiiccccicvvvvvvv")?.text()? } else { None };
+        Ok(PgConstraint { domain, check })
     }
 }

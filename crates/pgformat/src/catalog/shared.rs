@@ -1,6 +1,6 @@
 //! The catalogs that all databases share.
 
-use super::{CatalogRow, Grant, Row};
+use super::{CatalogRow, Grant, Locales, Row};
 use crate::heap::Malformed;
 use crate::relation::Oid;
 
@@ -12,10 +12,8 @@ pub struct PgDatabase {
     pub name: String,
     pub owner: Oid,
     pub is_utf8: bool,
-    pub uses_icu: bool,
     pub allows_connections: bool,
-    pub collate: String,
-    pub ctype: String,
+    pub locales: Locales,
     pub acl: Option<Vec<Grant>>,
 }
 
@@ -30,11 +28,9 @@ impl CatalogRow for PgDatabase {
             name: row.name()?,
             owner: row.oid()?,
             is_utf8: row.int4()? == UTF8,
-            uses_icu: row.char()? == b'i',
-            allows_connections: row.after("c")?.bool()?,
-            collate: row.after("iiii")?.text()?.unwrap_or_default(),
-            ctype: row.text()?.unwrap_or_default(),
-            acl: row.after("vv")?.acl()?,
+            allows_connections: row.after("cc")?.bool()?,
+            locales: Locales::read(row.after("iiii")?)?,
+            acl: row.acl()?,
         })
     }
 }

@@ -87,7 +87,8 @@ impl Scope<'_> {
                     self.names.collation(node.number("collOid")?)?
                 )
             }
-            "RELABELTYPE" | "ARRAYCOERCEEXPR" | "COERCEVIAIO" => {
+            "COERCETODOMAINVALUE" => "VALUE".to_owned(),
+            "RELABELTYPE" | "ARRAYCOERCEEXPR" | "COERCEVIAIO" | "COERCETODOMAIN" => {
                 let modifier = node.number("resulttypmod").unwrap_or(-1);
                 self.cast(argument()?, node.number("resulttype")?, modifier)?
             }
@@ -95,6 +96,17 @@ impl Scope<'_> {
                 "" => self.cast("'{}'".into(), node.number("array_typeid")?, -1)?,
                 elements => format!("ARRAY[{elements}]"),
             },
+            "FIELDSELECT" => {
+                let composite = node.get("arg").node()?;
+                let types = ["vartype", "resulttype"].map(|field| composite.number(field));
+                let type_oid =
+                    types.into_iter().flatten().next().ok_or_else(|| node.unsupported())?;
+                format!(
+                    "({}).{}",
+                    argument()?,
+                    self.names.field(type_oid, node.number("fieldnum")?)?
+                )
+            }
             "COALESCEEXPR" => format!("COALESCE({})", arguments()?),
             "NULLIFEXPR" => format!("NULLIF({})", arguments()?),
             "GROUPINGFUNC" => format!("GROUPING({})", arguments()?),

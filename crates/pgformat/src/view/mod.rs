@@ -23,6 +23,8 @@ type Result<T = String> = std::result::Result<T, Unsupported>;
 pub trait Names {
     fn relation(&self, relation: Oid) -> Result;
     fn column(&self, relation: Oid, number: i16) -> Result;
+    /// Of a composite type.
+    fn field(&self, type_oid: Oid, number: i16) -> Result;
     fn function(&self, function: Oid) -> Result;
     fn operator(&self, operator: Oid) -> Result;
     fn collation(&self, collation: Oid) -> Result;
@@ -38,6 +40,12 @@ pub fn to_sql(action: &str, columns: &[&str], names: &dyn Names) -> Result {
     let [query] = tree.items() else { return Err(unsupported("a rule with several queries")) };
     let columns: Vec<_> = columns.iter().map(|name| quote_name(name)).collect();
     Scope { names, query: query.node()?, outer: None, depth: 0 }.query(&columns)
+}
+
+/// A domain's `conbin`, as a condition on `VALUE`.
+pub fn check_to_sql(check: &str, names: &dyn Names) -> Result {
+    let tree = Tree::parse(check)?;
+    Scope { names, query: tree.node()?, outer: None, depth: 0 }.expression(&tree)
 }
 
 pub fn quote_name(name: &str) -> String {

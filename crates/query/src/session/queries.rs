@@ -126,6 +126,7 @@ impl Session {
             self.statement_start.map_or_else(super::now, |(_, timestamp)| timestamp);
         let session = sql::Session {
             zone: self.settings.zone().clone(),
+            collation: sql::Catalog::definitions(&tables).default_collation.clone(),
             search_path,
             user: who.user_name.clone(),
             database: who.database_name.clone(),

@@ -1,25 +1,22 @@
 //! Puts one database's tables together from its catalogs' rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use base::Lsn;
 use pgformat::catalog::{
-    FIRST_USER_OID, Grant, PgAttribute, PgClass, PgCollation, PgDatabase, PgIndex, PgInherits,
-    PgNamespace, PgRewrite, Privilege,
+    FIRST_USER_OID, Grant, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint, PgDatabase,
+    PgIndex, PgInherits, PgNamespace, PgRewrite, Privilege,
 };
 use pgformat::relation::{Oid, RelFile};
 
 use super::scan::Scanner;
 use super::type_resolver::TypeResolver;
 use super::views::Routines;
-use super::{
-    Access, Collation, Column, Database, Index, Schema, Storage, Table, TableId, TableKind, View,
-};
+use super::{Access, Column, Database, Index, Schema, Storage, Table, TableId, TableKind, View};
 use crate::toast::ToastFiles;
 use crate::{Error, Ledger, Pages};
 
-const DEFAULT_COLLATION: Oid = 100;
 const TEMPORARY: u8 = b't';
 const UNLOGGED: u8 = b'u';
 
@@ -39,14 +36,12 @@ pub fn read_database(
         failure: None,
         schemas: BTreeMap::new(),
         tables: BTreeMap::new(),
-        enums: Vec::new(),
-        overloads: BTreeSet::new(),
+        definitions: Arc::default(),
     };
     match Rows::read(row, at, ledger, pages) {
         Ok(rows) => {
             database.tables = rows.tables();
-            database.enums = rows.types.enums();
-            database.overloads = rows.overloads();
+            database.definitions = rows.definitions().into();
             database.schemas = rows.schemas;
         }
         Err(Error::Unreadable(why)) => database.failure = Some(why),
@@ -62,7 +57,7 @@ fn grants(acl: &Option<Vec<Grant>>, default_to: Option<Oid>, privilege: Privileg
 
 /// The catalogs' rows, by the oid of what they describe.
 pub struct Rows<'a> {
-    database: &'a PgDatabase,
+    pub database: &'a PgDatabase,
     pub classes: BTreeMap<Oid, PgClass>,
     pub schemas: BTreeMap<Oid, Schema>,
     pub attributes: BTreeMap<Oid, Vec<PgAttribute>>,
@@ -72,6 +67,8 @@ pub struct Rows<'a> {
     indexes: BTreeMap<Oid, Vec<PgIndex>>,
     pub view_queries: BTreeMap<Oid, String>,
     pub routines: Routines,
+    pub casts: Vec<PgCast>,
+    pub constraints: BTreeMap<Oid, Vec<PgConstraint>>,
 }
 
 impl<'a> Rows<'a> {
@@ -115,6 +112,8 @@ impl<'a> Rows<'a> {
             children: grouped(children, |link| link.parent),
             indexes: grouped(indexes, |index| index.table),
             routines: Routines::read(&mut scanner)?,
+            casts: scanner.scan()?,
+            constraints: grouped(scanner.scan()?, |constraint: &PgConstraint| constraint.domain),
             view_queries,
             classes,
         })
@@ -188,18 +187,11 @@ impl<'a> Rows<'a> {
             name: attribute.name.clone(),
             pg_type: stored.ty.clone(),
             not_null: attribute.is_not_null,
-            collation: self.collations.get(&attribute.collation).map(|it| self.collation(it)),
+            domain: self.types.domain(attribute.type_oid),
+            collation: self.own_collation(attribute.collation),
             stored,
             missing: attribute.missing.clone().map(Into::into),
         }
-    }
-
-    fn collation(&self, row: &PgCollation) -> Collation {
-        let locale = match row.oid {
-            DEFAULT_COLLATION => (!self.database.uses_icu).then(|| self.database.collate.clone()),
-            _ => row.locale.clone(),
-        };
-        Collation { name: row.name.clone(), locale }
     }
 
     fn index(&self, row: &PgIndex) -> Option<Index> {

@@ -5,13 +5,13 @@
 mod access;
 mod cache;
 mod database;
+mod definitions;
 mod roles;
 mod scan;
-
 mod type_resolver;
 mod views;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -22,7 +22,7 @@ use pgformat::heap::{Layout, Malformed};
 use pgformat::relation::{Oid, RelFile};
 use serde::{Deserialize, Serialize};
 use types::disk::{Decoder, Stored};
-use types::{EnumType, PgType};
+use types::{Collation, Definitions, PgType};
 
 pub use access::{Access, Role, Roles};
 pub use cache::CatalogCache;
@@ -48,10 +48,7 @@ pub struct Database {
     pub schemas: BTreeMap<Oid, Schema>,
     /// What users have made. Temporary tables are left out.
     pub tables: BTreeMap<Oid, Arc<Table>>,
-    /// Each with its schema.
-    pub enums: Vec<(Oid, Arc<EnumType>)>,
-    /// The names of users' functions and operators that PostgreSQL might choose over a built-in one.
-    pub overloads: BTreeSet<String>,
+    pub definitions: Arc<Definitions>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,18 +133,13 @@ pub struct Column {
     /// For a domain, its base type.
     pub pg_type: PgType,
     pub not_null: bool,
-    /// `None` if its type has none.
+    /// The oid of its domain, or of its elements' if it is an array.
+    pub domain: Option<Oid>,
+    /// `None` if it is the database's, or its type has none.
     pub collation: Option<Collation>,
     pub(crate) stored: Stored,
     /// As it is stored: the value in the rows that were written before the column was added.
     pub(crate) missing: Option<Bytes>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Collation {
-    pub name: String,
-    /// The C library's locale that orders it; for the default, the database's. `None` for ICU.
-    pub locale: Option<String>,
 }
 
 impl Catalog {
@@ -177,7 +169,9 @@ impl Catalog {
             if share(database, old_database) {
                 continue;
             }
-            for (oid, table) in &mut Arc::make_mut(database).tables {
+            let database = Arc::make_mut(database);
+            share(&mut database.definitions, &old_database.definitions);
+            for (oid, table) in &mut database.tables {
                 if let Some(old_table) = old_database.tables.get(oid)
                     && !share(table, old_table)
                 {
@@ -251,7 +245,16 @@ impl Column {
     pub fn new(number: i16, name: &str, pg_type: PgType) -> Column {
         let (layout, form) = (Layout::new(-1, b'i'), types::disk::Form::Plain);
         let (name, stored) = (name.to_owned(), Stored { layout, ty: pg_type.clone(), form });
-        Column { number, name, pg_type, not_null: false, collation: None, stored, missing: None }
+        Column {
+            number,
+            name,
+            pg_type,
+            not_null: false,
+            domain: None,
+            collation: None,
+            stored,
+            missing: None,
+        }
     }
 
     /// Whether the rows from before it was added read as something other than null.

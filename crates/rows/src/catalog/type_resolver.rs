@@ -7,9 +7,11 @@ use pgformat::catalog::{self, FIRST_USER_OID, PgAttribute, PgEnum, PgRange};
 use pgformat::heap::Layout;
 use pgformat::relation::Oid;
 use types::disk::{Form, Printer, Stored};
+use types::named::Kind;
 use types::{ArrayType, EnumType, NamedType, PgType};
 
 use super::database::{group, grouped, keyed};
+use super::definitions::{CITEXT, has_own_collation};
 
 /// A type with more parts than this, or that nests deeper, is kept as bytes. Composites of
 /// composites grow exponentially.
@@ -71,9 +73,14 @@ impl TypeResolver {
         Walk { resolver: self, attributes, parts: 0 }.interpret(oid, modifier, 0)
     }
 
-    /// Each with its schema.
-    pub fn enums(&self) -> Vec<(Oid, Arc<EnumType>)> {
-        self.enums.iter().map(|(oid, ty)| (self.types[oid].namespace, ty.clone())).collect()
+    pub fn user_types(&self) -> impl Iterator<Item = &catalog::PgType> {
+        self.types.range(FIRST_USER_OID..).map(|(_, row)| row)
+    }
+
+    /// The type if it is a domain, or its elements' if they are of one.
+    pub fn domain(&self, oid: Oid) -> Option<Oid> {
+        let oid = self.element(oid).unwrap_or(oid);
+        self.row(oid).filter(|row| row.kind == b'd').map(|row| row.oid)
     }
 
     pub fn row(&self, oid: Oid) -> Option<&catalog::PgType> {
@@ -86,12 +93,11 @@ impl TypeResolver {
     }
 
     fn opaque(&self, oid: Oid, layout: Layout) -> Stored {
-        Stored { layout, ty: PgType::Opaque(self.named(oid, false)), form: Form::Plain }
+        Stored { layout, ty: self.uninterpreted(oid), form: Form::Plain }
     }
 
-    fn named(&self, oid: Oid, zoned: bool) -> Arc<NamedType> {
-        let name = self.types.get(&oid).map(|row| row.name.clone()).unwrap_or_default();
-        Arc::new(NamedType { oid, name, zoned })
+    pub fn uninterpreted(&self, oid: Oid) -> PgType {
+        PgType::Opaque(NamedType::other(oid, self.row(oid).map_or("", |row| &row.name)))
     }
 }
 
@@ -110,19 +116,36 @@ impl Walk<'_> {
         }
         let mut inner = |oid, modifier| self.interpret(oid, modifier, depth + 1);
         let row = resolver.types.get(&oid)?;
-        let printed = |form: Form| (PgType::Printed(resolver.named(oid, is_zoned(&form))), form);
+        let printed = |form: Form, kind: Kind| {
+            let (array_oid, name, zoned) = (row.array, row.name.clone(), is_zoned(&form));
+            let own = || PgType::Printed(Arc::new(NamedType { oid, array_oid, name, zoned, kind }));
+            (PgType::builtin(oid, -1).unwrap_or_else(own), form)
+        };
         let (ty, form) = match (row.kind, resolver.elements.get(&oid)) {
             (b'd', _) => return inner(row.base.0, row.base.1),
             (b'e', _) => (PgType::Enum(resolver.enums.get(&oid)?.clone()), Form::Plain),
-            (b'r', _) => printed(Form::Range(inner(*resolver.bounds.get(&oid)?, -1)?.into())),
-            (b'm', _) => printed(Form::Multirange(inner(*resolver.bounds.get(&oid)?, -1)?.into())),
+            (b'r', _) => {
+                let bound = inner(*resolver.bounds.get(&oid)?, -1)?;
+                let kind = Kind::Range(bound.ty.clone());
+                printed(Form::Range(bound.into()), kind)
+            }
+            (b'm', _) => {
+                let bound = inner(*resolver.bounds.get(&oid)?, -1)?;
+                printed(Form::Multirange(bound.into()), Kind::Other)
+            }
             (b'c', _) => {
                 let field = |field: &PgAttribute| match field.is_dropped {
                     true => Some((resolver.opaque(field.type_oid, field.layout), false)),
                     false => Some((inner(field.type_oid, field.modifier)?, true)),
                 };
-                let fields = group(attributes, row.relation).iter().map(field);
-                printed(Form::Composite(fields.collect::<Option<_>>()?))
+                let declared = group(attributes, row.relation);
+                let stored: Vec<_> = declared.iter().map(field).collect::<Option<_>>()?;
+                let live = declared.iter().zip(&stored).filter(|(field, _)| !field.is_dropped);
+                let kind = Kind::Composite {
+                    is_collated: live.clone().any(|(field, _)| has_own_collation(field.collation)),
+                    fields: live.map(|(it, (own, _))| (it.name.clone(), own.ty.clone())).collect(),
+                };
+                printed(Form::Composite(stored), kind)
             }
             (b'b', Some(&element)) if row.delimiter == b',' => {
                 let element = inner(element, modifier)?;
@@ -130,13 +153,15 @@ impl Walk<'_> {
                 (PgType::Array(ty), Form::Array(element.into()))
             }
             (b'b', None) => match PgType::builtin(oid, modifier) {
-                Some(ty) => (ty, Form::Plain),
-                None if oid < FIRST_USER_OID => {
-                    printed(Form::Printed(Printer::of_builtin(&row.name)?))
+                Some(ty) if !matches!(ty, PgType::Printed(_)) => (ty, Form::Plain),
+                _ if oid < FIRST_USER_OID => {
+                    printed(Form::Printed(Printer::of_builtin(&row.name)?), Kind::Other)
                 }
                 // The one type of an extension that is common and is stored as it prints.
-                None if row.name == "citext" => printed(Form::Printed(Printer::Text)),
-                None => return None,
+                _ if row.name == CITEXT => {
+                    printed(Form::Printed(Printer::Text), Kind::CaseInsensitive)
+                }
+                _ => return None,
             },
             _ => return None,
         };

@@ -1,6 +1,6 @@
 //! Names what a view's query refers to, so that it can be written as SQL.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pgformat::catalog::{FIRST_USER_OID, PgOperator, PgProc};
 use pgformat::relation::Oid;
@@ -13,14 +13,12 @@ use crate::Error;
 
 type Result<T = String> = std::result::Result<T, Unsupported>;
 
-const PG_CATALOG: Oid = 11;
-const PSEUDO_TYPE: u8 = b'p';
-const DOMAIN: u8 = b'd';
+pub const PG_CATALOG: Oid = 11;
+pub const PSEUDO_TYPE: u8 = b'p';
 
-/// The catalogs that only views need.
 pub struct Routines {
-    functions: BTreeMap<Oid, PgProc>,
-    operators: BTreeMap<Oid, PgOperator>,
+    pub functions: BTreeMap<Oid, PgProc>,
+    pub operators: BTreeMap<Oid, PgOperator>,
 }
 
 impl Routines {
@@ -33,22 +31,6 @@ impl Routines {
 }
 
 impl Rows<'_> {
-    /// Those of extensions' own types are left out: `citext` has an `=`, which no other type can use.
-    pub fn overloads(&self) -> BTreeSet<String> {
-        let is_computed_on = |&oid: &Oid| {
-            let oid = self.types.element(oid).unwrap_or(oid);
-            oid < FIRST_USER_OID
-                || self.types.row(oid).is_some_and(|it| matches!(it.kind, b'd' | b'e'))
-        };
-        let functions = self.routines.functions.range(FIRST_USER_OID..);
-        let operators = self.routines.operators.range(FIRST_USER_OID..);
-        (functions.map(|(_, it)| (&it.name, &it.argument_types[..])))
-            .chain(operators.map(|(_, it)| (&it.name, &it.operand_types[..])))
-            .filter(|(_, types)| types.iter().all(is_computed_on))
-            .map(|(name, _)| name.clone())
-            .collect()
-    }
-
     pub fn view_sql(&self, view: Oid) -> Result {
         let action = found(self.view_queries.get(&view))?;
         let columns: Vec<_> = group(&self.attributes, view).iter().map(|it| &*it.name).collect();
@@ -72,9 +54,17 @@ impl Names for Rows<'_> {
         Ok(quote_name(&found(column)?.name))
     }
 
+    fn field(&self, type_oid: Oid, number: i16) -> Result {
+        self.column(found(self.types.row(type_oid))?.relation, number)
+    }
+
     /// A user's function could have the name of one that a query node knows.
     fn function(&self, function: Oid) -> Result {
-        let PgProc { oid, name, namespace, .. } = found(self.routines.functions.get(&function))?;
+        let PgProc { oid, name, namespace, argument_types, .. } =
+            found(self.routines.functions.get(&function))?;
+        if self.is_of_citext(*oid, argument_types) {
+            return Ok(quote_name(name));
+        }
         if *oid >= FIRST_USER_OID || *namespace != PG_CATALOG {
             return Err(Unsupported(format!("the user-defined function {name}")));
         }
@@ -82,19 +72,17 @@ impl Names for Rows<'_> {
     }
 
     fn operator(&self, operator: Oid) -> Result {
-        let PgOperator { oid, name, .. } = found(self.routines.operators.get(&operator))?;
-        if *oid >= FIRST_USER_OID {
+        let PgOperator { oid, name, operand_types, .. } =
+            found(self.routines.operators.get(&operator))?;
+        if *oid >= FIRST_USER_OID && !self.is_of_citext(*oid, operand_types) {
             return Err(Unsupported(format!("the user-defined operator {name}")));
         }
         Ok(name.clone())
     }
 
     fn collation(&self, collation: Oid) -> Result {
-        let name = &found(self.collations.get(&collation))?.name;
-        if collation >= FIRST_USER_OID {
-            return Err(Unsupported(format!("the user-defined collation {name}")));
-        }
-        Ok(quote_name(name))
+        let row = found(self.collations.get(&collation))?;
+        self.qualified(row.namespace, &row.name)
     }
 
     fn type_name(&self, type_oid: Oid, modifier: i32) -> Result<Option<String>> {
@@ -104,7 +92,6 @@ impl Names for Rows<'_> {
         let row = found(self.types.row(type_oid))?;
         let arguments = match (row.kind, PgType::builtin(type_oid, modifier)) {
             (PSEUDO_TYPE, _) => return Ok(None),
-            (DOMAIN, _) => return Err(Unsupported(format!("a cast to the domain {}", row.name))),
             _ if modifier < 0 => String::new(),
             (_, Some(PgType::Numeric(Some(it)))) => format!("({}, {})", it.precision, it.scale),
             (_, Some(PgType::Varchar(Some(length)) | PgType::Bpchar(Some(length)))) => {

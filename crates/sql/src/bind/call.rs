@@ -17,14 +17,17 @@ impl Binder<'_> {
             return Err(Error::unsupported("VARIADIC"));
         }
         let mut arguments = self.arguments(name, &call.args)?;
-        if window::is_window_function(name) && !call.agg_within_group {
+        let syntax = if call.funcname.len() > 1 { Syntax::Builtin } else { Syntax::Function };
+        let is_only_builtin = self.rivals(name, syntax).is_empty();
+        if window::is_window_function(name) && !call.agg_within_group && is_only_builtin {
             return self.window_function(name, arguments, call);
         }
-        if call.agg_within_group != statistics::ORDERED_SET.contains(&name) {
+        let is_hypothetical = statistics::HYPOTHETICAL.contains(&name) && is_only_builtin;
+        if call.agg_within_group != (statistics::ORDERED_SET.contains(&name) || is_hypothetical) {
             return Err(Error::unsupported(format!("{name} with or without WITHIN GROUP as here")));
         }
-        if let (None, Some(ty), [_]) =
-            (TABLE.named(name), PgType::builtin_named(name), &arguments[..])
+        if let (None, Some(ty), [_], true) =
+            (TABLE.named(name), PgType::builtin_named(name), &arguments[..], is_only_builtin)
         {
             return self.cast(arguments.remove(0), &ty);
         }
@@ -34,10 +37,13 @@ impl Binder<'_> {
             let key = self.expr(key)?;
             order.push((self.settle(key)?, direction));
         }
+        if is_hypothetical {
+            return self.hypothetical(name, call, arguments, order);
+        }
         if call.agg_within_group {
             arguments.extend(order.iter().map(|(key, _)| key.clone()));
         }
-        let resolved = self.resolve(name, arguments, Syntax::Function)?;
+        let mut resolved = self.resolve(name, arguments, syntax)?;
         if let Body::Aggregate(definition) = resolved.function.body {
             return self.aggregate(call, resolved, definition, order);
         }
@@ -49,6 +55,9 @@ impl Binder<'_> {
         {
             return Err(SqlState::WRONG_OBJECT_TYPE
                 .error(format!("{name} is not an aggregate or window function")));
+        }
+        if name == "pg_typeof" {
+            return self.type_of(resolved.arguments.remove(0));
         }
         returning_set(resolved)
     }
@@ -72,6 +81,33 @@ impl Binder<'_> {
             arguments[place] = self.expr(node)?;
         }
         Ok(arguments)
+    }
+
+    /// The rank that a row with these values would have.
+    fn hypothetical(
+        &mut self,
+        name: &str,
+        call: &pb::FuncCall,
+        values: Vec<Scalar>,
+        order: Vec<(Scalar, Direction)>,
+    ) -> Result<Scalar> {
+        if values.len() != order.len() || call.over.is_some() || call.agg_filter.is_some() {
+            return Err(Error::unsupported(format!("this form of {name} WITHIN GROUP")));
+        }
+        let mut places = [vec![], vec![]];
+        for (value, (key, direction)) in values.into_iter().zip(order) {
+            let pair = self.unify(vec![key, value], "WITHIN GROUP")?;
+            if !pair[1].columns().is_empty() {
+                return Err(Error::unsupported("a hypothetical row that is not constant"));
+            }
+            for (place, side) in places.iter_mut().zip(&pair) {
+                let side = repeatable(only_plain(side.clone(), "WITHIN GROUP")?, "WITHIN GROUP")?;
+                place
+                    .push(SortKey { key: compare::order_key(side.collated_as(&pair))?, direction });
+            }
+        }
+        let [row, hypothetical] = places.map(|keys| compare::combined_key(&keys));
+        Ok(statistics::hypothetical(name, row, hypothetical))
     }
 
     fn aggregate(

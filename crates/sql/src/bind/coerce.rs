@@ -1,10 +1,11 @@
 //! Gives literals and parameters their types, and finds the type that several values share.
 
+use types::named::Kind;
 use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Binder;
 use crate::functions::{cast, decimal};
-use crate::plan::{Op, Scalar, fold::fold};
+use crate::plan::{Collated, Op, Scalar, fold::fold};
 
 /// PostgreSQL's `typcategory`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -15,6 +16,8 @@ pub enum Category {
     Moment,
     Timespan,
     Array,
+    Network,
+    Range,
     Other,
     Pseudo,
 }
@@ -28,13 +31,20 @@ pub fn category(ty: &PgType) -> Category {
         Date | Time(_) | TimeTz(_) | Timestamp(_) | Timestamptz(_) => Category::Moment,
         Interval(_) => Category::Timespan,
         Array(_) => Category::Array,
-        _ => Category::Other,
+        _ => match ty.kind() {
+            Kind::Inet | Kind::Cidr => Category::Network,
+            Kind::Money => Category::Number,
+            Kind::CaseInsensitive => Category::String,
+            Kind::Range(_) => Category::Range,
+            _ => Category::Other,
+        },
     }
 }
 
 pub fn is_preferred(ty: &PgType) -> bool {
     use PgType::*;
     matches!(ty, Bool | Float8 | Oid | Text | Timestamptz(_) | Interval(_))
+        || *ty.kind() == Kind::Inet
 }
 
 /// The type that `CASE`, `UNION` and their like give these types, without a modifier.
@@ -74,6 +84,7 @@ impl Binder<'_> {
     /// A cast that is written out, or already known to be allowed.
     pub(super) fn cast(&mut self, mut value: Scalar, to: &PgType) -> Result<Scalar> {
         if value.ty != PgType::Unknown {
+            self.check_cast(&value.ty, to)?;
             return cast::convert(value, to);
         }
         match value.op {
@@ -83,6 +94,9 @@ impl Binder<'_> {
                 }
                 value.ty = self.parameter_types[index].clone();
                 cast::convert(value, to)
+            }
+            _ if to.oid() == types::EnumType::REGCLASS => {
+                Err(Error::unsupported("a literal of type regclass"))
             }
             Op::Constant(_) => {
                 value = cast::convert(value, to)?;
@@ -99,6 +113,7 @@ impl Binder<'_> {
     /// An implicit cast.
     pub(super) fn coerce(&mut self, value: Scalar, to: &PgType, construct: &str) -> Result<Scalar> {
         if !cast::is_implicit(&value.ty, to) {
+            self.check_cast(&value.ty, to)?;
             let message =
                 format!("argument of {construct} must be type {to}, not type {}", value.ty);
             return Err(SqlState::DATATYPE_MISMATCH.error(message));
@@ -113,6 +128,7 @@ impl Binder<'_> {
 
     /// Gives all values one type, in one form. It keeps a modifier that they all have.
     pub(super) fn unify(&mut self, values: Vec<Scalar>, construct: &str) -> Result<Vec<Scalar>> {
+        Collated::checked(&values)?;
         if values.iter().all(|value| value.ty == values[0].ty && value.ty != PgType::Unknown) {
             return Ok(values);
         }

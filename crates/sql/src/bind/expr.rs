@@ -4,8 +4,9 @@ use types::{Array, Error, Numeric, PgType, Result, SqlState, Value};
 
 use super::coerce::literal;
 use super::*;
-use crate::functions::aggregate::record;
-use crate::functions::{Call, array, cast, compare, kernel};
+use crate::functions::aggregate::{field_of, record};
+use crate::functions::named_cast::to_record;
+use crate::functions::{Call, array, cast, compare};
 use crate::plan::Comparison;
 
 /// The most that the wire protocol can carry.
@@ -13,7 +14,8 @@ const PARAMETERS_MAX: usize = 65_535;
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &AstNode) -> Result<Scalar> {
-        self.deeper(|binder| binder.expr_of(ast(node)?))
+        let value = self.deeper(|binder| binder.expr_of(ast(node)?))?;
+        self.check_money(&value.ty).map(|()| value)
     }
 
     pub(super) fn exprs(&mut self, nodes: &[AstNode]) -> Result<Vec<Scalar>> {
@@ -103,25 +105,14 @@ impl Binder<'_> {
         })
     }
 
-    fn type_cast(&mut self, cast: &pb::TypeCast) -> Result<Scalar> {
-        let ty = self.named_type(cast.type_name.as_ref().ok_or_else(incomplete)?)?;
-        let value = match (ast(child(&cast.arg)?)?, ty.element()) {
-            (Ast::AArrayExpr(array), Some(element)) => {
-                self.array(&array.elements, Some(element))?
-            }
-            _ => self.expr(child(&cast.arg)?)?,
-        };
-        self.cast(value, &ty)
-    }
-
+    /// A row is null if all its fields are, and not null if none is.
     fn null_test(&mut self, test: &pb::NullTest) -> Result<Scalar> {
-        let value = self.expr(child(&test.arg)?)?;
+        let value = to_record(self.expr(child(&test.arg)?)?);
         let parts = match (&value.ty, &value.op) {
             (PgType::Record(_), Op::Call(callee)) if callee.name == "row" => value.args,
-            (PgType::Record(_), _) => return Err(Error::unsupported("IS NULL of a record")),
-            // A composite whose fields are all null counts as null.
-            (PgType::Printed(ty), _) if ty.oid >= 16_384 => {
-                return Err(Error::unsupported(format!("IS NULL of type {}", ty.name)));
+            (PgType::Record(fields), _) => {
+                let row = repeatable(value.clone(), "IS NULL of a row")?;
+                (0..fields.len()).map(|place| field_of(row.clone(), place)).collect()
             }
             _ => vec![value],
         };
@@ -177,17 +168,10 @@ impl Binder<'_> {
     fn greatest_or_least(&mut self, pick: &pb::MinMaxExpr) -> Result<Scalar> {
         let values = self.exprs(&pick.args)?;
         let values = self.unify(values, "GREATEST or LEAST")?;
-        compare::compare(Comparison::Less, vec![values[0].clone().collated_as(&values); 2])?;
-        let ty = values[0].ty.clone();
-        Ok(match pick.op() {
-            pb::MinMaxOp::IsGreatest => {
-                Scalar::total("greatest", |call| extreme(call, true), values, ty)
-            }
-            _ => Scalar::total("least", |call| extreme(call, false), values, ty),
-        })
+        compare::extreme(values, pick.op() == pb::MinMaxOp::IsGreatest)
     }
 
-    fn array(&mut self, nodes: &[AstNode], element: Option<&PgType>) -> Result<Scalar> {
+    pub(super) fn array(&mut self, nodes: &[AstNode], element: Option<&PgType>) -> Result<Scalar> {
         let mut values = vec![];
         for node in nodes {
             values.push(match ast(node)? {
@@ -231,6 +215,7 @@ impl Binder<'_> {
         let mut value = self.expr(child(&access.arg)?)?;
         let is_subscript = |node: &AstNode| matches!(node.node, Some(Ast::AIndices(_)));
         for steps in access.indirection.chunk_by(|a, b| is_subscript(a) && is_subscript(b)) {
+            value = to_record(value);
             value = match (names(steps).pop(), &value.ty) {
                 (Some(name), PgType::Record(fields)) => {
                     let place = fields.iter().position(|(own, _)| own == name);
@@ -318,29 +303,12 @@ impl Binder<'_> {
     fn collate(&mut self, collate: &pb::CollateClause) -> Result<Scalar> {
         let value = self.expr(child(&collate.arg)?)?;
         let value = self.settle(value)?;
-        match names(&collate.collname).pop().unwrap_or_default() {
-            _ if !value.is_collatable() => Err(SqlState::DATATYPE_MISMATCH
-                .error(format!("collations are not supported by type {}", value.ty))),
-            // The database's default need not be one that we have.
-            "default" => Ok(value),
-            name if crate::plan::sorts_by_bytes(name) => Ok(value.collate(name, true)),
-            name => Err(Error::unsupported(format!("collation \"{name}\""))),
+        if !value.is_collatable() {
+            let message = format!("collations are not supported by type {}", value.ty);
+            return Err(SqlState::DATATYPE_MISMATCH.error(message));
         }
+        Ok(value.collate(self.named_collation(&names(&collate.collname))?, true))
     }
-}
-
-pub(super) fn field_of(record: Scalar, place: usize) -> Scalar {
-    let PgType::Record(fields) = record.ty.clone() else { return record };
-    let kernel = kernel!(|call| (record: Any, place: Int8) match record {
-        Value::Record(fields) => fields.into_iter().nth(place as usize),
-        _ => None,
-    });
-    Scalar::total(
-        "field",
-        kernel,
-        vec![record, Scalar::int8(place as i64)],
-        fields[place].1.clone(),
-    )
 }
 
 fn branches(pairs: impl Iterator<Item = (Scalar, Scalar)>, default: Scalar) -> Scalar {
@@ -353,22 +321,6 @@ fn without_sets(scalar: Scalar, construct: &str) -> Result<Scalar> {
         true => Err(Error::unsupported(format!("a set-returning function in {construct}"))),
         false => Ok(scalar),
     }
-}
-
-fn extreme(call: &Call, greatest: bool) -> Result<datafusion::arrow::array::ArrayRef> {
-    call.each_row(|values| {
-        let mut best: Option<(Vec<u8>, Value)> = None;
-        for value in values.into_iter().filter(|value| !value.is_null()) {
-            let key = compare::sortable(&value, call.result)?;
-            if best
-                .as_ref()
-                .is_none_or(|(best, _)| if greatest { key > *best } else { key < *best })
-            {
-                best = Some((key, value));
-            }
-        }
-        Ok(best.map_or(Value::Null, |(_, value)| value))
-    })
 }
 
 fn constant_of(constant: &pb::AConst) -> Result<Scalar> {

@@ -1,29 +1,37 @@
-//! The `FROM` clause: tables, views, subqueries, functions and joins.
+//! The `FROM` clause: tables, views, subqueries and joins.
 
 use datafusion::common::Constraint;
-use types::Array;
 
 use super::scope::{Field, Source, find, visible_fields};
 use super::*;
-use crate::functions::{Call, TABLE, cast};
+use crate::functions::kernel;
 use crate::plan::subquery::has_subquery;
 use crate::plan::{Column, JoinKind, Named, Node, Rel, Scan, SortKey};
-use crate::{Relation, Statement, TableColumn};
+use crate::{Part, Relation, Statement, TableColumn};
 
-struct Item {
+pub struct Item {
     rel: Rel,
     sources: Vec<Source>,
     order: Vec<SortKey>,
 }
 
 impl Item {
-    fn new(bound: Bound, mut source: Source, alias: Option<&pb::Alias>) -> Result<Item> {
+    pub fn new(bound: Bound, mut source: Source, alias: Option<&pb::Alias>) -> Result<Item> {
         source.fields = bound.fields;
         if let Some(alias) = alias {
             rename(&mut source.fields, &alias.colnames, &alias.aliasname)?;
             (source.name, source.schema) = (Some(alias.aliasname.clone()), None);
         }
         Ok(Item { rel: bound.rel, sources: vec![source], order: bound.order })
+    }
+
+    /// For a side of a join that may be missing from a row.
+    fn optional(mut self) -> Item {
+        let presence = Named::fresh(Scalar::bool(true));
+        for source in &mut self.sources {
+            source.presence.get_or_insert_with(|| presence.reference());
+        }
+        Item { rel: self.rel.extend(vec![presence]), ..self }
     }
 }
 
@@ -91,6 +99,7 @@ impl Binder<'_> {
             Ast::RangeVar(table) => binder.table(table),
             Ast::JoinExpr(join) => binder.join(join),
             Ast::RangeFunction(function) => binder.table_function(function),
+            Ast::RangeTableSample(sample) => binder.sample(sample),
             Ast::RangeSubselect(subquery) => {
                 let visible =
                     if subquery.lateral { binder.scope().sources.clone() } else { vec![] };
@@ -142,7 +151,7 @@ impl Binder<'_> {
                 }
                 let constraints = parts
                     .first()
-                    .and_then(|part| part.constraints())
+                    .and_then(|part| part.rows.constraints())
                     .into_iter()
                     .flat_map(|all| all.iter());
                 let key = constraints
@@ -150,7 +159,11 @@ impl Binder<'_> {
                         if let Constraint::PrimaryKey(key) = c { Some(key.clone()) } else { None }
                     })
                     .next();
-                let bound = scan(name, &columns, parts);
+                let bound;
+                (bound, source.table_oid) = scan(name, &columns, parts);
+                let domains = columns.iter().map(|column| column.domain);
+                self.declared_types
+                    .extend(bound.fields.iter().map(|it| it.value.clone()).zip(domains));
                 source.primary_key = key
                     .iter()
                     .flatten()
@@ -162,106 +175,47 @@ impl Binder<'_> {
         Item::new(bound, source, table.alias.as_ref())
     }
 
+    /// Both methods draw single rows, which is a sample that `SYSTEM` could give of other pages.
+    fn sample(&mut self, sample: &pb::RangeTableSample) -> Result<Item> {
+        let item = self.item(child(&sample.relation)?)?;
+        let is_of_table = item.sources.iter().all(|source| source.table_oid.is_some());
+        let ("bernoulli" | "system", [percent], None, true) =
+            (builtin_name(&sample.method)?, &sample.args[..], &sample.repeatable, is_of_table)
+        else {
+            return Err(Error::unsupported("this form of TABLESAMPLE"));
+        };
+        let percent = self.expr(percent)?;
+        let percent = self.assign(percent, &PgType::Float4, "TABLESAMPLE")?;
+        let percent = match self.evaluate(percent, "the size of a sample")? {
+            Some(percent @ Value::Float4(0.0..=100.0)) => Scalar::constant(percent, PgType::Float4),
+            None => return Ok(item),
+            _ => return Err(SqlState("2202H").error("sample percentage must be between 0 and 100")),
+        };
+        let kernel =
+            kernel!(|call| (draw: Float8, percent: Float4) draw < f64::from(percent) / 100.0);
+        let arguments = vec![self.function("random", vec![])?, percent];
+        let rel = item.rel.filter(vec![Scalar::total("is_drawn", kernel, arguments, PgType::Bool)]);
+        Ok(Item { rel, ..item })
+    }
+
     fn view(&mut self, schema: &str, name: &str, sql: &str) -> Result<Bound> {
         let Some(Statement::Query(query)) = crate::parse(sql)?.pop() else {
             return Err(incomplete());
         };
         let own = self.catalog.inside_view(schema, name);
-        let mut inside = Binder {
-            depth: self.depth,
-            ..Binder::new(own.as_deref().unwrap_or(self.catalog), self.session, vec![], Some(&[]))
-        };
-        inside.subquery(query.tree())
-    }
-
-    fn table_function(&mut self, item: &pb::RangeFunction) -> Result<Item> {
-        if !item.coldeflist.is_empty() {
-            return Err(Error::unsupported("a column definition list"));
-        }
-        let mut calls = vec![];
-        for function in &item.functions {
-            let node = list(function)?.first().ok_or_else(incomplete)?;
-            match ast(node)? {
-                Ast::FuncCall(call)
-                    if call.args.len() > 1 && builtin_name(&call.funcname)? == "unnest" =>
-                {
-                    for array in &call.args {
-                        calls.push((
-                            "unnest".to_owned(),
-                            self.call(&pb::FuncCall {
-                                args: vec![array.clone()],
-                                ..(**call).clone()
-                            })?,
-                        ));
-                    }
-                }
-                _ => calls.push((naming::column_name(node), self.expr(node)?)),
-            }
-        }
-        let source = Source {
-            name: calls.first().map(|(name, _)| name.clone()),
-            is_scalar: calls.iter().all(|(_, call)| !matches!(call.ty, PgType::Record(_))),
-            ..Source::default()
-        };
-        let alias = item.alias.as_ref().filter(|_| calls.len() == 1);
-        let (mut arrays, mut elements, mut fields) = (vec![], vec![], vec![]);
-        for (name, call) in calls {
-            let mut call = self.settle(call)?;
-            let element = Named::fresh(call.clone());
-            let array = match call.op {
-                Op::Unnest => call.args.remove(0),
-                _ => {
-                    let ty = cast::internal_array(&call.ty);
-                    Scalar::total(
-                        "array",
-                        |call| call.each_row(|one| Ok(Value::Array(Array::list(one)))),
-                        vec![call],
-                        ty,
-                    )
-                }
-            };
-            let declared =
-                TABLE.named(&name).and_then(|(_, functions)| functions[0].set_columns?.first());
-            match &element.column.ty {
-                PgType::Record(parts) => {
-                    fields.extend(parts.iter().enumerate().map(|(at, (name, _))| Field {
-                        name: name.clone(),
-                        value: expr::field_of(element.reference(), at),
-                    }))
-                }
-                _ => {
-                    let name = declared
-                        .map(|(name, _)| (*name).to_owned())
-                        .or(alias.map(|alias| alias.aliasname.clone()))
-                        .unwrap_or(name);
-                    fields.push(Field { name, value: element.reference() });
-                }
-            }
-            arrays.push(Named::fresh(only_plain(array, "FROM")?));
-            elements.push(Named { value: arrays[arrays.len() - 1].reference(), ..element });
-        }
-        if item.ordinality {
-            let numbers = Scalar::total(
-                "ordinality",
-                ordinality,
-                arrays.iter().map(Named::reference).collect(),
-                cast::internal_array(&PgType::Int8),
-            );
-            let column = Column::fresh(PgType::Int8);
-            fields.push(Field { name: "ordinality".to_owned(), value: column.scalar() });
-            elements.push(Named { column, value: numbers });
-        }
-        let input = Rel::unit()
-            .subqueries(arrays.iter_mut().map(|array| &mut array.value))?
-            .project(arrays);
-        let bound = Bound { rel: Node::Unnest(elements).over([input]), fields, order: vec![] };
-        Item::new(bound.projected(), source, item.alias.as_ref())
+        self.for_stored_sql(own.as_deref().unwrap_or(self.catalog)).subquery(query.tree())
     }
 
     fn join(&mut self, join: &pb::JoinExpr) -> Result<Item> {
-        let left = self.item(child(&join.larg)?)?;
+        let mut left = self.item(child(&join.larg)?)?;
         let lateral = [self.scope().sources.clone(), left.sources.clone()].concat();
-        let right = self.seeing(lateral, |binder| binder.item(child(&join.rarg)?))?;
+        let mut right = self.seeing(lateral, |binder| binder.item(child(&join.rarg)?))?;
+        match join.jointype() {
+            pb::JoinType::JoinLeft => right = right.optional(),
+            pb::JoinType::JoinRight => left = left.optional(),
+            pb::JoinType::JoinFull => (left, right) = (left.optional(), right.optional()),
+            _ => {}
+        }
         let [mut left_fields, mut right_fields] =
             [&left, &right].map(|side| visible_fields(&side.sources).cloned().collect::<Vec<_>>());
         let mut sources = self.seeing(left.sources, |binder| {
@@ -325,32 +279,32 @@ impl Binder<'_> {
     }
 }
 
-fn scan(
-    name: &str,
-    columns: &[TableColumn],
-    parts: Vec<std::sync::Arc<dyn datafusion::catalog::TableProvider>>,
-) -> Bound {
+/// A table's rows, and their `tableoid`.
+fn scan(name: &str, columns: &[TableColumn], mut parts: Vec<Part>) -> (Bound, Option<Scalar>) {
     let fresh =
         || columns.iter().map(|column| Column::fresh(column.ty.clone())).collect::<Vec<_>>();
-    let part = |source| {
-        Node::Scan(Scan {
-            name: name.to_owned(),
-            source,
-            columns: fresh().into_iter().enumerate().collect(),
-            hints: vec![],
-        })
-        .over([])
+    let read = |Part { oid, rows }| {
+        let columns = fresh().into_iter().enumerate().collect();
+        let scan = Scan { name: name.to_owned(), source: rows, columns, hints: vec![] };
+        (Node::Scan(scan).over([]), Scalar::constant(Value::Oid(oid), PgType::Oid))
     };
-    let mut parts: Vec<Rel> = parts.into_iter().map(part).collect();
-    let rel = if parts.len() == 1 { parts.remove(0) } else { Rel::union(fresh(), parts) };
+    let (rel, oid) = if parts.len() == 1 {
+        read(parts.remove(0))
+    } else {
+        let oid = Column::fresh(PgType::Oid);
+        let parts =
+            parts.into_iter().map(read).map(|(rel, oid)| rel.extend(vec![Named::fresh(oid)]));
+        (Rel::union([fresh(), vec![oid.clone()]].concat(), parts.collect()), oid.scalar())
+    };
     let field = |(declared, column): (&TableColumn, Column)| Field {
         name: declared.name.clone(),
-        value: declared
-            .collation
-            .as_ref()
-            .map_or(column.scalar(), |name| column.scalar().collate(name, false)),
+        value: match declared.collation.clone() {
+            Some(collation) => column.scalar().collate(collation.into(), false),
+            None => column.scalar(),
+        },
     };
-    Bound { fields: columns.iter().zip(rel.columns()).map(field).collect(), rel, order: vec![] }
+    let fields = columns.iter().zip(rel.columns()).map(field).collect();
+    (Bound { fields, rel, order: vec![] }, Some(oid))
 }
 
 fn take_field(fields: &mut Vec<Field>, name: &str) -> Result<Scalar> {
@@ -387,15 +341,4 @@ fn combine(kind: pb::JoinType, left: Rel, right: Rel, mut on: Scalar) -> Result<
         }
     }
     kept.lateral_join(kind, optional, on.conjuncts())
-}
-
-fn ordinality(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
-    call.each_row(|arrays| {
-        let length = |value: &Value| {
-            if let Value::Array(array) = value { array.elements.len() as i64 } else { 0 }
-        };
-        Ok(Value::Array(Array::list(
-            (1..=arrays.iter().map(length).max().unwrap_or(0)).map(Value::Int8).collect(),
-        )))
-    })
 }

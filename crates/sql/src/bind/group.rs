@@ -26,10 +26,13 @@ impl Binder<'_> {
         for node in &select.group_clause {
             sets = product(&sets, &self.grouping_element(node, fields)?)?;
         }
-        // PostgreSQL makes each copy null on its own if they are named by position.
+        // PostgreSQL makes each copy null on its own if they are named by position or alias.
         let is_repeated =
             |key: &Scalar| fields.iter().filter(|field| field.value == *key).count() > 1;
-        if sets.len() > 1 && sets.iter().flatten().any(is_repeated) {
+        if sets.len() > 1
+            && sets.iter().flatten().any(is_repeated)
+            && !select.group_clause.iter().all(|node| self.grouping_element(node, &[]).is_ok())
+        {
             return Err(Error::unsupported("selecting a key of grouping sets twice"));
         }
         if select.group_distinct {
@@ -206,11 +209,12 @@ fn drop_inherited_order(scalar: &mut Scalar) {
 pub fn group(mut input: Rel, values: Vec<Named>, mut aggregates: Vec<Named>) -> Result<Rel> {
     let mut keys = vec![];
     for Named { column, value } in values {
-        if compare::is_own_key(&value.ty) {
-            keys.push(Named { column, value: compare::equality_key(value)? });
+        let key = compare::equality_key(value.clone())?;
+        if key == value {
+            keys.push(Named { column, value });
         } else {
             let value = repeatable(value, "GROUP BY")?;
-            keys.push(Named::fresh(compare::equality_key(value.clone())?));
+            keys.push(Named::fresh(key));
             aggregates.push(Named { column, value: Input::default().first(value) });
         }
     }

@@ -6,7 +6,9 @@
 mod call;
 mod coerce;
 mod expr;
+mod frame;
 mod from;
+mod from_function;
 mod group;
 mod naming;
 mod operator;
@@ -16,14 +18,14 @@ mod scope;
 mod select;
 mod set_operation;
 mod sublink;
-
 pub mod type_name;
+mod user_defined;
 mod window;
 mod with;
 
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
-use types::{Error, PgType, Result, SqlState, Value};
+use types::{Definitions, Error, PgType, Result, SqlState, Value};
 
 pub use query::Bound;
 
@@ -35,6 +37,7 @@ const DEPTH_MAX: usize = 500;
 
 pub struct Binder<'a> {
     catalog: &'a dyn Catalog,
+    definitions: &'a Definitions,
     session: &'a Session,
     /// The types of `$1` and on, `Unknown` until a use settles them.
     pub parameter_types: Vec<PgType>,
@@ -43,7 +46,10 @@ pub struct Binder<'a> {
     /// The innermost query's is last.
     scopes: Vec<scope::Scope>,
     common_tables: Vec<with::CommonTable>,
-
+    /// Tables' columns and casts to domains, each with its domain, for `pg_typeof`.
+    declared_types: Vec<(Scalar, Option<u32>)>,
+    /// The SQL is a view's or a domain's, whose names PostgreSQL has already resolved.
+    is_in_view: bool,
     depth: usize,
 }
 
@@ -62,9 +68,19 @@ impl<'a> Binder<'a> {
             parameter_values,
             scopes,
             common_tables,
-
+            definitions: catalog.definitions(),
+            declared_types: vec![],
+            is_in_view: false,
             depth: 0,
         }
+    }
+
+    fn for_stored_sql<'b>(&self, catalog: &'b dyn Catalog) -> Binder<'b>
+    where
+        'a: 'b,
+    {
+        let fresh = Binder::new(catalog, self.session, vec![], Some(&[]));
+        Binder { depth: self.depth, is_in_view: true, ..fresh }
     }
 
     fn deeper<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

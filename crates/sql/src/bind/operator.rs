@@ -4,8 +4,9 @@ use pb::AExprKind as Kind;
 use types::Array;
 
 use super::*;
+use crate::functions::sortable::sortable;
 use crate::functions::{Call, cast};
-use crate::plan::{Column, Comparison};
+use crate::plan::{Collated, Column, Comparison};
 
 /// The one value of an operand, or the fields of `(a, b)`.
 pub type Operand = Vec<Scalar>;
@@ -151,8 +152,10 @@ impl Binder<'_> {
         };
         let mut resolved =
             self.resolve(name, vec![subject, Scalar::null(element)], resolve::Syntax::Operator)?;
-        let element = resolved.arguments[1].ty.plain();
+        let (name, element) = (resolved.name, resolved.arguments[1].ty.plain());
         let subject = repeatable(resolved.arguments.remove(0), "ANY or ALL")?;
+        let both = [subject.clone(), array.clone()];
+        let subject = subject.collated_as(&both);
         let mut array = self.cast(array, &cast::array_of(&element)?)?;
         fold(&mut array, self.session)?;
 
@@ -164,7 +167,18 @@ impl Binder<'_> {
             return Ok(if any { Scalar::or(tests) } else { Scalar::and(tests) });
         }
         // The kernel resolves the operator again, so see now that it can.
-        self.operator(name, vec![subject.clone(), Scalar::null(element)])?;
+        self.operator(name, vec![subject.clone(), Scalar::null(element.clone())])?;
+        let collated = Collated::of(&both);
+        let is_by_bytes = matches!(name, "=" | "<>") && collated.is_deterministic();
+        if *element.kind() == types::named::Kind::CaseInsensitive
+            || collated != Collated::Default && !is_by_bytes
+        {
+            return Err(Error::unsupported("ANY or ALL of an array under its own collation"));
+        }
+        if is_by_bytes && (name == "=") == any && cast::same_type(&subject.ty, &element) {
+            let found = Scalar::call("is_among", is_among, vec![subject, array], PgType::Bool);
+            return Ok(if any { found } else { found.negated() });
+        }
         let name = Scalar::constant(Value::Text(name.to_owned()), PgType::Text);
         Ok(Scalar::call(
             "quantified",
@@ -183,6 +197,22 @@ fn paired(left: Operand, right: Operand) -> Result<Vec<Vec<Scalar>>> {
     }
 }
 
+/// `= ANY` of a value and an array of its type.
+fn is_among(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
+    call.each_row(|values| {
+        let [value, Value::Array(array)] = &values[..] else { return Ok(Value::Null) };
+        let (sought, mut outcome) = (sortable(value, &call.types[0])?, Value::Bool(false));
+        for element in &array.elements {
+            if element.is_null() || value.is_null() {
+                outcome = Value::Null;
+            } else if sortable(element, &call.types[0])? == sought {
+                return Ok(Value::Bool(true));
+            }
+        }
+        Ok(outcome)
+    })
+}
+
 /// `ANY` or `ALL` over an array that differs from row to row.
 fn quantify(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
     let [subject, element] = [&call.types[0], call.types[1].element().ok_or_else(incomplete)?]
@@ -193,7 +223,8 @@ fn quantify(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
             return Ok(Value::Null);
         };
         if test.is_none() {
-            let mut binder = Binder::new(&crate::catalog::Empty, call.session, vec![], None);
+            let catalog = crate::catalog::Empty::default();
+            let mut binder = Binder::new(&catalog, call.session, vec![], None);
             test = Some(binder.operator(name, vec![subject.scalar(), element.scalar()])?);
         }
         let tests = array.elements.iter().zip(test.iter().cycle()).map(|(item, test)| {

@@ -2,6 +2,8 @@
 
 use super::scope::{Field, Scope, Source};
 use super::*;
+use crate::functions::{Kernel, kernel};
+use crate::plan::subquery::has_subquery;
 use crate::plan::{Comparison, Direction, Named, Node, Over, Rel, SortKey, WindowFunction};
 
 /// A query's plan and its result columns, which are expressions over the plan.
@@ -147,9 +149,28 @@ impl Binder<'_> {
     }
 
     fn limit(&mut self, mut bound: Bound, select: &pb::SelectStmt) -> Result<Bound> {
-        let skip =
-            self.row_count(&select.limit_offset, "OFFSET", SqlState::INVALID_OFFSET)?.unwrap_or(0);
-        let mut fetch = self.row_count(&select.limit_count, "LIMIT", SqlState::INVALID_LIMIT)?;
+        let mut counts = [
+            self.row_count(&select.limit_offset, "OFFSET", OFFSET)?,
+            self.row_count(&select.limit_count, "LIMIT", LIMIT)?,
+        ];
+        let is_computed = |count: &Scalar| has_subquery(count) || !count.columns().is_empty();
+        if counts.iter().any(is_computed) && select.limit_option() != pb::LimitOption::WithTies {
+            bound.rel = bound.rel.subqueries(&mut counts)?;
+            let [skip, fetch] = counts;
+            let number = Over::row_number(vec![], bound.order.clone());
+            let within = kernel!(|call| (number: Int8, skip: Int8, fetch: Int8) {
+                number > skip && number - skip <= fetch
+            });
+            let arguments =
+                vec![number, skip.or_else(Scalar::int8(0)), fetch.or_else(Scalar::int8(i64::MAX))];
+            bound.rel = bound.rel.qualify(Scalar::total("within", within, arguments, PgType::Bool));
+            return Ok(bound);
+        }
+        let [skip, fetch] = counts.map(|count| match self.evaluate(count, "LIMIT or OFFSET")? {
+            Some(Value::Int8(rows)) => Ok::<_, Error>(Some(rows.min(ROWS_MAX) as usize)),
+            _ => Ok(None),
+        });
+        let (skip, mut fetch) = (skip?.unwrap_or(0), fetch?);
         if let (pb::LimitOption::WithTies, Some(rows @ 1..)) = (select.limit_option(), fetch) {
             let over = Over::whole(vec![], bound.order.clone());
             let rank = over.apply(WindowFunction::Rank, vec![], PgType::Int8);
@@ -167,18 +188,28 @@ impl Binder<'_> {
     fn row_count(
         &mut self,
         node: &Option<Box<AstNode>>,
-        clause: &str,
-        code: SqlState,
-    ) -> Result<Option<usize>> {
-        /// More than any result, and safe to add to.
-        const ROWS_MAX: i64 = 1 << 48;
-        let Some(node) = node else { return Ok(None) };
-        let count = only_plain(self.expr(node)?, clause)?;
-        let count = self.assign(count, &PgType::Int8, clause)?;
-        match self.evaluate(count, clause)? {
-            Some(Value::Int8(rows @ 0..)) => Ok(Some(rows.min(ROWS_MAX) as usize)),
-            Some(Value::Int8(_)) => Err(code.error(format!("{clause} must not be negative"))),
-            _ => Ok(None),
-        }
+        clause: &'static str,
+        check: Kernel,
+    ) -> Result<Scalar> {
+        let Some(node) = node else { return Ok(Scalar::null(PgType::Int8)) };
+        let count = repeatable(only_plain(self.expr(node)?, clause)?, clause)?;
+        Ok(Scalar::call(
+            clause,
+            check,
+            vec![self.assign(count, &PgType::Int8, clause)?],
+            PgType::Int8,
+        ))
     }
 }
+
+/// More than any result, and safe to add to.
+const ROWS_MAX: i64 = 1 << 48;
+
+const OFFSET: Kernel = kernel!(|call| (rows: Int8) match rows {
+    0.. => rows,
+    _ => return Err(SqlState::INVALID_OFFSET.error("OFFSET must not be negative")),
+});
+const LIMIT: Kernel = kernel!(|call| (rows: Int8) match rows {
+    0.. => rows,
+    _ => return Err(SqlState::INVALID_LIMIT.error("LIMIT must not be negative")),
+});

@@ -1,17 +1,50 @@
 //! Chooses among a function's or an operator's signatures, as chapter 10 of PostgreSQL's manual says.
 
-use types::{Error, PgType, Result, SqlState};
+use types::definitions::Provider;
+use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Binder;
 use super::coerce::{Category, category, common_type, is_preferred};
+use crate::functions::aggregate::is_row;
 use crate::functions::text::letters;
-use crate::functions::{Body, Declared, Function, TABLE, cast};
-use crate::plan::{Callee, Op, Scalar};
+use crate::functions::{Body, Declared, Function, TABLE, cast, collation};
+use crate::plan::{Callee, Collated, Op, Scalar};
+
+/// What gives PostgreSQL's answer under a collation that calls different bytes equal.
+const ANY_COLLATION: [&str; 27] = [
+    "=",
+    "<>",
+    "<",
+    "<=",
+    ">",
+    ">=",
+    "min",
+    "max",
+    "count",
+    "array_agg",
+    "string_agg",
+    "unnest",
+    "||",
+    "concat",
+    "concat_ws",
+    "length",
+    "char_length",
+    "lower",
+    "upper",
+    "initcap",
+    "left",
+    "right",
+    "substr",
+    "btrim",
+    "md5",
+    "format",
+    "pg_typeof",
+];
 
 /// A function, with arguments of the types that it takes.
 pub struct Resolved {
     pub name: &'static str,
-    pub function: &'static Function,
+    pub function: Function,
     pub arguments: Vec<Scalar>,
     pub result: PgType,
     /// What its polymorphic types stand for.
@@ -22,6 +55,8 @@ pub struct Resolved {
 pub enum Syntax {
     Function,
     Operator,
+    /// A name in `pg_catalog`, which no user's routine can stand in for.
+    Builtin,
 }
 
 impl Binder<'_> {
@@ -30,7 +65,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn function(&mut self, name: &str, arguments: Vec<Scalar>) -> Result<Scalar> {
-        self.resolve(name, arguments, Syntax::Function)?.call()
+        self.resolve(name, arguments, Syntax::Builtin)?.call()
     }
 
     pub(super) fn resolve(
@@ -45,17 +80,30 @@ impl Binder<'_> {
             match (syntax, &types[..]) {
                 (Syntax::Operator, [left, right]) => format!("operator {left} {name} {right}"),
                 (Syntax::Operator, _) => format!("operator {name} {}", types.concat()),
-                (Syntax::Function, _) => format!("function {name}({})", types.join(", ")),
+                _ => format!("function {name}({})", types.join(", ")),
             }
         };
-        if self.catalog.is_overloaded(name) {
-            return Err(Error::unsupported(format!(
-                "{}, whose name a user has also defined,",
-                describe()
-            )));
+        let (builtin, candidates) = TABLE.named(name).unwrap_or_default();
+        let rivals = self.rivals(name, syntax);
+        let chosen = choose(rivals.iter().map(|(it, _)| it).chain(candidates), &types, syntax);
+        let is_chosen = |function: &Function| chosen.iter().any(|it| std::ptr::eq(*it, function));
+        if let Some((function, routine)) = rivals.iter().find(|(it, _)| is_chosen(it)) {
+            let refusal = Error::unsupported(format!("{}, which may be a user's,", describe()));
+            let is_known = routine.is_of_citext && chosen.len() == 1;
+            let known = is_known.then(|| self.of_citext(name, function, given)).transpose()?;
+            return known.flatten().ok_or(refusal);
         }
-        let (name, candidates) = TABLE.named(name).ok_or_else(|| Error::unsupported(describe()))?;
-        let function = match choose(candidates, &types, syntax)[..] {
+        if candidates.is_empty() {
+            return Err(Error::unsupported(describe()));
+        }
+        let mut declared = chosen.first().into_iter().flat_map(|function| parameters(function));
+        for ty in &types {
+            if !declared.next().and_then(exact).is_some_and(|wanted| cast::same_type(ty, &wanted)) {
+                self.check_no_casts(name, ty)?;
+            }
+        }
+        let name = builtin;
+        let function = match chosen[..] {
             [only] if !is_ambiguous_among_others(name, &types) => only,
             [] if is_surely_undefined(name, &types) => {
                 return Err(
@@ -69,13 +117,7 @@ impl Binder<'_> {
                 );
             }
         };
-        let knows_only_ascii = match Scalar::collation(&given).filter(|_| function.collated) {
-            None | Some(("C.utf8" | "C.UTF-8" | "default", _)) => false,
-            Some(("C" | "POSIX" | "ucs_basic", _)) => true,
-            Some((other, _)) => {
-                return Err(Error::unsupported(format!("{name} with collation \"{other}\"")));
-            }
-        };
+        let knows_only_ascii = self.knows_only_ascii(name, function, &given)?;
         let element = element_type(function, &types).unwrap_or(PgType::Text);
         let array =
             types.iter().find(|ty| ty.element().is_some_and(|own| cast::same_type(own, &element)));
@@ -96,7 +138,59 @@ impl Binder<'_> {
                 _ => self.cast(argument, &actual(declared)?)?,
             });
         }
-        Ok(Resolved { name, function, arguments, result, element })
+        Ok(Resolved { name, function: function.clone(), arguments, result, element })
+    }
+
+    /// Whether a function agrees with PostgreSQL only on ASCII, under its arguments' collation.
+    fn knows_only_ascii(&self, name: &str, function: &Function, given: &[Scalar]) -> Result<bool> {
+        let collated = Collated::checked(given)?;
+        let refusal = || Error::unsupported(format!("{name} under this collation"));
+        if !collated.is_deterministic() && !ANY_COLLATION.contains(&name) && !name.contains("json")
+        {
+            return Err(refusal());
+        }
+        if !function.collated || !given.iter().any(Scalar::is_collatable) {
+            return Ok(false);
+        }
+        let collation = collation::known(&collated)?.unwrap_or(&self.session.collation);
+        let has_classes = match (name, given.last().and_then(Scalar::value)) {
+            ("~" | "!~", Some(Value::Text(it))) => {
+                ["\\", "[:", "(?"].iter().any(|mark| it.contains(mark))
+            }
+            _ => true,
+        };
+        match &collation.provider {
+            _ if name == "width_bucket" && !collation.sorts_by_bytes() => Err(refusal()),
+            _ if !has_classes => Ok(false),
+            _ if !collation::has_usual_ascii(collation) => Err(refusal()),
+            Provider::Libc { ctype, .. } => Ok(["C", "POSIX"].contains(&ctype.as_str())),
+            Provider::Icu { .. } => Ok(true),
+        }
+    }
+
+    /// A call of one of the extension's routines, if it is among those that we have.
+    fn of_citext(
+        &mut self,
+        name: &str,
+        own: &Function,
+        given: Vec<Scalar>,
+    ) -> Result<Option<Resolved>> {
+        let mut arguments = vec![];
+        for (argument, declared) in given.into_iter().zip(&own.parameters) {
+            arguments.push(self.cast(argument, &concrete(declared, &PgType::Text)?)?);
+        }
+        if matches!(name, "~" | "!~" | "~~" | "!~~" | "~*" | "!~*" | "~~*" | "!~~*") {
+            let texts = arguments.into_iter().map(|argument| argument.relabel(PgType::Text));
+            let name = format!("{}*", name.trim_end_matches('*'));
+            return self.resolve(&name, texts.collect(), Syntax::Builtin).map(Some);
+        }
+        // The comparisons, `min` and `max` go by keys, as they do for an enum.
+        let (name, candidates) = TABLE.named(name).unwrap_or_default();
+        let generic = candidates.iter().find(|it| it.parameters.contains(&Declared::Constructed));
+        let Some(function) = generic.cloned() else { return Ok(None) };
+        let element = arguments[0].ty.clone();
+        let result = concrete(&function.result, &element)?;
+        Ok(Some(Resolved { name, function, arguments, result, element }))
     }
 }
 
@@ -118,6 +212,7 @@ impl Resolved {
 pub fn concrete(declared: &Declared, element: &PgType) -> Result<PgType> {
     match declared {
         Declared::Exact(ty) => Ok(ty.clone()),
+        Declared::Named(oid) => PgType::builtin(*oid, -1).ok_or_else(super::incomplete),
         Declared::ArrayOf(ty) => cast::array_of(ty),
         Declared::AnyArray => cast::array_of(element),
         _ => Ok(element.clone()),
@@ -148,13 +243,13 @@ fn parameters(function: &Function) -> impl Iterator<Item = &Declared> {
 }
 
 fn exact(declared: &Declared) -> Option<PgType> {
-    matches!(declared, Declared::Exact(_) | Declared::ArrayOf(_))
+    matches!(declared, Declared::Exact(_) | Declared::Named(_) | Declared::ArrayOf(_))
         .then(|| concrete(declared, &PgType::Text).ok())?
 }
 
 fn element_type(function: &Function, types: &[&PgType]) -> Option<PgType> {
     let elements = parameters(function).zip(types).filter_map(|(declared, ty)| match declared {
-        Declared::Element | Declared::Constructed => Some(*ty),
+        Declared::Element | Declared::Constructed | Declared::Enum => Some(*ty),
         Declared::AnyArray => ty.element(),
         _ => None,
     });
@@ -165,23 +260,31 @@ fn element_type(function: &Function, types: &[&PgType]) -> Option<PgType> {
     (!is_strict || !elements.is_empty() && !elements.iter().any(differs)).then_some(common)
 }
 
+/// In PostgreSQL such a function is polymorphic, and so needs a range whose type is known.
+fn takes_range(function: &Function) -> bool {
+    function.alike && function.parameters.iter().any(|it| matches!(it, Declared::Named(_)))
+}
+
 fn accepts(function: &Function, types: &[&PgType]) -> bool {
     let count = function.parameters.len();
+    let takes_range = takes_range(function);
     let fits = |(declared, ty): (&Declared, &&PgType)| match declared {
-        Declared::Record => matches!(ty, PgType::Record(_) | PgType::Printed(_)),
+        Declared::Record => is_row(ty),
         _ if **ty == PgType::Unknown => true,
         Declared::AnyArray => ty.element().is_some(),
+        Declared::Enum => matches!(ty, PgType::Enum(_)),
         Declared::NonArray => ty.element().is_none(),
-        Declared::Constructed => {
-            matches!(ty, PgType::Enum(_) | PgType::Array(_) | PgType::Record(_))
-        }
+        Declared::Constructed => matches!(ty, PgType::Enum(_) | PgType::Array(_)) || is_row(ty),
         Declared::Element | Declared::Any => true,
+        Declared::Named(_) => exact(declared).is_some_and(|wanted| cast::is_implicit(ty, &wanted)),
+        Declared::Exact(wanted) if takes_range => cast::same_type(ty, wanted),
         Declared::Exact(wanted) => cast::is_implicit(ty, wanted),
         Declared::ArrayOf(wanted) => ty.element().is_some_and(|own| cast::is_implicit(own, wanted)),
     };
     (types.len() == count || function.variadic && types.len() > count)
         && parameters(function).zip(types).all(fits)
-        && element_type(function, types).is_some()
+        && (takes_range || element_type(function, types).is_some())
+        && (!takes_range || types.iter().any(|ty| category(ty) == Category::Range))
 }
 
 /// Keeps the candidates with the highest score.
@@ -190,7 +293,11 @@ fn keep_best(candidates: &mut Vec<&Function>, score: impl Fn(&Function) -> usize
     candidates.retain(|function| Some(score(function)) == best);
 }
 
-fn choose<'a>(all: &'a [Function], types: &[&PgType], syntax: Syntax) -> Vec<&'a Function> {
+fn choose<'a>(
+    all: impl Iterator<Item = &'a Function>,
+    types: &[&PgType],
+    syntax: Syntax,
+) -> Vec<&'a Function> {
     let count =
         |function: &Function, types: &[&PgType], test: &dyn Fn(&PgType, &PgType) -> bool| {
             let pairs = parameters(function).zip(types);
@@ -198,7 +305,7 @@ fn choose<'a>(all: &'a [Function], types: &[&PgType], syntax: Syntax) -> Vec<&'a
                 .filter(|(declared, ty)| exact(declared).is_some_and(|wanted| test(ty, &wanted)))
                 .count()
         };
-    let mut candidates: Vec<&Function> = all.iter().filter(|f| accepts(f, types)).collect();
+    let mut candidates: Vec<&Function> = all.filter(|f| accepts(f, types)).collect();
     let mut known = types.iter().filter(|ty| ***ty != PgType::Unknown);
     let sole_type = known.next().filter(|first| known.all(|ty| cast::same_type(ty, first)));
     let all_alike = sole_type.map(|ty| vec![*ty; types.len()]);

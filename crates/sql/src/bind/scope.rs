@@ -25,6 +25,19 @@ pub struct Source {
     pub is_scalar: bool,
     /// Its fields' values, if it is a table with a primary key.
     pub primary_key: Vec<Scalar>,
+    /// `tableoid`, if it is a table.
+    pub table_oid: Option<Scalar>,
+    /// On the optional side of an outer join, a column that is null where it has no row.
+    pub presence: Option<Scalar>,
+}
+
+impl Source {
+    fn where_present(&self, value: Scalar) -> Scalar {
+        match &self.presence {
+            Some(presence) => presence.clone().only(value),
+            None => value,
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -91,6 +104,7 @@ impl Binder<'_> {
         };
         match field {
             Some(field) => field.read(),
+            None if let ("tableoid", Some(oid)) = (*name, self.table_oid(table)) => Ok(oid),
             None if ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"].contains(name) => {
                 Err(Error::unsupported(format!("system column \"{name}\"")))
             }
@@ -99,17 +113,22 @@ impl Binder<'_> {
         }
     }
 
+    fn table_oid(&self, path: &[&str]) -> Option<Scalar> {
+        let source = match (path, &self.scopes.last()?.sources[..]) {
+            ([], [only]) => only,
+            ([], _) => return None,
+            _ => self.source(path).ok()?,
+        };
+        Some(source.where_present(source.table_oid.clone()?))
+    }
+
     pub(super) fn whole_row(&self, path: &[&str]) -> Result<Scalar> {
         let source = self.source(path)?;
         if let (true, [only]) = (source.is_scalar, &source.fields[..]) {
             return only.read();
         }
-        if source.joined {
-            // An outer join would make it null, not a row of nulls.
-            return Err(Error::unsupported("a whole row of a joined table"));
-        }
         let fields = source.fields.iter().map(|field| Ok((field.name.clone(), field.read()?)));
-        Ok(record(fields.collect::<Result<_>>()?))
+        Ok(source.where_present(record(fields.collect::<Result<_>>()?)))
     }
 
     pub(super) fn source(&self, path: &[&str]) -> Result<&Source> {

@@ -3,7 +3,9 @@
 use super::group::{Grouping, distinct};
 use super::scope::{self, Field};
 use super::*;
+use crate::functions::aggregate::field_of;
 use crate::functions::compare;
+use crate::functions::named_cast::to_record;
 use crate::plan::{Comparison, Direction, Named, Node, Over, Rel, SortKey};
 
 impl Binder<'_> {
@@ -119,7 +121,11 @@ impl Binder<'_> {
 
     /// The fields that `*` or `table.*` stands for.
     pub(super) fn star(&mut self, node: &AstNode) -> Result<Option<Vec<Field>>> {
-        let Ast::ColumnRef(column) = ast(node)? else { return Ok(None) };
+        let column = match ast(node)? {
+            Ast::ColumnRef(column) => column,
+            Ast::AIndirection(access) => return self.fields_of_row(access),
+            _ => return Ok(None),
+        };
         let fields: Vec<Field> = match names(&column.fields) {
             path if path.len() == column.fields.len() => return Ok(None),
             path if !path.is_empty() => self.source(&path)?.fields.clone(),
@@ -130,8 +136,27 @@ impl Binder<'_> {
             }
             _ => scope::visible_fields(&self.scope().sources).cloned().collect(),
         };
-        fields.iter().try_for_each(|field| field.read().map(drop))?;
+        fields.iter().try_for_each(|field| self.check_money(&field.read()?.ty))?;
         Ok(Some(fields))
+    }
+
+    /// `(row).*`.
+    fn fields_of_row(&mut self, access: &pb::AIndirection) -> Result<Option<Vec<Field>>> {
+        let mut access = access.clone();
+        if !matches!(access.indirection.pop(), Some(AstNode { node: Some(Ast::AStar(_)) })) {
+            return Ok(None);
+        }
+        let row = to_record(self.expr(&AstNode { node: Some(Ast::AIndirection(access.into())) })?);
+        let PgType::Record(fields) = &row.ty else {
+            return Err(
+                SqlState::WRONG_OBJECT_TYPE.error(format!("type {} is not composite", row.ty))
+            );
+        };
+        let field = |(place, (name, _)): (usize, &(String, PgType))| Field {
+            name: name.clone(),
+            value: field_of(row.clone(), place),
+        };
+        Ok(Some(fields.iter().enumerate().map(field).collect()))
     }
 
     pub(super) fn order_by(

@@ -1,17 +1,105 @@
-//! The types that casts name.
+//! Casts that are written out, and the types that they name.
 
-use types::{Error, Interval, PgType, Result, SqlState};
+use std::collections::HashSet;
 
-use super::{Ast, Binder, ast, names, pb};
-use crate::functions::cast;
+use types::definitions::UserType;
+use types::{EnumType, Interval};
 
-impl Binder<'_> {
-    pub(super) fn named_type(&self, name: &pb::TypeName) -> Result<PgType> {
+use super::*;
+use crate::functions::{cast, kernel};
+
+impl<'a> Binder<'a> {
+    pub(super) fn type_cast(&mut self, cast: &pb::TypeCast) -> Result<Scalar> {
+        let (name, argument) = (cast.type_name.as_ref().ok_or_else(incomplete)?, child(&cast.arg)?);
         let (schema, own) = split(name);
-        let mut schemas = self.schemas(schema).into_iter();
-        let custom = || schemas.find_map(|schema| self.catalog.named_type(schema, own));
-        finish(name, builtin(schema, own).or_else(custom))
+        if matches!((schema, own), ("" | "pg_catalog", "regclass")) && name.array_bounds.is_empty()
+        {
+            let oid = self.expr(argument)?;
+            return self.relation_name(oid);
+        }
+        let builtin = builtin(schema, own);
+        let user_type = self.user_type(schema, own).filter(|_| builtin.is_none());
+        let domain = user_type.and_then(|it| Some((it, it.domain.as_ref()?)));
+        let ty = match domain {
+            Some(_) if !name.array_bounds.is_empty() || !name.typmods.is_empty() => {
+                return Err(Error::unsupported("a cast to an array of a domain"));
+            }
+            Some((user_type, _)) => user_type.ty.clone(),
+            None => finish(name, builtin.or(user_type.map(|it| it.ty.clone())))?,
+        };
+        let value = match (ast(argument)?, ty.element()) {
+            (Ast::TypeCast(inner), _) if let Some(bits) = bit_count(inner, &ty) => {
+                let text = self.expr(child(&inner.arg)?)?;
+                let text = self.settle(text)?;
+                if text.ty != PgType::Text {
+                    return Err(Error::unsupported(format!("a cast from {} to bit", text.ty)));
+                }
+                let kernel = kernel!(|call| (text: Text, bits: Int8) {
+                    let number = leading_bits(text, bits as usize)?;
+                    if *call.result == PgType::Int8 { Value::Int8(number as i64) } else { Value::Int4(number as i32) }
+                });
+                Scalar::call("bits", kernel, vec![text, Scalar::int8(bits.into())], ty.clone())
+            }
+            (Ast::AArrayExpr(array), Some(element)) => {
+                self.array(&array.elements, Some(element))?
+            }
+            _ => self.expr(argument)?,
+        };
+        let value = self.cast(value, &ty)?;
+        match domain {
+            Some((user_type, domain)) => self.constrain(value, user_type, domain),
+            None => Ok(value),
+        }
     }
+
+    fn user_type(&self, schema: &str, name: &str) -> Option<&'a UserType> {
+        self.schemas(schema).into_iter().find_map(|schema| self.definitions.user_type(schema, name))
+    }
+
+    /// `tableoid::regclass`.
+    fn relation_name(&self, oid: Scalar) -> Result<Scalar> {
+        let all = self.catalog.relation_names();
+        if oid.ty != PgType::Oid {
+            return Err(Error::unsupported(format!("a cast from {} to regclass", oid.ty)));
+        }
+        let taken: HashSet<_> = all.iter().map(|(_, schema, name)| (*schema, *name)).collect();
+        let label = |&(oid, schema, name): &(u32, &str, &str)| {
+            (oid, self.display_name(schema, name, |schema| taken.contains(&(schema, name))))
+        };
+        let (labels, name) = (all.iter().map(label).collect(), "regclass".to_owned());
+        let ty = EnumType { oid: EnumType::REGCLASS, array_oid: 2210, name, labels };
+        let kernel = kernel!(|call| (oid: Oid) match call.result {
+            PgType::Enum(known) if known.label(oid).is_some() => oid,
+            _ => return Err(Error::unsupported("the name of anything but a user's table")),
+        });
+        Ok(Scalar::call("regclass", kernel, vec![oid], PgType::Enum(ty.into())))
+    }
+}
+
+/// `n` in `::bit(n)::bigint`, which is how tools make a number of a hash. No other use of bits is known.
+fn bit_count(cast: &pb::TypeCast, to: &PgType) -> Option<i32> {
+    let name = cast.type_name.as_ref().filter(|it| it.array_bounds.is_empty())?;
+    let (("pg_catalog", "bit"), [count], PgType::Int4 | PgType::Int8) =
+        (split(name), &name.typmods[..], to)
+    else {
+        return None;
+    };
+    let Ast::AConst(pb::AConst { val: Some(pb::a_const::Val::Ival(count)), .. }) =
+        ast(count).ok()?
+    else {
+        return None;
+    };
+    (1..=8 * i32::from(to.size())).contains(&count.ival).then_some(count.ival)
+}
+
+fn leading_bits(text: &str, count: usize) -> Result<u64> {
+    let digits =
+        text.strip_prefix(['x', 'X']).filter(|it| it.bytes().all(|b| b.is_ascii_hexdigit()));
+    let padded =
+        digits.and_then(|digits| u64::from_str_radix(&format!("{digits:0<16.16}"), 16).ok());
+    let number =
+        padded.ok_or_else(|| Error::unsupported("bits that are not written in hexadecimal"))?;
+    Ok(number >> (64 - count))
 }
 
 pub fn builtin_type(name: &pb::TypeName) -> Result<PgType> {

@@ -1,29 +1,9 @@
-//! Window functions and their frames.
+//! Window functions.
 
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{WindowFrame, WindowFrameBound as Bound, WindowFrameUnits as Units};
-use types::time::MICROS_PER_DAY;
-
+use super::frame::option;
 use super::*;
 use crate::functions::{cast, compare};
 use crate::plan::{Over, SortKey, WindowFunction};
-
-/// The bits of `WindowDef::frame_options`.
-mod option {
-    pub const NOT_DEFAULT: i32 = 0x1;
-    pub const ROWS: i32 = 0x4;
-    pub const GROUPS: i32 = 0x8;
-    pub const START_UNBOUNDED: i32 = 0x20;
-    pub const END_UNBOUNDED: i32 = 0x100;
-    pub const START_PRECEDING: i32 = 0x800;
-    pub const END_PRECEDING: i32 = 0x1000;
-    pub const START_FOLLOWING: i32 = 0x2000;
-    pub const END_FOLLOWING: i32 = 0x4000;
-    pub const EXCLUSION: i32 = 0x8000 | 0x10000 | 0x20000;
-}
-
-/// No partition is longer, and DataFusion's sums of offsets cannot overflow below it.
-const ROWS_MAX: i64 = 1 << 48;
 
 pub fn is_window_function(name: &str) -> bool {
     let ranks = ["row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile"];
@@ -145,7 +125,7 @@ impl Binder<'_> {
             let (key, direction) = query::sort_by(node)?;
             order.push((self.window_key(key)?, direction));
         }
-        let frame = self.frame(window, &mut order)?;
+        let (frame, frame_keys) = self.frame(window, &order)?;
         let order = order
             .into_iter()
             .map(|(key, direction)| Ok(SortKey { key: compare::order_key(key)?, direction }));
@@ -154,7 +134,7 @@ impl Binder<'_> {
         if inherits_order {
             order = self.scope().order.clone();
         }
-        Ok(Over { partition, order, inherits_order, frame })
+        Ok(Over { partition, order, inherits_order, frame, frame_keys })
     }
 
     fn window_key(&mut self, node: &AstNode) -> Result<Scalar> {
@@ -186,142 +166,4 @@ impl Binder<'_> {
         }
         Ok(window)
     }
-
-    fn frame<D>(
-        &mut self,
-        window: &pb::WindowDef,
-        order: &mut [(Scalar, D)],
-    ) -> Result<WindowFrame> {
-        let has = |bits: i32| window.frame_options & bits != 0;
-        if has(option::EXCLUSION) {
-            return Err(Error::unsupported("EXCLUDE in a window's frame"));
-        }
-        let has_offset = window.start_offset.is_some() || window.end_offset.is_some();
-        let units = match order.len() {
-            _ if has(option::ROWS) => Units::Rows,
-            1.. if has(option::GROUPS) => Units::Groups,
-            0 if !has(option::GROUPS) && !has_offset => return Ok(WindowFrame::new(None)),
-            count if count == 1 || count > 1 && !has_offset => Units::Range,
-            _ => {
-                return Err(SqlState::WINDOWING_ERROR
-                    .error("this frame requires exactly one ORDER BY column"));
-            }
-        };
-        let mut offset = |node| match units {
-            Units::Range => self
-                .range_offset(child(node)?, &order[0].0.ty)
-                .map(|n| ScalarValue::Decimal128(Some(n), 38, 0)),
-            _ => self.row_offset(child(node)?).map(ScalarValue::from),
-        };
-        let unbounded = ScalarValue::UInt64(None);
-        let start = match () {
-            _ if has(option::START_UNBOUNDED) => Bound::Preceding(unbounded.clone()),
-            _ if has(option::START_PRECEDING) => Bound::Preceding(offset(&window.start_offset)?),
-            _ if has(option::START_FOLLOWING) => Bound::Following(offset(&window.start_offset)?),
-            _ => Bound::CurrentRow,
-        };
-        let end = match () {
-            _ if has(option::END_UNBOUNDED) => Bound::Following(unbounded),
-            _ if has(option::END_PRECEDING) => Bound::Preceding(offset(&window.end_offset)?),
-            _ if has(option::END_FOLLOWING) => Bound::Following(offset(&window.end_offset)?),
-            _ => Bound::CurrentRow,
-        };
-        if matches!((&start, &end), (Bound::Preceding(near), Bound::Preceding(far)) | (Bound::Following(far), Bound::Following(near)) if !near.is_null() && !far.is_null() && near < far)
-        {
-            return Err(Error::unsupported("a frame that ends before it starts"));
-        }
-        if units == Units::Range && has_offset {
-            order[0].0 = range_key(order[0].0.clone());
-            if has(option::END_PRECEDING | option::START_FOLLOWING) {
-                order[0].0 = only_finite(order[0].0.clone());
-            }
-        }
-        Ok(WindowFrame::new_bounds(units, start, end))
-    }
-
-    fn offset(&mut self, node: &AstNode, ty: &PgType) -> Result<Value> {
-        let offset = self.expr(node)?;
-        let offset = self.coerce(offset, ty, "a window's frame")?;
-        match self.evaluate(offset, "a frame's offset")? {
-            Some(Value::Null) => {
-                Err(SqlState::NULL_NOT_ALLOWED.error("frame offset must not be null"))
-            }
-            value => Ok(value.unwrap_or(Value::Int8(0))),
-        }
-    }
-
-    fn row_offset(&mut self, node: &AstNode) -> Result<u64> {
-        match self.offset(node, &PgType::Int8)? {
-            Value::Int8(rows @ 0..) => Ok(rows.min(ROWS_MAX).cast_unsigned()),
-            _ => Err(negative_offset()),
-        }
-    }
-
-    /// The distance between values of [`range_key`].
-    fn range_offset(&mut self, node: &AstNode, key: &PgType) -> Result<i128> {
-        let unsupported =
-            || Error::unsupported(format!("this RANGE offset for a key of type {key}"));
-        let ty = match key {
-            PgType::Int2 | PgType::Int4 | PgType::Int8 => PgType::Int8,
-            PgType::Date | PgType::Timestamp(_) | PgType::Timestamptz(_) => PgType::INTERVAL,
-            _ if key.decimal().is_some_and(|(precision, _)| precision < 36) => PgType::NUMERIC,
-            _ => return Err(unsupported()),
-        };
-        let days_vary =
-            matches!(key, PgType::Timestamptz(_)) && self.session.zone.fixed_offset().is_none();
-        let distance = match self.offset(node, &ty)? {
-            Value::Int8(distance) => distance.into(),
-            Value::Numeric(distance) => {
-                let units = key.decimal().and_then(|(_, scale)| distance.to_decimal(scale));
-                units.filter(|units| *units < 10i128.pow(36)).ok_or_else(unsupported)?
-            }
-            Value::Interval(span) if span.months == 0 && !(days_vary && span.days != 0) => {
-                span.span()
-            }
-            _ => return Err(unsupported()),
-        };
-        if distance < 0 { Err(negative_offset()) } else { Ok(distance) }
-    }
-}
-
-fn negative_offset() -> Error {
-    SqlState::INVALID_FRAME_OFFSET.error("frame offset must not be negative")
-}
-
-const FAR: i128 = 10i128.pow(37);
-
-/// The key as a whole number to which any offset can be added. Infinities and NaN lie out of reach.
-fn range_key(key: Scalar) -> Scalar {
-    let kernel = crate::functions::kernel!(|call| (value: Any) {
-        let is_moment = coerce::category(&call.types[0]) == coerce::Category::Moment;
-        let units = match value {
-            Value::Int4(i32::MAX) | Value::Int8(i64::MAX) if is_moment => FAR,
-            Value::Int4(i32::MIN) | Value::Int8(i64::MIN) if is_moment => -FAR,
-            Value::Int4(days) if is_moment => i128::from(days) * i128::from(MICROS_PER_DAY),
-            Value::Int2(number) => number.into(),
-            Value::Int4(number) => number.into(),
-            Value::Int8(number) => number.into(),
-            Value::Numeric(types::Numeric::Small { units, .. }) => units,
-            _ => FAR,
-        };
-        types::Numeric::Small { units, scale: 0 }
-    });
-    Scalar::total("range_key", kernel, vec![key], crate::functions::decimal::shaped(38, 0))
-}
-
-/// No offset moves a null or an infinity, so PostgreSQL keeps its peers even in a frame that
-/// leaves out the current row. DataFusion would not.
-fn only_finite(key: Scalar) -> Scalar {
-    let kernel = |call: &crate::functions::Call| {
-        call.each_row(|mut key| match key[0] {
-            Value::Numeric(types::Numeric::Small { units, .. }) if units.abs() < FAR => {
-                Ok(key.remove(0))
-            }
-            _ => Err(Error::unsupported(
-                "a null or infinite key in a RANGE frame without the current row",
-            )),
-        })
-    };
-    let ty = key.ty.clone();
-    Scalar::call("only_finite", kernel, vec![key], ty)
 }

@@ -70,18 +70,29 @@ impl Binder<'_> {
             return Ok(None);
         }
 
+        let is_own_key = |field: &Field| {
+            compare::equality_key(field.value.clone()).is_ok_and(|key| key == field.value)
+        };
         let is_plain = select.sort_clause.is_empty()
             && select.limit_count.is_none()
             && select.limit_offset.is_none();
-        if !is_plain
-            || !reads_work_once(&step.rel)
-            || !select.all && !columns.iter().all(|column| compare::is_own_key(&column.ty))
+        if !is_plain || !reads_work_once(&step.rel) || !select.all && !fields.iter().all(is_own_key)
         {
             return Err(Error::unsupported("this form of recursive query"));
         }
         if step.fields.len() != columns.len() {
             return Err(SqlState::SYNTAX_ERROR
                 .error("each UNION query must have the same number of columns"));
+        }
+        for (old, new) in first.fields.iter().zip(&step.fields) {
+            let (old, new) = (&old.value.ty, &new.value.ty);
+            let overall = coerce::common_type([old, new], "UNION")?;
+            if !cast::same_type(old, &overall) || old.modifier() != -1 && old != new {
+                return Err(SqlState::DATATYPE_MISMATCH.error(format!(
+                    "recursive query \"{}\" has a column whose type overall is not that in its non-recursive term",
+                    table.ctename
+                )));
+            }
         }
         let mut sides = vec![];
         for side in [first, step] {

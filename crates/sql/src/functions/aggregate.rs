@@ -1,10 +1,10 @@
 //! The everyday aggregates, each as an expression over a few [`Aggregator`]s.
 
-use types::{Array, Error, PgType, Result, SqlState, Value};
+use types::{Array, Error, PgType, Result, SqlState, Value, named};
 
 use super::folds::{self, AnyFold, Fold};
-use super::{Body, Call, Declared, Function, Table, cast, compare, decimal, kernel};
-use crate::plan::{Direction, Op, Scalar, SortKey};
+use super::{Body, Call, Declared, Function, Table, cast, collation, compare, decimal, kernel};
+use crate::plan::{Collated, Direction, Op, Scalar, SortKey};
 
 /// DataFusion's own are used only where they are exact.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -160,8 +160,8 @@ pub fn register(table: &mut Table) {
         PgType::TIMESTAMPTZ,
         INTERVAL,
     ];
-    for ty in numbers.into_iter().chain(others).map(Declared::Exact).chain([Declared::Constructed])
-    {
+    let more = [Declared::Named(named::INET), Declared::Named(named::MONEY), Declared::Constructed];
+    for ty in numbers.into_iter().chain(others).map(Declared::Exact).chain(more) {
         let parameters = [ty.clone()];
         table
             .add(&["min"], generic(&parameters, ty.clone(), |input, ty| extreme(input, ty, false)));
@@ -209,9 +209,17 @@ fn avg(input: &Input, ty: &PgType) -> Result<Scalar> {
 fn extreme(input: &Input, ty: &PgType, greatest: bool) -> Result<Scalar> {
     let value = input.value();
     let (key, held) = (compare::order_key(value.clone())?, value.ty.clone());
+    let collated = Collated::of(&input.arguments);
     let result = match held {
-        _ if compare::is_own_key(&held) => {
-            input.native(if greatest { Aggregator::Max } else { Aggregator::Min }, value, held)
+        PgType::Record(_) | PgType::Printed(_) if is_row(&held) => {
+            return Err(
+                SqlState::UNDEFINED_FUNCTION.error(format!("there is no min or max of {held}"))
+            );
+        }
+        _ if compare::is_own_key(&held) && collated.is_deterministic() => {
+            let found =
+                input.native(if greatest { Aggregator::Max } else { Aggregator::Min }, key, held);
+            if value.is_collatable() { collation::without_key(found, &collated)? } else { found }
         }
         PgType::Float4 | PgType::Float8 => {
             let wide = vec![cast::convert(value, &PgType::Float8)?];
@@ -266,6 +274,20 @@ pub fn record(fields: Vec<(String, Scalar)>) -> Scalar {
     Scalar::total("row", kernel, fields.into_iter().map(|(_, value)| value).collect(), ty)
 }
 
+pub fn is_row(ty: &PgType) -> bool {
+    matches!((ty, ty.kind()), (PgType::Record(_), _) | (_, named::Kind::Composite { .. }))
+}
+
+pub fn field_of(record: Scalar, place: usize) -> Scalar {
+    let PgType::Record(fields) = record.ty.clone() else { return record };
+    let kernel = kernel!(|call| (record: Any, place: Int8) match record {
+        Value::Record(fields) => fields.into_iter().nth(place as usize),
+        _ => None,
+    });
+    let arguments = vec![record, Scalar::int8(place as i64)];
+    Scalar::total("field", kernel, arguments, fields[place].1.clone())
+}
+
 fn string_agg(input: &Input) -> Result<Scalar> {
     let pair = record(input.arguments.iter().map(|value| (String::new(), value.clone())).collect());
     let kernel = kernel!(|call| (pairs: AnyArray) {
@@ -282,5 +304,6 @@ fn string_agg(input: &Input) -> Result<Scalar> {
         }
         joined
     });
-    Ok(Scalar::total("string_agg", kernel, vec![input.collect(pair)], PgType::Text))
+    let joined = Scalar::total("string_agg", kernel, vec![input.collect(pair)], PgType::Text);
+    Ok(joined.collated_as(&input.arguments))
 }

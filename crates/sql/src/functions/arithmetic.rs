@@ -101,12 +101,12 @@ pub fn add_floats<F: Float>(a: F, b: F) -> Result<F> {
 }
 
 #[inline]
-fn multiply_floats<F: Float>(a: F, b: F) -> Result<F> {
+pub fn multiply_floats<F: Float>(a: F, b: F) -> Result<F> {
     checked_float(a * b, a.is_infinite() || b.is_infinite(), a.is_zero() || b.is_zero())
 }
 
 #[inline]
-fn divide_floats<F: Float>(a: F, b: F) -> Result<F> {
+pub fn divide_floats<F: Float>(a: F, b: F) -> Result<F> {
     if b.is_zero() && !a.is_nan() {
         return Err(Error::division_by_zero());
     }

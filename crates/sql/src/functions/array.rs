@@ -7,7 +7,7 @@ use types::{Array, Dimension, Error, PgType, Result, SqlState, Value, text};
 
 use super::Declared::{AnyArray, ArrayOf, Element, Exact};
 use super::text::text_or_null;
-use super::{Call, Declared, Function, Kernel, Table, compare, functions};
+use super::{Call, Declared, Function, Kernel, Table, compare, functions, sortable};
 
 pub fn register(table: &mut Table) {
     functions! { table, call;
@@ -188,7 +188,11 @@ fn insert(array: Value, element: Value, at_start: bool) -> Result<Value> {
     match &mut array.dimensions[..] {
         [] => return Ok(Value::Array(Array::list(vec![element]))),
         [only] => grow(only, 1)?,
-        _ => return Err(SqlState("22000").error("argument must be empty or one-dimensional array")),
+        _ => {
+            return Err(
+                SqlState::DATA_EXCEPTION.error("argument must be empty or one-dimensional array")
+            );
+        }
     }
     array.elements.insert(if at_start { 0 } else { array.elements.len() }, element);
     Ok(Value::Array(array))
@@ -198,7 +202,7 @@ fn insert(array: Value, element: Value, at_start: bool) -> Result<Value> {
 fn keys(call: &Call, values: &[Value]) -> Result<Vec<Vec<u8>>> {
     let ty = call.types.iter().find_map(PgType::element).unwrap_or(&call.types[0]);
     compare::check_comparable(ty)?;
-    values.iter().map(|value| compare::sortable(value, ty)).collect()
+    values.iter().map(|value| sortable::sortable(value, ty)).collect()
 }
 
 /// For each element of `sought`, whether `array` has it. It never has a null.

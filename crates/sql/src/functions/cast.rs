@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type};
+use types::named::Kind;
 use types::time::*;
 use types::{ArrayType, DECIMAL_NAN, Error, Numeric, PgType, Result, SqlState, Value, text};
 
 use super::arithmetic::{checked_float, fits};
-use super::{Call, Kernel, decimal, decimals, kernel};
+use super::{Call, Kernel, decimal, decimals, kernel, named_cast};
 use crate::plan::{Op, Scalar, fold::fold};
 
 /// The name of every conversion that keeps order and equality, and that a comparison may undo.
@@ -36,6 +37,9 @@ pub fn is_implicit(from: &PgType, to: &PgType) -> bool {
         | (Date, Timestamp(_) | Timestamptz(_))
         | (Timestamp(_), Timestamptz(_))
         | (Time(_), Interval(_) | TimeTz(_)) => true,
+        (Printed(_), Text | Varchar(_)) => *from.kind() == Kind::CaseInsensitive,
+        _ if (from.kind(), to.kind()) == (&Kind::Cidr, &Kind::Inet) => true,
+        (Enum(labels), Oid) => labels.oid == types::EnumType::REGCLASS,
         (Array(from), Array(to)) => is_implicit(&from.element, &to.element),
         _ => {
             same_type(from, to)
@@ -187,10 +191,13 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
     let widen = |value, kernel: Kernel, ty| Ok(Scalar::total(WIDEN, kernel, vec![value], ty));
     let total = |value, kernel: Kernel| Ok(Scalar::total("cast", kernel, vec![value], to.plain()));
     let via = |value, ty: PgType| convert(convert(value, &ty)?, &to.plain());
+    let value = match named_cast::change_type(value, to)? {
+        Ok(converted) => return Ok(converted),
+        Err(value) => value,
+    };
     let kernel: Kernel = match (&value.ty, to) {
-        (Opaque(_), _) | (_, Opaque(_) | Printed(_) | Record(_)) => {
-            return Err(unsupported(&value.ty, to));
-        }
+        (Opaque(_), _) | (_, Opaque(_) | Record(_)) => return Err(unsupported(&value.ty, to)),
+        (Enum(_), Oid) if is_implicit(&value.ty, to) => return Ok(value.relabel(Oid)),
         (Int2, Int4) => return widen(value, kernel!(|call| (n: Int2) i32::from(n)), Int4),
         (Int2, Int8) => return widen(value, kernel!(|call| (n: Int2) i64::from(n)), Int8),
         (Int4, Int8) => return widen(value, kernel!(|call| (n: Int4) i64::from(n)), Int8),
@@ -284,12 +291,12 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
             Text | Varchar(_) | Bpchar(_),
         )
         | (Jsonb, Json) => return Ok(value.relabel(to.plain())),
-        // Its cast to text differs from its output.
-        (Printed(named), _) if named.name == "inet" => return Err(unsupported(&value.ty, to)),
         (_, Text | Varchar(_) | Bpchar(_)) => {
             kernel!(|call| (value: Any) text::to_string(&value, &call.types[0], &call.session.zone)?)
         }
-        (_, Name) => return via(value, Text),
+        (_, Name) => kernel!(|call| (value: Any) {
+            clip_name(&text::to_string(&value, &call.types[0], &call.session.zone)?).to_owned()
+        }),
         (Text | Varchar(_) | Bpchar(_) | Name | Unknown, _) | (Json, Jsonb) => {
             // Only an interval's modifier says how to read it; any other is applied afterwards.
             let is_literal_interval = matches!((&value.ty, to), (Unknown, Interval(_)));
@@ -309,7 +316,7 @@ fn change_type(value: Scalar, to: &PgType) -> Result<Scalar> {
                 &to.plain(),
             );
         }
-        (Printed(_), _) | (Char, Int4) | (Int4, Char) | (Time(_), TimeTz(_)) => {
+        (Printed(_), _) | (_, Printed(_)) | (Char, Int4) | (Int4, Char) | (Time(_), TimeTz(_)) => {
             return Err(unsupported(&value.ty, to));
         }
         (from, _) => {

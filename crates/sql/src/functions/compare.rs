@@ -4,10 +4,12 @@
 //! For the common types the key is the value itself, and so costs nothing.
 
 use datafusion::arrow::array::ArrayRef;
-use types::{Error, Numeric, PgType, Result, SqlState, Value};
+use types::named::{self, Kind};
+use types::{Collation, Error, PgType, Result, SqlState, Value};
 
-use super::{Call, Declared, Function, Table, cast, decimal, decimals, form, kernel};
-use crate::plan::{Comparison, Direction, Scalar, SortKey, sorts_by_bytes};
+use super::sortable::{Order, invert, sortable};
+use super::{Call, Declared, Function, Table, cast, collation, decimal, decimals, form, kernel};
+use crate::plan::{Collated, Comparison, Direction, Scalar, SortKey};
 
 fn count_nulls(call: &Call, are_null: bool) -> Result<ArrayRef> {
     call.each_row(|all| {
@@ -44,6 +46,9 @@ pub fn register(table: &mut Table) {
         .iter()
         .flat_map(|family| family.iter().flat_map(|a| family.iter().map(move |b| [a, b])));
     let signatures = pairs.map(|pair| pair.map(|ty| Declared::Exact(ty.clone())).to_vec());
+    let is_ordered = |kind: &Kind| !matches!(kind, Kind::Cidr | Kind::Other);
+    let named = named::BUILTINS.iter().filter(|ty| is_ordered(&ty.kind));
+    let signatures = signatures.chain(named.map(|ty| vec![Declared::Named(ty.oid); 2]));
     for parameters in signatures.chain([vec![Declared::Constructed; 2]]) {
         let operator = |to| Function::expanding(parameters.clone(), Declared::Exact(Bool), to);
         table.add(&["="], operator(|operands, _| compare(Comparison::Equal, operands)));
@@ -58,7 +63,7 @@ pub fn register(table: &mut Table) {
 /// Compares two operands of one family of types.
 pub fn compare(comparison: Comparison, operands: Vec<Scalar>) -> Result<Scalar> {
     let ordered = !matches!(comparison, Comparison::Equal | Comparison::NotEqual);
-    check_collation(&operands, ordered)?;
+    let collated = relevant_collation(&operands, ordered);
     let (a, b) = (&operands[0].ty, &operands[1].ty);
     let common = match a {
         PgType::Numeric(_) => decimal::covering(a, b, 0),
@@ -67,39 +72,37 @@ pub fn compare(comparison: Comparison, operands: Vec<Scalar>) -> Result<Scalar> 
     };
     let mut keys = vec![];
     for operand in operands {
-        keys.push(key_of(match operand.ty {
+        let operand = match operand.ty {
             PgType::Numeric(_) => cast::reform(operand, &common),
             PgType::Date | PgType::Timestamp(_) => cast::widen_moment(operand, &common),
             PgType::Int2 | PgType::Int4 | PgType::Float4 => cast::convert(operand, &common)?,
             _ => operand,
-        })?);
+        };
+        keys.push(key_of(operand, &collated)?);
     }
     Ok(keys.remove(0).compare(comparison, keys.remove(0)))
 }
 
-fn check_collation(operands: &[Scalar], ordered: bool) -> Result<()> {
-    let Some((name, _)) = Scalar::collation(operands) else { return Ok(()) };
-    // Only a collation that a user has made can call different bytes equal.
-    let is_predefined =
-        name.ends_with("-x-icu") || name.to_lowercase().replace('-', "").ends_with(".utf8");
-    if sorts_by_bytes(name) || is_predefined && !ordered {
-        return Ok(());
-    }
-    Err(Error::unsupported(format!("comparing by collation \"{name}\"")))
+/// The operands' collation, or C if any would do.
+fn relevant_collation(operands: &[Scalar], ordered: bool) -> Collated {
+    let collated = Collated::of(operands);
+    let by_bytes = !ordered && collated.is_deterministic() && collated != Collated::Conflict;
+    if by_bytes { Collation::unversioned("C").into() } else { collated }
 }
 
 /// For grouping.
 pub fn equality_key(value: Scalar) -> Result<Scalar> {
-    check_collation(std::slice::from_ref(&value), false)?;
-    key_of(value)
+    let collated = relevant_collation(std::slice::from_ref(&value), false);
+    key_of(value, &collated)
 }
 
 /// For sorting.
 pub fn order_key(value: Scalar) -> Result<Scalar> {
-    check_collation(std::slice::from_ref(&value), true)?;
-    key_of(value)
+    let collated = Collated::of(std::slice::from_ref(&value));
+    key_of(value, &collated)
 }
 
+/// Whether Arrow compares it as PostgreSQL does, if it is text then under the collation C.
 pub fn is_own_key(ty: &PgType) -> bool {
     use PgType::*;
     ty.decimal().is_some()
@@ -107,17 +110,24 @@ pub fn is_own_key(ty: &PgType) -> bool {
         || matches!(ty, Bytea | Uuid | Date | Time(_) | Timestamp(_) | Timestamptz(_))
 }
 
-fn key_of(value: Scalar) -> Result<Scalar> {
+fn key_of(value: Scalar, collated: &Collated) -> Result<Scalar> {
+    use PgType::*;
     check_comparable(&value.ty)?;
     let (kernel, ty): (super::Kernel, _) = match &value.ty {
+        Text | Varchar(_) | Name | Unknown => return collation::with_key(value, collated),
         ty if is_own_key(ty) => return Ok(value),
-        PgType::Float4 => (kernel!(|call| (n: Float4) float_key(n.into())), PgType::Int8),
-        PgType::Float8 => (kernel!(|call| (n: Float8) float_key(n)), PgType::Int8),
-        PgType::Bpchar(_) => {
-            (kernel!(|call| (text: Text) text.trim_end_matches(' ')), PgType::Text)
+        Float4 => (kernel!(|call| (n: Float4) float_key(n.into())), Int8),
+        Float8 => (kernel!(|call| (n: Float8) float_key(n)), Int8),
+        Interval(_) => (interval_keys, decimal::shaped(38, 0)),
+        Bpchar(_) => return key_of(cast::convert(value, &Text)?, collated),
+        ty if *ty.kind() == Kind::CaseInsensitive => {
+            let text = value.relabel(Text).collate(Collated::Default, false);
+            return key_of(collation::lower(text)?, collated);
         }
-        PgType::Interval(_) => (interval_keys, decimal::shaped(38, 0)),
-        _ => (sortable_keys, PgType::Bytea),
+        _ => {
+            let arguments = vec![value, collation::argument(collated)?];
+            return Ok(Scalar::total("key", sortable_keys, arguments, Bytea));
+        }
     };
     Ok(Scalar::total("key", kernel, vec![value], ty))
 }
@@ -128,9 +138,14 @@ pub fn check_comparable(ty: &PgType) -> Result<()> {
         PgType::Record(fields) => fields.iter().try_for_each(|(_, ty)| check_comparable(ty)),
         PgType::Json => Err(SqlState::UNDEFINED_FUNCTION
             .error("could not identify an equality operator for type json")),
-        PgType::Printed(_) | PgType::Opaque(_) => {
-            Err(Error::unsupported(format!("comparing values of type {ty}")))
-        }
+        PgType::Printed(named) | PgType::Opaque(named) => match &named.kind {
+            Kind::Composite { fields, is_collated: false } => {
+                check_comparable(&PgType::Record(fields.clone()))
+            }
+            Kind::CaseInsensitive => Ok(()),
+            kind if named.is_builtin() && *kind != Kind::Other => Ok(()),
+            _ => Err(Error::unsupported(format!("comparing values of type {ty}"))),
+        },
         _ => Ok(()),
     }
 }
@@ -155,116 +170,35 @@ fn interval_keys(call: &Call) -> Result<ArrayRef> {
 }
 
 fn sortable_keys(call: &Call) -> Result<ArrayRef> {
-    call.each_row(|values| {
-        Ok(if values[0].is_null() {
-            Value::Null
-        } else {
-            Value::Bytes(sortable(&values[0], &call.types[0])?)
+    let (order, call) = (Order::of_call(call)?, &Call { arguments: &call.arguments[..1], ..*call });
+    kernel!(|call| (value: Any) order.key(&value, &call.types[0])?)(call)
+}
+
+/// `GREATEST` or `LEAST` of values of one type.
+pub fn extreme(mut values: Vec<Scalar>, greatest: bool) -> Result<Scalar> {
+    fn pick(call: &Call, wanted: std::cmp::Ordering) -> Result<ArrayRef> {
+        let order = Order::of_call(call)?;
+        call.each_row(|mut values| {
+            values.pop();
+            let mut best: Option<(Vec<u8>, Value)> = None;
+            for value in values.into_iter().filter(|value| !value.is_null()) {
+                let key = order.key(&value, call.result)?;
+                if best.as_ref().is_none_or(|(best, _)| key.cmp(best) == wanted) {
+                    best = Some((key, value));
+                }
+            }
+            Ok(best.map_or(Value::Null, |(_, value)| value))
         })
+    }
+    let ty = values[0].ty.clone();
+    check_comparable(&ty)?;
+    values.push(collation::argument(&Collated::of(&values))?);
+    Ok(match greatest {
+        true => {
+            Scalar::total("greatest", |call| pick(call, std::cmp::Ordering::Greater), values, ty)
+        }
+        false => Scalar::total("least", |call| pick(call, std::cmp::Ordering::Less), values, ty),
     })
-}
-
-/// Bytes whose order is the values' order, nulls last.
-pub fn sortable(value: &Value, ty: &PgType) -> Result<Vec<u8>> {
-    let mut bytes = vec![];
-    write_sortable(value, ty, &mut bytes)?;
-    Ok(bytes)
-}
-
-const END: u8 = 0;
-const PRESENT: u8 = 1;
-const NULL: u8 = 2;
-
-/// No value's bytes are a prefix of another's, so they can be strung together or inverted.
-fn write_sortable(value: &Value, ty: &PgType, out: &mut Vec<u8>) -> Result<()> {
-    out.push(if value.is_null() { NULL } else { PRESENT });
-    match (value, ty) {
-        (Value::Null, _) => {}
-        (Value::Bool(value), _) => out.push((*value).into()),
-        (Value::Int2(number), _) => write_integer((*number).into(), out),
-        (Value::Int4(number), _) => write_integer((*number).into(), out),
-        (Value::Int8(number), _) => write_integer(*number, out),
-        (Value::Oid(oid), PgType::Enum(labels)) => {
-            write_integer(labels.rank(*oid).unwrap_or(0) as i64, out)
-        }
-        (Value::Oid(oid), _) => write_integer((*oid).into(), out),
-        (Value::Float4(number), _) => write_integer(float_key((*number).into()), out),
-        (Value::Float8(number), _) => write_integer(float_key(*number), out),
-        (Value::Numeric(number), _) => write_numeric(number, out),
-        (Value::Text(text), PgType::Bpchar(_)) => {
-            write_bytes(text.trim_end_matches(' ').as_bytes(), out)
-        }
-        // A byte beyond ASCII is held as an escape of four characters.
-        (Value::Text(text), PgType::Char) => {
-            write_bytes(&[&[text.len() as u8], text.as_bytes()].concat(), out)
-        }
-        (Value::Text(json), PgType::Jsonb) => super::json::write_sortable(json, out)?,
-        (Value::Text(text), _) => write_bytes(text.as_bytes(), out),
-        (Value::Bytes(bytes), _) => write_bytes(bytes, out),
-        (Value::Uuid(bytes), _) => out.extend(bytes),
-        (Value::Interval(interval), _) => out.extend((interval.span() ^ i128::MIN).to_be_bytes()),
-        (Value::TimeTz(time), _) => {
-            write_integer(
-                time.micros.saturating_add(i64::from(time.seconds_west) * 1_000_000),
-                out,
-            );
-            write_integer(time.seconds_west.into(), out);
-        }
-        (Value::Array(array), PgType::Array(ty)) => {
-            array
-                .elements
-                .iter()
-                .try_for_each(|element| write_sortable(element, &ty.element, out))?;
-            out.extend([END, array.dimensions.len() as u8]);
-            array
-                .dimensions
-                .iter()
-                .for_each(|dimension| write_integer(dimension.length.into(), out));
-            array
-                .dimensions
-                .iter()
-                .for_each(|dimension| write_integer(dimension.lower_bound.into(), out));
-        }
-        (Value::Record(values), PgType::Record(fields)) => values
-            .iter()
-            .zip(fields.iter())
-            .try_for_each(|(value, (_, ty))| write_sortable(value, ty, out))?,
-        _ => return Err(Error::internal(format!("{value:?} is not of type {ty}"))),
-    }
-    Ok(())
-}
-
-fn write_integer(number: i64, out: &mut Vec<u8>) {
-    out.extend((number ^ i64::MIN).to_be_bytes());
-}
-
-pub fn write_bytes(bytes: &[u8], out: &mut Vec<u8>) {
-    for byte in bytes {
-        out.push(*byte);
-        out.extend((*byte == END).then_some(PRESENT));
-    }
-    out.extend([END, END]);
-}
-
-pub fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
-    out.push(match number {
-        Numeric::NegativeInfinity => 0,
-        Numeric::Infinity => 4,
-        Numeric::NaN => 5,
-        _ => (number.compare(&Numeric::ZERO) as i8 + 2) as u8,
-    });
-    let (Some(exponent), Some((units, _))) = (number.exponent(), number.parts()) else { return };
-    let start = out.len();
-    out.extend((exponent as i32 ^ i32::MIN).to_be_bytes());
-    out.extend(units.magnitude().to_string().trim_end_matches('0').bytes());
-    out.push(END);
-    if number.is_negative() {
-        invert(&mut out[start..]);
-    }
-}
-
-fn invert(bytes: &mut [u8]) {
-    bytes.iter_mut().for_each(|byte| *byte = !*byte);
 }
 
 /// One key of bytes, never null, that sorts as all of these do together.
@@ -288,7 +222,7 @@ fn combine_keys(call: &Call) -> Result<ArrayRef> {
             let [descending, nulls_first] = [1, 2].map(|at| key[at] == Value::Bool(true));
             bytes.push((key[0].is_null() != nulls_first).into());
             let start = bytes.len();
-            write_sortable(&key[0], ty, &mut bytes)?;
+            Order::default().write(&key[0], ty, &mut bytes)?;
             if descending {
                 invert(&mut bytes[start..]);
             }

@@ -71,12 +71,16 @@ impl<'a, F: Form> Argument<'a, F> {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Declared {
     Exact(PgType),
+    /// The same, for a built-in type that is held as its text, by its oid.
+    Named(u32),
     /// Any type. All such arguments, and the elements of `AnyArray` ones, are made the same.
     Element,
     AnyArray,
     ArrayOf(&'static PgType),
-    /// Like `Element`, but only an enum, an array or a record.
+    /// Like `Element`, but only an enum, an array, a record or a composite.
     Constructed,
+    /// Like `Element`, but only an enum.
+    Enum,
     /// Any type, whatever the other arguments are.
     Any,
     NonArray,
@@ -117,9 +121,11 @@ macro_rules! forms {
 
 /// The names that [`functions!`] takes for types.
 pub mod form {
-    use super::Declared::{ArrayOf, Exact};
+    use super::Declared::{ArrayOf, Exact, Named};
     use super::*;
+    use crate::functions::range::bound_type;
     use PgType as T;
+    use types::named;
 
     forms!(i16, Int16Type; Int2 = Exact(T::Int2));
     forms!(i32, Int32Type; Int4 = Exact(T::Int4), Date = Exact(T::Date));
@@ -133,7 +139,7 @@ pub mod form {
     forms!(&'a str, &'a StringViewArray, |array, _| array.as_string_view(),
         |array, row| Ok(array.value(row));
         Text = Exact(T::Text), Bpchar = Exact(T::Bpchar(None)), Name = Exact(T::Name),
-        Json = Exact(T::Json), Jsonb = Exact(T::Jsonb));
+        Json = Exact(T::Json), Jsonb = Exact(T::Jsonb), JsonPath = Named(named::JSONPATH));
     forms!(&'a [u8], &'a BinaryViewArray, |array, _| array.as_binary_view(),
         |array, row| Ok(array.value(row)); Bytea = Exact(T::Bytea));
     forms!(types::Interval, &'a [[u8; 16]],
@@ -147,6 +153,15 @@ pub mod form {
         |values, row| Ok(values[row]); Uuid = Exact(T::Uuid));
     forms!(types::Numeric, Numerics<'a>, |array, _| Numerics::new(array),
         |numerics, row| Ok(numerics.get(row)); Numeric = Exact(T::NUMERIC));
+    forms!(named::Network, &'a StringViewArray, |array, _| array.as_string_view(),
+        |array, row| named::Network::parse(array.value(row), false);
+        Inet = Named(named::INET), Cidr = Named(named::CIDR));
+    forms!(named::Money, &'a StringViewArray, |array, _| array.as_string_view(),
+        |array, row| array.value(row).parse(); Money = Named(named::MONEY));
+    forms!(Option<[named::Bound; 2]>, (&'a StringViewArray, &'a PgType),
+        |array, ty| (array.as_string_view(), ty),
+        |(array, ty), row| Ok(named::Range::held(array.value(row), bound_type(ty)?)?.0);
+        Range = Declared::Any);
     forms!(Value, (&'a ArrayRef, &'a PgType), |array, ty| (array, ty),
         |(array, ty), row| Value::at(*array, row, ty); Element = Declared::Element, Any = Declared::Any);
     forms!(types::Array, &'a BinaryViewArray, |array, _| array.as_binary_view(),

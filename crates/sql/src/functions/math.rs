@@ -64,6 +64,8 @@ pub fn register(table: &mut Table) {
         #[total] "sign"(x: Float8) -> Float8 = f64::from(i8::from(x > 0.0) - i8::from(x < 0.0));
         "sqrt" | "|/"(x: Float8) -> Float8 =
             if x < 0.0 { return Err(root_of_negative()) } else { x.sqrt() };
+        "cbrt" | "||/"(x: Float8) -> Float8 =
+            locale::cube_root(x).ok_or_else(|| Error::unsupported("cbrt without the C library"))?;
         "power" | "pow" | "^"(x: Float8, y: Float8) -> Float8 = power(x, y)?;
         "exp"(x: Float8) -> Float8 = checked_float(x.exp(), x.is_infinite(), x.is_infinite())?;
         "ln"(x: Float8) -> Float8 = check_logarithm(x <= 0.0).map(|()| x.ln())?;

@@ -7,21 +7,28 @@ pub mod aggregate;
 mod arithmetic;
 pub mod array;
 pub mod cast;
+pub mod collation;
 pub mod compare;
 mod datetime;
 pub mod decimal;
+mod enums;
 pub mod folds;
 mod format;
 mod interval;
-mod json;
+pub mod json;
 mod kernel;
 mod math;
 mod memo;
+mod money;
+pub mod named_cast;
+mod network;
 mod pattern;
+mod range;
 mod series;
 pub mod signature;
+pub mod sortable;
 pub mod statistics;
-mod system;
+pub mod system;
 pub mod text;
 mod transcendental;
 
@@ -39,14 +46,19 @@ pub static TABLE: LazyLock<Table> = LazyLock::new(|| {
     let mut table = Table::default();
     aggregate::register(&mut table);
     arithmetic::register(&mut table);
+    collation::register(&mut table);
     compare::register(&mut table);
     array::register(&mut table);
     datetime::register(&mut table);
+    enums::register(&mut table);
     format::register(&mut table);
     interval::register(&mut table);
     json::register(&mut table);
     math::register(&mut table);
+    money::register(&mut table);
+    network::register(&mut table);
     pattern::register(&mut table);
+    range::register(&mut table);
     series::register(&mut table);
     text::register(&mut table);
     transcendental::register(&mut table);
@@ -83,9 +95,10 @@ pub struct Function {
     pub traits: Traits,
     /// The last parameter stands for one or more.
     pub variadic: bool,
-    /// Its result depends on the collation of its arguments.
+    /// It knows the cases and classes of letters, or their order, only as C.UTF-8 has them.
     pub collated: bool,
-    /// Its polymorphic arguments are not converted: they must have one known type already.
+    /// Its polymorphic arguments are not converted: they must have one known type already. Nor are
+    /// any, if it takes a range.
     pub alike: bool,
     /// If it returns a set, the names of its columns. Its kernel then returns an array of the
     /// rows, each a record if there are several columns.

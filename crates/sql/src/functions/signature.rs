@@ -21,9 +21,13 @@ impl Signature {
 pub fn signatures() -> Vec<Signature> {
     let type_name = |declared: &Declared| match declared {
         Declared::Exact(ty) => ty.to_string(),
+        Declared::Named(oid) => {
+            types::PgType::builtin(*oid, -1).map(|ty| ty.to_string()).unwrap_or_default()
+        }
         Declared::ArrayOf(ty) => format!("{ty}[]"),
         Declared::Element => "anyelement".to_owned(),
         Declared::AnyArray | Declared::Constructed => "anyarray".to_owned(),
+        Declared::Enum => "anyenum".to_owned(),
         Declared::Record => "record".to_owned(),
         Declared::Any => "any".to_owned(),
         Declared::NonArray => "anynonarray".to_owned(),

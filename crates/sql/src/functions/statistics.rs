@@ -2,13 +2,41 @@
 
 use types::{Array, Numeric, PgType, Result, Rounding, SqlState, Value};
 
-use super::aggregate::{Definition, Input, aggregate, generic};
+use super::aggregate::{Aggregator, Definition, Input, aggregate, generic};
 use super::folds::Moments;
-use super::{Declared, Kernel, Table, cast, compare, decimal, interval, kernel, transcendental};
-use crate::plan::Scalar;
+use super::{Declared, Kernel, Table, cast, decimal, interval, kernel, sortable, transcendental};
+use crate::plan::{Comparison, Scalar};
 
 /// These take `WITHIN GROUP`, whose expression is then their last argument.
 pub const ORDERED_SET: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
+
+pub const HYPOTHETICAL: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
+
+/// One of [`HYPOTHETICAL`], from keys that say where each row and the hypothetical one come.
+pub fn hypothetical(name: &str, row: Scalar, own: Scalar) -> Scalar {
+    let comparison = if name == "cume_dist" { Comparison::LessOrEqual } else { Comparison::Less };
+    let earlier = Input::default().narrowed(row.clone().compare(comparison, own));
+    let count = match name {
+        "dense_rank" => earlier.native(Aggregator::CountDistinct, row, PgType::Int8),
+        _ => earlier.count_rows(),
+    };
+    let share: Kernel = match name {
+        "percent_rank" => kernel!(|call| (count: Int8, all: Int8) count as f64 / all.max(1) as f64),
+        "cume_dist" => {
+            kernel!(|call| (count: Int8, all: Int8) (count + 1) as f64 / (all + 1) as f64)
+        }
+        _ => {
+            return Scalar::total(
+                "rank",
+                kernel!(|call| (count: Int8) count + 1),
+                vec![count],
+                PgType::Int8,
+            );
+        }
+    };
+    let name = if name == "cume_dist" { "cume_dist" } else { "percent_rank" };
+    Scalar::total(name, share, vec![count, Input::default().count_rows()], PgType::Float8)
+}
 
 /// Aggregates of floats, each a formula over their [`Moments`].
 macro_rules! formula {
@@ -226,7 +254,7 @@ fn interpolate(fraction: f64, sorted: &[Value]) -> Result<Value> {
 
 /// The first of the longest runs.
 fn mode(sorted: Vec<Value>, ty: &PgType) -> Result<Value> {
-    let keyed = sorted.into_iter().map(|value| Ok((compare::sortable(&value, ty)?, value)));
+    let keyed = sorted.into_iter().map(|value| Ok((sortable::sortable(&value, ty)?, value)));
     let keyed = keyed.collect::<Result<Vec<_>>>()?;
     let longest = keyed.chunk_by(|a, b| a.0 == b.0).rev().max_by_key(|run| run.len());
     Ok(longest.map_or(Value::Null, |run| run[0].1.clone()))

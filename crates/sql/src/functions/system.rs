@@ -44,14 +44,18 @@ pub fn register(table: &mut Table) {
     );
     table.add(
         &["pg_typeof"],
-        Function::expanding(vec![Declared::Any], Declared::Exact(PgType::Text), |arguments, _| {
-            let regtype = types::NamedType { oid: 2206, name: "regtype".to_owned(), zoned: false };
-            Ok(Scalar::constant(
-                Value::Text(arguments[0].ty.to_string()),
-                PgType::Printed(regtype.into()),
-            ))
+        Function::expanding(vec![Declared::Any], Declared::Exact(PgType::Text), |_, _| {
+            Err(Error::internal("only the binder knows the names of types"))
         }),
     );
+}
+
+/// The result of `pg_typeof`. The value stays in it, since it may hold an aggregate or fail.
+pub fn type_named(value: Scalar, name: String) -> Scalar {
+    let regtype = PgType::Printed(types::NamedType::other(2206, "regtype"));
+    let name = Scalar::constant(Value::Text(name), regtype.clone());
+    let kernel = |call: &Call| call.each_row(|mut arguments| Ok(arguments.remove(0)));
+    Scalar::total("pg_typeof", kernel, vec![name, value], regtype)
 }
 
 fn local_now(call: &Call) -> i64 {

@@ -17,11 +17,12 @@ use datafusion::logical_expr::{
 use types::{ColumnBuilder, Error, PgType};
 
 use super::Lowering;
+use super::frame::{Reading, framed};
 use crate::Session;
 use crate::error::external;
 use crate::functions::aggregate::Aggregator;
 use crate::functions::{Call, Traits, form};
-use crate::plan::{Callee, Comparison, Direction, Op, Scalar, WindowCall, WindowFunction};
+use crate::plan::{Callee, Comparison, Direction, Frame, Op, Scalar, WindowCall, WindowFunction};
 
 /// A guard repeats its condition, so nested guards would double in size without a bound.
 const GUARD_PARTS_MAX: usize = 100;
@@ -167,6 +168,18 @@ impl Lowering {
         let (rest, order) = all.split_at(all.len() - call.order.len());
         let (args, partition) = rest.split_at(rest.len() - call.partition_keys);
         let function: WindowFunctionDefinition = match call.function {
+            function if let Frame::Own(frame) = call.frame => {
+                let own = &args[..args.len() - frame.keys];
+                let reading = match function {
+                    WindowFunction::Aggregate(aggregator) => {
+                        let types: Vec<_> = own.iter().map(|arg| arg.ty.arrow()).collect();
+                        Reading::aggregate(self.aggregator(aggregator, own, ty), &types)?
+                    }
+                    WindowFunction::LastValue => Reading::Last,
+                    _ => Reading::Nth,
+                };
+                Arc::new(framed(reading, frame, ty.arrow())).into()
+            }
             WindowFunction::Aggregate(aggregator) => self.aggregator(aggregator, args, ty).into(),
             WindowFunction::RowNumber => row_number::row_number_udwf().into(),
             WindowFunction::Rank => rank::rank_udwf().into(),
@@ -184,7 +197,9 @@ impl Lowering {
         let keys =
             order.iter().zip(&call.order).map(|(key, direction)| self.sort_key(key, *direction));
         expr.params.order_by = keys.collect::<Result<_>>()?;
-        expr.params.window_frame = call.frame.clone();
+        if let Frame::Native(frame) = &call.frame {
+            expr.params.window_frame = frame.clone();
+        }
         Ok(expr.into())
     }
 }

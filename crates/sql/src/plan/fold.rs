@@ -6,7 +6,7 @@ use types::{ColumnBuilder, Result, Value};
 
 use super::{Comparison, Op, Scalar};
 use crate::Session;
-use crate::functions::{Call, cast, compare};
+use crate::functions::{Call, cast, collation, compare};
 
 pub fn fold(scalar: &mut Scalar, session: &Session) -> Result<()> {
     match scalar.op {
@@ -15,14 +15,14 @@ pub fn fold(scalar: &mut Scalar, session: &Session) -> Result<()> {
         Op::Case => return fold_case(scalar, session),
         _ => scalar.args.iter_mut().try_for_each(|arg| fold(arg, session))?,
     }
+    if matches!(scalar.op, Op::Collate { .. }) || collation::is_needless(scalar, session) {
+        *scalar = scalar.args.remove(0);
+        return Ok(());
+    }
     let constants: Option<Vec<&Value>> = scalar.args.iter().map(Scalar::value).collect();
     let has_null = scalar.args.iter().any(|arg| arg.value() == Some(&Value::Null));
     let value = match (&scalar.op, constants.as_deref()) {
         (Op::Call(callee), _) if callee.traits.strict && has_null => Value::Null,
-        (Op::Collate { .. }, _) => {
-            *scalar = scalar.args.remove(0);
-            return Ok(());
-        }
         (Op::Call(callee), Some(values)) if !callee.traits.volatile => {
             let types: Vec<_> = scalar.args.iter().map(|arg| arg.ty.clone()).collect();
             let columns = values.iter().zip(&types).map(|(v, ty)| ColumnBuilder::collect(ty, [*v]));

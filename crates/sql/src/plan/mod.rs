@@ -3,12 +3,14 @@
 //! There are few operators, and they compare values only as Arrow does. PostgreSQL's meaning is
 //! all in the expressions, so no rewrite here needs to know about types.
 
+mod collation;
 mod filters;
 pub mod fold;
 mod joins;
 mod prune;
 mod scalar;
 pub mod subquery;
+mod window;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,15 +18,12 @@ use std::sync::Arc;
 use datafusion::catalog::TableProvider;
 use types::{Result, Value};
 
+pub use collation::Collated;
 pub use joins::estimate_rows;
 pub use scalar::*;
+pub use window::*;
 
 use crate::Session;
-
-/// Whether a collation's order is that of the bytes.
-pub fn sorts_by_bytes(collation: &str) -> bool {
-    matches!(collation, "C" | "POSIX" | "ucs_basic" | "C.utf8" | "C.UTF-8" | "default")
-}
 
 #[derive(Clone, Debug)]
 pub struct Rel {
@@ -229,7 +228,7 @@ impl Rel {
         }
         let keys = |named: &Named| match &named.value {
             Scalar { op: Op::Window(call), args, .. } => {
-                let keys = &args[args.len() - call.partition_keys - call.order.len()..];
+                let keys = &args[args.len() - call.keys()..];
                 Some((keys.to_vec(), call.order.clone()))
             }
             _ => None,
@@ -314,7 +313,7 @@ impl Rel {
         if !is_shared && self.any(&varies) { Node::Shared(Id::fresh()).over([self]) } else { self }
     }
 
-    pub fn count_shared(&self, uses: &mut HashMap<Id, usize>) {
+    fn count_shared(&self, uses: &mut HashMap<Id, usize>) {
         if let Node::Shared(id) = self.node {
             let count = uses.entry(id).or_default();
             *count += 1;

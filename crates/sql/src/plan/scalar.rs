@@ -4,10 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use datafusion::logical_expr::WindowFrame;
 use types::{PgType, Value};
 
 use super::subquery::Subquery;
+use super::{Collated, WindowCall};
 use crate::functions::aggregate::Aggregator;
 use crate::functions::{Kernel, Traits};
 
@@ -62,14 +62,14 @@ pub enum Op {
     /// Pairs of a condition and a result, then the default.
     Case,
     Aggregate(Aggregator),
-    /// The function's arguments, then the partition's keys, then the order's.
+    /// The function's arguments, then the keys of its frame, its partition and its order.
     Window(Arc<WindowCall>),
 
     // The binder leaves none of the following in a finished plan.
     /// Only while a statement is described.
     Parameter(usize),
     Collate {
-        name: String,
+        collated: Collated,
         explicit: bool,
     },
     /// Its arguments are the values of its parameters.
@@ -118,67 +118,6 @@ pub struct SortKey {
     /// In a form that Arrow sorts as PostgreSQL does.
     pub key: Scalar,
     pub direction: Direction,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct WindowCall {
-    pub function: WindowFunction,
-    pub partition_keys: usize,
-    pub order: Vec<Direction>,
-    /// The order is not its own but that of a sorted subquery.
-    pub inherits_order: bool,
-    pub frame: WindowFrame,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum WindowFunction {
-    Aggregate(Aggregator),
-    RowNumber,
-    Rank,
-    DenseRank,
-    PercentRank,
-    CumeDist,
-    Ntile,
-    Lag,
-    Lead,
-    NthValue,
-    LastValue,
-}
-
-/// What a window function's rows are.
-#[derive(Clone, Debug)]
-pub struct Over {
-    pub partition: Vec<Scalar>,
-    pub order: Vec<SortKey>,
-    pub inherits_order: bool,
-    pub frame: WindowFrame,
-}
-
-impl Over {
-    pub fn apply(&self, function: WindowFunction, mut args: Vec<Scalar>, ty: PgType) -> Scalar {
-        args.extend(self.partition.iter().chain(self.order.iter().map(|sort| &sort.key)).cloned());
-        let order = self.order.iter().map(|sort| sort.direction).collect();
-        let (partition_keys, frame) = (self.partition.len(), self.frame.clone());
-        Scalar::new(
-            Op::Window(Arc::new(WindowCall {
-                function,
-                partition_keys,
-                order,
-                inherits_order: self.inherits_order,
-                frame,
-            })),
-            args,
-            ty,
-        )
-    }
-
-    pub fn whole(partition: Vec<Scalar>, order: Vec<SortKey>) -> Over {
-        Over { partition, order, inherits_order: false, frame: WindowFrame::new(None) }
-    }
-
-    pub fn row_number(partition: Vec<Scalar>, order: Vec<SortKey>) -> Scalar {
-        Over::whole(partition, order).apply(WindowFunction::RowNumber, vec![], PgType::Int8)
-    }
 }
 
 pub type Substitution = HashMap<Id, Scalar>;
@@ -327,40 +266,6 @@ impl Scalar {
             Op::And => self.args.into_iter().flat_map(Scalar::conjuncts).collect(),
             Op::Constant(Value::Bool(true)) => vec![],
             _ => vec![self],
-        }
-    }
-
-    /// The collation that these operands have together, and whether it is explicit.
-    /// `None` is C.UTF-8.
-    pub fn collation(operands: &[Scalar]) -> Option<(&str, bool)> {
-        let each = operands.iter().filter_map(|operand| match &operand.op {
-            Op::Collate { name, explicit } => Some((name.as_str(), *explicit)),
-            Op::Subquery(subquery) => Scalar::collation(std::slice::from_ref(&subquery.result)),
-            _ if operand.ty == PgType::Name => {
-                Scalar::collation(&operand.args).or(Some(("C", false)))
-            }
-            _ if operand.is_collatable() => Scalar::collation(&operand.args),
-            _ => None,
-        });
-        each.max_by_key(|(name, explicit)| (*explicit, !super::sorts_by_bytes(name)))
-    }
-
-    pub fn is_collatable(&self) -> bool {
-        use PgType::*;
-        let ty = self.ty.element().unwrap_or(&self.ty);
-        matches!(ty, Text | Varchar(_) | Bpchar(_) | Name | Unknown | Record(_))
-    }
-
-    pub fn collate(self, name: &str, explicit: bool) -> Scalar {
-        let ty = self.ty.clone();
-        Scalar::new(Op::Collate { name: name.to_owned(), explicit }, vec![self], ty)
-    }
-
-    /// Gives it the collation of the expression that it stands for.
-    pub fn collated_as(self, original: &[Scalar]) -> Scalar {
-        match Scalar::collation(original) {
-            Some((name, _)) => self.collate(name, false),
-            None => self,
         }
     }
 }

@@ -4,6 +4,7 @@
 //! Arbitrary Queries". The *domain* is the distinct values of its parameters. It is joined to the
 //! subquery's tables, carried through every operator as extra keys, and joined back to the outer rows.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -240,9 +241,11 @@ fn correlate(
         return Err(SqlState::STATEMENT_TOO_COMPLEX.error("too many correlated subqueries"));
     }
     let keys = arguments.iter().cloned().map(Named::fresh).collect();
-    let mut domain =
-        Domain { rel: outer.clone().aggregate(keys, vec![]), parameters, uses: HashMap::new() };
-    inner.count_shared(&mut domain.uses);
+    let domain = Domain {
+        rel: outer.clone().aggregate(keys, vec![]),
+        parameters,
+        shared: RefCell::default(),
+    };
     let mut carried;
     (inner, carried) = domain.carry(inner)?;
     if tests_existence {
@@ -285,7 +288,8 @@ fn reads(rel: &Rel, parameters: &[Column]) -> bool {
 struct Domain<'a> {
     rel: Rel,
     parameters: &'a [Column],
-    uses: HashMap<Id, usize>,
+    /// What has become of each shared plan.
+    shared: RefCell<HashMap<Id, (Rel, Vec<Column>)>>,
 }
 
 impl Domain<'_> {
@@ -309,9 +313,7 @@ impl Domain<'_> {
             Node::Recursive { .. } => {
                 return Err(Error::unsupported("a correlated recursive query"));
             }
-            Node::Shared(id) if self.uses.get(&id) != Some(&1) => {
-                return Err(Error::unsupported("this nesting of correlated subqueries"));
-            }
+            Node::Shared(id) => return self.carry_shared(id, inputs.remove(0)),
             Node::Limit { skip, fetch } => return self.carry_limit(inputs.remove(0), skip, fetch),
             _ => {}
         }
@@ -319,7 +321,7 @@ impl Domain<'_> {
         let values = renaming(self.parameters, &carried);
         node.scalars_mut().into_iter().for_each(|scalar| scalar.substitute(&values));
         match &mut node {
-            Node::Shared(_) | Node::Sort(_) => return Ok((input, carried)),
+            Node::Sort(_) => return Ok((input, carried)),
             Node::Project(outputs) => outputs.extend(carried.iter().map(Named::kept)),
             Node::Window(calls) => {
                 calls.iter_mut().for_each(|call| partition_by(&mut call.value, &carried))
@@ -331,6 +333,19 @@ impl Domain<'_> {
             _ => {}
         }
         Ok((node.over([input]), carried))
+    }
+
+    /// Its copies must still agree, so it is carried once, and shared anew.
+    fn carry_shared(&self, id: Id, input: Rel) -> Result<(Rel, Vec<Column>)> {
+        let own = input.columns();
+        if !self.shared.borrow().contains_key(&id) {
+            let (input, carried) = self.carry(input)?;
+            self.shared.borrow_mut().insert(id, (Node::Shared(Id::fresh()).over([input]), carried));
+        }
+        let (shared, carried) = self.shared.borrow()[&id].clone();
+        let renamed: Vec<Named> = carried.iter().map(|c| Named::fresh(c.scalar())).collect();
+        let carried = Named::columns(&renamed);
+        Ok((shared.project(own.iter().map(Named::kept).chain(renamed).collect()), carried))
     }
 
     /// An aggregate without keys gives a row even for values of the domain that have no input.

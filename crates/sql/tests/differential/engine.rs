@@ -11,10 +11,13 @@ use datafusion::datasource::MemTable;
 use datafusion::physical_plan::collect;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::FutureExt;
-use sql::{Catalog, Format, Query, Relation, Session, Statement, TableColumn};
+use sql::{Catalog, Format, Part, Query, Relation, Session, Statement, TableColumn};
 use testkit::differential::{Answer, Endpoint, Row};
 use tokio_postgres::Client;
-use types::{ColumnBuilder, EnumType, Error, NamedType, PgType, Result, Value, Zone};
+use types::definitions::{Provider, UserType};
+use types::{
+    Collation, ColumnBuilder, Definitions, EnumType, Error, NamedType, PgType, Result, Value, Zone,
+};
 
 /// A table of more rows is cut into batches and partitions, so that merging them is tested too.
 /// A smaller one keeps its order, on which the last digits of sums of floats depend.
@@ -24,7 +27,7 @@ const PARTITIONS: usize = 3;
 pub struct Engine {
     pub session: Arc<Session>,
     relations: HashMap<(String, String), Relation>,
-    enums: Vec<PgType>,
+    definitions: Definitions,
     context: SessionContext,
 }
 
@@ -33,8 +36,8 @@ impl Catalog for Engine {
         Ok(self.relations.get(&(schema.to_owned(), name.to_owned())).cloned())
     }
 
-    fn named_type(&self, _: &str, name: &str) -> Option<PgType> {
-        self.enums.iter().find(|ty| ty.to_string() == name).cloned()
+    fn definitions(&self) -> &Definitions {
+        &self.definitions
     }
 }
 
@@ -50,7 +53,7 @@ impl Engine {
         Engine {
             session: Arc::new(session),
             relations: HashMap::new(),
-            enums: vec![],
+            definitions: Definitions::default(),
             context: SessionContext::new_with_config(config),
         }
     }
@@ -110,9 +113,14 @@ impl Engine {
     }
 
     fn column_type(&self, oid: u32, modifier: i32, name: String) -> PgType {
-        let mut custom = self.enums.iter().flat_map(|ty| [Some(ty.clone()), ty.array()]).flatten();
+        let mut custom = self
+            .definitions
+            .types
+            .iter()
+            .flat_map(|it| [Some(it.ty.clone()), it.ty.array()])
+            .flatten();
         let known = PgType::builtin(oid, modifier).or_else(|| custom.find(|ty| ty.oid() == oid));
-        known.unwrap_or_else(|| PgType::Printed(Arc::new(NamedType { oid, name, zoned: false })))
+        known.unwrap_or_else(|| PgType::Printed(NamedType::other(oid, name)))
     }
 
     async fn copy_table(&self, mut client: &Client, oid: u32, name: &str) -> Relation {
@@ -124,7 +132,11 @@ impl Engine {
         for row in client.query(attributes, &[&oid]).await.unwrap() {
             key.extend(row.get::<_, bool>(5).then_some(columns.len()));
             let ty = self.column_type(row.get(1), row.get(2), row.get(3));
-            columns.push(TableColumn { name: row.get(0), ty, collation: row.get(4) });
+            let collation = row.get::<_, Option<&str>>(4).and_then(|name| {
+                let mut all = self.definitions.collations.iter();
+                all.find(|(_, it)| it.name == name).map(|(_, it)| it.clone())
+            });
+            columns.push(TableColumn { name: row.get(0), ty, domain: None, collation });
         }
         let Answer::Rows { rows, .. } = client.ask(&format!("TABLE {name}")).await else {
             panic!("cannot read {name}")
@@ -135,8 +147,7 @@ impl Engine {
         let batch = |rows: &[Row]| {
             let arrays = columns.iter().enumerate().map(|(at, column)| {
                 let parse = |row: &Row| {
-                    let ty =
-                        if let PgType::Printed(_) = column.ty { &PgType::Text } else { &column.ty };
+                    let ty = &column.ty;
                     sql::decode(
                         row[at].as_deref().map(str::as_bytes),
                         ty,
@@ -160,7 +171,11 @@ impl Engine {
         ));
         let table =
             MemTable::try_new(schema.clone(), partitions).unwrap().with_constraints(constraints);
-        Relation::Table { columns, parts: vec![Arc::new(table)], is_partitioned: false }
+        Relation::Table {
+            columns,
+            parts: vec![Part { oid, rows: Arc::new(table) }],
+            is_partitioned: false,
+        }
     }
 }
 
@@ -177,16 +192,30 @@ impl Endpoint for Engine {
             "SELECT t.oid, typarray, typname::text, array_agg(e.oid ORDER BY enumsortorder),
                    array_agg(enumlabel::text ORDER BY enumsortorder)
             FROM pg_type t JOIN pg_enum e ON enumtypid = t.oid GROUP BY t.oid";
-        self.enums.clear();
+        self.definitions = Definitions::default();
         for row in reference.query(enums, &[]).await.unwrap() {
             let labels =
                 row.get::<_, Vec<u32>>(3).into_iter().zip(row.get::<_, Vec<String>>(4)).collect();
-            self.enums.push(PgType::Enum(Arc::new(EnumType {
-                oid: row.get(0),
-                array_oid: row.get(1),
-                name: row.get(2),
-                labels,
-            })));
+            let (oid, name) = (row.get(0), row.get::<_, String>(2));
+            let ty = EnumType { oid, array_oid: row.get(1), name: name.clone(), labels };
+            let (schema, ty) = ("public".to_owned(), PgType::Enum(ty.into()));
+            self.definitions.types.push(UserType { oid, schema, name, ty, domain: None });
+        }
+        let collations = "SELECT collnamespace::regnamespace::text, collname::text, colliculocale,
+                collcollate, collctype, collisdeterministic, collversion FROM pg_collation WHERE oid <> 100
+            UNION ALL SELECT '', 'default', daticulocale, datcollate, datctype, true, datcollversion
+                FROM pg_database WHERE datname = current_database()";
+        for row in reference.query(collations, &[]).await.unwrap() {
+            let provider = match row.get(2) {
+                Some(locale) => Provider::Icu { locale },
+                None => Provider::Libc { collate: row.get(3), ctype: row.get(4) },
+            };
+            let (name, is_deterministic, version) = (row.get(1), row.get(5), row.get(6));
+            let collation = Collation { name, provider, is_deterministic, version };
+            match row.get(0) {
+                "" => Arc::make_mut(&mut self.session).collation = collation,
+                schema => self.definitions.collations.push((schema.to_owned(), collation)),
+            }
         }
         let relations = "SELECT oid, oid::regclass::text, relnamespace::regnamespace::text, relname::text, pg_get_viewdef(oid)
             FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v')";

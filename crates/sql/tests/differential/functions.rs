@@ -27,8 +27,8 @@ const ELEMENTS: [&str; 4] = ["integer", "text", "numeric", "double precision"];
 /// These tell of the session or of chance, so only their types can be compared.
 const UNREPEATABLE: &str = "random/0 gen_random_uuid/0 now/0 transaction_timestamp/0 \
     statement_timestamp/0 clock_timestamp/0 version/0 current_database/0 age/1";
-/// PostgreSQL has these as syntax or not at all. The scripts try them.
-const NOT_FUNCTIONS: &str = "tidemark_position current_timestamp localtimestamp localtime \
+/// PostgreSQL has these as syntax or not at all, or they need a user's type. The scripts try them.
+const NOT_FUNCTIONS: &str = "enum_first enum_last enum_range tidemark_position current_timestamp localtimestamp localtime \
     current_date current_time current_role user current_catalog";
 
 /// By a type's name, which may be followed by ` in function.place`.

@@ -6,7 +6,7 @@ mod functions;
 mod wire;
 
 use node::genesis::{self, InitOptions};
-use testkit::differential::generate::{Tally, seeds};
+use testkit::differential::generate::{self, LANES, Tally, seeds};
 use testkit::differential::{self, Endpoint, run_script, tpch};
 use testkit::stock::StockServer;
 
@@ -44,7 +44,9 @@ fn scripts_get_postgresqls_answers() {
     run(async || {
         let server = reference().await;
         let mut differences = vec![];
-        for (index, script) in differential::scripts().iter().enumerate() {
+        let mut scripts = differential::scripts();
+        scripts.retain(|path| !path.file_name().unwrap().to_string_lossy().starts_with("catalog_"));
+        for (index, script) in scripts.iter().enumerate() {
             let database = new_database(&server, &format!("script_{index}")).await;
             differences.extend(run_script(script, &database, &mut Engine::new()).await);
         }
@@ -61,9 +63,13 @@ fn scripts_get_postgresqls_answers() {
 fn generated_queries_get_postgresqls_answers() {
     run(async || {
         let server = reference().await;
-        let mut tally = Tally::default();
-        tally.run(seeds(3000), &new_database(&server, "generated").await, &mut Engine::new()).await;
-        tally.conclude();
+        let lane = async |lane| {
+            let admin = server.connect("postgres").await.unwrap();
+            admin.batch_execute(&generate::create_database(lane)).await.unwrap();
+            let database = server.connect(&format!("lane_{lane}")).await.unwrap();
+            generate::run_lane(lane, seeds(3000), &database, &mut Engine::new(), async || {}).await
+        };
+        Tally::conclude(futures::future::join_all((0..LANES).map(lane)).await);
     })
 }
 

@@ -43,10 +43,16 @@ select shop, sum(price), sum(sum(price)) over (order by shop), rank() over (orde
 select id, row_number() over () from (select id from item order by serial, id) s
 select * from (select id, row_number() over (partition by shop order by id desc) as n from item) s where n <= 2
 select id from item where row_number() over () = 1
-select sum(id) over (order by id rows 1 preceding exclude current row) from item -- refused
+select sum(id) over (order by id rows 1 preceding exclude current row) from item
 select id, rank() over (order by m >= 'calm' desc nulls last), count(*) over (partition by i4 > 0) from edge
-select sum(id) over (order by id rows between 1 preceding and 2 preceding) from item -- refused
+select sum(id) over (order by id rows between 1 preceding and 2 preceding) from item
 select m, m from item group by cube (1, 2) -- refused
 select id, count(*) over (order by id / 3 range between 4 preceding and 1 preceding), sum(id) over (order by serial desc range between 1 following and 900 following), count(*) over (order by id / 150 range between unbounded preceding and 0 preceding) from item
-select count(*) over (order by shop range between 4 preceding and 1 preceding) from item -- refused
+select count(*) over (order by shop range between 4 preceding and 1 preceding) from item
 select id, count(*) over (partition by weight * 'NaN'::float8), sum(id) over (partition by weight * 'NaN'::float8), 0::float8, '-0'::float8 from item
+select id, sum(price) over (order by at range '1 month 2 days' preceding), count(*) over (order by weight desc range between 0.5 preceding and 0.25 following exclude ties) from item
+select count(*) over (order by id range -1 preceding) from item
+select id, rank() over (), row_number() over () from (select id from shop order by id desc) s
+select id from shop ORDER BY id desc limit (select count(*) from shop where region = 'north') offset (select 1)
+select id from shop limit (select -1)
+select id, array(select i.id from item i order by i.id limit s.id % 3) from shop s

@@ -17,10 +17,10 @@ SELECT n, chr(n) ~ '\w', chr(n) ~ '[[:alpha:]]', initcap(chr(n) || 'a' || chr(n)
     FROM (VALUES (1, 410), (412, 611), (613, 836), (880, 1327), (1488, 1514), (1569, 1610), (7680, 8303), (8352, 8399), (8592, 9311),
         (9472, 10175), (12288, 12543), (19968, 40959), (44032, 55203), (127744, 129791)) AS settled(a, b), generate_series(a, b) n
 SELECT n, c ~ '[[:punct:]]', c ~ '[[:graph:]]', c ~ '[[:print:]]', c ~ '[[:cntrl:]]', c ~ '[[:upper:]]', c ~* '[[:lower:]]' FROM generate_series(1, 127) n, chr(n) c
-SELECT upper('ɤ') -- refused
+SELECT upper('ɤ')
 SELECT upper('abc' COLLATE "C"), 'Abc'::name ILIKE 'a%', lower(current_user) = current_user
-SELECT upper('é' COLLATE "C") -- refused
-SELECT upper('é'::name) -- refused
+SELECT upper('é' COLLATE "C")
+SELECT upper('é'::name)
 
 -- The last digit and the scale of powers and logarithms.
 SELECT x, sqrt(x), ln(x), log(x), exp(x / 100), x ^ 0.37, x ^ 5, x ^ -3, log(2.5, x), 1.05 ^ (x / 10) FROM generate_series(0.013, 900, 1.377) x

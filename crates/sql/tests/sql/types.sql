@@ -39,7 +39,7 @@ select 'purple'::mood
 select 1e23::float8, 1e15::float8, 1e14::float8, 0.0001::float8, 0.00001::float8, 1e6::real, 100000::real, 9007199254740993::float8, 33554432::real
 select interval '90' minute, interval '1.5' day, interval '1 day 02:03:04.567' hour, interval(1) '1.26 s', '1'::interval year
 select j from edge ORDER BY j
-select span from edge ORDER BY span -- refused
+select span from edge ORDER BY span
 select row(1, 'a b', null, 2.50), (row(1, 2)).f2, row(i2, t) is null, row(i2, t) is not null from edge
 select ints[1], ints[0], ints[2][1], ints[2:3], ints[:1], ints[1:2][2], texts[2], array[i2, i4], array[[1, 2], [3, i4]], array[]::text[], array['a', t] from edge
 set timezone = 'America/New_York'
@@ -50,6 +50,19 @@ create table worded (id int, english text collate "en-x-icu", plain text collate
 insert into worded values (1, 'b', 'b'), (2, 'B', 'B'), (3, 'a', 'a')
 select id from worded where english = 'b' or plain > 'a'
 select id from worded ORDER BY english collate "C"
-select id from worded ORDER BY english -- refused
-select max(e) from (select english as e from worded) s -- refused
+select id from worded ORDER BY english
+select max(e) from (select english as e from worded) s
 select 'now'::timestamptz = now(), 'today'::date = current_date, 'Yesterday'::timestamp = current_date - 1, 'tomorrow'::timestamptz = (current_date + 1)::timestamptz, 'now'::timestamp = localtimestamp
+create collation caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)
+create collation counting (provider = icu, locale = 'en-u-kn')
+select x from (values ('a10'), ('a9'), ('A9')) v(x) ORDER BY x collate counting
+select count(distinct english collate caseless), count(*) filter (where english = 'A' collate caseless), lower(min(english collate caseless)) from worded
+select id from worded where english > plain
+select english collate "C" < plain collate "en-x-icu" from worded
+select english collate "nowhere" from worded
+select english collate caseless like 'a' from worded -- refused
+select l > 'a' from (select lag(t) over (partition by english order by t, worded.id) l from worded, edge) s ORDER BY 1
+select upper('iß' collate "tr-x-icu"), lower('ΑΣ' collate "en-x-icu"), initcap('o''neil ǆ' collate "en-x-icu"), upper('é' collate "C"), 'I' ilike 'i' collate "tr-x-icu"
+select '10.0.0.1'::inet::text, '10.0.0.1'::inet, '10.0.0.1/8'::inet::cidr, '10.0.0.1'::cidr::inet, '::1'::inet || 'x', '10.1.0.0/16'::cidr << '10.0.0.0/8', '08-00-2B-01-02-03'::macaddr
+select 12.345::money, '-$1,234.5'::money::numeric, 3::money / 2::money, sum(id::money), max(id::money) from edge
+select '[2024-01-01,2024-02-01]'::daterange, '[2024-01-01 10:00,)'::tstzrange, '(1.0,1.00]'::numrange, array[span], to_json(span) from edge

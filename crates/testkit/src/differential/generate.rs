@@ -1,7 +1,9 @@
-//! Random queries from `grammar.txt`, and a tally of how their answers compare.
+//! Random queries from `grammar.txt`, over random tables from `data.txt`.
+//!
+//! A seed decides all: its query, its time zone, and its *world*, which is the tables' rows and the
+//! database's collation.
 
-use std::collections::{BTreeMap, HashMap};
-use std::fmt;
+use std::collections::HashMap;
 use std::ops::Range;
 
 use rand::rngs::StdRng;
@@ -9,21 +11,96 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio_postgres::Client;
 
-use super::{Answer, Endpoint, difference};
+use super::Endpoint;
+pub use super::tally::Tally;
 
-const ZONES: [&str; 3] = ["UTC", "America/New_York", "Asia/Kathmandu"];
+const ZONES: [&str; 4] = ["UTC", "America/New_York", "Asia/Kathmandu", "Australia/Lord_Howe"];
 const QUERIES_PER_ZONE: u64 = 50;
+const QUERIES_PER_WORLD: u64 = 250;
+
+/// Worlds take turns in this many databases, which can be run side by side.
+pub const LANES: u64 = 6;
+
+/// The statement that makes the database `lane_N`.
+pub fn create_database(lane: u64) -> String {
+    let collation = if lane % 3 == 1 { "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'" } else { "" };
+    format!("CREATE DATABASE lane_{lane} TEMPLATE template0 {collation}")
+}
+
+/// Runs those of the seeds that belong to this lane. `cut` moves all rows so far into the lake.
+pub async fn run_lane(
+    lane: u64,
+    seeds: Range<u64>,
+    mut reference: &Client,
+    ours: &mut impl Endpoint,
+    cut: impl AsyncFn(),
+) -> Tally {
+    let types = "CREATE TYPE mood AS ENUM ('sad', 'happy'); ALTER TYPE mood ADD VALUE 'calm' BEFORE 'happy';
+        CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)";
+    reference.batch_execute(types).await.unwrap();
+    let (grammar, mut tally) = (Grammar::new(include_str!("grammar.txt")), Tally::default());
+    let is_own = |seed: &u64| seed / QUERIES_PER_WORLD % LANES == lane;
+    for seed in seeds.clone().filter(is_own) {
+        if seed == seeds.start || seed % QUERIES_PER_WORLD == 0 {
+            let [older, newer] = world(seed / QUERIES_PER_WORLD);
+            reference.batch_execute(&older).await.unwrap();
+            cut().await;
+            reference.batch_execute(&newer).await.unwrap();
+            ours.catch_up(reference).await;
+        }
+        let zone = ZONES[(seed / QUERIES_PER_ZONE) as usize % ZONES.len()];
+        if seed == seeds.start || seed % QUERIES_PER_ZONE == 0 {
+            let set = format!("SET timezone = '{zone}'");
+            assert_eq!(reference.ask(&set).await, ours.ask(&set).await);
+        }
+        let random = &mut StdRng::seed_from_u64(seed);
+        let sql = grammar.draw("query", random.random_range(0..=3), random);
+        let (expected, actual) =
+            (reference.ask(&sql).await, crate::patiently(&sql, ours.ask(&sql)).await);
+        tally.add(&format!("{sql} -- seed {seed}, in {zone}"), &expected, &actual);
+    }
+    tally
+}
+
+/// The statements that make a world's tables, and those that then change them.
+fn world(number: u64) -> [String; 2] {
+    let (grammar, random) =
+        (Grammar::new(include_str!("data.txt")), &mut StdRng::seed_from_u64(number));
+    let columns = grammar.draw("columns", 0, random);
+    let (mut older, mut newer) = ("SET timezone = 'UTC';".to_owned(), String::new());
+    for (table, rows) in [("edge", 60), ("ordinary", 250)] {
+        older += &format!("DROP TABLE IF EXISTS {table}; CREATE TABLE {table} ({columns});");
+        let (old_rows, [changed, gone]) =
+            (random.random_range(0..=rows), [7, 13].map(|n| random.random_range(0..n)));
+        for id in 1..=rows {
+            let insert =
+                format!("INSERT INTO {table} VALUES ({id}, {});", grammar.draw(table, 0, random));
+            *(if id <= old_rows { &mut older } else { &mut newer }) += &insert;
+        }
+        newer += &format!(
+            "UPDATE {table} SET b = NOT b, t = v WHERE id % 7 = {changed};
+            DELETE FROM {table} WHERE id % 13 = {gone}; ANALYZE {table};"
+        );
+    }
+    [older, newer]
+}
 
 struct Grammar(HashMap<&'static str, Vec<&'static str>>);
 
 impl Grammar {
-    fn new() -> Grammar {
+    fn new(text: &'static str) -> Grammar {
         let mut rules: HashMap<_, Vec<_>> = HashMap::new();
-        let lines = include_str!("grammar.txt").lines().filter(|line| !line.starts_with('#'));
+        let lines = text.lines().filter(|line| !line.starts_with('#'));
         for (name, alternatives) in lines.filter_map(|line| line.split_once(" = ")) {
             rules.entry(name).or_default().extend(alternatives.split(" | "));
         }
         Grammar(rules)
+    }
+
+    fn draw(&self, rule: &str, depth: u32, random: &mut StdRng) -> String {
+        let mut text = String::new();
+        self.expand(rule, depth, random, &mut text);
+        text
     }
 
     /// `depth` is how many more expressions may nest.
@@ -44,115 +121,6 @@ impl Grammar {
                 None => out.extend(["<", piece]),
             }
         }
-    }
-}
-
-#[derive(Default)]
-pub struct Tally {
-    pub queries: usize,
-    /// Both gave the same rows.
-    pub same_rows: usize,
-    /// Both failed. Where a query has several errors in it, which comes first is not defined.
-    pub both_failed: usize,
-    /// PostgreSQL failed on a value that our plan never needed to compute.
-    pub error_avoided: Vec<String>,
-    /// PostgreSQL answered and we did not, by our error, with an example of each.
-    pub refused: BTreeMap<String, (usize, String)>,
-    /// What must never happen.
-    pub differences: Vec<String>,
-}
-
-impl Tally {
-    /// Runs the queries with these seeds.
-    pub async fn run(
-        &mut self,
-        seeds: Range<u64>,
-        mut reference: &Client,
-        ours: &mut impl Endpoint,
-    ) {
-        let grammar = Grammar::new();
-        ours.catch_up(reference).await;
-        for seed in seeds.clone() {
-            let zone = ZONES[(seed / QUERIES_PER_ZONE) as usize % ZONES.len()];
-            if seed == seeds.start || seed % QUERIES_PER_ZONE == 0 {
-                let set = format!("SET timezone = '{zone}'");
-                assert_eq!(reference.ask(&set).await, ours.ask(&set).await);
-            }
-            let (mut random, mut sql) = (StdRng::seed_from_u64(seed), String::new());
-            grammar.expand("query", random.random_range(0..=3), &mut random, &mut sql);
-            let (expected, actual) =
-                (reference.ask(&sql).await, crate::patiently(&sql, ours.ask(&sql)).await);
-            self.add(&format!("{sql} -- seed {seed}, in {zone}"), &expected, &actual);
-        }
-    }
-
-    fn add(&mut self, sql: &str, expected: &Answer, actual: &Answer) {
-        let is_of_data = |code: &str| code.starts_with("22") || code == "0A000";
-        self.queries += 1;
-        let Some(found) = difference(sql, expected, actual) else {
-            *(if expected.code().is_some() {
-                &mut self.both_failed
-            } else {
-                &mut self.same_rows
-            }) += 1;
-            return;
-        };
-        match (expected.code(), actual) {
-            (Some(theirs), Answer::Error { code, .. })
-                if is_of_data(code) && is_of_data(theirs) || code == "0A000" =>
-            {
-                self.both_failed += 1
-            }
-            (Some(theirs), Answer::Rows { .. }) if is_of_data(theirs) => {
-                self.error_avoided.push(found)
-            }
-            (None, Answer::Error { code, message }) if is_of_data(code) => {
-                let cause = format!("{code} {}", message.split('"').step_by(2).collect::<String>());
-                let (count, example) = self.refused.entry(cause).or_insert((0, sql.to_owned()));
-                *count += 1;
-                if sql.len() < example.len() {
-                    sql.clone_into(example);
-                }
-            }
-            _ => self.differences.push(found),
-        }
-    }
-
-    pub fn refusals(&self) -> usize {
-        self.refused.values().map(|(count, _)| count).sum()
-    }
-
-    /// Prints the tally, and panics on a different answer or too many refusals.
-    pub fn conclude(mut self) {
-        self.differences.sort_by_key(String::len);
-        self.error_avoided.sort_by_key(String::len);
-        println!("{self}");
-        assert!(
-            self.differences.is_empty(),
-            "{}",
-            self.differences[..self.differences.len().min(15)].join("\n")
-        );
-        assert!(self.refusals() * 50 <= self.queries, "more than 2% were refused");
-        assert!(self.same_rows * 2 >= self.queries, "most queries fail, and so test little");
-    }
-}
-
-impl fmt::Display for Tally {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Tally { queries, same_rows, both_failed, .. } = self;
-        writeln!(
-            f,
-            "{queries} queries: {same_rows} with the same rows, {both_failed} failed on both, {} different",
-            self.differences.len()
-        )?;
-        writeln!(f, "{} failed only on PostgreSQL, such as:", self.error_avoided.len())?;
-        self.error_avoided.iter().take(5).try_for_each(|example| writeln!(f, "  {example}"))?;
-        writeln!(f, "{} failed only here:", self.refusals())?;
-        let mut causes: Vec<_> = self.refused.iter().collect();
-        causes.sort_by_key(|(_, (count, _))| std::cmp::Reverse(*count));
-        causes.iter().take(10).try_for_each(|(cause, (count, example))| {
-            writeln!(f, "{count:6} {cause}\n       {example}")
-        })
     }
 }
 

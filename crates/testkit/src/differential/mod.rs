@@ -4,9 +4,10 @@
 //! directory. A statement is one line, and goes on over any indented lines that follow. A file needs
 //! no expected results, since PostgreSQL gives them: names, types, text and error codes.
 //! Rows are compared in order if the statement has `ORDER BY` in capitals. One that ends in
-//! `-- refused` must fail with 0A000.
+//! `-- refused` must fail with 0A000. A file whose name starts with `catalog_` needs a real cluster.
 
 pub mod generate;
+mod tally;
 pub mod tpch;
 
 use std::path::{Path, PathBuf};

@@ -91,7 +91,10 @@ fn next_value(values: &mut Attributes, stored: &Stored) -> Result<Value> {
 /// A null prints as nothing.
 fn print_part(value: &Value, stored: &Stored, quoting: Quoting, out: &mut String) -> Result<()> {
     if !value.is_null() {
-        let text = text::to_string(value, &stored.ty, &Zone::utc());
+        let text = match value {
+            Value::Text(held) => Ok(held.clone()),
+            _ => text::to_string(value, &stored.ty, &Zone::utc()),
+        };
         text::print_quoted(
             &text.map_err(|_| Malformed("a value cannot be printed"))?,
             quoting,

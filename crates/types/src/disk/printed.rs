@@ -1,12 +1,11 @@
-//! The text of the simple types that are stored and shown, but not computed on.
-
-use std::net::{Ipv4Addr, Ipv6Addr};
+//! The text of the simple types that are held as their text.
 
 use pgformat::heap::Malformed;
 use pgformat::record::Reader;
 use serde::{Deserialize, Serialize};
 
 use super::{Result, utf8};
+use crate::named::{Money, Network};
 use crate::{PgType, Value, Zone, text};
 
 const FAMILY_IPV4: u8 = 2;
@@ -71,9 +70,9 @@ impl Printer {
                 bits.take(count).map(|bit| char::from(b'0' + bit)).collect()
             }
             Printer::Box => points(data)?,
-            Printer::Cidr => network(data, true)?,
+            Printer::Cidr => network(data)?.with_mask(),
             Printer::Circle => format!("<{},{}>", point(data)?, float(data)?),
-            Printer::Inet => network(data, false)?,
+            Printer::Inet => network(data)?.to_string(),
             Printer::Line => format!("{{{},{},{}}}", float(data)?, float(data)?, float(data)?),
             Printer::Lsn => {
                 let (low, high) = (data.u32()?, data.u32()?);
@@ -82,7 +81,7 @@ impl Printer {
             Printer::MacAddress => {
                 bytes.iter().map(|byte| format!("{byte:02x}")).collect::<Vec<_>>().join(":")
             }
-            Printer::Money => money(data.u64()?.cast_signed()),
+            Printer::Money => Money { cents: data.u64()?.cast_signed() }.to_string(),
             Printer::Path => {
                 let (_count, closed, _padding) = (data.u32()?, data.u32()?, data.u32()?);
                 let (opening, closing) = if closed == 0 { ('[', ']') } else { ('(', ')') };
@@ -122,33 +121,11 @@ fn points(data: &mut Reader) -> Result<String> {
     Ok(points.collect::<Result<Vec<_>>>()?.join(","))
 }
 
-fn network(data: &mut Reader, always_with_mask: bool) -> Result<String> {
+fn network(data: &mut Reader) -> Result<Network> {
     let (family, mask_bits) = (data.u8()?, data.u8()?);
-    let (address, bits) = if family == FAMILY_IPV4 {
-        (Ipv4Addr::from(data.array::<4>()?).to_string(), 32)
-    } else {
-        let address = Ipv6Addr::from(data.array::<16>()?);
-        match (address.segments(), address.to_ipv4()) {
-            // Rust no longer prints the obsolete "compatible" addresses with dots.
-            ([0, 0, 0, 0, 0, 0, 1..=u16::MAX, _], Some(inner)) => (format!("::{inner}"), 128),
-            _ => (address.to_string(), 128),
-        }
-    };
-    Ok(if always_with_mask || mask_bits != bits {
-        format!("{address}/{mask_bits}")
-    } else {
-        address
-    })
-}
-
-/// As in the C locale.
-fn money(cents: i64) -> String {
-    let (whole, fraction) = (cents.unsigned_abs() / 100, cents.unsigned_abs() % 100);
-    let mut digits = whole.to_string();
-    for end in (1..digits.len()).rev().skip(2).step_by(3) {
-        digits.insert(end, ',');
-    }
-    format!("{}${digits}.{fraction:02}", if cents < 0 { "-" } else { "" })
+    let address =
+        if family == FAMILY_IPV4 { data.array::<4>()?.into() } else { data.array::<16>()?.into() };
+    Ok(Network { address, mask_bits })
 }
 
 /// A count, an entry for each word, and the words, each with its positions after it.

@@ -8,4 +8,5 @@ mod print;
 pub use float::parse_float;
 pub use json::Json;
 pub use parse::parse;
+pub(crate) use parse::parse_array;
 pub use print::{Quoting, print, print_hex, print_quoted, to_string};

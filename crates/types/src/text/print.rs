@@ -9,9 +9,7 @@ use crate::{Array, Error, PgType, Result, Value, is_space};
 pub fn print(value: &Value, ty: &PgType, zone: &Zone, out: &mut String) -> Result<()> {
     match (value, ty) {
         (_, PgType::Opaque(_)) => return Err(Error::unsupported(format!("type {ty}"))),
-        (_, PgType::Printed(named)) if named.zoned && zone.fixed_offset() != Some(0) => {
-            return Err(Error::unsupported(format!("type {ty} in a time zone other than UTC")));
-        }
+        (Value::Text(held), PgType::Printed(named)) => named.output(held, zone, out)?,
         (Value::Bool(value), _) => out.push(if *value { 't' } else { 'f' }),
         (Value::Int4(days), PgType::Date) => print_date(*days, out),
         (Value::Int8(micros), PgType::Time(_)) => print_time(micros.unsigned_abs(), out),

@@ -1,8 +1,9 @@
-//! `to_char`, `to_date` and `to_timestamp`, in the locale C.
+//! `to_char`, `to_date`, `to_number` and `to_timestamp`, in the locale C.
 
 mod number;
 mod print;
 mod read;
+mod read_number;
 mod template;
 
 use super::{Table, functions};
@@ -19,6 +20,7 @@ pub fn register(table: &mut Table) {
         "to_char"(n: Numeric, template: Text) -> Text = exact(&n, template)?;
         "to_char"(x: Float4, template: Text) -> Text = float(x.into(), f32::DIGITS, template)?;
         "to_char"(x: Float8, template: Text) -> Text = float(x, f64::DIGITS, template)?;
+        "to_number"(text: Text, template: Text) -> Numeric = read_number::number(text, template)?;
         "to_date"(text: Text, template: Text) -> Date = read::date(text, template)?;
         "to_timestamp"(text: Text, template: Text) -> Timestamptz =
             read::moment(text, template, &call.session.zone)?;

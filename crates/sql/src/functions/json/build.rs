@@ -1,6 +1,7 @@
 //! Making JSON of SQL's values. `jsonb` is made as `json` is, and then normalised.
 
 use datafusion::arrow::array::ArrayRef;
+use types::named::{Kind, composite_fields};
 use types::text::{Json, to_string};
 use types::{Dimension, Error, PgType, Result, Value};
 
@@ -80,8 +81,10 @@ fn write(call: &Call, value: &Value, ty: &PgType) -> Result<String> {
         },
         (_, PgType::Timestamp(_)) => quote(text()?.replacen(' ', "T", 1)),
         (_, PgType::Timestamptz(_)) => quote(with_offset_minutes(text()?.replacen(' ', "T", 1))),
-        // It may be a composite, whose fields are not known.
-        (_, PgType::Printed(_)) => return Err(Error::unsupported(format!("JSON of type {ty}"))),
+        (Value::Text(held), _) if let Kind::Composite { fields, .. } = ty.kind() => {
+            let record = Value::Record(composite_fields(held, fields)?);
+            write(call, &record, &PgType::Record(fields.clone()))?
+        }
         _ => quote(text()?),
     })
 }
@@ -110,7 +113,10 @@ fn nest(call: &Call, dimensions: &[Dimension], elements: &[Value], ty: &PgType) 
 }
 
 fn is_composed(ty: &PgType) -> bool {
-    matches!(ty, PgType::Array(_) | PgType::Record(_))
+    matches!(
+        (ty, ty.kind()),
+        (PgType::Array(_) | PgType::Record(_), _) | (_, Kind::Composite { .. })
+    )
 }
 
 fn member(call: &Call, pair: &[Value], types: &[PgType]) -> Result<String> {

@@ -6,7 +6,7 @@ use types::{Array, Result, SqlState, Value};
 use super::invalid_parameter;
 use super::node::{Kind, Node, index_of};
 use crate::functions::text::text_or_null;
-use crate::functions::{Table, compare, functions};
+use crate::functions::{Table, functions, sortable};
 
 pub fn register(table: &mut Table) {
     functions! { table, call;
@@ -50,15 +50,17 @@ fn is_scalar(json: &Json) -> bool {
     !matches!(json, Json::Array(_) | Json::Object(_))
 }
 
+type WriteText<'a> = &'a dyn Fn(&str, &mut Vec<u8>);
+
 /// Appends bytes in PostgreSQL's order: by kind, then by size, then part by part.
-pub fn write_sortable(json: &str, out: &mut Vec<u8>) -> Result<()> {
+pub fn write_sortable(json: &str, write_text: WriteText, out: &mut Vec<u8>) -> Result<()> {
     // Only at the top does an empty array come before everything.
     out.push((json != "[]").into());
-    write_nested(&json.parse()?, out);
+    write_nested(&json.parse()?, write_text, out);
     Ok(())
 }
 
-fn write_nested(json: &Json, out: &mut Vec<u8>) {
+fn write_nested(json: &Json, write_text: WriteText, out: &mut Vec<u8>) {
     let mut begin = |rank: u8, size: usize| {
         out.push(rank);
         out.extend((size as u32).to_be_bytes());
@@ -67,22 +69,22 @@ fn write_nested(json: &Json, out: &mut Vec<u8>) {
         Json::Null => begin(0, 0),
         Json::String(text) => {
             begin(1, 0);
-            compare::write_bytes(text.as_bytes(), out);
+            write_text(text, out);
         }
         Json::Number(number) => {
             begin(2, 0);
-            compare::write_numeric(number, out);
+            sortable::write_numeric(number, out);
         }
         Json::Bool(value) => begin(3, (*value).into()),
         Json::Array(elements) => {
             begin(4, elements.len());
-            elements.iter().for_each(|element| write_nested(element, out));
+            elements.iter().for_each(|element| write_nested(element, write_text, out));
         }
         Json::Object(members) => {
             begin(5, members.len());
             for (key, value) in members {
-                compare::write_bytes(key.as_bytes(), out);
-                write_nested(value, out);
+                write_text(key, out);
+                write_nested(value, write_text, out);
             }
         }
     }

@@ -3,6 +3,9 @@
 mod build;
 mod jsonb;
 mod node;
+mod path;
+pub mod record;
+mod search;
 
 use types::{Array, Error, PgType, Result, SqlState, Value};
 
@@ -53,6 +56,7 @@ macro_rules! accessors {
 pub fn register(table: &mut Table) {
     build::register(table);
     jsonb::register(table);
+    search::register(table);
     accessors!(
         table,
         Json,

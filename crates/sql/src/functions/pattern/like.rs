@@ -7,9 +7,8 @@ use datafusion::arrow::compute;
 use types::{Error, PgType, Result, Value};
 
 use super::escape_character;
-use crate::functions::text::letters::lower;
-use crate::functions::{Call, Declared, Function, Table, functions, kernel};
-use crate::plan::Scalar;
+use crate::functions::{Call, Declared, Function, Table, collation, functions, kernel};
+use crate::plan::{Collated, Scalar};
 
 /// Arrow makes a regular expression of some patterns, and limits its size.
 const ARROW_PATTERN_BYTES_MAX: usize = 200;
@@ -19,10 +18,13 @@ pub fn register(table: &mut Table) {
         let parameters = [subject, PgType::Text].map(Declared::Exact).to_vec();
         let operator =
             |to| Function::expanding(parameters.clone(), Declared::Exact(PgType::Bool), to);
-        table.add(&["~~"], operator(|operands, _| Ok(like(operands))));
-        table.add(&["!~~"], operator(|operands, _| Ok(like(operands).negated())));
-        table.add(&["~~*"], operator(|operands, _| Ok(ilike(operands))).collated());
-        table.add(&["!~~*"], operator(|operands, _| Ok(ilike(operands).negated())).collated());
+        table.add(&["~~"], operator(|operands, _| Ok(like(is_simple(&operands[1]), operands))));
+        table.add(
+            &["!~~"],
+            operator(|operands, _| Ok(like(is_simple(&operands[1]), operands).negated())),
+        );
+        table.add(&["~~*"], operator(|operands, _| ilike(operands)));
+        table.add(&["!~~*"], operator(|operands, _| Ok(ilike(operands)?.negated())));
     }
     functions! { table, call;
         "~~"(bytes: Bytea, pattern: Bytea) -> Bool = matches(&latin1(bytes), &latin1(pattern))?;
@@ -31,18 +33,17 @@ pub fn register(table: &mut Table) {
     }
 }
 
-fn like(operands: Vec<Scalar>) -> Scalar {
-    match operands[1].value() {
-        Some(Value::Text(pattern))
-            if !pattern.contains('\\') && pattern.len() <= ARROW_PATTERN_BYTES_MAX =>
-        {
-            Scalar::total("like", like_constant, operands, PgType::Bool)
-        }
-        _ => {
-            let kernel = kernel!(|call| (text: Text, pattern: Text) matches(text, pattern)?);
-            Scalar::call("like", kernel, operands, PgType::Bool)
-        }
+/// Whether it is a constant that Arrow can match, and that cannot be malformed.
+fn is_simple(pattern: &Scalar) -> bool {
+    matches!(pattern.value(), Some(Value::Text(it)) if !it.contains('\\') && it.len() <= ARROW_PATTERN_BYTES_MAX)
+}
+
+fn like(is_simple: bool, operands: Vec<Scalar>) -> Scalar {
+    if is_simple {
+        return Scalar::total("like", like_constant, operands, PgType::Bool);
     }
+    let kernel = kernel!(|call| (text: Text, pattern: Text) matches(text, pattern)?);
+    Scalar::call("like", kernel, operands, PgType::Bool)
 }
 
 fn like_constant(call: &Call) -> Result<ArrayRef> {
@@ -55,19 +56,11 @@ fn like_constant(call: &Call) -> Result<ArrayRef> {
     ))
 }
 
-fn ilike(operands: Vec<Scalar>) -> Scalar {
-    let in_lower_case = |operand: Scalar| match operand.value() {
-        Some(Value::Text(text)) if text.is_ascii() => {
-            Scalar::constant(Value::Text(text.to_ascii_lowercase()), PgType::Text)
-        }
-        _ => Scalar::call(
-            "lower",
-            kernel!(|call| (text: Text) lower(text)?),
-            vec![operand],
-            PgType::Text,
-        ),
-    };
-    like(operands.into_iter().map(in_lower_case).collect())
+fn ilike(operands: Vec<Scalar>) -> Result<Scalar> {
+    let (is_simple, collated) = (is_simple(&operands[1]), Collated::of(&operands));
+    let lowered =
+        operands.into_iter().map(|it| collation::lower(it.collate(collated.clone(), false)));
+    Ok(like(is_simple, lowered.collect::<Result<_>>()?))
 }
 
 fn latin1(bytes: &[u8]) -> String {

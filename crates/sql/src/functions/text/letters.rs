@@ -1,4 +1,4 @@
-//! Letters and their cases, as the C library has them in the locale C.UTF-8.
+//! Letters and their cases for regular expressions, as the C library has them in the locale C.UTF-8.
 //!
 //! It changes one character into one, and knows an older Unicode than Rust does. Characters on
 //! which their versions may disagree are refused.
@@ -65,41 +65,14 @@ pub fn upper_case(character: char) -> Result<char> {
     checked_pair(character, single.unwrap_or(character))
 }
 
-pub fn lower(text: &str) -> Result<String> {
-    if text.is_ascii() {
-        Ok(text.to_ascii_lowercase())
-    } else {
-        text.chars().map(lower_case).collect()
-    }
-}
-
-pub fn upper(text: &str) -> Result<String> {
-    if text.is_ascii() {
-        Ok(text.to_ascii_uppercase())
-    } else {
-        text.chars().map(upper_case).collect()
-    }
-}
-
-pub fn capitalize(text: &str) -> Result<String> {
-    let mut in_word = false;
-    let change = |character: char| {
-        check_settled(character)?;
-        let changed = if in_word { lower_case(character) } else { upper_case(character) };
-        in_word = character.is_alphabetic() || character.is_ascii_digit();
-        changed
-    };
-    text.chars().map(change).collect()
-}
-
-/// Guards an argument in the collation C, which agrees with C.UTF-8 only on ASCII.
+/// Guards an argument in a collation that is sure to agree with C.UTF-8 only on ASCII.
 pub fn only_ascii(argument: Scalar) -> Scalar {
     if !argument.is_collatable() {
         return argument;
     }
     let kernel = kernel!(|call| (text: Text) match text.is_ascii() {
         true => text,
-        false => return Err(Error::unsupported("cases and classes beyond ASCII in collation \"C\"")),
+        false => return Err(Error::unsupported("a regular expression's cases and classes beyond ASCII in this collation")),
     });
     let ty = argument.ty.clone();
     Scalar::call("only_ascii", kernel, vec![argument], ty)

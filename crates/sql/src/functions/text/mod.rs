@@ -8,6 +8,8 @@ use std::ops::Range;
 
 use types::{Array, Error, PgType, Result, SqlState, Value};
 
+pub use template::quote_identifier;
+
 use super::arithmetic::fits;
 use super::{Call, Declared, Function, Table, cast, functions, kernel};
 use crate::plan::Scalar;
@@ -27,10 +29,6 @@ pub fn register(table: &mut Table) {
         #[total] "octet_length"(text: Text) -> Int4 = text.len() as i32;
         #[total] "octet_length"(text: Bpchar) -> Int4 = text.len() as i32;
         "bit_length"(text: Text) -> Int4 = fits((text.len() as i32).checked_mul(8), "integer")?;
-
-        #[collated] "lower"(text: Text) -> Text = letters::lower(text)?;
-        #[collated] "upper"(text: Text) -> Text = letters::upper(text)?;
-        #[collated] "initcap"(text: Text) -> Text = letters::capitalize(text)?;
 
         #[total] "||"(a: Text, b: Text) -> Text = [a, b].concat();
         #[total] "^@" | "starts_with"(text: Text, prefix: Text) -> Bool = text.starts_with(prefix);

@@ -11,6 +11,8 @@ mod tests;
 
 use std::num::IntErrorKind;
 
+pub(crate) use array::parse as parse_array;
+
 use super::{Json, parse_float};
 use crate::{Error, PgType, Result, SqlState, Value, Zone, is_space};
 
@@ -45,9 +47,10 @@ pub fn parse(text: &str, ty: &PgType, zone: &Zone) -> Result<Value> {
             SqlState::INVALID_TEXT.error(format!("invalid input value for enum {ty}: \"{text}\""))
         })?),
         PgType::Array(array) => {
-            Value::Array(array::parse(text, |element| parse(element, &array.element, zone))?)
+            Value::Array(parse_array(text, |element| parse(element, &array.element, zone))?)
         }
-        PgType::Record(_) | PgType::Printed(_) | PgType::Opaque(_) => {
+        PgType::Printed(named) => Value::Text(named.input(text, zone)?),
+        PgType::Record(_) | PgType::Opaque(_) => {
             return Err(Error::unsupported(format!("a literal of type {ty}")));
         }
     })

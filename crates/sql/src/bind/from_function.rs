@@ -1,0 +1,132 @@
+//! Functions in the `FROM` clause.
+
+use types::Array;
+
+use super::from::Item;
+use super::scope::{Field, Source};
+use super::*;
+use crate::functions::aggregate::{field_of, is_row};
+use crate::functions::named_cast::to_record;
+use crate::functions::{Call, TABLE, cast, json};
+use crate::plan::{Column, Named, Node, Rel};
+
+impl Binder<'_> {
+    pub(super) fn table_function(&mut self, item: &pb::RangeFunction) -> Result<Item> {
+        let mut calls = vec![];
+        for function in &item.functions {
+            let node = list(function)?.first().ok_or_else(incomplete)?;
+            if list(function)?.get(1).is_some_and(|own| list(own).is_ok_and(|it| !it.is_empty())) {
+                return Err(Error::unsupported("a column definition list in ROWS FROM"));
+            }
+            match ast(node)? {
+                _ if !item.coldeflist.is_empty() => calls
+                    .push((naming::column_name(node), self.with_columns(node, &item.coldeflist)?)),
+                Ast::FuncCall(call)
+                    if call.args.len() > 1 && builtin_name(&call.funcname)? == "unnest" =>
+                {
+                    for array in &call.args {
+                        calls.push((
+                            "unnest".to_owned(),
+                            self.call(&pb::FuncCall {
+                                args: vec![array.clone()],
+                                ..(**call).clone()
+                            })?,
+                        ));
+                    }
+                }
+                _ => calls.push((naming::column_name(node), self.expr(node)?)),
+            }
+        }
+        let source = Source {
+            name: calls.first().map(|(name, _)| name.clone()),
+            is_scalar: calls.iter().all(|(_, call)| !is_row(&call.ty)),
+            ..Source::default()
+        };
+        let alias = item.alias.as_ref().filter(|_| calls.len() == 1);
+        let (mut arrays, mut elements, mut fields) = (vec![], vec![], vec![]);
+        for (name, call) in calls {
+            let mut call = self.settle(call)?;
+            let element = Named::fresh(call.clone());
+            let array = match call.op {
+                Op::Unnest => call.args.remove(0),
+                _ => {
+                    let ty = cast::internal_array(&call.ty);
+                    Scalar::total(
+                        "array",
+                        |call| call.each_row(|one| Ok(Value::Array(Array::list(one)))),
+                        vec![call],
+                        ty,
+                    )
+                }
+            };
+            let declared =
+                TABLE.named(&name).and_then(|(_, functions)| functions[0].set_columns?.first());
+            let row = to_record(element.reference());
+            match &row.ty {
+                PgType::Record(parts) => {
+                    fields.extend(parts.iter().enumerate().map(|(at, (name, _))| Field {
+                        name: name.clone(),
+                        value: field_of(row.clone(), at),
+                    }))
+                }
+                _ => {
+                    let name = declared
+                        .map(|(name, _)| (*name).to_owned())
+                        .or(alias.map(|alias| alias.aliasname.clone()))
+                        .unwrap_or(name);
+                    fields.push(Field { name, value: element.reference() });
+                }
+            }
+            arrays.push(Named::fresh(only_plain(array, "FROM")?));
+            elements.push(Named { value: arrays[arrays.len() - 1].reference(), ..element });
+        }
+        if item.ordinality {
+            let numbers = Scalar::total(
+                "ordinality",
+                ordinality,
+                arrays.iter().map(Named::reference).collect(),
+                cast::internal_array(&PgType::Int8),
+            );
+            let column = Column::fresh(PgType::Int8);
+            fields.push(Field { name: "ordinality".to_owned(), value: column.scalar() });
+            elements.push(Named { column, value: numbers });
+        }
+        let input = Rel::unit()
+            .subqueries(arrays.iter_mut().map(|array| &mut array.value))?
+            .project(arrays);
+        let bound = Bound { rel: Node::Unnest(elements).over([input]), fields, order: vec![] };
+        Item::new(bound.projected(), source, item.alias.as_ref())
+    }
+
+    /// A call with a column definition list.
+    fn with_columns(&mut self, node: &AstNode, list: &[AstNode]) -> Result<Scalar> {
+        let refusal = || Error::unsupported("this column definition list");
+        let Ast::FuncCall(call) = ast(node)? else { return Err(refusal()) };
+        let name = builtin_name(&call.funcname)?;
+        let (Some(source), [argument]) = (json::record::source_type(name), &call.args[..]) else {
+            return Err(refusal());
+        };
+        let column = |node| match ast(node)? {
+            Ast::ColumnDef(column) if column.coll_clause.is_none() => {
+                let ty =
+                    type_name::builtin_type(column.type_name.as_ref().ok_or_else(incomplete)?)?;
+                Ok((column.colname.clone(), ty))
+            }
+            _ => Err(refusal()),
+        };
+        let json = self.expr(argument)?;
+        let json = self.coerce(json, &source, name)?;
+        json::record::call(name, json, list.iter().map(column).collect::<Result<_>>()?)
+    }
+}
+
+fn ordinality(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
+    call.each_row(|arrays| {
+        let length = |value: &Value| {
+            if let Value::Array(array) = value { array.elements.len() as i64 } else { 0 }
+        };
+        Ok(Value::Array(Array::list(
+            (1..=arrays.iter().map(length).max().unwrap_or(0)).map(Value::Int8).collect(),
+        )))
+    })
+}

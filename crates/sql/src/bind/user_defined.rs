@@ -1,0 +1,201 @@
+//! What users have defined: domains and collations, which are used, and routines and casts, which
+//! must not be mistaken for PostgreSQL's own.
+
+use types::definitions::{Domain, Routine, UserType};
+use types::named::Kind;
+
+use super::resolve::Syntax;
+use super::scope::{Field, Source};
+use super::*;
+use crate::Statement;
+use crate::functions::text::quote_identifier;
+use crate::functions::{Call, Declared, Function, cast, system};
+use crate::plan::{Collated, Comparison};
+
+/// The settings of `lc_monetary` under which `money` is written as it is held.
+const AMERICAN_MONEY: [&str; 3] = ["C", "POSIX", "en_US"];
+
+impl<'a> Binder<'a> {
+    /// The users' routines that a call might mean, as signatures to choose among.
+    pub(super) fn rivals(&self, name: &str, syntax: Syntax) -> Vec<(Function, &'a Routine)> {
+        let path = self.schemas("");
+        let is_seen = |routine: &&Routine| match syntax {
+            Syntax::Builtin => false,
+            // Its calls were resolved when it was made, and only these may have been chosen.
+            _ if self.is_in_view => routine.is_of_citext,
+            _ => path.contains(&routine.schema.as_str()),
+        };
+        let mut rivals = vec![];
+        for routine in self.definitions.routines.get(name).into_iter().flatten().filter(is_seen) {
+            let count = routine.parameters.len();
+            let declared = |(place, ty): (usize, &Option<PgType>)| match ty {
+                Some(ty) if routine.is_variadic && place + 1 == count => {
+                    ty.element().map_or(Declared::Any, |ty| Declared::Exact(ty.clone()))
+                }
+                _ => ty.clone().map_or(Declared::Any, Declared::Exact),
+            };
+            for given in count.saturating_sub(routine.defaults)..=count {
+                let parameters = routine.parameters[..given].iter().enumerate().map(declared);
+                let function = Function::expanding(parameters.collect(), Declared::Any, |_, _| {
+                    Err(incomplete())
+                });
+                let variadic = routine.is_variadic && given == count;
+                rivals.push((Function { variadic, ..function }, routine));
+            }
+        }
+        rivals
+    }
+
+    /// Refuses a conversion that a user has defined.
+    pub(super) fn check_cast(&self, from: &PgType, to: &PgType) -> Result<()> {
+        if let (Some(from), Some(to)) = (from.element(), to.element()) {
+            self.check_cast(from, to)?;
+        }
+        let mut casts = self.definitions.casts.iter();
+        match casts.any(|cast| (cast.source, cast.target) == (from.oid(), to.oid())) {
+            true => Err(Error::unsupported(format!("a user's cast from {from} to {to}"))),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses an argument that is not of its parameter's type, if a user's cast could make
+    /// PostgreSQL choose another function, or could be used inside this one.
+    pub(super) fn check_no_casts(&self, function: &str, ty: &PgType) -> Result<()> {
+        let mut casts = self.definitions.casts.iter();
+        let is_source = |source| has_part(ty, &|part| part.oid() == source);
+        let converts =
+            function == "||" || function.contains("json") || function.starts_with("quote_");
+        match casts.any(|cast| (cast.is_implicit || converts) && is_source(cast.source)) {
+            true => {
+                Err(Error::unsupported(format!("{function} of {ty}, which has a user's cast,")))
+            }
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn check_money(&self, ty: &PgType) -> Result<()> {
+        let locale = self.session.settings.get("lc_monetary").map_or("C", String::as_str);
+        let is_known = AMERICAN_MONEY.contains(&locale.split('.').next().unwrap_or_default());
+        match !is_known && has_part(ty, &|part| *part.kind() == Kind::Money) {
+            true => Err(Error::unsupported(format!("money under lc_monetary \"{locale}\""))),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn named_collation(&self, path: &[&str]) -> Result<Collated> {
+        let (schema, name) = match path {
+            ["default"] | ["pg_catalog", "default"] => return Ok(Collated::Default),
+            [.., schema, name] => (*schema, *name),
+            _ => ("", *path.last().ok_or_else(incomplete)?),
+        };
+        let mut schemas = self.schemas(schema).into_iter();
+        let found = schemas.find_map(|schema| self.definitions.collation(schema, name));
+        found.map(Collated::from).ok_or_else(|| {
+            let message = format!("collation \"{name}\" for encoding \"UTF8\" does not exist");
+            SqlState::UNDEFINED_OBJECT.error(message)
+        })
+    }
+
+    /// Checks a value that has a domain's base type.
+    pub(super) fn constrain(
+        &mut self,
+        value: Scalar,
+        to: &UserType,
+        domain: &Domain,
+    ) -> Result<Scalar> {
+        let mut value = repeatable(value, "a cast to a domain")?;
+        if let Some(collation) = domain.collation.clone() {
+            value = value.collate(collation.into(), false);
+        }
+        let mut violations = vec![];
+        for check in &domain.checks {
+            let refusal =
+                |construct| Error::unsupported(format!("{construct}, in the domain {},", to.name));
+            let sql = format!("SELECT WHERE {}", check.as_ref().map_err(refusal)?);
+            let Some(Statement::Query(query)) = crate::parse(&sql)?.pop() else {
+                return Err(incomplete());
+            };
+            let mut inside = self.for_stored_sql(self.catalog);
+            let fields = vec![Field { name: "value".to_owned(), value: value.clone() }];
+            inside.scope().sources.push(Source { fields, ..Source::default() });
+            let holds = inside.condition(child(&query.tree().where_clause)?, "CHECK")?;
+            violations.push(holds.compare(Comparison::NotDistinct, Scalar::bool(false)));
+        }
+        let name = Scalar::constant(Value::Text(to.name.clone()), PgType::Text);
+        let arguments = vec![value, name, Scalar::bool(domain.is_not_null), Scalar::or(violations)];
+        let checked = Scalar::call("domain", check_domain, arguments, to.ty.clone());
+        self.declared_types.push((checked.clone(), Some(to.oid)));
+        Ok(checked)
+    }
+
+    /// `pg_typeof`. Expressions do not keep their domains, so it refuses one that may have had one.
+    pub(super) fn type_of(&self, value: Scalar) -> Result<Scalar> {
+        let ty = value.ty.element().unwrap_or(&value.ty);
+        let types = &self.definitions.types;
+        let is_its_domain = |it: &UserType| {
+            it.domain.is_some() && [ty, &value.ty].iter().any(|own| cast::same_type(own, &it.ty))
+        };
+        let oid = match self.declared_types.iter().find(|(known, _)| *known == value) {
+            Some((_, domain)) => domain.unwrap_or(ty.oid()),
+            None if matches!(ty, PgType::Record(_))
+                || value.value().is_none() && types.iter().any(is_its_domain) =>
+            {
+                return Err(Error::unsupported(
+                    "pg_typeof of a row, or of what may be of a domain,",
+                ));
+            }
+            None => ty.oid(),
+        };
+        let name = match types.iter().find(|it| it.oid == oid) {
+            Some(own) => {
+                let is_taken = |schema: &str| match schema {
+                    "pg_catalog" => PgType::builtin_named(&own.name).is_some(),
+                    _ => self.definitions.user_type(schema, &own.name).is_some(),
+                };
+                let is_array = value.ty.element().is_some() && own.ty.element().is_none();
+                self.display_name(&own.schema, &own.name, is_taken)
+                    + if is_array { "[]" } else { "" }
+            }
+            None => value.ty.to_string().replace("varbit", "bit varying"),
+        };
+        Ok(system::type_named(value, name))
+    }
+
+    /// An object's name, with its schema unless the search path leads to it.
+    pub(super) fn display_name(
+        &self,
+        schema: &str,
+        name: &str,
+        is_taken: impl Fn(&str) -> bool,
+    ) -> String {
+        match self.schemas("").into_iter().find(|schema| is_taken(schema)) {
+            Some(first) if first == schema => quote_identifier(name),
+            _ => format!("{}.{}", quote_identifier(schema), quote_identifier(name)),
+        }
+    }
+}
+
+fn has_part(ty: &PgType, test: &dyn Fn(&PgType) -> bool) -> bool {
+    test(ty)
+        || match (ty, ty.kind()) {
+            (PgType::Array(array), _) => has_part(&array.element, test),
+            (_, Kind::Range(bound)) => has_part(bound, test),
+            (PgType::Record(fields), _) | (_, Kind::Composite { fields, .. }) => {
+                fields.iter().any(|(_, field)| has_part(field, test))
+            }
+            _ => false,
+        }
+}
+
+/// Of a value, its domain's name, whether that forbids nulls, and whether a check has failed.
+fn check_domain(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
+    call.each_row(|mut arguments| match &arguments[..] {
+        [Value::Null, Value::Text(name), Value::Bool(true), _] => {
+            Err(SqlState::NOT_NULL_VIOLATION
+                .error(format!("domain {name} does not allow null values")))
+        }
+        [_, Value::Text(name), _, Value::Bool(true)] => Err(SqlState::CHECK_VIOLATION
+            .error(format!("value for domain {name} violates check constraint"))),
+        _ => Ok(arguments.remove(0)),
+    })
+}

@@ -1,0 +1,126 @@
+//! What a database defines besides its tables, as far as it can change the meaning of a query.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::PgType;
+
+/// The ending of the names of the ICU collations that every database is given.
+pub const ICU_SUFFIX: &str = "-x-icu";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definitions {
+    pub default_collation: Collation,
+    /// Each with its schema.
+    pub collations: Vec<(String, Collation)>,
+    /// The locales of those named with [`ICU_SUFFIX`], by their version. There are about 800.
+    pub predefined_icu: BTreeMap<String, Vec<String>>,
+    /// Users' types and domains. Tables' row types are left out, unless a column has one.
+    pub types: Vec<UserType>,
+    /// Users' functions and operators, by their names.
+    pub routines: BTreeMap<String, Vec<Routine>>,
+    pub casts: Vec<UserCast>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Collation {
+    pub name: String,
+    pub provider: Provider,
+    /// Otherwise it may call different bytes equal.
+    pub is_deterministic: bool,
+    /// The version of its library's rules when it was made.
+    pub version: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Provider {
+    /// The C library, with a locale for the order and one for the cases and classes of letters.
+    Libc {
+        collate: String,
+        ctype: String,
+    },
+    Icu {
+        locale: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserType {
+    pub oid: u32,
+    pub schema: String,
+    pub name: String,
+    /// Of a domain, its base type.
+    pub ty: PgType,
+    pub domain: Option<Domain>,
+}
+
+/// With what it takes from the domains that it is based on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Domain {
+    pub is_not_null: bool,
+    /// Each is a condition on `VALUE`, or else the construct in it that cannot be written as SQL.
+    pub checks: Vec<Result<String, String>>,
+    pub collation: Option<Collation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Routine {
+    pub schema: String,
+    /// `None` for one that takes many types. A domain is its base type.
+    pub parameters: Vec<Option<PgType>>,
+    /// How many of the last parameters may be left out.
+    pub defaults: usize,
+    pub is_variadic: bool,
+    /// It is part of the extension `citext`, whose meaning is known.
+    pub is_of_citext: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserCast {
+    pub source: u32,
+    pub target: u32,
+    pub is_implicit: bool,
+}
+
+impl Definitions {
+    pub fn collation(&self, schema: &str, name: &str) -> Option<Collation> {
+        let predefined = || {
+            let locale = name.strip_suffix(ICU_SUFFIX).filter(|_| schema == "pg_catalog")?;
+            let mut versions = self.predefined_icu.iter();
+            let (version, _) = versions.find(|(_, all)| all.iter().any(|one| one == locale))?;
+            Some(Collation {
+                name: name.to_owned(),
+                provider: Provider::Icu { locale: locale.to_owned() },
+                is_deterministic: true,
+                version: Some(version.clone()),
+            })
+        };
+        let listed = self.collations.iter().find(|(at, it)| at == schema && it.name == name);
+        listed.map(|(_, collation)| collation.clone()).or_else(predefined)
+    }
+
+    pub fn user_type(&self, schema: &str, name: &str) -> Option<&UserType> {
+        self.types.iter().find(|it| it.name == name && it.schema == schema)
+    }
+}
+
+impl Collation {
+    /// One of the C library's locales that has no version, such as `C`.
+    pub fn unversioned(name: &str) -> Collation {
+        let provider = Provider::Libc { collate: name.to_owned(), ctype: name.to_owned() };
+        Collation { name: name.to_owned(), provider, is_deterministic: true, version: None }
+    }
+
+    pub fn sorts_by_bytes(&self) -> bool {
+        matches!(&self.provider, Provider::Libc { collate, .. }
+            if ["C", "POSIX", "C.UTF-8", "C.utf8"].contains(&collate.as_str()))
+    }
+}
+
+/// What a new cluster's databases have.
+impl Default for Collation {
+    fn default() -> Collation {
+        Collation::unversioned("C.UTF-8")
+    }
+}

@@ -1,0 +1,173 @@
+//! The types that are held as their text, and how to take that text apart.
+//!
+//! The text is always what PostgreSQL prints by default and in UTC, so equal texts are equal values.
+
+mod money;
+mod network;
+mod range;
+
+use std::sync::{Arc, LazyLock};
+
+use serde::{Deserialize, Serialize};
+
+pub use money::Money;
+pub use network::Network;
+pub use range::{Bound, Range};
+
+use crate::text::{self, parse};
+use crate::{Error, PgType, Result, Value, Zone, is_space};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NamedType {
+    pub oid: u32,
+    /// 0 if it is not known.
+    pub array_oid: u32,
+    pub name: String,
+    /// Whether the text holds a `timestamptz`, and so is another in another zone.
+    pub zoned: bool,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    Inet,
+    Cidr,
+    MacAddress,
+    Money,
+    /// The extension `citext`.
+    CaseInsensitive,
+    /// With the type of its bounds.
+    Range(PgType),
+    Composite {
+        fields: Arc<[(String, PgType)]>,
+        /// Whether some field has a collation of its own.
+        is_collated: bool,
+    },
+    /// Only passed through.
+    Other,
+}
+
+pub const INET: u32 = 869;
+pub const CIDR: u32 = 650;
+pub const MACADDR: u32 = 829;
+pub const MONEY: u32 = 790;
+pub const JSONPATH: u32 = 4072;
+
+/// PostgreSQL's own types of this sort that queries can name and compute on.
+pub static BUILTINS: LazyLock<[Arc<NamedType>; 11]> = LazyLock::new(|| {
+    [
+        (INET, 1041, "inet", Kind::Inet),
+        (CIDR, 651, "cidr", Kind::Cidr),
+        (MACADDR, 1040, "macaddr", Kind::MacAddress),
+        (MONEY, 791, "money", Kind::Money),
+        (JSONPATH, 4073, "jsonpath", Kind::Other),
+        (3904, 3905, "int4range", Kind::Range(PgType::Int4)),
+        (3926, 3927, "int8range", Kind::Range(PgType::Int8)),
+        (3906, 3907, "numrange", Kind::Range(PgType::NUMERIC)),
+        (3912, 3913, "daterange", Kind::Range(PgType::Date)),
+        (3908, 3909, "tsrange", Kind::Range(PgType::TIMESTAMP)),
+        (3910, 3911, "tstzrange", Kind::Range(PgType::TIMESTAMPTZ)),
+    ]
+    .map(|(oid, array_oid, name, kind)| {
+        let zoned = kind == Kind::Range(PgType::TIMESTAMPTZ);
+        Arc::new(NamedType { oid, array_oid, name: name.to_owned(), zoned, kind })
+    })
+});
+
+impl NamedType {
+    /// A type of which nothing is known but its name.
+    pub fn other(oid: u32, name: impl Into<String>) -> Arc<NamedType> {
+        let name = name.into();
+        Arc::new(NamedType { oid, array_oid: 0, name, zoned: false, kind: Kind::Other })
+    }
+
+    pub fn is_builtin(&self) -> bool {
+        BUILTINS.iter().any(|known| known.oid == self.oid)
+    }
+
+    /// A client's text as it is held.
+    pub(crate) fn input(&self, text: &str, zone: &Zone) -> Result<String> {
+        Ok(match &self.kind {
+            Kind::Inet => Network::parse(text, false)?.to_string(),
+            Kind::Cidr => Network::parse(text, true)?.with_mask(),
+            Kind::MacAddress => network::mac_address(text)?,
+            Kind::Money => text.parse::<Money>()?.to_string(),
+            Kind::CaseInsensitive => text.to_owned(),
+            // A user's range may have a canonical form that we do not know.
+            Kind::Range(bound) if self.is_builtin() => {
+                Range::parse(text, bound, zone)?.canonical(bound)?.print(bound, &Zone::utc())?
+            }
+            // It is checked where it is used, and cannot be shown.
+            _ if self.oid == JSONPATH => text.to_owned(),
+            _ => return Err(Error::unsupported(format!("a literal of type {}", self.name))),
+        })
+    }
+
+    /// Appends a held text as a session sees it.
+    pub(crate) fn output(&self, held: &str, zone: &Zone, out: &mut String) -> Result<()> {
+        match &self.kind {
+            Kind::Range(bound) => out.push_str(&Range::held(held, bound)?.print(bound, zone)?),
+            Kind::Composite { fields, .. } => {
+                let record = Value::Record(composite_fields(held, fields)?);
+                text::print(&record, &PgType::Record(fields.clone()), zone, out)?
+            }
+            _ if self.oid == JSONPATH => return Err(Error::unsupported("showing a jsonpath")),
+            _ if self.zoned && zone.fixed_offset() != Some(0) => {
+                let name = &self.name;
+                return Err(Error::unsupported(format!(
+                    "type {name} in a time zone other than UTC"
+                )));
+            }
+            _ => out.push_str(held),
+        }
+        Ok(())
+    }
+}
+
+/// The fields of a composite value, from its held text.
+pub fn composite_fields(held: &str, fields: &[(String, PgType)]) -> Result<Vec<Value>> {
+    let damaged = || Error::internal(format!("{held} is not a composite value"));
+    let mut rest = held;
+    let field = |(_, ty): &(String, PgType)| {
+        rest = rest.strip_prefix(['(', ',']).ok_or_else(damaged)?;
+        let part = take_part(&mut rest, &[',', ')']).ok_or_else(damaged)?;
+        part.map_or(Ok(Value::Null), |part| held_value(&part, ty))
+    };
+    fields.iter().map(field).collect()
+}
+
+/// A value of any type, from the text that it has inside a held text.
+pub fn held_value(text: &str, ty: &PgType) -> Result<Value> {
+    match ty {
+        PgType::Printed(_) => Ok(Value::Text(text.to_owned())),
+        PgType::Array(array) => {
+            Ok(Value::Array(text::parse_array(text, |one| held_value(one, &array.element))?))
+        }
+        _ => parse(text, ty, &Zone::utc()),
+    }
+}
+
+/// Takes a field or a bound, up to one of `ends`, and unquotes it. A null is written as nothing.
+/// `None` if it does not end.
+fn take_part(rest: &mut &str, ends: &[char]) -> Option<Option<String>> {
+    if rest.starts_with(ends) {
+        return Some(None);
+    }
+    let (mut part, mut is_quoted, mut characters) = (String::new(), false, rest.chars());
+    while is_quoted || !characters.as_str().starts_with(ends) {
+        match characters.next()? {
+            '\\' => part.push(characters.next()?),
+            '"' if is_quoted && characters.as_str().starts_with('"') => {
+                part.push(characters.next()?)
+            }
+            '"' => is_quoted = !is_quoted,
+            other => part.push(other),
+        }
+    }
+    *rest = characters.as_str();
+    Some(Some(part))
+}
+
+fn trimmed(text: &str) -> &str {
+    text.trim_matches(is_space)
+}
