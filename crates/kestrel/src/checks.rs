@@ -169,8 +169,11 @@ impl RowStore {
 
     async fn answer(&self, sample: &Sample) -> Result<Rows> {
         let server = primary::rows_at(&self.0.config, &self.0.scratch_dir, sample.position).await?;
-        let answer =
-            rows(&Endpoint::new("row store", server.url())?.connect().await?, &sample.sql).await;
+        let answer = rows(
+            &Endpoint::new("row store", server.url(), Default::default())?.connect().await?,
+            &sample.sql,
+        )
+        .await;
         server.stop().await;
         Ok(answer?)
     }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
+use node::Tls;
+use tokio_postgres::{Client, Config, Error, SimpleQueryMessage};
 
 const CONNECTING_AT_ONCE: usize = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -14,12 +15,14 @@ pub type Rows = Vec<Vec<Option<String>>>;
 pub struct Endpoint {
     name: &'static str,
     config: Config,
+    tls: Tls,
 }
 
 impl Endpoint {
-    pub fn new(name: &'static str, url: &str) -> Result<Endpoint> {
+    pub fn new(name: &'static str, url: &str, tls: Tls) -> Result<Endpoint> {
         Ok(Endpoint {
             name,
+            tls,
             config: url
                 .parse()
                 .with_context(|| format!("the {name} endpoint's URL is not valid"))?,
@@ -27,11 +30,8 @@ impl Endpoint {
     }
 
     pub async fn connect(&self) -> Result<Client> {
-        let connected = self.config.connect(NoTls).await;
-        let (client, connection) =
-            connected.with_context(|| format!("cannot connect to the {} endpoint", self.name))?;
-        tokio::spawn(connection);
-        Ok(client)
+        let connected = node::sql::connect(&self.config, &self.tls).await;
+        connected.with_context(|| format!("cannot connect to the {} endpoint", self.name))
     }
 
     pub async fn connect_many<T>(

@@ -94,9 +94,10 @@ struct Run {
 pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<Report> {
     let seed = job.seed.unwrap_or_else(rand::random);
     let mut seeds = SmallRng::seed_from_u64(seed);
+    let tls = target.cluster.as_ref().map(|it| it.config.tls.clone()).unwrap_or_default();
     let (oltp, olap) = (
-        Endpoint::new("transaction", &target.oltp_url)?,
-        Endpoint::new("analytic", &target.olap_url)?,
+        Endpoint::new("transaction", &target.oltp_url, tls.clone())?,
+        Endpoint::new("analytic", &target.olap_url, tls)?,
     );
     let olap_is_tidemark =
         olap.connect().await?.simple_query("SHOW tidemark.read_at").await.is_ok();

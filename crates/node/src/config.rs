@@ -47,6 +47,9 @@ pub struct ClusterConfig {
     pub store: StoreConfig,
     #[serde(default, skip_serializing_if = "Tls::is_absent")]
     pub tls: Tls,
+    /// The safekeepers that a deployment began with, each of which formats itself once.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub founders: Vec<String>,
     pub members: Vec<Member>,
 }
 

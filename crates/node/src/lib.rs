@@ -9,6 +9,7 @@ pub mod http;
 pub mod logs;
 pub mod postgres;
 pub mod processes;
+pub mod sql;
 pub mod vitals;
 
 pub use admin::{State, Status};

@@ -9,6 +9,7 @@
 //! bucket/            the local store's objects
 //! scratch/           for rows-at
 //! stopped            where the log ends, while the bucket is known to have all of it
+//! machines/HOST/     only for a deployment: what is installed on that machine
 //! creating/          only until the cluster exists
 //! ```
 
@@ -89,6 +90,14 @@ impl ClusterDir {
         self.root.join("stopped")
     }
 
+    pub fn machines(&self) -> PathBuf {
+        self.root.join("machines")
+    }
+
+    pub fn is_deployed(&self) -> bool {
+        self.machines().is_dir()
+    }
+
     pub fn creating(&self) -> PathBuf {
         self.root.join("creating")
     }
@@ -105,6 +114,11 @@ impl ClusterDir {
 
     /// Keeps other commands from starting or stopping nodes until it is dropped.
     pub async fn lock(&self) -> Result<File> {
+        anyhow::ensure!(
+            !self.is_deployed(),
+            "this cluster's nodes are on other machines; start and stop them by their services, \
+             and give other commands a node's configuration with --config"
+        );
         let root = self.root.clone();
         let lock = move || File::open(root).and_then(|root| root.lock().map(|()| root));
         let locked = tokio::task::spawn_blocking(lock).await?;

@@ -63,14 +63,11 @@ pub async fn create(
 
 /// An earlier attempt may have put its genesis in a bucket that is not ours to empty. With the
 /// same one, this attempt knows that bucket for its own.
-fn make_or_reuse_genesis(dir: &ClusterDir, options: &UpOptions) -> Result<(Secret, Bytes)> {
+pub fn make_or_reuse_genesis(dir: &ClusterDir, options: &UpOptions) -> Result<(Secret, Bytes)> {
     let (password_file, genesis_file) =
         (dir.creating().join("password"), dir.creating().join("genesis"));
     if genesis_file.exists() {
-        return Ok((
-            Secret::new(fs::read_to_string(password_file)?),
-            fs::read(genesis_file)?.into(),
-        ));
+        return Ok((Secret::new(fs::read_to_string(password_file)?), saved_genesis(dir)?));
     }
     let password = Secret::generate();
     let genesis = Bytes::from(
@@ -81,7 +78,11 @@ fn make_or_reuse_genesis(dir: &ClusterDir, options: &UpOptions) -> Result<(Secre
     Ok((password, genesis))
 }
 
-async fn claim_bucket(cluster: &ClusterConfig, genesis: Bytes) -> Result<()> {
+pub fn saved_genesis(dir: &ClusterDir) -> Result<Bytes> {
+    Ok(fs::read(dir.creating().join("genesis"))?.into())
+}
+
+pub async fn claim_bucket(cluster: &ClusterConfig, genesis: Bytes) -> Result<()> {
     let bucket = node::bucket::open(&cluster.store)?;
     let (name, key) = (&cluster.store.bucket, Key::from(node::bucket::GENESIS));
     match bucket.put_opts(&key, genesis.clone().into(), PutMode::Create.into()).await {

@@ -3,6 +3,7 @@
 mod bench;
 mod cluster_dir;
 mod create;
+mod deploy;
 mod import;
 mod nodes;
 mod options;
@@ -90,6 +91,9 @@ enum Command {
         #[arg(long, value_name = "LSN")]
         at: Option<Lsn>,
     },
+    /// Set up a cluster on real machines
+    #[command(subcommand)]
+    Deploy(deploy::Step),
     /// Copy a PostgreSQL database into the cluster, and check the copy
     Import(import::ImportOptions),
     /// Run Kestrel Freight's job, and check every answer
@@ -155,7 +159,6 @@ fn main() -> ExitCode {
 /// Starts the last line of a process that failed, which is how `up` finds the reason in a node's log.
 const ERROR_PREFIX: &str = "error: ";
 
-/// A mistake is told in one sentence, without the summary of usage that would follow it.
 fn parse_arguments() -> Result<Arguments> {
     Arguments::try_parse().map_err(|error| {
         if !error.use_stderr()
@@ -163,11 +166,16 @@ fn parse_arguments() -> Result<Arguments> {
         {
             error.exit();
         }
-        let text = error.to_string();
-        let paragraphs = text.trim_start_matches(ERROR_PREFIX).split("\n\n").map(str::trim);
-        let is_news = |text: &&str| !text.starts_with("Usage:") && !text.starts_with("For more");
-        anyhow::anyhow!("{}", paragraphs.filter(is_news).collect::<Vec<_>>().join("; "))
+        one_sentence(error)
     })
+}
+
+/// Without the summary of usage that would follow it.
+fn one_sentence(error: clap::Error) -> anyhow::Error {
+    let text = error.to_string();
+    let paragraphs = text.trim_start_matches(ERROR_PREFIX).split("\n\n").map(str::trim);
+    let is_news = |text: &&str| !text.starts_with("Usage:") && !text.starts_with("For more");
+    anyhow::anyhow!("{}", paragraphs.filter(is_news).collect::<Vec<_>>().join("; "))
 }
 
 async fn run(arguments: Arguments) -> Result<()> {
@@ -183,6 +191,7 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Restore(options) => restore::restore(&dir()?, options).await,
         Command::RowsAt { lsn } => positions::rows_at(&dir()?, lsn).await,
         Command::Verify { at } => verify::verify(&dir()?, at, None).await,
+        Command::Deploy(step) => deploy::run(&dir()?, step).await,
         Command::Import(options) => import::import(&dir()?, options).await,
         Command::Completions { shell } => completions(shell),
         Command::Bench(options) => bench::bench(&dir()?, options).await,

@@ -19,6 +19,8 @@ use node::{ClusterConfig, Member, Role, Secret, Tls};
 use crate::cluster_dir::ClusterDir;
 
 pub const SUPERUSER: &str = "postgres";
+/// Pageservers for each shard.
+pub const REPLICAS: u32 = 2;
 const PORT_BASE: u16 = 7400;
 const PORTS: usize = 100;
 const LEASE: Duration = Duration::from_secs(1);
@@ -115,6 +117,16 @@ impl UpOptions {
         }
     }
 
+    pub fn port_base(&self) -> u16 {
+        self.port.unwrap_or(PORT_BASE)
+    }
+
+    pub fn counts_nodes(&self) -> bool {
+        let counts =
+            [self.safekeepers, self.shards, self.query_nodes, self.primaries, self.replicas];
+        counts.iter().any(Option::is_some)
+    }
+
     pub fn init_options(&self) -> InitOptions {
         InitOptions {
             first_xid: self.first_xid,
@@ -130,7 +142,7 @@ impl UpOptions {
         password: Secret,
     ) -> Result<ClusterConfig> {
         let shards = self.shards.unwrap_or(1);
-        let replicas = self.replicas.unwrap_or(2);
+        let replicas = self.replicas.unwrap_or(REPLICAS);
         let mut members = Vec::new();
         for (role, count) in [
             (Role::Gateway, 1),
@@ -190,6 +202,7 @@ impl UpOptions {
             query: QueryConfig::default(),
             store,
             tls: Tls::default(),
+            founders: Vec::new(),
             members,
         };
         for (member, port) in cluster.members.iter_mut().zip((u32::from(PORT_BASE)..).step_by(2)) {

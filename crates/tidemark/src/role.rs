@@ -7,6 +7,7 @@ use clap::Args;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use node::{NodeConfig, Role};
 
+use crate::deploy::founding;
 use crate::restore::epoch;
 
 #[derive(Args)]
@@ -42,10 +43,14 @@ async fn serve(role: Role, config: NodeConfig) -> Result<()> {
     match role {
         Role::Store => store::run(config).await,
         Role::Safekeeper => {
+            founding::enter(&config).await?;
             epoch::enter(&config).await?;
             safekeeper::run(config).await
         }
-        Role::Pageserver => pageserver::run(config).await,
+        Role::Pageserver => {
+            founding::await_database(&config).await?;
+            pageserver::run(config).await
+        }
         Role::Primary => primary::run(config).await,
         Role::Gateway => {
             let dashboard = monitor::dashboard::start(&config.cluster);

@@ -9,9 +9,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use node::postgres::Postgres;
 use node::processes::Processes;
-use node::{ClusterConfig, Member, Role, State};
+use node::{ClusterConfig, Member, Role, State, Tls};
 use tokio::time::{sleep, timeout};
-use tokio_postgres::NoTls;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir};
 use crate::nodes::{self, POLL_EVERY, Started};
@@ -78,18 +77,24 @@ async fn bring_up(
     nodes::start_missing(dir, &cluster, cluster.members.iter(), started).await?;
     drop(lock);
 
-    let url = status::oltp_url(&cluster)?;
+    await_endpoints(&cluster, started).await
+}
+
+/// Returns the URL for applications.
+pub async fn await_endpoints(cluster: &ClusterConfig, started: &mut [Started]) -> Result<String> {
+    let url = status::oltp_url(cluster)?;
     let both_answer = async {
-        await_answer(&url).await;
+        await_answer(&url, &cluster.tls).await;
         let urls = cluster.with_role(Role::Query).map(|node| cluster.postgres.url(&node.address));
-        let answers: FuturesUnordered<_> = urls.map(async |url| await_answer(&url).await).collect();
+        let answers: FuturesUnordered<_> =
+            urls.map(async |url| await_answer(&url, &cluster.tls).await).collect();
         let _ = answers.into_future().await;
     };
     tokio::select! {
         () = both_answer => {}
-        error = await_failure(&cluster, started) => return Err(error),
+        error = await_failure(cluster, started) => return Err(error),
     }
-    let _ = timeout(SETTLE_MAX, settle(&cluster, started)).await;
+    let _ = timeout(SETTLE_MAX, settle(cluster, started)).await;
     Ok(url)
 }
 
@@ -110,12 +115,9 @@ fn adjust(
     Ok(cluster)
 }
 
-async fn await_answer(url: &str) {
-    let query = async || {
-        let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
-        tokio::spawn(connection);
-        client.batch_execute("SELECT").await
-    };
+async fn await_answer(url: &str, tls: &Tls) {
+    let query =
+        async || node::sql::connect(&url.parse()?, tls).await?.batch_execute("SELECT").await;
     while let Err(error) = query().await {
         // PostgreSQL's own verdict on a login, such as a password that its owner has changed,
         // is an answer too.

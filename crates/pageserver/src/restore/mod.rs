@@ -24,7 +24,7 @@ use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest};
 use crate::read::{Reader, View};
 use crate::remote::{Bucket, Deposed, Stored};
-pub use record::{Restore, Restores};
+pub use record::{Restore, Restores, take_founders_ticket};
 
 /// What was in the bucket a moment ago. Taking it changes nothing.
 pub struct Survey {

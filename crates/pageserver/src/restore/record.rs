@@ -64,13 +64,21 @@ impl Restores {
 }
 
 impl Restore {
-    /// True for the first who asks under each founder's name, and never again. That one cannot have
-    /// promised or acknowledged anything in this epoch, so its empty disk has forgotten nothing.
     pub async fn admit_founder(&self, store: &dyn ObjectStore, name: &str) -> Result<bool> {
-        let (key, token) = (format!("epochs/{}/{name}", self.epoch), rand::random::<u128>());
         Ok(self.founders.iter().any(|founder| founder == name)
-            && put(store, &key, seal(&token), PutMode::Create).await?)
+            && take_founders_ticket(store, self.epoch, name).await?)
     }
+}
+
+/// True for the first who asks under each name, and never again. That one cannot have promised or
+/// acknowledged anything in this epoch, so its empty disk has forgotten nothing.
+pub async fn take_founders_ticket(
+    store: &dyn ObjectStore,
+    epoch: Epoch,
+    name: &str,
+) -> Result<bool> {
+    let (key, token) = (format!("epochs/{epoch}/{name}"), rand::random::<u128>());
+    put(store, &key, seal(&token), PutMode::Create).await
 }
 
 pub async fn get(store: &dyn ObjectStore, key: &str) -> Result<Option<(Bytes, UpdateVersion)>> {

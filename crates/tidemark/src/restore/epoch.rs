@@ -56,7 +56,7 @@ pub async fn enter(config: &NodeConfig) -> Result<()> {
     found(config, restores.last().context("the bucket has not been restored")?).await
 }
 
-async fn until_elected(cluster: &ClusterConfig) {
+pub async fn until_elected(cluster: &ClusterConfig) {
     while !ask_safekeepers(cluster).await.iter().any(|peer| peer.term > Some(Term(0))) {
         sleep(RETRY_PAUSE).await;
     }

@@ -14,9 +14,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use base::Lsn;
 use feed::{FeedClient, ReadAt};
 use futures::future::try_join_all;
-use node::{ClusterConfig, Role};
+use node::{ClusterConfig, Role, Tls};
 use rows::{Catalog, Database};
-use tokio_postgres::{Client, Config, NoTls};
+use tokio_postgres::{Client, Config};
 use types::PgType;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
@@ -159,7 +159,7 @@ impl Verification<'_> {
     }
 
     async fn row_store(&self, database: &str) -> Result<Client> {
-        let client = connect(self.rows_url, database, SESSION).await;
+        let client = connect(self.rows_url, database, SESSION, &Tls::default()).await;
         client.with_context(|| format!("cannot connect to {database} in the row store"))
     }
 
@@ -169,7 +169,14 @@ impl Verification<'_> {
             format!("{SESSION} -c tidemark.read_at={} -c tidemark.max_wait=5min", self.position);
         let mut failure = anyhow!("the cluster has no query node");
         for node in self.cluster.with_role(Role::Query) {
-            match connect(&self.cluster.postgres.url(&node.address), database, &options).await {
+            match connect(
+                &self.cluster.postgres.url(&node.address),
+                database,
+                &options,
+                &self.cluster.tls,
+            )
+            .await
+            {
                 Ok(client) => return Ok(client),
                 Err(error) => failure = error.context(format!("cannot connect to {}", node.name)),
             }
@@ -199,10 +206,8 @@ impl Table {
     }
 }
 
-async fn connect(url: &str, database: &str, options: &str) -> Result<Client> {
+async fn connect(url: &str, database: &str, options: &str, tls: &Tls) -> Result<Client> {
     let mut config: Config = url.parse()?;
-    let connecting = config.dbname(database).options(options).connect(NoTls);
-    let (client, connection) = tokio::time::timeout(CONNECT_TIME_MAX, connecting).await??;
-    tokio::spawn(connection);
-    Ok(client)
+    let connecting = node::sql::connect(config.dbname(database).options(options), tls);
+    Ok(tokio::time::timeout(CONNECT_TIME_MAX, connecting).await??)
 }

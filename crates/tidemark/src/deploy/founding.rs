@@ -1,0 +1,60 @@
+//! How a safekeeper on a machine of its own becomes one of a new cluster's first voters.
+//!
+//! An empty directory otherwise means a wiped member. So a founder takes a ticket in the bucket that
+//! is given out once, and no configuration or installer, however often it is run, makes a second.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use base::Epoch;
+use node::{NodeConfig, Role};
+use object_store::{ObjectStore, ObjectStoreExt};
+use pgformat::genesis::Genesis;
+use safekeeper::Memory;
+
+use crate::restore::epoch::until_elected;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// Formats the safekeeper's directory if it is a founder that has never been one.
+pub async fn enter(config: &NodeConfig) -> Result<()> {
+    let cluster = &config.cluster;
+    let safekeepers = cluster.with_role(Role::Safekeeper).map(|member| &member.name);
+    let is_founder = cluster.epoch == Epoch::default() && safekeepers.eq(&cluster.founders);
+    if !is_founder || safekeeper::memory(config)? != Memory::None {
+        return Ok(());
+    }
+    tracing::info!("the directory is empty: waiting for \"tidemark deploy found\", or for a peer");
+    let store = node::bucket::open(&cluster.store)?;
+    let genesis = tokio::select! {
+        biased;
+        () = until_elected(cluster) => return Ok(()),
+        genesis = await_genesis(&*store) => genesis?,
+    };
+    if pageserver::restore::take_founders_ticket(&*store, cluster.epoch, &config.name).await? {
+        let (start, bytes) = genesis.first_log();
+        safekeeper::format(config, start, &bytes)?;
+    }
+    Ok(())
+}
+
+/// A new pageserver of a deployment may have been started before there is a database.
+pub async fn await_database(config: &NodeConfig) -> Result<()> {
+    let is_new = config.dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    if is_new && !config.cluster.founders.is_empty() {
+        await_genesis(&*node::bucket::open(&config.cluster.store)?).await?;
+    }
+    Ok(())
+}
+
+async fn await_genesis(store: &dyn ObjectStore) -> Result<Genesis> {
+    loop {
+        let read = async { store.get(&node::bucket::GENESIS.into()).await?.bytes().await };
+        match read.await {
+            Ok(encoded) => return Ok(Genesis::decode(&encoded)?),
+            Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => tracing::warn!("cannot read the bucket: {error}"),
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,191 @@
+//! The file that says which nodes run where, and the members that it makes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use base::Epoch;
+use clap::{Args, FromArgMatches};
+use node::postgres::Postgres;
+use node::tls::TlsConfig;
+use node::{ClusterConfig, Member, Role};
+use serde::Deserialize;
+
+use crate::options::{REPLICAS, UpOptions};
+
+/// In the order of their ports on a machine, so that a firewall can go by role.
+const ROLES: [Role; 6] =
+    [Role::Gateway, Role::Query, Role::Primary, Role::Safekeeper, Role::Pageserver, Role::Store];
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Layout {
+    /// Those of `tidemark up`.
+    #[serde(default)]
+    options: Vec<String>,
+    /// Where each machine keeps its nodes' directories.
+    #[serde(default = "default_data")]
+    pub data: PathBuf,
+    /// More names under which clients reach the endpoints, such as a load balancer's.
+    #[serde(default)]
+    names: Vec<String>,
+    /// What `tidemark restore` last printed.
+    #[serde(default)]
+    epoch: Epoch,
+    /// Each host, with the names of its nodes.
+    machines: BTreeMap<String, Vec<String>>,
+}
+
+fn default_data() -> PathBuf {
+    "/var/lib/tidemark".into()
+}
+
+impl Layout {
+    pub fn read(file: &Path) -> Result<Layout> {
+        let text = std::fs::read_to_string(file);
+        let text = text.with_context(|| format!("cannot read {}", file.display()))?;
+        let layout: Layout = toml::from_str(&text)
+            .map_err(|error| anyhow!("{} is not a layout: {}", file.display(), error.message()))?;
+        // They go into file names, a shell script and systemd's units.
+        let is_plain = |text: &str, more: &str| {
+            text.chars().all(|it| it.is_ascii_alphanumeric() || more.contains(it))
+        };
+        for host in layout.hosts() {
+            let is_host = is_plain(host, "-._") && host.starts_with(char::is_alphanumeric);
+            ensure!(is_host, "\"{host}\" is not a host's name or IPv4 address");
+        }
+        let data = layout.data.to_string_lossy();
+        ensure!(
+            data.starts_with('/') && is_plain(&data, "-._/"),
+            "data must be a plain, full path"
+        );
+        Ok(layout)
+    }
+
+    pub fn options(&self) -> Result<UpOptions> {
+        let command = UpOptions::augment_args(clap::Command::new("options").no_binary_name(true));
+        let matches = command.try_get_matches_from(&self.options);
+        let options = matches.and_then(|matches| UpOptions::from_arg_matches(&matches));
+        let options = options.map_err(crate::one_sentence).context("the options are wrong")?;
+        ensure!(!options.counts_nodes(), "the number of nodes follows from [machines]");
+        options.check_settings(&Postgres::find()?)?;
+        Ok(options)
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = &str> {
+        self.machines.keys().map(String::as_str)
+    }
+
+    pub fn nodes_of(&self, host: &str) -> &[String] {
+        &self.machines[host]
+    }
+
+    /// `before` has the members that the cluster has had so far: none if it is new.
+    pub fn apply(&self, cluster: &mut ClusterConfig, before: &[Member], base: u16) -> Result<()> {
+        cluster.members = self.members(before, base)?;
+        let count = |role| cluster.with_role(role).count();
+        for role in [Role::Gateway, Role::Primary, Role::Safekeeper] {
+            ensure!(count(role) > 0, "no machine has a {role}");
+        }
+        ensure!(
+            count(Role::Store) == usize::from(cluster.store.local.is_some()),
+            "give either the option --store, or one machine a store-1"
+        );
+        let shards: BTreeSet<_> = cluster.with_role(Role::Pageserver).map(|it| it.shard).collect();
+        if before.is_empty() {
+            cluster.shards = shards.last().map_or(1, |last| last + 1);
+            cluster.founders =
+                cluster.with_role(Role::Safekeeper).map(|it| it.name.clone()).collect();
+            self.certify(cluster)?;
+        }
+        ensure!(
+            shards.into_iter().eq(0..cluster.shards),
+            "each of the {} shards needs a pageserver, and there can be no others: \
+             pageserver-1 and -2 serve the first, -3 and -4 the second, and so on",
+            cluster.shards
+        );
+        let store =
+            cluster.with_role(Role::Store).map(|it| format!("http://{}", it.address)).next();
+        cluster.store.endpoint = store.or(cluster.store.endpoint.take());
+        cluster.epoch = self.epoch;
+        Ok(())
+    }
+
+    /// A node that stays on its machine keeps its ports.
+    fn members(&self, before: &[Member], base: u16) -> Result<Vec<Member>> {
+        let (mut members, mut unplaced) = (BTreeMap::new(), Vec::new());
+        for (host, name) in
+            self.hosts().flat_map(|at| self.nodes_of(at).iter().map(move |it| (at, it)))
+        {
+            let stays =
+                |it: &&Member| it.name == *name && it.address.starts_with(&format!("{host}:"));
+            match before.iter().find(stays) {
+                Some(member) => drop(members.insert(parse_name(name)?, member.clone())),
+                None => unplaced.push((host, name)),
+            }
+        }
+        for (host, name) in unplaced {
+            let (role, number) = parse_name(name)?;
+            let first =
+                u32::from(base) + 2 * ROLES.iter().take_while(|it| **it != role).count() as u32;
+            let is_free =
+                |port: &u32| members.values().all(|it| it.address != format!("{host}:{port}"));
+            let port = (first..u16::MAX.into()).step_by(2 * ROLES.len()).find(is_free);
+            let port = port.with_context(|| format!("{host} has no port left"))?;
+            let member = Member {
+                name: name.clone(),
+                role,
+                address: format!("{host}:{port}"),
+                admin_address: format!("{host}:{}", port + 1),
+                shard: if role == Role::Pageserver { (number - 1) / REPLICAS } else { 0 },
+            };
+            ensure!(members.insert((role, number), member).is_none(), "{name} is there twice");
+        }
+        Ok(members.into_values().collect())
+    }
+
+    /// Makes certificates that clients can verify under the machines' names.
+    fn certify(&self, cluster: &mut ClusterConfig) -> Result<()> {
+        let names: Vec<_> = self.hosts().chain(self.names.iter().map(String::as_str)).collect();
+        let TlsConfig { authority, node, .. } = TlsConfig::generate(&names)?;
+        let chosen = cluster.tls.config().context("a new cluster has certificates")?.clone();
+        cluster.use_tls(Some(TlsConfig { authority, node, ..chosen }).try_into()?);
+        Ok(())
+    }
+}
+
+fn parse_name(name: &str) -> Result<(Role, u32)> {
+    let parse = |role: Role| {
+        let number = name.strip_prefix(&format!("{role}-"))?.parse().ok().filter(|it| *it > 0)?;
+        (name == format!("{role}-{number}")).then_some((role, number))
+    };
+    let parsed = ROLES.into_iter().find_map(parse);
+    parsed.with_context(|| format!("\"{name}\" is not a role and a number, such as safekeeper-2"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn members(machines: &str, before: &[Member]) -> Result<Vec<Member>> {
+        toml::from_str::<Layout>(&format!("[machines]\n{machines}"))?.members(before, 7400)
+    }
+
+    #[test]
+    fn ports_go_by_role_and_stay_when_a_neighbour_leaves() {
+        let addresses =
+            |all: &[Member]| all.iter().map(|it| it.address.clone()).collect::<Vec<_>>();
+        let first = members("a = ['pageserver-1', 'pageserver-3', 'gateway-1']", &[]).unwrap();
+        assert_eq!(addresses(&first), ["a:7408", "a:7420", "a:7400"]);
+        assert_eq!(first[1].shard, 1);
+        let then = members("a = ['pageserver-3']\nb = ['pageserver-1']", &first).unwrap();
+        assert_eq!(addresses(&then), ["b:7408", "a:7420"]);
+    }
+
+    #[test]
+    fn doubtful_names_are_refused() {
+        for machines in ["a = ['query']", "a = ['query-01']", "a = ['query-1']\nb = ['query-1']"] {
+            assert!(members(machines, &[]).is_err(), "{machines}");
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! `tidemark deploy`: a cluster on real machines, from one file. `docs/deploying.md` walks through it.
+//!
+//! The directory of a deployment is that of a cluster with no node of its own, so `status`,
+//! `verify` and the other commands that only talk to nodes work from it as they do after `up`.
+
+mod bundle;
+pub mod founding;
+mod layout;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use node::Role;
+use pgformat::genesis::Genesis;
+
+use crate::cluster_dir::{ClusterDir, PASSABLE, PRIVATE, ensure_dir, remove_dir};
+use crate::{create, interruption, output, progress, status, up};
+use layout::Layout;
+
+#[derive(Subcommand)]
+pub enum Step {
+    /// Make each machine's configuration and systemd units. Run it again when the file changes
+    Prepare {
+        /// Says which nodes run on which machine
+        file: PathBuf,
+    },
+    /// Create the database, once the nodes are running, and wait until it answers
+    Found,
+}
+
+pub async fn run(dir: &ClusterDir, step: Step) -> Result<()> {
+    match step {
+        Step::Prepare { file } => prepare(dir, &file),
+        Step::Found => tokio::select! {
+            outcome = found(dir) => outcome,
+            () = interruption()? => anyhow::bail!("interrupted; running this again is safe"),
+        },
+    }
+}
+
+fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
+    let layout = Layout::read(file)?;
+    let options = layout.options()?;
+    ensure_dir(dir.root(), PASSABLE)?;
+    let (mut cluster, before) = match dir.load_if_created()? {
+        Some(mut cluster) => {
+            ensure!(dir.is_deployed(), "{} holds a cluster that \"up\" made", dir.root().display());
+            let members = cluster.members.clone();
+            options.adjust(&mut cluster)?;
+            (cluster, members)
+        }
+        None => {
+            ensure_dir(&dir.machines(), PRIVATE)?;
+            ensure_dir(&dir.creating(), PRIVATE)?;
+            let (password, genesis) = create::make_or_reuse_genesis(dir, &options)?;
+            let id = Genesis::decode(&genesis)?.cluster_id();
+            (options.new_cluster(dir, id, password)?, Vec::new())
+        }
+    };
+    layout.apply(&mut cluster, &before, options.port_base())?;
+    dir.save(&cluster)?;
+    for host in layout.hosts() {
+        output(bundle::write(dir, &layout, &cluster, host)?.display())?;
+    }
+    bundle::write_for_prometheus(dir, &cluster)?;
+    progress(
+        "Copy each of these directories to its machine, and run its \"install\" there as root.",
+    );
+    Ok(())
+}
+
+async fn found(dir: &ClusterDir) -> Result<()> {
+    let cluster = dir.load()?;
+    ensure!(dir.is_deployed(), "run \"tidemark deploy prepare\" first");
+    if dir.creating().is_dir() {
+        for store in cluster.with_role(Role::Store) {
+            let answer = status::ask(&cluster, store).await;
+            answer
+                .with_context(|| format!("{} does not answer at {}", store.name, store.address))?;
+        }
+        create::claim_bucket(&cluster, create::saved_genesis(dir)?).await?;
+        remove_dir(&dir.creating())?;
+    }
+    progress("Waiting for both endpoints to answer.");
+    output(up::await_endpoints(&cluster, &mut []).await?)
+}

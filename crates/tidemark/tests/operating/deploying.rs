@@ -1,0 +1,70 @@
+//! `docs/deploying.md`, with loopback addresses for machines and this test for systemd.
+
+use std::fs::{self, File};
+
+use testkit::{Cluster, psql, wait_until};
+use tokio::process::{Child, Command};
+
+const SAFEKEEPERS: [(&str, &str); 3] =
+    [("127.0.0.2", "safekeeper-1"), ("127.0.0.3", "safekeeper-2"), ("127.0.0.4", "safekeeper-3")];
+
+/// Runs the command of a node's unit, on the configuration beside it.
+fn start(cluster: &Cluster, host: &str, name: &str) -> Child {
+    let bundle = cluster.dir().join("machines").join(host);
+    let unit = fs::read_to_string(bundle.join(format!("tidemark-{name}.service"))).unwrap();
+    let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+    let command = command.replace("/etc/tidemark", bundle.to_str().unwrap());
+    fs::create_dir_all(cluster.node_dir(name)).unwrap();
+    let log = cluster.dir().join(format!("logs/{name}.log"));
+    let log = File::options().create(true).append(true).open(log).unwrap();
+    let mut node = Command::new(Cluster::binary());
+    node.args(command.split(' ').skip(1)).stderr(log).kill_on_drop(true).spawn().unwrap()
+}
+
+#[tokio::test]
+async fn a_deployment_is_founded_once() {
+    let cluster = Cluster::prepare().await;
+    let (file, port) = (cluster.dir().join("layout.toml"), cluster.port());
+    let machines = [
+        ("127.0.0.2", ["gateway-1", "primary-1", "safekeeper-1"]),
+        ("127.0.0.3", ["pageserver-1", "query-1", "safekeeper-2"]),
+        ("127.0.0.4", ["pageserver-3", "safekeeper-3", "store-1"]),
+    ];
+    let lines = machines.map(|(host, names)| format!("'{host}' = {names:?}")).join("\n");
+    let (options, data) = (["--port", &port.to_string()], cluster.dir().join("nodes"));
+    fs::create_dir_all(cluster.dir().join("logs")).unwrap();
+    fs::write(&file, format!("options = {options:?}\ndata = {data:?}\n[machines]\n{lines}"))
+        .unwrap();
+    let prepare = ["deploy", "prepare", file.to_str().unwrap()];
+    assert_eq!(cluster.tidemark(&prepare).await.lines().count(), machines.len());
+    // Where the test kit looks for the cluster's addresses.
+    fs::create_dir(cluster.dir().join("config")).unwrap();
+    let gateways = cluster.dir().join("machines/127.0.0.2/gateway-1.toml");
+    fs::copy(gateways, cluster.config_file("gateway-1")).unwrap();
+
+    let nodes = machines.iter().flat_map(|(host, names)| names.map(|name| (*host, name)));
+    let others = nodes.filter(|node| !SAFEKEEPERS.contains(node));
+    let _others: Vec<_> = others.map(|(host, name)| start(&cluster, host, name)).collect();
+    let safekeepers = SAFEKEEPERS.map(|(host, name)| start(&cluster, host, name));
+    cluster.wait_for_state("store-1", node::State::Up).await;
+    let url = cluster.tidemark(&["deploy", "found"]).await;
+    psql(&url, "CREATE TABLE t AS SELECT generate_series(1, 100) n").await;
+    assert_eq!(cluster.olap("SELECT sum(n) FROM t").await, "5050");
+    cluster.verify().await;
+    assert!(cluster.try_up(&[]).await.unwrap_err().contains("on other machines"));
+
+    // Installed afresh, they must not take themselves for founders of an empty database.
+    cluster.tidemark(&prepare).await;
+    for (mut process, (_, name)) in safekeepers.into_iter().zip(SAFEKEEPERS) {
+        cluster.wait_for_state(name, node::State::Up).await;
+        process.start_kill().unwrap();
+        process.wait().await.unwrap();
+        fs::remove_dir_all(cluster.node_dir(name)).unwrap();
+    }
+    let _safekeepers = SAFEKEEPERS.map(|(host, name)| start(&cluster, host, name));
+    for (_, name) in SAFEKEEPERS {
+        let is_wiped = |problem: String| problem.contains("its disk was empty");
+        wait_until(name, async || cluster.status_of(name).await.problem.is_some_and(is_wiped))
+            .await;
+    }
+}
