@@ -64,6 +64,12 @@ MINUTES ?= 10
 chaos: build
 	target/release/chaos run --seed $(SEED) --minutes $(MINUTES) $(ARGS)
 
+# Plants bugs in a scratch copy of the system, and fails unless the checker catches each. About ten minutes,
+# after a build of its own.
+.PHONY: planted-bugs
+planted-bugs:
+	scripts/planted-bugs $(ARGS)
+
 # About three minutes: what it costs a pageserver to feed the columnar view.
 .PHONY: bench-differences
 bench-differences: build
