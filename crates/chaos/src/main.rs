@@ -54,6 +54,9 @@ enum Command {
         /// Stop after this long. The cluster then has two minutes to answer the last reads
         #[arg(long, default_value_t = 10.0)]
         minutes: f64,
+        /// The cluster's retention, to check that no position expires sooner
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        retention: Option<Duration>,
         #[arg(long, value_name = "FILE", default_value = "history.jsonl.zst")]
         history: PathBuf,
         #[command(flatten)]
@@ -121,9 +124,9 @@ async fn main() -> Result<ExitCode> {
                 trial::run(&Plan::load(&plan)?, None, load, &evidence).await?;
             judge(&plan.display().to_string(), &history, findings);
         }
-        Command::Record { endpoints, minutes, history: file, load } => {
+        Command::Record { endpoints, minutes, retention, history: file, load } => {
             let time = Duration::from_secs_f64(minutes * 60.0);
-            let history = record(endpoints, load, time, &file).await?;
+            let history = record(endpoints, load, retention, time, &file).await?;
             report::timeline(&history).iter().for_each(|line| println!("{line}"));
             judge(&file.display().to_string(), &history, checker::check(&history));
         }
@@ -141,12 +144,18 @@ async fn main() -> Result<ExitCode> {
     Ok(if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-async fn record(endpoints: Endpoints, load: Load, time: Duration, file: &Path) -> Result<History> {
+async fn record(
+    endpoints: Endpoints,
+    load: Load,
+    retention: Option<Duration>,
+    time: Duration,
+    file: &Path,
+) -> Result<History> {
     // Better to learn now than in the end that it cannot be written.
     History::default().save(file)?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut clients = Clients::start(endpoints, load, rand::random()).await?;
-    clients.probe().await?;
+    clients.probe(retention).await?;
     eprintln!("Recording.");
     tokio::select! {
         () = tokio::time::sleep(time) => {}

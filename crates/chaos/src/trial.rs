@@ -37,11 +37,11 @@ pub async fn run(
 ) -> Result<(History, Findings)> {
     let seed = plan.seed;
     eprintln!("Seed {seed}: {}", plan.shape);
-    let machines = Machines::start(&plan.shape.split(' ').collect::<Vec<_>>()).await?;
+    let machines = Machines::start(&plan.shape.split(' ').collect::<Vec<_>>(), plan.spares).await?;
     persist(async || machines.ensure_whole(None).await).await?;
     let mut clients = Clients::start(machines.endpoints(), load, seed).await?;
     if plan.probes {
-        clients.probe().await?;
+        clients.probe(Some(machines.config.retention)).await?;
     }
 
     let mut so_far = Plan { episodes: Default::default(), ..plan.clone() };

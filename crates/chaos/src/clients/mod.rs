@@ -71,6 +71,8 @@ pub struct Load {
 pub struct Landmark {
     pub position: Lsn,
     keys: Range<Key>,
+    /// It was the end of the log at this time, or later.
+    new_at: Time,
 }
 
 /// What the clients have in common.
@@ -107,6 +109,11 @@ impl Shared {
         let landmarks = self.landmarks.lock();
         let age = (landmarks.len() as f64 * rng.random::<f64>().powi(3)) as usize;
         landmarks.iter().rev().nth(age).cloned()
+    }
+
+    fn oldest_landmark_within(&self, age_max: Duration) -> Option<Landmark> {
+        let now = self.recorder.now();
+        self.landmarks.lock().iter().find(|it| now.since(it.new_at) < age_max).cloned()
     }
 
     fn note_served(&self, source: Source, sent: Time) {
@@ -202,7 +209,7 @@ impl Clients {
     }
 
     /// Adds the clients that know what their answers must be, and record only those that are not.
-    pub async fn probe(&mut self) -> Result<()> {
+    pub async fn probe(&mut self, retention: Option<Duration>) -> Result<()> {
         let session = |url: &str, source| Session::new(self.shared.clone(), url, source);
         let oltp = || session(&self.endpoints.oltp, Source::Gateway);
         oltp().patient().run(parcels::SCHEMA).await.context("cannot create the tables")?;
@@ -216,6 +223,9 @@ impl Clients {
         self.tasks.spawn(probes::cancel(oltp()));
         for session in olap() {
             self.tasks.spawn(probes::write_to_analytic(session));
+        }
+        for (session, retention) in olap().zip(retention.into_iter().cycle()) {
+            self.tasks.spawn(probes::read_the_past(session, retention));
         }
         for session in olap().chain([oltp()]) {
             self.tasks.spawn(probes::guess_password(session));

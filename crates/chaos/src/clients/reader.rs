@@ -68,7 +68,8 @@ pub async fn query(session: &mut Session, question: Question) -> Result<()> {
             if source == Source::Latest {
                 shared.note_served(source, sent);
                 // Where one query happened to read, others will be sent to read again.
-                let landmark = |position| Landmark { position, keys: query.keys.clone() };
+                let landmark =
+                    |position| Landmark { position, keys: query.keys.clone(), new_at: sent };
                 if query.keys.len() <= KEYS_PER_QUERY as usize && query.totals.is_some() {
                     query.position.map(landmark).into_iter().for_each(|it| shared.add_landmark(it));
                 }

@@ -186,6 +186,7 @@ async fn locate(session: &mut Session, transaction: &mut Transaction, rng: &mut 
     if let (Some(position), Some(key)) = (position, transaction.appended_keys().next())
         && rng.random_ratio(1, 20)
     {
-        session.shared.add_landmark(Landmark { position, keys: reader::keys_around(key) });
+        let (keys, new_at) = (reader::keys_around(key), transaction.during.start);
+        session.shared.add_landmark(Landmark { position, keys, new_at });
     }
 }

@@ -63,6 +63,10 @@ pub enum Kind {
     LyingStore,
     /// No fault, but it uploads, deletes and trims while others go on.
     Compaction,
+    /// A new safekeeper takes the place of one that is dead or alive.
+    Replacement,
+    /// Three safekeepers become five, or five three.
+    Resize,
     FailoverInFailover,
     /// The leader is replaced while it has no unsent log, so that only its lease holds its replies.
     QuietDeposal,
@@ -129,6 +133,8 @@ pub(super) const KINDS: &[(Kind, u32, &[Victim])] = &[
     (StalledStore, 2, &[Store]),
     (LyingStore, 2, &[Store]),
     (Compaction, 5, &[Pageserver]),
+    (Replacement, 4, &[Safekeeper]),
+    (Resize, 4, &[Safekeeper]),
     (FailoverInFailover, 3, &[Leader]),
     (QuietDeposal, 2, &[Leader]),
     (KillEverything, 2, &[Leader]),
@@ -181,7 +187,7 @@ impl Fault {
     pub fn needs_node(&self) -> bool {
         self.harms_disk()
             || matches!(self.kind, Kill | Restart | Pause | KillProcess | PauseProcess)
-            || matches!(self.kind, FullDisk | NoSpace | FailedSync | HungDisk)
+            || matches!(self.kind, FullDisk | NoSpace | FailedSync | HungDisk | Replacement)
     }
 
     fn harms_disk(&self) -> bool {
@@ -194,13 +200,17 @@ impl Fault {
 
     /// Whether the promises still hold if `other` happens at the same time.
     pub(super) fn tolerates(&self, other: &Fault) -> bool {
-        let harms_log = |fault: &Fault| fault.harms_disk() && fault.victim == Safekeeper;
+        let harms_log = |fault: &Fault| {
+            fault.kind == Replacement || (fault.harms_disk() && fault.victim == Safekeeper)
+        };
         let is_local = other.needs_node() && other.victim != Safekeeper;
         match self.kind {
             // These claim that commits resume, or that a pageserver is heard.
             QuietDeposal | MajorityCrash | HiddenRollback | LoneWitness | MajorityCannotSync => {
                 false
             }
+            // An operator makes one change at a time.
+            Resize => !matches!(other.kind, Resize | Replacement),
             _ if self.is_scenario() => !other.needs_node() && !other.is_scenario(),
             // A rollback is found only if its witnesses can be reached.
             OldDisk | FlippedBits if harms_log(self) => {

@@ -1,5 +1,6 @@
 //! The cluster as so many machines: their processes, their disks, and the network between them.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
@@ -13,6 +14,7 @@ use futures::future::join_all;
 use nix::sys::signal::Signal;
 use node::processes::Processes;
 use node::{ClusterConfig, Member, NodeConfig, Role, State};
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::StdRng;
 use testkit::{Cluster, wait_until};
@@ -22,44 +24,105 @@ use super::hardware::Hardware;
 use super::network::{Link, Network};
 use crate::clients::Endpoints;
 
+const OPERATORS_FILE: &str = "operator.toml";
 const STATUS_WITHIN: Duration = Duration::from_millis(500);
+/// Of the cluster's hundred ports, `up` takes the first.
+const FIRST_SPARE_PORT: u16 = 70;
 
 pub struct Machines {
     pub cluster: Cluster,
-    /// With the nodes' own addresses, which no fault affects.
+    /// With the nodes' own addresses, which no fault affects. It has spare and retired safekeepers too.
     pub config: ClusterConfig,
     pub network: Network,
     pub hardware: Hardware,
+    /// Safekeepers that have never run. The next is last.
+    spares: Mutex<Vec<String>>,
+    retired: Mutex<BTreeSet<String>>,
 }
 
 impl Machines {
     /// Creates a cluster, and starts it again with each node dialling through the proxies.
-    pub async fn start(options: &[&str]) -> Result<Machines> {
+    pub async fn start(options: &[&str], spare_count: u16) -> Result<Machines> {
         let cluster = Cluster::start_with(options).await;
         cluster.down().await;
-        let (network, hardware) = (Network::default(), Hardware::new()?);
-        let mut machines = Machines { config: cluster.config(), cluster, network, hardware };
+        let mut config = cluster.config();
+        let mut spares = Vec::new();
+        for number in (0..spare_count).rev() {
+            let name = format!("safekeeper-{}", 11 + number);
+            let port = cluster.port() + FIRST_SPARE_PORT + 2 * number;
+            let [address, admin_address] = [port, port + 1].map(|it| format!("127.0.0.1:{it}"));
+            config.members.push(Member::safekeeper(&name, &address, &admin_address));
+            spares.push(name);
+        }
+        let mut machines = Machines {
+            config,
+            cluster,
+            network: Network::default(),
+            hardware: Hardware::new()?,
+            spares: Mutex::new(spares),
+            retired: Mutex::default(),
+        };
+        fs::copy(
+            machines.cluster.config_file("gateway-1"),
+            machines.cluster.dir().join(OPERATORS_FILE),
+        )?;
         for member in machines.config.members.clone() {
             machines.reroute(&member.name).await?;
         }
-        for member in &machines.config.members {
+        for member in machines.members() {
             machines.start_node(member)?;
         }
         Ok(machines)
     }
 
     async fn reroute(&mut self, name: &str) -> Result<()> {
-        let file = self.cluster.config_file(name);
-        let mut config = NodeConfig::load(&file)?;
-        for peer in config.cluster.members.iter_mut().filter(|peer| peer.name != name) {
+        let mut cluster = self.config.clone();
+        for peer in cluster.members.iter_mut().filter(|peer| peer.name != name) {
             for address in [&mut peer.address, &mut peer.admin_address] {
                 *address = self.network.route(Link::new(name, &peer.name), address).await?;
             }
             if peer.role == Role::Store {
-                config.cluster.store.endpoint = Some(format!("http://{}", peer.address));
+                cluster.store.endpoint = Some(format!("http://{}", peer.address));
             }
         }
-        Ok(fs::write(file, toml::to_string(&config)?)?)
+        let config = NodeConfig { name: name.into(), dir: self.cluster.node_dir(name), cluster };
+        Ok(fs::write(self.cluster.config_file(name), toml::to_string(&config)?)?)
+    }
+
+    /// The nodes that are meant to be running.
+    pub fn members(&self) -> Vec<&Member> {
+        let (spares, retired) = (self.spares.lock(), self.retired.lock());
+        let is_in_service =
+            |it: &&Member| !spares.contains(&it.name) && !retired.contains(&it.name);
+        self.config.members.iter().filter(is_in_service).collect()
+    }
+
+    /// Starts new safekeepers on empty disks, if so many are left.
+    pub fn start_spares<const N: usize>(&self) -> Result<Option<[&Member; N]>> {
+        let mut spares = self.spares.lock();
+        let Some(kept) = spares.len().checked_sub(N) else { return Ok(None) };
+        let new = spares.drain(kept..).map(|name| self.config.member(&name));
+        let new = new.collect::<Result<Vec<_>>>()?;
+        new.iter().try_for_each(|member| self.start_node(member))?;
+        Ok(new.try_into().ok())
+    }
+
+    pub fn retire(&self, member: &Member) {
+        self.retired.lock().insert(member.name.clone());
+    }
+
+    pub async fn scrap_retired(&self) {
+        let retired = self.retired.lock().clone();
+        let members = self.config.members.iter().filter(|it| retired.contains(&it.name));
+        self.kill(&members.collect::<Vec<_>>()).await;
+        retired.iter().for_each(|name| drop(fs::remove_dir_all(self.cluster.node_dir(name))));
+    }
+
+    /// Runs a command as on an operator's own machine, which has only a configuration file.
+    pub async fn operate(&self, arguments: &[&str]) -> Result<()> {
+        let mut command = self.cluster.command(arguments);
+        command.arg("--config").arg(self.cluster.dir().join(OPERATORS_FILE));
+        testkit::try_run(&mut command).await.map(drop).map_err(anyhow::Error::msg)
     }
 
     pub fn endpoints(&self) -> Endpoints {
@@ -132,7 +195,7 @@ impl Machines {
     }
 
     pub async fn statuses(&self) -> Vec<(&Member, node::Status)> {
-        join_all(self.config.members.iter().map(async |it| (it, self.status(it).await))).await
+        join_all(self.members().into_iter().map(async |it| (it, self.status(it).await))).await
     }
 
     /// The primary that says that it leads, in the highest term.

@@ -3,6 +3,7 @@
 mod hardware;
 pub mod kinds;
 mod machines;
+mod membership;
 mod network;
 pub mod plan;
 mod rollbacks;
@@ -43,7 +44,7 @@ pub async fn inject(
     let mut strikes = Vec::new();
     for fault in faults {
         let mut rng = StdRng::seed_from_u64(fault.seed);
-        let candidates = machines.config.members.iter().filter(|member| {
+        let candidates = machines.members().into_iter().filter(|member| {
             let is_taken = fault.needs_node() && taken.contains(&member.name.as_str());
             !is_taken && fault.victim == victim_kind(member, leader)
         });
@@ -58,7 +59,9 @@ pub async fn inject(
         strike.perform().await.with_context(|| fault.to_string())?;
         Ok(fault.to_string())
     }));
-    names.await.into_iter().collect()
+    let names = names.await;
+    machines.scrap_retired().await;
+    names.into_iter().collect()
 }
 
 fn victim_kind(member: &Member, leader: Option<&Member>) -> Victim {
@@ -166,6 +169,8 @@ impl Strike<'_> {
                 let mut command = machines.cluster.command(&["checkpoint", "--compact"]);
                 let _ = timeout(lasts, testkit::try_run(&mut command)).await;
             }
+            Kind::Replacement => self.replace_safekeeper().await?,
+            Kind::Resize => self.resize().await?,
             Kind::FailoverInFailover => self.failover_in_failover().await?,
             Kind::QuietDeposal => self.quiet_deposal().await?,
             Kind::KillEverything => self.kill_everything().await?,
@@ -244,6 +249,7 @@ impl Strike<'_> {
 
     fn network_trouble(&mut self) -> (BTreeSet<Link>, Trouble) {
         let (victim, rng) = (self.victim.name.as_str(), &mut self.rng);
+        // Spares too, since one may join meanwhile.
         let names = || self.machines.config.members.iter().map(|member| member.name.as_str());
         let every_link = || names().flat_map(|from| names().map(move |to| Link::new(from, to)));
         let of_victim = |link: &Link| link.from == victim || link.to == victim;

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::kinds::{Fault, KINDS};
 
+const SPARES: u16 = 8;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
     /// For the clients' choices.
@@ -22,6 +24,9 @@ pub struct Plan {
     pub shape: String,
     /// Whether [the probes](crate::clients::Clients::probe) run too.
     pub probes: bool,
+    /// Safekeepers that can be added. Once they are used up, faults that need one do nothing.
+    #[serde(default)]
+    pub spares: u16,
     #[serde(skip)]
     pub episodes: BTreeMap<u32, Vec<Fault>>,
 }
@@ -38,7 +43,7 @@ impl Plan {
     /// Each episode is drawn from the seed and its own number, so any can be run without the others.
     pub fn draw(seed: u64, numbers: impl Iterator<Item = u32>) -> Plan {
         let episodes = numbers.map(|number| (number, episode(seed, number))).collect();
-        Plan { seed, shape: shape(seed), probes: true, episodes }
+        Plan { seed, shape: shape(seed), probes: true, spares: SPARES, episodes }
     }
 
     pub fn load(path: &Path) -> Result<Plan> {

@@ -19,7 +19,7 @@ pub(super) const SETTLE: Duration = Duration::from_millis(600);
 impl<'a> Strike<'a> {
     pub(super) fn shuffled(&mut self, keep: impl Fn(&Member) -> bool) -> Vec<&'a Member> {
         let mut members: Vec<_> =
-            self.machines.config.members.iter().filter(|it| keep(it)).collect();
+            self.machines.members().into_iter().filter(|it| keep(it)).collect();
         members.shuffle(&mut self.rng);
         members
     }

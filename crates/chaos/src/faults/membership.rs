@@ -1,0 +1,56 @@
+//! An operator changes the safekeepers, with a command that may die halfway.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use node::{Member, Role};
+use rand::Rng;
+use tokio::time::{sleep, timeout};
+
+use super::Strike;
+use crate::clients::persist;
+
+/// A change takes about this long when nothing hinders it.
+const CHANGE_TAKES: Duration = Duration::from_millis(1200);
+
+impl Strike<'_> {
+    /// The victim may be dead for good. If it is not, it runs on after its removal.
+    pub(super) async fn replace_safekeeper(&mut self) -> Result<()> {
+        let Some([new]) = self.machines.start_spares()? else { return Ok(()) };
+        if self.rng.random() {
+            self.machines.kill(&[self.victim]).await;
+        }
+        self.change(&["replace", &self.victim.name, "--with", &seat(new)]).await?;
+        self.machines.retire(self.victim);
+        sleep(self.fault.lasts.min(CHANGE_TAKES)).await;
+        Ok(())
+    }
+
+    /// From three to five, or from five to three.
+    pub(super) async fn resize(&mut self) -> Result<()> {
+        if let [first, second, _, _, _] = self.shuffled(|it| it.role == Role::Safekeeper)[..] {
+            self.change(&["remove", &first.name, &second.name]).await?;
+            self.machines.retire(first);
+            self.machines.retire(second);
+        } else if let Some([first, second]) = self.machines.start_spares()? {
+            self.change(&["add", &seat(first), &seat(second)]).await?;
+        }
+        Ok(())
+    }
+
+    /// Kills the command up to twice, and then runs it until it succeeds.
+    async fn change(&mut self, arguments: &[&str]) -> Result<()> {
+        let machines = self.machines;
+        let arguments = [&["safekeepers"], arguments].concat();
+        eprintln!("  {}", arguments.join(" "));
+        for _ in 0..self.rng.random_range(0..=2) {
+            let _ = timeout(self.up_to(CHANGE_TAKES), machines.operate(&arguments)).await;
+            sleep(self.up_to(CHANGE_TAKES / 4)).await;
+        }
+        persist(async || machines.operate(&arguments).await).await
+    }
+}
+
+fn seat(member: &Member) -> String {
+    format!("{}={}", member.name, member.address)
+}
