@@ -84,7 +84,7 @@ async fn main() -> Result<ExitCode> {
     let mut is_clean = true;
     let mut judge = |name: &str, history: &History, findings: checker::Findings| {
         print!("{name}: {findings}");
-        report.add(history);
+        report.add(name, history);
         is_clean &= findings.is_empty();
         findings.is_empty()
     };

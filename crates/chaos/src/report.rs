@@ -8,6 +8,7 @@ use std::time::Duration;
 use crate::history::{History, Outcome, Source, Time};
 
 const NOTABLE_SILENCE: Duration = Duration::from_millis(500);
+const SLOWEST_SHOWN: usize = 8;
 
 /// When each success came back, in order.
 struct Successes(Vec<Time>);
@@ -58,10 +59,12 @@ pub struct Report {
     counts: BTreeMap<String, usize>,
     faults: BTreeMap<String, usize>,
     interruptions: BTreeMap<String, Interruptions>,
+    /// The longest silences after healing, and where to look for their causes.
+    slowest: Vec<(Duration, String)>,
 }
 
 impl Report {
-    pub fn add(&mut self, history: &History) {
+    pub fn add(&mut self, source: &str, history: &History) {
         let mut count = |what| *self.counts.entry(what).or_default() += 1;
         history.transactions().for_each(|it| count(format!("transactions {:?}", it.outcome)));
         history.queries().for_each(|it| count(format!("queries {:?}", it.source)));
@@ -76,6 +79,12 @@ impl Report {
                 let kind = kind.split(' ').next().unwrap_or_default();
                 *self.faults.entry(kind.to_owned()).or_default() += 1;
             }
+            for (service, successes) in [("commit", &commits), ("latest", &queries)] {
+                let silence = successes.longest_silence(episode.healed..episode.recovered);
+                let (number, kinds) = (episode.number, episode.kinds.join(", "));
+                let place = format!("no {service} in {source}, episode {number}: {kinds}");
+                self.slowest.extend(silence.map(|silence| (silence, place)));
+            }
             let name = match episode.kinds.as_slice() {
                 [] => continue,
                 [alone] => alone,
@@ -89,6 +98,8 @@ impl Report {
             row.queries.extend(queries.longest_silence(all));
             row.queries_after_healing.extend(queries.longest_silence(after));
         }
+        self.slowest.sort_by(|a, b| b.cmp(a));
+        self.slowest.truncate(SLOWEST_SHOWN);
     }
 }
 
@@ -118,6 +129,10 @@ impl fmt::Display for Report {
             ];
             let columns = columns.map(|times| median_and_maximum(times)).join(" | ");
             writeln!(f, "| {name} | {} | {columns} |", row.commits.len())?;
+        }
+        writeln!(f, "\nThe longest once healed:")?;
+        for (silence, place) in &self.slowest {
+            writeln!(f, "{:6.2} s with {place}", silence.as_secs_f64())?;
         }
         Ok(())
     }

@@ -209,8 +209,8 @@ impl Fault {
             QuietDeposal | MajorityCrash | HiddenRollback | LoneWitness | MajorityCannotSync => {
                 false
             }
-            // An operator makes one change at a time.
-            Resize => !matches!(other.kind, Resize | Replacement),
+            // An operator makes one change at a time, and each of these may restart a newcomer.
+            Resize => !matches!(other.kind, Resize | Replacement | KillEverything),
             _ if self.is_scenario() => !other.needs_node() && !other.is_scenario(),
             // A rollback is found only if its witnesses can be reached.
             OldDisk | FlippedBits if harms_log(self) => {

@@ -20,7 +20,7 @@ impl Strike<'_> {
         if self.rng.random() {
             self.machines.kill(&[self.victim]).await;
         }
-        self.change(&["replace", &self.victim.name, "--with", &seat(new)]).await?;
+        self.change(&["replace", &self.victim.name, "--with", &seat(new)], Some(new)).await?;
         self.machines.retire(self.victim);
         sleep(self.fault.lasts.min(CHANGE_TAKES)).await;
         Ok(())
@@ -29,23 +29,26 @@ impl Strike<'_> {
     /// From three to five, or from five to three.
     pub(super) async fn resize(&mut self) -> Result<()> {
         if let [first, second, _, _, _] = self.shuffled(|it| it.role == Role::Safekeeper)[..] {
-            self.change(&["remove", &first.name, &second.name]).await?;
+            self.change(&["remove", &first.name, &second.name], None).await?;
             self.machines.retire(first);
             self.machines.retire(second);
         } else if let Some([first, second]) = self.machines.start_spares()? {
-            self.change(&["add", &seat(first), &seat(second)]).await?;
+            self.change(&["add", &seat(first), &seat(second)], Some(first)).await?;
         }
         Ok(())
     }
 
-    /// Kills the command up to twice, and then runs it until it succeeds.
-    async fn change(&mut self, arguments: &[&str]) -> Result<()> {
+    /// Kills the command up to twice, at times with the newcomer, and then runs it until it succeeds.
+    async fn change(&mut self, arguments: &[&str], newcomer: Option<&Member>) -> Result<()> {
         let machines = self.machines;
         let arguments = [&["safekeepers"], arguments].concat();
         eprintln!("  {}", arguments.join(" "));
         for _ in 0..self.rng.random_range(0..=2) {
             let _ = timeout(self.up_to(CHANGE_TAKES), machines.operate(&arguments)).await;
+            let newcomer = newcomer.filter(|_| self.rng.random());
+            machines.kill(newcomer.as_slice()).await;
             sleep(self.up_to(CHANGE_TAKES / 4)).await;
+            newcomer.iter().try_for_each(|member| machines.start_node(member))?;
         }
         persist(async || machines.operate(&arguments).await).await
     }
