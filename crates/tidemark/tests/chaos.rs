@@ -69,3 +69,9 @@ async fn disks_that_are_full_fail_or_hang() {
 async fn clocks_that_jump_and_networks_that_lose() {
     replay(5).await
 }
+
+/// The command is killed halfway, and other faults overlap. In the end no founder is left.
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_of_the_safekeepers() {
+    replay(8).await
+}

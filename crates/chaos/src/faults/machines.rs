@@ -145,7 +145,7 @@ impl Machines {
     /// As a service manager would: `tidemark node start` would write the configuration again.
     pub fn start_node(&self, member: &Member) -> Result<()> {
         let log = self.cluster.dir().join(format!("logs/{}.log", member.name));
-        let log = File::options().append(true).open(log)?;
+        let log = File::options().create(true).append(true).open(log)?;
         fs::create_dir_all(self.cluster.node_dir(&member.name))?;
         let mut command = Command::new("sh");
         self.hardware.install(&mut command, &member.name, self.cluster.dir())?;
