@@ -111,3 +111,8 @@ test-browser:
 .PHONY: test-alerts
 test-alerts:
 	promtool test rules crates/tidemark/tests/operating/alerts_test.yml
+
+# Kestrel's job at its peak, for ten minutes. ARGS picks failures and sizes: ARGS="none pauses --seconds 120".
+.PHONY: bench-peak
+bench-peak: build
+	target/release/bench-peak $(ARGS)

@@ -142,19 +142,19 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
         tasks.spawn(checks::probe_freshness(run.clone()));
     }
     let working = async {
-        report::each_second(&run, start, &mut usage, &progress).await;
+        let seconds = report::each_second(&run, start, &mut usage, &progress).await;
         let roles = usage.finish();
         if tokio::time::timeout(GRACE, tasks.join_all()).await.is_err() {
             run.tally.error("some statements had not ended a minute after the run");
         }
         run.samples.close();
-        roles
+        (roles, seconds)
     };
-    let (roles, ()) =
+    let ((roles, seconds), ()) =
         tokio::join!(working, run.samples.check_as_they_come(row_store.as_ref(), &run.tally));
 
     progress("Checking every acknowledged booking, and both views.");
     run.samples.check_the_rest(row_store.as_ref(), &run.tally).await;
     checks::at_the_end(&run, loaded.last_booking).await?;
-    Ok(Report::new(job, seed, &run, transactions.backlog(), roles))
+    Ok(Report::new(job, seed, &run, transactions.backlog(), roles, seconds))
 }

@@ -16,7 +16,21 @@ const HEADING: &str = "  time  writes/s  p50 ms  p99 ms  queries  p95 ms  fresh 
 const LINES_PER_HEADING: u64 = 30;
 const SECONDS_PER_USAGE_SAMPLE: u64 = 5;
 
-pub async fn each_second(run: &Run, start: Instant, usage: &mut Usage, progress: impl Fn(&str)) {
+/// What ended in one second of the run.
+#[derive(Serialize)]
+pub struct Second {
+    writes: Spread,
+    queries: Spread,
+    commit_to_answer: Spread,
+}
+
+pub async fn each_second(
+    run: &Run,
+    start: Instant,
+    usage: &mut Usage,
+    progress: impl Fn(&str),
+) -> Vec<Second> {
+    let mut seconds = Vec::new();
     for second in 1..=(run.end - start).as_secs() {
         sleep_until(start + Duration::from_secs(second)).await;
         let (recent, checks) = (run.tally.take_recent(), run.tally.checks());
@@ -37,11 +51,13 @@ pub async fn each_second(run: &Run, start: Instant, usage: &mut Usage, progress:
             checks.errors.count,
             checks.wrong.count
         ));
+        seconds.push(Second { writes, queries, commit_to_answer: freshness });
         if second % SECONDS_PER_USAGE_SAMPLE == 0 {
             usage.sample();
         }
     }
     sleep_until(run.end).await;
+    seconds
 }
 
 #[derive(Serialize)]
@@ -64,6 +80,7 @@ pub struct Report {
     /// The job's limits that did not hold.
     missed: Vec<String>,
     roles: BTreeMap<String, RoleUsage>,
+    by_second: Vec<Second>,
 }
 
 impl Report {
@@ -73,6 +90,7 @@ impl Report {
         run: &Run,
         backlog: Duration,
         roles: BTreeMap<String, RoleUsage>,
+        by_second: Vec<Second>,
     ) -> Report {
         let latencies = run.tally.take_all();
         let spread = |wanted| latencies.spread(|kind| kind == wanted);
@@ -97,6 +115,7 @@ impl Report {
             checks: run.tally.checks(),
             missed: Vec::new(),
             roles,
+            by_second,
         };
         report.missed = report.missed_limits();
         report

@@ -1,0 +1,104 @@
+//! What is done to the cluster during a run.
+
+use std::fmt;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use node::Role;
+use testkit::Cluster;
+use tokio::time::{interval, sleep};
+
+const PAUSE: Duration = Duration::from_millis(800);
+const PAUSE_EVERY: Duration = Duration::from_secs(5);
+const RESTART_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Trouble {
+    /// The job as it is. Over 30 minutes, its gauges show whether the hot rows' cost levels off
+    None,
+    /// The writers alone, to see what the analysts cost them
+    NoAnalysts,
+    /// Each safekeeper in turn stops for 800 ms every 5 s
+    Pauses,
+    /// The store answers nothing, from a tenth of the run and for half of it
+    StalledStore,
+    /// No cut is made, from a tenth of the run and for half of it
+    StoppedTranscoder,
+    /// After a third of the run, and likewise the next two
+    KilledPrimary,
+    KilledPageserver,
+    KilledQueryNode,
+}
+
+impl Trouble {
+    pub fn bench_options(self) -> &'static [&'static str] {
+        if matches!(self, Trouble::NoAnalysts) { &["--analysts", "0"] } else { &[] }
+    }
+
+    pub async fn make(self, cluster: &Cluster, length: Duration) {
+        let kill = async |name: &str| {
+            sleep(length / 3).await;
+            cluster.kill(name).await;
+            sleep(RESTART_AFTER).await;
+            cluster.start_node(name).await;
+        };
+        match self {
+            Trouble::None | Trouble::NoAnalysts => {}
+            Trouble::Pauses => {
+                let mut ticks = interval(PAUSE_EVERY);
+                for name in safekeepers(cluster).iter().cycle() {
+                    ticks.tick().await;
+                    cluster.pause(name).await;
+                    sleep(PAUSE).await;
+                    cluster.resume(name).await;
+                }
+            }
+            Trouble::StalledStore | Trouble::StoppedTranscoder => {
+                sleep(length / 10).await;
+                match self {
+                    Trouble::StalledStore => {
+                        drop(cluster.tidemark(&["store-faults", "--stall"]).await)
+                    }
+                    _ => cluster.hold_transcoder(),
+                }
+                sleep(length / 2).await;
+                self.mend(cluster).await;
+            }
+            Trouble::KilledPrimary => kill(&cluster.leader().await.name).await,
+            Trouble::KilledPageserver => kill(&uploader(cluster).await).await,
+            Trouble::KilledQueryNode => kill("query-1").await,
+        }
+    }
+
+    /// The run may have ended in the middle of [`Trouble::make`].
+    pub async fn mend(self, cluster: &Cluster) {
+        match self {
+            Trouble::Pauses => {
+                for name in safekeepers(cluster) {
+                    cluster.resume(&name).await;
+                }
+            }
+            Trouble::StalledStore => {
+                cluster.tidemark(&["store-faults", "--clear", "--latency", "2s..5s"]).await;
+            }
+            Trouble::StoppedTranscoder => cluster.release_transcoder(),
+            _ => {}
+        }
+    }
+}
+
+fn safekeepers(cluster: &Cluster) -> Vec<String> {
+    cluster.config().with_role(Role::Safekeeper).map(|member| member.name.clone()).collect()
+}
+
+/// The replica whose loss costs more.
+async fn uploader(cluster: &Cluster) -> String {
+    let is_first = cluster.metric("pageserver-1", "tidemark_pageserver_generation").await > 0.0;
+    format!("pageserver-{}", if is_first { 1 } else { 2 })
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("none is skipped").get_name())
+    }
+}
