@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::Lsn;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -250,12 +251,13 @@ impl Clients {
         let recorder = &self.shared.recorder;
 
         let keys = 0..self.shared.hot_keys().end;
-        for url in &self.endpoints.olap {
+        let analytic_reads = self.endpoints.olap.iter().map(async |url| {
             let mut session = session(url, Source::Latest);
             let everything = reader::Question { keys: keys.clone(), position: None, totals: true };
             let read = persist(async || reader::query(&mut session, everything.clone()).await);
             recorder.inspect("an analytic endpoint answers in the end", read.await);
-        }
+        });
+        join_all(analytic_reads).await;
         let mut session = session(&self.endpoints.oltp, Source::Gateway);
         let read = persist(async || {
             commit_prepared(&mut session, Duration::ZERO).await?;

@@ -218,8 +218,11 @@ impl Machines {
                 || status.flushed.or(status.consumed).is_some_and(|has| Some(has) < position)
         };
         let behind = statuses.iter().filter(|(_, status)| is_behind(status));
-        let behind: Vec<_> =
-            behind.map(|(it, status)| format!("{}: {status:?}", it.name)).collect();
+        let describe = |(it, status): &(&Member, node::Status)| {
+            let (name, state, has) = (&it.name, status.state, status.flushed.or(status.consumed));
+            format!("{name} is {state:?} at {has:?}, with the problem {:?}", status.problem)
+        };
+        let behind: Vec<_> = behind.map(describe).collect();
         ensure!(behind.is_empty(), "{}", behind.join("; "));
         ensure!(statuses.iter().any(|(_, it)| it.state == State::Leading), "no primary leads");
         Ok(())
