@@ -14,6 +14,7 @@ demo: build
 
 test: lint
 	@scripts/python -c ""
+	@scripts/node -e ""
 	cargo test --locked --workspace --no-fail-fast
 
 lint:
@@ -116,3 +117,10 @@ test-alerts:
 .PHONY: bench-peak
 bench-peak: build
 	target/release/bench-peak $(ARGS)
+
+# The CPU time of each of Kestrel's queries, against DuckDB. About five minutes and 10 GB of disk.
+.PHONY: bench-queries
+BOOKINGS ?= 20000000
+bench-queries: build
+	dir=$$(mktemp -d); trap 'target/release/tidemark down --dir $$dir/cluster; rm -rf $$dir' EXIT; \
+	scripts/python crates/benchmarks/queries.py target/release/tidemark $$dir/cluster $(BOOKINGS)

@@ -32,4 +32,4 @@ pub use iceberg::Warehouse;
 pub use publisher::{Draft, Mismatch, Publisher, StripeImage, Uploaded, table_directory};
 pub use reader::{CacheLimits, Lake};
 pub use rewind::rewind;
-pub use statistics::{Bound, Condition, Statistics, Test};
+pub use statistics::{Bound, ColumnStatistics, Condition, Statistics, Test};

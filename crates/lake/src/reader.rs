@@ -196,6 +196,12 @@ impl Lake {
         self.parse(blob, parse).await
     }
 
+    /// A file's index, if that takes no reading.
+    pub fn index_in_memory(&self, file: &DataFile) -> Option<Arc<FileIndex>> {
+        let blob = Blob { extent: file.contents.clone(), range: file.index.range() };
+        self.parsed.get(&blob)?.value.downcast().ok()
+    }
+
     async fn record<T>(&self, blob: &Blob) -> Result<Arc<T>>
     where
         T: serde::de::DeserializeOwned + Send + Sync + 'static,

@@ -124,7 +124,8 @@ async fn namespace(State(catalog): Shared, Path((prefix, name)): Path<(String, S
 async fn tables(State(catalog): Shared, Path((prefix, schema)): Path<(String, String)>) -> Answer {
     let cut = catalog.newest_cut().await?;
     let all = database_with_schema(&cut, &prefix, &schema)?.tables.values();
-    let listed = all.filter(|table| table.schema == schema && cut.snapshot(table).is_some());
+    let has_rows = |table: &rows::Table| !table.columns.is_empty() && cut.snapshot(table).is_some();
+    let listed = all.filter(|table| table.schema == schema && has_rows(table));
     let identifiers = listed.map(|table| json!({"namespace": [schema], "name": table.name}));
     Ok(Json(json!({"identifiers": identifiers.collect::<Vec<_>>()})))
 }
@@ -137,6 +138,9 @@ async fn table(
     let missing = |why: &str| not_found("NoSuchTableException", format!("{schema}.{name}: {why}"));
     let found = database_with_schema(&cut, &prefix, &schema)?.table(&schema, &name);
     let found = found.ok_or_else(|| missing(&format!("no such table at {}", cut.position)))?;
+    if found.columns.is_empty() {
+        return Err(missing("it has no columns, and other engines cannot read such a table"));
+    }
     let (snapshot, groups) = cut.snapshot(found).ok_or_else(|| match &found.kind {
         TableKind::View(_) => missing("a view has no rows of its own"),
         TableKind::Unavailable(why) => missing(why),

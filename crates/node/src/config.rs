@@ -94,10 +94,16 @@ pub struct QueryConfig {
     pub memory_bytes: u64,
     /// How much of its tails a node keeps in memory. The rest is spilled.
     pub tail_memory_bytes: u64,
+    /// The bound on the columns of the lake's files that are kept decoded in memory.
+    pub decoded_bytes: u64,
     /// The bound on spilled tails on local disk, and again on what queries spill.
     pub spill_bytes: u64,
     /// The bound on the lake's files on local disk.
     pub cache_bytes: u64,
+    /// How far behind a node may be and still answer at `available`, by privileges that may have
+    /// been revoked since.
+    #[serde(with = "humantime_serde")]
+    pub roles_age_max: Duration,
 }
 
 impl Default for QueryConfig {
@@ -105,6 +111,8 @@ impl Default for QueryConfig {
         QueryConfig {
             memory_bytes: 8 << 30,
             tail_memory_bytes: 1 << 30,
+            roles_age_max: Duration::from_secs(60),
+            decoded_bytes: 4 << 30,
             spill_bytes: 32 << 30,
             cache_bytes: 16 << 30,
         }

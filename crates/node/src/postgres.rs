@@ -38,6 +38,15 @@ impl Postgres {
         Ok(Postgres { bin_dir, stand_in })
     }
 
+    pub fn minor_version(&self) -> Result<u32> {
+        let printed = Command::new(self.program("postgres")).arg("--version").output()?.stdout;
+        let printed = String::from_utf8_lossy(&printed);
+        let minor = printed
+            .split_once(&format!(" {MAJOR_VERSION}."))
+            .and_then(|(_, rest)| rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok());
+        minor.with_context(|| format!("PostgreSQL gives its version as {printed:?}"))
+    }
+
     /// A client program, such as psql, to be run as the current user.
     pub fn program(&self, name: &str) -> PathBuf {
         self.bin_dir.join(name)

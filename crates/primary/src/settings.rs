@@ -42,6 +42,9 @@ const PORT: &str = "port";
 
 const SOCKET_DIRECTORIES: &str = "unix_socket_directories";
 
+/// The shim's own.
+const CATALOGS_ONLY: &str = "tidemark.catalogs_only";
+
 const CERTIFICATE_FILE: &str = "server.crt";
 const KEY_FILE: &str = "server.key";
 
@@ -160,6 +163,7 @@ impl Settings {
         let mut settings = Settings::for_standby(config, ":5432", prepared_count)?;
         settings.pinned.retain(|(name, _)| *name != SOCKET_DIRECTORIES);
         settings.pinned.push((SOCKET_DIRECTORIES, "/proc/self/cwd".to_owned()));
+        settings.pinned.push((CATALOGS_ONLY, "on".to_owned()));
         settings.admission = OWN_SOCKET;
         PRIVATE.iter().for_each(|(name, value)| settings.set(name, value));
         Ok(settings)

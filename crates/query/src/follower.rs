@@ -57,7 +57,7 @@ pub async fn follow(positions: Arc<Positions>, cluster: ClusterConfig) -> Result
 impl Follower {
     /// Takes one step, unless a cut gets further first.
     async fn step(&mut self) -> Result<()> {
-        let mut opening = pin!(self.open_step());
+        let (mut opening, positions) = (pin!(self.open_step()), self.positions.clone());
         let diff = loop {
             let cut = self.cuts.borrow_and_update().clone().unwrap_or_default();
             if cut.position >= self.current.position && cut.stamp > self.current.cut.stamp {
@@ -65,25 +65,34 @@ impl Follower {
                 return Ok(());
             }
             if cut.stamp > self.current.cut.stamp && self.bridge.is_none() {
-                self.bridge = Some(AbortOnDropHandle::new(tokio::spawn(self.read_bridge(cut))));
+                self.bridge =
+                    Some(AbortOnDropHandle::new(tokio::spawn(self.read_bridge(cut.clone()))));
             }
-            tokio::select! {
-                            biased;
-                            Some(bridge) = OptionFuture::from(self.bridge.as_mut()) => {
-                                self.bridge = None;
-                                match bridge? {
-                                    Ok(bridge) if self.cross(&bridge) => {}
-                                    Ok(bridge) => {
-            self.start_from(bridge.cut);
-            return Ok(());
+            let bridge = tokio::select! {
+                biased;
+                () = positions.space.damaged() => {
+                    tracing::warn!("a spilled tail is damaged, so all tails are fetched again");
+                    positions.forget_landmarks();
+                    self.start_from(cut);
+                    return Ok(());
+                }
+                Some(bridge) = OptionFuture::from(self.bridge.as_mut()) => bridge,
+                diff = &mut opening => break diff?,
+                changed = self.cuts.changed() => {
+                    changed?;
+                    continue;
+                }
+            };
+            self.bridge = None;
+            match bridge? {
+                Ok(bridge) if self.cross(&bridge) => {}
+                Ok(bridge) => {
+                    self.start_from(bridge.cut);
+                    return Ok(());
+                }
+                // The steps need no bridge, and must not stop for want of one.
+                Err(error) => tracing::warn!("cannot move to a newer cut: {error:#}"),
             }
-                                    // The steps need no bridge, and must not stop for want of one.
-                                    Err(error) => tracing::warn!("cannot move to a newer cut: {error:#}"),
-                                }
-                            }
-                            diff = &mut opening => break diff?,
-                            changed = self.cuts.changed() => changed?,
-                        }
         };
 
         self.stepped_at = Instant::now();

@@ -4,17 +4,19 @@
 //! position for each statement, holds the snapshot for it, and streams what DataFusion computes. The
 //! README beside this crate argues why `latest` is never stale, and why a tail is exact.
 
+mod account;
 mod engine;
 mod follower;
 mod metrics;
-mod pace;
 mod positions;
 mod protocol;
 mod reading;
-pub mod scan;
+mod scan;
 mod server;
 mod session;
+mod sessions;
 mod snapshot;
+mod spill;
 mod system_catalogs;
 mod tables;
 mod tail;
@@ -25,8 +27,10 @@ use anyhow::{Context, Result};
 use lake::{CacheLimits, Lake};
 use node::{ClusterConfig, Member, NodeConfig};
 
+use crate::engine::{Engine, Threads};
 use crate::metrics::METRICS;
 use crate::positions::Positions;
+use crate::scan::Files;
 use crate::server::Server;
 use crate::system_catalogs::SystemCatalogs;
 use crate::tail::Space;
@@ -51,11 +55,11 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let cache = CacheLimits { disk_bytes: limits.cache_bytes, memory_bytes: LAKE_MEMORY_BYTES };
     let store = node::bucket::open(&cluster.store)?;
     let lake = Lake::open(store, cluster.epoch, &config.dir.join("cache"), cache)?;
-    let (engine, space) = (engine::engine(limits, &spill)?, Space::new(spill.clone(), limits));
+    let space = Space::new(spill.clone(), limits);
     space.register_metrics()?;
     let positions = Arc::new(Positions::new(cluster, lake.clone(), space));
 
-    let (watched, memory) = (positions.clone(), engine.runtime_env().memory_pool.clone());
+    let (watched, files) = (positions.clone(), Files::new(lake.clone(), limits.decoded_bytes)?);
     let listed = positions.clone();
     let list_tables = async move || {
         axum::Json(
@@ -71,30 +75,26 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         routes,
     )
     .await?;
+    let threads = Threads::start()?;
+    let engine = Engine::new(limits, &spill, &threads)?;
     let catalogs = SystemCatalogs::new(cluster.clone(), spill);
-    let server = Arc::new(Server::new(cluster.clone(), positions.clone(), engine, catalogs));
+    let server =
+        Arc::new(Server::new(cluster.clone(), positions.clone(), files, engine, catalogs)?);
     let watch = async {
         loop {
             positions.probe().await;
             server.catalogs.stop_idle_servers();
-            METRICS.memory_bytes.set(memory.reserved() as i64);
+            METRICS.memory_bytes.set(server.engine.memory_bytes() as i64);
+            METRICS.decoded_bytes.set(server.files.decoded.bytes() as i64);
         }
     };
 
-    // Apart, so that no amount of scanning keeps the tail from moving.
-    let threads = tokio::runtime::Builder::new_multi_thread()
-        .thread_name(SQL_THREAD)
-        .thread_stack_size(sql::STACK_BYTES)
-        .enable_all()
-        .build()?;
-    let serving = threads.spawn(server.clone().serve(listener));
-    let outcome = tokio::select! {
+    let serving = threads.small.spawn(server.clone().serve(listener));
+    tokio::select! {
         outcome = serving => outcome,
         outcome = tokio::spawn(follower::follow(positions.clone(), cluster.clone())) => outcome,
         outcome = watch => outcome,
-    };
-    threads.shutdown_background();
-    outcome?
+    }?
 }
 
 /// Where a query node serves Iceberg's REST catalog.

@@ -3,8 +3,9 @@
 use std::sync::LazyLock;
 
 use prometheus::{
-    Histogram, IntCounter, IntCounterVec, IntGauge, exponential_buckets, register_histogram,
-    register_int_counter, register_int_counter_vec, register_int_gauge,
+    Histogram, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, exponential_buckets,
+    register_histogram, register_int_counter, register_int_counter_vec, register_int_gauge,
+    register_int_gauge_vec,
 };
 
 pub struct Metrics {
@@ -16,6 +17,12 @@ pub struct Metrics {
     pub step_seconds: Histogram,
     pub tail_rows: IntGauge,
     pub memory_bytes: IntGauge,
+    pub waiting: IntGaugeVec,
+    pub running: IntGaugeVec,
+    pub queue_seconds: Histogram,
+    pub decoded_bytes: IntGauge,
+    pub columns_decoded: IntCounter,
+    pub damaged_spills: IntCounter,
 }
 
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| register().expect("the names are unique"));
@@ -40,5 +47,25 @@ fn register() -> prometheus::Result<Metrics> {
         )?,
         tail_rows: register_int_gauge!(name("tail_rows"), "Live rows newer than the cut")?,
         memory_bytes: register_int_gauge!(name("memory_bytes"), "Held by running queries")?,
+        waiting: register_int_gauge_vec!(
+            name("waiting"),
+            "Queries that wait for a turn",
+            &["lane"]
+        )?,
+        running: register_int_gauge_vec!(name("running"), "Queries that have a turn", &["lane"])?,
+        queue_seconds: register_histogram!(
+            name("queue_seconds"),
+            "How long queries waited for a turn",
+            seconds()?
+        )?,
+        decoded_bytes: register_int_gauge!(name("decoded_bytes"), "Files' columns in memory")?,
+        columns_decoded: register_int_counter!(
+            name("columns_decoded_total"),
+            "Columns of row groups that were not in memory"
+        )?,
+        damaged_spills: register_int_counter!(
+            name("damaged_spills_total"),
+            "Spilled files that could not be read back"
+        )?,
     })
 }

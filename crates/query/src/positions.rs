@@ -25,8 +25,8 @@ use crate::tail::Space;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_WAIT: Duration = Duration::from_secs(3);
 
-/// How long to wait for the latest roles before taking the newest that the node has, since other
-/// positions must be readable in an outage. In one that is already known, the wait is shorter.
+/// How long the cluster's own superuser waits for the latest roles before it goes by the newest that
+/// the node has. In an outage that is already known, the wait is shorter.
 const ROLES_WAIT: Duration = Duration::from_secs(2);
 const ROLES_WAIT_IN_OUTAGE: Duration = Duration::from_millis(250);
 /// A node that has only just started has none at all.
@@ -92,19 +92,11 @@ impl Positions {
         }
     }
 
-    pub async fn read(&self, choice: Choice, max_wait: Duration) -> Result<Reading> {
-        let deadline = Instant::now() + max_wait;
+    pub async fn read(&self, choice: Choice, deadline: Instant) -> Result<Reading> {
         match choice {
             Choice::Latest => self.latest(deadline).await.map(Reading::Whole),
             Choice::Available => self.available().map(Reading::Whole),
-            Choice::Exactly(position) => {
-                // A privilege that was revoked a moment ago must be gone in the past too.
-                let (reading, _) = tokio::join!(
-                    self.exactly(position, deadline),
-                    timeout_at(deadline, self.latest_if_possible())
-                );
-                reading
-            }
+            Choice::Exactly(position) => self.exactly(position, deadline).await,
         }
     }
 
@@ -139,6 +131,16 @@ impl Positions {
         match self.latest(Instant::now() + wait).await {
             Ok(snapshot) => Ok((snapshot, None)),
             Err(error) => Ok((self.available()?, Some(error))),
+        }
+    }
+
+    /// Fails unless the node has all that was acknowledged so long ago.
+    pub fn check_age(&self, age_max: Duration) -> Result<()> {
+        match self.health.lock().current_at {
+            Some(at) if at.elapsed() <= age_max => Ok(()),
+            _ => Err(not_now(format!(
+                "this node is more than {age_max:?} behind, so privileges may have been revoked that it does not know of"
+            ))),
         }
     }
 
@@ -211,7 +213,7 @@ impl Positions {
             Some(feed::Error::OutsideRetention { oldest, .. }) => SqlState::SNAPSHOT_TOO_OLD.error(
                 format!("position {position} is not retained; {}", self.range(Some(*oldest))),
             ),
-            _ if error.is::<crate::tail::Full>() => {
+            _ if error.is::<crate::spill::Full>() => {
                 SqlState::OUT_OF_MEMORY.error(error.to_string())
             }
             _ => SqlState::IO_ERROR.error(format!("cannot read position {position}: {error:#}")),
@@ -255,6 +257,11 @@ impl Positions {
             landmarks.push_front((Instant::now(), snapshot));
             landmarks.truncate(LANDMARKS_MAX);
         }
+    }
+
+    pub fn forget_landmarks(&self) {
+        self.landmarks.lock().clear();
+        self.pasts.lock().clear();
     }
 
     pub fn set_problem(&self, problem: String) {

@@ -1,111 +1,124 @@
 //! Takes connections, and decides who has a session: PostgreSQL's roles as they are now.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::execution::SessionState;
 use node::ClusterConfig;
-use parking_lot::Mutex;
+use node::lobby::{self, Visitor};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, timeout_at};
 use types::{Error, Result, SqlState};
 
+use crate::engine::Engine;
 use crate::metrics::METRICS;
 use crate::positions::Positions;
+use crate::protocol::arrival::{Arrival, Request};
 use crate::protocol::backend::{Authentication, Output, Severity};
-use crate::protocol::frontend::{Body, CancelKey, Input, LOGIN_BYTES_MAX, Opening, violation};
+use crate::protocol::frontend::{Body, Input, LOGIN_BYTES_MAX, violation};
 use crate::protocol::scram::{self, Exchange, Verifier};
+use crate::scan::Files;
 use crate::session::{Session, Settings};
+use crate::sessions::Sessions;
+use crate::snapshot::Snapshot;
 use crate::system_catalogs::SystemCatalogs;
 use crate::tables::Identity;
 
-const SESSIONS_MAX: usize = 4096;
-/// Connections beyond the sessions: those that are logging in, or cancelling.
-const NEWCOMERS_MAX: usize = 4096;
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(30);
+const ROLES_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// What all sessions share.
 pub struct Server {
     pub positions: Arc<Positions>,
-    pub engine: SessionState,
+    pub files: Arc<Files>,
+    pub engine: Engine,
     pub catalogs: SystemCatalogs,
-    cluster: ClusterConfig,
-    cancels: Mutex<HashMap<CancelKey, Arc<Notify>>>,
-}
-
-/// A session's place among the others.
-pub struct Seat {
-    pub server: Arc<Server>,
-    pub cancel: Arc<Notify>,
-    pub key: CancelKey,
+    pub cluster: ClusterConfig,
+    /// Of the PostgreSQL that is installed.
+    minor_version: u32,
+    pub sessions: Arc<Sessions>,
 }
 
 impl Server {
     pub fn new(
         cluster: ClusterConfig,
         positions: Arc<Positions>,
-        engine: SessionState,
+        files: Arc<Files>,
+        engine: Engine,
         catalogs: SystemCatalogs,
-    ) -> Server {
-        Server { positions, engine, catalogs, cluster, cancels: Mutex::default() }
+    ) -> anyhow::Result<Server> {
+        let minor_version = node::postgres::Postgres::find()?.minor_version()?;
+        Ok(Server {
+            files,
+            positions,
+            engine,
+            catalogs,
+            cluster,
+            minor_version,
+            sessions: Arc::default(),
+        })
     }
 
     pub async fn serve(self: Arc<Self>, listener: std::net::TcpListener) -> anyhow::Result<()> {
         let listener = TcpListener::from_std(listener)?;
-        let room = Arc::new(Semaphore::new(SESSIONS_MAX + NEWCOMERS_MAX));
-        loop {
-            let permit = room.clone().acquire_owned().await?;
-            match listener.accept().await {
-                Ok((socket, _)) => {
-                    let server = self.clone();
-                    tokio::spawn(async move {
-                        server.connect(socket).await;
-                        drop(permit);
-                    });
-                }
-                Err(error) => {
-                    tracing::warn!("cannot accept a connection: {error}");
-                    sleep(Duration::from_millis(100)).await;
-                }
-            }
-        }
+        lobby::serve(listener, |socket, visitor| self.clone().connect(socket, visitor)).await;
+        Ok(())
     }
 
-    async fn connect(self: Arc<Self>, socket: TcpStream) {
+    async fn connect(self: Arc<Self>, socket: TcpStream, visitor: Visitor) {
         let _ = socket.set_nodelay(true);
         // A client whose machine has gone must not hold a position for ever.
         let _ = socket2::SockRef::from(&socket)
             .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)));
-        let (reading, writing) = socket.into_split();
-        let (mut input, mut output) = (Input::new(reading), Output::new(writing));
-        match timeout(LOGIN_TIME_MAX, self.log_in(&mut input, &mut output)).await {
-            Ok(Ok(Some((seat, identity, settings)))) => {
-                Session::new(seat, identity, settings, output).run(input).await
+        let deadline = Instant::now() + LOGIN_TIME_MAX;
+        let Ok(Ok(arrival)) = timeout_at(deadline, Arrival::at(socket, &self.cluster.tls)).await
+        else {
+            return;
+        };
+        let Arrival { mut input, mut output, opening } = arrival;
+        let login = async {
+            match opening? {
+                Request::Cancel(key) => {
+                    self.sessions.cancel(key);
+                    Ok::<_, Error>(None)
+                }
+                Request::Startup(parameters) => {
+                    let (identity, settings) =
+                        self.log_in(parameters, &mut input, &mut output).await?;
+                    Result::Ok(Some((
+                        self.sessions.take_seat(identity, visitor.address())?,
+                        settings,
+                    )))
+                }
+            }
+        };
+        match timeout_at(deadline, login).await {
+            Ok(Ok(Some((seat, settings)))) => {
+                visitor.admit();
+                Session::new(self, seat, settings, output).run(input).await
             }
             Ok(Err(error)) => {
                 METRICS.errors.with_label_values(&[error.code.0]).inc();
+                visitor.refuse(error.message.escape_debug());
                 output.report(Severity::Fatal, &error);
-                let _ = timeout(LOGIN_TIME_MAX, output.flush()).await;
+                let _ = timeout_at(deadline, output.flush()).await;
             }
             Ok(Ok(None)) | Err(_) => {}
         }
     }
 
-    /// `None` if the client came only to cancel.
     async fn log_in(
-        self: &Arc<Self>,
+        &self,
+        mut parameters: BTreeMap<String, String>,
         input: &mut Input,
         output: &mut Output,
-    ) -> Result<Option<(Seat, Identity, Settings)>> {
-        let Some(mut parameters) = self.read_startup(input, output).await? else { return Ok(None) };
+    ) -> Result<(Identity, Settings)> {
         let refusal = SqlState::INVALID_AUTHORIZATION;
         let user = parameters.remove("user").ok_or_else(|| refusal.error("no user is named"))?;
         let database =
             parameters.remove("database").filter(|it| !it.is_empty()).unwrap_or(user.clone());
 
-        let (snapshot, staleness) = self.positions.latest_if_possible().await?;
+        let (snapshot, staleness) = self.roles_for(&user).await?;
         // An old catalog's "no" is not the truth, and the client should try again.
         let unless_stale = |error| staleness.clone().unwrap_or(error);
         let (catalog, now) = (&snapshot.catalog, crate::session::now());
@@ -126,59 +139,26 @@ impl Server {
                 refusal.error(format!("role \"{user}\" is not permitted to log in")),
             ));
         }
-        let identity = Identity::new(catalog, role, &database).map_err(unless_stale)?;
+        let mut identity = Identity::new(catalog, role, &database).map_err(unless_stale)?;
+        identity.unconfirmed = staleness.and(role.verifier.clone());
 
         let cluster_wide =
             self.cluster.postgres.settings.iter().map(|(name, value)| (&**name, &**value));
         let stored = cluster_wide.chain(catalog.roles.settings(identity.role, identity.database));
-        let settings = Settings::at_login(role, stored, parameters)?;
-        Ok(Some((self.take_seat()?, identity, settings)))
+        let collation = &catalog.databases[&identity.database].definitions.default_collation;
+        let settings = Settings::at_login(role, collation, self.minor_version, stored, parameters)?;
+        Ok((identity, settings))
     }
 
-    async fn read_startup(
-        &self,
-        input: &mut Input,
-        output: &mut Output,
-    ) -> Result<Option<BTreeMap<String, String>>> {
-        // It may ask for each of two kinds of encryption first.
-        for _ in 0..3 {
-            match input.opening().await.map_err(unreadable)?.opening()? {
-                Opening::Encryption => output.decline_encryption(),
-                Opening::Cancel(key) => {
-                    self.cancels.lock().get(&key).inspect(|cancel| cancel.notify_waiters());
-                    return Ok(None);
-                }
-                Opening::Startup { minor_version, mut parameters } => {
-                    let is_option = |name: &String| name.starts_with("_pq_.");
-                    let options: Vec<_> = parameters.keys().filter(|it| is_option(it)).collect();
-                    if minor_version > 0 || !options.is_empty() {
-                        output.negotiate_version(&options);
-                    }
-                    parameters.retain(|name, _| !is_option(name));
-                    return Ok(Some(parameters));
-                }
-            }
-            output.flush().await?;
+    /// It comes with the reason if it is not known to be the latest, which only the founder accepts.
+    async fn roles_for(&self, user: &str) -> Result<(Arc<Snapshot>, Option<Error>)> {
+        let (snapshot, staleness) = self.positions.latest_if_possible().await?;
+        if staleness.is_none()
+            || snapshot.catalog.roles.named(user).is_some_and(Identity::is_founder)
+        {
+            return Ok((snapshot, staleness));
         }
-        Err(violation("encryption was asked for again after it was declined"))
-    }
-
-    fn take_seat(self: &Arc<Self>) -> Result<Seat> {
-        let mut cancels = self.cancels.lock();
-        if cancels.len() >= SESSIONS_MAX {
-            return Err(SqlState::TOO_MANY_CONNECTIONS.error("sorry, too many clients already"));
-        }
-        let key = CancelKey { process: rand::random::<u32>() >> 1, secret: rand::random() };
-        let cancel = cancels.entry(key).or_default().clone();
-        METRICS.sessions.inc();
-        Ok(Seat { server: self.clone(), cancel, key })
-    }
-}
-
-impl Drop for Seat {
-    fn drop(&mut self) {
-        self.server.cancels.lock().remove(&self.key);
-        METRICS.sessions.dec();
+        Ok((self.positions.latest(Instant::now() + ROLES_WAIT_MAX).await?, None))
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use base::Lsn;
 use feed::{Diff, ReadAt, Request};
-use lake::{Cut, DataFile, Lake};
+use lake::{Cut, DataFile};
 use rows::{Catalog, Cursor, Table, TableId};
 use types::{Error, SqlState};
 
@@ -114,15 +114,10 @@ impl Snapshot {
         }
         let tail = self.tails.get(&table.id).cloned().unwrap_or_default();
         if tail.is_reset() {
-            return Ok(TableScan { tail: tail.batches(), ..empty });
+            return Ok(TableScan { tail: tail.parts(), ..empty });
         }
         let lost = || Error::internal(format!("{} is in neither the cut nor the tail", name()));
         let files = Some(self.cut.tables.get(&table.id).ok_or_else(lost)?.clone());
-        Ok(TableScan { files, ended: tail.ended(), tail: tail.batches(), ..empty })
+        Ok(TableScan { files, ended: tail.ended(), tail: tail.parts(), ..empty })
     }
-}
-
-/// A scan of these columns that has no rows.
-pub fn empty_scan(lake: &Arc<Lake>, columns: Arc<[rows::Column]>) -> TableScan {
-    TableScan { lake: lake.clone(), columns, files: None, ended: Vec::new(), tail: Vec::new() }
 }

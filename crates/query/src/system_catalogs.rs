@@ -22,6 +22,8 @@ use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage, Statement};
 use tokio_util::task::AbortOnDropHandle;
+use types::disk::Printer;
+use types::named::Kind;
 use types::{ColumnBuilder, Error, NamedType, PgType, Result, SqlState, Value, Zone, text};
 
 use crate::tables::Tables;
@@ -60,17 +62,20 @@ const CLOSED_RELATIONS: [&str; 21] = [
 const TABLE_STATISTICS: &str = "pg_statistic";
 
 /// The first of the called names `$1` that is no system function's, or of these and the attributes
-/// `$2` that could have an effect, read a file or a table, or describe the server that answers.
+/// `$2` that would read a table, or describe or change the server that answers. This is for a clear
+/// error. What is unsafe is refused by that server itself, however it is reached.
 const CLOSED_FUNCTION: &str = "
     WITH system AS (
-        SELECT proname, provolatile FROM pg_proc
+        SELECT proname FROM pg_proc
         WHERE proname = ANY ($1::name[] || $2::name[]) AND oid < 16384)
     (SELECT unnest($1::name[]) EXCEPT SELECT proname FROM system)
     UNION ALL
     SELECT proname FROM system
-    WHERE provolatile = 'v' AND proname !~ '^pg_(.*_size|partition_.*|relation_is_updatable)$'
-       OR proname ~ '_to_xml|^pg_(stat_|show_|is_in_|backend_|postmaster_|config|cursor|current_|prepared_)|^inet_(client|server)_|^txid_'
+    WHERE proname ~ '^set_config$|_to_xml|^pg_(stat_|show_|is_in_|backend_|postmaster_|config|cursor|current_|prepared_)|^inet_(client|server)_|^txid_'
     LIMIT 1";
+
+const PASSED_SETTINGS: [&str; 6] =
+    ["bytea_output", "datestyle", "extra_float_digits", "intervalstyle", "search_path", "timezone"];
 
 /// Started by whichever query comes first.
 type Server = Arc<OnceCell<PrivateRows>>;
@@ -132,8 +137,7 @@ impl SystemCatalogs {
         })?;
         let mut config = tokio_postgres::Config::new();
         config.host_path(rows.socket_dir()).user(user).dbname(database).options(
-            "-c search_path=pg_catalog -c DateStyle=ISO,MDY -c IntervalStyle=postgres -c bytea_output=hex \
-             -c extra_float_digits=1 -c standard_conforming_strings=on -c client_connection_check_interval=1s",
+            "-c search_path=pg_catalog -c standard_conforming_strings=on -c client_connection_check_interval=1s",
         );
         let (client, connection) = config.connect(NoTls).await.map_err(relayed)?;
         let connection = AbortOnDropHandle::new(tokio::spawn(connection));
@@ -151,7 +155,7 @@ impl SystemCatalogs {
         }
         let set =
             |name| format!("set_config('{name}', {}, false)", literal(&session.settings[name]));
-        let settings = format!("SELECT {}, {}", set("timezone"), set("search_path"));
+        let settings = format!("SELECT {}", PASSED_SETTINGS.map(set).join(", "));
         client.batch_execute(&settings).await.map_err(relayed)?;
         let zone = session.zone.clone();
         Ok(Visit { query, zone, client, _connection: connection, _server: server, _turn: turn })
@@ -174,11 +178,12 @@ impl Visit<'_> {
         let statement = self.prepare(declared.iter().copied()).await?;
         let parameter = |ty: &Type| PgType::builtin(ty.oid(), -1).unwrap_or(PgType::Unknown);
         let parameters = statement.params().iter().map(parameter).collect();
-        Ok(Description { parameters, columns: columns_of(&statement) })
+        Ok(Description { parameters, columns: columns_of(&statement, &self.zone) })
     }
 
     pub async fn run(&self, parameters: &[(PgType, Value)]) -> Result<(Vec<Field>, RecordBatch)> {
-        let columns = columns_of(&self.prepare(parameters.iter().map(|(ty, _)| ty.oid())).await?);
+        let columns =
+            columns_of(&self.prepare(parameters.iter().map(|(ty, _)| ty.oid())).await?, &self.zone);
         let mut builders: Vec<_> = columns.iter().map(|it| ColumnBuilder::new(&it.ty, 0)).collect();
         let (mut rows, mut bytes) = (0, 0);
         // The simple protocol is the driver's only way to values as text, which every type has.
@@ -226,7 +231,7 @@ impl Visit<'_> {
             types.push(ty.to_string());
             values.push(match value {
                 Value::Null => "NULL".to_owned(),
-                value => literal(&text::to_string(value, ty, &self.zone)?),
+                value => literal(&text::to_string(value, ty, &Zone::utc())?),
             });
         }
         Ok(format!(
@@ -238,14 +243,24 @@ impl Visit<'_> {
     }
 }
 
-fn columns_of(statement: &Statement) -> Vec<Field> {
+fn columns_of(statement: &Statement, zone: &Zone) -> Vec<Field> {
     let field = |column: &tokio_postgres::Column| {
         let (oid, name) = (column.type_().oid(), column.type_().name().to_owned());
-        let printed = || PgType::Printed(NamedType::other(oid, name));
-        let ty = PgType::builtin(oid, column.type_modifier()).unwrap_or_else(printed);
+        let printer = Printer::of_builtin(&name).filter(|_| zone.style.is_plain());
+        let kind = printer.map_or(Kind::Other, Kind::Simple);
+        let printed = || PgType::Printed(NamedType { oid, array_oid: 0, name, kind }.into());
+        let ty = PgType::builtin(oid, column.type_modifier());
+        let ty = ty.filter(|ty| zone.style.is_plain() || !has_styles(ty)).unwrap_or_else(printed);
         Field { name: column.name().to_owned(), ty }
     };
     statement.columns().iter().map(field).collect()
+}
+
+/// Not every style can be read back exactly, so such a value is passed on as it was printed.
+fn has_styles(ty: &PgType) -> bool {
+    use PgType::{Bytea, Date, Float4, Float8, Interval, Timestamp, Timestamptz};
+    let ty = ty.element().unwrap_or(ty);
+    matches!(ty, Bytea | Date | Float4 | Float8 | Interval(_) | Timestamp(_) | Timestamptz(_))
 }
 
 fn literal(text: &str) -> String {

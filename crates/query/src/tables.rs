@@ -10,7 +10,6 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Constraint, Constraints, DataFusionError, Statistics};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use lake::Lake;
 use parking_lot::Mutex;
 use rows::catalog::{Role, View};
 use rows::{Catalog, Column, Database, Table, TableId, TableKind};
@@ -18,7 +17,10 @@ use sql::{Part, Relation, TableColumn};
 use types::{Definitions, Error, Result, SqlState};
 
 use crate::reading::Reading;
-use crate::snapshot::empty_scan;
+use crate::scan::{Files, TableScan, Tally};
+use crate::sessions::Neighbours;
+
+const BOOTSTRAP_ROLE: u32 = 10;
 
 /// Whose session it is, and on which database. The numbers outlive a renaming.
 #[derive(Clone)]
@@ -27,6 +29,8 @@ pub struct Identity {
     pub database: u32,
     pub user_name: String,
     pub database_name: String,
+    /// The password's verifier, if it was accepted while the node was not known to be current.
+    pub unconfirmed: Option<String>,
 }
 
 impl Identity {
@@ -42,13 +46,27 @@ impl Identity {
             return Err(denied("database", name));
         }
         let (user_name, database_name) = (role.name.clone(), name.to_owned());
-        Ok(Identity { role: role.oid, database: database.oid, user_name, database_name })
+        Ok(Identity {
+            role: role.oid,
+            database: database.oid,
+            user_name,
+            database_name,
+            unconfirmed: None,
+        })
+    }
+
+    /// The superuser that the cluster was created with. It alone is served by a node that cannot
+    /// tell what the roles are now, so that somebody can look at the data in any outage.
+    pub fn is_founder(role: &Role) -> bool {
+        role.oid == BOOTSTRAP_ROLE && role.is_superuser
     }
 }
 
 #[derive(Clone)]
 pub struct Tables {
-    lake: Arc<Lake>,
+    files: Arc<Files>,
+    tally: Arc<Mutex<Tally>>,
+    neighbours: Arc<Neighbours>,
     pub reading: Reading,
     /// At the position.
     database: Arc<Database>,
@@ -71,12 +89,8 @@ struct Rights {
 }
 
 impl Tables {
-    pub fn new(
-        lake: Arc<Lake>,
-        reading: Reading,
-        now: Arc<Catalog>,
-        who: &Identity,
-    ) -> Result<Tables> {
+    pub fn new(files: Arc<Files>, reading: Reading, neighbours: Arc<Neighbours>) -> Result<Tables> {
+        let (who, now) = (&neighbours.viewer, neighbours.catalog.clone());
         let (name, position) = (&who.database_name, reading.position());
         let database_in = |catalog: &Catalog, when: &dyn std::fmt::Display| {
             let gone = || {
@@ -90,27 +104,37 @@ impl Tables {
                 None => Ok(database.clone()),
             }
         };
-        if now.roles.get(who.role).is_none() {
-            let message = format!("role \"{}\" has been dropped", who.user_name);
-            return Err(SqlState::INVALID_AUTHORIZATION.error(message));
+        let refusal = |why| {
+            SqlState::INVALID_AUTHORIZATION.error(format!("role \"{}\" {why}", who.user_name))
+        };
+        let role = now.roles.get(who.role).ok_or_else(|| refusal("has been dropped"))?;
+        if who.unconfirmed.is_some() && who.unconfirmed != role.verifier {
+            return Err(refusal("logged in with a password that it no longer has"));
         }
         let rights =
             Rights { role: who.role, database: database_in(&now, &"present")?, catalog: now };
         let database = database_in(reading.catalog(), &position)?;
         Ok(Tables {
-            lake,
+            files,
+            tally: Arc::default(),
             reading,
             database,
             rights,
             reader: who.role,
             view_role: None,
             missing: Arc::default(),
+            neighbours,
         })
     }
 
     /// Unless this is empty, what was planned is of no use: load these, and plan again.
     pub fn take_missing(&self) -> BTreeSet<TableId> {
         std::mem::take(&mut self.missing.lock())
+    }
+
+    /// Of the physical plans that have been made since the last call.
+    pub fn take_tally(&self) -> Tally {
+        std::mem::take(&mut self.tally.lock())
     }
 
     /// Names are looked for only in schemas that exist, and that the role may use.
@@ -153,7 +177,7 @@ impl Tables {
                 Error::internal(format!("{} lacks a column of its parent", member.name))
             })?
         };
-        let empty = empty_scan(&self.lake, columns);
+        let empty = TableScan::empty(self.files.clone(), self.tally.clone(), columns);
         let scan = match (&member.kind, self.reading.snapshot_for(member.id)) {
             (TableKind::Unavailable(why), _) => {
                 return Err(SqlState::FEATURE_NOT_SUPPORTED.error(why));
@@ -179,6 +203,9 @@ impl Tables {
 
 impl sql::Catalog for Tables {
     fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
+        if (schema, name) == ("pg_catalog", "pg_stat_activity") {
+            return self.neighbours.activity().map(Some);
+        }
         // A view's names were looked up when it was made.
         let is_named = self.view_role.is_none() && self.database.schema(schema).is_some();
         if is_named && !self.may_search(schema) {

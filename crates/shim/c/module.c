@@ -48,10 +48,11 @@ static void pin(const char *name)
 
 void _PG_init(void)
 {
-    for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)
-        pin(name);
     cache_init();
     hooks_init();
+    confinement_init();
+    for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)
+        pin(name);
     unpinner_init();
 }
 

@@ -78,6 +78,7 @@ bool is_unlogged(PageKey key);
 
 /* hooks.c */
 void hooks_init(void);
+void confinement_init(void);
 
 /* unpinner.c */
 void unpinner_init(void);

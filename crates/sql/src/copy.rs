@@ -1,6 +1,7 @@
 //! The output of `COPY TO`, as text, CSV or binary.
 
 use datafusion::arrow::array::RecordBatch;
+use types::text::Encoding;
 use types::{Error, Result, SqlState, Zone};
 
 use crate::statement::is_on;
@@ -10,6 +11,8 @@ use crate::{Field, Format, encode};
 pub struct CopyFormat {
     /// How each value is written.
     pub format: Format,
+    /// If it is not the session's.
+    pub encoding: Option<Encoding>,
     csv: bool,
     header: bool,
     delimiter: u8,
@@ -24,14 +27,9 @@ const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 
 impl CopyFormat {
     pub(crate) fn new(options: &[(&str, String)]) -> Result<CopyFormat> {
-        const KNOWN: [&str; 7] =
-            ["format", "header", "delimiter", "quote", "escape", "force_quote", "null"];
-        let is_utf8 = |name: &str, value: &str| {
-            name == "encoding" && value.replace('-', "").eq_ignore_ascii_case("utf8")
-        };
-        if let Some((name, _)) =
-            options.iter().find(|(name, value)| !KNOWN.contains(name) && !is_utf8(name, value))
-        {
+        const KNOWN: [&str; 8] =
+            ["format", "header", "delimiter", "quote", "escape", "force_quote", "null", "encoding"];
+        if let Some((name, _)) = options.iter().find(|(name, _)| !KNOWN.contains(name)) {
             return Err(Error::unsupported(format!("COPY's option {name}")));
         }
         let option = |wanted: &str| {
@@ -53,8 +51,12 @@ impl CopyFormat {
             }
         };
         let quote = byte("quote", b'"')?;
+        let encoding = |name| {
+            Encoding::named(name).ok_or_else(|| Error::unsupported(format!("the encoding {name}")))
+        };
         Ok(CopyFormat {
             format,
+            encoding: option("encoding").map(encoding).transpose()?,
             csv,
             header: option("header").is_some_and(is_on),
             delimiter: byte("delimiter", if csv { b',' } else { b'\t' })?,
@@ -66,16 +68,19 @@ impl CopyFormat {
     }
 
     /// Appends what comes before the first row, if anything does.
-    pub fn header(&self, columns: &[Field], out: &mut Vec<u8>) {
+    pub fn header(&self, columns: &[Field], zone: &Zone, out: &mut Vec<u8>) -> Result<()> {
         if self.format == Format::Binary {
             out.extend_from_slice(BINARY_HEADER);
         } else if self.header {
             for (index, column) in columns.iter().enumerate() {
                 out.extend((index > 0).then_some(self.delimiter));
-                self.write_text(column.name.as_bytes(), false, columns.len(), out);
+                let mut name = vec![];
+                zone.style.encoding.write(&column.name, &mut name)?;
+                self.write_text(&name, false, columns.len(), out);
             }
             out.push(b'\n');
         }
+        Ok(())
     }
 
     pub fn row(
@@ -101,7 +106,7 @@ impl CopyFormat {
             out.extend((index > 0).then_some(self.delimiter));
             match present {
                 true => self.write_text(&value, self.force_quote, columns.len(), out),
-                false => out.extend_from_slice(self.null.as_bytes()),
+                false => zone.style.encoding.write(&self.null, out)?,
             }
         }
         out.extend((self.format == Format::Text).then_some(b'\n'));

@@ -21,14 +21,16 @@ pub fn encode(
     if column.is_null(row) {
         return Ok(false);
     }
+    let encoding = zone.style.encoding;
     match (ty, format) {
         (
             PgType::Text | PgType::Varchar(_) | PgType::Bpchar(_) | PgType::Name | PgType::Json,
             _,
-        ) => out.extend_from_slice(column.as_string_view().value(row).as_bytes()),
-        (_, Format::Text) => out
-            .extend_from_slice(text::to_string(&Value::at(column, row, ty)?, ty, zone)?.as_bytes()),
-        (_, Format::Binary) => binary::encode(&Value::at(column, row, ty)?, ty, out)?,
+        ) => encoding.write(column.as_string_view().value(row), out)?,
+        (_, Format::Text) => {
+            encoding.write(&text::to_string(&Value::at(column, row, ty)?, ty, zone)?, out)?
+        }
+        (_, Format::Binary) => binary::encode(&Value::at(column, row, ty)?, ty, encoding, out)?,
     }
     Ok(true)
 }
@@ -36,7 +38,7 @@ pub fn encode(
 pub fn decode(bytes: Option<&[u8]>, ty: &PgType, format: Format, zone: &Zone) -> Result<Value> {
     match (bytes, format) {
         (None, _) => Ok(Value::Null),
-        (Some(bytes), Format::Text) => text::parse(binary::utf8(bytes)?, ty, zone),
-        (Some(bytes), Format::Binary) => binary::decode(bytes, ty),
+        (Some(bytes), Format::Text) => text::parse(&zone.style.encoding.read(bytes)?, ty, zone),
+        (Some(bytes), Format::Binary) => binary::decode(bytes, ty, zone.style.encoding),
     }
 }

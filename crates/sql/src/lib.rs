@@ -26,7 +26,7 @@ pub use error::from_datafusion;
 pub use functions::signature::{Signature, signatures};
 pub use introspection::Introspection;
 pub use query::{Description, Field, Plan, Query, configure};
-pub use session::Session;
+pub use session::{Backends, Session};
 pub use statement::{Statement, parse};
 
 /// Enough for the most deeply nested statement that is accepted.

@@ -1,8 +1,9 @@
 //! What a statement's answer depends on, apart from the tables.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use types::{Collation, Zone};
+use types::{Collation, Result, Zone};
 
 #[derive(Clone, Debug, Default)]
 pub struct Session {
@@ -13,6 +14,9 @@ pub struct Session {
     pub search_path: Vec<String>,
     pub user: String,
     pub database: String,
+    /// What stands for the process id of a backend.
+    pub process: i32,
+    pub backends: Option<Arc<dyn Backends>>,
     /// `now()`, as a `timestamptz`.
     pub transaction_start: i64,
     pub statement_start: i64,
@@ -20,4 +24,10 @@ pub struct Session {
     pub position: String,
     /// For `current_setting`, by lower-case name.
     pub settings: BTreeMap<String, String>,
+}
+
+/// The sessions that a statement can stop.
+pub trait Backends: std::fmt::Debug + Send + Sync {
+    /// Cancels a session's statement, or ends the session. False if there is no such session.
+    fn signal(&self, process: i32, terminates: bool) -> Result<bool>;
 }

@@ -2,10 +2,12 @@
 
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
-use types::{Error, Result, SqlState};
+use types::{Error, PgType, Result, SqlState};
 
-use crate::bind::{ast, child, incomplete, node_name, read_only, select_statement, type_name};
-use crate::{CopyFormat, Query};
+use crate::bind::{
+    ast, builtin_name, child, incomplete, node_name, read_only, select_statement, type_name,
+};
+use crate::{CopyFormat, Field, Query};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -15,6 +17,11 @@ pub enum Statement {
         name: String,
         value: Option<String>,
         local: bool,
+    },
+    /// A `SELECT` of nothing but calls of `set_config`. Its arguments are one row, three for each column.
+    SetConfig {
+        columns: Vec<Field>,
+        arguments: Query,
     },
     ResetAll,
     Show(String),
@@ -118,7 +125,9 @@ fn query(node: &Option<Box<AstNode>>) -> Result<Query> {
 fn statement(node: &AstNode) -> Result<Statement> {
     let named = |name: &String| Some(name.clone()).filter(|name| !name.is_empty());
     Ok(match ast(node)? {
-        Ast::SelectStmt(select) => Statement::Query(Query::new((**select).clone())),
+        Ast::SelectStmt(select) => {
+            set_config(select).unwrap_or_else(|| Statement::Query(Query::new((**select).clone())))
+        }
         Ast::VariableSetStmt(set) => set_statement(set)?,
         Ast::VariableShowStmt(show) => Statement::Show(show.name.clone()),
         Ast::TransactionStmt(transaction) => transaction_statement(transaction)?,
@@ -242,6 +251,35 @@ fn set_statement(set: &pb::VariableSetStmt) -> Result<Statement> {
         _ => return Err(Error::unsupported(format!("this form of SET {}", set.name))),
     };
     Ok(Statement::Set { name: set.name.clone(), value, local: set.is_local })
+}
+
+/// Anywhere else the call is refused, since it would change the statement that it is part of.
+fn set_config(tree: &pb::SelectStmt) -> Option<Statement> {
+    let (mut columns, mut arguments) = (vec![], vec![]);
+    tree.target_list.first()?;
+    for target in &tree.target_list {
+        let Ast::ResTarget(target) = ast(target).ok()? else { return None };
+        let Ast::FuncCall(call) = ast(target.val.as_ref()?).ok()? else { return None };
+        let is_plain = call.args.len() == 3 && call.over.is_none() && call.agg_filter.is_none();
+        (is_plain && builtin_name(&call.funcname).ok()? == "set_config").then_some(())?;
+        let name = if target.name.is_empty() { "set_config" } else { &target.name };
+        columns.push(Field { name: name.to_owned(), ty: PgType::Text });
+        arguments.extend(call.args.iter().zip(["text", "text", "bool"]).map(cast));
+    }
+    let bare =
+        pb::SelectStmt { op: tree.op, limit_option: tree.limit_option, ..Default::default() };
+    let is_bare = pb::SelectStmt { target_list: vec![], ..tree.clone() } == bare;
+    is_bare.then(|| Statement::SetConfig { columns, arguments: select(arguments, vec![]) })
+}
+
+fn cast((value, ty): (&AstNode, &str)) -> AstNode {
+    let names = ["pg_catalog", ty].map(|name| node(Ast::String(pb::String { sval: name.into() })));
+    let type_name = Some(pb::TypeName { names: names.into(), typemod: -1, ..Default::default() });
+    node(Ast::TypeCast(Box::new(pb::TypeCast {
+        arg: Some(value.clone().into()),
+        type_name,
+        location: 0,
+    })))
 }
 
 fn quote_name(name: &str) -> String {

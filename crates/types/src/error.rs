@@ -71,6 +71,8 @@ impl SqlState {
     pub const WINDOWING_ERROR: Self = Self("42P20");
     pub const COLLATION_MISMATCH: Self = Self("42P21");
     pub const INDETERMINATE_COLLATION: Self = Self("42P22");
+    pub const INSUFFICIENT_RESOURCES: Self = Self("53000");
+    pub const DISK_FULL: Self = Self("53100");
     pub const OUT_OF_MEMORY: Self = Self("53200");
     pub const TOO_MANY_CONNECTIONS: Self = Self("53300");
     pub const PROGRAM_LIMIT_EXCEEDED: Self = Self("54000");
@@ -78,6 +80,7 @@ impl SqlState {
     pub const NOT_IN_PREREQUISITE_STATE: Self = Self("55000");
     pub const CANNOT_CHANGE_PARAMETER: Self = Self("55P02");
     pub const QUERY_CANCELED: Self = Self("57014");
+    pub const ADMIN_SHUTDOWN: Self = Self("57P01");
     pub const CANNOT_CONNECT_NOW: Self = Self("57P03");
     pub const IO_ERROR: Self = Self("58030");
     pub const SNAPSHOT_TOO_OLD: Self = Self("72000");

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 
 pub use frame::{Receiver, Sender};
-pub use stream::Stream;
+pub use stream::{ReadHalf, Stream, WriteHalf};
 pub use tls::Tls;
 
 /// A peer that has not proved itself by then is dropped.

@@ -70,6 +70,15 @@ impl Lake {
 }
 
 impl FileReader {
+    pub fn key(&self) -> &Arc<str> {
+        &self.contents.key
+    }
+
+    /// As they were when the file was written.
+    pub fn columns(&self) -> &Arc<[Column]> {
+        &self.index.columns
+    }
+
     pub fn row_groups(&self) -> &[Statistics] {
         &self.index.row_groups
     }
@@ -83,7 +92,17 @@ impl FileReader {
         ended: &[impl AsRef<[HeapAddress]>],
         batch_rows: usize,
     ) -> Result<LiveRows> {
-        let live = self.live_rows(row_group, ended);
+        self.read_selected(row_group, wanted, self.live_rows(row_group, ended), batch_rows).await
+    }
+
+    /// Those of a row group's rows that are set in `live`.
+    pub async fn read_selected(
+        &self,
+        row_group: usize,
+        wanted: &Arc<[Column]>,
+        live: BooleanBuffer,
+        batch_rows: usize,
+    ) -> Result<LiveRows> {
         let mut fields = Vec::new();
         let sources = wanted.iter().map(|column| self.source(column, row_group, &mut fields));
         let sources = sources.collect();
@@ -107,7 +126,12 @@ impl FileReader {
         })
     }
 
-    fn live_rows(&self, row_group: usize, ended: &[impl AsRef<[HeapAddress]>]) -> BooleanBuffer {
+    /// Which rows [`FileReader::read`] gives.
+    pub fn live_rows(
+        &self,
+        row_group: usize,
+        ended: &[impl AsRef<[HeapAddress]>],
+    ) -> BooleanBuffer {
         let start = self.row_groups()[..row_group].iter().map(|it| it.rows as u32).sum();
         let rows = start..start + self.row_groups()[row_group].rows as u32;
         let mut live = BooleanBufferBuilder::new(rows.len());

@@ -4,8 +4,9 @@
 use bytes::BufMut;
 use sql::{Field, Format};
 use tokio::io::AsyncWriteExt;
-use tokio::net::tcp::OwnedWriteHalf;
+use types::text::Encoding;
 use types::{Error, PgType, Result, SqlState};
+use wire::WriteHalf;
 
 use super::frontend::CancelKey;
 
@@ -49,14 +50,15 @@ pub enum TransactionStatus {
 }
 
 pub struct Output {
-    socket: OwnedWriteHalf,
+    socket: WriteHalf,
     buffer: Vec<u8>,
     sent: usize,
+    pub encoding: Encoding,
 }
 
 impl Output {
-    pub fn new(socket: OwnedWriteHalf) -> Output {
-        Output { socket, buffer: Vec::new(), sent: 0 }
+    pub fn new(socket: WriteHalf) -> Output {
+        Output { socket, buffer: Vec::new(), sent: 0, encoding: Encoding::default() }
     }
 
     pub fn is_full(&self) -> bool {
@@ -65,21 +67,18 @@ impl Output {
 
     /// Cancelling this loses nothing.
     pub async fn flush(&mut self) -> Result<()> {
+        let gone = || SqlState::CONNECTION_FAILURE.error("the client has gone");
         while self.sent < self.buffer.len() {
             let written = self.socket.write(&self.buffer[self.sent..]).await.unwrap_or(0);
             if written == 0 {
-                return Err(SqlState::CONNECTION_FAILURE.error("the client has gone"));
+                return Err(gone());
             }
             self.sent += written;
         }
         self.sent = 0;
         self.buffer.clear();
         self.buffer.shrink_to(2 * FLUSH_BYTES);
-        Ok(())
-    }
-
-    pub fn decline_encryption(&mut self) {
-        self.buffer.push(b'N');
+        self.socket.flush().await.map_err(|_| gone())
     }
 
     /// Tells a newer client that this is version 3.0, with none of its options.
@@ -106,7 +105,10 @@ impl Output {
     }
 
     pub fn parameter_status(&mut self, name: &str, value: &str) {
-        self.message(b'S', |body| [name, value].iter().for_each(|text| put_string(body, text)));
+        let encoding = self.encoding;
+        self.message(b'S', |body| {
+            [name, value].iter().for_each(|text| put_text(body, text, encoding))
+        });
     }
 
     pub fn ready(&mut self, status: TransactionStatus) {
@@ -129,10 +131,11 @@ impl Output {
         };
         let fields =
             [(b'S', severity), (b'V', severity), (b'C', error.code.0), (b'M', &error.message)];
+        let encoding = self.encoding;
         self.message(tag, |body| {
             for (field, text) in fields {
                 body.put_u8(field);
-                put_string(body, text);
+                put_text(body, text, encoding);
             }
             body.put_u8(0);
         });
@@ -145,11 +148,13 @@ impl Output {
         });
     }
 
-    pub fn row_description(&mut self, columns: &[Field], formats: &[Format]) {
-        self.message(b'T', |body| {
+    pub fn row_description(&mut self, columns: &[Field], formats: &[Format]) -> Result<()> {
+        let encoding = self.encoding;
+        self.try_message(b'T', |body| {
             body.put_u16(columns.len() as u16);
             for (column, format) in columns.iter().zip(formats) {
-                put_string(body, &column.name);
+                encoding.write(&column.name, body)?;
+                body.put_u8(0);
                 // The table and column that it comes from, which a client may do without.
                 body.put_u32(0);
                 body.put_u16(0);
@@ -158,7 +163,8 @@ impl Output {
                 body.put_i32(column.ty.modifier());
                 body.put_u16(code_of(*format));
             }
-        });
+            Ok(())
+        })
     }
 
     /// `value` writes one column's value, and says whether there is one or it is null.
@@ -230,5 +236,15 @@ fn code_of(format: Format) -> u16 {
 /// A zero inside it, which a message may quote from a parameter, would end it early.
 fn put_string(body: &mut Vec<u8>, text: &str) {
     body.extend(text.bytes().filter(|byte| *byte != 0));
+    body.put_u8(0);
+}
+
+/// For people to read, so a character that the client lacks is not worth an error.
+fn put_text(body: &mut Vec<u8>, text: &str, encoding: Encoding) {
+    for character in text.chars().filter(|character| *character != '\0') {
+        if encoding.write(character.encode_utf8(&mut [0; 4]), body).is_err() {
+            body.put_u8(b'?');
+        }
+    }
     body.put_u8(0);
 }

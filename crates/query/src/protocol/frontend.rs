@@ -4,14 +4,18 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
+use node::Stream;
 use sql::Format;
 use tokio::io::AsyncReadExt;
-use tokio::net::tcp::OwnedReadHalf;
+use types::text::Encoding;
 use types::{Error, Result, SqlState};
+use wire::ReadHalf;
 
 /// PostgreSQL's own limit for a client that has not yet logged in.
 pub const LOGIN_BYTES_MAX: usize = 10_000;
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
+/// A tag and a length.
+const HEAD_BYTES: usize = 5;
 const READ_BYTES: usize = 8 << 10;
 const READ_AHEAD_BYTES_MAX: usize = 64 << 10;
 
@@ -21,13 +25,32 @@ const GSS_REQUEST: u32 = 80_877_104;
 
 /// A connection's first packet.
 pub enum Opening {
-    Encryption,
+    Tls,
+    Gss,
     Cancel(CancelKey),
     Startup { minor_version: u16, parameters: BTreeMap<String, String> },
 }
 
+impl Opening {
+    /// It reads no further, so that nothing sent in the clear can pass for part of an encrypted session.
+    pub async fn read(stream: &mut Stream) -> io::Result<Result<Opening>> {
+        let mut body = vec![0; body_bytes(stream.read_u32().await?, LOGIN_BYTES_MAX)?];
+        stream.read_exact(&mut body).await?;
+        Ok(Body::new(body.into()).opening())
+    }
+}
+
+/// From a length that counts itself.
+fn body_bytes(length: u32, bytes_max: usize) -> io::Result<usize> {
+    if !(4..=bytes_max).contains(&(length as usize)) {
+        let problem = format!("a message's length must be from 4 to {bytes_max}, not {length}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
+    }
+    Ok(length as usize - 4)
+}
+
 /// What a client must show to cancel a session's statement.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy)]
 pub struct CancelKey {
     pub process: u32,
     pub secret: u32,
@@ -88,24 +111,27 @@ impl Formats {
 }
 
 pub struct Input {
-    socket: OwnedReadHalf,
+    socket: ReadHalf,
     buffer: BytesMut,
 }
 
 impl Input {
-    pub fn new(socket: OwnedReadHalf) -> Input {
+    pub fn new(socket: ReadHalf) -> Input {
         Input { socket, buffer: BytesMut::new() }
-    }
-
-    /// The body of the first packet, which has no tag.
-    pub async fn opening(&mut self) -> io::Result<Body> {
-        self.body(0, LOGIN_BYTES_MAX).await
     }
 
     /// A tag and a body. Cancelling this loses nothing.
     pub async fn frame(&mut self, bytes_max: usize) -> io::Result<(u8, Body)> {
-        self.fill(1).await?;
-        Ok((self.buffer[0], self.body(1, bytes_max).await?))
+        self.fill(HEAD_BYTES).await?;
+        let tag = self.buffer[0];
+        let length = body_bytes((&self.buffer[1..]).get_u32(), bytes_max)?;
+        self.fill(HEAD_BYTES + length).await?;
+        let frame = self.buffer.split_to(HEAD_BYTES + length).freeze();
+        if length > READ_AHEAD_BYTES_MAX {
+            // Or the session would keep that much room for the rest of its life.
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok((tag, Body::new(frame.slice(HEAD_BYTES..))))
     }
 
     /// Completes if the client goes away while it is being answered.
@@ -113,22 +139,6 @@ impl Input {
         if self.fill(READ_AHEAD_BYTES_MAX).await.is_ok() {
             std::future::pending().await
         }
-    }
-
-    async fn body(&mut self, tag_bytes: usize, bytes_max: usize) -> io::Result<Body> {
-        self.fill(tag_bytes + 4).await?;
-        let length = (&self.buffer[tag_bytes..]).get_u32() as usize;
-        if !(4..=bytes_max).contains(&length) {
-            let problem = format!("a message's length must be from 4 to {bytes_max}, not {length}");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
-        }
-        self.fill(tag_bytes + length).await?;
-        let frame = self.buffer.split_to(tag_bytes + length).freeze();
-        if length > READ_AHEAD_BYTES_MAX {
-            // Or the session would keep that much room for the rest of its life.
-            self.buffer = BytesMut::from(&self.buffer[..]);
-        }
-        Ok(Body(frame.slice(tag_bytes + 4..)))
     }
 
     async fn fill(&mut self, bytes: usize) -> io::Result<()> {
@@ -143,13 +153,21 @@ impl Input {
 }
 
 /// What is left of a message.
-pub struct Body(Bytes);
+pub struct Body {
+    bytes: Bytes,
+    encoding: Encoding,
+}
 
 impl Body {
-    pub fn opening(mut self) -> Result<Opening> {
+    fn new(bytes: Bytes) -> Body {
+        Body { bytes, encoding: Encoding::default() }
+    }
+
+    fn opening(mut self) -> Result<Opening> {
         let version = self.u32()?;
         match version {
-            SSL_REQUEST | GSS_REQUEST => Ok(Opening::Encryption),
+            SSL_REQUEST => Ok(Opening::Tls),
+            GSS_REQUEST => Ok(Opening::Gss),
             CANCEL_REQUEST => {
                 Ok(Opening::Cancel(CancelKey { process: self.u32()?, secret: self.u32()? }))
             }
@@ -169,7 +187,8 @@ impl Body {
     }
 
     /// `None` for a tag that is no message's.
-    pub fn message(mut self, tag: u8) -> Result<Option<Message>> {
+    pub fn message(mut self, tag: u8, encoding: Encoding) -> Result<Option<Message>> {
+        self.encoding = encoding;
         let message = match tag {
             b'Q' => Message::Query(self.string()?),
             b'P' => Message::Parse {
@@ -197,18 +216,16 @@ impl Body {
             b'd' | b'c' | b'f' => return Ok(Some(Message::CopyInput)),
             _ => return Ok(None),
         };
-        if self.0.is_empty() { Ok(Some(message)) } else { Err(malformed()) }
+        if self.bytes.is_empty() { Ok(Some(message)) } else { Err(malformed()) }
     }
 
     pub fn rest(self) -> Bytes {
-        self.0
+        self.bytes
     }
 
     pub fn string(&mut self) -> Result<String> {
-        let length = self.0.iter().position(|byte| *byte == 0).ok_or_else(malformed)?;
-        String::from_utf8(self.take(length + 1)?[..length].to_vec()).map_err(|_| {
-            SqlState::NOT_IN_REPERTOIRE.error("invalid byte sequence for encoding \"UTF8\"")
-        })
+        let length = self.bytes.iter().position(|byte| *byte == 0).ok_or_else(malformed)?;
+        Ok(self.encoding.read(&self.take(length + 1)?[..length])?.into_owned())
     }
 
     /// `None` is null.
@@ -220,15 +237,15 @@ impl Body {
     }
 
     fn take(&mut self, bytes: usize) -> Result<Bytes> {
-        if bytes <= self.0.len() { Ok(self.0.split_to(bytes)) } else { Err(malformed()) }
+        if bytes <= self.bytes.len() { Ok(self.bytes.split_to(bytes)) } else { Err(malformed()) }
     }
 
     fn u16(&mut self) -> Result<u16> {
-        self.0.try_get_u16().map_err(|_| malformed())
+        self.bytes.try_get_u16().map_err(|_| malformed())
     }
 
     fn u32(&mut self) -> Result<u32> {
-        self.0.try_get_u32().map_err(|_| malformed())
+        self.bytes.try_get_u32().map_err(|_| malformed())
     }
 
     fn list<T>(&mut self, item: impl Fn(&mut Body) -> Result<T>) -> Result<Vec<T>> {
@@ -275,8 +292,8 @@ mod tests {
             tag in prop::sample::select(b"QPBDECHSXFd?".to_vec()),
             bytes in prop::collection::vec(prop_oneof![0..3u8, any::<u8>()], 0..40),
         ) {
-            let _ = Body(bytes.clone().into()).message(tag);
-            let _ = Body([&[0, 3, 0, 0], &bytes[..]].concat().into()).opening();
+            let _ = Body::new(bytes.clone().into()).message(tag, Encoding::default());
+            let _ = Body::new([&[0, 3, 0, 0], &bytes[..]].concat().into()).opening();
         }
     }
 }

@@ -64,7 +64,7 @@ impl Exchange {
     pub fn begin(verifier: Verifier, first: &[u8], own_nonce: &[u8]) -> Result<(Exchange, String)> {
         let malformed = || violation("malformed SCRAM message");
         let first = str::from_utf8(first).map_err(|_| malformed())?;
-        // Without TLS there is no channel to bind to.
+        // Binding to the channel is not offered.
         let (header, bare) = first.split_at_checked(3).ok_or_else(malformed)?;
         let mut fields = bare.split(',');
         let is_plain = matches!(header, "n,," | "y,,") && bare.starts_with("n=");

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{DataFusionError, Result, Statistics};
+use datafusion::common::{Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
@@ -22,11 +22,14 @@ use datafusion::physical_plan::{
 };
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use lake::{Condition, DataFile, FileReader, ROW_GROUP_ROWS, Values};
+use lake::{Condition, DataFile, Lake, ROW_GROUP_ROWS, Values};
 use rows::catalog::arrow_schema;
-use types::SqlState;
 
-use super::{TableScan, estimate};
+use super::block::Block;
+use super::filter::RowFilter;
+use super::{TableScan, Tally, estimate};
+use crate::engine::storage_failure;
+use crate::tail::Part;
 
 /// Fewer rows than this are not worth another thread.
 const PARTITION_ROWS_MIN: usize = 64 << 10;
@@ -38,39 +41,56 @@ const OPEN_AHEAD: usize = 16;
 enum Share {
     /// The row groups that begin among these rows.
     File(Arc<DataFile>, Range<usize>),
-    /// Rows of the tail batch with this index.
-    Tail(usize, Range<usize>),
+    Tail(Part),
 }
 
 impl Share {
     fn rows(&self) -> usize {
-        let (Share::File(_, rows) | Share::Tail(_, rows)) = self;
-        rows.len()
+        match self {
+            Share::File(_, rows) => rows.len(),
+            Share::Tail(part) => part.live_rows(),
+        }
     }
 }
 
 pub struct ScanExec {
     table: Arc<TableScan>,
     condition: Arc<Condition>,
-    files: usize,
+    filters: Arc<[RowFilter]>,
+    tally: Tally,
     partitions: Vec<Vec<Share>>,
     properties: Arc<PlanProperties>,
     metrics: ExecutionPlanMetricsSet,
 }
 
 impl ScanExec {
-    pub fn new(table: TableScan, condition: Condition, threads: usize) -> ScanExec {
-        let (mut shares, mut files) = (Vec::new(), 0);
-        for file in table.data_files().filter(|file| file.statistics.may_meet(&condition)) {
+    pub fn new(
+        table: TableScan,
+        (condition, tail_condition): (Condition, Condition),
+        filters: Arc<[RowFilter]>,
+        threads: usize,
+    ) -> ScanExec {
+        let (mut shares, mut tally) = (Vec::new(), Tally::default());
+        for file in table.data_files() {
+            let ranges = rows_to_read(file, &condition, &table.files_from.lake);
+            if ranges.is_empty() {
+                tally.files_pruned += 1;
+                continue;
+            }
+            tally.files += 1;
+            tally.file_rows += ranges.iter().map(Range::len).sum::<usize>();
             let file = Arc::new(file.clone());
-            let rows = split(0..file.rows() as usize, ROW_GROUP_ROWS);
-            shares.extend(rows.map(|rows| Share::File(file.clone(), rows)));
-            files += 1;
+            shares.extend(ranges.into_iter().map(|rows| Share::File(file.clone(), rows)));
         }
-        for (index, tail) in table.tail.iter().enumerate() {
-            let rows = split(0..tail.batch.len(), ROW_GROUP_ROWS);
-            shares.extend(rows.map(|rows| Share::Tail(index, rows)));
+        for part in &table.tail {
+            if part.statistics().may_meet(&tail_condition) {
+                tally.tail_rows += part.live_rows();
+                shares.push(Share::Tail(part.clone()));
+            } else {
+                tally.tail_rows_pruned += part.live_rows();
+            }
         }
+        table.tally.lock().add(tally);
         let partitions = deal(shares, threads);
         let properties = PlanProperties::new(
             EquivalenceProperties::new(arrow_schema(&table.columns)),
@@ -81,7 +101,8 @@ impl ScanExec {
         ScanExec {
             table: Arc::new(table),
             condition: Arc::new(condition),
-            files,
+            filters,
+            tally,
             partitions,
             properties: Arc::new(properties),
             metrics: ExecutionPlanMetricsSet::new(),
@@ -89,8 +110,32 @@ impl ScanExec {
     }
 }
 
-fn split(rows: Range<usize>, step: usize) -> impl Iterator<Item = Range<usize>> + use<> {
-    rows.clone().step_by(step).map(move |start| start..rows.end.min(start + step))
+/// Exactly the row groups that may meet the condition, if the file's index is at hand.
+fn rows_to_read(file: &DataFile, condition: &Condition, lake: &Lake) -> Vec<Range<usize>> {
+    if !file.statistics.may_meet(condition) {
+        return Vec::new();
+    }
+    match (lake.index_in_memory(file), file.rows() as usize) {
+        (Some(index), _) => {
+            candidates(&index.row_groups, condition).map(|(_, rows)| rows).collect()
+        }
+        (None, rows) => {
+            (0..rows).step_by(ROW_GROUP_ROWS).map(|at| at..rows.min(at + ROW_GROUP_ROWS)).collect()
+        }
+    }
+}
+
+/// The number and the rows of each row group that may meet the condition.
+fn candidates(
+    row_groups: &[lake::Statistics],
+    condition: &Condition,
+) -> impl Iterator<Item = (usize, Range<usize>)> {
+    let mut end = 0;
+    row_groups.iter().enumerate().filter_map(move |(number, statistics)| {
+        let rows = end..end + statistics.rows as usize;
+        end = rows.end;
+        statistics.may_meet(condition).then_some((number, rows))
+    })
 }
 
 /// Each share goes to whoever has least. Neighbours, which a condition tends to select together,
@@ -112,53 +157,31 @@ fn deal(shares: Vec<Share>, threads: usize) -> Vec<Vec<Share>> {
 struct ShareReader {
     table: Arc<TableScan>,
     condition: Arc<Condition>,
-    batch_rows: usize,
+    filters: Arc<[RowFilter]>,
     row_groups_read: Count,
-    row_groups_skipped: Count,
 }
 
-type ValuesStream = BoxStream<'static, anyhow::Result<Values>>;
-
 impl ShareReader {
-    async fn open(self: Arc<Self>, share: Share) -> anyhow::Result<ValuesStream> {
+    async fn open(self: Arc<Self>, share: Share) -> anyhow::Result<Vec<Block>> {
         Ok(match share {
-            Share::File(file, rows) => {
-                let file = Arc::new(self.table.lake.open_file(&file).await?);
-                let row_groups = stream::iter(self.row_groups(&file, rows));
-                row_groups.then(move |it| self.clone().read(file.clone(), it)).try_flatten().boxed()
+            Share::File(file, share) => {
+                let file = Arc::new(self.table.files_from.lake.open_file(&file).await?);
+                let own = candidates(file.row_groups(), &self.condition);
+                let own = own.filter(|(_, rows)| share.contains(&rows.start));
+                own.map(|(number, _)| Block::RowGroup(file.clone(), number)).collect()
             }
-            Share::Tail(index, rows) => {
-                let batches = stream::iter(split(rows, self.batch_rows));
-                let table = self.table.clone();
-                batches
-                    .map(move |it| table.tail[index].read(it.start, it.len(), &table.columns))
-                    .boxed()
-            }
+            Share::Tail(part) => vec![Block::Tail(part)],
         })
-    }
-
-    fn row_groups(&self, file: &FileReader, rows: Range<usize>) -> Vec<usize> {
-        let (mut chosen, mut start) = (Vec::new(), 0);
-        for (number, statistics) in file.row_groups().iter().enumerate() {
-            if rows.contains(&start) {
-                match statistics.may_meet(&self.condition) {
-                    true => chosen.push(number),
-                    false => self.row_groups_skipped.add(1),
-                }
-            }
-            start += statistics.rows as usize;
-        }
-        chosen
     }
 
     async fn read(
         self: Arc<Self>,
-        file: Arc<FileReader>,
-        row_group: usize,
-    ) -> anyhow::Result<ValuesStream> {
-        self.row_groups_read.add(1);
-        let TableScan { columns, ended, .. } = &*self.table;
-        Ok(stream::iter(file.read(row_group, columns, ended, self.batch_rows).await?).boxed())
+        block: Block,
+    ) -> anyhow::Result<BoxStream<'static, anyhow::Result<Values>>> {
+        self.row_groups_read.add(matches!(block, Block::RowGroup(..)).into());
+        // A block that gives no rows must still let the query be stopped, and others run.
+        tokio::task::yield_now().await;
+        Ok(stream::iter(block.read(&self.table, &self.filters).await?).boxed())
     }
 }
 
@@ -189,26 +212,23 @@ impl ExecutionPlan for ScanExec {
         Ok(TreeNodeRecursion::Continue)
     }
 
-    fn execute(
-        &self,
-        partition: usize,
-        context: Arc<TaskContext>,
-    ) -> Result<SendableRecordBatchStream> {
+    fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let counter = |name| MetricBuilder::new(&self.metrics).counter(name, partition);
         let reader = Arc::new(ShareReader {
             table: self.table.clone(),
             condition: self.condition.clone(),
-            batch_rows: context.session_config().batch_size(),
+            filters: self.filters.clone(),
             row_groups_read: counter("row_groups_read"),
-            row_groups_skipped: counter("row_groups_skipped"),
         });
         let shares = stream::iter(self.partitions[partition].clone());
-        let values =
-            shares.map(move |it| reader.clone().open(it)).buffered(OPEN_AHEAD).try_flatten();
+        let opener = reader.clone();
+        let opened = shares.map(move |it| opener.clone().open(it)).buffered(OPEN_AHEAD);
+        let blocks = opened.map_ok(|blocks| stream::iter(blocks).map(anyhow::Ok)).try_flatten();
+        let values = blocks.and_then(move |block| reader.clone().read(block)).try_flatten();
 
         let (schema, baseline) = (self.schema(), BaselineMetrics::new(&self.metrics, partition));
         let batch = move |values: anyhow::Result<Values>| {
-            let Values { rows, arrays } = values.map_err(unreadable)?;
+            let Values { rows, arrays } = values.map_err(storage_failure)?;
             baseline.record_output(rows);
             let options = RecordBatchOptions::new().with_row_count(Some(rows));
             Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
@@ -232,18 +252,13 @@ impl ExecutionPlan for ScanExec {
     }
 }
 
-/// Usually the store is away, so the client should see an error that is worth a retry.
-fn unreadable(error: anyhow::Error) -> DataFusionError {
-    DataFusionError::External(SqlState::IO_ERROR.error(format!("{error:#}")).into())
-}
-
 impl DisplayAs for ScanExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
         let table = &self.table;
         let names: Vec<_> = table.columns.iter().map(|column| column.name.as_str()).collect();
-        let tail_rows: usize = table.tail.iter().map(|tail| tail.batch.len()).sum();
+        let Tally { files, files_pruned, tail_rows, .. } = self.tally;
         write!(f, "ScanExec: columns=[{}], ", names.join(", "))?;
-        write!(f, "files={} of {}, tail_rows={tail_rows}", self.files, table.data_files().count())
+        write!(f, "files={files} of {}, tail_rows={tail_rows}", files + files_pruned)
     }
 }
 

@@ -4,9 +4,11 @@
 //! DataFusion's own Parquet scan is not used, because no rewrite of a plan may be able to part a
 //! file from its deleted rows.
 
+mod block;
 mod condition;
+mod decoded;
 mod exec;
-mod tail;
+mod filter;
 
 use std::fmt;
 use std::sync::Arc;
@@ -19,15 +21,58 @@ use datafusion::common::{Result, Statistics};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use lake::{Condition, DataFile, Lake};
+use parking_lot::Mutex;
 use rows::catalog::arrow_schema;
 use rows::{Column, HeapAddress};
 
+use crate::tail::Part;
+use decoded::Decoded;
 use exec::ScanExec;
-pub use tail::TailBatch;
+use filter::RowFilter;
+
+const BATCH_ROWS: usize = 8192;
+
+/// Where the node's scans get the lake's rows from.
+pub struct Files {
+    lake: Arc<Lake>,
+    pub decoded: Decoded,
+}
+
+impl Files {
+    pub fn new(lake: Arc<Lake>, decoded_bytes_max: u64) -> anyhow::Result<Arc<Files>> {
+        Ok(Arc::new(Files { lake, decoded: Decoded::new(decoded_bytes_max)? }))
+    }
+}
+
+/// What the scans of a plan are going to read, and what statistics have spared them.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    pub files: usize,
+    pub files_pruned: usize,
+    pub file_rows: usize,
+    pub tail_rows: usize,
+    pub tail_rows_pruned: usize,
+}
+
+impl Tally {
+    pub fn rows(&self) -> usize {
+        self.file_rows + self.tail_rows
+    }
+
+    fn add(&mut self, more: Tally) {
+        self.files += more.files;
+        self.files_pruned += more.files_pruned;
+        self.file_rows += more.file_rows;
+        self.tail_rows += more.tail_rows;
+        self.tail_rows_pruned += more.tail_rows_pruned;
+    }
+}
 
 #[derive(Clone)]
 pub struct TableScan {
-    pub lake: Arc<Lake>,
+    pub files_from: Arc<Files>,
+    /// Of the whole plan.
+    pub tally: Arc<Mutex<Tally>>,
     /// As they are at the position. Files and batches are converted to them.
     pub columns: Arc<[Column]>,
     /// `None` if the table is new, or has been reset, since the cut.
@@ -35,21 +80,39 @@ pub struct TableScan {
     /// Ascending lists of the addresses that have ended since the cut. They mask the files alone,
     /// so one that only a newer row has had does no harm.
     pub ended: Vec<Arc<[HeapAddress]>>,
-    pub tail: Vec<TailBatch>,
+    pub tail: Vec<Part>,
 }
 
 impl TableScan {
+    /// A scan of these columns that has no rows.
+    pub fn empty(
+        files_from: Arc<Files>,
+        tally: Arc<Mutex<Tally>>,
+        columns: Arc<[Column]>,
+    ) -> TableScan {
+        TableScan { files_from, tally, columns, files: None, ended: Vec::new(), tail: Vec::new() }
+    }
+
     fn data_files(&self) -> impl Iterator<Item = &DataFile> {
         self.files.iter().flat_map(|table| table.files())
     }
 
-    /// What the files' statistics can tell of these filters.
-    fn condition(&self, filters: &[Expr]) -> Condition {
-        let has_statistics = |column: &&Column| {
-            self.files.as_ref().is_some_and(|table| table.has_statistics_for(column))
+    /// What the files' statistics can tell of these filters, and what the tail's can. Bounds from
+    /// before a column changed its type tell nothing.
+    fn conditions(&self, filters: &[Expr]) -> (Condition, Condition) {
+        let names: Vec<_> = filters.iter().flat_map(Expr::column_refs).collect();
+        let condition = |has_statistics: &dyn Fn(&Column) -> bool| {
+            let named =
+                self.columns.iter().filter(|it| names.iter().any(|name| name.name == it.name));
+            let columns: Vec<_> = named.filter(|column| has_statistics(column)).collect();
+            Condition::All(filters.iter().map(|filter| condition::of(filter, &columns)).collect())
         };
-        let columns: Vec<_> = self.columns.iter().filter(has_statistics).collect();
-        Condition::All(filters.iter().map(|filter| condition::of(filter, &columns)).collect())
+        let in_files = |column: &Column| self.files.iter().any(|it| it.has_statistics_for(column));
+        let in_tail = |column: &Column| {
+            let mut own = self.tail.iter().flat_map(|part| part.columns().iter());
+            own.all(|own| own.number != column.number || own.pg_type == column.pg_type)
+        };
+        (condition(&in_files), condition(&in_tail))
     }
 }
 
@@ -72,7 +135,7 @@ impl TableProvider for TableScan {
 
     fn statistics(&self) -> Option<Statistics> {
         let stored: u64 = self.data_files().map(DataFile::live_rows).sum();
-        let born: usize = self.tail.iter().map(TailBatch::live_rows).sum();
+        let born: usize = self.tail.iter().map(Part::live_rows).sum();
         let ended: usize = self.ended.iter().map(|addresses| addresses.len()).sum();
         Some(estimate(&self.schema(), (stored as usize).saturating_sub(ended) + born))
     }
@@ -88,9 +151,12 @@ impl TableProvider for TableScan {
             Some(wanted) => wanted.iter().map(|at| self.columns[*at].clone()).collect(),
             None => self.columns.clone(),
         };
+        let own = filters.iter().filter(|filter| RowFilter::is_possible(filter));
+        let own =
+            own.map(|it| RowFilter::new(it, &self.columns, session)).collect::<Result<_>>()?;
         let (table, threads) =
             (TableScan { columns, ..self.clone() }, session.config().target_partitions());
-        Ok(Arc::new(ScanExec::new(table, self.condition(filters), threads)))
+        Ok(Arc::new(ScanExec::new(table, self.conditions(filters), own, threads)))
     }
 }
 

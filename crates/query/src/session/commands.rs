@@ -28,6 +28,9 @@ impl Session {
                 self.explain(query, &parameters, *analyze).await?
             }
             Statement::Show(name) => self.show(name)?,
+            Statement::SetConfig { columns, arguments } => {
+                self.set_config(columns, arguments, &parameters).await?
+            }
             Statement::Execute { name, arguments } => {
                 let prepared = self.prepared(name)?;
                 let parameters = self.evaluate(arguments, &prepared.parameters).await?;
@@ -126,12 +129,14 @@ impl Session {
             }
             Statement::Copy { query, format } => {
                 let mut rows = self.start_query(query, parameters).await?;
-                let count = rows.copy(format, self.settings.zone(), &mut self.output).await?;
+                let count =
+                    rows.copy(format, self.settings.zone().clone(), &mut self.output).await?;
                 return Ok(format!("COPY {count}"));
             }
             Statement::Query(_)
             | Statement::Explain { .. }
             | Statement::Show(_)
+            | Statement::SetConfig { .. }
             | Statement::Execute { .. } => {
                 return Err(Error::internal("a statement that gives rows was taken for a command"));
             }
@@ -170,12 +175,10 @@ impl Session {
                 SqlState::SYNTAX_ERROR.error("wrong number of parameters for prepared statement")
             );
         }
-        let row = rows.next(1).await?.filter(|batch| batch.num_rows() == 1);
-        let (row, zone) =
-            (row.ok_or_else(|| Error::internal("the arguments are no row"))?, self.settings.zone());
+        let (row, zone) = (rows.only_row().await?, self.settings.zone());
         let parameter = |(index, wanted): (usize, &PgType)| {
             let given = &rows.columns[index].ty;
-            let value = match (Value::at(row.column(index), 0, given)?, given) {
+            let value = match (row[index].clone(), given) {
                 (value, _) if value.is_null() || given.oid() == wanted.oid() => value,
                 // Where these can be assigned at all, their text means the same as they do.
                 (
@@ -194,6 +197,25 @@ impl Session {
             Ok((wanted.clone(), value))
         };
         types.iter().enumerate().map(parameter).collect()
+    }
+
+    async fn set_config(
+        &mut self,
+        columns: &[Field],
+        arguments: &Query,
+        parameters: &Parameters,
+    ) -> Result<Rows> {
+        let row = self.start_query(arguments, parameters).await?.only_row().await?;
+        let mut values = Vec::new();
+        for [name, value, is_local] in row.as_chunks().0 {
+            let Value::Text(name) = name else {
+                return Err(SqlState::NULL_NOT_ALLOWED.error("SET requires parameter name"));
+            };
+            let value = if let Value::Text(value) = value { Some(value.as_str()) } else { None };
+            self.change_settings(*is_local == Value::Bool(true), |it| it.set(name, value))?;
+            values.push(vec![self.settings.get(name)?.to_owned()]);
+        }
+        Ok(Rows::of_text("SELECT 1", columns.to_vec(), values))
     }
 
     fn change_settings(

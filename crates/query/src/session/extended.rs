@@ -11,10 +11,13 @@ use super::queries::explain_columns;
 use super::{Session, check_room};
 use crate::protocol::backend::{Signal, TransactionStatus};
 use crate::protocol::frontend::{Bind, Formats, Target, violation};
+use crate::sessions::shortened;
 
 pub struct Prepared {
     /// `None` if the text was empty.
     statement: Option<Arc<Statement>>,
+    /// As it is shown to other sessions.
+    text: Arc<str>,
     pub parameters: Vec<PgType>,
     /// `None` unless it gives rows.
     columns: Option<Vec<Field>>,
@@ -23,6 +26,7 @@ pub struct Prepared {
 impl Session {
     pub(super) async fn parse(&mut self, name: String, text: &str, types: Vec<u32>) -> Result<()> {
         self.statements.remove("");
+        self.show_active(shortened(text));
         let mut statements = sql::parse(text)?;
         if statements.len() > 1 {
             let problem = "cannot insert multiple commands into a prepared statement";
@@ -53,6 +57,9 @@ impl Session {
             Some(Statement::Explain { query, .. }) => {
                 (self.describe_query(query, types).await?.parameters, Some(explain_columns()))
             }
+            Some(Statement::SetConfig { columns, arguments }) => {
+                (self.describe_query(arguments, types).await?.parameters, Some(columns.clone()))
+            }
             Some(Statement::Declare { query, .. } | Statement::Copy { query, .. }) => {
                 (self.describe_query(query, types).await?.parameters, None)
             }
@@ -65,13 +72,15 @@ impl Session {
             }
             _ => (Vec::new(), None),
         };
-        let prepared = Prepared { statement: statement.map(Arc::new), parameters, columns };
+        let text = self.seat.occupant.activity.lock().query.clone();
+        let prepared = Prepared { statement: statement.map(Arc::new), text, parameters, columns };
         self.statements.insert(name, prepared.into());
         Ok(())
     }
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
         let prepared = self.prepared(&bind.statement)?;
+        self.show_active(prepared.text.clone());
         let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
         if given != wanted {
             return Err(violation(format!(
@@ -134,7 +143,7 @@ impl Session {
         };
         match columns {
             Some(columns) => {
-                self.output.row_description(&columns, &formats.for_each_of(columns.len())?)
+                self.output.row_description(&columns, &formats.for_each_of(columns.len())?)?
             }
             None => self.output.signal(Signal::NoData),
         }

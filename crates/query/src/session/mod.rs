@@ -22,10 +22,10 @@ use types::time::UNIX_EPOCH_MICROS;
 use types::{Error, Result, SqlState};
 
 use crate::metrics::METRICS;
-use crate::protocol::backend::{Output, Severity, Signal};
+use crate::protocol::backend::{Output, Severity, Signal, TransactionStatus};
 use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX, Message, violation};
-use crate::server::Seat;
-use crate::tables::Identity;
+use crate::server::Server;
+use crate::sessions::{Seat, shortened};
 use extended::Prepared;
 use portal::Portal;
 pub use settings::Settings;
@@ -36,8 +36,8 @@ const NAMED_MAX: usize = 10_000;
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub struct Session {
+    server: Arc<Server>,
     seat: Seat,
-    identity: Identity,
     output: Output,
     settings: Settings,
     /// The values that the client has been told of.
@@ -56,10 +56,10 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(seat: Seat, identity: Identity, settings: Settings, output: Output) -> Session {
+    pub fn new(server: Arc<Server>, seat: Seat, settings: Settings, output: Output) -> Session {
         Session {
+            server,
             seat,
-            identity,
             output,
             settings,
             reported: BTreeMap::new(),
@@ -74,9 +74,15 @@ impl Session {
 
     pub async fn run(mut self, mut input: Input) {
         self.report_settings();
-        self.output.cancel_key(self.seat.key);
+        self.output.cancel_key(self.seat.occupant.key);
         self.ready();
-        if let Err(error) = self.converse(&mut input).await {
+        let terminate = self.seat.occupant.terminate.clone();
+        let outcome = terminate.run_until_cancelled(self.converse(&mut input)).await;
+        let terminated = || {
+            SqlState::ADMIN_SHUTDOWN.error("terminating connection due to administrator command")
+        };
+        if let Err(error) = outcome.unwrap_or_else(|| Err(terminated())) {
+            self.portals.clear();
             self.output.report(Severity::Fatal, &error);
             let _ = timeout(FAREWELL_TIME_MAX, self.output.flush()).await;
         }
@@ -84,7 +90,8 @@ impl Session {
 
     /// An error from this ends the session.
     async fn converse(&mut self, input: &mut Input) -> Result<()> {
-        let cancel = self.seat.cancel.clone();
+        let occupant = self.seat.occupant.clone();
+        let cancel = &occupant.cancel;
         // Only what is cancelled from here on counts: one that came while all was idle is too late.
         let mut cancelled = pin!(cancel.notified());
         loop {
@@ -113,7 +120,7 @@ impl Session {
                 biased;
                 () = &mut cancelled => Err(canceled("user request")),
                 outcome = AssertUnwindSafe(self.handle(tag, body)).catch_unwind() => {
-                    outcome.map_err(|_| Error::internal("the statement ran into a fault of this node"))??
+                    outcome.map_err(|_| crate::engine::fault())??
                 }
                 () = input.closed() => return Ok(()),
             };
@@ -132,7 +139,7 @@ impl Session {
 
     /// The outer error ends the session, and the inner one the statement.
     async fn handle(&mut self, tag: u8, body: Body) -> Result<Result<()>> {
-        let message = match body.message(tag) {
+        let message = match body.message(tag, self.settings.zone().style.encoding) {
             Ok(message) => {
                 message.ok_or_else(|| violation(format!("invalid frontend message type {tag}")))?
             }
@@ -163,6 +170,7 @@ impl Session {
     async fn simple_query(&mut self, text: &str) -> Result<()> {
         self.statements.remove("");
         self.portals.remove("");
+        self.show_active(shortened(text));
         let statements = sql::parse(text)?;
         if statements.is_empty() {
             self.output.signal(Signal::EmptyQuery);
@@ -181,13 +189,14 @@ impl Session {
             portal.formats = cursor.formats.clone();
         }
         if let Some(columns) = self.columns_of(&portal) {
-            self.output.row_description(&columns, &portal.formats.for_each_of(columns.len())?);
+            self.output.row_description(&columns, &portal.formats.for_each_of(columns.len())?)?;
         }
         self.run_portal(&mut portal, None).await
     }
 
     /// Notes that a statement is under way, and gives the time by which it must have ended.
     fn start(&mut self) -> Option<Instant> {
+        self.output.encoding = self.settings.zone().style.encoding;
         let (start, timestamp) =
             *self.statement_start.get_or_insert_with(|| (Instant::now(), now()));
         self.transaction.get_or_insert_with(|| Transaction::new(timestamp, &self.settings));
@@ -198,9 +207,28 @@ impl Session {
         (self.statement_start, self.is_skipping) = (None, false);
         self.report_settings();
         self.output.ready(self.status());
+
+        let mut activity = self.seat.occupant.activity.lock();
+        activity.state = match self.status() {
+            TransactionStatus::Idle => "idle",
+            TransactionStatus::InBlock => "idle in transaction",
+            TransactionStatus::Failed => "idle in transaction (aborted)",
+        };
+        activity.transaction_start = self.transaction.as_ref().map(|it| it.start);
+        (activity.state_change, activity.wait) = (now(), None);
+        self.reported["application_name"].clone_into(&mut activity.application);
+    }
+
+    /// Lists the statement in `pg_stat_activity`.
+    fn show_active(&self, query: Arc<str>) {
+        let (mut activity, now) = (self.seat.occupant.activity.lock(), now());
+        (activity.state, activity.query) = ("active", query);
+        (activity.state_change, activity.query_start) = (now, Some(now));
+        activity.transaction_start.get_or_insert(now);
     }
 
     fn report_settings(&mut self) {
+        self.output.encoding = self.settings.zone().style.encoding;
         for (name, value) in self.settings.reported() {
             if self.reported.get(name).is_none_or(|known| known != value) {
                 self.output.parameter_status(name, value);

@@ -93,6 +93,14 @@ impl Rows {
         Ok(Some(batch.slice(0, taken)))
     }
 
+    /// Of a query that computes a command's arguments.
+    pub async fn only_row(&mut self) -> Result<Vec<Value>> {
+        let row = self.next(1).await?.filter(|batch| batch.num_rows() == 1);
+        let row = row.ok_or_else(|| Error::internal("the arguments are no row"))?;
+        let values = row.columns().iter().zip(&self.columns);
+        values.map(|(values, column)| Value::at(values, 0, &column.ty)).collect()
+    }
+
     /// Gives the number that there were.
     pub async fn skip(&mut self, rows_max: Option<u64>) -> Result<u64> {
         let mut count = 0;
@@ -137,24 +145,25 @@ impl Rows {
     pub async fn copy(
         &mut self,
         format: &CopyFormat,
-        zone: &Zone,
+        mut zone: Zone,
         output: &mut Output,
     ) -> Result<u64> {
         let (mut line, mut count) = (Vec::new(), 0);
+        zone.style.encoding = format.encoding.unwrap_or(zone.style.encoding);
         output.copy_out(self.columns.len(), format.format);
         let send = |line: &mut Vec<u8>, output: &mut Output| {
             let sent = if line.is_empty() { Ok(()) } else { output.copy_data(line) };
             line.clear();
             sent
         };
-        format.header(&self.columns, &mut line);
+        format.header(&self.columns, &zone, &mut line)?;
         // Clients that take a binary copy row by row expect the signature with the first.
         if matches!(format.format, Format::Text) {
             send(&mut line, output)?;
         }
         while let Some(batch) = self.next(u64::MAX).await? {
             for row in 0..batch.num_rows() {
-                format.row(&batch, row, &self.columns, zone, &mut line)?;
+                format.row(&batch, row, &self.columns, &zone, &mut line)?;
                 send(&mut line, output)?;
                 if output.is_full() {
                     output.flush().await?;

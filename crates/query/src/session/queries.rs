@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
-use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use futures::StreamExt;
 use sql::{Description, Field, Introspection, Query};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 use types::{Error, PgType, Result, SqlState, Value};
 
@@ -16,13 +17,21 @@ use crate::metrics::METRICS;
 use crate::positions::Choice;
 use crate::protocol::backend::TransactionStatus;
 use crate::reading::Reading;
+use crate::scan::Tally;
 use crate::server::Server;
-use crate::tables::Tables;
+use crate::sessions::Neighbours;
+use crate::tables::{Identity, Tables};
 
 /// All that a query's answer depends on.
 struct Context {
     tables: Tables,
     session: Arc<sql::Session>,
+}
+
+struct Planned {
+    columns: Vec<Field>,
+    plan: Arc<dyn ExecutionPlan>,
+    tally: Tally,
 }
 
 impl Session {
@@ -39,7 +48,7 @@ impl Session {
             Err(refusal) => refusal,
         };
         let query = context.introspection(query, refusal)?;
-        let catalogs = &self.seat.server.catalogs;
+        let catalogs = &self.server.catalogs;
         catalogs.visit(&query, &context.tables, &context.session).await?.describe(types).await
     }
 
@@ -49,14 +58,12 @@ impl Session {
         parameters: &[(PgType, Value)],
     ) -> Result<Rows> {
         let (context, _) = self.begin_reading().await?;
-        let refusal = match self.seat.server.plan(query, parameters, &context).await {
-            Ok((columns, plan)) => {
-                return self.seat.server.stream(columns, plan, context.tables.reading);
-            }
+        let refusal = match self.server.plan(query, parameters, &context).await {
+            Ok(planned) => return Ok(self.stream(planned, context.tables.reading, drop)),
             Err(refusal) => refusal,
         };
         let query = context.introspection(query, refusal)?;
-        let catalogs = &self.seat.server.catalogs;
+        let catalogs = &self.server.catalogs;
         let (columns, batch) = catalogs
             .visit(&query, &context.tables, &context.session)
             .await?
@@ -72,20 +79,42 @@ impl Session {
         analyze: bool,
     ) -> Result<Rows> {
         let (context, wait) = self.begin_reading().await?;
-        let (columns, plan) = self.seat.server.plan(query, parameters, &context).await?;
-        let (reading, began) = (context.tables.reading, Instant::now());
-        let mut lines = vec![format!("Position: {}", reading.position())];
+        let planned = self.server.plan(query, parameters, &context).await?;
+        let (plan, tally, reading) = (planned.plan.clone(), planned.tally, context.tables.reading);
+        let mut lines = vec![
+            format!("Position: {}", reading.position()),
+            format!("Files: {} read, {} pruned", tally.files, tally.files_pruned),
+            format!("Tail Rows: {} read, {} pruned", tally.tail_rows, tally.tail_rows_pruned),
+        ];
         let shown = if analyze {
-            let mut rows = self.seat.server.stream(columns, plan.clone(), reading)?;
-            rows.skip(None).await?;
+            let (began, (tell, queued)) = (Instant::now(), oneshot::channel());
+            self.stream(planned, reading, |wait| _ = tell.send(wait)).skip(None).await?;
+            let queued = queued.await.unwrap_or_default();
             lines.push(format!("Wait: {} ms", milliseconds(wait)));
-            lines.push(format!("Execution Time: {} ms", milliseconds(began.elapsed())));
+            lines.push(format!("Queued: {} ms", milliseconds(queued)));
+            lines.push(format!("Execution Time: {} ms", milliseconds(began.elapsed() - queued)));
             DisplayableExecutionPlan::with_metrics(&*plan)
         } else {
             DisplayableExecutionPlan::new(&*plan)
         };
         lines.extend(shown.indent(false).to_string().lines().map(str::to_owned));
         Ok(Rows::of_text("EXPLAIN", explain_columns(), vec![lines]))
+    }
+
+    fn stream(
+        &self,
+        Planned { columns, plan, tally }: Planned,
+        reading: Reading,
+        on_turn: impl FnOnce(Duration) + Send + 'static,
+    ) -> Rows {
+        let (occupant, role) = (self.seat.occupant.clone(), self.seat.occupant.identity.role);
+        occupant.activity.lock().wait = Some("Queue");
+        let batches = self.server.engine.run(plan, tally.rows(), role, move |wait| {
+            occupant.activity.lock().wait = None;
+            on_turn(wait)
+        });
+        // The position stays readable for as long as the rows are being read.
+        Rows::new(columns, batches.inspect(move |_| _ = reading.position()).boxed())
     }
 
     /// Chooses a query's position, which in a block is then fixed. Also gives how long that took.
@@ -108,18 +137,44 @@ impl Session {
         Ok((context, wait))
     }
 
+    /// It also brings the node's roles up to date, since those of now apply at any position.
     async fn reading(&mut self) -> Result<Reading> {
-        if let Some(fixed) = self.transaction.as_ref().and_then(|it| it.reading.clone()) {
-            return Ok(fixed);
-        }
-        self.seat.server.positions.read(self.settings.read_at(), self.settings.max_wait()).await
+        let (positions, choice) = (&self.server.positions, self.settings.read_at());
+        let (occupant, deadline) = (&self.seat.occupant, Instant::now() + self.settings.max_wait());
+        let fixed = self.transaction.as_ref().and_then(|it| it.reading.clone());
+        let is_fixed = fixed.is_some();
+        let reading = async {
+            match fixed {
+                Some(fixed) => Ok(fixed),
+                None => positions.read(choice, deadline).await,
+            }
+        };
+        let roles = async {
+            let known = positions.available()?;
+            let is_founder =
+                known.catalog.roles.get(occupant.identity.role).is_some_and(Identity::is_founder);
+            match choice {
+                _ if is_founder => Ok(()),
+                Choice::Latest if !is_fixed => Ok(()),
+                Choice::Available => positions.check_age(self.server.cluster.query.roles_age_max),
+                _ => positions.latest(deadline).await.map(drop),
+            }
+        };
+        occupant.activity.lock().wait = Some("Position");
+        let (reading, roles) = tokio::join!(reading, roles);
+        occupant.activity.lock().wait = None;
+        reading.and_then(|reading| roles.map(|()| reading))
     }
 
     fn context(&self, reading: Reading) -> Result<Context> {
         self.settings.require_honoured()?;
-        let (positions, who) = (&self.seat.server.positions, &self.identity);
-        let now = positions.available()?.catalog.clone();
-        let tables = Tables::new(positions.lake.clone(), reading, now, who)?;
+        let (server, who) = (&self.server, &self.seat.occupant.identity);
+        let neighbours = Arc::new(Neighbours {
+            sessions: server.sessions.clone(),
+            viewer: who.clone(),
+            catalog: server.positions.available()?.catalog.clone(),
+        });
+        let tables = Tables::new(server.files.clone(), reading, neighbours.clone())?;
         let mut search_path = self.settings.search_path(&who.user_name);
         search_path.retain(|schema| tables.may_search(schema));
         let statement_start =
@@ -130,6 +185,8 @@ impl Session {
             search_path,
             user: who.user_name.clone(),
             database: who.database_name.clone(),
+            process: self.seat.occupant.key.process.cast_signed(),
+            backends: Some(neighbours),
             transaction_start: self.transaction.as_ref().map_or(statement_start, |it| it.start),
             statement_start,
             position: tables.reading.position().to_string(),
@@ -161,32 +218,24 @@ impl Server {
         query: &Query,
         parameters: &[(PgType, Value)],
         Context { tables, session }: &Context,
-    ) -> Result<(Vec<Field>, Arc<dyn ExecutionPlan>)> {
+    ) -> Result<Planned> {
+        // Only a plan tells how many rows are to be read, and so how many threads to plan for.
+        let mut threads = 1;
         loop {
-            let plan = query.plan(tables, session, parameters)?;
+            let logical = query.plan(tables, session, parameters)?;
             let missing = tables.take_missing();
-            if missing.is_empty() {
-                let physical = plan.physical(&self.engine).await?;
-                return Ok((plan.columns, physical));
+            if !missing.is_empty() {
+                let loaded = tables.reading.load(missing, &self.positions).await;
+                loaded.map_err(|error| self.positions.explain(tables.reading.position(), error))?;
+                continue;
             }
-            let loaded = tables.reading.load(missing, &self.positions).await;
-            loaded.map_err(|error| self.positions.explain(tables.reading.position(), error))?;
+            let plan = logical.physical(self.engine.planner(threads)).await?;
+            let tally = tables.take_tally();
+            match self.engine.threads_for(tally.rows()) {
+                more @ 2.. if threads == 1 => threads = more,
+                _ => return Ok(Planned { columns: logical.columns, plan, tally }),
+            }
         }
-    }
-
-    fn stream(
-        &self,
-        columns: Vec<Field>,
-        plan: Arc<dyn ExecutionPlan>,
-        reading: Reading,
-    ) -> Result<Rows> {
-        let batches = execute_stream(plan, self.engine.task_ctx()).map_err(sql::from_datafusion)?;
-        let batches = batches.map(move |batch| {
-            // The tails that the plan reads count against the node's bounds until it ends.
-            let _held = &reading;
-            batch.map_err(sql::from_datafusion)
-        });
-        Ok(Rows::new(columns, batches.boxed()))
     }
 }
 

@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pgformat::MAJOR_VERSION;
 use rows::catalog::Role;
-use types::{Error, Result, SqlState, Zone};
+use types::definitions::Provider;
+use types::text::{Encoding, IntervalStyle, Style};
+use types::{Collation, Error, Result, SqlState, Zone};
 
 use crate::positions::Choice;
 
@@ -27,9 +30,10 @@ enum Kind {
     /// It can be set to anything, and stays what it is: every transaction here is that strict.
     Exceeded,
     Text,
-    Integer(i32, i32),
     Time,
     Zone,
+    /// It is part of the style that values are printed in.
+    Style,
     Position,
 }
 
@@ -49,31 +53,30 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("TimeZone", "UTC", Kind::Zone),
     ("application_name", "", Kind::Text),
     ("array_nulls", "on", ON),
-    ("bytea_output", "hex", Kind::Only(&["hex"])),
-    ("client_encoding", "UTF8", Kind::Only(&["utf8", "utf-8", "unicode", "sql_ascii"])),
+    ("bytea_output", "hex", Kind::Style),
+    ("client_encoding", "UTF8", Kind::Style),
     ("client_min_messages", "notice", Kind::Text),
-    ("DateStyle", "ISO, MDY", Kind::Only(&["iso", "iso,mdy", "mdy,iso", "mdy", "iso,us", "us"])),
+    ("DateStyle", "ISO, MDY", Kind::Style),
     ("default_transaction_deferrable", "off", Kind::Text),
     ("default_transaction_isolation", "repeatable read", Kind::Exceeded),
     ("default_transaction_read_only", "on", Kind::Exceeded),
-    // From 1 up, a float is printed with just the digits that give it back.
-    ("extra_float_digits", "1", Kind::Integer(1, 3)),
+    ("extra_float_digits", "1", Kind::Style),
     ("in_hot_standby", "on", Kind::Fixed),
     ("integer_datetimes", "on", Kind::Fixed),
-    ("IntervalStyle", "postgres", Kind::Only(&["postgres"])),
+    ("IntervalStyle", "postgres", Kind::Style),
     ("is_superuser", "off", Kind::Fixed),
-    ("lc_collate", "C.UTF-8", Kind::Fixed),
-    ("lc_ctype", "C.UTF-8", Kind::Fixed),
+    ("lc_collate", "", Kind::Fixed),
+    ("lc_ctype", "", Kind::Fixed),
     ("lc_messages", "C.UTF-8", Kind::Text),
-    ("lc_monetary", "C.UTF-8", C_LOCALE),
+    ("lc_monetary", "C.UTF-8", Kind::Text),
     ("lc_numeric", "C.UTF-8", C_LOCALE),
     ("lc_time", "C.UTF-8", C_LOCALE),
     ("max_identifier_length", "63", Kind::Fixed),
     ("max_index_keys", "32", Kind::Fixed),
     ("role", "none", Kind::Only(&["none"])),
     ("server_encoding", "UTF8", Kind::Fixed),
-    ("server_version", "15.0 (Tidemark)", Kind::Fixed),
-    ("server_version_num", "150000", Kind::Fixed),
+    ("server_version", "", Kind::Fixed),
+    ("server_version_num", "", Kind::Fixed),
     ("session_authorization", "", Kind::Only(&[])),
     ("standard_conforming_strings", "on", ON),
     ("transaction_deferrable", "off", Kind::Text),
@@ -143,13 +146,27 @@ impl Settings {
     /// primary alone. `asked` are in the client's first packet.
     pub fn at_login<'a>(
         role: &Role,
+        collation: &Collation,
+        minor_version: u32,
         stored: impl Iterator<Item = (&'a str, &'a str)>,
         mut asked: BTreeMap<String, String>,
     ) -> Result<Settings> {
         let defaults = KNOWN.iter().map(|(name, default, _)| (*name, *default));
         let is_superuser = if role.is_superuser { "on" } else { "off" };
-        let values =
-            defaults.chain([("is_superuser", is_superuser), ("session_authorization", &role.name)]);
+        let version = format!("{MAJOR_VERSION}.{minor_version} (Tidemark)");
+        let (collate, ctype) = match &collation.provider {
+            Provider::Libc { collate, ctype } => (collate, ctype),
+            Provider::Icu { locale } => (locale, locale),
+        };
+        let version_number = format!("{MAJOR_VERSION}{minor_version:04}");
+        let values = defaults.chain([
+            ("is_superuser", is_superuser),
+            ("session_authorization", &role.name),
+            ("server_version", &version),
+            ("lc_collate", collate),
+            ("lc_ctype", ctype),
+            ("server_version_num", &version_number),
+        ]);
         let values =
             Arc::new(values.map(|(name, value)| (name.to_lowercase(), value.into())).collect());
         let mut settings = Settings {
@@ -161,7 +178,7 @@ impl Settings {
         for (name, value) in stored {
             match (settings.set(name, Some(value)), known(name)) {
                 (Err(error), _) if name == "role" => return Err(error),
-                (Err(_), Some((_, _, Kind::Only(_) | Kind::Integer(..) | Kind::Zone))) => {
+                (Err(_), Some((_, _, Kind::Only(_) | Kind::Style | Kind::Zone))) => {
                     Arc::make_mut(&mut settings.unhonoured)
                         .insert(name.to_lowercase(), value.into());
                 }
@@ -186,8 +203,10 @@ impl Settings {
             return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("the session has too many settings"));
         }
         if key == TIME_ZONE {
-            self.zone = Zone::from_setting(&value)?;
+            let style = std::mem::replace(&mut self.zone, Zone::from_setting(&value)?).style;
+            self.zone.style = style;
         }
+        let value = restyle(&mut self.zone.style, &key, value)?;
         if self.unhonoured.contains_key(&key) {
             Arc::make_mut(&mut self.unhonoured).remove(&key);
         }
@@ -204,9 +223,23 @@ impl Settings {
         })
     }
 
+    /// Takes the values that a transaction leaves. A user's own setting stays, empty, once it is named.
+    pub fn restore(&mut self, mut kept: Settings) {
+        for name in self.values.keys().filter(|name| name.contains('.')) {
+            if !kept.values.contains_key(name) {
+                Arc::make_mut(&mut kept.values).insert(name.clone(), String::new());
+            }
+        }
+        *self = kept;
+    }
+
     pub fn reset_all(&mut self) -> Result<()> {
-        self.values = self.at_login.clone();
-        self.set(TIME_ZONE, None)
+        self.restore(Settings { values: self.at_login.clone(), ..self.clone() });
+        let printing = KNOWN.iter().filter(|(_, _, kind)| matches!(kind, Kind::Zone | Kind::Style));
+        let unhonoured = self.unhonoured.clone();
+        printing.into_iter().try_for_each(|(name, _, _)| self.set(name, None))?;
+        self.unhonoured = unhonoured;
+        Ok(())
     }
 
     pub fn get(&self, name: &str) -> Result<&str> {
@@ -268,10 +301,7 @@ fn checked(name: &str, value: &str, current: Option<&String>) -> Result<String> 
         let is_idle = IDLE_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
         return if is_custom || is_idle { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
     };
-    let invalid = || {
-        SqlState::INVALID_PARAMETER_VALUE
-            .error(format!("invalid value for parameter \"{name}\": \"{value}\""))
-    };
+    let invalid = || invalid(name, value);
     let unsupported = || Error::unsupported(format!("setting {name} to \"{value}\""));
     let unchanged = || current.cloned().unwrap_or_default();
     match kind {
@@ -283,15 +313,49 @@ fn checked(name: &str, value: &str, current: Option<&String>) -> Result<String> 
             is_same.then(unchanged).ok_or_else(unsupported)
         }
         Kind::Exceeded => Ok(unchanged()),
-        Kind::Text => Ok(value.to_owned()),
-        Kind::Integer(least, most) => {
-            let number: i32 = value.trim().parse().map_err(|_| invalid())?;
-            (*least..=*most).contains(&number).then(|| number.to_string()).ok_or_else(unsupported)
-        }
+        Kind::Text | Kind::Style => Ok(value.to_owned()),
         Kind::Time => parse_milliseconds(value).map(print_milliseconds).ok_or_else(invalid),
         Kind::Zone => Ok(Zone::from_setting(value)?.name().to_owned()),
         Kind::Position => Ok(value.parse::<Choice>().map_err(|_| invalid())?.to_string()),
     }
+}
+
+/// Changes the style if the setting is part of it. Gives the value as `SHOW` will.
+fn restyle(style: &mut Style, name: &str, value: String) -> Result<String> {
+    let invalid = || invalid(Settings::spelling(name), &value);
+    Ok(match name {
+        "bytea_output" => {
+            let value = value.to_lowercase();
+            style.escapes_bytes =
+                ["hex", "escape"].iter().position(|it| *it == value).ok_or_else(invalid)? == 1;
+            value
+        }
+        "client_encoding" => {
+            let unsupported = || Error::unsupported(format!("the client encoding \"{value}\""));
+            style.encoding = Encoding::named(&value).ok_or_else(unsupported)?;
+            style.encoding.name.to_owned()
+        }
+        "datestyle" => {
+            style.dates = style.dates.changed(&value).ok_or_else(invalid)?;
+            style.dates.to_string()
+        }
+        "extra_float_digits" => {
+            let digits = value.trim().parse().ok().filter(|it| (-15..=3).contains(it));
+            let digits: i8 = digits.ok_or_else(invalid)?;
+            style.extra_float_digits = (digits <= 0).then_some(digits);
+            digits.to_string()
+        }
+        "intervalstyle" => {
+            style.intervals = value.parse::<IntervalStyle>().map_err(|_| invalid())?;
+            style.intervals.to_string()
+        }
+        _ => value,
+    })
+}
+
+fn invalid(name: &str, value: &str) -> Error {
+    SqlState::INVALID_PARAMETER_VALUE
+        .error(format!("invalid value for parameter \"{name}\": \"{value}\""))
 }
 
 fn unrecognized(name: &str) -> Error {

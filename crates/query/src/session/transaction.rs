@@ -89,7 +89,7 @@ impl Session {
 
     fn end_transaction(&mut self, commit: bool) {
         let Some(ended) = self.transaction.take() else { return };
-        self.settings = if commit { ended.settings_after } else { ended.settings_before };
+        self.settings.restore(if commit { ended.settings_after } else { ended.settings_before });
         self.portals.retain(|_, portal| portal.outlives_transaction(commit));
     }
 
@@ -124,7 +124,7 @@ impl Session {
         let (settings, portals) = (savepoint.settings.clone(), savepoint.portals.clone());
         block.settings_after = savepoint.settings_after.clone();
         block.status = TransactionStatus::InBlock;
-        self.settings = settings;
+        self.settings.restore(settings);
         self.portals.retain(|name, _| portals.contains(name));
         Ok(())
     }

@@ -7,7 +7,9 @@ use itertools::{EitherOrBoth, Itertools};
 use rows::HeapAddress;
 
 use super::is_of_a_size;
-use super::space::{Charge, Full, Space};
+use super::space::Space;
+use crate::account::Charge;
+use crate::spill::Full;
 
 /// Queries wait for a merge, so none may take long.
 const MERGED_ADDRESSES_MAX: usize = 1 << 19;

@@ -17,10 +17,9 @@ use anyhow::Result;
 use base::Lsn;
 use rows::{Batch, HeapAddress};
 
-use crate::scan::TailBatch;
 use ended::Ended;
-use part::Part;
-pub use space::{Full, Space};
+pub use part::Part;
+pub use space::Space;
 
 #[derive(Clone, Default)]
 pub struct Tail {
@@ -91,8 +90,8 @@ impl Tail {
         self.ended.iter().map(|ended| ended.addresses.clone()).collect()
     }
 
-    pub fn batches(&self) -> Vec<TailBatch> {
-        self.parts.iter().map(Part::batch).collect()
+    pub fn parts(&self) -> Vec<Part> {
+        self.parts.clone()
     }
 
     fn end_rows(&mut self, addresses: &[HeapAddress], space: &Space) -> Result<()> {

@@ -7,13 +7,14 @@ use base::Lsn;
 use datafusion::arrow::array::{ArrayRef, AsArray, BooleanBufferBuilder, UInt64Array};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::interleave;
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, UInt64Type};
 use itertools::Itertools;
-use rows::{Batch, HeapAddress};
+use lake::{ColumnStatistics, Statistics};
+use rows::{Batch, Column, HeapAddress};
 
 use super::is_of_a_size;
-use super::space::{Charge, Space};
-use crate::scan::TailBatch;
+use super::space::{Kept, Space};
+use crate::account::Charge;
 
 /// Queries wait for a merge, so none may take long.
 const MERGED_ROWS_MAX: usize = 1 << 16;
@@ -28,30 +29,46 @@ pub struct Part {
 }
 
 struct Rows {
-    batch: Batch,
-    /// For each row, the step in which it was born.
-    steps: UInt64Array,
+    columns: Arc<[Column]>,
+    /// An array for each column, and one more: for each row, the step in which it was born.
+    values: Kept,
+    statistics: Statistics,
+    /// Every step looks for its ended rows here, so these are never spilled.
+    addresses: Box<[u64]>,
+    _addresses_charge: Charge,
     first_step: Lsn,
     last_step: Lsn,
-    charge: Charge,
 }
 
 impl Part {
     pub fn new(batch: Batch, step: Lsn, space: &Space) -> Result<Part> {
-        let steps = UInt64Array::from_value(step.0, batch.len());
-        Part::of(batch, steps, space)
+        let mut arrays = batch.values.columns().to_vec();
+        arrays.push(Arc::new(UInt64Array::from_value(step.0, batch.len())));
+        Part::of(batch.columns, arrays, batch.addresses.values().to_vec(), space)
     }
 
-    fn of(batch: Batch, steps: UInt64Array, space: &Space) -> Result<Part> {
-        let (first, last) =
-            steps.values().iter().copied().minmax().into_option().unwrap_or_default();
-        let mut arrays = batch.values.columns().to_vec();
-        arrays.extend([Arc::new(batch.addresses) as ArrayRef, Arc::new(steps)]);
-        let (mut arrays, charge) = space.keep(arrays)?;
-        let own = arrays.split_off(batch.columns.len());
-        let batch = Batch::new(batch.columns, arrays, own[0].as_primitive().clone())?;
-        let (live_rows, steps) = (batch.len(), own[1].as_primitive().clone());
-        let rows = Rows { batch, steps, first_step: Lsn(first), last_step: Lsn(last), charge };
+    fn of(
+        columns: Arc<[Column]>,
+        arrays: Vec<ArrayRef>,
+        addresses: Vec<u64>,
+        space: &Space,
+    ) -> Result<Part> {
+        let steps = arrays[columns.len()].as_primitive::<UInt64Type>().values();
+        let (first, last) = steps.iter().copied().minmax().into_option().unwrap_or_default();
+        let known = |(column, values): (&Column, &ArrayRef)| {
+            ColumnStatistics::of(column.number, values, &column.pg_type, 0)
+        };
+        let (live_rows, known) =
+            (addresses.len(), columns.iter().zip(&arrays).map(known).collect());
+        let rows = Rows {
+            columns,
+            values: space.keep(arrays)?,
+            statistics: Statistics { rows: live_rows as u64, columns: known },
+            _addresses_charge: space.charge_addresses(size_of_val(&*addresses))?,
+            addresses: addresses.into(),
+            first_step: Lsn(first),
+            last_step: Lsn(last),
+        };
         Ok(Part { rows: rows.into(), live: None, live_rows })
     }
 
@@ -59,13 +76,31 @@ impl Part {
         self.live_rows
     }
 
-    pub fn batch(&self) -> TailBatch {
-        TailBatch { batch: self.rows.batch.clone(), live: self.live.clone() }
+    pub fn live(&self) -> BooleanBuffer {
+        self.live.clone().unwrap_or_else(|| BooleanBuffer::new_set(self.addresses().len()))
+    }
+
+    /// As they were when the rows were read.
+    pub fn columns(&self) -> &Arc<[Column]> {
+        &self.rows.columns
+    }
+
+    /// One of its columns, dead rows included. They count in the statistics too.
+    pub fn array(&self, column: usize) -> Result<ArrayRef> {
+        self.rows.values.array(column)
+    }
+
+    pub fn statistics(&self) -> &Statistics {
+        &self.rows.statistics
+    }
+
+    pub(super) fn addresses(&self) -> &[u64] {
+        &self.rows.addresses
     }
 
     /// Ends whichever of its rows have these ascending addresses.
     pub fn end_rows(&mut self, ended: &[HeapAddress], space: &Space) -> Result<()> {
-        let own = self.rows.batch.addresses.values();
+        let own = self.addresses();
         let (Some(&first), Some(&last)) = (own.first(), own.last()) else { return Ok(()) };
         let ended = &ended[ended.partition_point(|address| address.to_bits() < first)..];
         let candidates = ended.iter().map(|address| address.to_bits()).take_while(|it| *it <= last);
@@ -81,7 +116,9 @@ impl Part {
         }
         let mut later = self.clone();
         if self.rows.first_step <= step {
-            let earlier = self.live_indices().filter(|row| self.rows.steps.value(*row) <= step.0);
+            let steps = self.array(self.columns().len())?;
+            let steps = steps.as_primitive::<UInt64Type>();
+            let earlier = self.live_indices().filter(|row| steps.value(*row) <= step.0);
             later.mask(&earlier.collect_vec(), space)?;
         }
         Ok((later.live_rows > 0).then_some(later))
@@ -91,27 +128,25 @@ impl Part {
         let (own, other) = (&self.rows, &newer.rows);
         is_of_a_size(self.live_rows, newer.live_rows)
             && self.live_rows + newer.live_rows <= MERGED_ROWS_MAX
-            && own.charge.bytes() + other.charge.bytes() <= MERGED_BYTES_MAX
-            && own.batch.columns == other.batch.columns
+            && own.values.bytes + other.values.bytes <= MERGED_BYTES_MAX
+            && own.columns == other.columns
     }
 
     /// The live rows of parts that have the same columns. No two live rows have one address.
     pub fn merged(parts: &[&Part], space: &Space) -> Result<Part> {
         let rows_of = |(index, part): (usize, &&Part)| {
-            let addresses = &part.rows.batch.addresses;
-            part.live_indices().map(|row| (addresses.value(row), (index, row))).collect_vec()
+            part.live_indices().map(|row| (part.addresses()[row], (index, row))).collect_vec()
         };
         let (addresses, order): (Vec<_>, Vec<_>) =
             parts.iter().enumerate().map(rows_of).kmerge().unzip();
         let gather = |column: usize| {
-            let arrays = parts.iter().map(|part| &**part.rows.batch.values.column(column));
-            interleave(&arrays.collect_vec(), &order).map(without_dead_bytes)
+            let arrays: Vec<_> = parts.iter().map(|part| part.array(column)).try_collect()?;
+            let arrays = arrays.iter().map(|array| &**array).collect_vec();
+            anyhow::Ok(without_dead_bytes(interleave(&arrays, &order)?))
         };
-        let columns = parts[0].rows.batch.columns.clone();
-        let arrays = (0..columns.len()).map(gather).try_collect()?;
-        let steps = order.iter().map(|&(index, row)| parts[index].rows.steps.value(row));
-        let steps = UInt64Array::from_iter_values(steps);
-        Part::of(Batch::new(columns, arrays, addresses.into())?, steps, space)
+        let columns = parts[0].columns().clone();
+        let arrays = (0..=columns.len()).map(gather).try_collect()?;
+        Part::of(columns, arrays, addresses, space)
     }
 
     fn is_live(&self, row: usize) -> bool {
@@ -119,7 +154,7 @@ impl Part {
     }
 
     fn live_indices(&self) -> impl Iterator<Item = usize> {
-        (0..self.rows.batch.len()).filter(|row| self.is_live(*row))
+        (0..self.addresses().len()).filter(|row| self.is_live(*row))
     }
 
     /// Masks rows that are live, and lets go of the dead once they are the most.
@@ -127,7 +162,7 @@ impl Part {
         if rows.is_empty() {
             return Ok(());
         }
-        let all = self.rows.batch.len();
+        let all = self.addresses().len();
         let mut live = BooleanBufferBuilder::new(all);
         match &self.live {
             Some(before) => live.append_buffer(before),

@@ -9,6 +9,7 @@ use rows::Column;
 use types::PgType;
 
 use super::*;
+use crate::spill::Full;
 
 /// By address, a text that no other version has.
 type Model = BTreeMap<u64, String>;
@@ -39,10 +40,11 @@ fn read(cut: &Model, tail: &Tail) -> Model {
         assert!(list.is_sorted());
         list.iter().for_each(|address| drop(rows.remove(&address.to_bits())));
     }
-    for TailBatch { batch, live } in tail.batches() {
-        for row in (0..batch.len()).filter(|row| live.as_ref().is_none_or(|it| it.value(*row))) {
-            let text = batch.values.column(0).as_string_view().value(row).to_owned();
-            assert_eq!(rows.insert(batch.addresses.value(row), text), None, "a row is there twice");
+    for part in tail.parts() {
+        let texts = part.array(0).unwrap();
+        for row in part.live().set_indices() {
+            let text = texts.as_string_view().value(row).to_owned();
+            assert_eq!(rows.insert(part.addresses()[row], text), None, "a row is there twice");
         }
     }
     rows
@@ -116,7 +118,7 @@ proptest! {
             prop_assert_eq!(&read(&states[cut], &tail), &states[position]);
         }
         drop(tail);
-        prop_assert_eq!(space.bytes_in_memory_and_on_disk(), (0, 0));
+        prop_assert_eq!(space.memory.bytes() + space.addresses.bytes(), 0);
     }
 }
 
@@ -145,7 +147,7 @@ fn a_large_tail_goes_to_disk_until_that_is_full_too() {
         outcome.map(|()| (model, tail) = (next, attempt)).err()
     });
     assert!(error.unwrap().is::<Full>());
-    let (memory, disk) = space.bytes_in_memory_and_on_disk();
+    let (memory, disk) = (space.memory.bytes(), space.disk.account.bytes());
     assert!(memory <= 1 << 20 && (2 << 20..=8 << 20).contains(&disk), "{memory} and {disk}");
     assert!(read(&Model::new(), &tail) == model);
 }

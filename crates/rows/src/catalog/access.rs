@@ -62,6 +62,11 @@ impl Roles {
         settings.flatten().filter_map(|setting| setting.split_once('='))
     }
 
+    pub fn has_privileges_of(&self, role: Oid, other: Oid, database: &Database) -> bool {
+        let holder = self.holder(role, database);
+        holder.is_superuser || holder.roles.contains(&other)
+    }
+
     pub fn may_connect(&self, role: Oid, database: &Database) -> bool {
         self.holder(role, database).has(Privilege::Connect, &database.grants)
     }

@@ -117,8 +117,8 @@ impl Walk<'_> {
         let mut inner = |oid, modifier| self.interpret(oid, modifier, depth + 1);
         let row = resolver.types.get(&oid)?;
         let printed = |form: Form, kind: Kind| {
-            let (array_oid, name, zoned) = (row.array, row.name.clone(), is_zoned(&form));
-            let own = || PgType::Printed(Arc::new(NamedType { oid, array_oid, name, zoned, kind }));
+            let (array_oid, name) = (row.array, row.name.clone());
+            let own = || PgType::Printed(Arc::new(NamedType { oid, array_oid, name, kind }));
             (PgType::builtin(oid, -1).unwrap_or_else(own), form)
         };
         let (ty, form) = match (row.kind, resolver.elements.get(&oid)) {
@@ -131,7 +131,8 @@ impl Walk<'_> {
             }
             (b'm', _) => {
                 let bound = inner(*resolver.bounds.get(&oid)?, -1)?;
-                printed(Form::Multirange(bound.into()), Kind::Other)
+                let kind = Kind::Multirange(bound.ty.clone());
+                printed(Form::Multirange(bound.into()), kind)
             }
             (b'c', _) => {
                 let field = |field: &PgAttribute| match field.is_dropped {
@@ -155,7 +156,8 @@ impl Walk<'_> {
             (b'b', None) => match PgType::builtin(oid, modifier) {
                 Some(ty) if !matches!(ty, PgType::Printed(_)) => (ty, Form::Plain),
                 _ if oid < FIRST_USER_OID => {
-                    printed(Form::Printed(Printer::of_builtin(&row.name)?), Kind::Other)
+                    let printer = Printer::of_builtin(&row.name)?;
+                    printed(Form::Printed(printer), Kind::Simple(printer))
                 }
                 // The one type of an extension that is common and is stored as it prints.
                 _ if row.name == CITEXT => {
@@ -166,15 +168,5 @@ impl Walk<'_> {
             _ => return None,
         };
         Some(Stored { layout: row.layout, ty, form })
-    }
-}
-
-/// Whether a value's text depends on the session's time zone.
-fn is_zoned(form: &Form) -> bool {
-    let part = |it: &Stored| matches!(it.ty, PgType::Timestamptz(_)) || is_zoned(&it.form);
-    match form {
-        Form::Plain | Form::Printed(_) => false,
-        Form::Array(inner) | Form::Range(inner) | Form::Multirange(inner) => part(inner),
-        Form::Composite(fields) => fields.iter().any(|(field, _)| part(field)),
     }
 }

@@ -10,9 +10,30 @@ use crate::plan::{Direction, SortKey};
 const PARAMETER_NAMES: [(&str, &[&str]); 1] =
     [("make_interval", &["years", "months", "weeks", "days", "hours", "mins", "secs"])];
 
+/// They change the database, so a standby refuses them too.
+const WRITING: [&str; 14] = [
+    "lo_creat",
+    "lo_create",
+    "lo_from_bytea",
+    "lo_import",
+    "lo_put",
+    "lo_truncate",
+    "lo_truncate64",
+    "lo_unlink",
+    "lowrite",
+    "nextval",
+    "pg_current_xact_id",
+    "pg_notify",
+    "setval",
+    "txid_current",
+];
+
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &pb::FuncCall) -> Result<Scalar> {
         let name = builtin_name(&call.funcname)?;
+        if WRITING.contains(&name) {
+            return Err(read_only(&format!("{name}()")));
+        }
         if call.func_variadic {
             return Err(Error::unsupported("VARIADIC"));
         }

@@ -137,7 +137,7 @@ pub fn names(nodes: &[AstNode]) -> Vec<&str> {
 }
 
 /// The name of a function or operator, which must be a built-in one.
-fn builtin_name(nodes: &[AstNode]) -> Result<&str> {
+pub fn builtin_name(nodes: &[AstNode]) -> Result<&str> {
     match names(nodes)[..] {
         [name] | ["pg_catalog", name] => Ok(name),
         ref parts => Err(Error::unsupported(format!("function {}", parts.join(".")))),

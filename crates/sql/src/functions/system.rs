@@ -27,6 +27,9 @@ pub fn register(table: &mut Table) {
             Err(_) if missing_ok && name.contains('.') => None,
             found => Some(found?),
         };
+        "pg_backend_pid"() -> Int4 = call.session.process;
+        #[volatile] "pg_cancel_backend"(process: Int4) -> Bool = signal(call, process, false)?;
+        #[volatile] "pg_terminate_backend"(process: Int4) -> Bool = signal(call, process, true)?;
         "pg_is_in_recovery"() -> Bool = false;
     }
     let schemas = super::kernel!(|call| (with_implicit: Bool) {
@@ -56,6 +59,10 @@ pub fn type_named(value: Scalar, name: String) -> Scalar {
     let name = Scalar::constant(Value::Text(name), regtype.clone());
     let kernel = |call: &Call| call.each_row(|mut arguments| Ok(arguments.remove(0)));
     Scalar::total("pg_typeof", kernel, vec![name, value], regtype)
+}
+
+fn signal(call: &Call, process: i32, terminates: bool) -> Result<bool> {
+    call.session.backends.as_ref().map_or(Ok(false), |all| all.signal(process, terminates))
 }
 
 fn local_now(call: &Call) -> i64 {

@@ -135,7 +135,7 @@ fn parameters_get_postgresqls_types_and_answers() {
                 types.into_iter().zip(arguments).map(parse).collect();
             let binary = parameters.iter().map(|(ty, value)| {
                 let mut bytes = vec![];
-                types::binary::encode(value, ty, &mut bytes).unwrap();
+                types::binary::encode(value, ty, Default::default(), &mut bytes).unwrap();
                 Raw(bytes)
             });
             let expected = database.query_raw(&theirs, binary).await.unwrap().try_collect().await;
@@ -170,7 +170,7 @@ fn copy_writes_postgresqls_bytes() {
             };
             let (columns, batches) = engine.batches(&query, &[]).await.unwrap();
             let mut ours = vec![];
-            format.header(&columns, &mut ours);
+            format.header(&columns, &Zone::utc(), &mut ours).unwrap();
             for (batch, row) in
                 batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |row| (batch, row)))
             {

@@ -94,6 +94,84 @@ async fn privileges_are_those_of_now_even_in_the_past() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_behind_honours_nothing_that_may_have_been_withdrawn() {
+    let cluster = Cluster::start().await;
+    let admin = cluster.connect().await;
+    let grant = "ALTER ROLE ann PASSWORD 'x'; GRANT SELECT ON t TO ann";
+    let withdraw = "ALTER ROLE ann PASSWORD 'y'; REVOKE SELECT ON t FROM ann";
+    // The primary can write on only with pages that it has, so all is done once beforehand.
+    answer(
+        &admin,
+        &format!("CREATE TABLE t AS SELECT 1; CREATE ROLE ann LOGIN; {withdraw}; {grant}"),
+    )
+    .await;
+    let past = cluster.position().await;
+    cluster.olap("SELECT").await;
+    let ann = log_in(&cluster, "ann:x", "postgres").await.unwrap();
+    let in_block = log_in(&cluster, "ann:x", "postgres").await.unwrap();
+    answer(&in_block, "BEGIN; TABLE t; SET tidemark.max_wait = '200ms'").await;
+    answer(
+        &ann,
+        &format!("SET tidemark.read_at = '{past}'; TABLE t; SET tidemark.max_wait = '200ms'"),
+    )
+    .await;
+    cluster.pause("pageserver-1").await;
+    cluster.pause("pageserver-2").await;
+    answer(&admin, &format!("{withdraw}; ALTER ROLE postgres PASSWORD 'another'")).await;
+
+    assert_eq!(log_in(&cluster, "ann:x", "postgres").await.unwrap_err(), "57P03");
+    assert_eq!(refusal(&in_block, "TABLE t").await, "57P03");
+    assert_eq!(refusal(&ann, "TABLE t").await, "57P03");
+    assert_eq!(refusal(&ann, "SET tidemark.read_at = 'latest'; TABLE t").await, "57P03");
+    // The cluster's own superuser can get in, but not stay once the truth is known.
+    let founder = cluster.connect_olap().await;
+    cluster.resume("pageserver-1").await;
+    assert_eq!(refusal(&founder, "TABLE t").await, "28000");
+    assert_eq!(refusal(&ann, "SET tidemark.max_wait = '2min'; TABLE t").await, "42501");
+}
+
+#[tokio::test]
+async fn another_roles_query_can_be_neither_read_nor_stopped() {
+    let cluster = Cluster::start().await;
+    let admin = cluster.connect().await;
+    answer(&admin, "CREATE ROLE ann LOGIN PASSWORD 'x'; CREATE ROLE bo LOGIN PASSWORD 'x'").await;
+    let founder = cluster.connect_olap().await;
+    let founders = answer(&founder, "SELECT pg_backend_pid()").await;
+    let ann = log_in(&cluster, "ann:x", "postgres").await.unwrap();
+    let bo = log_in(&cluster, "bo:x", "postgres").await.unwrap();
+    answer(&bo, "SELECT 'private'").await;
+    let read = "SELECT state, query FROM pg_stat_activity WHERE usename = 'bo'";
+    let stop = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'bo'";
+    for (change, query, expected) in [
+        ("", read, "|<insufficient privilege>"),
+        ("", stop, "42501"),
+        ("GRANT pg_read_all_stats TO ann", read, "idle|SELECT 'private'"),
+        ("", stop, "42501"),
+        ("GRANT pg_signal_backend TO ann", stop, "t"),
+        ("", &format!("SELECT pg_terminate_backend({founders})"), "42501"),
+        ("", "SELECT pg_cancel_backend(0)", "f"),
+    ] {
+        answer(&admin, change).await;
+        let outcome = attempt(&ann, query).await.unwrap_or_else(|(code, _)| code);
+        assert_eq!(outcome, expected, "{query} after {change:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_client_can_verify_the_endpoint_and_must_use_tls_where_that_is_asked() {
+    let cluster = Cluster::start_with(&["--tls-on-loopback", "true"]).await;
+    let authority = cluster.dir().join("authority-for-the-test.pem");
+    std::fs::write(&authority, &cluster.config().tls.config().unwrap().authority).unwrap();
+    let url = cluster.olap_url();
+    let url = url.split('?').next().unwrap();
+    let verified = format!("{url}?sslmode=verify-full&sslrootcert={}", authority.display());
+    let query = "SET tidemark.max_wait = '2min'; SELECT repeat('x', 300000)";
+    assert_eq!(testkit::psql(&verified, query).await.len(), 300_000);
+    let plain = try_connect(&format!("{url}?sslmode=disable")).await.unwrap_err();
+    assert_eq!(plain.code().unwrap().code(), "28000");
+}
+
+#[tokio::test]
 async fn the_iceberg_catalog_wants_its_token() {
     let cluster = Cluster::start().await;
     let database = cluster

@@ -3,9 +3,11 @@
 mod access;
 mod bench;
 mod freshness;
+mod load;
 mod outages;
 mod positions;
 mod protocol;
+mod styles;
 mod tools;
 mod verify;
 

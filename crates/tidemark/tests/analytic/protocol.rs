@@ -61,6 +61,14 @@ async fn a_session_behaves_as_postgresql_does() {
         DEALLOCATE p; EXECUTE p
         SELECT current_schema(), current_schemas(false), 'b'::unused.grade < 'a'
         SET search_path = nowhere; TABLE t
+        SELECT set_config('statement_timeout', '7200s', false), set_config('my.own', 'y', true) AS own
+        SELECT current_setting('my.own'), current_setting('statement_timeout')
+        BEGIN; SELECT pg_catalog.set_config('DateStyle', 'german', true); SELECT date '2020-01-02'; COMMIT; SHOW DateStyle
+        SELECT set_config('statement_timeout', NULL, false)
+        SELECT set_config('IntervalStyle', 'odd', false)
+        SET DateStyle = 'ISO, SQL'
+        SET extra_float_digits = 4
+        SHOW server_version_num
         DISCARD ALL";
     answer(&reader, "RESET ALL").await;
     for line in script.lines() {
@@ -73,10 +81,14 @@ async fn a_session_behaves_as_postgresql_does() {
         "CREATE TABLE u ()",
         "SELECT * FROM t FOR UPDATE",
         "COPY t FROM STDIN",
+        "SELECT nextval('s'::regclass)",
+        "SELECT id, txid_current() FROM t",
+        "SELECT * INTO u FROM t",
+        "WITH gone AS (DELETE FROM t RETURNING id) TABLE gone",
     ] {
         assert_eq!(refusal(&reader, write).await, "25006", "{write}");
     }
-    assert_eq!(refusal(&reader, "SET DateStyle = German").await, "0A000");
+    assert_eq!(refusal(&reader, "SET standard_conforming_strings = off").await, "0A000");
 
     for format in ["text", "csv, HEADER", "binary"] {
         let copy = format!("COPY (SELECT * FROM t ORDER BY id) TO STDOUT (FORMAT {format})");
@@ -127,11 +139,12 @@ async fn a_stored_setting_is_honoured_or_queries_are_refused() {
 
     cluster.psql("ALTER DATABASE postgres SET datestyle = 'ISO, DMY'").await;
     let ambiguous = "SELECT date '01/02/2020'";
-    assert_eq!(refusal(&cluster.connect_olap().await, ambiguous).await, "0A000");
-    assert_eq!(
-        cluster.olap(&format!("SET datestyle = 'ISO, MDY'; {ambiguous}")).await,
-        "2020-01-02"
-    );
+    assert_eq!(cluster.olap(ambiguous).await, "2020-02-01");
+
+    cluster.psql("ALTER DATABASE postgres SET transform_null_equals = on").await;
+    assert_eq!(refusal(&cluster.connect_olap().await, "SELECT NULL = NULL").await, "0A000");
+    assert_eq!(cluster.olap("SET transform_null_equals = off; SELECT NULL = NULL").await, "");
+    cluster.psql("ALTER DATABASE postgres RESET transform_null_equals").await;
     cluster.verify().await;
 }
 

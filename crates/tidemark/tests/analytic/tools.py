@@ -25,6 +25,7 @@ with psycopg.connect(url) as connection:
         connection.rollback()
     with connection.cursor().copy("COPY (SELECT id, sea FROM voyage WHERE id < 3 ORDER BY 1) TO STDOUT") as copy:
         print(list(copy.rows()))
+    print(connection.execute("TABLE berth", binary=True).fetchall())
     with connection.pipeline():
         cursors = [connection.execute("SELECT %s + count(*) FROM voyage", (n,)) for n in range(3)]
     print([cursor.fetchone() for cursor in cursors])
@@ -39,3 +40,7 @@ for name, table in sorted(metadata.tables.items()):
 voyage = metadata.tables["voyage"]
 print(pandas.read_sql(voyage.select().where(voyage.c.sea == "rough").order_by(voyage.c.id).limit(3), engine).to_string())
 print(pandas.read_sql_table("ship", engine, schema="fleet").to_string())
+
+with psycopg.connect(url, client_encoding="latin9", options="-c DateStyle=SQL,DMY") as connection:
+    cursor = connection.execute("""SELECT upper('é€' || %s) AS "ü", %b::text[], opened FROM berth""", ("ñ", ["ß"]))
+    print(cursor.description[0].name, cursor.fetchall(), connection.info.server_version)

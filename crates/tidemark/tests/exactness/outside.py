@@ -40,7 +40,8 @@ FILTERED = {
 
 TABLES = """
     SELECT nspname, relname, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE c.oid >= 16384 AND relkind IN ('r', 'm', 'p') AND relpersistence = 'p' AND relispopulated"""
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'm', 'p') AND relpersistence = 'p' AND relispopulated
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)"""
 # Tables whose descendants number their columns differently may be left out of the catalog.
 MISFITS = """
     WITH RECURSIVE family (head, member) AS (

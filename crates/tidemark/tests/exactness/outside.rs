@@ -32,9 +32,8 @@ async fn check(cluster: &Cluster) {
 async fn every_value_and_its_overflow() {
     let cluster = Cluster::start_with(&OFTEN).await;
     cluster.psql(include_str!("values.sql")).await;
-    // Neither engine has a way to return rows without columns. A file in which a column has
-    // overflowed has no bounds for it, so some must be ordinary.
-    let rest = "DROP TABLE no_columns;
+    // A file in which a column has overflowed has no bounds for it, so some must be ordinary.
+    let rest = "
         CREATE TABLE ordinary AS
         SELECT (n * 1.28)::numeric(12, 2) AS amount, current_date + n AS day, repeat('w', 40) || n AS word,
             now() + n * interval '1 day' AS at

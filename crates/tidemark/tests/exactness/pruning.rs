@@ -59,9 +59,9 @@ async fn statistics_skip_much_and_lose_nothing() {
     .await;
     // Of four row groups, the first is read for its infinity and the second for its far year.
     let recent = plan("at >= now() - interval '1 minute'").await;
-    assert!(recent.contains("row_groups_skipped=1"), "{recent}");
+    assert!(recent.contains("row_groups_read=3"), "{recent}");
     let early = plan("n < 100000").await;
-    assert!(early.contains("row_groups_skipped=3"), "{early}");
+    assert!(early.contains("row_groups_read=2"), "{early}");
     assert_same_answers(&cluster).await;
 
     for change in [

@@ -2,7 +2,7 @@
 
 mod encode;
 mod jsonb;
-mod nested;
+pub(crate) mod nested;
 mod printed;
 
 use arrow_array::ArrayRef;

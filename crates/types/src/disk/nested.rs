@@ -8,11 +8,11 @@ use crate::text::{self, Quoting};
 use crate::{Array, Dimension, Value, Zone};
 
 // A range's flags.
-const EMPTY: u8 = 0x01;
-const LOWER_INCLUSIVE: u8 = 0x02;
-const UPPER_INCLUSIVE: u8 = 0x04;
-const LOWER_INFINITE: u8 = 0x08;
-const UPPER_INFINITE: u8 = 0x10;
+pub const EMPTY: u8 = 0x01;
+pub const LOWER_INCLUSIVE: u8 = 0x02;
+pub const UPPER_INCLUSIVE: u8 = 0x04;
+pub const LOWER_INFINITE: u8 = 0x08;
+pub const UPPER_INFINITE: u8 = 0x10;
 
 pub fn array(element: &Stored, bytes: &[u8]) -> Result<Value> {
     let mut array = heap::Array::parse(bytes)?;

@@ -10,7 +10,7 @@ use crate::{PgType, Value, Zone, text};
 
 const FAMILY_IPV4: u8 = 2;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Printer {
     Bits,
     Box,
@@ -58,6 +58,11 @@ impl Printer {
             "xml" => Printer::Xml,
             _ => return None,
         })
+    }
+
+    pub fn is_geometric(self) -> bool {
+        use Printer::{Box, Circle, Line, Path, Point, Polygon, Segment};
+        matches!(self, Box | Circle | Line | Path | Point | Polygon | Segment)
     }
 
     pub(super) fn print(self, bytes: &[u8]) -> Result<String> {

@@ -14,6 +14,7 @@ pub use money::Money;
 pub use network::Network;
 pub use range::{Bound, Range};
 
+use crate::disk::Printer;
 use crate::text::{self, parse};
 use crate::{Error, PgType, Result, Value, Zone, is_space};
 
@@ -23,8 +24,6 @@ pub struct NamedType {
     /// 0 if it is not known.
     pub array_oid: u32,
     pub name: String,
-    /// Whether the text holds a `timestamptz`, and so is another in another zone.
-    pub zoned: bool,
     pub kind: Kind,
 }
 
@@ -38,12 +37,15 @@ pub enum Kind {
     CaseInsensitive,
     /// With the type of its bounds.
     Range(PgType),
+    Multirange(PgType),
     Composite {
         fields: Arc<[(String, PgType)]>,
         /// Whether some field has a collation of its own.
         is_collated: bool,
     },
-    /// Only passed through.
+    /// Only passed through, as text or in binary.
+    Simple(Printer),
+    /// Only passed through, as text.
     Other,
 }
 
@@ -69,8 +71,7 @@ pub static BUILTINS: LazyLock<[Arc<NamedType>; 11]> = LazyLock::new(|| {
         (3910, 3911, "tstzrange", Kind::Range(PgType::TIMESTAMPTZ)),
     ]
     .map(|(oid, array_oid, name, kind)| {
-        let zoned = kind == Kind::Range(PgType::TIMESTAMPTZ);
-        Arc::new(NamedType { oid, array_oid, name: name.to_owned(), zoned, kind })
+        Arc::new(NamedType { oid, array_oid, name: name.to_owned(), kind })
     })
 });
 
@@ -78,7 +79,7 @@ impl NamedType {
     /// A type of which nothing is known but its name.
     pub fn other(oid: u32, name: impl Into<String>) -> Arc<NamedType> {
         let name = name.into();
-        Arc::new(NamedType { oid, array_oid: 0, name, zoned: false, kind: Kind::Other })
+        Arc::new(NamedType { oid, array_oid: 0, name, kind: Kind::Other })
     }
 
     pub fn is_builtin(&self) -> bool {
@@ -112,11 +113,24 @@ impl NamedType {
                 text::print(&record, &PgType::Record(fields.clone()), zone, out)?
             }
             _ if self.oid == JSONPATH => return Err(Error::unsupported("showing a jsonpath")),
-            _ if self.zoned && zone.fixed_offset() != Some(0) => {
-                let name = &self.name;
-                return Err(Error::unsupported(format!(
-                    "type {name} in a time zone other than UTC"
-                )));
+            Kind::Multirange(bound) => {
+                let ranges = Range::all_held(held, bound)?;
+                let ranges = ranges.iter().map(|range| range.print(bound, zone));
+                out.push_str(&format!("{{{}}}", ranges.collect::<Result<Vec<_>>>()?.join(",")))
+            }
+            Kind::Simple(printer) if printer.is_geometric() && !zone.style.is_plain() => {
+                for piece in held.split_inclusive(is_punctuation) {
+                    let number = piece.trim_end_matches(is_punctuation);
+                    if !number.is_empty() {
+                        text::print(
+                            &held_value(number, &PgType::Float8)?,
+                            &PgType::Float8,
+                            zone,
+                            out,
+                        )?;
+                    }
+                    out.push_str(&piece[number.len()..]);
+                }
             }
             _ => out.push_str(held),
         }
@@ -166,6 +180,11 @@ fn take_part(rest: &mut &str, ends: &[char]) -> Option<Option<String>> {
     }
     *rest = characters.as_str();
     Some(Some(part))
+}
+
+/// What separates the numbers of a geometric value.
+pub(crate) fn is_punctuation(character: char) -> bool {
+    "()[]{}<>,".contains(character)
 }
 
 fn trimmed(text: &str) -> &str {

@@ -79,6 +79,19 @@ impl Range {
         Range::read(text, |part| held_value(part, bound))
     }
 
+    /// Those of a multirange.
+    pub fn all_held(text: &str, bound: &PgType) -> Result<Vec<Range>> {
+        let (mut ranges, mut rest) = (Vec::new(), text);
+        while let Some(start) = rest.find(['[', '(']) {
+            let whole = &rest[start..];
+            rest = &whole[1..];
+            take_part(&mut rest, &[')', ']']);
+            rest = rest.get(1..).unwrap_or_default();
+            ranges.push(Range::held(&whole[..whole.len() - rest.len()], bound)?);
+        }
+        Ok(ranges)
+    }
+
     pub(super) fn parse(text: &str, bound: &PgType, zone: &Zone) -> Result<Range> {
         Range::read(text, |part| parse(part, bound, zone))
     }

@@ -1,20 +1,25 @@
-//! Values as PostgreSQL prints them, with `DateStyle` ISO and `IntervalStyle` postgres.
+//! Values as PostgreSQL prints them, in the session's zone and style.
 
 use std::fmt::{Display, LowerExp, Write};
 
-use crate::time::*;
-use crate::{Array, Error, PgType, Result, Value, is_space};
+use super::print_time::{print_date, print_interval, print_time, print_timestamp};
+use crate::{Array, Error, PgType, Result, Value, Zone, is_space};
 
 /// Appends the text of a value that is not null.
 pub fn print(value: &Value, ty: &PgType, zone: &Zone, out: &mut String) -> Result<()> {
+    let style = &zone.style;
     match (value, ty) {
         (_, PgType::Opaque(_)) => return Err(Error::unsupported(format!("type {ty}"))),
         (Value::Text(held), PgType::Printed(named)) => named.output(held, zone, out)?,
         (Value::Bool(value), _) => out.push(if *value { 't' } else { 'f' }),
-        (Value::Int4(days), PgType::Date) => print_date(*days, out),
+        (Value::Int4(days), PgType::Date) => print_date(*days, style.dates, out),
         (Value::Int8(micros), PgType::Time(_)) => print_time(micros.unsigned_abs(), out),
-        (Value::Int8(micros), PgType::Timestamp(_)) => print_timestamp(*micros, None, out),
-        (Value::Int8(micros), PgType::Timestamptz(_)) => print_timestamp(*micros, Some(zone), out),
+        (Value::Int8(micros), PgType::Timestamp(_)) => {
+            print_timestamp(*micros, None, style.dates, out)
+        }
+        (Value::Int8(micros), PgType::Timestamptz(_)) => {
+            print_timestamp(*micros, Some(zone), style.dates, out)
+        }
         (Value::Oid(oid), PgType::Enum(labels)) => out.push_str(
             labels
                 .label(*oid)
@@ -25,9 +30,10 @@ pub fn print(value: &Value, ty: &PgType, zone: &Zone, out: &mut String) -> Resul
         (Value::Int8(number), _) => append(out, number),
         (Value::Oid(number), _) => append(out, number),
         (Value::Numeric(number), _) => append(out, number),
-        (Value::Float4(number), _) => print_float(*number, 6, out),
-        (Value::Float8(number), _) => print_float(*number, 15, out),
+        (Value::Float4(number), _) => print_float(*number, 6, style.extra_float_digits, out),
+        (Value::Float8(number), _) => print_float(*number, 15, style.extra_float_digits, out),
         (Value::Text(text), _) => out.push_str(text),
+        (Value::Bytes(bytes), _) if style.escapes_bytes => print_escaped(bytes, out),
         (Value::Bytes(bytes), _) => {
             out.push_str("\\x");
             print_hex(bytes, out);
@@ -38,7 +44,7 @@ pub fn print(value: &Value, ty: &PgType, zone: &Zone, out: &mut String) -> Resul
                 print_hex(&bytes[group], out);
             }
         }
-        (Value::Interval(interval), _) => print_interval(*interval, out),
+        (Value::Interval(interval), _) => print_interval(*interval, style.intervals, out),
         (Value::TimeTz(time), _) => {
             print_time(time.micros.unsigned_abs(), out);
             Zone::print_offset(time.seconds_west.saturating_neg(), out);
@@ -65,7 +71,7 @@ pub fn to_string(value: &Value, ty: &PgType, zone: &Zone) -> Result<String> {
     Ok(text)
 }
 
-fn append(out: &mut String, text: impl Display) {
+pub(super) fn append(out: &mut String, text: impl Display) {
     write!(out, "{text}").expect("writing to a string cannot fail");
 }
 
@@ -74,8 +80,19 @@ pub fn print_hex(bytes: &[u8], out: &mut String) {
     out.extend(bytes.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]));
 }
 
-/// The shortest digits that read back as the same float, with an exponent from `fixed_digits` on.
-fn print_float<F>(number: F, fixed_digits: i32, out: &mut String)
+fn print_escaped(bytes: &[u8], out: &mut String) {
+    for &byte in bytes {
+        match byte {
+            b'\\' => out.push_str("\\\\"),
+            b' '..=b'~' => out.push(byte.into()),
+            _ => append(out, format_args!("\\{byte:03o}")),
+        }
+    }
+}
+
+/// With an exponent from `fixed_digits` on. Without `extra_digits`, it has the shortest digits that
+/// read back as the same float.
+fn print_float<F>(number: F, mut fixed_digits: i32, extra_digits: Option<i8>, out: &mut String)
 where
     F: num_traits::Float + LowerExp + Into<f64> + std::str::FromStr,
 {
@@ -84,8 +101,18 @@ where
         let infinity = if wide > 0.0 { "Infinity" } else { "-Infinity" };
         return out.push_str(if wide.is_nan() { "NaN" } else { infinity });
     }
-    let scientific = super::float::shortest(number);
+    let scientific = match extra_digits {
+        None => super::float::shortest(number),
+        Some(extra) => {
+            fixed_digits = (fixed_digits + i32::from(extra)).max(1);
+            format!("{wide:.*e}", fixed_digits as usize - 1)
+        }
+    };
     let (mantissa, exponent) = scientific.split_once('e').unwrap_or((&scientific, "0"));
+    let mantissa = match mantissa.contains('.') {
+        true => mantissa.trim_end_matches('0').trim_end_matches('.'),
+        false => mantissa,
+    };
     let exponent: i32 = exponent.parse().unwrap_or(0);
     if exponent < -4 || exponent >= fixed_digits {
         return append(out, format_args!("{mantissa}e{exponent:+03}"));
@@ -96,65 +123,6 @@ where
         Ok(0) | Err(_) => append(out, format_args!("0.{}{digits}", "0".repeat(!exponent as usize))),
         Ok(whole) if whole >= digits.len() => append(out, format_args!("{digits:0<whole$}")),
         Ok(whole) => append(out, format_args!("{}.{}", &digits[..whole], &digits[whole..])),
-    }
-}
-
-/// Prints the day, and gives what belongs at the very end of the text.
-fn print_day(days: i64, out: &mut String) -> &'static str {
-    let CivilDate { year, month, day } = CivilDate::from_days(days);
-    let (year, era) = if year > 0 { (year, "") } else { (1 - year, " BC") };
-    append(out, format_args!("{year:04}-{month:02}-{day:02}"));
-    era
-}
-
-fn print_date(days: i32, out: &mut String) {
-    let ending = match days {
-        i32::MIN => "-infinity",
-        i32::MAX => "infinity",
-        _ => print_day(days.into(), out),
-    };
-    out.push_str(ending);
-}
-
-fn print_time(micros: u64, out: &mut String) {
-    let (seconds, fraction) = (micros / 1_000_000, micros % 1_000_000);
-    append(out, format_args!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
-    if fraction != 0 {
-        append(out, format_args!(".{fraction:06}"));
-        out.truncate(out.trim_end_matches('0').len());
-    }
-}
-
-fn print_timestamp(micros: i64, zone: Option<&Zone>, out: &mut String) {
-    if !is_finite_timestamp(micros) {
-        return out.push_str(if micros < 0 { "-infinity" } else { "infinity" });
-    }
-    let (days, time) = split_timestamp(zone.map_or(micros, |zone| zone.to_local(micros)));
-    let era = print_day(days, out);
-    out.push(' ');
-    print_time(time.unsigned_abs(), out);
-    if let Some(zone) = zone {
-        Zone::print_offset(zone.offset_at(micros), out);
-    }
-    out.push_str(era);
-}
-
-fn print_interval(interval: Interval, out: &mut String) {
-    let Interval { months, days, micros } = interval;
-    let mut separator = "";
-    let mut plus = "";
-    for (count, unit) in [(months / 12, "year"), (months % 12, "mon"), (days, "day")] {
-        if count != 0 {
-            let sign = if count > 0 { plus } else { "" };
-            let plural = if count == 1 { "" } else { "s" };
-            append(out, format_args!("{separator}{sign}{count} {unit}{plural}"));
-            (separator, plus) = (" ", if count < 0 { "+" } else { "" });
-        }
-    }
-    if micros != 0 || separator.is_empty() {
-        out.push_str(separator);
-        out.push_str(if micros < 0 { "-" } else { plus });
-        print_time(micros.unsigned_abs(), out);
     }
 }
 

@@ -4,12 +4,16 @@ use jiff::Timestamp;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
 use super::*;
+use crate::text::Style;
 use crate::{Error, Result, SqlState};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Zone {
     name: String,
     rules: Rules,
+    /// A session's zone goes wherever values are printed or read, so it carries the rest of the
+    /// settings that bear on that. None can then be forgotten.
+    pub style: Style,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,7 +82,7 @@ impl Zone {
 
     fn with_offset(name: &str, abbreviation: &str, seconds_east: i32) -> Zone {
         let rules = Rules::Fixed { seconds_east, abbreviation: abbreviation.to_owned() };
-        Zone { name: name.to_owned(), rules }
+        Zone { name: name.to_owned(), rules, style: Style::default() }
     }
 
     /// The zone that `SET TimeZone` means by this text.
@@ -115,7 +119,8 @@ impl Zone {
         }
         match TimeZone::get(text).ok().filter(|rules| !rules.is_unknown()) {
             Some(rules) => {
-                Some(Zone { name: rules.iana_name()?.to_owned(), rules: Rules::Changing(rules) })
+                let name = rules.iana_name()?.to_owned();
+                Some(Zone { name, rules: Rules::Changing(rules), style: Style::default() })
             }
             None => Zone::posix(&text.to_ascii_uppercase()),
         }

@@ -58,7 +58,12 @@ fn quote(text: String) -> String {
 }
 
 fn write(call: &Call, value: &Value, ty: &PgType) -> Result<String> {
-    let text = || to_string(value, ty, &call.session.zone);
+    let text = || {
+        // Dates are ISO's in JSON, whatever the session's style.
+        let mut zone = call.session.zone.clone();
+        zone.style.dates = Default::default();
+        to_string(value, ty, &zone)
+    };
     Ok(match (value, ty) {
         (Value::Null, _) => "null".to_owned(),
         (Value::Bool(value), _) => value.to_string(),

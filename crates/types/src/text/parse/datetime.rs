@@ -1,6 +1,7 @@
 //! Dates, times and timestamps: a date, a time of day, a zone and an era, each of them optional.
 
 use super::{Clock, Scanner, unknown_spelling};
+use crate::text::DateOrder;
 use crate::time::{
     CivilDate, MICROS_PER_DAY, MICROS_PER_SECOND, MONTH_NAMES, UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS,
     checked_date, checked_timestamp,
@@ -35,7 +36,8 @@ pub fn parse(text: &str, ty: &PgType, session_zone: &Zone) -> Result<Value> {
     if let Some(value) = word(&trimmed.to_ascii_lowercase(), ty) {
         return value;
     }
-    let parts = Parts::read(Scanner(trimmed)).ok_or_else(|| unknown_spelling(text, ty))?;
+    let parts = Parts::read(Scanner(trimmed), session_zone.style.dates.order)
+        .ok_or_else(|| unknown_spelling(text, ty))?;
     let overflow = || {
         SqlState::DATETIME_OVERFLOW.error(format!("date/time field value out of range: \"{text}\""))
     };
@@ -99,8 +101,9 @@ fn word(word: &str, ty: &PgType) -> Option<Result<Value>> {
 }
 
 impl<'a> Parts<'a> {
-    fn read(mut scanner: Scanner<'a>) -> Option<Parts<'a>> {
-        let mut parts = Parts { date: scanner.attempt(WrittenDate::read), ..Parts::default() };
+    fn read(mut scanner: Scanner<'a>, order: DateOrder) -> Option<Parts<'a>> {
+        let mut parts =
+            Parts { date: scanner.attempt(|it| WrittenDate::read(it, order)), ..Parts::default() };
         let is_apart = !scanner.take_while(is_space).is_empty();
         if parts.date.is_none() || is_apart || scanner.eat('T') || scanner.eat('t') {
             parts.clock = scanner.attempt(|scanner| Clock::read(scanner, false));
@@ -159,21 +162,24 @@ impl<'a> Parts<'a> {
 }
 
 impl<'a> WrittenDate<'a> {
-    fn read(scanner: &mut Scanner<'a>) -> Option<WrittenDate<'a>> {
-        scanner.attempt(Self::read_numbers).or_else(|| Self::read_with_month_name(scanner))
+    fn read(scanner: &mut Scanner<'a>, order: DateOrder) -> Option<WrittenDate<'a>> {
+        scanner
+            .attempt(|it| Self::read_numbers(it, order))
+            .or_else(|| Self::read_with_month_name(scanner))
     }
 
     /// `1999-01-08`, `1/8/1999` or `19990108`.
-    fn read_numbers(scanner: &mut Scanner<'a>) -> Option<WrittenDate<'a>> {
+    fn read_numbers(scanner: &mut Scanner<'a>, order: DateOrder) -> Option<WrittenDate<'a>> {
         let first = scanner.digits()?;
-        let Some(separator) = ['-', '/'].into_iter().find(|it| scanner.eat(*it)) else {
+        let Some(separator) = ['-', '/', '.'].into_iter().find(|it| scanner.eat(*it)) else {
             (first.len() == 8 && !scanner.0.starts_with([':', '.'])).then_some(())?;
             return WrittenDate::new(&first[..4], &first[4..6], &first[6..]);
         };
         let second = scanner.digits()?;
         let third = scanner.eat(separator).then(|| scanner.digits())??;
-        match first.len() {
-            ..=2 => WrittenDate::new(third, first, second),
+        match (first.len(), order) {
+            (..=2, DateOrder::Mdy) => WrittenDate::new(third, first, second),
+            (..=2, DateOrder::Dmy) => WrittenDate::new(third, second, first),
             _ => WrittenDate::new(first, second, third),
         }
     }

@@ -1,6 +1,7 @@
 //! Intervals: quantities with units, `1-2 3 4:05:06`, or ISO 8601's `P1Y2M3DT4H5M6S`.
 
 use super::{Clock, Scanner, invalid_datetime, unknown_spelling};
+use crate::text::IntervalStyle;
 use crate::time::{MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND};
 use crate::{Interval, PgType, Result, SqlState, is_space};
 
@@ -53,7 +54,26 @@ enum Item {
     },
 }
 
-pub fn parse(text: &str, modifier: Option<i32>) -> Result<Interval> {
+pub fn parse(text: &str, modifier: Option<i32>, style: IntervalStyle) -> Result<Interval> {
+    // In the standard, a leading minus is the sign of all fields, unless another has its own.
+    let is_sign = |pair: &[u8]| pair[1] == b'+' || pair[1] == b'-' && !pair[0].is_ascii_digit();
+    if style == IntervalStyle::SqlStandard
+        && let Some(rest) =
+            text.trim_start_matches(|it| it == '@' || is_space(it)).strip_prefix('-')
+        && !rest.starts_with(['+', '-', 'P'])
+        && !rest.as_bytes().windows(2).any(is_sign)
+    {
+        let Interval { months, days, micros } = parse_fields(rest, modifier)?;
+        return Ok(Interval {
+            months: months.saturating_neg(),
+            days: days.saturating_neg(),
+            micros: micros.saturating_neg(),
+        });
+    }
+    parse_fields(text, modifier)
+}
+
+fn parse_fields(text: &str, modifier: Option<i32>) -> Result<Interval> {
     let ty = &PgType::INTERVAL;
     let read = match text.strip_prefix('P') {
         Some(rest) => read_iso(Scanner(rest)).map(|items| (items, false)),

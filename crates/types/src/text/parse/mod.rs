@@ -39,7 +39,9 @@ pub fn parse(text: &str, ty: &PgType, zone: &Zone) -> Result<Value> {
         PgType::Bytea => Value::Bytes(bytes(text)?),
         PgType::Date | PgType::Time(_) | PgType::TimeTz(_) => datetime::parse(text, ty, zone)?,
         PgType::Timestamp(_) | PgType::Timestamptz(_) => datetime::parse(text, ty, zone)?,
-        PgType::Interval(modifier) => Value::Interval(interval::parse(text, *modifier)?),
+        PgType::Interval(modifier) => {
+            Value::Interval(interval::parse(text, *modifier, zone.style.intervals)?)
+        }
         PgType::Uuid => Value::Uuid(uuid(text).ok_or_else(|| Error::invalid_text("uuid", text))?),
         PgType::Json => Json::validate(text).map(|()| Value::Text(text.to_owned()))?,
         PgType::Jsonb => Value::Text(text.parse::<Json>()?.to_string()),

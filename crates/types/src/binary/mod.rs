@@ -1,5 +1,8 @@
 //! PostgreSQL's binary form of values, as results and parameters travel in it.
 
+mod printed;
+
+use crate::text::Encoding;
 use crate::time::{
     MICROS_PER_DAY, checked_date, checked_timestamp, is_finite_date, is_finite_timestamp,
 };
@@ -17,16 +20,16 @@ const INFINITY: u16 = 0xd000;
 const NEGATIVE_INFINITY: u16 = 0xf000;
 
 /// Appends a value that is not null.
-pub fn encode(value: &Value, ty: &PgType, out: &mut Vec<u8>) -> Result<()> {
+pub fn encode(value: &Value, ty: &PgType, encoding: Encoding, out: &mut Vec<u8>) -> Result<()> {
     match (value, ty) {
-        (_, PgType::Printed(_) | PgType::Opaque(_)) => {
-            return Err(Error::unsupported(format!("the binary format of type {ty}")));
-        }
+        (_, PgType::Opaque(_)) => return Err(no_binary_format(ty)),
+        (Value::Text(text), PgType::Printed(ty)) => printed::encode(text, ty, encoding, out)?,
         (Value::Oid(_), PgType::Enum(labels)) if labels.oid != crate::EnumType::REGCLASS => {
-            out.extend(text::to_string(value, ty, &Zone::utc())?.bytes())
+            encoding.write(&text::to_string(value, ty, &Zone::utc())?, out)?
         }
         (Value::Text(text), PgType::Jsonb) => {
-            out.extend([JSONB_VERSION].into_iter().chain(text.bytes()))
+            out.push(JSONB_VERSION);
+            encoding.write(text, out)?
         }
         (Value::Text(text), PgType::Char) => {
             let octal =
@@ -41,7 +44,7 @@ pub fn encode(value: &Value, ty: &PgType, out: &mut Vec<u8>) -> Result<()> {
         (Value::Float4(number), _) => out.extend(number.to_be_bytes()),
         (Value::Float8(number), _) => out.extend(number.to_be_bytes()),
         (Value::Numeric(number), _) => encode_numeric(number, out),
-        (Value::Text(text), _) => out.extend_from_slice(text.as_bytes()),
+        (Value::Text(text), _) => encoding.write(text, out)?,
         (Value::Bytes(bytes), _) => out.extend_from_slice(bytes),
         (Value::Uuid(bytes), _) => out.extend(bytes),
         (Value::Interval(interval), _) => out.extend(interval.to_bytes()),
@@ -55,13 +58,15 @@ pub fn encode(value: &Value, ty: &PgType, out: &mut Vec<u8>) -> Result<()> {
             let bounds =
                 dimensions.iter().flat_map(|dimension| [dimension.length, dimension.lower_bound]);
             out.extend(head.into_iter().chain(bounds).flat_map(i32::to_be_bytes));
-            elements.iter().try_for_each(|element| encode_part(element, &ty.element, out))?;
+            elements
+                .iter()
+                .try_for_each(|element| encode_part(element, &ty.element, encoding, out))?;
         }
         (Value::Record(values), PgType::Record(fields)) => {
             out.extend((values.len() as i32).to_be_bytes());
             for (value, (_, ty)) in values.iter().zip(fields.iter()) {
                 out.extend(ty.oid().to_be_bytes());
-                encode_part(value, ty, out)?;
+                encode_part(value, ty, encoding, out)?;
             }
         }
         _ => return Err(Error::internal(format!("{value:?} cannot be sent as {ty}"))),
@@ -70,11 +75,11 @@ pub fn encode(value: &Value, ty: &PgType, out: &mut Vec<u8>) -> Result<()> {
 }
 
 /// A length, which is -1 for null, and then the value.
-fn encode_part(value: &Value, ty: &PgType, out: &mut Vec<u8>) -> Result<()> {
+fn encode_part(value: &Value, ty: &PgType, encoding: Encoding, out: &mut Vec<u8>) -> Result<()> {
     out.extend((-1i32).to_be_bytes());
     if !value.is_null() {
         let start = out.len();
-        encode(value, ty, out)?;
+        encode(value, ty, encoding, out)?;
         let length = (out.len() - start) as i32;
         out[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
@@ -94,7 +99,7 @@ fn encode_numeric(number: &Numeric, out: &mut Vec<u8>) {
     out.extend(head.into_iter().chain(groups).flat_map(u16::to_be_bytes));
 }
 
-pub fn decode(bytes: &[u8], ty: &PgType) -> Result<Value> {
+pub fn decode(bytes: &[u8], ty: &PgType, encoding: Encoding) -> Result<Value> {
     use PgType as T;
     let time = |micros: i64| {
         (0..=MICROS_PER_DAY)
@@ -133,7 +138,7 @@ pub fn decode(bytes: &[u8], ty: &PgType) -> Result<Value> {
             _ => return Err(malformed()),
         },
         T::Jsonb => text::parse(
-            utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?,
+            &encoding.read(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?,
             ty,
             &Zone::utc(),
         )?,
@@ -144,20 +149,16 @@ pub fn decode(bytes: &[u8], ty: &PgType) -> Result<Value> {
         | T::Char
         | T::Json
         | T::Enum(_)
-        | T::Unknown => text::parse(utf8(bytes)?, ty, &Zone::utc())?,
-        T::Array(array) => Value::Array(decode_array(bytes, &array.element)?),
+        | T::Unknown => text::parse(&encoding.read(bytes)?, ty, &Zone::utc())?,
+        T::Array(array) => Value::Array(decode_array(bytes, &array.element, encoding)?),
         T::Record(_) | T::Printed(_) | T::Opaque(_) => {
-            return Err(Error::unsupported(format!("the binary format of type {ty}")));
+            return Err(no_binary_format(ty));
         }
     })
 }
 
-/// Text from a client.
-pub fn utf8(bytes: &[u8]) -> Result<&str> {
-    let text = str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'));
-    text.ok_or_else(|| {
-        SqlState::NOT_IN_REPERTOIRE.error("invalid byte sequence for encoding \"UTF8\"")
-    })
+fn no_binary_format(ty: impl std::fmt::Display) -> Error {
+    Error::unsupported(format!("the binary format of type {ty}"))
 }
 
 fn malformed() -> Error {
@@ -193,7 +194,7 @@ fn decode_numeric(bytes: &[u8]) -> Result<Numeric> {
     }
 }
 
-fn decode_array(mut bytes: &[u8], element: &PgType) -> Result<Array> {
+fn decode_array(mut bytes: &[u8], element: &PgType, encoding: Encoding) -> Result<Array> {
     let word = |bytes: &mut &[u8]| {
         bytes.split_off(..4).ok_or_else(malformed).and_then(whole).map(i32::from_be_bytes)
     };
@@ -213,7 +214,9 @@ fn decode_array(mut bytes: &[u8], element: &PgType) -> Result<Array> {
     }
     for _ in 0..count {
         array.elements.push(match usize::try_from(word(&mut bytes)?) {
-            Ok(length) => decode(bytes.split_off(..length).ok_or_else(malformed)?, element)?,
+            Ok(length) => {
+                decode(bytes.split_off(..length).ok_or_else(malformed)?, element, encoding)?
+            }
             Err(_) => Value::Null,
         });
     }

@@ -1,0 +1,223 @@
+//! DataFusion, as this node runs it: in turn, within bounds, and always ready to stop.
+//!
+//! Small queries and large ones have a lane each. The large lane's threads have a lower priority, so
+//! the kernel takes a core from a scan the moment that a small query needs it.
+
+mod joins;
+mod lane;
+mod memory;
+mod pace;
+mod temporary;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::common::DataFusionError;
+use datafusion::execution::disk_manager::DiskManagerBuilder;
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use datafusion::prelude::SessionConfig;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use node::config::QueryConfig;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use types::{Error, Result, SqlState};
+
+use crate::account::Account;
+use crate::metrics::METRICS;
+use crate::spill::{Full, Spill};
+use joins::YieldAfterJoins;
+use lane::{Lane, Turn};
+use memory::{NodeMemory, QueryMemory};
+
+/// Fewer are not worth another thread's hash tables and queues.
+const ROWS_PER_THREAD: usize = 256 << 10;
+
+/// A query is large if it reads more rows, or has proved to take longer.
+const SMALL_ROWS_MAX: usize = 4 << 20;
+const SMALL_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// A thread of the large lane gets a third of the time of one that it competes with.
+const LARGE_NICENESS: i32 = 5;
+
+/// A query keeps its turn for this long while its client takes no rows.
+const CLIENT_WAIT: Duration = Duration::from_millis(100);
+
+pub type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+pub struct Engine {
+    /// For plans that use one thread, two, and so on.
+    planners: Vec<SessionState>,
+    memory: Arc<NodeMemory>,
+    small: Arc<Lane>,
+    large: Arc<Lane>,
+}
+
+/// The threads that run SQL, apart from the rest so that no scan keeps the tail from moving.
+pub struct Threads {
+    /// Sessions run here too.
+    pub small: Handle,
+    large: Handle,
+}
+
+impl Threads {
+    pub fn start() -> std::io::Result<Threads> {
+        let start = |niceness| {
+            tokio::runtime::Builder::new_multi_thread()
+                .thread_name(crate::SQL_THREAD)
+                .thread_stack_size(sql::STACK_BYTES)
+                .on_thread_start(move || be_nice(niceness))
+                .enable_all()
+                .build()
+                // They last as long as the process.
+                .map(|runtime| Box::leak(Box::new(runtime)).handle().clone())
+        };
+        Ok(Threads { small: start(0)?, large: start(LARGE_NICENESS)? })
+    }
+}
+
+/// On Linux this is the calling thread's priority alone.
+#[expect(unsafe_code)]
+fn be_nice(niceness: i32) {
+    // SAFETY: it takes no pointer, and touches no memory of ours.
+    unsafe { libc::nice(niceness) };
+}
+
+impl Engine {
+    pub fn new(limits: &QueryConfig, spill: &Path, threads: &Threads) -> anyhow::Result<Engine> {
+        let spilled = Account::new("spill", "Spilled by running queries", limits.spill_bytes);
+        spilled.register_metric()?;
+        let files = Arc::new(Spill::new(spill.to_owned(), spilled));
+        let disk = DiskManagerBuilder::default().with_temp_file_factory(files);
+        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).build_arc()?;
+        let planner = |threads| {
+            SessionStateBuilder::new()
+                .with_config(sql::configure(SessionConfig::new()).with_target_partitions(threads))
+                .with_runtime_env(runtime.clone())
+                .with_physical_optimizer_rule(Arc::new(YieldAfterJoins))
+                .build()
+        };
+        let cores = threads.large.metrics().num_workers();
+        let (held, bytes_max) = (AtomicUsize::new(0), limits.memory_bytes as usize);
+        Ok(Engine {
+            planners: (1..=cores).map(planner).collect(),
+            memory: Arc::new(NodeMemory { held, bytes_max }),
+            small: Lane::new("small", threads.small.clone(), (4 * cores).max(16)).into(),
+            large: Lane::new("large", threads.large.clone(), (cores / 2).max(4)).into(),
+        })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.memory.held.load(Relaxed)
+    }
+
+    /// How many threads a query gets that reads so many rows.
+    pub fn threads_for(&self, rows: usize) -> usize {
+        (rows / ROWS_PER_THREAD).clamp(1, self.planners.len())
+    }
+
+    pub fn planner(&self, threads: usize) -> &SessionState {
+        &self.planners[threads - 1]
+    }
+
+    /// The query queues when its first rows are asked for, and stops when the stream is dropped.
+    /// `on_turn` is told how long it waited.
+    pub fn run(
+        &self,
+        plan: Arc<dyn ExecutionPlan>,
+        rows: usize,
+        role: u32,
+        on_turn: impl FnOnce(Duration) + Send + 'static,
+    ) -> Batches {
+        let planner = self.planner(self.threads_for(rows));
+        let memory_pool = Arc::new(QueryMemory::new(self.memory.clone()));
+        let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(planner.runtime_env()) };
+        let context =
+            datafusion::execution::TaskContext::from(planner).with_runtime(runtime.into());
+        // Operators start tasks of their own, on the threads that they are first called from.
+        let start = stream::once(async move { execute_stream(plan, context.into()) });
+        let batches = start.try_flatten().map_err(sql::from_datafusion).boxed();
+
+        let (output, mut results) = mpsc::channel(1);
+        let job = Job { batches, output, role };
+        let (small, large) = (self.small.clone(), self.large.clone());
+        let started = async move {
+            let (is_small, arrival) = (rows <= SMALL_ROWS_MAX, Instant::now());
+            let lane = if is_small { &small } else { &large };
+            let turn = lane.admit(role).await?;
+            METRICS.queue_seconds.observe(arrival.elapsed().as_secs_f64());
+            on_turn(arrival.elapsed());
+            let task = AbortOnDropHandle::new(match is_small {
+                true => small.threads.clone().spawn(job.run_as_small(small, turn, large)),
+                false => large.threads.clone().spawn(job.run(large, Some(turn))),
+            });
+            // A task that panics closes the channel too, which must not look like the last row.
+            let end =
+                stream::once(task).filter_map(async |ended| ended.err().map(|_| Err(fault())));
+            Result::Ok(stream::poll_fn(move |context| results.poll_recv(context)).chain(end))
+        };
+        started.try_flatten_stream().boxed()
+    }
+}
+
+/// A query that has been admitted.
+struct Job {
+    batches: Batches,
+    output: mpsc::Sender<Result<RecordBatch>>,
+    role: u32,
+}
+
+impl Job {
+    async fn run_as_small(mut self, small: Arc<Lane>, turn: Turn, large: Arc<Lane>) {
+        if timeout(SMALL_TIME_MAX, self.produce(&small, Some(turn))).await.is_err() {
+            // It does not queue again: it has its memory, and gives that back by finishing.
+            let task = large.threads.clone().spawn(self.run(large, None));
+            if let Err(error) = AbortOnDropHandle::new(task).await {
+                error.try_into_panic().map(std::panic::resume_unwind).ok();
+            }
+        }
+    }
+
+    async fn run(mut self, lane: Arc<Lane>, turn: Option<Turn>) {
+        self.produce(&lane, turn).await
+    }
+
+    /// Cancelling this loses no rows.
+    async fn produce(&mut self, lane: &Lane, mut turn: Option<Turn>) {
+        loop {
+            let room = match timeout(CLIENT_WAIT, self.output.reserve()).await {
+                Ok(room) => room,
+                // Or idle cursors could hold every turn.
+                Err(_) => {
+                    turn.take();
+                    let room = self.output.reserve().await;
+                    turn = Some(lane.turn(self.role).await);
+                    room
+                }
+            };
+            let (Ok(room), Some(batch)) = (room, self.batches.next().await) else { return };
+            let is_last = batch.is_err();
+            room.send(batch);
+            if is_last {
+                return;
+            }
+        }
+    }
+}
+
+pub fn fault() -> Error {
+    Error::internal("the statement ran into a fault of this node")
+}
+
+/// Usually the store is away, or a file will be made again, so the error is worth a retry.
+pub fn storage_failure(error: anyhow::Error) -> DataFusionError {
+    let code = if error.is::<Full>() { SqlState::DISK_FULL } else { SqlState::IO_ERROR };
+    DataFusionError::External(code.error(format!("{error:#}")).into())
+}

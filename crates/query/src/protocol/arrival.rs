@@ -1,0 +1,71 @@
+//! The start of a connection: whether it is encrypted, and what the client has come for.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use node::{Stream, Tls};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use types::{Result, SqlState};
+
+use super::backend::Output;
+use super::frontend::{CancelKey, Input, Opening, violation};
+
+pub struct Arrival {
+    pub input: Input,
+    pub output: Output,
+    /// An error is for the client to be told.
+    pub opening: Result<Request>,
+}
+
+pub enum Request {
+    Cancel(CancelKey),
+    Startup(BTreeMap<String, String>),
+}
+
+impl Arrival {
+    pub async fn at(socket: TcpStream, tls: &Tls) -> io::Result<Arrival> {
+        let must_encrypt = tls.is_required_of_client(&socket);
+        let mut stream = Stream::Plain(socket);
+        let mut opening = Opening::read(&mut stream).await?;
+        // It may ask for each of two kinds of encryption first.
+        for _ in 0..2 {
+            stream = match (&opening, stream) {
+                (Ok(Opening::Tls), Stream::Plain(mut socket)) if !tls.is_absent() => {
+                    socket.write_all(b"S").await?;
+                    tls.accept_client(socket).await?
+                }
+                (Ok(Opening::Tls | Opening::Gss), Stream::Plain(mut socket)) => {
+                    socket.write_all(b"N").await?;
+                    Stream::Plain(socket)
+                }
+                (_, settled) => {
+                    stream = settled;
+                    break;
+                }
+            };
+            opening = Opening::read(&mut stream).await?;
+        }
+
+        let is_exposed = must_encrypt && !stream.is_encrypted();
+        let (reading, writing) = stream.into_split()?;
+        let mut output = Output::new(writing);
+        let opening = opening.and_then(|opening| match opening {
+            Opening::Tls | Opening::Gss => Err(violation("encryption was asked for again")),
+            // Clients send these in the clear.
+            Opening::Cancel(key) => Ok(Request::Cancel(key)),
+            Opening::Startup { .. } if is_exposed => Err(SqlState::INVALID_AUTHORIZATION
+                .error("this endpoint takes only connections that use TLS; set sslmode=require")),
+            Opening::Startup { minor_version, mut parameters } => {
+                let is_option = |name: &String| name.starts_with("_pq_.");
+                let options: Vec<_> = parameters.keys().filter(|it| is_option(it)).collect();
+                if minor_version > 0 || !options.is_empty() {
+                    output.negotiate_version(&options);
+                }
+                parameters.retain(|name, _| !is_option(name));
+                Ok(Request::Startup(parameters))
+            }
+        });
+        Ok(Arrival { input: Input::new(reading), output, opening })
+    }
+}

@@ -1,0 +1,135 @@
+//! Reads a row group or a part of the tail: first the columns that filters need, and then, if any
+//! row is left, the others. Each value is copied at most once.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use datafusion::arrow::array::{
+    ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch,
+};
+use datafusion::arrow::buffer::BooleanBuffer;
+use datafusion::arrow::compute::{FilterBuilder, FilterPredicate};
+use lake::{FileReader, Values};
+use rows::Column;
+
+use super::decoded::Batches;
+use super::filter::RowFilter;
+use super::{BATCH_ROWS, TableScan};
+use crate::tail::Part;
+
+/// With more, a whole row group of them is too much for each thread to hold.
+const WHOLE_COLUMNS_MAX: usize = 24;
+
+pub enum Block {
+    RowGroup(Arc<FileReader>, usize),
+    Tail(Part),
+}
+
+pub type BlockValues = Box<dyn Iterator<Item = Result<Values>> + Send>;
+
+/// Some of a table's columns, for all the rows of a block.
+struct Loaded {
+    own: Arc<[Column]>,
+    wanted: Arc<[Column]>,
+    /// For each wanted column that the block has, its place in `own` and its values.
+    values: Vec<Option<(usize, Batches)>>,
+}
+
+impl Block {
+    /// The rows that are live and pass the filters.
+    pub async fn read(self, table: &TableScan, filters: &[RowFilter]) -> Result<BlockValues> {
+        let mut selected = match &self {
+            Block::RowGroup(file, row_group) => file.live_rows(*row_group, &table.ended),
+            Block::Tail(part) => part.live(),
+        };
+        for filter in filters {
+            if selected.count_set_bits() > 0 {
+                selected = self.load(&filter.columns, table).await?.narrow(&selected, filter)?;
+            }
+        }
+        Ok(match &self {
+            _ if selected.count_set_bits() == 0 => Box::new(std::iter::empty()),
+            Block::RowGroup(file, row_group) if table.columns.len() > WHOLE_COLUMNS_MAX => {
+                Box::new(
+                    file.read_selected(*row_group, &table.columns, selected, BATCH_ROWS).await?,
+                )
+            }
+            _ => {
+                let loaded = self.load(&table.columns, table).await?;
+                let batches = in_batches(selected).filter(|(_, it)| it.count_set_bits() > 0);
+                Box::new(batches.map(move |(batch, selected)| loaded.select(batch, selected)))
+            }
+        })
+    }
+
+    async fn load(&self, wanted: &Arc<[Column]>, table: &TableScan) -> Result<Loaded> {
+        let own = match self {
+            Block::RowGroup(file, _) => file.columns().clone(),
+            Block::Tail(part) => part.columns().clone(),
+        };
+        let mut values = Vec::new();
+        for column in wanted.iter() {
+            let place = own.iter().position(|own| own.number == column.number);
+            values.push(match (place, self) {
+                (None, _) => None,
+                (Some(place), Block::RowGroup(file, row_group)) => {
+                    Some((place, table.files_from.decoded.column(file, *row_group, place).await?))
+                }
+                (Some(place), Block::Tail(part)) => {
+                    let whole = part.array(place)?;
+                    let slice = |at| whole.slice(at, BATCH_ROWS.min(whole.len() - at));
+                    Some((place, (0..whole.len()).step_by(BATCH_ROWS).map(slice).collect()))
+                }
+            });
+        }
+        Ok(Loaded { own, wanted: wanted.clone(), values })
+    }
+}
+
+fn in_batches(rows: BooleanBuffer) -> impl Iterator<Item = (usize, BooleanBuffer)> {
+    let starts = (0..rows.len()).step_by(BATCH_ROWS);
+    starts.map(move |at| rows.slice(at, BATCH_ROWS.min(rows.len() - at))).enumerate()
+}
+
+impl Loaded {
+    fn narrow(&self, selected: &BooleanBuffer, filter: &RowFilter) -> Result<BooleanBuffer> {
+        let mut narrowed = BooleanBufferBuilder::new(selected.len());
+        for (batch, mut selected) in in_batches(selected.clone()) {
+            if selected.count_set_bits() > 0 {
+                let arrays = self.arrays(batch, selected.len(), None)?;
+                let rows = RecordBatch::try_new(filter.schema.clone(), arrays)?;
+                let passes = filter.test.evaluate(&rows)?.into_array(selected.len())?;
+                selected = &selected & passes.as_boolean().values();
+                if let Some(known) = passes.nulls() {
+                    selected = &selected & known.inner();
+                }
+            }
+            narrowed.append_buffer(&selected);
+        }
+        Ok(narrowed.finish())
+    }
+
+    fn select(&self, batch: usize, selected: BooleanBuffer) -> Result<Values> {
+        let selection = FilterBuilder::new(&BooleanArray::new(selected, None)).optimize().build();
+        let rows = selection.count();
+        Ok(Values { rows, arrays: self.arrays(batch, rows, Some(&selection))? })
+    }
+
+    /// In the types that the columns have now.
+    fn arrays(
+        &self,
+        batch: usize,
+        rows: usize,
+        selection: Option<&FilterPredicate>,
+    ) -> Result<Vec<ArrayRef>> {
+        let array = |(wanted, values): (&Column, &Option<(usize, Batches)>)| {
+            let Some((own, batches)) = values else {
+                return Ok(rows::conform(None, wanted, rows)?);
+            };
+            let values = &batches[batch];
+            let values = selection.map_or(Ok(values.clone()), |it| it.filter(values))?;
+            Ok(rows::conform(Some((&self.own[*own], &values)), wanted, rows)?)
+        };
+        self.wanted.iter().zip(&self.values).map(array).collect()
+    }
+}

@@ -1,0 +1,61 @@
+//! Keeps the columns of row groups that are read again and again, so that they are decoded once.
+//!
+//! A file never changes, so nothing here goes stale. The columns have all of a row group's rows, in
+//! the type that they were written with: what has been deleted or altered since is each query's affair.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::buffer::BooleanBuffer;
+use lake::{FileReader, ROW_GROUP_ROWS};
+use quick_cache::sync::Cache;
+
+use super::BATCH_ROWS;
+use crate::metrics::METRICS;
+
+/// A file, a row group, and one of the file's columns.
+type Key = (Arc<str>, usize, usize);
+
+/// Of [`BATCH_ROWS`] each, but the last.
+pub type Batches = Arc<[ArrayRef]>;
+
+/// A column that is read only once soon makes room, so one large scan does not empty it.
+pub struct Decoded(Cache<Key, Batches, ByMemory>);
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl quick_cache::Weighter<Key, Batches> for ByMemory {
+    fn weight(&self, (file, ..): &Key, batches: &Batches) -> u64 {
+        let bytes: usize = batches.iter().map(|array| array.get_array_memory_size()).sum();
+        (size_of::<Key>() + file.len() + bytes) as u64
+    }
+}
+
+impl Decoded {
+    pub fn new(bytes_max: u64) -> Result<Decoded> {
+        // Few shards, so that one large column is not too heavy for its own.
+        let options = quick_cache::OptionsBuilder::new()
+            .shards(8)
+            .estimated_items_capacity((bytes_max as usize / ROW_GROUP_ROWS).max(1))
+            .weight_capacity(bytes_max)
+            .build()?;
+        Ok(Decoded(Cache::with_options(options, ByMemory, Default::default(), Default::default())))
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.weight()
+    }
+
+    pub async fn column(&self, file: &FileReader, row_group: usize, own: usize) -> Result<Batches> {
+        let decode = async {
+            METRICS.columns_decoded.inc();
+            let all = BooleanBuffer::new_set(file.row_groups()[row_group].rows as usize);
+            let column = Arc::from([file.columns()[own].clone()]);
+            let batches = file.read_selected(row_group, &column, all, BATCH_ROWS).await?;
+            batches.map(|values| Ok(values?.arrays.remove(0))).collect::<Result<Batches>>()
+        };
+        self.0.get_or_insert_async(&(file.key().clone(), row_group, own), decode).await
+    }
+}

@@ -1,0 +1,57 @@
+//! The filters that a scan applies itself, before it copies any value.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::Session;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column as Name, DFSchema, Result};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use rows::Column;
+use rows::catalog::arrow_schema;
+
+pub struct RowFilter {
+    /// Those that it reads.
+    pub columns: Arc<[Column]>,
+    pub schema: SchemaRef,
+    pub test: Arc<dyn PhysicalExpr>,
+}
+
+impl RowFilter {
+    /// It is tried on dead rows too, so it may do nothing but compare: that cannot fail.
+    pub fn is_possible(filter: &Expr) -> bool {
+        let only_compares = |part: &Expr| match part {
+            Expr::BinaryExpr(BinaryExpr { op, .. }) => {
+                use Operator::*;
+                matches!(op, And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsNotDistinctFrom)
+            }
+            Expr::Column(_) | Expr::Literal(..) | Expr::InList(_) => true,
+            Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) => true,
+            _ => false,
+        };
+        filter.any_column_refs()
+            && filter.exists(|part| Ok(!only_compares(part))).is_ok_and(|it| !it)
+    }
+
+    pub fn new(filter: &Expr, all: &[Column], session: &dyn Session) -> Result<RowFilter> {
+        let names = filter.column_refs();
+        let is_read = |column: &&Column| names.iter().any(|it| it.name == column.name);
+        let columns: Arc<[Column]> = all.iter().filter(is_read).cloned().collect();
+        let unqualified = filter.clone().transform(|part| {
+            Ok(match part {
+                Expr::Column(named) => Transformed::yes(Name::new_unqualified(named.name).into()),
+                other => Transformed::no(other),
+            })
+        })?;
+        let schema = arrow_schema(&columns);
+        let named = DFSchema::try_from(schema.clone())?;
+        let test = create_physical_expr(
+            &unqualified.data,
+            &named,
+            session.execution_props(),
+            &Default::default(),
+        )?;
+        Ok(RowFilter { columns, schema, test })
+    }
+}

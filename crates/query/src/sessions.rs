@@ -1,0 +1,213 @@
+//! The node's open sessions: what each is doing, and who may see that or stop it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::datasource::MemTable;
+use parking_lot::Mutex;
+use rows::Catalog;
+use sql::Relation;
+use subtle::ConstantTimeEq;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value};
+
+use crate::metrics::METRICS;
+use crate::protocol::frontend::CancelKey;
+use crate::session::now;
+use crate::tables::Identity;
+
+const SESSIONS_MAX: usize = 4096;
+/// PostgreSQL's default for `track_activity_query_size`.
+const QUERY_BYTES_MAX: usize = 1023;
+
+/// Predefined roles.
+const READ_ALL_STATS_ROLE: u32 = 3375;
+const SIGNAL_BACKEND_ROLE: u32 = 4200;
+
+/// By process id.
+#[derive(Default)]
+pub struct Sessions(Mutex<BTreeMap<u32, Arc<Occupant>>>);
+
+pub struct Occupant {
+    pub key: CancelKey,
+    pub identity: Identity,
+    pub cancel: Notify,
+    pub terminate: CancellationToken,
+    pub activity: Mutex<Activity>,
+    client: SocketAddr,
+    start: i64,
+}
+
+/// Times are `timestamptz`.
+#[derive(Clone, Default)]
+pub struct Activity {
+    pub application: String,
+    pub state: &'static str,
+    pub state_change: i64,
+    pub transaction_start: Option<i64>,
+    pub query_start: Option<i64>,
+    pub query: Arc<str>,
+    /// What an active statement is waiting for.
+    pub wait: Option<&'static str>,
+}
+
+/// A session's place among the others, until it is dropped.
+pub struct Seat {
+    sessions: Arc<Sessions>,
+    pub occupant: Arc<Occupant>,
+}
+
+/// The sessions as one role may see and stop them.
+pub struct Neighbours {
+    pub sessions: Arc<Sessions>,
+    pub viewer: Identity,
+    /// The newest that the node has.
+    pub catalog: Arc<Catalog>,
+}
+
+impl Sessions {
+    pub fn take_seat(self: &Arc<Self>, identity: Identity, client: SocketAddr) -> Result<Seat> {
+        let mut all = self.0.lock();
+        if all.len() >= SESSIONS_MAX {
+            return Err(SqlState::TOO_MANY_CONNECTIONS.error("sorry, too many clients already"));
+        }
+        let mut processes = std::iter::repeat_with(|| rand::random_range(1..1 << 22));
+        let process = processes.find(|it| !all.contains_key(it)).expect("it is endless");
+        let occupant = Arc::new(Occupant {
+            key: CancelKey { process, secret: rand::random() },
+            identity,
+            cancel: Notify::new(),
+            terminate: CancellationToken::new(),
+            activity: Mutex::default(),
+            client,
+            start: now(),
+        });
+        all.insert(process, occupant.clone());
+        METRICS.sessions.inc();
+        Ok(Seat { sessions: self.clone(), occupant })
+    }
+
+    pub fn cancel(&self, key: CancelKey) {
+        if let Some(found) = self.0.lock().get(&key.process)
+            && found.key.secret.ct_eq(&key.secret).into()
+        {
+            found.cancel.notify_waiters();
+        }
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.sessions.0.lock().remove(&self.occupant.key.process);
+        METRICS.sessions.dec();
+    }
+}
+
+/// As much of a statement as is shown to others.
+pub fn shortened(query: &str) -> Arc<str> {
+    query[..query.floor_char_boundary(QUERY_BYTES_MAX)].into()
+}
+
+/// Its name and type, whether anybody may see it, and its value.
+type ActivityColumn = (&'static str, PgType, bool, fn(&Occupant, &Activity) -> Value);
+
+static ACTIVITY_COLUMNS: [ActivityColumn; 17] = [
+    ("datid", PgType::Oid, true, |who, _| Value::Oid(who.identity.database)),
+    ("datname", PgType::Name, true, |who, _| text(&who.identity.database_name)),
+    ("pid", PgType::Int4, true, |who, _| Value::Int4(who.key.process.cast_signed())),
+    ("usesysid", PgType::Oid, true, |who, _| Value::Oid(who.identity.role)),
+    ("usename", PgType::Name, true, |who, _| text(&who.identity.user_name)),
+    ("application_name", PgType::Text, true, |_, what| text(&what.application)),
+    ("client_addr", PgType::Text, false, |who, _| text(&who.client.ip().to_string())),
+    ("client_port", PgType::Int4, false, |who, _| Value::Int4(who.client.port().into())),
+    ("backend_start", PgType::TIMESTAMPTZ, false, |who, _| Value::Int8(who.start)),
+    ("xact_start", PgType::TIMESTAMPTZ, false, |_, what| moment(what.transaction_start)),
+    ("query_start", PgType::TIMESTAMPTZ, false, |_, what| moment(what.query_start)),
+    ("state_change", PgType::TIMESTAMPTZ, false, |_, what| Value::Int8(what.state_change)),
+    ("wait_event_type", PgType::Text, false, |_, what| {
+        what.wait.map_or(Value::Null, |_| text("Tidemark"))
+    }),
+    ("wait_event", PgType::Text, false, |_, what| what.wait.map_or(Value::Null, text)),
+    ("state", PgType::Text, false, |_, what| text(what.state)),
+    ("query", PgType::Text, false, |_, what| text(&what.query)),
+    ("backend_type", PgType::Text, false, |_, _| text("client backend")),
+];
+
+fn text(text: &str) -> Value {
+    Value::Text(text.to_owned())
+}
+
+fn moment(micros: Option<i64>) -> Value {
+    micros.map_or(Value::Null, Value::Int8)
+}
+
+impl Neighbours {
+    /// `pg_stat_activity`.
+    pub fn activity(&self) -> Result<Relation> {
+        let all: Vec<_> = self.sessions.0.lock().values().cloned().collect();
+        let sees_all = self.acts_as(READ_ALL_STATS_ROLE);
+        let row = |who: &Arc<Occupant>| {
+            (who.clone(), who.activity.lock().clone(), sees_all || self.acts_as(who.identity.role))
+        };
+        let rows: Vec<_> = all.iter().map(row).collect();
+        let array = |(name, ty, is_public, value): &ActivityColumn| {
+            let value = |(who, what, is_seen): &(Arc<Occupant>, Activity, bool)| match *name {
+                _ if *is_seen || *is_public => value(who, what),
+                "query" => text("<insufficient privilege>"),
+                _ => Value::Null,
+            };
+            Ok((*name, ColumnBuilder::collect(ty, &Vec::from_iter(rows.iter().map(value)))?, true))
+        };
+        let arrays = ACTIVITY_COLUMNS.iter().map(array).collect::<Result<Vec<_>>>()?;
+        let batch = RecordBatch::try_from_iter_with_nullable(arrays).map_err(Error::internal)?;
+        let table =
+            MemTable::try_new(batch.schema(), vec![vec![batch]]).map_err(Error::internal)?;
+        let column = |(name, ty, ..): &ActivityColumn| sql::TableColumn {
+            name: (*name).to_owned(),
+            ty: ty.clone(),
+            collation: None,
+            domain: None,
+        };
+        let columns = ACTIVITY_COLUMNS.iter().map(column).collect();
+        Ok(Relation::Table {
+            columns,
+            parts: vec![sql::Part { oid: 0, rows: Arc::new(table) }],
+            is_partitioned: false,
+        })
+    }
+
+    fn acts_as(&self, role: u32) -> bool {
+        let database = self.catalog.databases.get(&self.viewer.database);
+        database.is_some_and(|it| self.catalog.roles.has_privileges_of(self.viewer.role, role, it))
+    }
+}
+
+impl sql::Backends for Neighbours {
+    fn signal(&self, process: i32, terminates: bool) -> Result<bool> {
+        let found = self.sessions.0.lock().get(&process.cast_unsigned()).cloned();
+        let Some(target) = found else { return Ok(false) };
+        let is_superuser = |role| self.catalog.roles.get(role).is_some_and(|it| it.is_superuser);
+        let is_allowed = match is_superuser(target.identity.role) {
+            true => is_superuser(self.viewer.role),
+            false => self.acts_as(target.identity.role) || self.acts_as(SIGNAL_BACKEND_ROLE),
+        };
+        match (is_allowed, terminates) {
+            (false, _) => {
+                let message = "permission denied to stop another role's session";
+                return Err(SqlState::INSUFFICIENT_PRIVILEGE.error(message));
+            }
+            (true, true) => target.terminate.cancel(),
+            (true, false) => target.cancel.notify_waiters(),
+        }
+        Ok(true)
+    }
+}
+
+impl std::fmt::Debug for Neighbours {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "the sessions as {} sees them", self.viewer.user_name)
+    }
+}

@@ -1,0 +1,103 @@
+//! Queries side by side: their turns, their memory, what they spill, and stopping them.
+
+use std::os::unix::fs::FileExt;
+
+use testkit::{Cluster, patiently, wait_until};
+use tokio::task::JoinSet;
+
+use crate::{answer, attempt, query_metric, refusal};
+
+/// Flips a bit in each kilobyte of every file that the node has spilled, as a bad disk might.
+fn damage_spills(cluster: &Cluster) {
+    let entries = std::fs::read_dir(cluster.node_dir("query-1").join("spill")).unwrap().flatten();
+    let open = |entry: std::fs::DirEntry| {
+        std::fs::File::options().read(true).write(true).open(entry.path())
+    };
+    for file in entries.flat_map(open) {
+        for offset in (500..file.metadata().unwrap().len()).step_by(1024) {
+            let mut byte = [0];
+            file.read_exact_at(&mut byte, offset).unwrap();
+            file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn damaged_spills_fail_a_query_and_are_made_again() {
+    let cluster = Cluster::start_with(&["--tail-memory", "1MB", "--query-memory", "64MB"]).await;
+    let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    cluster.checkpoint().await;
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    answer(
+        &writer,
+        "CREATE TABLE t AS SELECT n, md5(n::text) AS note FROM generate_series(1, 200000) n",
+    )
+    .await;
+    let totals = "SELECT sum(n), min(note), sum(ascii(note)) FROM t";
+    let expected = answer(&writer, totals).await;
+    assert_eq!(answer(&reader, totals).await, expected);
+
+    damage_spills(&cluster);
+    assert_eq!(refusal(&reader, totals).await, "58030");
+    let is_mended = async || match attempt(&reader, totals).await {
+        Ok(found) => (assert_eq!(found, expected), true).1,
+        Err((code, _)) => (assert_eq!(code, "58030"), false).1,
+    };
+    wait_until("the tail to be fetched again", is_mended).await;
+
+    let sorted = "SELECT md5(n::text) FROM generate_series(1, 3000000) n ORDER BY 1";
+    answer(&reader, &format!("BEGIN; DECLARE c CURSOR FOR {sorted}; MOVE ALL c; CLOSE c")).await;
+    answer(&reader, &format!("DECLARE c CURSOR FOR {sorted}; FETCH c")).await;
+    assert!(query_metric(&cluster, "spill_bytes").await > 10e6);
+    damage_spills(&cluster);
+    assert_eq!(refusal(&reader, "MOVE ALL c").await, "58030");
+}
+
+#[tokio::test]
+async fn endless_scans_and_idle_cursors_keep_no_small_query_waiting() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 100000) AS n").await;
+    cluster.checkpoint().await;
+    let (admin, cores) =
+        (cluster.connect_olap().await, std::thread::available_parallelism().unwrap().get());
+
+    // More of them than either lane has turns.
+    let declare = |n| format!("DECLARE c{n} CURSOR FOR TABLE t; MOVE c{n};");
+    let cursors: String = (0..4 * cores + 17).map(declare).collect();
+    let idle = cluster.connect_olap().await;
+    answer(&idle, &format!("BEGIN; {cursors}")).await;
+    // It reads enough rows to count as large, and then makes a great many more.
+    let many = vec!["TABLE t"; 50].join(" UNION ALL ");
+    let endless = format!(
+        "SELECT max(a.n + b.n) AS endless FROM t a, (SELECT n FROM ({many}) _ ORDER BY 1 OFFSET 1) b"
+    );
+    let (mut scans, count) = (JoinSet::new(), cores / 2 + 6);
+    for _ in 0..count {
+        let (client, endless) = (cluster.connect_olap().await, endless.clone());
+        scans.spawn(async move { client.simple_query(&endless).await.unwrap_err() });
+    }
+    let theirs =
+        "FROM pg_stat_activity WHERE query LIKE '%AS endless%' AND pid <> pg_backend_pid()";
+    let listed = format!(
+        "SELECT count(*), bool_or(wait_event = 'Queue') {theirs} AND wait_event IS DISTINCT FROM 'Position'"
+    );
+    wait_until("all to run or queue", async || {
+        answer(&admin, &listed).await == format!("{count}|t")
+    })
+    .await;
+
+    let explained = answer(&admin, "EXPLAIN ANALYZE SELECT sum(n) FROM t WHERE n > 5").await;
+    for line in ["Position: ", "Wait: ", "Queued: ", "Files: ", "Tail Rows: "] {
+        assert!(explained.contains(line), "{explained}");
+    }
+    answer(&admin, &format!("SELECT pg_cancel_backend(pid) {theirs}")).await;
+    for error in patiently("the scans to stop", scans.join_all()).await {
+        assert_eq!(error.code().unwrap().code(), "57014");
+    }
+    assert_eq!(answer(&idle, "MOVE 99998 c0; FETCH ALL c0").await, "100000");
+    answer(&admin, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE state = 'idle in transaction'").await;
+    wait_until("the session to end", async || idle.is_closed()).await;
+    for metric in ["running", "waiting", "memory_bytes"] {
+        wait_until(metric, async || query_metric(&cluster, metric).await == 0.0).await;
+    }
+}
