@@ -18,7 +18,7 @@ const STYLES: [&str; 6] = [
 
 const EXPRESSIONS: &str = r"
     SELECT current_setting('DateStyle'), current_setting('IntervalStyle'), current_setting('client_encoding')
-    SELECT date '01/02/03', date '2020-01-02', timestamp '04.05.2027 10:00'::text
+    SELECT date '01/02/03', date '2020-01-02', timestamp '04.05.27 10:00'::text
     SELECT date 'January 8, 1999', date '8-Jan-1999'
     SELECT interval '-1 2:03:04', interval '-1-2', interval '-1 day +2 hours', interval '-1 year 2 days ago'
     SELECT i, -i, i::text, to_json(i) FROM unnest('{0,1 sec,-1.5 sec,1 mon,1 day,1 mon -1 sec,25:01:00,13 mons 1 day}'::interval[]) i
