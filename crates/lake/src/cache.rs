@@ -116,8 +116,8 @@ impl Cache {
         fetched
     }
 
-    pub fn lost(&self) -> Vec<Lost> {
-        self.lost.lock().iter().cloned().collect()
+    pub fn lost(&self) -> Vec<String> {
+        self.lost.lock().iter().map(|lost| lost.key.to_string()).collect()
     }
 
     pub async fn read_blob(self: &Arc<Self>, blob: &Blob) -> Result<Bytes> {

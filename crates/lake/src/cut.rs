@@ -183,7 +183,7 @@ impl DataFile {
     }
 
     pub fn stored(&self) -> StoredFile {
-        StoredFile { contents: self.contents.clone(), index: self.index.clone() }
+        StoredFile { contents: self.contents.clone(), index: self.index.clone(), rows: self.rows() }
     }
 
     /// The objects that a reader of its rows needs.
@@ -217,6 +217,7 @@ impl DataFile {
 pub struct StoredFile {
     pub contents: Extent,
     pub(crate) index: Extent,
+    pub rows: u64,
 }
 
 /// All the rows of one file that have ended.

@@ -29,7 +29,9 @@ pub use digest::Digest;
 pub use extent::Extent;
 pub use head::Deposed;
 pub use iceberg::Warehouse;
-pub use publisher::{Draft, Mismatch, Publisher, StripeImage, Uploaded, table_directory};
+pub use publisher::{
+    Draft, Mismatch, Publisher, StripeImage, Uploaded, image_name, table_directory,
+};
 pub use reader::{CacheLimits, Lake};
 pub use rewind::rewind;
 pub use statistics::{Bound, ColumnStatistics, Condition, Statistics, Test};

@@ -109,6 +109,14 @@ impl Lake {
         }
     }
 
+    /// The newest cut in the head that was last read, unless it is no newer than `known`.
+    pub async fn cut_after(&self, known: Option<Stamp>) -> Result<Option<Arc<Cut>>> {
+        match self.find(|_| true).await? {
+            Some(entry) if Some(entry.stamp) > known => self.cut(&entry.extent).await.map(Some),
+            _ => Ok(known.is_none().then(Arc::default)),
+        }
+    }
+
     /// The position of the cut that a read of the state `retention` ago would start from.
     pub async fn oldest_needed(&self, retention: Duration) -> Result<Lsn> {
         let expired = Stamp::ago(retention);
@@ -166,7 +174,7 @@ impl Lake {
     }
 
     /// The objects that this node lately found lost. Some may not be needed any more.
-    pub fn lost(&self) -> Vec<Lost> {
+    pub fn lost(&self) -> Vec<String> {
         self.cache.lost()
     }
 

@@ -69,6 +69,9 @@ pub struct Status {
     pub postmaster_pid: Option<u32>,
     /// What is wrong, in one sentence.
     pub problem: Option<String>,
+    /// Keys of the lake that the node has lately found missing or damaged, for their writers to mend.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_objects: Vec<String>,
     pub disk: Option<Disk>,
     /// A safekeeper's, by which a lag in bytes can be told in seconds.
     #[serde(skip_serializing_if = "Option::is_none")]

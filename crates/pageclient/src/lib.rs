@@ -106,7 +106,16 @@ impl PageClient {
     /// Returns once the bucket alone holds everything up to `at`. With `compact`, every changed
     /// stripe has also been imaged, and what retention no longer needs has been deleted.
     pub async fn checkpoint(&self, at: Lsn, compact: bool) -> Result<(), Error> {
-        let question = Question::Checkpoint { at, compact };
+        self.await_every_shard(Question::Checkpoint { at, compact: false }).await?;
+        if compact {
+            // Images are made at a cut, and the cut that they enter must wait for every shard's.
+            self.await_every_shard(Question::Image { at }).await?;
+            self.await_every_shard(Question::Checkpoint { at, compact }).await?;
+        }
+        Ok(())
+    }
+
+    async fn await_every_shard(&self, question: Question) -> Result<(), Error> {
         let answers = self.ask_every_shard(question).await?;
         let done = answers.iter().all(|answer| matches!(answer, Answer::Checkpointed));
         if done { Ok(()) } else { Err(unexpected(question)) }

@@ -58,6 +58,10 @@ pub enum Question {
         at: Lsn,
         compact: bool,
     },
+    /// Images every changed stripe, up to a cut that includes `at`, and publishes the images.
+    Image {
+        at: Lsn,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

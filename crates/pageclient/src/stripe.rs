@@ -28,9 +28,13 @@ impl Stripe {
         (0..blocks.div_ceil(STRIPE_BLOCKS)).map(move |number| Stripe { relation, number })
     }
 
+    pub fn first_block(self) -> BlockNumber {
+        self.number.saturating_mul(STRIPE_BLOCKS)
+    }
+
     /// The stripe's blocks, when its fork has `fork_blocks` in all.
     pub fn blocks(self, fork_blocks: BlockNumber) -> Range<BlockNumber> {
-        let first = self.number.saturating_mul(STRIPE_BLOCKS);
+        let first = self.first_block();
         first..first.saturating_add(STRIPE_BLOCKS).min(fork_blocks).max(first)
     }
 

@@ -12,17 +12,19 @@ use pageclient::protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::layer::{Layer, LayerId, LayerReader};
+use crate::layer::{Layer, LayerId, LayerReader, TablePart};
 use crate::layer_map::LayerMap;
 use crate::manifest::Published;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
 
-/// A layer is held in memory while it is fetched.
-const FETCHES_MAX: usize = 12;
+/// A layer is held in memory while it is fetched, and a table's pages while they are rebuilt.
+const FETCHING_BYTES_MAX: u32 = 1536 << 20;
+const FETCH_BYTES_MIN: u32 = 16 << 20;
 
 /// Warming up leaves some fetches to reads, and some disk to new layers.
-const WARMING_FETCHES_MAX: usize = 8;
+const WARMING_BYTES_MAX: u32 = 1 << 30;
+const WARMING_FETCHES_MAX: usize = (WARMING_BYTES_MAX / FETCH_BYTES_MIN) as usize;
 const WARM_PERCENT_OF_DISK: u64 = 75;
 
 /// A scan asks the same layers for page after page. If they do not all fit, each would evict the
@@ -32,14 +34,18 @@ const OVERDRAFT_BYTES: u64 = 1 << 30;
 const STILL_READ_WITHIN: Duration = Duration::from_secs(15);
 
 pub struct Fetches {
-    permits: Semaphore,
+    room: Semaphore,
+    /// Rebuilding leaves half of the cores to other work.
+    cores: Semaphore,
     /// Reads that miss the same layer take turns, so that only the first fetches it.
     turns: Mutex<HashMap<LayerId, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 impl Default for Fetches {
     fn default() -> Fetches {
-        Fetches { permits: Semaphore::new(FETCHES_MAX), turns: Mutex::default() }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
+        let room = Semaphore::new(FETCHING_BYTES_MAX as usize);
+        Fetches { room, cores: Semaphore::new(cores), turns: Mutex::default() }
     }
 }
 
@@ -83,7 +89,9 @@ pub async fn warm_up(shard: &Arc<Shard>, map: &LayerMap) {
         bytes <= budget
     });
     let wanted: Vec<_> = absent.into_iter().filter_map(|layer| map.published(layer)).collect();
-    let warm = |published| async move {
+    let room = &Semaphore::new(WARMING_BYTES_MAX as usize);
+    let warm = |published: Published| async move {
+        let _room = room.acquire_many(weight(&published.layer)).await;
         if let Err(refusal) = fetch(shard, published).await {
             tracing::warn!("cannot warm up: {refusal}");
         }
@@ -97,37 +105,67 @@ async fn fetch(
 ) -> Result<Option<Arc<LayerReader>>, Refusal> {
     let turn = shard.fetches.turn(published.layer.id);
     let _turn = turn.lock().await;
-    let _permit = shard.fetches.permits.acquire().await;
-    let bytes = match shard.disk.has(&published.layer) {
-        true => None,
-        false => Some(download(shard, &published).await?),
-    };
-    let keep = move |shard: &Shard| {
-        let layer = &published.layer;
-        if let Some(bytes) = bytes {
-            let path = shard.bucket.layer_path(&published);
-            anyhow::ensure!(layer.is_intact(&bytes), "{path} in the bucket is damaged");
-            shard.disk.store_fetched(layer, &bytes)?;
-            METRICS.fetches.inc();
+    let _room = shard.fetches.room.acquire_many(weight(&published.layer)).await;
+    let layer = published.layer.clone();
+    if !shard.disk.has(&layer) {
+        match layer.table_part() {
+            Some(part) => rebuild(shard, &published, part).await?,
+            None => download(shard, &published).await?,
         }
+        METRICS.fetches.inc();
+    }
+    let open = move |shard: &Shard| {
         // Should it be damaged, the read that follows finds out.
-        let reader = shard.disk.reader(layer).ok().flatten();
+        let reader = shard.disk.reader(&layer).ok().flatten();
         evict(shard);
-        Ok(reader)
+        reader
+    };
+    Ok(shard.blocking(open).await)
+}
+
+fn weight(layer: &Layer) -> u32 {
+    layer.bytes.clamp(FETCH_BYTES_MIN.into(), WARMING_BYTES_MAX.into()) as u32
+}
+
+async fn rebuild(
+    shard: &Arc<Shard>,
+    published: &Published,
+    part: &TablePart,
+) -> Result<(), Refusal> {
+    let fetches = part.extents.iter().map(|extent| shard.lake.fetch_uncached(extent));
+    let bytes = match try_join_all(fetches).await {
+        Ok(bytes) => bytes,
+        Err(lost) => return Err(gone(shard, published, lost.to_string()).await),
+    };
+    let (_core, layer, part) =
+        (shard.fetches.cores.acquire().await, published.layer.clone(), part.clone());
+    let keep = move |shard: &Shard| {
+        let pages = part.rebuild(&bytes)?;
+        METRICS.rebuilt_pages.inc_by(pages.len() as u64);
+        anyhow::Ok(shard.disk.store_rebuilt(&layer, &pages)?)
     };
     shard.blocking(keep).await.map_err(|error| Error::Failed(format!("{error:#}")).into())
 }
 
-async fn download(shard: &Shard, published: &Published) -> Result<bytes::Bytes, Refusal> {
-    let path = shard.bucket.layer_path(published);
-    if let Some(bytes) = shard.bucket.get(&path).await {
-        return Ok(bytes);
-    }
+async fn download(shard: &Arc<Shard>, published: &Published) -> Result<(), Refusal> {
+    let (path, layer) = (shard.bucket.layer_path(published), published.layer.clone());
+    let Some(bytes) = shard.bucket.get(&path).await else {
+        return Err(gone(shard, published, format!("{path} is missing from the bucket")).await);
+    };
+    let keep = move |shard: &Shard| {
+        anyhow::ensure!(layer.is_intact(&bytes), "{path} in the bucket is damaged");
+        Ok(shard.disk.store_fetched(&layer, &bytes)?)
+    };
+    shard.blocking(keep).await.map_err(|error| Error::Failed(format!("{error:#}")).into())
+}
+
+/// It is no loss if the newest manifest does without the layer.
+async fn gone(shard: &Shard, published: &Published, problem: String) -> Refusal {
     match shard.bucket.manifest(shard.number).await {
-        Ok(latest) if !latest.manifest.layers.contains(published) => Err(Refusal::Unavailable(
-            format!("{path} was replaced; a newer manifest is on its way"),
+        Ok(latest) if !latest.manifest.layers.contains(published) => Refusal::Unavailable(format!(
+            "{problem}: it was replaced, and a newer manifest is on its way"
         )),
-        _ => Err(Error::Failed(format!("{path} is missing from the bucket")).into()),
+        _ => Error::Failed(problem).into(),
     }
 }
 

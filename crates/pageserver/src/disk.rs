@@ -16,10 +16,11 @@ use tempfile::NamedTempFile;
 use crate::layer::{Damage, Layer, LayerId, LayerReader, LayerWriter};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::metrics::METRICS;
+use crate::read::Page;
 use crate::sealed::{seal, unseal};
 
 /// An open layer costs a descriptor, and memory for its index.
-const OPEN_LAYERS_MAX: usize = 512;
+const OPEN_LAYERS_MAX: usize = 4096;
 const OPEN_INDEX_BYTES_MAX: usize = 256 << 20;
 
 /// Whose directory this is.
@@ -102,6 +103,7 @@ impl Disk {
         for entry in fs::read_dir(&self.layers_dir)? {
             let entry = entry?;
             match known.get(&entry.path()) {
+                Some(layer) if layer.table_part().is_some() => self.admit(layer),
                 Some(layer) if entry.metadata()?.len() == layer.bytes => self.admit(layer),
                 _ => fs::remove_file(entry.path())?,
             }
@@ -128,6 +130,17 @@ impl Disk {
 
     pub fn store_fetched(&self, layer: &Arc<Layer>, bytes: &[u8]) -> io::Result<()> {
         self.write(&self.path(layer), bytes)?;
+        self.insert(layer, true);
+        Ok(())
+    }
+
+    pub fn store_rebuilt(&self, layer: &Arc<Layer>, pages: &[Page]) -> io::Result<()> {
+        let mut writer = self.create_layer()?;
+        for share in &layer.stripes {
+            let first = share.stripe.relation.page(share.blocks_start);
+            writer.add_images(first, layer.span.end, pages)?;
+        }
+        writer.finish_as(layer)?;
         self.insert(layer, true);
         Ok(())
     }

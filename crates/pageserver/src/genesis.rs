@@ -9,7 +9,7 @@ use pageclient::{PAGE_BYTES, Stripe};
 use pgformat::genesis::Genesis;
 
 use crate::disk::Disk;
-use crate::layer::{Entry, EntryKind, Key, Layer, LayerKind, Span};
+use crate::layer::{Layer, LayerKind, Span};
 use crate::ledger::Ledger;
 use crate::relations::{RelationChange, Relations};
 
@@ -41,10 +41,10 @@ pub fn write_layers(
     for (fork, contents) in forks {
         let blocks = (contents.len() / PAGE_BYTES).try_into()?;
         relations.apply(&RelationChange::Extend { fork, blocks }, span.end);
-        for (block, bytes) in (0..).zip(contents.chunks_exact(PAGE_BYTES)) {
-            let key = Key { page: fork.page(block), lsn: span.end };
-            if Stripe::of(key.page).shard(cluster.shards) == shard {
-                images.add(Entry { key, kind: EntryKind::Page, bytes })?;
+        for (block, bytes) in (0..).zip(contents.as_chunks::<PAGE_BYTES>().0) {
+            let page = fork.page(block);
+            if Stripe::of(page).shard(cluster.shards) == shard {
+                images.add_images(page, span.end, std::slice::from_ref(bytes))?;
             }
         }
     }

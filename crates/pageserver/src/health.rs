@@ -1,7 +1,9 @@
 //! What a pageserver says of itself.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
+use lake::Lake;
 use node::{State, Status};
 use parking_lot::Mutex;
 
@@ -9,28 +11,37 @@ use parking_lot::Mutex;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Concern {
     Ingest,
+    RefusedImage,
     Rebuild,
     Backlog,
     Upload,
     Store,
     Transcoding,
     Imaging,
+    ImagingTables,
 }
 
 pub struct Health {
     status: Mutex<Status>,
     problems: Mutex<BTreeMap<Concern, String>>,
+    lake: Mutex<Weak<Lake>>,
 }
 
 impl Health {
     pub fn new() -> Health {
         let status = Status { state: State::CatchingUp, ..Status::default() };
-        Health { status: Mutex::new(status), problems: Mutex::default() }
+        Health { status: Mutex::new(status), problems: Mutex::default(), lake: Mutex::default() }
     }
 
     pub fn status(&self) -> Status {
         let problem = self.problems.lock().values().next().cloned();
-        Status { problem, ..self.status.lock().clone() }
+        let lost_objects = self.lake.lock().upgrade().map(|lake| lake.lost()).unwrap_or_default();
+        Status { problem, lost_objects, ..self.status.lock().clone() }
+    }
+
+    /// The status names what this lake finds lost.
+    pub fn watch(&self, lake: &Arc<Lake>) {
+        *self.lake.lock() = Arc::downgrade(lake);
     }
 
     pub fn update(&self, change: impl FnOnce(&mut Status)) {

@@ -4,7 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use base::Lsn;
+use lake::StoredFile;
 use pageclient::Stripe;
+use pgformat::relation::BlockNumber;
+use rows::TableId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -66,11 +69,49 @@ pub struct StripeLayers {
     pub images: Vec<(Arc<Layer>, StripeShare)>,
 }
 
+/// One image of a stripe. A large one is in several layers, so that a page costs only one of them.
+#[derive(Clone, Copy)]
+pub struct Image<'a> {
+    /// In the order of their blocks, and at least one.
+    pub parts: &'a [(Arc<Layer>, StripeShare)],
+}
+
+impl<'a> Image<'a> {
+    pub fn position(self) -> Lsn {
+        self.last_part().0.span.end
+    }
+
+    pub fn last_part(self) -> &'a (Arc<Layer>, StripeShare) {
+        &self.parts[self.parts.len() - 1]
+    }
+
+    /// `None` if the block is known to be zeros.
+    pub fn part_with(self, block: BlockNumber) -> Option<&'a Arc<Layer>> {
+        let has_it = |share: &StripeShare| (share.blocks_start..share.blocks_end).contains(&block);
+        self.parts.iter().find(|(_, share)| has_it(share)).map(|(layer, _)| layer)
+    }
+
+    pub fn layers(self) -> impl Iterator<Item = &'a Arc<Layer>> {
+        self.parts.iter().map(|(layer, _)| layer)
+    }
+
+    pub fn keys(self) -> impl Iterator<Item = &'a str> {
+        self.layers().flat_map(|layer| layer.lake_keys())
+    }
+
+    /// Its rows in the lake, with their table.
+    pub fn data_files(self) -> impl Iterator<Item = (TableId, &'a StoredFile)> {
+        let parts = self.layers().filter_map(|layer| layer.table_part());
+        parts.filter_map(|part| Some((part.table, part.data_file.as_ref()?)))
+    }
+}
+
 impl StripeLayers {
-    /// The newest image in `since..=at`.
-    pub fn image(&self, since: Lsn, at: Lsn) -> Option<&(Arc<Layer>, StripeShare)> {
+    /// The newest image in `since..=at`. Of two at one position, the one that was made later.
+    pub fn image(&self, since: Lsn, at: Lsn) -> Option<Image<'_>> {
         let older = &self.images[..self.images.partition_point(|(layer, _)| layer.span.end <= at)];
-        older.last().filter(|(layer, _)| layer.span.end >= since)
+        let first = older.iter().rposition(|(_, it)| it.blocks_start == it.stripe.first_block())?;
+        Some(Image { parts: &older[first..] }).filter(|image| image.position() >= since)
     }
 
     /// The change layers that a read at `at` may need on top of [`StripeLayers::image`].
@@ -79,15 +120,16 @@ impl StripeLayers {
         since: Lsn,
         at: Lsn,
     ) -> impl DoubleEndedIterator<Item = &(Arc<Layer>, StripeShare)> {
-        let first = self.image(since, at).map_or(since, |(image, _)| image.span.end + 1);
+        let first = self.image(since, at).map_or(since, |image| image.position() + 1);
         let newer =
             &self.changes[self.changes.partition_point(|(layer, _)| layer.span.end < first)..];
-        newer.iter().filter(move |(layer, _)| layer.span.start < at)
+        newer.iter().filter(move |(layer, share)| layer.span.start < at && share.newest >= first)
     }
 
     /// Every layer that a read at `at` may need.
     pub fn needed(&self, since: Lsn, at: Lsn) -> impl Iterator<Item = &Arc<Layer>> {
-        self.image(since, at).into_iter().chain(self.changes(since, at)).map(|(layer, _)| layer)
+        let image = self.image(since, at).into_iter().flat_map(Image::layers);
+        image.chain(self.changes(since, at).map(|(layer, _)| layer))
     }
 }
 

@@ -24,7 +24,7 @@ use crate::relations::{RelationChange, Relations};
 use crate::{imaging, retention};
 
 const DATABASES: [u32; 3] = [1, 2, 3];
-const BLOCKS: [u32; 4] = [0, 2, STRIPE_BLOCKS, STRIPE_BLOCKS + 1];
+const BLOCKS: [u32; 5] = [0, 2, STRIPE_BLOCKS / 2, STRIPE_BLOCKS, STRIPE_BLOCKS + 1];
 
 /// A change writes its position into one of a page's slots, so any that is lost or misplaced shows.
 const SLOTS: usize = 16;
@@ -37,8 +37,8 @@ enum Step {
     Event(RelationEvent),
     Flush(usize),
     Merge(usize),
-    /// Images the candidates whose bit is set.
-    Image(usize, u32),
+    /// Images the candidates whose bit is set, so many positions before the layers' end.
+    Image(usize, u32, u64),
     /// Publishes, letting all but so many positions expire.
     Publish(usize, u64),
     Adopt(usize),
@@ -63,7 +63,7 @@ fn step() -> impl Strategy<Value = Step> {
         1 => copy.prop_map(|(from, to)| Step::Event(RelationEvent::CopyDatabase { from, to })),
         6 => replica().prop_map(Step::Flush),
         1 => replica().prop_map(Step::Merge),
-        3 => (replica(), prop_oneof![Just(u32::MAX), any::<u32>()]).prop_map(|(it, bits)| Step::Image(it, bits)),
+        3 => (replica(), prop_oneof![Just(u32::MAX), any::<u32>()], 0..8u64).prop_map(|(it, bits, back)| Step::Image(it, bits, back)),
         4 => (replica(), 0..20u64).prop_map(|(it, kept)| Step::Publish(it, kept)),
         1 => replica().prop_map(Step::Adopt),
     ]
@@ -149,7 +149,7 @@ impl World {
             Step::Event(event) => self.record(RelationChange::Event(event), None),
             Step::Flush(replica) => self.flush(replica),
             Step::Merge(replica) => self.merge(replica),
-            Step::Image(replica, bits) => self.image(replica, bits),
+            Step::Image(replica, bits, back) => self.image(replica, bits, back),
             Step::Publish(replica, kept) => self.publish(replica, kept),
             Step::Adopt(replica) => self.replicas[replica].catalog.adopt(self.manifest.clone()),
         }
@@ -204,16 +204,26 @@ impl World {
         self.replicas[replica].catalog.replace(&inputs, admit(&self.disk, merged.unwrap()));
     }
 
-    fn image(&mut self, replica: usize, bits: u32) {
+    fn image(&mut self, replica: usize, bits: u32, back: u64) {
         let view = self.view(replica);
         let mut candidates = imaging::candidates(&view.layers, &view.lifetimes, |_| true);
         candidates.sort_by_key(|candidate| candidate.stripe);
         let chosen = (0..).zip(candidates).filter(|(bit, _)| bits >> bit & 1 == 1);
-        let chosen: Vec<_> = chosen.map(|(_, candidate)| candidate).collect();
+        let mut chosen: Vec<_> = chosen.map(|(_, candidate)| candidate).collect();
         let (reader, tip) = (&mut Reader::new(&view, &self.disk), view.layers.tip().unwrap());
-        let images = imaging::write_images(&self.disk, reader, &chosen, tip).unwrap();
-        self.disk.admit(&images);
-        self.replicas[replica].catalog.add(images);
+        let end = Lsn(tip.end.0.saturating_sub(back)).max(view.layers.oldest());
+        let at = Span { start: end, end, ..tip };
+        // As for a table's image at a cut: the stripe was there, and has no later image.
+        chosen.retain(|it| {
+            let origin = view.lifetimes.stripe_origin(it.stripe, tip.end);
+            let image = view.layers.stripe(it.stripe).and_then(|it| it.image(end + 1, tip.end));
+            origin.is_some_and(|origin| origin.since <= end) && image.is_none()
+        });
+        for batch in imaging::batches(chosen) {
+            for image in imaging::write_images(&self.disk, reader, &batch, at).unwrap() {
+                self.replicas[replica].catalog.add(admit(&self.disk, image));
+            }
+        }
     }
 
     fn publish(&mut self, replica: usize, kept: u64) {
@@ -313,7 +323,7 @@ proptest! {
         }
 
         // Once all is imaged and has expired, no change is left, and the pages are still right.
-        for step in [Step::Flush(0), Step::Adopt(0), Step::Image(0, u32::MAX), Step::Publish(0, 0)] {
+        for step in [Step::Flush(0), Step::Adopt(0), Step::Image(0, u32::MAX, 0), Step::Publish(0, 0)] {
             world.take(step);
         }
         (0..2).for_each(|replica| world.check(replica));

@@ -114,14 +114,26 @@ impl<'a> Reader<'a> {
         Ok(self.chain.redo(page, out)?)
     }
 
+    /// Names all that is absent for a read of a whole stripe, so that it is fetched side by side.
+    pub fn require_stripe(&self, stripe: Stripe, at: Lsn) -> Result<(), ReadError> {
+        self.require_readable(at)?;
+        let origin = self.view.lifetimes.stripe_origin(stripe, at);
+        let Some((origin, layers)) = origin.zip(self.view.layers.stripe(stripe)) else {
+            return Ok(());
+        };
+        let needed = || layers.needed(origin.since, at);
+        needed().try_for_each(|layer| open(self.disk, layer, needed()).map(drop))
+    }
+
     /// Adds one page's versions to the chain. If they lead back to a copy, returns its source.
     fn gather(&mut self, wanted: Key, origin: Origin) -> Result<Option<Key>, ReadError> {
         let (view, Key { page, lsn: at }) = (self.view, wanted);
         let no_layers = StripeLayers::default();
         let layers = view.layers.stripe(Stripe::of(page)).unwrap_or(&no_layers);
-        let image = layers.image(origin.since, at).map(|(image, _)| image);
-        let first = image.map_or(origin.since, |image| image.span.end + 1);
-        let needed = || layers.needed(origin.since, at);
+        let image = layers.image(origin.since, at);
+        let first = image.map_or(origin.since, |image| image.position() + 1);
+        let part = image.and_then(|image| image.part_with(page.block));
+        let needed = || part.into_iter().chain(layers.changes(origin.since, at).map(|it| &it.0));
 
         // Layers that two replicas made may overlap, so each is read only below the one before.
         let mut newest = wanted;
@@ -137,11 +149,11 @@ impl<'a> Reader<'a> {
                 newest.lsn = layer.span.start;
             }
         }
-        match image {
-            _ if self.chain.is_whole => Ok(None),
-            Some(image) => self.gather_from(image, wanted, Lsn::ZERO, needed()).map(|()| None),
-            None => Ok(origin.copy_of.map(|page| Key { page, lsn: origin.since })),
+        if let Some(part) = part.filter(|_| !self.chain.is_whole) {
+            self.gather_from(part, wanted, Lsn::ZERO, needed())?;
         }
+        let source = origin.copy_of.filter(|_| image.is_none() && !self.chain.is_whole);
+        Ok(source.map(|page| Key { page, lsn: origin.since }))
     }
 
     fn gather_from<'l>(

@@ -145,7 +145,7 @@ impl Lifetimes {
 
     /// The origin of the stripe's first block. No other block of it has an earlier one.
     pub fn stripe_origin(&self, stripe: Stripe, at: Lsn) -> Option<Origin> {
-        self.origin(stripe.relation.page(stripe.blocks(BlockNumber::MAX).start), at)
+        self.origin(stripe.relation.page(stripe.first_block()), at)
     }
 
     /// The stripes that at `at` still descend from a copy: each with the copy's position, and the

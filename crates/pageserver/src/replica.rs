@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::Lsn;
+use lake::{CacheLimits, Lake};
 use node::{NodeConfig, State};
 use pageclient::protocol::Refusal;
 use tokio::sync::watch;
@@ -26,13 +27,16 @@ const TICK: Duration = Duration::from_millis(200);
 /// A client that still wants its answer asks again, so requests that were given up do not pile up.
 const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// For deletion vectors, files' indexes, and the files that compaction reads back.
+const LAKE_CACHE: CacheLimits = CacheLimits { disk_bytes: 2 << 30, memory_bytes: 256 << 20 };
+
 /// The parts that requests are answered with.
 pub struct Replica {
     pub shard: Arc<Shard>,
     pub ingest: Ingest,
     pub imager: Imager,
     pub remote: Remote,
-    pub feed: Feed,
+    pub feed: Arc<Feed>,
     pub transcoder: Arc<Transcoder>,
 }
 
@@ -80,8 +84,11 @@ pub async fn live(
     };
     disk.take_stock(&layers).context("cannot list the local layers")?;
     let is_whole = layers.catalog.own.iter().all(|layer| disk.has(layer));
-    let shard =
-        Arc::new(Shard::new(config.clone(), number, disk, bucket.clone(), health.clone(), layers));
+    let store = node::bucket::open(&config.cluster.store)?;
+    let lake = Lake::open(store, config.cluster.epoch, &config.dir.join("lake"), LAKE_CACHE)?;
+    health.watch(&lake);
+    let (bucket, health) = (bucket.clone(), health.clone());
+    let shard = Arc::new(Shard::new(config.clone(), number, disk, bucket, lake, health, layers));
     if !is_whole {
         shard.rebuild("a layer that is not in the bucket yet is missing");
     }
@@ -124,9 +131,9 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
     shard.health.clear(Concern::Rebuild);
     tracing::info!("following the log from {}", ledger.position());
     let (ingest, ingest_failure) = Ingest::start(shard, ledger);
-    let (imager, remote) = (Imager::new(shard.clone()), Remote::new(shard.clone()));
-    let feed = Feed::new(&shard.config.cluster);
-    let transcoder = Transcoder::new(shard.clone(), remote.tenure())?;
+    let feed = Arc::new(Feed::new(&shard.config.cluster));
+    let (imager, remote) = (Imager::new(shard.clone(), feed.clone()), Remote::new(shard.clone()));
+    let transcoder = Transcoder::new(shard.clone(), remote.tenure());
     let replica =
         Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed, transcoder });
 

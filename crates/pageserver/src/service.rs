@@ -82,6 +82,7 @@ async fn answer(
         Question::Checkpoint { at, compact } => {
             checkpoint(replica, at, compact).await.map(|()| Answer::Checkpointed)
         }
+        Question::Image { at } => image(replica, at).await.map(|()| Answer::Checkpointed),
     }
 }
 
@@ -135,6 +136,20 @@ async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {
     read.await
 }
 
+async fn image(replica: &Replica, at: Lsn) -> Result<(), Refusal> {
+    if !replica.remote.is_uploader() {
+        return Err(not_the_uploader());
+    }
+    replica.reach(at).await?;
+    replica.transcoder.checkpoint(at).await?;
+    replica.ingest.flush(replica.shard.applied()).await;
+    replica.imager.image_all().await?;
+    // An image is published only with the layers that reach its position.
+    let imaged = replica.shard.layers().images.last().map_or(at, |image| image.span.end.max(at));
+    replica.ingest.flush(imaged).await;
+    replica.remote.checkpoint(imaged, false).await
+}
+
 async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Refusal> {
     let has_layers = replica.shard.layers().catalog.manifest.position >= at;
     if !compact && has_layers && replica.transcoder.has_published(at) {
@@ -147,10 +162,10 @@ async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Ref
     replica.ingest.flush(at).await;
     if !compact {
         let layers = replica.remote.checkpoint(at, false);
-        return tokio::try_join!(layers, replica.transcoder.checkpoint(at)).map(drop);
+        let has_cut = replica.transcoder.has_published(at);
+        let cut = async { if has_cut { Ok(()) } else { replica.transcoder.checkpoint(at).await } };
+        return tokio::try_join!(layers, cut).map(drop);
     }
-    // Retention reaches back to a cut, so the cut comes first.
-    replica.transcoder.checkpoint(at).await?;
-    replica.imager.image_all().await?;
+    replica.transcoder.enter_images().await?;
     replica.remote.checkpoint(replica.shard.layers().position(), true).await
 }

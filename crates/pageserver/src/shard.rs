@@ -4,6 +4,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 
 use base::Lsn;
+use lake::Lake;
 use node::NodeConfig;
 use pageclient::protocol::Refusal;
 use pageclient::{Error, Stripe};
@@ -31,6 +32,7 @@ pub struct Shard {
     pub number: u32,
     pub disk: Disk,
     pub bucket: Bucket,
+    pub lake: Arc<Lake>,
     pub health: Arc<Health>,
     pub fetches: Fetches,
     /// Cancelled when this copy is given up, to be built again from the bucket.
@@ -39,8 +41,8 @@ pub struct Shard {
     pub work: TaskTracker,
     /// The oldest readable position does not move past this while this replica uploads.
     pub retention_hold: Mutex<Lsn>,
-    /// Nor past the position at which stripes are being imaged.
-    pub imaging_hold: Mutex<Weak<Lsn>>,
+    /// Nor past the positions at which stripes are being imaged.
+    imaging_holds: Mutex<Vec<Weak<Lsn>>>,
     view: RwLock<View>,
     applied: watch::Sender<Lsn>,
     /// Held from reading the catalog until its successor is in the view.
@@ -54,6 +56,7 @@ impl Shard {
         number: u32,
         disk: Disk,
         bucket: Bucket,
+        lake: Arc<Lake>,
         health: Arc<Health>,
         layers: LayerMap,
     ) -> Shard {
@@ -66,12 +69,13 @@ impl Shard {
             number,
             disk,
             bucket,
+            lake,
             health,
             fetches: Fetches::default(),
             closing: CancellationToken::new(),
             work: TaskTracker::new(),
             retention_hold: Mutex::new(Lsn::MAX),
-            imaging_hold: Mutex::default(),
+            imaging_holds: Mutex::default(),
             view: RwLock::new(view),
             applied: watch::Sender::new(applied),
             catalog_turn: Mutex::default(),
@@ -130,12 +134,34 @@ impl Shard {
         self.change_layers(Some(layer.clone()), |catalog| catalog.add(layer))
     }
 
+    /// Adds the parts of images, all at once. Blocks.
+    pub fn add_layers(&self, layers: Vec<Layer>) -> io::Result<()> {
+        let layers: Vec<_> = layers.into_iter().map(Arc::new).collect();
+        self.change_layers(layers.clone(), |catalog| {
+            layers.into_iter().for_each(|it| catalog.add(it))
+        })
+    }
+
+    /// Keeps the position readable until the answer is dropped.
+    pub fn hold_for_imaging(&self, position: Lsn) -> Arc<Lsn> {
+        let (hold, mut holds) = (Arc::new(position), self.imaging_holds.lock());
+        holds.retain(|hold| hold.strong_count() > 0);
+        holds.push(Arc::downgrade(&hold));
+        hold
+    }
+
+    pub fn held_for_imaging(&self) -> Lsn {
+        let holds = self.imaging_holds.lock();
+        holds.iter().filter_map(Weak::upgrade).map(|position| *position).min().unwrap_or(Lsn::MAX)
+    }
+
     /// Edits the catalog, and deletes the files that it then does not name. Blocks.
     pub fn change_layers(
         &self,
-        written: Option<Arc<Layer>>,
+        written: impl IntoIterator<Item = Arc<Layer>>,
         edit: impl FnOnce(&mut Catalog),
     ) -> io::Result<()> {
+        let written = Vec::from_iter(written);
         let _turn = self.catalog_turn.lock();
         let old = self.layers();
         let mut catalog = old.catalog.clone();

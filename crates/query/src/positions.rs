@@ -289,6 +289,7 @@ impl Positions {
             state: if health.current_at.is_some() { State::Up } else { State::CatchingUp },
             consumed: newest.as_ref().map(|snapshot| snapshot.position),
             columnar: newest.map(|snapshot| snapshot.cut.position).filter(|it| *it > Lsn::ZERO),
+            lost_objects: self.lake.lost(),
             problem: health.staleness.clone().or(health.problem.clone()),
             ..Status::default()
         }

@@ -128,7 +128,9 @@ impl FileWriter {
         let place = format!("{:?}", index.range());
         self.parquet.append_key_value_metadata(KeyValue::new("tidemark.index".into(), place));
         let contents = Bytes::from(self.parquet.into_inner()?);
-        let stored = StoredFile { contents: Extent::whole(index.key.clone(), &contents), index };
+        let (whole, rows) =
+            (Extent::whole(index.key.clone(), &contents), self.index.addresses.rows());
+        let stored = StoredFile { contents: whole, index, rows: rows.into() };
         Ok((DataFile::new(stored, &self.index, position)?, contents))
     }
 }

@@ -15,7 +15,7 @@ use crate::metrics::METRICS;
 use crate::reader::Lake;
 
 /// The rows of one stripe of a table at the position of a cut.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct StripeImage {
     pub table: TableId,
     pub stripe: u32,
@@ -46,6 +46,11 @@ impl StripeImage {
         };
         try_join_all(self.files.iter().map(load)).await
     }
+}
+
+/// For a new image's objects. It tells them from a cut's, and no shard has a part in it.
+pub fn image_name(position: Lsn) -> String {
+    format!("{:016x}-{:016x}-image", position.0, rand::random::<u64>())
 }
 
 /// Says how many files have entered.

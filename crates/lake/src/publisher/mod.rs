@@ -24,7 +24,7 @@ use crate::metrics::METRICS;
 use crate::reader::Lake;
 use crate::sealed::seal;
 pub use files::Mismatch;
-pub use images::StripeImage;
+pub use images::{StripeImage, image_name};
 use merge::Merging;
 use table::TableDraft;
 pub use table::directory as table_directory;

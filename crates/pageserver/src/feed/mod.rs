@@ -22,6 +22,7 @@ use rows::diff::{Plan, Task};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::ledger::Ledger;
 use crate::metrics::{Counted, METRICS};
 use crate::read::{ReadError, Reader};
 use crate::replica::Replica;
@@ -58,13 +59,28 @@ impl Feed {
         }
     }
 
+    pub fn ledger(&self, at: Lsn, reader: &Reader) -> Result<Arc<Ledger>, ReadError> {
+        self.ledgers.at(at, reader)
+    }
+
+    /// Lends the pages of all shards. The inner error says why what was read makes no sense.
+    pub fn with_pages<T>(
+        &self,
+        shard: &Shard,
+        reader: &mut Reader,
+        read: impl FnOnce(&mut dyn rows::Pages) -> Result<T, rows::Error>,
+    ) -> Result<Result<T, String>, ReadError> {
+        match read(&mut self.pages.open(shard, reader)) {
+            Ok(answer) => Ok(Ok(answer)),
+            Err(rows::Error::Unreadable(why)) => Ok(Err(why)),
+            Err(rows::Error::Source(error)) => Err(pages::unwrap_error(error)),
+        }
+    }
+
     fn snapshot(&self, at: Lsn, shard: &Shard, reader: &mut Reader) -> Result<Snapshot, ReadError> {
-        let ledger = self.ledgers.at(at, reader)?;
-        let catalog = self.catalogs.catalog(at, &*ledger, &mut self.pages.open(shard, reader));
-        let catalog = catalog.map_err(|error| match error {
-            rows::Error::Source(error) => pages::unwrap_error(error),
-            unreadable => ReadError::Failed(unreadable.into()),
-        })?;
+        let ledger = self.ledger(at, reader)?;
+        let read = |pages: &mut dyn rows::Pages| self.catalogs.catalog(at, &*ledger, pages);
+        let catalog = self.with_pages(shard, reader, read)?.map_err(anyhow::Error::msg)?;
         Ok(Snapshot { position: at, ledger, catalog })
     }
 

@@ -5,15 +5,16 @@
 //! ```text
 //! blocks   entries sorted by page and position, compressed about 8 KB at a time
 //! notes    what is not a page: pieces of the journal, or one ledger
-//! index    where each block and note is, with its checksum
+//! index    the layer's id, and where each block and note is, with its checksum
+//! trailer  where the index is, with its checksum
 //! ```
 //!
-//! The index's checksum is in the [`Layer`], which the manifest or the local catalog holds. So
-//! every byte that is read has been checked against a file that names this very layer.
+//! So every byte that is read has been checked against an index that names this very layer.
 
 mod entry;
 mod merge;
 mod reader;
+mod table_part;
 mod writer;
 
 use std::fmt;
@@ -21,6 +22,7 @@ use std::str::FromStr;
 use std::time::SystemTime;
 
 use base::Lsn;
+use bytes::Buf;
 use pageclient::Stripe;
 use pgformat::relation::BlockNumber;
 use serde::{Deserialize, Serialize};
@@ -28,10 +30,13 @@ use serde::{Deserialize, Serialize};
 pub use entry::{Entry, EntryKind, Key};
 pub use merge::merge;
 pub use reader::{Cursor, Damage, LayerReader, Scan};
+pub use table_part::TablePart;
 pub use writer::LayerWriter;
 
 /// Random, so that no two files anywhere share a name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct LayerId(u128);
 
 impl LayerId {
@@ -59,7 +64,7 @@ impl FromStr for LayerId {
 pub enum LayerKind {
     /// Every change to the shard's pages in (start, end], and the journal of those records.
     Changes,
-    /// Whole stripes as they were at `end`. A page that is left out is zeros.
+    /// Whole stripes, or one part of a stripe, as they were at `end`. A page that is left out is zeros.
     Images,
     /// The ledger at `end`.
     Snapshot,
@@ -99,10 +104,20 @@ pub struct Layer {
     pub kind: LayerKind,
     pub span: Span,
     pub stripes: Vec<StripeShare>,
+    /// Of its file. One that is rebuilt may differ a little.
     pub bytes: u64,
-    /// Of the whole file.
-    pub checksum: u32,
-    pub index: Extent,
+    pub source: Source,
+}
+
+/// What a layer's local file is a copy of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// An object with the same bytes.
+    File { checksum: u32 },
+    /// Objects of the lake, which are in the bucket before the layer exists.
+    Table(Box<TablePart>),
+    /// Nothing. It is an image that only makes reads here faster, and is never published.
+    Local,
 }
 
 /// What a layer holds of one stripe.
@@ -111,19 +126,38 @@ pub struct StripeShare {
     pub stripe: Stripe,
     /// Before compression.
     pub bytes: u64,
+    /// In an image, where this part of the stripe begins.
+    pub blocks_start: BlockNumber,
     /// One past the last block that has an entry.
     pub blocks_end: BlockNumber,
+    /// The position of the latest entry.
+    pub newest: Lsn,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
+struct Extent {
     offset: u64,
     bytes: u32,
     checksum: u32,
 }
 
+impl Extent {
+    const TRAILER_BYTES: usize = 16;
+
+    fn to_trailer(self) -> Vec<u8> {
+        let Extent { offset, bytes, checksum } = self;
+        [&offset.to_le_bytes()[..], &bytes.to_le_bytes(), &checksum.to_le_bytes()].concat()
+    }
+
+    fn from_trailer(trailer: [u8; Extent::TRAILER_BYTES]) -> Extent {
+        let mut rest = &trailer[..];
+        Extent { offset: rest.get_u64_le(), bytes: rest.get_u32_le(), checksum: rest.get_u32_le() }
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct Index {
+    layer: LayerId,
     /// Each block, with the key of its first entry.
     blocks: Vec<(Key, Extent)>,
     notes: Vec<Note>,
@@ -144,7 +178,27 @@ impl Layer {
     }
 
     pub fn is_intact(&self, file: &[u8]) -> bool {
-        file.len() as u64 == self.bytes && crc32c::crc32c(file) == self.checksum
+        file.len() as u64 == self.bytes
+            && self.source == Source::File { checksum: crc32c::crc32c(file) }
+    }
+
+    /// In a manifest after one whose oldest position is `oldest`. The lake's objects of an image from
+    /// before that may have been deleted as a crashed upload's.
+    pub fn may_be_published(&self, oldest: Lsn) -> bool {
+        match self.source {
+            Source::File { .. } => true,
+            Source::Table(_) => self.span.end >= oldest,
+            Source::Local => false,
+        }
+    }
+
+    pub fn table_part(&self) -> Option<&TablePart> {
+        if let Source::Table(part) = &self.source { Some(part) } else { None }
+    }
+
+    /// The objects of the lake that must stay for as long as this layer does. They may repeat.
+    pub fn lake_keys(&self) -> impl Iterator<Item = &str> {
+        self.table_part().into_iter().flat_map(TablePart::all_extents).map(|extent| &*extent.key)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Reads a layer's local file, checking every byte.
 
 use std::fs::File;
+use std::io;
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -33,8 +34,21 @@ pub struct LayerReader {
 impl LayerReader {
     pub fn open(layer: &Arc<Layer>, file: File) -> Result<LayerReader, Damage> {
         let mut reader = LayerReader { layer: layer.clone(), file, index: Index::default() };
-        reader.index = unseal(&reader.read(layer.index)?).map_err(|error| reader.damage(error))?;
+        let index = reader.find_index().map_err(|error| reader.damage(error))?;
+        reader.index = unseal(&reader.read(index)?).map_err(|error| reader.damage(error))?;
+        if reader.index.layer != layer.id {
+            return Err(reader.damage("it holds another layer"));
+        }
         Ok(reader)
+    }
+
+    fn find_index(&self) -> io::Result<Extent> {
+        let mut trailer = [0; Extent::TRAILER_BYTES];
+        let end = self.file.metadata()?.len().saturating_sub(trailer.len() as u64);
+        self.file.read_exact_at(&mut trailer, end)?;
+        let index = Extent::from_trailer(trailer);
+        let fits = end.checked_sub(index.bytes.into()) == Some(index.offset);
+        fits.then_some(index).ok_or_else(|| io::Error::other("its trailer is wrong"))
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -4,10 +4,12 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use base::Lsn;
-use pageclient::Stripe;
+use pageclient::{PAGE_BYTES, Stripe};
+use pgformat::relation::PageId;
 use tempfile::NamedTempFile;
 
 use super::*;
+use crate::read::Page;
 use crate::sealed::seal;
 
 /// A read decompresses one block in each layer that it visits, so they are small.
@@ -42,10 +44,21 @@ impl LayerWriter {
         })
     }
 
-    /// Counts the stripe as part of the layer, even if no entry follows.
-    pub fn begin_stripe(&mut self, stripe: Stripe) -> &mut StripeShare {
+    /// Consecutive pages of one stripe. It is part of the layer even if there are none.
+    pub fn add_images(&mut self, first: PageId, at: Lsn, pages: &[Page]) -> io::Result<()> {
+        self.share_from(first);
+        for (block, bytes) in (first.block..).zip(pages).filter(|(_, it)| **it != [0; PAGE_BYTES]) {
+            let key = Key { page: first.relation.page(block), lsn: at };
+            self.add(Entry { key, kind: EntryKind::Page, bytes })?;
+        }
+        Ok(())
+    }
+
+    fn share_from(&mut self, first: PageId) -> &mut StripeShare {
+        let (stripe, block) = (Stripe::of(first), first.block);
         if self.stripes.last().is_none_or(|share| share.stripe != stripe) {
-            self.stripes.push(StripeShare { stripe, bytes: 0, blocks_end: 0 });
+            let (blocks_start, blocks_end, newest) = (block, block, Lsn::ZERO);
+            self.stripes.push(StripeShare { stripe, bytes: 0, blocks_start, blocks_end, newest });
         }
         self.stripes.last_mut().expect("there is one by now")
     }
@@ -53,9 +66,10 @@ impl LayerWriter {
     pub fn add(&mut self, entry: Entry) -> io::Result<()> {
         assert!(self.last < Some(entry.key), "{:?} is out of order", entry.key);
         self.last = Some(entry.key);
-        let share = self.begin_stripe(Stripe::of(entry.key.page));
+        let share = self.share_from(entry.key.page);
         share.bytes += entry.encoded_bytes() as u64;
         share.blocks_end = entry.key.page.block.saturating_add(1);
+        share.newest = share.newest.max(entry.key.lsn);
 
         self.first_in_block.get_or_insert(entry.key);
         entry.encode(&mut self.block);
@@ -68,18 +82,22 @@ impl LayerWriter {
         Ok(())
     }
 
-    pub fn finish(mut self, kind: LayerKind, span: Span) -> io::Result<Layer> {
+    pub fn finish(self, kind: LayerKind, span: Span) -> io::Result<Layer> {
+        self.finish_with(LayerId::generate(), kind, span)
+    }
+
+    /// Makes it the local file of a layer whose pages were rebuilt.
+    pub fn finish_as(self, layer: &Layer) -> io::Result<()> {
+        self.finish_with(layer.id, layer.kind, layer.span).map(drop)
+    }
+
+    fn finish_with(mut self, id: LayerId, kind: LayerKind, span: Span) -> io::Result<Layer> {
         self.end_block()?;
+        self.index.layer = id;
         let index = self.write(&seal(&self.index))?;
-        let layer = Layer {
-            id: LayerId::generate(),
-            kind,
-            span,
-            stripes: self.stripes,
-            bytes: self.written,
-            checksum: self.checksum,
-            index,
-        };
+        self.write(&index.to_trailer())?;
+        let source = Source::File { checksum: self.checksum };
+        let layer = Layer { id, kind, span, stripes: self.stripes, bytes: self.written, source };
         crate::disk::persist(self.file.into_inner()?, &self.dir.join(layer.file_name()))?;
         Ok(layer)
     }

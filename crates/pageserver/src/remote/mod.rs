@@ -211,22 +211,28 @@ async fn status_of(shard: &Shard, member: &Member) -> Option<Status> {
 }
 
 /// Follows the manifests of all shards but this one.
-struct OtherShards(Vec<(u32, Stored)>);
+pub struct OtherShards(Vec<(u32, Stored)>);
 
 impl OtherShards {
-    fn new(shard: &Shard) -> OtherShards {
+    pub fn new(shard: &Shard) -> OtherShards {
         let others = (0..shard.config.cluster.shards).filter(|number| *number != shard.number);
         OtherShards(others.map(|number| (number, Stored::default())).collect())
     }
 
-    /// The least value among every shard's newest manifest, this one's included.
+    /// The least value among every shard's newest manifest.
     async fn least(&mut self, shard: &Shard, value: fn(&Manifest) -> Lsn) -> Result<Lsn> {
+        Ok(self.all(shard).await?.iter().map(|it| value(it)).min().unwrap_or(Lsn::ZERO))
+    }
+
+    /// Every shard's newest manifest, this one's included.
+    pub async fn all(&mut self, shard: &Shard) -> Result<Vec<Arc<Manifest>>> {
         let refreshed = self.0.iter_mut().map(|(number, stored)| async {
             *stored = shard.bucket.manifest_after(*number, stored).await?;
             check_fit(&stored.manifest, &shard.config.cluster)?;
-            anyhow::Ok(value(&stored.manifest))
+            anyhow::Ok(stored.manifest.clone())
         });
-        let values = futures::future::try_join_all(refreshed).await?;
-        Ok(values.into_iter().fold(value(&shard.layers().catalog.manifest), Lsn::min))
+        let mut manifests = futures::future::try_join_all(refreshed).await?;
+        manifests.push(shard.layers().catalog.manifest.clone());
+        Ok(manifests)
     }
 }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use base::{Epoch, Lsn};
 use futures::{StreamExt, TryStreamExt};
 use pgformat::wal::segment_start;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout};
 
 use super::{Checkpoint, POLL_INTERVAL, Stored, sweep};
@@ -31,7 +31,8 @@ const ROUND_CHANGE_BYTES_MAX: u64 = 2 << 30;
 
 /// An object is held in memory while it is sent, so these bound a round's memory.
 const MERGED_BYTES_MAX: u64 = 128 << 20;
-const LAYER_UPLOADS_MAX: usize = 8;
+const UPLOADING_BYTES_MAX: u64 = 1 << 30;
+const LAYER_UPLOADS_MAX: usize = 64;
 
 /// A snapshot is due once the change layers since the last are this many times its size...
 const CHANGE_BYTES_PER_SNAPSHOT_BYTE: u64 = 32;
@@ -78,13 +79,15 @@ async fn round(shard: &Arc<Shard>, previous: Stored, compact: bool) -> Result<St
     let layers = shard.layers();
     let mut settled = layers.catalog.own.clone();
     settled.retain(|layer| layer.span.end <= tip.end);
-    let manifest = next_manifest(shard, &previous.manifest, &settled, tip.end);
+    let oldest = previous.manifest.oldest();
+    let new: Vec<_> = settled.iter().filter(|it| it.may_be_published(oldest)).cloned().collect();
+    let manifest = next_manifest(shard, &previous.manifest, &new, tip.end);
     if settled.is_empty() && manifest.layers == previous.manifest.layers {
         return Ok(previous);
     }
 
-    let new_layers =
-        manifest.layers.iter().filter(|it| layers.is_own(it.layer.id)).cloned().collect();
+    let is_new_file = |layer: &Layer| layers.is_own(layer.id) && layer.table_part().is_none();
+    let new_layers = manifest.layers.iter().filter(|it| is_new_file(&it.layer)).cloned().collect();
     let log_start = match previous.manifest.layers.is_empty() {
         // A restored safekeeper has nothing before the genesis's position.
         true if manifest.epoch > Epoch(0) => layers.oldest(),
@@ -170,8 +173,7 @@ fn next_manifest(
     let lifetimes = shard.view().lifetimes;
     let expired = SystemTime::now().checked_sub(shard.config.cluster.retention);
     let expired = expired.unwrap_or(SystemTime::UNIX_EPOCH);
-    let imaged = shard.imaging_hold.lock().upgrade().map_or(Lsn::MAX, |position| *position);
-    let held = imaged.min(*shard.retention_hold.lock());
+    let held = shard.held_for_imaging().min(*shard.retention_hold.lock());
     let oldest =
         retention::oldest_position(&all, &lifetimes, expired, held, |stripe| shard.holds(stripe));
     let needed = retention::needed_layers(&all, &lifetimes, oldest);
@@ -191,7 +193,9 @@ fn next_manifest(
 }
 
 async fn upload_layers(shard: &Arc<Shard>, layers: Vec<Published>) -> Result<()> {
+    let room = &Semaphore::new(UPLOADING_BYTES_MAX as usize);
     let upload = |published: Published| async move {
+        let _room = room.acquire_many(published.layer.bytes.min(UPLOADING_BYTES_MAX) as u32).await;
         let path = shard.bucket.layer_path(&published);
         let read = shard.blocking(move |shard| shard.disk.read_whole(&published.layer));
         let bytes = read.await.inspect_err(|damage| shard.discard(damage))?;

@@ -16,6 +16,10 @@ pub enum Step {
     Uploaded,
     /// The head does, and the transcoder has told nobody.
     Published,
+    /// A stripe's image is in the bucket, and nothing refers to it.
+    ImageUploaded,
+    /// Images are in a manifest, and are about to enter a cut.
+    ImageEntering,
 }
 
 pub struct Hold(PathBuf);
@@ -31,6 +35,8 @@ impl Hold {
             Step::Drafted => "drafted",
             Step::Uploaded => "uploaded",
             Step::Published => "published",
+            Step::ImageUploaded => "image-uploaded",
+            Step::ImageEntering => "image-entering",
         };
         let mut held = None;
         while std::fs::read_to_string(&self.0).is_ok_and(|text| text.trim() == name) {

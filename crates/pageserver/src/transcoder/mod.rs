@@ -5,6 +5,7 @@
 
 mod hold;
 mod pace;
+mod survey;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use ::feed::{Diff, FeedClient, ReadAt, Request};
 use anyhow::Result;
 use base::Lsn;
-use lake::{CacheLimits, Deposed, Lake, Mismatch, Publisher, Stamp, Warehouse};
+use lake::{Deposed, Lost, Mismatch, Publisher, Stamp, Warehouse};
 use pageclient::protocol::Refusal;
 use rows::{Cursor, Scope, TableId};
 use tokio::sync::watch;
@@ -23,8 +24,9 @@ use tokio::time::{Instant, sleep};
 use crate::health::Concern;
 use crate::remote::{Tenure, not_the_uploader};
 use crate::shard::Shard;
-use hold::{Hold, Step};
-use pace::Pace;
+pub use hold::{Hold, Step};
+use pace::{Pace, Settling};
+use survey::{Survey, Surveyor};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(50);
@@ -32,31 +34,26 @@ const TICK: Duration = Duration::from_millis(50);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(500);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
 
-/// An image usually enters a cut within this many intervals of the cut that it was made at.
-const IMAGE_TRANSIT_INTERVALS: u32 = 12;
-
-/// For deletion vectors, files' indexes, and the files that compaction reads back.
-const CACHE: CacheLimits = CacheLimits { disk_bytes: 2 << 30, memory_bytes: 256 << 20 };
-
 pub struct Transcoder {
     shard: Arc<Shard>,
-    lake: Arc<Lake>,
     tenure: watch::Receiver<Option<Tenure>>,
     /// The newest cut that this replica knows of.
     published: watch::Sender<Lsn>,
     /// A checkpoint waits for a cut at this position or later.
     wanted: watch::Sender<Lsn>,
+    /// A checkpoint waits for a cut after this one, for images to enter.
+    outdated: watch::Sender<Option<Stamp>>,
+    surveyor: tokio::sync::Mutex<Surveyor>,
+    survey: watch::Sender<Arc<Survey>>,
 }
 
 impl Transcoder {
-    pub fn new(shard: Arc<Shard>, tenure: watch::Receiver<Option<Tenure>>) -> Result<Arc<Self>> {
+    pub fn new(shard: Arc<Shard>, tenure: watch::Receiver<Option<Tenure>>) -> Arc<Self> {
         // Until the cuts are known, any position may be one that they need.
         *shard.retention_hold.lock() = Lsn::ZERO;
-        let store = node::bucket::open(&shard.config.cluster.store)?;
-        let lake =
-            Lake::open(store, shard.config.cluster.epoch, &shard.config.dir.join("lake"), CACHE)?;
-        let (published, wanted) = Default::default();
-        Ok(Arc::new(Transcoder { shard, lake, tenure, published, wanted }))
+        let (published, wanted, outdated, survey) = Default::default();
+        let surveyor = Surveyor::new(&shard).into();
+        Arc::new(Transcoder { shard, tenure, published, wanted, outdated, surveyor, survey })
     }
 
     /// Whether a checkpoint at `position` has no cut to wait for here.
@@ -64,17 +61,58 @@ impl Transcoder {
         self.shard.number != 0 || *self.published.borrow() >= position
     }
 
-    /// Returns once a cut includes `position`, which must have been applied.
+    /// Returns once a cut includes `position`, which must have been applied. On any shard but the
+    /// first it only waits.
     pub async fn checkpoint(&self, position: Lsn) -> Result<(), Refusal> {
         self.wanted.send_modify(|wanted| *wanted = position.max(*wanted));
-        let (mut published, mut tenure) = (self.published.subscribe(), self.tenure.clone());
-        while !self.has_published(position) {
-            tokio::select! {
-                _ = published.changed() => {}
-                _ = tenure.wait_for(Option::is_none) => return Err(not_the_uploader()),
-            }
+        while *self.published.borrow() < position {
+            self.news().await?;
         }
         Ok(())
+    }
+
+    /// Returns once the images in all shards' manifests have entered a cut, or never can.
+    pub async fn enter_images(&self) -> Result<(), Refusal> {
+        if self.shard.number != 0 {
+            return Ok(());
+        }
+        let survey =
+            async || self.survey().await.map_err(|it| Refusal::Unavailable(format!("{it:#}")));
+        let first = survey().await?;
+        let mut latest = first.clone();
+        while latest.images.iter().any(|image| first.images.contains(image)) {
+            self.outdated.send_modify(|outdated| *outdated = Some(latest.cut).max(*outdated));
+            self.news().await?;
+            latest = survey().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the head has been read or written again.
+    async fn news(&self) -> Result<(), Refusal> {
+        let (mut published, mut tenure) = (self.published.subscribe(), self.tenure.clone());
+        tokio::select! {
+            _ = published.changed() => Ok(()),
+            _ = tenure.wait_for(Option::is_none) => Err(not_the_uploader()),
+            () = sleep(POLL_INTERVAL) => Ok(()),
+        }
+    }
+
+    async fn survey(&self) -> Result<Arc<Survey>> {
+        let mut surveyor = self.surveyor.lock().await;
+        let survey = surveyor.survey(&self.shard).await?;
+        self.survey.send_replace(survey.clone());
+        Ok(survey)
+    }
+
+    /// Beside the cuts, so that none waits for the manifests or for an image's index.
+    async fn keep_surveying(&self) {
+        loop {
+            if let Err(error) = self.survey().await {
+                tracing::warn!("cannot look for new images: {error:#}");
+            }
+            sleep(POLL_INTERVAL.min(self.shard.config.cluster.pageserver.cut_interval)).await;
+        }
     }
 
     pub async fn run(self: &Arc<Self>) {
@@ -93,8 +131,8 @@ impl Transcoder {
     }
 
     async fn follow(&self) -> Result<()> {
-        self.lake.refresh().await?.into_iter().for_each(|newest| self.note_cut(newest));
-        let needed = self.lake.oldest_needed(self.shard.config.cluster.retention).await?;
+        self.shard.lake.refresh().await?.into_iter().for_each(|newest| self.note_cut(newest));
+        let needed = self.shard.lake.oldest_needed(self.shard.config.cluster.retention).await?;
         *self.shard.retention_hold.lock() = needed;
         Ok(())
     }
@@ -110,7 +148,10 @@ impl Transcoder {
             let generation = tenure.borrow_and_update().as_ref().map(|it| it.generation.0);
             let publish = async {
                 if let Some(generation) = generation {
-                    self.publish_until_deposed(generation).await;
+                    tokio::select! {
+                        () = self.publish_until_deposed(generation) => {}
+                        () = self.keep_surveying() => {}
+                    }
                 }
                 std::future::pending().await
             };
@@ -128,7 +169,9 @@ impl Transcoder {
             feed: FeedClient::new(&self.shard.config.cluster),
             hold: Hold::new(&self.shard.config.dir),
             pace: Pace::new(self.shard.config.cluster.pageserver.cut_interval),
+            settling: Settling::new(self.shard.config.cluster.pageserver.cut_interval),
             suspect: BTreeSet::new(),
+            lost: None,
             retry_pause: RETRY_PAUSE_MIN,
         };
         loop {
@@ -136,7 +179,6 @@ impl Transcoder {
             if error.is::<Deposed>() {
                 return tracing::info!("{error}");
             }
-            turn.suspect.extend(error.downcast_ref().map(|mismatch: &Mismatch| mismatch.table));
             let problem = format!("cannot publish a cut: {error:#}");
             self.shard.health.report(Concern::Transcoding, problem);
             sleep(turn.retry_pause).await;
@@ -151,26 +193,44 @@ struct Turn<'a> {
     feed: FeedClient,
     hold: Hold,
     pace: Pace,
-    /// Tables on which the lake and the pages have disagreed. The pages are right.
+    settling: Settling,
+    /// Tables on which the lake and the pages have disagreed, or whose files are lost. The pages
+    /// are right.
     suspect: BTreeSet<TableId>,
+    /// The object for want of which the last attempt failed.
+    lost: Option<Arc<str>>,
     retry_pause: Duration,
 }
 
 impl Turn<'_> {
     async fn publish(&mut self, generation: u64) -> Result<Infallible> {
-        let Transcoder { shard, lake, wanted, .. } = self.transcoder;
+        let Transcoder { shard, wanted, outdated, survey, .. } = self.transcoder;
         let warehouse = Warehouse::new(&shard.config.cluster.store);
-        let mut publisher = Publisher::claim(lake.clone(), warehouse, generation).await?;
+        let mut publisher = Publisher::claim(shard.lake.clone(), warehouse, generation).await?;
         loop {
-            let newest = publisher.newest().position;
-            let log_bytes = || shard.applied().bytes_since(newest);
-            while !self.pace.is_due(Instant::now(), log_bytes(), *wanted.borrow() > newest) {
+            let (position, stamp) = (publisher.newest().position, publisher.newest().stamp);
+            // Images are news too, though they need no log.
+            let has_images = || survey.borrow().has_images_for(stamp);
+            let news = || shard.applied().bytes_since(position).max(has_images().into());
+            let is_awaited = || *wanted.borrow() > position || *outdated.borrow() >= Some(stamp);
+            while !self.pace.is_due(Instant::now(), news(), is_awaited()) {
                 sleep(TICK).await;
             }
             self.hold.at(Step::Start).await;
-            self.cut(&mut publisher).await?;
-            (self.suspect, self.retry_pause) = (BTreeSet::new(), RETRY_PAUSE_MIN);
+            self.cut(&mut publisher).await.inspect_err(|error| self.blame(error, &publisher))?;
+            (self.suspect, self.lost, self.retry_pause) = (BTreeSet::new(), None, RETRY_PAUSE_MIN);
             shard.health.clear(Concern::Transcoding);
+        }
+    }
+
+    /// Has the next cut write a table anew, if that gets round the error. That is dear, so an object
+    /// must be found lost twice.
+    fn blame(&mut self, error: &anyhow::Error, publisher: &Publisher) {
+        self.suspect.extend(error.downcast_ref().map(|mismatch: &Mismatch| mismatch.table));
+        if let Some(Lost { key, .. }) = error.downcast_ref()
+            && self.lost.replace(key.clone()).as_ref() == Some(key)
+        {
+            self.suspect.extend(publisher.tables_using(key));
         }
     }
 
@@ -178,17 +238,22 @@ impl Turn<'_> {
         let started = Instant::now();
         let mut diff = self.open_diff(publisher).await?;
         let mut draft = publisher.draft(diff.position, diff.catalog.clone(), diff.reset.clone())?;
-        let interval = self.transcoder.shard.config.cluster.pageserver.cut_interval;
-        draft.compact(Vec::new(), Stamp::ago(interval * IMAGE_TRANSIT_INTERVALS));
+        let images = self.transcoder.survey.borrow().images.clone();
+        let is_entering = !images.is_empty();
+        draft.compact(images, self.settling.settled(started));
         while let Some(changes) = diff.next().await? {
             draft.apply(changes).await?;
         }
         self.hold.at(Step::Drafted).await;
         let uploaded = draft.finish(diff.into_cursor()).await?;
         self.hold.at(Step::Uploaded).await;
+        if is_entering {
+            self.hold.at(Step::ImageEntering).await;
+        }
         self.pace.note_cut(started, uploaded.objects);
         publisher.publish(uploaded).await?;
         self.hold.at(Step::Published).await;
+        self.settling.note_cut(started, publisher.newest().stamp);
         self.transcoder.note_cut(publisher.newest().position);
         Ok(())
     }

@@ -1,0 +1,290 @@
+//! Chooses stripes to image.
+//!
+//! An image costs the whole stripe. So images that only make reads faster are paid for from a credit
+//! that changes earn, best gain first, and a stripe that does not change is never imaged again.
+
+use std::collections::HashMap;
+use std::time::{Duration, SystemTime};
+
+use base::Lsn;
+use itertools::Itertools;
+use pageclient::{PAGE_BYTES, STRIPE_BLOCKS, Stripe};
+use pgformat::relation::BlockNumber;
+
+use crate::layer::LayerId;
+use crate::layer_map::{LayerMap, StripeLayers};
+use crate::relations::Lifetimes;
+use crate::shard::Shard;
+
+/// Bytes of pages that may be imaged for each byte of changes.
+const CREDIT_PER_CHANGE_BYTE: u64 = 8;
+const CREDIT_BYTES_MAX: u64 = 4 << 30;
+
+/// A stripe is worth imaging once a read may have to look in this many change layers...
+const DEPTH_WORTH_IMAGING: u64 = 12;
+/// ...or in this many, if they are larger than the image would be.
+const DEPTH_WORTH_IMAGING_IF_LARGER: u64 = 4;
+
+/// However short the retention, a change is not imaged for its age sooner than this.
+const AGE_MIN: Duration = Duration::from_secs(10);
+
+/// Fewer dead rows than this slow no scan down, however small the stripe.
+const DEAD_ROWS_MIN: u64 = 4096;
+
+/// Which stripes are imaged whatever they gain.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Urgency {
+    None,
+    OlderThan(SystemTime),
+    All,
+}
+
+impl Urgency {
+    /// Those that would soon keep retention from deleting something.
+    pub fn usual(shard: &Shard) -> Urgency {
+        let age = (shard.config.cluster.retention / 2).max(AGE_MIN);
+        SystemTime::now().checked_sub(age).map_or(Urgency::None, Urgency::OlderThan)
+    }
+
+    fn applies_to(self, candidate: &Candidate) -> bool {
+        match self {
+            Urgency::None => false,
+            Urgency::OlderThan(old) => candidate.since <= old || candidate.is_lost,
+            Urgency::All => true,
+        }
+    }
+}
+
+pub struct Credit {
+    bytes: u64,
+    earned_up_to: Lsn,
+}
+
+impl Credit {
+    pub fn new(position: Lsn) -> Credit {
+        Credit { bytes: 0, earned_up_to: position }
+    }
+
+    pub fn earn(&mut self, layers: &LayerMap, counts: impl Fn(Stripe) -> bool) {
+        let new = layers.changes.iter().filter(|layer| layer.span.end > self.earned_up_to);
+        let shares = new.flat_map(|layer| &layer.stripes).filter(|share| counts(share.stripe));
+        let changed: u64 = shares.map(|share| share.bytes).sum();
+        self.bytes = (self.bytes + changed * CREDIT_PER_CHANGE_BYTE).min(CREDIT_BYTES_MAX);
+        self.earned_up_to = layers.position();
+    }
+}
+
+/// A stripe whose newest pages, or rows, are not all in one image.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Candidate {
+    pub stripe: Stripe,
+    pub blocks_end: BlockNumber,
+    /// How many change layers a read may have to look in.
+    pub depth: u64,
+    change_bytes: u64,
+    /// Since when it has kept something that an image would let retention delete.
+    since: SystemTime,
+    untidy: Option<Untidy>,
+    /// The bucket has lost a file that has rows of it.
+    pub is_lost: bool,
+}
+
+/// How a stripe's rows in the lake differ from those of its image.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Untidy {
+    pub live_rows: u64,
+    /// Those of them that are not in the image.
+    pub loose_rows: u64,
+    /// The image's rows that have ended.
+    pub dead_rows: u64,
+    pub since: SystemTime,
+    pub is_lost: bool,
+}
+
+impl Candidate {
+    pub fn untouched(stripe: Stripe, blocks_end: BlockNumber, since: SystemTime) -> Candidate {
+        Candidate {
+            stripe,
+            blocks_end,
+            depth: 0,
+            change_bytes: 0,
+            since,
+            untidy: None,
+            is_lost: false,
+        }
+    }
+
+    pub fn add(&mut self, untidy: Untidy) {
+        (self.since, self.is_lost) = (self.since.min(untidy.since), untidy.is_lost);
+        self.untidy = Some(untidy);
+    }
+
+    pub fn is_untidy(&self) -> bool {
+        self.untidy.is_some()
+    }
+
+    fn blocks(&self) -> usize {
+        self.stripe.blocks(self.blocks_end).len()
+    }
+
+    pub fn cost_bytes(&self) -> u64 {
+        self.blocks().max(1) as u64 * PAGE_BYTES as u64
+    }
+
+    fn is_worth_imaging(&self) -> bool {
+        // A stripe that has just filled up is in the bucket twice, as changes and as loose rows.
+        let is_full = self.blocks() == STRIPE_BLOCKS as usize;
+        let tidies_much = |it: Untidy| {
+            it.dead_rows >= DEAD_ROWS_MIN.max(it.live_rows / 4)
+                || is_full && it.loose_rows * 2 > it.live_rows
+        };
+        self.depth >= DEPTH_WORTH_IMAGING
+            || self.depth >= DEPTH_WORTH_IMAGING_IF_LARGER && self.change_bytes >= self.cost_bytes()
+            || self.untidy.is_some_and(tidies_much)
+    }
+
+    fn gain(&self) -> f64 {
+        let tidied = |it: Untidy| {
+            (it.loose_rows + it.dead_rows) as f64 / (it.live_rows + it.dead_rows) as f64
+        };
+        (self.depth * self.change_bytes) as f64 / self.cost_bytes() as f64
+            + self.untidy.map_or(0.0, tidied)
+    }
+}
+
+pub fn candidates(
+    layers: &LayerMap,
+    lifetimes: &Lifetimes,
+    holds: impl Fn(Stripe) -> bool,
+) -> Vec<Candidate> {
+    let at = layers.position();
+    let origin = |stripe| lifetimes.stripe_origin(stripe, at).map(|origin| origin.since);
+    let live: Vec<_> =
+        layers.stripes().filter_map(|(stripe, it)| Some((stripe, it, origin(stripe)?))).collect();
+    let mut current_bytes: HashMap<LayerId, u64> = HashMap::new();
+    let current = live.iter().filter_map(|(_, it, since)| it.image(*since, at));
+    for (image, share) in current.flat_map(|image| image.parts) {
+        *current_bytes.entry(image.id).or_default() += share.bytes;
+    }
+    let is_mostly_stale: HashMap<LayerId, bool> = (layers.images.iter())
+        .map(|image| {
+            let bytes: u64 = image.stripes.iter().map(|share| share.bytes).sum();
+            (image.id, current_bytes.get(&image.id).is_some_and(|current| current * 4 < bytes))
+        })
+        .collect();
+
+    let mut found = HashMap::new();
+    for (stripe, stripe_layers, since) in live {
+        let mut candidate = tally(stripe, stripe_layers, since, at);
+        if let Some(whole) = stripe_layers.image(since, at) {
+            let (image, share) = whole.last_part();
+            let last_page = stripe.relation.page(share.blocks_end.saturating_sub(1));
+            let was_cut =
+                lifetimes.origin(last_page, at).is_some_and(|it| it.since > image.span.end);
+            if whole.parts.iter().any(|(_, it)| it.bytes > 0) && was_cut
+                || is_mostly_stale[&image.id] && image.span.end < at
+            {
+                candidate.get_or_insert(Candidate::untouched(
+                    stripe,
+                    share.blocks_end,
+                    image.span.ended_by,
+                ));
+            }
+        }
+        found.extend(candidate.map(|candidate| (stripe, candidate)));
+    }
+    // A copy reads through to its source, and so holds back retention, until it has an image.
+    for (stripe, since, blocks) in lifetimes.copied_stripes(at) {
+        if holds(stripe) && layers.stripe(stripe).and_then(|it| it.image(since, at)).is_none() {
+            let candidate = found.entry(stripe).or_insert(Candidate::untouched(
+                stripe,
+                0,
+                SystemTime::UNIX_EPOCH,
+            ));
+            candidate.blocks_end = candidate.blocks_end.max(blocks);
+            candidate.since = SystemTime::UNIX_EPOCH;
+        }
+    }
+    found.into_values().collect()
+}
+
+fn tally(stripe: Stripe, layers: &StripeLayers, since: Lsn, at: Lsn) -> Option<Candidate> {
+    let imaged_end = layers.image(since, at).map_or(0, |image| image.last_part().1.blocks_end);
+    let (oldest, _) = layers.changes(since, at).next()?;
+    let mut candidate = Candidate::untouched(stripe, imaged_end, oldest.span.ended_by);
+    for (_, share) in layers.changes(since, at) {
+        candidate.depth += 1;
+        candidate.change_bytes += share.bytes;
+        candidate.blocks_end = candidate.blocks_end.max(share.blocks_end);
+    }
+    Some(candidate)
+}
+
+/// At most `most`: the urgent ones, and the best of the rest that the credit pays for. The two kinds
+/// take turns, so that neither a backlog of old stripes nor a few hot ones can starve the other.
+pub fn choose(
+    candidates: Vec<Candidate>,
+    urgency: Urgency,
+    credit: &mut Credit,
+    most: usize,
+) -> Vec<Candidate> {
+    let (mut urgent, mut gainful): (Vec<_>, Vec<_>) =
+        candidates.into_iter().partition(|it| urgency.applies_to(it));
+    urgent.sort_by_key(|it| (!it.is_lost, it.since));
+    gainful.retain(Candidate::is_worth_imaging);
+    gainful.sort_by(|a, b| b.gain().total_cmp(&a.gain()));
+
+    // Once one is too dear the credit is saved up for it, or small stripes would take it all.
+    let pay = |candidate: Candidate| {
+        credit.bytes = credit.bytes.checked_sub(candidate.cost_bytes())?;
+        Some(candidate)
+    };
+    urgent.into_iter().interleave(gainful.into_iter().map_while(pay).fuse()).take(most).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use pgformat::relation::{Fork, RelFile};
+
+    use super::*;
+
+    const STRIPE_BYTES: u64 = STRIPE_BLOCKS as u64 * PAGE_BYTES as u64;
+
+    fn full_stripe(number: u32, depth: u64, change_bytes: u64, since: SystemTime) -> Candidate {
+        let relation = RelFile { database: 1, number: 2 }.fork(Fork::Main);
+        let untouched = Candidate::untouched(Stripe { relation, number }, u32::MAX, since);
+        Candidate { depth, change_bytes, ..untouched }
+    }
+
+    #[test]
+    fn the_credit_goes_to_the_best_gain_and_old_changes_need_none() {
+        let (old, now) = (SystemTime::UNIX_EPOCH, SystemTime::now());
+        let mut candidates: Vec<_> =
+            (0..1000).map(|it| full_stripe(it, 20, it.into(), now)).collect();
+        candidates.push(full_stripe(1000, 1, 1, old));
+        candidates.push(full_stripe(1001, 1, STRIPE_BYTES, now));
+
+        let mut credit = Credit { bytes: STRIPE_BYTES * 2 + 5, earned_up_to: Lsn::ZERO };
+        let chosen = choose(candidates, Urgency::OlderThan(old), &mut credit, usize::MAX);
+        assert_eq!(numbers(&chosen), [1000, 999, 998]);
+        assert_eq!(credit.bytes, 5);
+    }
+
+    #[test]
+    fn a_backlog_of_old_stripes_leaves_room_for_hot_ones_and_lost_ones_come_first() {
+        let at = |second| SystemTime::UNIX_EPOCH + Duration::from_secs(second);
+        let mut candidates: Vec<_> =
+            (0..100).map(|it| full_stripe(it, 1, 1, at(it.into()))).collect();
+        candidates.extend((100..200).map(|it| full_stripe(it, 20, it.into(), at(1000))));
+        candidates.push(Candidate { is_lost: true, ..full_stripe(200, 0, 0, at(1000)) });
+
+        let mut credit = Credit { bytes: STRIPE_BYTES * 10, earned_up_to: Lsn::ZERO };
+        let chosen = choose(candidates, Urgency::OlderThan(at(500)), &mut credit, 5);
+        assert_eq!(numbers(&chosen), [200, 199, 0, 198, 1]);
+        assert_eq!(credit.bytes, STRIPE_BYTES * 8);
+    }
+
+    fn numbers(chosen: &[Candidate]) -> Vec<u32> {
+        chosen.iter().map(|it| it.stripe.number).collect()
+    }
+}

@@ -1,0 +1,203 @@
+//! Makes the image of one stripe of a table: takes the pages apart, compares the rows with the cut's,
+//! uploads them with the skeleton, and only then adds the image to the layers.
+
+use std::collections::HashSet;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lake::{Cut, DataFile, Lost};
+use pageclient::protocol::Refusal;
+use pageclient::{Error, PAGE_BYTES, PageClient, ReadAt, Stripe};
+use pgformat::relation::BlockNumber;
+use rows::Table;
+use skeleton::{Image, Keys};
+use tokio::runtime::Handle;
+
+use super::pages;
+use crate::feed::Feed;
+use crate::layer::{Layer, LayerKind, Source, Span, TablePart};
+use crate::metrics::METRICS;
+use crate::read::{Page, Reader};
+use crate::shard::Shard;
+use crate::transcoder::{Hold, Step};
+
+const OTHER_REPLICA_WAIT_MAX: Duration = Duration::from_secs(120);
+
+#[derive(Clone)]
+pub struct Job {
+    pub shard: Arc<Shard>,
+    pub feed: Arc<Feed>,
+    /// This one too.
+    pub replicas: PageClient,
+    pub cut: Arc<Cut>,
+    pub table: Arc<Table>,
+    pub stripe: Stripe,
+    pub lost: Arc<HashSet<String>>,
+}
+
+/// The form in which the stripe was imaged.
+pub enum Outcome {
+    Rows,
+    /// For this reason. The lake is left as it is, so neither side of a difference is destroyed.
+    Pages(String),
+}
+
+/// Out-of-line values can make a stripe's rows too large for one file, or for memory.
+#[derive(Default)]
+struct Uploaded {
+    blocks: usize,
+    parts: Vec<(Range<BlockNumber>, TablePart)>,
+    data_files: Vec<DataFile>,
+}
+
+impl Job {
+    pub async fn run(&self) -> Result<Outcome, Refusal> {
+        let _timer = METRICS.image_seconds.start_timer();
+        let hold = Hold::new(&self.shard.config.dir);
+        let pages = Arc::new(self.read_pages().await?);
+        let (mut uploaded, mut refusal) = (Uploaded::default(), None);
+        while uploaded.blocks < pages.len() && refusal.is_none() {
+            match self.take_apart(&pages, uploaded.blocks).await? {
+                Ok(image) => self.upload(image, &mut uploaded).await.map_err(failed)?,
+                Err(why) => refusal = Some(why),
+            }
+        }
+        if refusal.is_none() {
+            refusal = self.difference(uploaded.data_files).await?;
+        }
+        hold.at(Step::ImageUploaded).await;
+
+        let parts = if refusal.is_none() { uploaded.parts } else { Vec::new() };
+        let job = self.clone();
+        self.shard.blocking(move |_| job.add_layers(&pages, parts)).await.map_err(failed)?;
+        Ok(refusal.map_or(Outcome::Rows, Outcome::Pages))
+    }
+
+    fn span(&self) -> Span {
+        let end = self.cut.position;
+        Span { start: end, end, ended_by: self.cut.stamp.time() }
+    }
+
+    /// If the last image is lost and its pages are not here, the other replica may have them.
+    async fn read_pages(&self) -> Result<Vec<Page>, Refusal> {
+        let (job, Stripe { relation, .. }, at) = (self.clone(), self.stripe, self.cut.position);
+        let size = move |_: &Shard, reader: &mut Reader| job.feed.ledger(at, reader);
+        let blocks_end = self.shard.read(size).await?.relations.size(relation).unwrap_or(0);
+        let (stripe, span) = (self.stripe, self.span());
+        let read = move |_: &Shard, reader: &mut Reader| {
+            pages::read_stripe(reader, stripe, blocks_end, span)
+        };
+        match self.shard.read(read).await {
+            Err(Refusal::Error(Error::Failed(_))) => {}
+            outcome => return outcome,
+        }
+        let blocks = stripe.blocks(blocks_end);
+        let found =
+            self.replicas.pages(relation, blocks.start, blocks.len() as u32, ReadAt::exactly(at));
+        let found = tokio::time::timeout(OTHER_REPLICA_WAIT_MAX, found).await;
+        let found =
+            found.map_err(|_| Refusal::Unavailable(format!("no replica gives {stripe}")))??;
+        let page = |bytes: &bytes::Bytes| <[u8; PAGE_BYTES]>::try_from(&bytes[..]).map_err(failed);
+        found.iter().map(page).collect()
+    }
+
+    /// Of the pages after the first `done`, as many as one file takes. Or else why it cannot be done.
+    async fn take_apart(
+        &self,
+        pages: &Arc<Vec<Page>>,
+        done: usize,
+    ) -> Result<Result<Image, String>, Refusal> {
+        let (job, pages, at) = (self.clone(), pages.clone(), self.cut.position);
+        let name = lake::image_name(at);
+        let take_apart = move |shard: &Shard, reader: &mut Reader| {
+            let directory = lake::table_directory(job.table.id);
+            let keys = Keys {
+                data_file: format!("{directory}/data/{name}.parquet"),
+                skeleton: format!("{directory}/skeletons/{name}.skeleton"),
+            };
+            let ledger = job.feed.ledger(at, reader)?;
+            let stripe = skeleton::Stripe {
+                table: &job.table,
+                at,
+                state: &ledger.state,
+                first_block: job.stripe.first_block() + done as u32,
+                pages: &pages[done..],
+            };
+            job.feed.with_pages(shard, reader, |toast| skeleton::take_apart(stripe, toast, keys))
+        };
+        self.shard.read(take_apart).await
+    }
+
+    async fn upload(&self, image: Image, uploaded: &mut Uploaded) -> anyhow::Result<()> {
+        uploaded.blocks += image.blocks.len();
+        uploaded.parts.extend(TablePart::all(self.table.id, &image)?);
+        let mut uploads = self.shard.lake.uploads();
+        uploads.start(&image.index.key, image.skeleton).await;
+        if let Some((file, contents)) = image.data_file {
+            uploads.start(&file.contents.key, contents.clone()).await;
+            uploaded.data_files.push(file.clone());
+            // It is compared now, and again with the image after it.
+            self.shard.blocking(move |shard| shard.lake.keep(&file, &contents)).await;
+        }
+        uploads.finish().await.map(drop)
+    }
+
+    /// How the image's rows differ from those that it would replace, if they do.
+    async fn difference(&self, image: Vec<DataFile>) -> Result<Option<String>, Refusal> {
+        let (number, columns) = (self.stripe.number, self.table.columns.clone());
+        let files = self.cut.tables[&self.table.id].files();
+        let replaced: Vec<_> = files.filter(|it| it.live_rows_in(number) > 0).cloned().collect();
+        // Then the pages are all there is to go by.
+        if replaced.iter().flat_map(DataFile::keys).any(|key| self.lost.contains(key)) {
+            return Ok(None);
+        }
+        let runtime = Handle::current();
+        let digests = self.shard.blocking(move |shard| {
+            let digest = |files| shard.lake.digest(files, number, &columns);
+            let both = async { tokio::try_join!(digest(&replaced), digest(&image)) };
+            runtime.block_on(shard.closing.run_until_cancelled(both))
+        });
+        match digests.await.ok_or_else(|| Refusal::Unavailable("it is rebuilding".into()))? {
+            Ok((in_lake, on_pages)) if in_lake != on_pages => {
+                METRICS.image_mismatches.inc();
+                let (on_pages, in_lake) = (on_pages.rows, in_lake.rows);
+                Ok(Some(format!("its {on_pages} rows differ from the lake's {in_lake}")))
+            }
+            Ok(_) => Ok(None),
+            Err(error) if error.is::<Lost>() => Ok(None),
+            Err(error) => Err(Refusal::Unavailable(format!("{error:#}"))),
+        }
+    }
+
+    /// As these parts, or with none as compressed pages.
+    fn add_layers(
+        &self,
+        pages: &[Page],
+        parts: Vec<(Range<BlockNumber>, TablePart)>,
+    ) -> io::Result<()> {
+        let (Job { shard, stripe, .. }, span) = (self, self.span());
+        if parts.is_empty() {
+            return shard.add_layers(pages::write_stripes(&shard.disk, [(*stripe, pages)], span)?);
+        }
+        let write = |(blocks, part): (Range<BlockNumber>, TablePart)| {
+            let mut own =
+                pages[(blocks.start - stripe.first_block()) as usize..][..blocks.len()].to_vec();
+            own.iter_mut().for_each(pgformat::heap::clear_free_space);
+            let mut writer = shard.disk.create_layer()?;
+            writer.add_images(stripe.relation.page(blocks.start), span.end, &own)?;
+            Ok(Layer {
+                source: Source::Table(part.into()),
+                ..writer.finish(LayerKind::Images, span)?
+            })
+        };
+        shard.add_layers(parts.into_iter().map(write).collect::<io::Result<_>>()?)?;
+        METRICS.table_images.inc();
+        Ok(())
+    }
+}
+
+fn failed(error: impl Into<anyhow::Error>) -> Refusal {
+    Error::Failed(format!("{:#}", error.into())).into()
+}

@@ -1,0 +1,233 @@
+//! Passes over the stripes of tables, each at the position of the newest cut.
+//!
+//! At a cut's position the lake has just the rows that an image must have. So the two can be
+//! compared, and a later cut can put the image in those rows' place without asking the pages.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lake::{Cut, Stamp};
+use pageclient::protocol::Refusal;
+use pageclient::{Error, PageClient, Stripe};
+use parking_lot::Mutex;
+use pgformat::relation::{Fork, RelFile};
+use rows::Table;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use super::choice::{self, Candidate, Credit, Urgency};
+use super::stripe::{Job, Outcome};
+use super::{IDLE_PASS_INTERVAL, PASS_PAUSE, has_room, losses, tidiness};
+use crate::feed::Feed;
+use crate::health::Concern;
+use crate::metrics::METRICS;
+use crate::shard::Shard;
+
+/// On all shards together. They count towards the files by which cuts are paced.
+const IMAGES_PER_CUT: usize = 6;
+
+/// Of the pages in memory. Their rows and the two files take about as much again.
+const IMAGING_BYTES_MAX: u32 = 256 << 20;
+const IMAGES_AT_ONCE_MAX: u32 = 32;
+
+/// A stripe that was kept as pages is not tried again sooner, unless someone asks.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(600);
+
+/// The tables whose rows a cut has.
+pub struct TablesByFile<'a>(HashMap<RelFile, &'a Arc<Table>>);
+
+pub fn tables_by_file(cut: &Cut) -> TablesByFile<'_> {
+    let tables = cut.tables.keys().filter_map(|id| cut.catalog.table(*id));
+    TablesByFile(tables.filter_map(|table| Some((table.file()?, table))).collect())
+}
+
+impl<'a> TablesByFile<'a> {
+    pub fn get(&self, stripe: Stripe) -> Option<&'a Arc<Table>> {
+        self.0.get(&stripe.relation.file).copied().filter(|_| stripe.relation.fork == Fork::Main)
+    }
+
+    pub fn has(&self, stripe: Stripe) -> bool {
+        self.get(stripe).is_some()
+    }
+}
+
+pub struct TableImager {
+    shard: Arc<Shard>,
+    feed: Arc<Feed>,
+    replicas: PageClient,
+    /// Held during a pass, so that no two image the same stripe.
+    credit: tokio::sync::Mutex<Credit>,
+    room: Semaphore,
+    cut: Mutex<Option<Arc<Cut>>>,
+    /// The stripes that were kept as pages: when, and why.
+    refused: Mutex<BTreeMap<Stripe, (Instant, String)>>,
+}
+
+impl TableImager {
+    pub fn new(shard: Arc<Shard>, feed: Arc<Feed>) -> TableImager {
+        TableImager {
+            replicas: PageClient::new(&shard.config.cluster),
+            credit: Credit::new(shard.layers().position()).into(),
+            room: Semaphore::new(IMAGING_BYTES_MAX as usize),
+            cut: Mutex::default(),
+            refused: Mutex::default(),
+            shard,
+            feed,
+        }
+    }
+
+    /// `None` until the bucket has answered.
+    pub fn known_cut(&self) -> Option<Arc<Cut>> {
+        self.cut.lock().clone()
+    }
+
+    pub async fn run(&self, is_uploader: impl Fn() -> bool) {
+        let scrub = losses::scrub(&self.shard, &is_uploader);
+        tokio::join!(self.follow_cuts(), self.pass_after_each_cut(&is_uploader), scrub);
+    }
+
+    pub async fn image_all(&self) -> Result<(), Refusal> {
+        self.pass(Urgency::All, usize::MAX).await?;
+        self.alarm().map_or(Ok(()), |alarm| Err(Error::Failed(alarm).into()))
+    }
+
+    async fn follow_cuts(&self) {
+        loop {
+            if let Err(why) = self.load_cut().await {
+                tracing::warn!("cannot read the newest cut: {why}");
+            }
+            sleep(self.pause()).await;
+        }
+    }
+
+    fn pause(&self) -> Duration {
+        PASS_PAUSE.min(self.shard.config.cluster.pageserver.cut_interval)
+    }
+
+    pub async fn load_cut(&self) -> Result<(), Refusal> {
+        let newer = self.shard.lake.cut_after(self.known_cut().map(|cut| cut.stamp)).await;
+        let newer = newer.map_err(|error| Refusal::Unavailable(format!("{error:#}")))?;
+        let (mut known, stamp) =
+            (self.cut.lock(), |cut: &Option<Arc<Cut>>| cut.as_ref().map(|it| it.stamp));
+        if stamp(&newer) > stamp(&known) {
+            *known = newer;
+        }
+        Ok(())
+    }
+
+    /// Or now and then, if there is no new cut because nothing changes.
+    async fn pass_after_each_cut(&self, is_uploader: impl Fn() -> bool) {
+        let shard = &self.shard;
+        let most = (IMAGES_PER_CUT / shard.config.cluster.shards.max(1) as usize).max(1);
+        let (mut last_cut, mut last_pass, mut left) = (Stamp::default(), Instant::now(), 0);
+        loop {
+            sleep(self.pause()).await;
+            let newest = self.known_cut().map(|cut| cut.stamp).unwrap_or_default();
+            let is_new = newest > last_cut;
+            if !is_uploader()
+                || !has_room(shard)
+                || !is_new && last_pass.elapsed() < IDLE_PASS_INTERVAL
+            {
+                continue;
+            }
+            // An image that replaces no rows brings no cut about.
+            left = if is_new { most } else { left.max(1) };
+            (last_cut, last_pass) = (newest, Instant::now());
+            match self.pass(Urgency::usual(shard), left).await {
+                Ok(imaged) => {
+                    left = left.saturating_sub(imaged);
+                    shard.health.clear(Concern::ImagingTables);
+                }
+                Err(why) => {
+                    left = 0;
+                    shard.health.report(Concern::ImagingTables, format!("cannot image: {why}"))
+                }
+            }
+        }
+    }
+
+    /// Says how many stripes it took.
+    async fn pass(&self, urgency: Urgency, most: usize) -> Result<usize, Refusal> {
+        let shard = &self.shard;
+        let mut credit = self.credit.lock().await;
+        let lost = Arc::new(losses::reported(shard).await);
+        let cut = self.known_cut().unwrap_or_default();
+        let _hold = shard.hold_for_imaging(cut.position);
+        let view = shard.view();
+        if !(view.layers.oldest()..=view.applied).contains(&cut.position) {
+            let problem = format!("the newest cut, at {}, is not readable here", cut.position);
+            return if urgency == Urgency::All {
+                Err(Refusal::Unavailable(problem))
+            } else {
+                Ok(0)
+            };
+        }
+        let tables = tables_by_file(&cut);
+        credit.earn(&view.layers, |stripe| tables.has(stripe));
+
+        let (searched, losses) = (cut.clone(), lost.clone());
+        let find = move |shard: &Shard| {
+            tidiness::candidates(&view, &searched, &losses, |it| shard.holds(it))
+        };
+        let mut candidates = shard.blocking(find).await;
+        self.refused.lock().retain(|stripe, _| tables.has(*stripe));
+        let is_resting = |it: &Candidate| {
+            self.refused.lock().get(&it.stripe).is_some_and(|it| it.0.elapsed() < REFUSAL_PAUSE)
+        };
+        candidates.retain(|it| urgency == Urgency::All || !is_resting(it));
+
+        let chosen = choice::choose(candidates, urgency, &mut credit, most);
+        let images = chosen.iter().filter_map(|candidate| {
+            Some(self.image(candidate, tables.get(candidate.stripe)?, &cut, &lost))
+        });
+        let outcomes = join_all(images).await;
+        match self.alarm() {
+            Some(alarm) => shard.health.report(Concern::RefusedImage, alarm),
+            None => shard.health.clear(Concern::RefusedImage),
+        }
+        outcomes.into_iter().collect::<Result<(), _>>().map(|()| chosen.len())
+    }
+
+    async fn image(
+        &self,
+        candidate: &Candidate,
+        table: &Arc<Table>,
+        cut: &Arc<Cut>,
+        lost: &Arc<HashSet<String>>,
+    ) -> Result<(), Refusal> {
+        let (shard, stripe) = (&self.shard, candidate.stripe);
+        let weight = (candidate.cost_bytes() as u32).max(IMAGING_BYTES_MAX / IMAGES_AT_ONCE_MAX);
+        let _room = self.room.acquire_many(weight).await;
+        shard.until_layers(|layers| !shard.is_backlog_full(layers)).await;
+        let job = Job {
+            shard: shard.clone(),
+            feed: self.feed.clone(),
+            replicas: self.replicas.clone(),
+            cut: cut.clone(),
+            table: table.clone(),
+            lost: lost.clone(),
+            stripe,
+        };
+        match job.run().await? {
+            Outcome::Rows => drop(self.refused.lock().remove(&stripe)),
+            Outcome::Pages(why) => {
+                let (schema, name, at) = (&table.schema, &table.name, cut.position);
+                let why = format!(
+                    "the image of {schema}.{name}, {stripe}, at {at} was not published: {why}"
+                );
+                tracing::error!("{why}");
+                self.refused.lock().insert(stripe, (Instant::now(), why));
+            }
+        }
+        METRICS.imaged_stripes.inc();
+        Ok(())
+    }
+
+    fn alarm(&self) -> Option<String> {
+        let refused = self.refused.lock();
+        METRICS.refused_images.set(refused.len() as i64);
+        refused.values().next().map(|(_, why)| why.clone())
+    }
+}

@@ -1,0 +1,94 @@
+//! Which stripes of tables are worth imaging, going by the layers and by the lake.
+//!
+//! The layers do not tell all. A commit changes a stripe's rows without touching a page, and so does
+//! a table's being written anew in the lake.
+
+use std::collections::{HashMap, HashSet};
+use std::time::SystemTime;
+
+use base::Lsn;
+use lake::{Cut, DataFile};
+use pageclient::{STRIPE_BLOCKS, Stripe};
+use pgformat::relation::{BlockNumber, Fork};
+
+use super::choice::{self, Candidate, Untidy};
+use crate::layer_map::{Image, StripeLayers};
+use crate::read::View;
+
+/// The stripes of the cut's tables for which an image at its position would be of use.
+pub fn candidates(
+    view: &View,
+    cut: &Cut,
+    lost: &HashSet<String>,
+    holds: impl Fn(Stripe) -> bool + Copy,
+) -> Vec<Candidate> {
+    let tables = super::tables_by_file(cut);
+    let changed = choice::candidates(&view.layers, &view.lifetimes, holds).into_iter();
+    let mut found: HashMap<_, _> =
+        changed.filter(|it| tables.has(it.stripe)).map(|it| (it.stripe, it)).collect();
+    // With the position of its newest image. `None` if it did not yet, or does no longer, exist.
+    let image_of = |stripe| {
+        let since = view.lifetimes.stripe_origin(stripe, view.applied)?.since;
+        let image = |layers| StripeLayers::image(layers, since, Lsn::MAX);
+        (since <= cut.position).then(|| view.layers.stripe(stripe).and_then(image))
+    };
+    let is_lost = |image: Image| image.keys().any(|key| lost.contains(key));
+
+    for (id, table) in &cut.tables {
+        let Some(file) = cut.catalog.table(*id).and_then(|table| table.file()) else { continue };
+        for (number, files) in table.files_by_stripe() {
+            let stripe = Stripe { relation: file.fork(Fork::Main), number };
+            let Some(image) = image_of(stripe).filter(|_| holds(stripe)) else { continue };
+            if let Some(untidy) = untidy(number, image, &files, lost) {
+                let blocks = files.iter().map(|file| file.last_address.block + 1).max();
+                let new =
+                    Candidate::untouched(stripe, blocks.unwrap_or(STRIPE_BLOCKS), untidy.since);
+                found.entry(stripe).or_insert(new).add(untidy);
+            }
+        }
+    }
+    if !lost.is_empty() {
+        let stripes = view.layers.stripes().map(|(stripe, _)| stripe).filter(|it| tables.has(*it));
+        for stripe in stripes.filter(|it| image_of(*it).flatten().is_some_and(is_lost)) {
+            let new = Candidate::untouched(stripe, BlockNumber::MAX, SystemTime::UNIX_EPOCH);
+            found.entry(stripe).or_insert(new).is_lost = true;
+        }
+    }
+
+    let is_of_use = |candidate: &Candidate| {
+        image_of(candidate.stripe).is_some_and(|image| match image.map(Image::position) {
+            Some(position) if position == cut.position => {
+                candidate.is_lost || candidate.is_untidy()
+            }
+            position => position < Some(cut.position),
+        })
+    };
+    found.into_values().filter(is_of_use).collect()
+}
+
+/// How the stripe's files in the lake differ from its image alone. The image may not have entered
+/// a cut yet.
+fn untidy(
+    stripe: u32,
+    image: Option<Image>,
+    files: &[&DataFile],
+    lost: &HashSet<String>,
+) -> Option<Untidy> {
+    let imaged_rows: u64 = image.iter().flat_map(|it| it.data_files()).map(|(_, it)| it.rows).sum();
+    let imaged_at = image.filter(|_| imaged_rows > 0).map(Image::position);
+    let (imaged, loose): (Vec<&DataFile>, Vec<_>) =
+        files.iter().partition(|file| Some(*file.positions.end()) <= imaged_at);
+    let live = |files: &[&DataFile]| files.iter().map(|it| it.live_rows_in(stripe)).sum::<u64>();
+    let (loose_rows, dead_rows) = (live(&loose), imaged_rows.saturating_sub(live(&imaged)));
+
+    let deletions = imaged.iter().filter_map(|file| Some(file.deleted.as_ref()?.added));
+    let since = deletions.chain(loose.iter().map(|file| file.added)).min().unwrap_or_default();
+    let is_lost = loose.iter().flat_map(|file| file.keys()).any(|key| lost.contains(key));
+    (loose_rows + dead_rows > 0).then(|| Untidy {
+        live_rows: live(files),
+        loose_rows,
+        dead_rows,
+        since: since.time(),
+        is_lost,
+    })
+}

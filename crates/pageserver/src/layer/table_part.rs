@@ -1,0 +1,52 @@
+//! A part of a table's image, which the bucket has as rows in Parquet and a skeleton.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use bytes::Bytes;
+use lake::{Extent, StoredFile};
+use pgformat::relation::BlockNumber;
+use rows::TableId;
+use serde::{Deserialize, Serialize};
+use skeleton::{Damaged, Image, Skeleton};
+
+use crate::read::Page;
+
+/// All that it takes to ask for the part's bytes at once, so a cold page waits for the store once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TablePart {
+    pub table: TableId,
+    /// The skeleton's index, and then what that lists for the section.
+    pub extents: Vec<Extent>,
+    section: usize,
+    /// What enters the cuts. It is named by the first of the parts that share it.
+    pub data_file: Option<StoredFile>,
+}
+
+impl TablePart {
+    /// One for each section of the image, with its blocks.
+    pub fn all(table: TableId, image: &Image) -> Result<Vec<(Range<BlockNumber>, TablePart)>> {
+        let index = image.index.range();
+        let skeleton = Skeleton::parse(
+            &image.index,
+            &image.skeleton[index.start as usize..index.end as usize],
+        )?;
+        let mut data_file = image.data_file.as_ref().map(|(file, _)| file.stored());
+        let parts = skeleton.sections().iter().enumerate().map(|(number, section)| {
+            let extents = [&image.index].into_iter().chain(&section.extents).cloned().collect();
+            let part = TablePart { table, extents, section: number, data_file: data_file.take() };
+            (section.blocks.clone(), part)
+        });
+        Ok(parts.collect())
+    }
+
+    /// Its pages, from the bytes of each of its extents.
+    pub fn rebuild(&self, bytes: &[Bytes]) -> Result<Vec<Page>, Damaged> {
+        Skeleton::parse(&self.extents[0], &bytes[0])?.rebuild(self.section, &bytes[1..])
+    }
+
+    /// Every extent that it stands on, or has put in the lake. They may overlap.
+    pub fn all_extents(&self) -> impl Iterator<Item = &Extent> {
+        self.extents.iter().chain(self.data_file.iter().map(|file| &file.contents))
+    }
+}

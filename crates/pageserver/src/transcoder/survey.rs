@@ -1,0 +1,92 @@
+//! Looks through every shard's manifest for images that should enter the next cut.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use base::Lsn;
+use futures::future::join_all;
+use lake::{Cut, Stamp, StripeImage};
+use pgformat::relation::Fork;
+
+use crate::layer_map::{Catalog, LayerMap};
+use crate::manifest::Manifest;
+use crate::remote::OtherShards;
+use crate::shard::Shard;
+
+/// What the publisher knows of the shards. Each survey's manifests are no older than the last one's.
+#[derive(Default)]
+pub struct Survey {
+    /// Of all shards, or of none before the first survey.
+    pub manifests: Vec<Arc<Manifest>>,
+    /// The cut that they were compared with.
+    pub cut: Stamp,
+    /// Of those manifests. A cut needs nothing more of them from the store.
+    pub images: Vec<StripeImage>,
+}
+
+impl Survey {
+    pub fn has_images_for(&self, cut: Stamp) -> bool {
+        self.cut == cut && !self.images.is_empty()
+    }
+}
+
+pub struct Surveyor {
+    others: OtherShards,
+    last: Arc<Survey>,
+}
+
+impl Surveyor {
+    pub fn new(shard: &Shard) -> Surveyor {
+        Surveyor { others: OtherShards::new(shard), last: Arc::default() }
+    }
+
+    pub async fn survey(&mut self, shard: &Arc<Shard>) -> Result<Arc<Survey>> {
+        let manifests = self.others.all(shard).await?;
+        let known = self.last.manifests.iter().map(|it| it.revision);
+        let is_known = manifests.iter().map(|it| it.revision).eq(known);
+        let Some(cut) = shard.lake.cut_after(is_known.then_some(self.last.cut)).await? else {
+            return Ok(self.last.clone());
+        };
+        let (searched, stamp) = (manifests.clone(), cut.stamp);
+        let find = move |_: &Shard| searched.iter().flat_map(|it| wanted(it, &cut)).collect();
+        let found: Vec<_> = shard.blocking(find).await;
+
+        // One that is lost is imaged again by its shard, and must not hold up the others.
+        let loaded = join_all(found.iter().map(|image| image.load(&shard.lake))).await;
+        let mut images = Vec::new();
+        for (image, loaded) in found.into_iter().zip(loaded) {
+            match loaded {
+                Ok(_) => images.push(image),
+                Err(error) if error.is::<lake::Lost>() => tracing::warn!("{error}"),
+                Err(error) => return Err(error),
+            }
+        }
+        self.last = Arc::new(Survey { manifests, cut: stamp, images });
+        Ok(self.last.clone())
+    }
+}
+
+/// Each stripe's newest image, if it would replace rows of the cut.
+fn wanted(manifest: &Arc<Manifest>, cut: &Cut) -> Vec<StripeImage> {
+    let layers = LayerMap::new(Catalog { manifest: manifest.clone(), own: Vec::new() });
+    let mut wanted = Vec::new();
+    for (&table, files) in &cut.tables {
+        let Some(file) = cut.catalog.table(table).and_then(|it| it.file()) else { continue };
+        for (number, files) in files.files_by_stripe() {
+            let stripe = pageclient::Stripe { relation: file.fork(Fork::Main), number };
+            let image = layers.stripe(stripe).and_then(|it| it.image(Lsn::ZERO, cut.position));
+            let Some(image) = image else { continue };
+            let own = image.data_files().filter(|(of, _)| *of == table).map(|(_, it)| it.clone());
+            let image = StripeImage {
+                table,
+                stripe: number,
+                position: image.position(),
+                files: own.collect(),
+            };
+            if !image.files.is_empty() && !image.replaces(files).is_empty() {
+                wanted.push(image);
+            }
+        }
+    }
+    wanted
+}
