@@ -1,4 +1,4 @@
-//! Stopping the transcoder, and only it.
+//! The transcoder and compaction: stopping them, and only them, and waiting for them.
 
 use base::Lsn;
 use node::Role;
@@ -12,7 +12,8 @@ impl Cluster {
         self.pageservers().iter().for_each(|name| self.hold_transcoder_of(name, ""));
     }
 
-    /// At a step of publishing: `drafted`, `uploaded` or `published`.
+    /// At a step of publishing: `drafted`, `uploaded` or `published`. Or of compaction:
+    /// `image-uploaded` or `image-entering`.
     pub fn hold_transcoder_of(&self, name: &str, step: &str) {
         let staged = self.node_dir(name).join("hold-transcoder.new");
         std::fs::write(&staged, step).expect("the node has a directory");
@@ -45,6 +46,20 @@ impl Cluster {
     pub async fn wait_for_cut(&self, position: Lsn) {
         let is_published = async || self.status().await.columnar_lsn >= Some(position);
         wait_until(&format!("a cut at {position} or later"), is_published).await
+    }
+
+    pub async fn compact(&self) {
+        self.tidemark(&["checkpoint", "--compact"]).await;
+    }
+
+    /// Such a stripe is kept as pages and stays right, which would hide the defect.
+    pub fn assert_no_image_was_refused(&self) {
+        for name in self.pageservers() {
+            let signs = ["was not published", "at their addresses"];
+            let log = self.log(&name);
+            let refusal = log.lines().find(|line| signs.iter().any(|sign| line.contains(sign)));
+            assert_eq!(refusal, None, "in the log of {name}");
+        }
     }
 
     fn pageservers(&self) -> Vec<String> {

@@ -92,9 +92,7 @@ impl Published {
         };
         assert!(!cuts.is_empty());
         stream::iter(cuts).for_each_concurrent(CHECKS_AT_ONCE, check).await;
-        for name in ["pageserver-1", "pageserver-2"] {
-            assert!(!cluster.log(name).contains("at their addresses"), "{name} found a mismatch");
-        }
+        cluster.assert_no_image_was_refused();
     }
 }
 

@@ -8,7 +8,8 @@ use std::process::Stdio;
 use base::Lsn;
 use node::{ClusterConfig, Role};
 use pageclient::{Error, PageClient, ReadAt};
-use pgformat::relation::RelFork;
+use pgformat::page::PageBytes;
+use pgformat::relation::{Fork, RelFork};
 use testkit::{Cluster, patiently, run, wait_for, wait_until};
 use tokio::process::Child;
 
@@ -76,7 +77,7 @@ pub async fn main_fork(cluster: &Cluster, table: &str) -> RelFork {
         database: number(cluster, database).await as u32,
         number: number(cluster, &format!("SELECT pg_relation_filenode('{table}')")).await as u32,
     };
-    file.fork(pgformat::relation::Fork::Main)
+    file.fork(Fork::Main)
 }
 
 /// A client that knows of one pageserver only.
@@ -99,7 +100,8 @@ impl Fingerprint {
             let state = client.boot_state(at).await?;
             let mut forks = BTreeMap::new();
             for &(fork, blocks) in &state.relations {
-                forks.insert(fork, hash(client.pages(fork, 0, blocks, ReadAt::exactly(at)).await?));
+                let pages = client.pages(fork, 0, blocks, ReadAt::exactly(at)).await?;
+                forks.insert(fork, hash(Vec::from_iter(pages.iter().map(|it| meant(fork, it)))));
             }
             Ok(Fingerprint { boot_state: hash(state.encode()), forks })
         };
@@ -118,6 +120,16 @@ impl Fingerprint {
         let differing: Vec<_> = differing.map(|(fork, _)| fork.to_string()).collect();
         assert!(found == *self, "{name} differs at {at}, in its boot state or in {differing:?}");
     }
+}
+
+/// A table's page that was rebuilt from its rows has zeros in its free space.
+fn meant(fork: RelFork, page: &[u8]) -> PageBytes {
+    let mut page: PageBytes = page.try_into().unwrap();
+    let has_no_special_space = page[16..18] == (page.len() as u16).to_le_bytes();
+    if fork.fork == Fork::Main && has_no_special_space {
+        pgformat::heap::clear_free_space(&mut page);
+    }
+    page
 }
 
 fn hash(value: impl Hash) -> u64 {

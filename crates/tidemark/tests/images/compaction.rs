@@ -1,0 +1,159 @@
+//! Images enter cuts and small files are merged, and no row is lost, doubled or changed by it.
+
+use feed::{FeedClient, ReadAt, Request};
+use lake::{CacheLimits, DataFile, Lake, Publisher, Warehouse};
+use rows::{Batch, Cursor};
+use testkit::{Cluster, wait_until};
+
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crash_at_each_step_loses_nothing() {
+    let cluster = Cluster::start_with(&[OFTEN, ["--store-latency", "10ms..50ms"]].concat()).await;
+    cluster.psql(&noise("t", 3000)).await;
+    let mut past = Vec::new();
+    let steps = ["image-uploaded", "image-entering", "published"];
+    for (round, (step, loses_disk)) in
+        steps.iter().flat_map(|it| [(it, false), (it, true)]).enumerate()
+    {
+        let change = format!(
+            "UPDATE t SET version = version + 1 WHERE id % 7 = {round};
+             DELETE FROM t WHERE id % 101 = {round}; VACUUM t"
+        );
+        cluster.psql(&change).await;
+        let (position, rows) = (cluster.position().await, cluster.psql(&summary("t")).await);
+        past.push((position, rows.clone()));
+        cluster.checkpoint().await;
+        let (analyst, row_store) =
+            (cluster.connect_olap_at(position).await, cluster.rows_at(position).await);
+        analyst.batch_execute("BEGIN; SELECT count(*) FROM t").await.unwrap();
+
+        // Cuts that no image enters must get past the hold.
+        let first = if *step == "published" { "image-entering" } else { step };
+        pageservers(&cluster).iter().for_each(|name| cluster.hold_transcoder_of(name, first));
+        let crash = async {
+            let victim = cluster.held_transcoder().await;
+            // Rows end while the image is on its way.
+            cluster.psql(&format!("DELETE FROM t WHERE id % 103 = {round}")).await;
+            if first != *step {
+                let cuts = async || cluster.metric(&victim, "tidemark_lake_cuts_total").await;
+                let before = cuts().await;
+                cluster.hold_transcoder_of(&victim, step);
+                wait_until("the image's cut", async || cuts().await > before).await;
+            }
+            if loses_disk {
+                cluster.wipe(&victim).await
+            } else {
+                cluster.kill(&victim).await
+            }
+            cluster.release_transcoder();
+            cluster.start_node(&victim).await;
+        };
+        let read_the_past = async {
+            for (position, rows) in &past {
+                assert_eq!(cluster.olap_at(*position, &summary("t")).await, *rows);
+            }
+        };
+        tokio::join!(cluster.compact(), crash, read_the_past);
+        cluster.wait_until_whole().await;
+
+        let count = analyst.query_one("SELECT count(*) FROM t", &[]).await.unwrap();
+        assert!(rows.starts_with(&format!("{}|", count.get::<_, i64>(0))));
+        assert_eq!(row_store.psql(&summary("t")).await, rows);
+        assert_eq!(cluster.olap(&summary("t")).await, cluster.psql(&summary("t")).await);
+    }
+
+    cluster.compact().await;
+    assert_is_tidy(&cluster, "t").await;
+    forget(&cluster, &[pageservers(&cluster), vec!["query-1".into()]].concat()).await;
+    for (position, rows) in past {
+        assert_eq!(cluster.olap_at(position, &summary("t")).await, rows);
+        assert_eq!(cluster.rows_at(position).await.psql(&summary("t")).await, rows);
+    }
+    cluster.assert_no_image_was_refused();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hot_rows_leave_few_files_and_few_deleted_rows_without_anyone_asking() {
+    let cluster = Cluster::start_with(&[OFTEN, ["--retention", "4s"]].concat()).await;
+    cluster.psql("CREATE TABLE hot AS SELECT n, 0 AS count FROM generate_series(1, 20000) n").await;
+    let (client, mut round) = (cluster.connect().await, 0);
+    let mut was_tidied = async || {
+        // A few rows change all the time, and each round leaves some in a file of their own.
+        round += 1;
+        let update =
+            format!("UPDATE hot SET count = count + 1 WHERE n < 10 OR n % 500 = {round} % 500");
+        client.batch_execute(&update).await.unwrap();
+        cluster.wait_for_cut(cluster.position().await).await;
+        let files = files(&cluster, "hot").await;
+        assert!(files.len() < 40, "{} files", files.len());
+        let count = async |what| total(&cluster, &format!("lake_{what}_total")).await;
+        count("entered_images").await >= 2 && count("merged_files").await > 0
+    };
+    wait_until("images to enter, and files to be merged", &mut was_tidied).await;
+    let is_one_file = async || {
+        let files = files(&cluster, "hot").await;
+        matches!(&files[..], [DataFile { is_image: true, deleted: None, .. }])
+    };
+    wait_until("the table to come to rest", is_one_file).await;
+    cluster.verify().await;
+    cluster.assert_no_image_was_refused();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_image_that_differs_from_the_lake_is_not_published() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 100) AS n").await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    cluster.psql("SELECT txid_current()").await;
+    let publisher = cluster.held_transcoder().await;
+    publish_wrong_values(&cluster, &publisher).await;
+    cluster.release_transcoder();
+    let wrong = files(&cluster, "t").await.remove(0).contents;
+
+    let complaint = cluster.try_tidemark(&["checkpoint", "--compact"]).await.unwrap_err();
+    let difference = "was not published: its 100 rows differ from the lake's 100";
+    assert!(complaint.contains("public.t") && complaint.contains(difference), "{complaint}");
+    assert!(cluster.tidemark(&["status", "--json"]).await.contains(difference));
+    assert!(total(&cluster, "pageserver_image_mismatches_total").await > 0);
+    assert_eq!(files(&cluster, "t").await[0].contents, wrong);
+
+    // The pages are safe meanwhile, and the table can be made anew from them.
+    cluster.checkpoint().await;
+    forget(&cluster, &pageservers(&cluster)).await;
+    cluster.failover().await;
+    cluster.psql("VACUUM FULL t").await;
+    cluster.compact().await;
+    assert_is_tidy(&cluster, "t").await;
+    assert_eq!(cluster.olap("SELECT count(DISTINCT n) FROM t").await, "100");
+}
+
+/// Publishes, in the name of `publisher`, a cut in which every row has the first one's value.
+async fn publish_wrong_values(cluster: &Cluster, publisher: &str) {
+    let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
+    let limits = CacheLimits { disk_bytes: 1 << 26, memory_bytes: 1 << 26 };
+    let lake =
+        Lake::open(node::bucket::open(&config.store).unwrap(), cache.path(), limits).unwrap();
+    let generation = cluster.metric(publisher, "tidemark_pageserver_generation").await as u64;
+    let mut forger =
+        Publisher::claim(lake, Warehouse::new(&config.store), generation).await.unwrap();
+
+    let everything = Request::new(Cursor::default(), ReadAt::at_least(cluster.position().await));
+    let mut diff = FeedClient::new(&config).diff(everything).await.unwrap();
+    let mut draft = forger.draft(diff.position, diff.catalog.clone(), diff.reset.clone()).unwrap();
+    while let Some(changes) = diff.next().await.unwrap() {
+        for row in 0..changes.born.len() {
+            let born = Batch {
+                addresses: changes.born.addresses.slice(row, 1),
+                ..changes.born.slice(0, 1)
+            };
+            draft.apply(rows::Changes { born, ..changes.clone() }).await.unwrap();
+        }
+    }
+    forger.publish(draft.finish(diff.into_cursor()).await.unwrap()).await.unwrap();
+    // It goes on from that cut in its next life.
+    cluster.kill(publisher).await;
+    cluster.start_node(publisher).await;
+    cluster.wait_until_whole().await;
+}

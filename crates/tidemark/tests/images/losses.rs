@@ -1,0 +1,133 @@
+//! Objects of an image that the bucket has lost or damaged.
+
+use std::path::{Path, PathBuf};
+
+use testkit::{Cluster, wait_until};
+
+use crate::support::*;
+
+fn flip_a_bit(path: &Path) {
+    let mut bytes = std::fs::read(path).unwrap();
+    let early = bytes.len() / 8;
+    bytes[early] ^= 4;
+    std::fs::write(path, bytes).unwrap();
+}
+
+fn remove(path: &Path) {
+    std::fs::remove_file(path).unwrap();
+}
+
+fn cut_short(path: &Path) {
+    std::fs::File::options().write(true).open(path).unwrap().set_len(10).unwrap();
+}
+
+/// Makes a table for each way in which each kind of object can be lost. Gives each table's name and
+/// summary, with the object, which is then lost.
+async fn lose_objects(cluster: &Cluster, stopped: &[String]) -> Vec<(String, String, PathBuf)> {
+    let harms: [fn(&Path); 3] = [flip_a_bit, remove, cut_short];
+    let cases = || harms.iter().flat_map(|harm| [(harm, false), (harm, true)]).zip(0..);
+    for (_, number) in cases() {
+        cluster.psql(&noise(&format!("t{number}"), 500)).await;
+    }
+    cluster.compact().await;
+    let mut victims = Vec::new();
+    for ((_, is_skeleton), number) in cases() {
+        let table = format!("t{number}");
+        let mut key = files(cluster, &table).await[0].contents.key.to_string();
+        if is_skeleton {
+            key = key.replace("/data/", "/skeletons/").replace(".parquet", ".skeleton");
+        }
+        let rows = cluster.psql(&summary(&table)).await;
+        victims.push((table, rows, object(cluster, &key).await));
+    }
+    for name in stopped {
+        cluster.wipe(name).await;
+    }
+    cases().zip(&victims).for_each(|(((harm, _), _), (.., path))| harm(path));
+    for name in stopped {
+        cluster.start_node(name).await;
+    }
+    cluster.wait_until_whole().await;
+    victims
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_no_replica_that_has_the_pages_the_error_names_the_object() {
+    let cluster = Cluster::start().await;
+    cluster.psql(&noise("spared", 500)).await;
+    let spared = cluster.psql(&summary("spared")).await;
+    let victims = lose_objects(&cluster, &pageservers(&cluster)).await;
+    cluster.failover().await;
+
+    let client = cluster.connect().await;
+    for (table, _, path) in victims {
+        let error = client.simple_query(&summary(&table)).await.expect_err("its rows are lost");
+        let (error, name) = (format!("{error:?}"), path.file_name().unwrap().to_str().unwrap());
+        assert!(error.contains(name), "{name} is not named by {error}");
+    }
+    assert_eq!(cluster.psql(&summary("spared")).await, spared);
+    cluster.psql("DELETE FROM spared WHERE id = 1").await;
+    cluster.checkpoint().await;
+}
+
+/// All is then right from the bucket alone, for PostgreSQL and for analysts.
+async fn is_mended_though_forgotten_by(forgetful: &[&str]) {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let forgetful: Vec<_> = forgetful.iter().map(|name| name.to_string()).collect();
+    let victims = lose_objects(&cluster, &forgetful).await;
+    for (table, _, path) in &victims {
+        let name = path.file_stem().unwrap().to_str().unwrap();
+        let is_replaced = async || {
+            cluster.checkpoint().await;
+            files(&cluster, table)
+                .await
+                .iter()
+                .all(|it| it.is_image && !it.contents.key.contains(name))
+        };
+        wait_until(&format!("{table} to be imaged again"), is_replaced).await;
+    }
+
+    forget(&cluster, &[pageservers(&cluster), vec!["query-1".into()]].concat()).await;
+    cluster.failover().await;
+    for (table, rows, _) in victims {
+        assert_eq!(cluster.psql(&summary(&table)).await, rows);
+        assert_eq!(cluster.olap(&summary(&table)).await, rows);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_image_is_written_again_though_nobody_needs_it_yet() {
+    is_mended_though_forgotten_by(&[]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_image_is_written_again_from_the_first_replicas_pages() {
+    is_mended_though_forgotten_by(&["pageserver-2"]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_image_is_written_again_from_the_second_replicas_pages() {
+    is_mended_though_forgotten_by(&["pageserver-1"]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_are_in_no_image_yet_are_written_again_when_an_analyst_misses_them() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    cluster.psql(&noise("t", 500)).await;
+    cluster.checkpoint().await;
+    let lost = files(&cluster, "t").await.remove(0).contents.key;
+    remove(&object(&cluster, &lost).await);
+    forget(&cluster, &[pageservers(&cluster), vec!["query-1".into()]].concat()).await;
+
+    let (rows, analyst) = (cluster.psql(&summary("t")).await, cluster.connect_olap().await);
+    let is_answered = async || match analyst.simple_query(&summary("t")).await {
+        Ok(_) => true,
+        Err(error) => {
+            assert!(format!("{error:?}").contains(&*lost), "{error:?}");
+            cluster.checkpoint().await;
+            false
+        }
+    };
+    wait_until("analysts to recover", is_answered).await;
+    assert_eq!(cluster.olap(&summary("t")).await, rows);
+}

@@ -1,0 +1,6 @@
+//! A table's pages are in the bucket once, as the Parquet that analysts read, and that is compacted.
+
+mod compaction;
+mod losses;
+mod rebuilding;
+mod support;
