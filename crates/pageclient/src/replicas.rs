@@ -58,7 +58,11 @@ impl Replicas {
         while let Some((index, outcome)) = attempts.next().await {
             match outcome {
                 Err(Error::Failed(why)) => {
-                    failure = format!("{}: {why}", self.replicas[index].name)
+                    failure = format!("{}: {why}", self.replicas[index].name);
+                    // Only the uploader can answer it, so the others would refuse for ever.
+                    if matches!(question, Question::Image { .. }) {
+                        break;
+                    }
                 }
                 outcome => {
                     if let Ok(Answer::Pages(_) | Answer::BootState(_)) = outcome {

@@ -89,10 +89,10 @@ impl OlderFiles {
         self.require_found(ended.len(), found)
     }
 
-    /// Puts a file that has all the live rows of others in their place.
-    pub fn replace(&mut self, files: &[DataFile], merged: DataFile) {
+    /// Puts files that have just the live rows of others in their place.
+    pub fn replace(&mut self, files: &[DataFile], successors: Vec<DataFile>) {
         self.remains.extend(files.iter().map(|it| (it.contents.key.clone(), Remains::default())));
-        self.moved.push(merged);
+        self.moved.extend(successors);
     }
 
     /// Moves a stripe's live rows from some files to others, which have them at the same addresses.
@@ -104,6 +104,20 @@ impl OlderFiles {
         to: Vec<DataFile>,
         lake: &Lake,
     ) -> Result<()> {
+        // If no row has ended since, files of this stripe alone need not be read. They may be lost.
+        let live = |file: &DataFile| match self.remains.get(&file.contents.key) {
+            Some(remains) => remains.live.clone(),
+            None => file.live.clone(),
+        };
+        let shares: Vec<_> = from.iter().flat_map(|file| live(file).to_vec()).collect();
+        let live_rows: u64 = shares.iter().map(|share| u64::from(share.rows)).sum();
+        if shares.iter().all(|share| share.stripe == stripe)
+            && live_rows == to.iter().map(DataFile::rows).sum::<u64>()
+        {
+            self.replace(&from, to);
+            return Ok(());
+        }
+
         let mut addresses = Vec::new();
         let mut opened = open(from, lake);
         while let Some(file) = opened.try_next().await? {

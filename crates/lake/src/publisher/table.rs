@@ -85,7 +85,7 @@ impl TableDraft {
         if let Some(writer) = merge::rewrite(&output.lake, &small, &self.columns).await? {
             let mut merged = self.upload(writer, output).await?;
             merged.positions = merge::positions(&small);
-            self.older.replace(&small, merged);
+            self.older.replace(&small, vec![merged]);
         }
         for image in images {
             let entered = images::enter(&image, &mut self.older, &output.lake).await?;

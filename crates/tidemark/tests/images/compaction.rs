@@ -88,6 +88,7 @@ async fn hot_rows_leave_few_files_and_few_deleted_rows_without_anyone_asking() {
         let files = files(&cluster, "hot").await;
         assert!(files.len() < 40, "{} files", files.len());
         let count = async |what| total(&cluster, &format!("lake_{what}_total")).await;
+        eprintln!(
         count("entered_images").await >= 2 && count("merged_files").await > 0
     };
     wait_until("images to enter, and files to be merged", &mut was_tidied).await;
@@ -134,7 +135,8 @@ async fn publish_wrong_values(cluster: &Cluster, publisher: &str) {
     let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
     let limits = CacheLimits { disk_bytes: 1 << 26, memory_bytes: 1 << 26 };
     let lake =
-        Lake::open(node::bucket::open(&config.store).unwrap(), cache.path(), limits).unwrap();
+        Lake::open(node::bucket::open(&config.store).unwrap(), config.epoch, cache.path(), limits)
+            .unwrap();
     let generation = cluster.metric(publisher, "tidemark_pageserver_generation").await as u64;
     let mut forger =
         Publisher::claim(lake, Warehouse::new(&config.store), generation).await.unwrap();
