@@ -4,14 +4,10 @@
 //! with the number of its first row. A full page is one run.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use pageclient::STRIPE_BLOCKS;
 use pgformat::heap::HeapAddress;
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-
-use crate::cut::LiveInStripe;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Gaps", into = "Gaps")]
@@ -85,13 +81,10 @@ impl AddressMap {
             .map(|(row, address)| (row, HeapAddress::from_bits(address)))
     }
 
-    pub fn live_by_stripe(&self, deleted: &RoaringBitmap) -> Arc<[LiveInStripe]> {
-        let count = |runs: &[Run]| {
-            let rows = runs[0].first_row..runs[runs.len() - 1].end_row();
-            let live = rows.len() as u32 - deleted.range_cardinality(rows) as u32;
-            (live > 0).then_some(LiveInStripe { stripe: runs[0].stripe(), rows: live })
-        };
-        self.runs.chunk_by(|a, b| a.stripe() == b.stripe()).filter_map(count).collect()
+    /// Each stripe that some rows came from, with those rows.
+    pub fn stripes(&self) -> impl Iterator<Item = (u32, Range<u32>)> {
+        let stripes = self.runs.chunk_by(|a, b| a.stripe() == b.stripe());
+        stripes.map(|runs| (runs[0].stripe(), runs[0].first_row..runs[runs.len() - 1].end_row()))
     }
 
     /// Calls `found` for each of `rows` that came from one of the ascending `addresses`. The time

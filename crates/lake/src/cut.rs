@@ -4,7 +4,7 @@
 //! listings of all other groups stay in the objects of earlier cuts.
 
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -137,8 +137,8 @@ pub struct DataFile {
     pub(crate) index: Extent,
     /// The cut that added it.
     pub added: Stamp,
-    /// Its rows were visible in cuts at these positions. Only a merged file has more than one.
-    pub positions: RangeInclusive<Lsn>,
+    /// Where its rows were read from the pages. For a merged file, the latest such position.
+    pub position: Lsn,
     /// Whether it is part of a stripe's image, from which pages are rebuilt.
     pub is_image: bool,
     pub first_address: HeapAddress,
@@ -157,6 +157,8 @@ pub struct DataFile {
 pub struct LiveInStripe {
     pub stripe: u32,
     pub rows: u32,
+    /// The earliest position at which one of them was read.
+    pub oldest: Lsn,
 }
 
 impl DataFile {
@@ -170,7 +172,7 @@ impl DataFile {
             contents: stored.contents,
             index: stored.index,
             added: Stamp::default(),
-            positions: position..=position,
+            position,
             is_image: false,
             first_address,
             last_address,
@@ -178,7 +180,7 @@ impl DataFile {
             statistics: Arc::new(statistics),
             value_bytes: index.value_bytes,
             deleted: None,
-            live: index.addresses.live_by_stripe(&RoaringBitmap::new()),
+            live: index.live_by_stripe(&RoaringBitmap::new(), position),
         })
     }
 
@@ -192,9 +194,8 @@ impl DataFile {
         std::iter::once(&*self.contents.key).chain(vector)
     }
 
-    pub fn live_rows_in(&self, stripe: u32) -> u64 {
-        let found = self.live.binary_search_by_key(&stripe, |live| live.stripe);
-        found.map_or(0, |at| self.live[at].rows.into())
+    pub fn live_in(&self, stripe: u32) -> Option<LiveInStripe> {
+        self.live.binary_search_by_key(&stripe, |live| live.stripe).ok().map(|at| self.live[at])
     }
 
     pub fn rows(&self) -> u64 {

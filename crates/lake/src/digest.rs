@@ -41,7 +41,7 @@ impl Lake {
         columns: &Arc<[Column]>,
     ) -> Result<Digest> {
         let mut digest = Digest::default();
-        self.read_batches(files, Some(stripe), columns, |batch| digest.add(&batch)).await?;
+        self.read_batches(files, Some(stripe), columns, |batch, _| digest.add(&batch)).await?;
         Ok(digest)
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use arrow_array::UInt64Array;
+use base::Lsn;
 use futures::{StreamExt, TryStreamExt};
 use rows::{Batch, Column, HeapAddress};
 
@@ -15,22 +16,25 @@ const BATCH_ROWS: usize = 8192;
 const OPENS_AT_ONCE: usize = 64;
 
 impl Lake {
-    /// Gives the files' live rows, of one stripe or of all, in no order. It decodes on this thread.
+    /// Gives the files' live rows, of one stripe or of all, in no order, each with the position at
+    /// which it was read from the pages. It decodes on this thread.
     pub(crate) async fn read_batches(
         self: &Arc<Self>,
         files: &[DataFile],
         stripe: Option<u32>,
         columns: &Arc<[Column]>,
-        mut take: impl FnMut(Batch) -> Result<()>,
+        mut take: impl FnMut(Batch, &[Lsn]) -> Result<()>,
     ) -> Result<()> {
         let open = |file: DataFile| async move {
             let reader = self.open_file(&file).await?;
             let index = Blob { extent: file.contents.clone(), range: file.index.range() };
-            anyhow::Ok((reader, self.file_index(&index).await?, self.deleted_rows(&file).await?))
+            let (index, deleted) =
+                (self.file_index(&index).await?, self.deleted_rows(&file).await?);
+            anyhow::Ok((reader, index, deleted, file.position))
         };
         let mut opened =
             futures::stream::iter(files.to_vec()).map(open).buffer_unordered(OPENS_AT_ONCE);
-        while let Some((reader, index, deleted)) = opened.try_next().await? {
+        while let Some((reader, index, deleted, latest)) = opened.try_next().await? {
             let wanted = stripe.map_or(0..u32::MAX, |stripe| index.addresses.rows_of(stripe));
             let mut end = 0;
             for (row_group, statistics) in index.row_groups.iter().enumerate() {
@@ -39,7 +43,9 @@ impl Lake {
                 let rows = wanted.start.max(start)..wanted.end.min(end);
                 let live = index.addresses.of_rows(rows.clone());
                 let live = live.filter(|(row, _)| !deleted.contains(*row));
-                let mut addresses: UInt64Array = live.map(|(_, it)| it.to_bits()).collect();
+                let (addresses, positions): (Vec<_>, Vec<_>) =
+                    live.map(|(row, it)| (it.to_bits(), index.position_of(row, latest))).unzip();
+                let (mut addresses, mut positions) = (UInt64Array::from(addresses), &positions[..]);
                 if addresses.is_empty() {
                     continue;
                 }
@@ -49,7 +55,11 @@ impl Lake {
                     let values = values?;
                     let count = values.rows.min(addresses.len());
                     let arrays = values.arrays.iter().map(|array| array.slice(0, count)).collect();
-                    take(Batch::new(columns.clone(), arrays, addresses.slice(0, count))?)?;
+                    take(
+                        Batch::new(columns.clone(), arrays, addresses.slice(0, count))?,
+                        &positions[..count],
+                    )?;
+                    positions = &positions[count..];
                     addresses = addresses.slice(count, addresses.len() - count);
                     if addresses.is_empty() {
                         break;

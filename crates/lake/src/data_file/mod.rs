@@ -12,12 +12,16 @@ mod reader;
 mod tests;
 mod writer;
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use base::Lsn;
+use roaring::RoaringBitmap;
 use rows::Column;
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::AddressMap;
+use crate::cut::LiveInStripe;
 use crate::statistics::{ColumnStatistics, Statistics};
 pub use chunk::ColumnChunk;
 pub use reader::{FileReader, LiveRows, Values};
@@ -31,11 +35,30 @@ pub struct FileIndex {
     pub row_groups: Vec<Statistics>,
     /// About what the rows take in memory.
     pub value_bytes: u64,
+    /// Only in a merged file: for each row, the position at which it was read from the pages.
+    pub positions: Vec<Lsn>,
 }
 
 impl FileIndex {
+    /// `latest` is the file's position.
+    pub fn position_of(&self, row: u32, latest: Lsn) -> Lsn {
+        self.positions.get(row as usize).copied().unwrap_or(latest)
+    }
+
+    pub fn live_by_stripe(&self, deleted: &RoaringBitmap, latest: Lsn) -> Arc<[LiveInStripe]> {
+        let count = |(stripe, all): (u32, Range<u32>)| {
+            let rows = all.len() as u32 - deleted.range_cardinality(all.clone()) as u32;
+            let merged = all.map_while(|row| Some((row, *self.positions.get(row as usize)?)));
+            let oldest = merged.filter(|(row, _)| !deleted.contains(*row)).map(|it| it.1).min();
+            (rows > 0).then_some(LiveInStripe { stripe, rows, oldest: oldest.unwrap_or(latest) })
+        };
+        self.addresses.stripes().filter_map(count).collect()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let statistics = self.row_groups.len() * size_of::<ColumnStatistics>();
-        self.addresses.memory_bytes() + self.columns.len() * (size_of::<Column>() + statistics)
+        self.addresses.memory_bytes()
+            + size_of_val(&self.positions[..])
+            + self.columns.len() * (size_of::<Column>() + statistics)
     }
 }

@@ -41,8 +41,8 @@ impl FileWriter {
             .with_properties(properties)
             .with_skip_arrow_metadata(true);
         let parquet = ArrowWriter::try_new_with_options(Vec::new(), layout.arrow.clone(), options)?;
-        let (addresses, row_groups) = (AddressMap::default(), Vec::new());
-        let index = FileIndex { columns, addresses, row_groups, value_bytes: 0 };
+        let (addresses, row_groups, positions) = Default::default();
+        let index = FileIndex { columns, addresses, row_groups, value_bytes: 0, positions };
         Ok(FileWriter {
             parquet,
             layout,
@@ -117,6 +117,11 @@ impl FileWriter {
             self.row_group_bytes = 0;
         }
         Ok(())
+    }
+
+    /// Makes it a merged file: there is a position for each of its rows.
+    pub(crate) fn set_positions(&mut self, positions: Vec<Lsn>) {
+        self.index.positions = positions;
     }
 
     /// `position` is where the rows are visible.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
+use base::Lsn;
 use futures::{Stream, StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
 use rows::{HeapAddress, TableId};
@@ -44,6 +45,7 @@ pub struct Remains {
 /// A file with what it takes to find its rows, as the last cut left them.
 struct Opened {
     key: Arc<str>,
+    position: Lsn,
     index: Arc<FileIndex>,
     deleted: Arc<RoaringBitmap>,
 }
@@ -95,11 +97,12 @@ impl OlderFiles {
         self.moved.extend(successors);
     }
 
-    /// Moves a stripe's live rows from some files to others, which have them at the same addresses.
-    /// Whatever else those have has ended.
+    /// Moves a stripe's live rows that were read up to `position` from some files to others, which
+    /// have them at the same addresses. Whatever else those have has ended.
     pub async fn move_stripe(
         &mut self,
         stripe: u32,
+        position: Lsn,
         from: Vec<DataFile>,
         to: Vec<DataFile>,
         lake: &Lake,
@@ -111,7 +114,8 @@ impl OlderFiles {
         };
         let shares: Vec<_> = from.iter().flat_map(|file| live(file).to_vec()).collect();
         let live_rows: u64 = shares.iter().map(|share| u64::from(share.rows)).sum();
-        if shares.iter().all(|share| share.stripe == stripe)
+        if from.iter().all(|file| file.position <= position)
+            && shares.iter().all(|share| share.stripe == stripe)
             && live_rows == to.iter().map(DataFile::rows).sum::<u64>()
         {
             self.replace(&from, to);
@@ -122,7 +126,8 @@ impl OlderFiles {
         let mut opened = open(from, lake);
         while let Some(file) = opened.try_next().await? {
             let rows = file.index.addresses.rows_of(stripe);
-            let moving = self.delete_rows(&file, rows.clone().collect());
+            let is_older = |row: &u32| file.index.position_of(*row, file.position) <= position;
+            let moving = self.delete_rows(&file, rows.clone().filter(is_older).collect());
             let all = file.index.addresses.of_rows(rows);
             addresses.extend(all.filter(|(row, _)| moving.contains(*row)).map(|(_, it)| it));
         }
@@ -146,7 +151,7 @@ impl OlderFiles {
         rows -= before;
         if !rows.is_empty() {
             let deleted = before | &rows;
-            let live = file.index.addresses.live_by_stripe(&deleted);
+            let live = file.index.live_by_stripe(&deleted, file.position);
             self.remains.insert(file.key.clone(), Remains { deleted, live });
         }
         rows
@@ -165,7 +170,7 @@ fn open(files: Vec<DataFile>, lake: &Lake) -> impl Stream<Item = Result<Opened>>
     let open_one = move |file: DataFile| async move {
         let index = file.index.as_blob();
         let (index, deleted) = tokio::try_join!(lake.file_index(&index), lake.deleted_rows(&file))?;
-        Ok(Opened { key: file.contents.key, index, deleted })
+        Ok(Opened { key: file.contents.key, position: file.position, index, deleted })
     };
     futures::stream::iter(files).map(open_one).buffer_unordered(LOOKUPS_AT_ONCE)
 }

@@ -1,7 +1,7 @@
 //! How a stripe's image enters a cut.
 //!
 //! An image is made at an earlier cut's position, so it has just the stripe's rows of that cut. Those
-//! that live on are the stripe's live rows in the files up to that position. They move to the image,
+//! that live on are the stripe's live rows that were read up to that position. They move to the image,
 //! and all its other rows are deleted from the start.
 
 use anyhow::Result;
@@ -27,15 +27,11 @@ impl StripeImage {
     /// Which of a table's files would give up rows to this image. It enters only if there are some.
     pub fn replaces<'a>(&self, files: impl IntoIterator<Item = &'a DataFile>) -> Vec<&'a DataFile> {
         let is_older = |file: &&DataFile| {
-            file.live_rows_in(self.stripe) > 0 && *file.positions.start() <= self.position
+            file.live_in(self.stripe).is_some_and(|live| live.oldest <= self.position)
         };
         let older: Vec<_> = files.into_iter().filter(is_older).collect();
-        // Of a file that was merged from both sides of the image, nobody knows which rows are older.
-        let is_in_the_way = |file: &&DataFile| {
-            *file.positions.end() > self.position
-                || self.files.iter().any(|own| own.contents == file.contents)
-        };
-        if older.iter().any(is_in_the_way) { Vec::new() } else { older }
+        let is_own = |file: &&DataFile| self.files.iter().any(|own| own.contents == file.contents);
+        if older.iter().any(is_own) { Vec::new() } else { older }
     }
 
     /// Fetches what a cut needs of the image, if that is not here yet.
@@ -59,7 +55,9 @@ pub async fn enter(image: &StripeImage, older: &mut OlderFiles, lake: &Lake) -> 
     if replaced.is_empty() {
         return Ok(0);
     }
-    older.move_stripe(image.stripe, replaced, image.load(lake).await?, lake).await?;
+    older
+        .move_stripe(image.stripe, image.position, replaced, image.load(lake).await?, lake)
+        .await?;
     METRICS.entered_images.inc();
     Ok(image.files.len())
 }

@@ -3,7 +3,6 @@
 //! Images would absorb them, but a few scattered changes do not pay for imaging a large table. Files
 //! are merged with others of about their size, so a row is written only a few times.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -11,7 +10,7 @@ use arrow_array::{Array, UInt64Array};
 use base::Lsn;
 use rows::{Batch, Column};
 
-use crate::cut::{DataFile, Stamp};
+use crate::cut::DataFile;
 use crate::data_file::FileWriter;
 use crate::metrics::METRICS;
 use crate::reader::Lake;
@@ -24,27 +23,24 @@ const FILES_MAX: usize = 64;
 /// The rows are held in memory, and the cut waits for them.
 const BYTES_PER_CUT_MAX: u64 = 128 << 20;
 
-/// For each row: its address, and its place in the order.
-const ROW_OVERHEAD_BYTES: u64 = 32;
+/// For each row: its address, its position and its place in the order.
+const ROW_OVERHEAD_BYTES: u64 = 48;
 
 const BATCH_ROWS: usize = 8192;
 
-/// What one cut may still merge. The default is nothing.
-#[derive(Default)]
+/// What one cut may still merge.
 pub struct Merging {
-    before: Stamp,
     bytes_left: u64,
 }
 
 impl Merging {
-    /// Newer files are left alone, because images that are on their way may have to part them.
-    pub fn of_files_before(before: Stamp) -> Merging {
-        Merging { before, bytes_left: BYTES_PER_CUT_MAX }
+    pub fn new() -> Merging {
+        Merging { bytes_left: BYTES_PER_CUT_MAX }
     }
 
     pub fn choose<'a>(&mut self, files: impl Iterator<Item = &'a DataFile>) -> Vec<DataFile> {
         let mut tiers = TIER_BYTES.map(|_| Vec::new());
-        for file in files.filter(|file| !file.is_image && file.added < self.before) {
+        for file in files.filter(|file| !file.is_image) {
             let tier = TIER_BYTES.iter().position(|bytes| live_bytes(file) < *bytes);
             tier.into_iter().for_each(|tier| tiers[tier].push(file));
         }
@@ -62,36 +58,30 @@ fn live_bytes(file: &DataFile) -> u64 {
     (file.value_bytes / file.rows() + ROW_OVERHEAD_BYTES) * file.live_rows()
 }
 
-pub fn positions(files: &[DataFile]) -> RangeInclusive<Lsn> {
-    let ends = || files.iter().flat_map(|file| [*file.positions.start(), *file.positions.end()]);
-    ends().min().unwrap_or_default()..=ends().max().unwrap_or_default()
-}
-
 /// The files' live rows, in heap order. `None` if there are none.
 pub async fn rewrite(
     lake: &Arc<Lake>,
     files: &[DataFile],
     columns: &Arc<[Column]>,
 ) -> Result<Option<FileWriter>> {
-    let mut batches = Vec::new();
-    let keep = |batch| {
+    let (mut batches, mut order) = (Vec::new(), Vec::new());
+    let keep = |batch: Batch, positions: &[Lsn]| {
+        let rows = batch.addresses.values().iter().zip(positions).enumerate();
+        order.extend(rows.map(|(row, (address, at))| (*address, *at, (batches.len(), row))));
         batches.push(batch);
         Ok(())
     };
     lake.read_batches(files, None, columns, keep).await?;
-    let mut order = Vec::new();
-    for (number, batch) in batches.iter().enumerate() {
-        order.extend(batch.addresses.values().iter().zip(0..).map(|(at, row)| (*at, number, row)));
-    }
     order.sort_unstable();
     if order.is_empty() {
         return Ok(None);
     }
 
     let mut writer = FileWriter::new(columns.clone())?;
+    writer.set_positions(order.iter().map(|(_, position, _)| *position).collect());
     for rows in order.chunks(BATCH_ROWS) {
         let addresses: UInt64Array = rows.iter().map(|(address, ..)| *address).collect();
-        let places: Vec<_> = rows.iter().map(|&(_, batch, row)| (batch, row)).collect();
+        let places: Vec<_> = rows.iter().map(|(.., place)| *place).collect();
         let gather = |column| {
             let arrays: Vec<&dyn Array> =
                 batches.iter().map(|batch| &**batch.values.column(column)).collect();

@@ -102,7 +102,7 @@ impl Publisher {
             object: CutObject::default(),
         };
         let (head, base) = (self.head.clone(), self.newest.clone());
-        let (images, merging, finished) = Default::default();
+        let ((images, finished), merging) = (Default::default(), Merging::new());
         Ok(Draft { output, head, base, catalog, reset, images, merging, current: None, finished })
     }
 
@@ -143,11 +143,9 @@ pub struct Uploaded {
 }
 
 impl Draft {
-    /// Makes this cut compact too: these images enter it, and small files that were added before
-    /// `settled` may be merged. Comes before any changes.
-    pub fn compact(&mut self, images: Vec<StripeImage>, settled: Stamp) {
+    /// Lets these images enter the cut, if they replace any rows. Comes before any changes.
+    pub fn offer(&mut self, images: Vec<StripeImage>) {
         images.into_iter().for_each(|it| self.images.entry(it.table).or_default().push(it));
-        self.merging = Merging::of_files_before(settled);
     }
 
     /// The changes of one table must come together.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use base::Lsn;
 use pageclient::STRIPE_BLOCKS;
 use rows::{Batch, Changes, Column, HeapAddress, TableId};
 
@@ -83,8 +84,8 @@ impl TableDraft {
     ) -> Result<()> {
         let small = merging.choose(self.older.all());
         if let Some(writer) = merge::rewrite(&output.lake, &small, &self.columns).await? {
-            let mut merged = self.upload(writer, output).await?;
-            merged.positions = merge::positions(&small);
+            let latest = small.iter().map(|file| file.position).max().unwrap_or_default();
+            let merged = self.upload(writer, latest, output).await?;
             self.older.replace(&small, vec![merged]);
         }
         for image in images {
@@ -121,15 +122,20 @@ impl TableDraft {
 
     async fn close_file(&mut self, output: &mut Output) -> Result<()> {
         if let Some(writer) = self.writer.take() {
-            let file = self.upload(writer, output).await?;
+            let file = self.upload(writer, output.position, output).await?;
             self.born.push(file);
         }
         Ok(())
     }
 
-    async fn upload(&self, writer: FileWriter, output: &mut Output) -> Result<DataFile> {
+    async fn upload(
+        &self,
+        writer: FileWriter,
+        position: Lsn,
+        output: &mut Output,
+    ) -> Result<DataFile> {
         let key = output.new_key(&format!("{}/data", self.directory), "parquet");
-        let (file, contents) = writer.finish(key, output.position)?;
+        let (file, contents) = writer.finish(key, position)?;
         // It is read again when it is merged, or compared with an image.
         output.lake.keep(&file, &contents);
         output.uploads.start(&file.contents.key, contents).await;

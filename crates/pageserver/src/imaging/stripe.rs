@@ -148,7 +148,7 @@ impl Job {
     async fn difference(&self, image: Vec<DataFile>) -> Result<Option<String>, Refusal> {
         let (number, columns) = (self.stripe.number, self.table.columns.clone());
         let files = self.cut.tables[&self.table.id].files();
-        let replaced: Vec<_> = files.filter(|it| it.live_rows_in(number) > 0).cloned().collect();
+        let replaced: Vec<_> = files.filter(|it| it.live_in(number).is_some()).cloned().collect();
         // Then the pages are all there is to go by.
         if replaced.iter().flat_map(DataFile::keys).any(|key| self.lost.contains(key)) {
             return Ok(None);

@@ -77,8 +77,10 @@ fn untidy(
     let imaged_rows: u64 = image.iter().flat_map(|it| it.data_files()).map(|(_, it)| it.rows).sum();
     let imaged_at = image.filter(|_| imaged_rows > 0).map(Image::position);
     let (imaged, loose): (Vec<&DataFile>, Vec<_>) =
-        files.iter().partition(|file| Some(*file.positions.end()) <= imaged_at);
-    let live = |files: &[&DataFile]| files.iter().map(|it| it.live_rows_in(stripe)).sum::<u64>();
+        files.iter().partition(|file| Some(file.position) <= imaged_at);
+    let live = |files: &[&DataFile]| {
+        files.iter().filter_map(|it| it.live_in(stripe)).map(|it| u64::from(it.rows)).sum::<u64>()
+    };
     let (loose_rows, dead_rows) = (live(&loose), imaged_rows.saturating_sub(live(&imaged)));
 
     let deletions = imaged.iter().filter_map(|file| Some(file.deleted.as_ref()?.added));

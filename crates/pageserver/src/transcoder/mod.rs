@@ -25,7 +25,7 @@ use crate::health::Concern;
 use crate::remote::{Tenure, not_the_uploader};
 use crate::shard::Shard;
 pub use hold::{Hold, Step};
-use pace::{Pace, Settling};
+use pace::Pace;
 use survey::{Survey, Surveyor};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -169,7 +169,6 @@ impl Transcoder {
             feed: FeedClient::new(&self.shard.config.cluster),
             hold: Hold::new(&self.shard.config.dir),
             pace: Pace::new(self.shard.config.cluster.pageserver.cut_interval),
-            settling: Settling::new(self.shard.config.cluster.pageserver.cut_interval),
             suspect: BTreeSet::new(),
             lost: None,
             retry_pause: RETRY_PAUSE_MIN,
@@ -193,7 +192,6 @@ struct Turn<'a> {
     feed: FeedClient,
     hold: Hold,
     pace: Pace,
-    settling: Settling,
     /// Tables on which the lake and the pages have disagreed, or whose files are lost. The pages
     /// are right.
     suspect: BTreeSet<TableId>,
@@ -240,7 +238,7 @@ impl Turn<'_> {
         let mut draft = publisher.draft(diff.position, diff.catalog.clone(), diff.reset.clone())?;
         let images = self.transcoder.survey.borrow().images.clone();
         let is_entering = !images.is_empty();
-        draft.compact(images, self.settling.settled(started));
+        draft.offer(images);
         while let Some(changes) = diff.next().await? {
             draft.apply(changes).await?;
         }
@@ -253,7 +251,6 @@ impl Turn<'_> {
         self.pace.note_cut(started, uploaded.objects);
         publisher.publish(uploaded).await?;
         self.hold.at(Step::Published).await;
-        self.settling.note_cut(started, publisher.newest().stamp);
         self.transcoder.note_cut(publisher.newest().position);
         Ok(())
     }

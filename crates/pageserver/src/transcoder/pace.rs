@@ -3,10 +3,8 @@
 //! A cut costs a few files for each table that changed, however much it changed. So cuts are spaced
 //! by the files that they write, and a backlog makes the next one larger, never sooner.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use lake::Stamp;
 use tokio::time::Instant;
 
 /// With the default interval of 10 s, 72 a minute, and in no minute more than one cut above that.
@@ -40,34 +38,6 @@ impl Pace {
         let least = if new_log_bytes >= LOG_BYTES_URGENT { 0 } else { OBJECTS_PER_INTERVAL };
         let objects = objects.clamp(least, OBJECTS_PER_INTERVAL * INTERVALS_MAX);
         new_log_bytes > 0 && now >= started + self.interval * objects / OBJECTS_PER_INTERVAL
-    }
-}
-
-/// An image usually enters the lake within this many intervals of the cut that it was made at.
-const IMAGE_TRANSIT_INTERVALS: u32 = 12;
-
-/// Knows which cuts are so old that no image made at them is still on its way.
-pub struct Settling {
-    transit: Duration,
-    recent: VecDeque<(Instant, Stamp)>,
-    settled: Stamp,
-}
-
-impl Settling {
-    pub fn new(interval: Duration) -> Settling {
-        let transit = interval * IMAGE_TRANSIT_INTERVALS;
-        Settling { transit, recent: VecDeque::new(), settled: Stamp::default() }
-    }
-
-    pub fn note_cut(&mut self, started: Instant, stamp: Stamp) {
-        self.recent.push_back((started, stamp));
-    }
-
-    pub fn settled(&mut self, now: Instant) -> Stamp {
-        while let Some((_, stamp)) = self.recent.pop_front_if(|(at, _)| now >= *at + self.transit) {
-            self.settled = stamp;
-        }
-        self.settled
     }
 }
 

@@ -88,7 +88,6 @@ async fn hot_rows_leave_few_files_and_few_deleted_rows_without_anyone_asking() {
         let files = files(&cluster, "hot").await;
         assert!(files.len() < 40, "{} files", files.len());
         let count = async |what| total(&cluster, &format!("lake_{what}_total")).await;
-        eprintln!(
         count("entered_images").await >= 2 && count("merged_files").await > 0
     };
     wait_until("images to enter, and files to be merged", &mut was_tidied).await;
