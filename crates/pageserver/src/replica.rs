@@ -33,7 +33,7 @@ const LAKE_CACHE: CacheLimits = CacheLimits { disk_bytes: 2 << 30, memory_bytes:
 /// The parts that requests are answered with.
 pub struct Replica {
     pub shard: Arc<Shard>,
-    pub ingest: Ingest,
+    pub ingest: Arc<Ingest>,
     pub imager: Imager,
     pub remote: Remote,
     pub feed: Arc<Feed>,
@@ -131,8 +131,9 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
     shard.health.clear(Concern::Rebuild);
     tracing::info!("following the log from {}", ledger.position());
     let (ingest, ingest_failure) = Ingest::start(shard, ledger);
-    let feed = Arc::new(Feed::new(&shard.config.cluster));
-    let (imager, remote) = (Imager::new(shard.clone(), feed.clone()), Remote::new(shard.clone()));
+    let (ingest, feed) = (Arc::new(ingest), Arc::new(Feed::new(&shard.config.cluster)));
+    let imager = Imager::new(shard.clone(), ingest.clone(), feed.clone());
+    let remote = Remote::new(shard.clone());
     let transcoder = Transcoder::new(shard.clone(), remote.tenure());
     let replica =
         Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed, transcoder });

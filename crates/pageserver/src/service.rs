@@ -142,12 +142,9 @@ async fn image(replica: &Replica, at: Lsn) -> Result<(), Refusal> {
     }
     replica.reach(at).await?;
     replica.transcoder.checkpoint(at).await?;
-    replica.ingest.flush(replica.shard.applied()).await;
+    replica.ingest.flush(at).await;
     replica.imager.image_all().await?;
-    // An image is published only with the layers that reach its position.
-    let imaged = replica.shard.layers().images.last().map_or(at, |image| image.span.end.max(at));
-    replica.ingest.flush(imaged).await;
-    replica.remote.checkpoint(imaged, false).await
+    replica.remote.checkpoint(replica.shard.layers().position(), false).await
 }
 
 async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Refusal> {

@@ -20,6 +20,7 @@ pub use {choice::candidates, pages::batches, pages::write_images};
 
 use crate::feed::Feed;
 use crate::health::Concern;
+use crate::ingest::Ingest;
 use crate::layer::{Layer, Source, Span};
 use crate::metrics::METRICS;
 use crate::read::Reader;
@@ -41,9 +42,9 @@ pub struct Imager {
 }
 
 impl Imager {
-    pub fn new(shard: Arc<Shard>, feed: Arc<Feed>) -> Imager {
+    pub fn new(shard: Arc<Shard>, ingest: Arc<Ingest>, feed: Arc<Feed>) -> Imager {
         let credit = Credit::new(shard.layers().position()).into();
-        Imager { tables: TableImager::new(shard.clone(), feed), shard, credit }
+        Imager { tables: TableImager::new(shard.clone(), ingest, feed), shard, credit }
     }
 
     /// Tables wait for cuts and for the store, so they have a loop of their own.

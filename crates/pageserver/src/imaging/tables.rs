@@ -22,6 +22,7 @@ use super::stripe::{Job, Outcome};
 use super::{IDLE_PASS_INTERVAL, PASS_PAUSE, has_room, losses, tidiness};
 use crate::feed::Feed;
 use crate::health::Concern;
+use crate::ingest::Ingest;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
 
@@ -55,6 +56,7 @@ impl<'a> TablesByFile<'a> {
 
 pub struct TableImager {
     shard: Arc<Shard>,
+    ingest: Arc<Ingest>,
     feed: Arc<Feed>,
     replicas: PageClient,
     /// Held during a pass, so that no two image the same stripe.
@@ -66,7 +68,7 @@ pub struct TableImager {
 }
 
 impl TableImager {
-    pub fn new(shard: Arc<Shard>, feed: Arc<Feed>) -> TableImager {
+    pub fn new(shard: Arc<Shard>, ingest: Arc<Ingest>, feed: Arc<Feed>) -> TableImager {
         TableImager {
             replicas: PageClient::new(&shard.config.cluster),
             credit: Credit::new(shard.layers().position()).into(),
@@ -74,6 +76,7 @@ impl TableImager {
             cut: Mutex::default(),
             refused: Mutex::default(),
             shard,
+            ingest,
             feed,
         }
     }
@@ -179,6 +182,11 @@ impl TableImager {
         candidates.retain(|it| urgency == Urgency::All || !is_resting(it));
 
         let chosen = choice::choose(candidates, urgency, &mut credit, most);
+        // An image is published with the layers that reach its position. Were those still to be
+        // written, it could fill the disk that they wait for.
+        if !chosen.is_empty() {
+            self.ingest.flush(cut.position).await;
+        }
         let images = chosen.iter().filter_map(|candidate| {
             Some(self.image(candidate, tables.get(candidate.stripe)?, &cut, &lost))
         });
