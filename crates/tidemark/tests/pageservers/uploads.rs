@@ -109,7 +109,14 @@ async fn a_stalled_store_holds_up_nothing_but_uploads_and_trimming() {
 
     // The backlog is a dozen layers, and becomes one. The checkpoint itself may add another.
     let layers = || files(&cluster.node_dir(REPLICAS[0]), "changes").len();
-    testkit::wait_until("the backlog to be written", async || layers() >= layers_before + 12).await;
+    // On a slow machine a round began during the load, and merged the first few.
+    let has_grown = async || {
+        layers() >= layers_before + 12 || {
+            write_megabytes(&cluster, 1).await;
+            false
+        }
+    };
+    testkit::wait_until("the backlog to be written", has_grown).await;
     cluster.tidemark(&["store-faults", "--clear"]).await;
     cluster.tidemark(&["checkpoint", "--compact"]).await;
     assert!(files(&bucket.join("pages"), "changes").len() <= layers_before + 3);
