@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 /// Part of every failover's time.
 const ASK_EVERY: Duration = Duration::from_millis(25);
+const CALL_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// A leader that has not confirmed it for this many rounds of [`ANSWER_WITHIN`] is given up even
 /// though none has replaced it. That is long enough for a busy one, and for one that has lost its
@@ -28,6 +29,9 @@ pub type LeaderWatch = watch::Receiver<Option<Leader>>;
 /// Starts following in the background.
 pub fn follow(cluster: ClusterConfig) -> LeaderWatch {
     let (sender, receiver) = watch::channel(None);
+    for primary in cluster.with_role(Role::Primary) {
+        tokio::spawn(keep_calling(cluster.clone(), primary.clone()));
+    }
     tokio::spawn(async move {
         let primaries = cluster.with_role(Role::Primary);
         let mut claims = futures::stream::select_all(primaries.map(|primary| {
@@ -55,6 +59,14 @@ pub fn follow(cluster: ClusterConfig) -> LeaderWatch {
         }
     });
     receiver
+}
+
+/// A leader that no gateway calls gives way to a primary that one does.
+async fn keep_calling(cluster: ClusterConfig, primary: Member) {
+    loop {
+        node::admin::call_as_gateway(&cluster, &primary, ANSWER_WITHIN).await;
+        tokio::time::sleep(CALL_EVERY).await;
+    }
 }
 
 /// Waits until this primary says that it leads.

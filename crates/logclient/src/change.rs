@@ -5,12 +5,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quorum::{MemberId, Request, Roster, Seat, Wish};
-use tokio::sync::watch;
+use quorum::{MemberId, Note, Roster, Seat, Wish};
 use tokio::time::sleep;
 
-use crate::protocol::Call;
-use crate::{Census, Directory, Link};
+use crate::{Census, Directory, Messenger};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -35,20 +33,12 @@ impl Change {
     }
 
     /// Returns once those who were removed are not needed any more. `show` is called meanwhile.
-    pub async fn make(&self, directory: &Directory, show: impl FnMut(&Census)) -> Result<Roster> {
-        let wishes = watch::Sender::new(None);
-        tokio::select! {
-            () = directory.clone().with_each(|link| pass_on(link, wishes.subscribe())) => unreachable!(),
-            outcome = self.pursue(directory, &wishes, show) => outcome,
-        }
-    }
-
-    async fn pursue(
+    pub async fn make(
         &self,
         directory: &Directory,
-        wishes: &watch::Sender<Option<Wish>>,
         mut show: impl FnMut(&Census),
     ) -> Result<Roster> {
+        let messenger = Messenger::start(directory);
         let (mut granted_in, mut committed_before) = (None, None);
         loop {
             let census = directory.census();
@@ -64,7 +54,7 @@ impl Change {
                     !census.is_confirmed() || !wish.seats.is_empty(),
                     "that would leave no safekeeper"
                 );
-                wishes.send_replace(Some(wish));
+                messenger.send(Note::Wish(wish));
             } else if census.is_confirmed() {
                 granted_in = Some(roster.edition().term);
                 if roster.is_settled() {
@@ -76,15 +66,6 @@ impl Change {
                 }
             }
             sleep(LOOK_INTERVAL).await;
-        }
-    }
-}
-
-async fn pass_on(mut link: Link, mut wishes: watch::Receiver<Option<Wish>>) {
-    while wishes.changed().await.is_ok() {
-        let wish = wishes.borrow_and_update().clone();
-        if let Some(wish) = wish {
-            link.tell(&Call::Quorum(Request::Wish(wish))).await.ok();
         }
     }
 }

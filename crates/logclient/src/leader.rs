@@ -11,7 +11,7 @@ use node::clock::BootTime;
 use node::{ClusterConfig, NodeConfig};
 use parking_lot::Mutex;
 use pgformat::wal::Encoder;
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -132,6 +132,11 @@ impl Leader {
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.proposer.progress.subscribe()
+    }
+
+    /// What is sent from now on by [`crate::Messenger`]s, as [`crate::Note::ForPrimary`].
+    pub fn notes(&self) -> broadcast::Receiver<Bytes> {
+        self.proposer.notes.subscribe()
     }
 
     /// Frees the lease, so that a successor need not wait. Nothing may rely on it any more.

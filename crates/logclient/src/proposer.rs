@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use base::Lsn;
+use bytes::Bytes;
 use node::clock::BootTime;
 use parking_lot::Mutex;
 use prometheus::{IntGauge, register_int_gauge};
-use quorum::{Candidate, Limits, MemberId, Reply, Request, Timing};
-use tokio::sync::{Notify, watch};
+use quorum::{Candidate, Limits, MemberId, Note, Reply, Request, Timing};
+use tokio::sync::{Notify, broadcast, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use wire::{Receiver, Sender};
@@ -28,6 +29,8 @@ const LIMITS: Limits = Limits {
     kept_bytes_max: 32 << 20,
     catch_up_bytes_per_second_min: 8 << 20,
 };
+
+const QUEUED_NOTES_MAX: usize = 64;
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -54,6 +57,7 @@ pub struct Proposer {
     pub role: Mutex<Role>,
     /// Also signalled when an election is won.
     pub progress: watch::Sender<Progress>,
+    pub notes: broadcast::Sender<Bytes>,
     may_have_request: Notify,
 }
 
@@ -63,6 +67,7 @@ impl Proposer {
         let proposer = Arc::new(Proposer {
             role: Mutex::new(role),
             progress: watch::Sender::default(),
+            notes: broadcast::Sender::new(QUEUED_NOTES_MAX),
             may_have_request: Notify::new(),
         });
         let connected = proposer.clone();
@@ -158,9 +163,13 @@ impl Proposer {
         has_answered: &AtomicBool,
     ) -> Result<Infallible> {
         loop {
-            let reply = receiver.receive().await?;
-            has_answered.store(true, Ordering::Relaxed);
-            self.take_reply(member, reply);
+            match receiver.receive().await? {
+                Reply::Note(Note::ForPrimary(note)) => drop(self.notes.send(note)),
+                reply => {
+                    has_answered.store(true, Ordering::Relaxed);
+                    self.take_reply(member, reply);
+                }
+            }
         }
     }
 

@@ -24,6 +24,9 @@ use crate::config::{self, ClusterConfig, Member, NodeConfig};
 use crate::http;
 use crate::vitals::{self, Disk, Timeline, Vitals};
 
+/// Where a gateway tells a primary, again and again, that it reaches it.
+pub const GATEWAY_CALLS: &str = "/gateway-calls";
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
@@ -195,6 +198,13 @@ fn health(status: &Status) -> (StatusCode, &'static str) {
 fn metrics(status: &Status) -> String {
     vitals::export(status);
     prometheus::TextEncoder::new().encode_to_string(&prometheus::gather()).unwrap_or_default()
+}
+
+/// Only after an answer, since a request alone may have come through a partition that is one-way.
+pub async fn call_as_gateway(cluster: &ClusterConfig, primary: &Member, timeout: Duration) {
+    if status_of(cluster, primary, timeout).await.is_ok() {
+        request(cluster, primary, Method::POST, GATEWAY_CALLS).timeout(timeout).send().await.ok();
+    }
 }
 
 /// Asks a member for its status.

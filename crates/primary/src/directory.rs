@@ -44,18 +44,25 @@ impl Directory {
             DirBuilder::new().mode(0o700).create(self.path.join(path))?;
         }
         for file in &contents.files {
-            let created = self.create(&file.path, 0o600)?;
-            if !(settings.ignore_stored && file.path == AUTO_CONF_PATH) {
-                write_sparsely(&created, &file.contents)?;
-            }
+            let is_ignored = settings.ignore_stored && file.path == AUTO_CONF_PATH;
+            self.write_file(&file.path, if is_ignored { &[] } else { &file.contents })?;
         }
         for placeholder in &contents.placeholders {
             self.create(&placeholder.path, PLACEHOLDER_MODE)?.set_len(placeholder.length)?;
         }
         for (path, text) in settings.files() {
-            write_sparsely(&self.create(path, 0o600)?, text.as_bytes())?;
+            self.write_file(path, text.as_bytes())?;
         }
         Ok(())
+    }
+
+    fn write_file(&self, path: &str, contents: &[u8]) -> io::Result<()> {
+        let file = self.create(path, 0o600)?;
+        // The log's records have checksums of their own.
+        if !path.starts_with("pg_wal/") {
+            shim::write_sums(&self.path, &file, contents)?;
+        }
+        write_sparsely(&file, contents)
     }
 
     fn create(&self, path: &str, mode: u32) -> io::Result<File> {

@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::directory::Directory;
 use crate::server::{Server, StartError};
 use crate::settings::Settings;
+use crate::succession::Succession;
 use crate::throttle::Throttle;
 use crate::{metrics, pump};
 
@@ -28,6 +29,10 @@ const LAPSE_MAX: Duration = Duration::from_secs(5);
 /// After this another primary gets its turn, as it may reach a pageserver that this one cannot.
 const BOOT_STATE_WAIT_MAX: Duration = Duration::from_secs(10);
 
+/// A primary that could not boot lets the others try first, and for longer asks none to give way.
+const PAUSE_AFTER_FAILED_BOOT: Duration = Duration::from_millis(500);
+const NO_OFFER_AFTER_FAILED_BOOT: Duration = Duration::from_secs(10);
+
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Supervisor {
@@ -35,6 +40,7 @@ pub struct Supervisor {
     postgres: Postgres,
     pages: PageClient,
     throttle: Throttle,
+    succession: Succession,
     commit_thread: Handle,
     status: watch::Sender<Status>,
     /// Set when PostgreSQL has refused to start with what ALTER SYSTEM had stored.
@@ -58,9 +64,14 @@ impl Supervisor {
         crate::settings::check(&config.cluster.postgres.settings)?;
         Directory::discard_leftovers(&config.dir);
         let pages = PageClient::new(&config.cluster);
+        let throttle = Throttle::start(pages.clone());
         Ok(Supervisor {
             postgres: Postgres::find()?,
-            throttle: Throttle::start(pages.clone()),
+            succession: Succession::new(
+                logclient::Directory::of(&config.cluster),
+                throttle.clone(),
+            ),
+            throttle,
             pages,
             config,
             commit_thread,
@@ -69,19 +80,33 @@ impl Supervisor {
         })
     }
 
-    /// Waits to be elected, and leads until the term is over. Returns whether it served clients.
-    pub async fn lead_one_term(&mut self) -> Result<bool> {
-        let config = self.config.clone();
+    pub fn routes(&self) -> axum::Router {
+        self.succession.routes()
+    }
+
+    /// Waits to be elected, and leads until the term is over.
+    pub async fn lead_one_term(&mut self) -> Result<()> {
+        let (config, succession) = (self.config.clone(), self.succession.clone());
         let campaign = self.commit_thread.spawn(async move { logclient::campaign(&config).await });
-        let leader = Arc::new(campaign.await??);
+        let offering = async {
+            if self.status.borrow().problem.is_some() {
+                tokio::time::sleep(NO_OFFER_AFTER_FAILED_BOOT).await;
+            }
+            succession.keep_offering().await
+        };
+        let leader = tokio::select! {
+            won = campaign => Arc::new(won??),
+            never = offering => match never {},
+        };
         let term = leader.term();
         tracing::info!("won term {term} at {}", leader.inherited().end);
         metrics::TERMS.inc();
 
         let mut incarnation = Incarnation::default();
-        let reason = tokio::select! {
-            Err(reason) = self.boot_and_serve(&leader, &mut incarnation) => reason,
-            reason = until_leadership_is_lost(leader.progress()) => reason,
+        let (reason, gives_way) = tokio::select! {
+            Err(reason) = self.boot_and_serve(&leader, &mut incarnation) => (reason, false),
+            reason = until_leadership_is_lost(leader.progress()) => (reason, false),
+            reason = succession.until_due(&leader) => (reason, true),
         };
         tracing::warn!("term {term} is over: {reason:#}");
 
@@ -90,12 +115,20 @@ impl Supervisor {
             channel.fence();
         }
         leader.resign().await;
-        let problem = (!incarnation.has_served).then(|| format!("could not boot: {reason:#}"));
+        let problem =
+            (!incarnation.has_served && !gives_way).then(|| format!("could not boot: {reason:#}"));
         self.status.send_replace(Status { state: State::Waiting, problem, ..Status::default() });
         if let Some(server) = incarnation.server {
             server.stop().await;
         }
-        Ok(incarnation.has_served)
+        drop(leader);
+        if gives_way {
+            // Long enough for a successor to win even if the resignation is lost.
+            tokio::time::sleep(self.config.cluster.lease * 2).await;
+        } else if !incarnation.has_served {
+            tokio::time::sleep(PAUSE_AFTER_FAILED_BOOT).await;
+        }
+        Ok(())
     }
 
     async fn boot_and_serve(

@@ -11,9 +11,8 @@ mod pump;
 mod rows_at;
 mod server;
 mod settings;
+mod succession;
 mod throttle;
-
-use std::time::Duration;
 
 use anyhow::Result;
 use logclient::{Directory, signpost};
@@ -24,9 +23,7 @@ use tokio::sync::watch;
 use incarnation::Supervisor;
 pub use rows_at::{PrivateRows, RowsAt, rows_at};
 pub use settings::check as check_settings;
-
-/// A primary that could not boot lets the others try first.
-const PAUSE_AFTER_FAILED_BOOT: Duration = Duration::from_millis(500);
+pub use succession::ask_for_handover;
 
 pub async fn run(config: NodeConfig) -> Result<()> {
     // Opened here, so that its work stays off the commit thread.
@@ -34,11 +31,9 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     tokio::spawn(signpost::keep_up_to_date(config.cluster.clone(), safekeepers));
     let (status, current) = watch::channel(Status { state: State::Waiting, ..Status::default() });
     let mut supervisor = Supervisor::new(config.clone(), commit_thread()?, status)?;
-    node::admin::serve(&config, move || current.borrow().clone()).await?;
+    node::admin::serve_with(&config, move || current.borrow().clone(), supervisor.routes()).await?;
     loop {
-        if !supervisor.lead_one_term().await? {
-            tokio::time::sleep(PAUSE_AFTER_FAILED_BOOT).await;
-        }
+        supervisor.lead_one_term().await?;
     }
 }
 

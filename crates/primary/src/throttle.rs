@@ -63,15 +63,25 @@ impl Throttle {
         }
     }
 
-    /// Why writers are being slowed, if they are.
+    /// Why writers are being slowed, or may have to wait.
     pub fn complaint(&self, commit: Lsn) -> Option<String> {
+        if !self.reaches_pageservers() {
+            return Some(
+                "no pageserver of a shard answers, so pages that are not cached cannot be read"
+                    .to_owned(),
+            );
+        }
         let lag_bytes = self.lag_bytes(commit);
         (lag_bytes > LAG_BYTES_FREE).then(|| {
             format!("writers are slowed because the pageservers are {} MB behind", lag_bytes >> 20)
         })
     }
 
-    fn lag_bytes(&self, commit: Lsn) -> u64 {
+    pub fn reaches_pageservers(&self) -> bool {
+        self.applied.borrow().is_some()
+    }
+
+    pub fn lag_bytes(&self, commit: Lsn) -> u64 {
         self.applied.borrow().map_or(0, |applied| commit.bytes_since(applied))
     }
 }

@@ -164,9 +164,9 @@ impl Acceptor {
             }
             // The leases of earlier terms had ended before this one was won.
             Request::Resign { term } if term == self.saved.promised => self.no_vote_until = now,
-            Request::Wish(wish) => {
+            Request::Note(note) => {
                 if let Some(session) = &self.session {
-                    self.reply(session.address, Reply::Wish(wish));
+                    self.reply(session.address, Reply::Note(note));
                 }
             }
             Request::Commit { .. } | Request::Resign { .. } => {}

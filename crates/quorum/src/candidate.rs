@@ -88,7 +88,7 @@ impl Candidate {
                 ballot.votes.insert(member, (report, history));
                 self.count_votes(now)
             }
-            Reply::Ack(_) | Reply::Superseded(_) | Reply::NotFollowing | Reply::Wish(_) => None,
+            Reply::Ack(_) | Reply::Superseded(_) | Reply::NotFollowing | Reply::Note(_) => None,
         }
     }
 

@@ -12,7 +12,8 @@ use crate::backlog::Backlog;
 use crate::pace::Pace;
 use crate::rules::Rule;
 use crate::{
-    Ack, Append, Edition, Gossip, Lead, MemberId, Reply, Request, Roster, TermHistory, Time, Timing,
+    Ack, Append, Edition, Gossip, Lead, MemberId, Note, Reply, Request, Roster, TermHistory, Time,
+    Timing,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -218,7 +219,7 @@ impl Leader {
                 self.renew_lease(now);
                 self.advance_roster(now);
             }
-            Reply::Wish(wish) => {
+            Reply::Note(Note::Wish(wish)) => {
                 if let Some(roster) = self.known.roster.granting(&wish) {
                     self.issue(now, roster);
                 }
@@ -227,7 +228,11 @@ impl Leader {
             Reply::NotFollowing => {
                 self.followers.entry(member).and_modify(|follower| follower.follows = false);
             }
-            Reply::Ack(_) | Reply::Superseded(_) | Reply::Report(_) | Reply::Voted { .. } => {}
+            Reply::Note(_)
+            | Reply::Ack(_)
+            | Reply::Superseded(_)
+            | Reply::Report(_)
+            | Reply::Voted { .. } => {}
         }
     }
 

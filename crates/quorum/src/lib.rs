@@ -28,7 +28,7 @@ pub use latest::LatestPosition;
 pub use leader::{Leader, Limits};
 pub use marks::{Gossip, Incarnation, Mark, Marks};
 pub use message::{
-    Ack, Address, Append, Fetch, Fetched, Lead, Offer, Poll, Reply, Report, Request, Standing,
+    Ack, Address, Append, Fetch, Fetched, Lead, Note, Offer, Poll, Reply, Report, Request, Standing,
 };
 pub use roster::{Duty, Edition, MemberId, Roster, Seat, Wish};
 pub use timing::{Time, Timing};

@@ -33,8 +33,15 @@ pub enum Request {
     Resign {
         term: Term,
     },
-    /// From an operator, to be passed on to the leader. It is not answered.
+    /// To be passed on to the leader. It is not answered.
+    Note(Note),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Note {
     Wish(Wish),
+    /// For whoever runs the leader. It means nothing to the quorum.
+    ForPrimary(Bytes),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,7 +57,7 @@ pub enum Reply {
     Superseded(Term),
     /// The member is there, but cannot follow this leader yet.
     NotFollowing,
-    Wish(Wish),
+    Note(Note),
 }
 
 /// Asks for a report and promises nothing. From a candidate, this is the pre-vote.

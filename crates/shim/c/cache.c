@@ -231,9 +231,8 @@ static void discard_damaged(uint32 bucket, PageKey key)
     slot = *link_to(bucket, key);
     if (slot != 0) {
         elog(LOG, "block %u of relation file %u/%u is damaged in %s", key.block, key.database, key.number, CACHE_FILE);
-        /* Not by PANIC, whose "internal error" no client retries. This is a failover like any other. */
         if (slots[slot].queue != EVICTABLE)
-            _exit(2);
+            end_incarnation("that page exists nowhere else");
         release(slot);
     }
     LWLockRelease(lock_of(bucket));

@@ -1,21 +1,21 @@
-/* Replaces the C library's file calls, to send log segments to the ring and relations to the cache. */
+/*
+ * Replaces the C library's file calls, to send log segments to the ring and relations to the cache,
+ * and to check the rest.
+ */
 #include "shim.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
-
-#include "access/xlog_internal.h"
-#include "common/relpath.h"
 
 #define DESCRIPTORS_MAX 65536
 
 /* Opened and created for writing only, so that a read which bypasses the shim fails. */
 #define PLACEHOLDER_MODE S_IWUSR
 
-typedef enum { ORDINARY_FILE, LOG_SEGMENT, PLACEHOLDER } FileKind;
-
 typedef struct {
     FileKind kind;
+    int sums;
     XLogRecPtr log_start;
     PageKey first_page;
     ReadAhead ahead;
@@ -28,62 +28,20 @@ static OpenFile *file_of_kind(int fd, FileKind kind)
     return fd >= 0 && fd < DESCRIPTORS_MAX && open_files[fd].kind == kind ? &open_files[fd] : NULL;
 }
 
-static int fail(int error)
+static OpenFile *checked_file(int fd)
 {
-    errno = error;
-    return -1;
+    return file_of_kind(fd, VITAL_FILE) ?: file_of_kind(fd, SCRATCH_FILE);
 }
 
-static bool skip_text(const char **path, const char *text)
+/*
+ * PostgreSQL would report the error and go on leading, unable to commit or even to log anyone in.
+ * Another incarnation has another directory, and perhaps another disk.
+ */
+static ssize_t insist(FileKind kind, ssize_t result)
 {
-    size_t length = strlen(text);
-
-    return strncmp(*path, text, length) == 0 && (*path += length, true);
-}
-
-static bool skip_number(const char **path, uint32 *number)
-{
-    return isdigit((unsigned char) **path) && (*number = strtoul(*path, (char **) path, 10), true);
-}
-
-/* Temporary relations and free-space maps are not logged, and stay ordinary files. */
-static bool is_placeholder(const char *path, PageKey *first_page)
-{
-    uint32 segment = 0;
-
-    first_page->database = InvalidOid;
-    if (!skip_text(&path, "global/") &&
-        !(skip_text(&path, "base/") && skip_number(&path, &first_page->database) && skip_text(&path, "/")))
-        return false;
-    if (!skip_number(&path, &first_page->number))
-        return false;
-    first_page->fork = skip_text(&path, "_vm")     ? VISIBILITYMAP_FORKNUM
-                       : skip_text(&path, "_init") ? INIT_FORKNUM
-                                                   : MAIN_FORKNUM;
-    if (skip_text(&path, ".") && !skip_number(&path, &segment))
-        return false;
-    first_page->block = segment * RELSEG_SIZE;
-    return *path == '\0';
-}
-
-static bool is_log_segment(const char *path, XLogRecPtr *start)
-{
-    TimeLineID timeline;
-    XLogSegNo segment;
-
-    if (!skip_text(&path, XLOGDIR "/") || !IsXLogFileName(path))
-        return false;
-    XLogFromFileName(path, &timeline, &segment, DEFAULT_XLOG_SEG_SIZE);
-    *start = segment * DEFAULT_XLOG_SEG_SIZE;
-    return true;
-}
-
-bool is_unlogged(PageKey key)
-{
-    char path[MAXPGPATH];
-
-    snprintf(path, sizeof(path), "base/%u/%u_init", key.database, key.number);
-    return access(path, F_OK) == 0;
+    if (result < 0 && kind != SCRATCH_FILE && (errno == EIO || errno == ENOSPC || errno == EDQUOT || errno == EROFS))
+        end_incarnation(errno == EIO ? "a file of its directory is damaged" : "its disk cannot be written");
+    return result;
 }
 
 /* Made here on first use, so that PostgreSQL does not stop to make one while all commits wait. */
@@ -96,6 +54,25 @@ static int open_log_segment(const char *path, int flags)
         return -1;
     }
     return fd;
+}
+
+/* Also for reading, since the sum of a block that is partly written needs the rest of it. */
+static int open_checked(const char *path, int flags, mode_t mode, int *sums)
+{
+    for (;;) {
+        int fd = REAL(open)(path, flags & O_WRONLY ? (flags & ~O_ACCMODE) | O_RDWR : flags, mode);
+
+        if (fd < 0)
+            return -1;
+        *sums = checked_open_sums(fd, flags);
+        /* It may have been replaced just now, and have lost its sums. */
+        if (*sums >= 0 && !checked_drop_if_unlinked(fd))
+            return fd;
+        REAL(close)(fd);
+        if (*sums < 0)
+            return -1;
+        REAL(close)(*sums);
+    }
 }
 
 int open(const char *path, int flags, ...)
@@ -116,22 +93,33 @@ int open(const char *path, int flags, ...)
         fd = REAL(open)(path, (flags & ~O_ACCMODE) | O_WRONLY, PLACEHOLDER_MODE);
     } else if ((flags & O_ACCMODE) != O_RDONLY && is_log_segment(path, &file.log_start)) {
         file.kind = LOG_SEGMENT;
-        fd = channel->read_only ? fail(EROFS) : open_log_segment(path, flags);
+        if (channel->read_only)
+            return fail(EROFS);
+        fd = open_log_segment(path, flags);
+    } else if ((file.kind = kind_of_own_file(path)) == VITAL_FILE || file.kind == SCRATCH_FILE) {
+        fd = open_checked(path, flags, mode, &file.sums);
+    } else if (file.kind == SHARED_MEMORY && !IsUnderPostmaster && (flags & O_CREAT)) {
+        /* A mapping cannot be checked. The postmaster's is inherited, so it needs no name. */
+        return memfd_create("tidemark-segments", 0);
     } else {
         return REAL(open)(path, flags, mode);
     }
     if (fd >= DESCRIPTORS_MAX) {
+        if (file.kind == VITAL_FILE || file.kind == SCRATCH_FILE)
+            REAL(close)(file.sums);
         REAL(close)(fd);
         return fail(EMFILE);
     }
     if (fd >= 0)
         open_files[fd] = file;
-    return fd;
+    return insist(file.kind, fd);
 }
 
 int close(int fd)
 {
-    if (file_of_kind(fd, PLACEHOLDER) || file_of_kind(fd, LOG_SEGMENT))
+    if (checked_file(fd))
+        REAL(close)(open_files[fd].sums);
+    if (fd >= 0 && fd < DESCRIPTORS_MAX && open_files[fd].kind != ORDINARY_FILE)
         open_files[fd].kind = ORDINARY_FILE;
     return REAL(close)(fd);
 }
@@ -140,11 +128,17 @@ int close(int fd)
 FILE *fopen(const char *path, const char *mode)
 {
     static char version[] = PG_MAJORVERSION "\n";
-    const char *name = path;
+    int fd, sums;
 
-    if (DataDir != NULL && skip_text(&name, DataDir) && strcmp(name, "/PG_VERSION") == 0)
+    if (path[0] == '/' && strcmp(within_directory(path), "PG_VERSION") == 0)
         return fmemopen(version, strlen(version), "r");
-    return REAL(fopen)(path, mode);
+    if (mode[0] != 'r' || kind_of_own_file(path) != VITAL_FILE)
+        return REAL(fopen)(path, mode);
+    if (insist(VITAL_FILE, fd = open_checked(path, O_RDONLY, 0, &sums)) < 0)
+        return NULL;
+    insist(VITAL_FILE, checked_is_intact(fd, sums) ? 0 : -1);
+    REAL(close)(sums);
+    return fdopen(fd, mode);
 }
 
 static PageKey page_at(PageKey first_page, off_t offset)
@@ -213,16 +207,25 @@ static ssize_t write_log(int fd, const char *pages, size_t length, off_t offset)
 
 ssize_t pread(int fd, void *bytes, size_t length, off_t offset)
 {
-    return file_of_kind(fd, PLACEHOLDER) ? read_pages(fd, bytes, length, offset)
-                                         : REAL(pread)(fd, bytes, length, offset);
+    OpenFile *checked = checked_file(fd);
+
+    if (checked)
+        return insist(checked->kind, checked_read(fd, checked->sums, bytes, length, offset));
+    if (file_of_kind(fd, PLACEHOLDER))
+        return read_pages(fd, bytes, length, offset);
+    return REAL(pread)(fd, bytes, length, offset);
 }
 
 ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset)
 {
+    OpenFile *checked = checked_file(fd);
+
+    if (checked)
+        return insist(checked->kind, checked_write(fd, checked->sums, bytes, length, offset));
     if (file_of_kind(fd, PLACEHOLDER))
-        return write_pages(fd, bytes, length, offset);
+        return insist(PLACEHOLDER, write_pages(fd, bytes, length, offset));
     if (file_of_kind(fd, LOG_SEGMENT))
-        return write_log(fd, bytes, length, offset);
+        return insist(LOG_SEGMENT, write_log(fd, bytes, length, offset));
     return REAL(pwrite)(fd, bytes, length, offset);
 }
 
@@ -231,17 +234,19 @@ static ssize_t advance(int fd, ssize_t done)
     return done > 0 && lseek(fd, done, SEEK_CUR) < 0 ? -1 : done;
 }
 
-/* CREATE DATABASE copies files with read and write. */
+/* CREATE DATABASE copies files with read and write, and a few small ones know no other way. */
 ssize_t read(int fd, void *bytes, size_t length)
 {
-    return file_of_kind(fd, PLACEHOLDER) ? advance(fd, read_pages(fd, bytes, length, lseek(fd, 0, SEEK_CUR)))
-                                         : REAL(read)(fd, bytes, length);
+    if (file_of_kind(fd, PLACEHOLDER) || checked_file(fd))
+        return advance(fd, pread(fd, bytes, length, lseek(fd, 0, SEEK_CUR)));
+    return REAL(read)(fd, bytes, length);
 }
 
 ssize_t write(int fd, const void *bytes, size_t length)
 {
-    return file_of_kind(fd, PLACEHOLDER) ? advance(fd, write_pages(fd, bytes, length, lseek(fd, 0, SEEK_CUR)))
-                                         : REAL(write)(fd, bytes, length);
+    if (file_of_kind(fd, PLACEHOLDER) || checked_file(fd))
+        return advance(fd, pwrite(fd, bytes, length, lseek(fd, 0, SEEK_CUR)));
+    return REAL(write)(fd, bytes, length);
 }
 
 int posix_fadvise(int fd, off_t offset, off_t length, int advice)
@@ -268,8 +273,11 @@ static int forget_if_gone(int result, PageKey first_page, off_t new_size, off_t 
 
 int ftruncate(int fd, off_t size)
 {
+    OpenFile *checked = checked_file(fd);
     struct stat before;
 
+    if (checked)
+        return insist(checked->kind, checked_truncate(fd, checked->sums, size));
     if (!file_of_kind(fd, PLACEHOLDER))
         return REAL(ftruncate)(fd, size);
     if (fstat(fd, &before) < 0)
@@ -279,22 +287,56 @@ int ftruncate(int fd, off_t size)
 
 int truncate(const char *path, off_t size)
 {
-    PageKey first_page;
-    struct stat before;
+    int fd = open(path, O_WRONLY), result = fd < 0 ? -1 : ftruncate(fd, size);
 
-    if (!is_placeholder(path, &first_page))
-        return REAL(truncate)(path, size);
-    if (stat(path, &before) < 0)
-        return -1;
-    return forget_if_gone(REAL(truncate)(path, size), first_page, size, before.st_size);
+    if (fd >= 0)
+        close(fd);
+    return result;
 }
 
-/* Emptied first, so that its pages are forgotten before its name can be used again. */
+/* Keeps the inode of a checked file that is about to go, until its sums have gone too. */
+static int hold(const char *path)
+{
+    return kind_of_own_file(path) == ORDINARY_FILE ? -1 : REAL(open)(path, O_PATH | O_CLOEXEC);
+}
+
+static int let_go(int held, int result)
+{
+    int error = errno;
+
+    if (held >= 0) {
+        checked_drop_if_unlinked(held);
+        REAL(close)(held);
+    }
+    errno = error;
+    return result;
+}
+
 int unlink(const char *path)
 {
     PageKey first_page;
+    int held;
 
-    if (is_placeholder(path, &first_page) && truncate(path, 0) < 0)
+    /* Emptied first, so that its pages are forgotten before its name can be used again. */
+    if (is_placeholder(path, &first_page))
+        return truncate(path, 0) < 0 ? -1 : REAL(unlink)(path);
+    held = hold(path);
+    return let_go(held, REAL(unlink)(path));
+}
+
+/* What PostgreSQL writes through a stream, it writes under another name first. */
+int rename(const char *from, const char *to)
+{
+    int fd, sums, held;
+
+    if (kind_of_own_file(to) != VITAL_FILE)
+        return REAL(rename)(from, to);
+    if (insist(VITAL_FILE, fd = open_checked(from, O_RDONLY, 0, &sums)) < 0)
         return -1;
-    return REAL(unlink)(path);
+    if (REAL(ftruncate)(sums, 0) < 0 || !checked_take_sums(fd, sums))
+        insist(VITAL_FILE, fail(ENOSPC));
+    REAL(close)(sums);
+    REAL(close)(fd);
+    held = hold(to);
+    return let_go(held, REAL(rename)(from, to));
 }

@@ -8,7 +8,9 @@
 
 #include "access/xact.h"
 #include "access/xlog.h"
+#include "libpq/pqsignal.h"
 #include "storage/lwlock.h"
+#include "utils/memutils.h"
 
 #define NS_PER_SECOND UINT64CONST(1000000000)
 
@@ -60,14 +62,31 @@ static void say_farewell(void)
 }
 
 /* To the postmaster this exit is a crash, which ends the incarnation if nothing else has. */
+static void take_leave(void)
+{
+    say_farewell();
+    _exit(2);
+}
+
 void exit_if_fenced(void)
 {
     uint64 lease_until_ns = channel->lease_until_ns;
 
-    if (channel->fenced || (lease_until_ns != 0 && now_ns(CLOCK_BOOTTIME) > lease_until_ns + LAPSE_NS_MAX)) {
-        say_farewell();
-        _exit(2);
-    }
+    if (channel->fenced || (lease_until_ns != 0 && now_ns(CLOCK_BOOTTIME) > lease_until_ns + LAPSE_NS_MAX))
+        take_leave();
+}
+
+/*
+ * Not by PANIC, whose "internal error" no client retries: this is a failover like any other. By a
+ * signal, because a postmaster that exits while it starts is taken to have refused its settings.
+ */
+void end_incarnation(const char *why)
+{
+    fprintf(stderr, "tidemark: this PostgreSQL must end: %s\n", why);
+    channel->fenced = 1;
+    say_farewell();
+    raise(SIGKILL);
+    abort();
 }
 
 void gate_note_sequence(void)
@@ -77,14 +96,15 @@ void gate_note_sequence(void)
 
 /*
  * A sequence's value is in use before its record is written, and that record may be another
- * transaction's. An identity column calls no function, but its row's record comes after it.
+ * transaction's. An identity column calls no function, but its row's record comes after it,
+ * unless the value leaves in an error or a notice.
  */
 static void write_log_behind_values(void)
 {
-    /* An error or a notice can be sent with locks held, and must not take another. */
-    if (InterruptHoldoffCount > 0 || CritSectionCount > 0)
+    /* Outside a critical section no lock of the log is held, and any other may be. */
+    if (CritSectionCount > 0 || !OidIsValid(MyDatabaseId))
         return;
-    if (used_sequence)
+    if (used_sequence || CurrentMemoryContext == ErrorContext)
         ring_flush();
     else if (TransactionIdIsValid(GetTopTransactionIdIfAny()))
         XLogFlush(XactLastRecEnd);
@@ -108,8 +128,8 @@ static void pass_gate(Exposure exposure)
     XLogRecPtr needed;
 
     /* A crash is announced from a signal handler, which may have interrupted a spinlock's holder. */
-    if (channel->fenced)
-        exit_if_fenced();
+    if (channel->fenced || sigismember(&BlockSig, SIGQUIT))
+        take_leave();
     if (exposure == SHOWS_VALUES)
         write_log_behind_values();
     needed = exposure == SHOWS_NOTHING ? InvalidXLogRecPtr : ring_publish();
@@ -157,11 +177,12 @@ ssize_t send(int socket, const void *bytes, size_t length, int flags)
     if (client_socket < 0 && MyProcPort != NULL)
         client_socket = socket;
     if (IsUnderPostmaster && !channel->read_only) {
-        /* Asking for the position would overwrite the one that this process is busy advancing. */
-        if (CritSectionCount > 0 && LWLockHeldByMe(WALWriteLock)) {
-            errno = EIO;
-            return -1;
-        }
+        /*
+         * Asking for the position would overwrite the one that this process is busy advancing. And
+         * the log behind a sequence's values cannot be written now, so a panic does not take them out.
+         */
+        if (CritSectionCount > 0 && (used_sequence || LWLockHeldByMe(WALWriteLock)))
+            return fail(EIO);
         pass_gate(socket == client_socket && client_between_messages ? exposure_of(bytes, length) : SHOWS_VALUES);
     }
     sent = REAL(send)(socket, bytes, length, flags);

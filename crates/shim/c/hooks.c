@@ -23,6 +23,7 @@ static const char NO_REPLICATION[] = "The log is kept by the safekeepers and in 
 
 static ProcessUtility_hook_type next_utility_hook;
 static object_access_hook_type next_access_hook;
+static emit_log_hook_type next_log_hook;
 
 static bool is_preparing;
 
@@ -39,8 +40,10 @@ static void pg_attribute_noreturn() refuse(const char *what, const char *why)
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
     /* Also without an id: NOTIFY takes one after this callback. */
-    if (event == XACT_EVENT_PRE_COMMIT)
+    if (event == XACT_EVENT_PRE_COMMIT) {
         ForceSyncCommit();
+        recover_free_space();
+    }
 
     /* Rows with an identity column's values may be waiting to leave with the reply to ROLLBACK. */
     if (event == XACT_EVENT_ABORT && TransactionIdIsValid(GetTopTransactionIdIfAny()))
@@ -170,6 +173,15 @@ FILE *popen(const char *command, const char *mode)
     return REAL(popen)(command, mode);
 }
 
+/* The local copy of the log has only its records' own checksums, and this is its one reader. */
+static void on_message(ErrorData *message)
+{
+    if (next_log_hook)
+        next_log_hook(message);
+    if (message->elevel >= ERROR && message->funcname && strcmp(message->funcname, "XlogReadTwoPhaseData") == 0)
+        end_incarnation(message->message);
+}
+
 void hooks_init(void)
 {
     RegisterXactCallback(on_transaction_event, NULL);
@@ -177,4 +189,6 @@ void hooks_init(void)
     ProcessUtility_hook = on_utility;
     next_access_hook = object_access_hook;
     object_access_hook = on_object_access;
+    next_log_hook = emit_log_hook;
+    emit_log_hook = on_message;
 }

@@ -29,6 +29,21 @@ typedef struct {
     uint32 block;
 } PageKey;
 
+typedef enum {
+    ORDINARY_FILE,
+    LOG_SEGMENT,
+    PLACEHOLDER,
+    VITAL_FILE,   /* has checksums, and the incarnation cannot go on without it */
+    SCRATCH_FILE, /* has checksums, and matters to one session */
+    SHARED_MEMORY,
+} FileKind;
+
+static inline int fail(int error)
+{
+    errno = error;
+    return -1;
+}
+
 static inline void raise_to(_Atomic uint64 *word, uint64 value)
 {
     uint64 seen = *word;
@@ -49,6 +64,7 @@ XLogRecPtr ring_flush(void);
 void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits);
 void gate_note_sequence(void);
 void exit_if_fenced(void);
+void end_incarnation(const char *why) pg_attribute_noreturn();
 
 /* cache.c */
 void cache_init(void);
@@ -73,8 +89,24 @@ void read_ahead_note(ReadAhead *ahead, PageKey key);
 void fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page);
 void prefetch_page(PageKey key);
 
-/* files.c */
+/* checked.c */
+int checked_open_sums(int fd, int flags);
+bool checked_drop_if_unlinked(int fd);
+ssize_t checked_read(int fd, int sums, char *bytes, size_t length, off_t offset);
+ssize_t checked_write(int fd, int sums, const char *bytes, size_t length, off_t offset);
+int checked_truncate(int fd, int sums, off_t size);
+bool checked_is_intact(int fd, int sums);
+bool checked_take_sums(int fd, int sums);
+
+/* paths.c */
+const char *within_directory(const char *path);
+bool is_placeholder(const char *path, PageKey *first_page);
+bool is_log_segment(const char *path, XLogRecPtr *start);
+FileKind kind_of_own_file(const char *path);
 bool is_unlogged(PageKey key);
+
+/* freespace.c */
+void recover_free_space(void);
 
 /* hooks.c */
 void hooks_init(void);

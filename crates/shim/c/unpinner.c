@@ -1,6 +1,7 @@
 /* The background worker that decides when written pages may be evicted, and trims the cache. */
 #include "shim.h"
 
+#include "access/transam.h"
 #include "postmaster/bgworker.h"
 #include "storage/latch.h"
 #include "storage/procarray.h"
@@ -64,6 +65,7 @@ void tidemark_unpinner(Datum unused pg_attribute_unused())
     /* PostgreSQL's default handler would exit at once, in the middle of changing the cache. */
     pqsignal(SIGTERM, die);
     BackgroundWorkerUnblockSignals();
+    channel->first_new_oid = ShmemVariableCache->nextOid;
     for (;; tick()) {
         uint64 epoch;
 
@@ -89,6 +91,6 @@ void unpinner_init(void)
 
     if (max_worker_processes < 1)
         ereport(FATAL, errmsg("Tidemark needs max_worker_processes to be at least 1"));
-    snprintf(worker.bgw_library_name, BGW_MAXLEN, "/proc/self/fd/%d/" LIBRARY_FILE, DIRECTORY_FD);
+    snprintf(worker.bgw_library_name, BGW_MAXLEN, "/proc/self/fd/%d", LIBRARY_FD);
     RegisterBackgroundWorker(&worker);
 }

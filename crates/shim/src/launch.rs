@@ -1,18 +1,19 @@
 //! Puts the shim into a data directory, and into the command that starts PostgreSQL there.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 
 use crate::Channel;
 use crate::layout::{
-    CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, LIBRARY_FILE, PAGE_SOCKET, PINNED_VARIABLE,
+    CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, LIBRARY_FD, PAGE_SOCKET, PINNED_VARIABLE,
 };
 
 /// A placeholder cannot be opened for reading, so a read that bypasses the shim fails.
@@ -27,24 +28,29 @@ const VERSION_WITHOUT_SHIM: &str = "0-tidemark-placeholders\n";
 ///
 /// It is reached through a descriptor: PostgreSQL's user may not be allowed through the
 /// directories above it, and its path may be too long for a socket's address.
-pub struct ShimDirectory(File);
+pub struct ShimDirectory {
+    directory: File,
+    /// In memory, where a bad disk cannot change the code that checks it.
+    library: File,
+}
 
 impl ShimDirectory {
     pub fn equip(path: &Path) -> io::Result<ShimDirectory> {
-        fs::write(path.join(LIBRARY_FILE), LIBRARY)?;
+        let mut library = File::from(memfd_create(c"tidemark.so", MFdFlags::MFD_CLOEXEC)?);
+        library.write_all(LIBRARY)?;
         fs::write(path.join(CACHE_FILE), [])?;
         fs::write(path.join("PG_VERSION"), VERSION_WITHOUT_SHIM)?;
-        File::open(path).map(ShimDirectory)
+        Ok(ShimDirectory { directory: File::open(path)?, library })
     }
 
     /// Where the supervisor is to listen for [`crate::PageRequest`]s.
     pub fn page_socket(&self) -> PathBuf {
-        format!("/proc/self/fd/{}/{PAGE_SOCKET}", self.0.as_raw_fd()).into()
+        format!("/proc/self/fd/{}/{PAGE_SOCKET}", self.directory.as_raw_fd()).into()
     }
 
     /// The shim's entry in `shared_preload_libraries`.
     pub fn library() -> String {
-        format!("/proc/self/fd/{DIRECTORY_FD}/{LIBRARY_FILE}")
+        format!("/proc/self/fd/{LIBRARY_FD}")
     }
 
     /// Makes `postgres` run in this directory under the shim, with `pinned` beyond anyone's reach.
@@ -62,21 +68,22 @@ impl ShimDirectory {
 
         let (memory, doorbell) = channel.descriptors();
         let inherited = [
-            (self.0.as_raw_fd(), DIRECTORY_FD),
+            (self.directory.as_raw_fd(), DIRECTORY_FD),
             (memory.as_raw_fd(), CHANNEL_FD),
             (doorbell.as_raw_fd(), DOORBELL_FD),
+            (self.library.as_raw_fd(), LIBRARY_FD),
         ];
         // SAFETY: the closure makes only system calls that are allowed between fork and exec.
         unsafe { postgres.pre_exec(move || inherit(inherited)) };
     }
 }
 
-fn inherit(mut descriptors: [(RawFd, usize); 3]) -> io::Result<()> {
+fn inherit(mut descriptors: [(RawFd, usize); 4]) -> io::Result<()> {
     let checked = |result| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) };
     // A source may have the number that another is to get, so all move out of the way first.
     for (source, _) in &mut descriptors {
         // SAFETY: duplicating a descriptor touches no memory.
-        *source = checked(unsafe { libc::fcntl(*source, libc::F_DUPFD_CLOEXEC, DOORBELL_FD + 1) })?;
+        *source = checked(unsafe { libc::fcntl(*source, libc::F_DUPFD_CLOEXEC, LIBRARY_FD + 1) })?;
     }
     for (source, target) in descriptors {
         // SAFETY: what this closes belongs to the parent's copy of the process, which exec discards.

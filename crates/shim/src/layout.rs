@@ -16,11 +16,12 @@ pub const REQUESTS_IN_FLIGHT_MAX: usize = 32;
 pub const DIRECTORY_FD: usize = 3;
 pub const CHANNEL_FD: usize = 4;
 pub const DOORBELL_FD: usize = 5;
+pub const LIBRARY_FD: usize = 6;
 
 /// In the data directory.
 pub const PAGE_SOCKET: &str = "tidemark.pages";
 pub const CACHE_FILE: &str = "tidemark.cache";
-pub const LIBRARY_FILE: &str = "tidemark.so";
+pub const SUMS_DIRECTORY: &str = "tidemark.sums";
 
 /// The environment variable that lists the settings which nobody may change.
 pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
@@ -64,6 +65,8 @@ channel_words! {
     read_only,
     /// How many backends are preparing a transaction. The supervisor does not use it.
     preparing,
+    /// Files with lower numbers were there at the boot, unless the numbers have wrapped around.
+    first_new_oid,
     cache_pages_max,
     /// The pages in the cache, and how many of them cannot be evicted.
     cache_pages,
@@ -91,9 +94,10 @@ pub fn c_header() -> String {
         DIRECTORY_FD,
         CHANNEL_FD,
         DOORBELL_FD,
+        LIBRARY_FD,
         PAGE_SOCKET,
         CACHE_FILE,
-        LIBRARY_FILE,
+        SUMS_DIRECTORY,
         PINNED_VARIABLE
     );
     let words: String =

@@ -8,8 +8,10 @@ mod channel;
 mod launch;
 mod layout;
 mod request;
+mod sums;
 
 pub use channel::{CacheUse, Channel, Doorbell};
 pub use launch::{PLACEHOLDER_MODE, ShimDirectory};
 pub use layout::REQUESTS_IN_FLIGHT_MAX;
 pub use request::PageRequest;
+pub use sums::write_sums;

@@ -5,6 +5,7 @@ mod cluster_dir;
 mod create;
 mod deploy;
 mod import;
+mod maintenance;
 mod nodes;
 mod options;
 mod positions;
@@ -70,6 +71,10 @@ enum Command {
     /// Start or stop one node
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Let a waiting primary take over. Sessions on the old one end
+    Handover(maintenance::HandoverOptions),
+    /// Restart every node, one at a time, while the cluster runs
+    Restart,
     /// List, replace, add or remove safekeepers, while the cluster runs
     Safekeepers(safekeepers::Options),
     /// Wait until all that is committed is in the object store
@@ -186,6 +191,8 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Status { json } => status::print(&dir()?, json).await,
         Command::Node(NodeCommand::Start { name }) => nodes::start(&dir()?, &name).await,
         Command::Node(NodeCommand::Stop { name }) => nodes::stop(&dir()?, &name).await,
+        Command::Handover(options) => maintenance::handover(&dir()?, options).await,
+        Command::Restart => maintenance::restart(&dir()?).await,
         Command::Safekeepers(options) => safekeepers::run(&dir()?, options).await,
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
         Command::Restore(options) => restore::restore(&dir()?, options).await,

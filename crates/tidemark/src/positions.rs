@@ -1,5 +1,6 @@
 //! The commands that work on a position in the log: `checkpoint` and `rows-at`.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ const OUTAGE_MAX: Duration = Duration::from_secs(15);
 pub async fn checkpoint(dir: &ClusterDir, compact: bool) -> Result<()> {
     start_logging("error");
     let cluster = dir.load()?;
-    let position = logclient::committed_position(&cluster).await?;
+    let position = status::committed_position(&cluster).await?;
     progress(format_args!("Waiting for the object store to hold all up to {position}."));
     let pages = PageClient::new(&cluster);
     tokio::select! {
@@ -63,6 +64,7 @@ pub async fn rows_at(dir: &ClusterDir, position: Lsn) -> Result<()> {
         biased;
         () = &mut interrupted => return Ok(()),
         rows = primary::rows_at(&cluster, scratch.path(), position) => rows?,
+        never = explain_wait(&cluster, position) => match never {},
     };
     output(rows.url())?;
     progress(format_args!("Serving the rows at {position} until interrupted."));
@@ -73,4 +75,17 @@ pub async fn rows_at(dir: &ClusterDir, position: Lsn) -> Result<()> {
     }
     rows.stop().await;
     Ok(())
+}
+
+async fn explain_wait(cluster: &ClusterConfig, position: Lsn) -> Infallible {
+    match status::committed_position(cluster).await {
+        Ok(end) if end < position => {
+            progress(format_args!(
+                "Waiting for {position}: the log is committed only up to {end}."
+            ));
+        }
+        Ok(_) => {}
+        Err(error) => progress(format_args!("Waiting for {position}: {error:#}.")),
+    }
+    std::future::pending().await
 }

@@ -78,6 +78,19 @@ pub async fn ask_all(cluster: &ClusterConfig) -> Vec<Status> {
     futures::future::join_all(cluster.members.iter().map(ask)).await
 }
 
+/// As [`logclient::committed_position`], but a cluster that is stopped is called that, and at once.
+pub async fn committed_position(cluster: &ClusterConfig) -> Result<Lsn> {
+    let all_are_down = async {
+        if ask_all(cluster).await.iter().any(|status| status.state != State::Down) {
+            std::future::pending().await
+        }
+    };
+    tokio::select! {
+        position = logclient::committed_position(cluster) => position,
+        () = all_are_down => anyhow::bail!("the cluster is not running; \"tidemark up\" starts it"),
+    }
+}
+
 impl Report {
     async fn gather(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<Report> {
         let survey = Survey::take(cluster, &Directory::of(cluster), ANSWER_WITHIN).await;

@@ -12,8 +12,8 @@ use super::primary::{Primary, Role};
 use super::safekeeper::{Disk, Safekeeper};
 use super::{LEASE, LIMITS, Record, TIMING, offset, seat};
 use crate::{
-    Address, Candidate, Fetch, Fetched, Gossip, LatestPosition, MemberId, Poll, Reply, Request,
-    Roster, Standing, Time, Tip, Wish,
+    Address, Candidate, Fetch, Fetched, Gossip, LatestPosition, MemberId, Note, Poll, Reply,
+    Request, Roster, Standing, Time, Tip, Wish,
 };
 
 const PRIMARIES: usize = 3;
@@ -299,8 +299,10 @@ impl World {
     /// An operator asks for these members, and each safekeeper passes it on.
     pub fn wish_for(&mut self, members: &[Node]) {
         let seats = members.iter().map(|member| seat(self.safekeeper(*member).id)).collect();
-        let wish =
-            Message::Request(Request::Wish(Wish { edition: self.roster().edition(), seats }));
+        let wish = Message::Request(Request::Note(Note::Wish(Wish {
+            edition: self.roster().edition(),
+            seats,
+        })));
         let wishes = self.machines().map(|member| (member.into(), wish.clone())).collect();
         self.send(Node::Analyst, wishes);
     }

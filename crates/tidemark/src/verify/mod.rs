@@ -67,7 +67,7 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
     let mut interrupted = pin!(interruption()?);
     let position = match at {
         Some(position) => position,
-        None => logclient::committed_position(&cluster).await?,
+        None => crate::status::committed_position(&cluster).await?,
     };
     progress(format_args!("Comparing the row store with the columnar tables at {position}."));
     ensure_dir(&dir.scratch(), PASSABLE)?;

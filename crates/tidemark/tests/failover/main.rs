@@ -1,6 +1,8 @@
 //! A primary holds nothing that matters, and a replaced one can do no harm.
 
+mod disk;
 mod safekeepers;
+mod succession;
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;

@@ -1,0 +1,106 @@
+/* Tells what kind of file a path in the data directory names. */
+#include "shim.h"
+
+#include <fnmatch.h>
+
+#include "access/xlog_internal.h"
+#include "common/relpath.h"
+
+static const struct {
+    const char *pattern;
+    FileKind kind;
+} OWN_FILES[] = {
+    {"pg_xact/*", VITAL_FILE},
+    {"pg_multixact/*/*", VITAL_FILE},
+    {"pg_subtrans/*", VITAL_FILE},
+    {"pg_serial/*", VITAL_FILE},
+    {"pg_notify/*", VITAL_FILE},
+    {"pg_twophase/*", VITAL_FILE},
+    {"pg_snapshots/*[0-9]", VITAL_FILE},
+    {"base/pgsql_tmp/pgsql_tmp*", SCRATCH_FILE},
+    {"base/*/t[0-9]*", SCRATCH_FILE},
+    {"base/*/*_fsm*", VITAL_FILE},
+    {"base/*/pg_filenode.map", VITAL_FILE},
+    {"base/*/pg_internal.init", VITAL_FILE},
+    {"base/*/PG_VERSION", VITAL_FILE},
+    {"global/*_fsm*", VITAL_FILE},
+    {"global/pg_filenode.map", VITAL_FILE},
+    {"global/pg_internal.init", VITAL_FILE},
+    {"postgresql.conf", VITAL_FILE},
+    {"postgresql.auto.conf", VITAL_FILE},
+    {"pg_hba.conf", VITAL_FILE},
+    {"pg_dynshmem/mmap.*", SHARED_MEMORY},
+};
+
+static bool skip_text(const char **path, const char *text)
+{
+    size_t length = strlen(text);
+
+    return strncmp(*path, text, length) == 0 && (*path += length, true);
+}
+
+static bool skip_number(const char **path, uint32 *number)
+{
+    return isdigit((unsigned char) **path) && (*number = strtoul(*path, (char **) path, 10), true);
+}
+
+/* PostgreSQL names its configuration files by absolute paths, and all else by relative ones. */
+const char *within_directory(const char *path)
+{
+    const char *rest = path;
+
+    if (skip_text(&rest, "/proc/self/cwd/") ||
+        (skip_text(&rest, "/proc/self/fd/" CppAsString2(DIRECTORY_FD) "/")))
+        return rest;
+    return path;
+}
+
+/* Temporary relations and free-space maps are not logged, and are no placeholders. */
+bool is_placeholder(const char *path, PageKey *first_page)
+{
+    uint32 segment = 0;
+
+    first_page->database = InvalidOid;
+    if (!skip_text(&path, "global/") &&
+        !(skip_text(&path, "base/") && skip_number(&path, &first_page->database) && skip_text(&path, "/")))
+        return false;
+    if (!skip_number(&path, &first_page->number))
+        return false;
+    first_page->fork = skip_text(&path, "_vm")     ? VISIBILITYMAP_FORKNUM
+                       : skip_text(&path, "_init") ? INIT_FORKNUM
+                                                   : MAIN_FORKNUM;
+    if (skip_text(&path, ".") && !skip_number(&path, &segment))
+        return false;
+    first_page->block = segment * RELSEG_SIZE;
+    return *path == '\0';
+}
+
+bool is_log_segment(const char *path, XLogRecPtr *start)
+{
+    TimeLineID timeline;
+    XLogSegNo segment;
+
+    if (!skip_text(&path, XLOGDIR "/") || !IsXLogFileName(path))
+        return false;
+    XLogFromFileName(path, &timeline, &segment, DEFAULT_XLOG_SEG_SIZE);
+    *start = segment * DEFAULT_XLOG_SEG_SIZE;
+    return true;
+}
+
+/* For a path that is neither of those. */
+FileKind kind_of_own_file(const char *path)
+{
+    path = within_directory(path);
+    for (size_t i = 0; i < lengthof(OWN_FILES); i++)
+        if (fnmatch(OWN_FILES[i].pattern, path, 0) == 0)
+            return OWN_FILES[i].kind;
+    return ORDINARY_FILE;
+}
+
+bool is_unlogged(PageKey key)
+{
+    char path[MAXPGPATH];
+
+    snprintf(path, sizeof(path), "base/%u/%u_init", key.database, key.number);
+    return access(path, F_OK) == 0;
+}

@@ -1,0 +1,131 @@
+//! Planned interruptions: `tidemark handover`, and `tidemark restart`.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use base::Term;
+use clap::Args;
+use node::{ClusterConfig, Member, Role, State, Status};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster_dir::ClusterDir;
+use crate::nodes::{self, POLL_EVERY};
+use crate::{output, progress, status};
+
+const HANDOVER_WITHIN: Duration = Duration::from_secs(60);
+
+/// How long a node that was restarted may get no further in catching up.
+const STALL_MAX: Duration = Duration::from_secs(120);
+
+#[derive(Args)]
+pub struct HandoverOptions {
+    /// Any node's configuration file, for a cluster that `up` did not make
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+pub async fn handover(dir: &ClusterDir, options: HandoverOptions) -> Result<()> {
+    output(hand_over(&dir.load_unless(options.config.as_deref())?).await?)
+}
+
+/// Gives the name of the new leader.
+async fn hand_over(cluster: &ClusterConfig) -> Result<String> {
+    let primaries = ask_primaries(cluster).await;
+    let (old, term) = leader_among(&primaries).context("no primary leads")?;
+    ensure!(
+        primaries.iter().any(|(_, status)| status.state == State::Waiting),
+        "no other primary is waiting to take over from {}",
+        old.name
+    );
+    let succeeded = async {
+        let mut last_seen = Instant::now();
+        loop {
+            match leader_among(&ask_primaries(cluster).await) {
+                Some((new, new_term)) if new_term > term => return (new, last_seen.elapsed()),
+                Some(_) => last_seen = Instant::now(),
+                None => {}
+            }
+            sleep(POLL_EVERY).await;
+        }
+    };
+    let (new, gap) = tokio::select! {
+        outcome = timeout(HANDOVER_WITHIN, succeeded) => outcome.context(
+            "no other primary has taken over; that takes one which reaches the safekeepers, the \
+             pageservers and a gateway, and pageservers that are not far behind",
+        )?,
+        never = primary::ask_for_handover(cluster, term) => match never {},
+    };
+    ensure!(new.name != old.name, "no other primary could boot, and {} leads again", old.name);
+    progress(format_args!(
+        "{} took over from {} in {:.2} s.",
+        new.name,
+        old.name,
+        gap.as_secs_f64()
+    ));
+    Ok(new.name.clone())
+}
+
+async fn ask_primaries(cluster: &ClusterConfig) -> Vec<(&Member, Status)> {
+    let ask = async |member| (member, status::ask(cluster, member).await.unwrap_or_default());
+    futures::future::join_all(cluster.with_role(Role::Primary).map(ask)).await
+}
+
+fn leader_among<'a>(primaries: &[(&'a Member, Status)]) -> Option<(&'a Member, Term)> {
+    let leading = primaries.iter().filter(|(_, status)| status.state == State::Leading);
+    leading.filter_map(|(member, status)| Some((*member, status.term?))).max_by_key(|it| it.1)
+}
+
+/// One node at a time, each with this program, so that it is also how a cluster is upgraded.
+pub async fn restart(dir: &ClusterDir) -> Result<()> {
+    let cluster = dir.load()?;
+    let mut nodes: Vec<_> = cluster.members.iter().zip(status::ask_all(&cluster).await).collect();
+    if let Some((member, _)) = nodes.iter().find(|(_, status)| status.state == State::Down) {
+        bail!(
+            "{} is down, and a restart of the others could stop the cluster; start it first",
+            member.name
+        );
+    }
+    for (member, _) in &nodes {
+        await_caught_up(&cluster, member).await?;
+    }
+    // The leader is the last of the primaries, so one handover is enough.
+    nodes.sort_by_key(|(member, status)| (member.role, status.state == State::Leading));
+    for (member, _) in nodes {
+        let primaries = ask_primaries(&cluster).await;
+        if primaries.len() > 1
+            && leader_among(&primaries).is_some_and(|it| it.0.name == member.name)
+        {
+            hand_over(&cluster).await?;
+        }
+        nodes::stop(dir, &member.name).await?;
+        nodes::start(dir, &member.name).await?;
+        await_caught_up(&cluster, member).await?;
+    }
+    progress("Restarted every node.");
+    Ok(())
+}
+
+/// Waits until the node could stand in for its peers, with all that is committed now.
+async fn await_caught_up(cluster: &ClusterConfig, member: &Member) -> Result<()> {
+    let goal = match member.role {
+        Role::Safekeeper | Role::Pageserver => Some(status::committed_position(cluster).await?),
+        _ => None,
+    };
+    let (mut furthest, mut moved_at) = (None, Instant::now());
+    loop {
+        let status = status::ask(cluster, member).await.unwrap_or_default();
+        if !matches!(status.state, State::Down | State::CatchingUp) && status.position() >= goal {
+            return Ok(());
+        }
+        if status.position() > furthest {
+            (furthest, moved_at) = (status.position(), Instant::now());
+        }
+        ensure!(
+            moved_at.elapsed() < STALL_MAX,
+            "{} does not catch up, so no more nodes are restarted",
+            member.name
+        );
+        sleep(POLL_EVERY).await;
+    }
+}

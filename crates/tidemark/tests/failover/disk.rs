@@ -1,0 +1,175 @@
+//! A primary's disk can change or refuse anything, and that costs a failover at most.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use testkit::{Cluster, NodeStatus, try_connect, wait_until};
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+
+fn data_directory(leader: &NodeStatus) -> PathBuf {
+    fs::read_link(format!("/proc/{}/cwd", leader.pids[1])).unwrap()
+}
+
+/// Flips a bit in every 16 bytes of the file, or of all below the directory, whose path has `part`.
+fn damage(path: &Path, part: &str) -> usize {
+    if path.is_dir() {
+        return path.read_dir().unwrap().map(|entry| damage(&entry.unwrap().path(), part)).sum();
+    }
+    let is_meant = path.to_string_lossy().contains(part);
+    let Some(mut bytes) = is_meant.then(|| fs::read(path).ok()).flatten() else { return 0 };
+    bytes.iter_mut().step_by(16).for_each(|byte| *byte ^= 1);
+    File::options().write(true).open(path).unwrap().write_all_at(&bytes, 0).unwrap();
+    bytes.len()
+}
+
+async fn answer(url: &str, query: &str) -> Option<String> {
+    let messages = try_connect(url).await.ok()?.simple_query(query).await.ok()?;
+    messages.iter().rev().find_map(|message| match message {
+        tokio_postgres::SimpleQueryMessage::Row(row) => Some(row.get(0).unwrap_or("").to_owned()),
+        _ => None,
+    })
+}
+
+/// The fate of the rows of `t` is only in commit status, and of `shared` in multixacts. A boot reads
+/// the newest page of each and a login the oldest, so theirs are pages in between.
+const SCHEMA: &str = "
+    CREATE TABLE t (n int) WITH (autovacuum_enabled = off);
+    CREATE TABLE shared WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 100) AS n;
+    CREATE TABLE late (n int);
+    CREATE TABLE busy AS SELECT 1 AS n;
+    CREATE PROCEDURE use_ids() LANGUAGE plpgsql AS $$ BEGIN
+        FOR n IN 1..33000 LOOP PERFORM txid_current(); ROLLBACK; END LOOP;
+        FOR n IN 1..2100 LOOP
+            PERFORM FROM busy FOR SHARE;
+            BEGIN PERFORM FROM busy FOR UPDATE; EXCEPTION WHEN others THEN END;
+            ROLLBACK;
+        END LOOP;
+    END $$;
+    CALL use_ids();
+    DO $$ BEGIN FOR n IN 1..2000 LOOP
+        INSERT INTO t VALUES (n);
+        IF n % 2 = 0 THEN COMMIT; ELSE ROLLBACK; END IF;
+    END LOOP; END $$;
+    BEGIN; SELECT FROM shared FOR SHARE; SAVEPOINT s; UPDATE shared SET n = -n; COMMIT;
+    CALL use_ids();
+    BEGIN; INSERT INTO late VALUES (1); PREPARE TRANSACTION 'old';
+    ALTER SYSTEM SET work_mem = '5MB'";
+
+#[tokio::test]
+async fn damage_to_any_file_that_is_read_again_ends_the_incarnation() {
+    let cluster = Cluster::start().await;
+    cluster.psql(SCHEMA).await;
+    cluster.failover().await;
+    let one = ("SELECT 1", "1");
+    for (part, (query, expected)) in [
+        ("pg_xact", ("SELECT sum(n) FROM t", "1001000")),
+        ("pg_multixact/members", ("SELECT sum(n) FROM shared", "-5050")),
+        ("pg_filenode.map", one),
+        ("pg_internal.init", one),
+        ("PG_VERSION", one),
+        (
+            "postgresql.auto.conf",
+            ("SELECT setting FROM pg_file_settings WHERE name = 'work_mem'", "5MB"),
+        ),
+        ("pg_hba.conf", ("SELECT count(error) FROM pg_hba_file_rules", "0")),
+    ] {
+        let old = cluster.leader().await;
+        // A login writes the cached catalog entries.
+        cluster.psql("SELECT").await;
+        assert!(damage(&data_directory(&old), part) > 0, "there is no {part}");
+        assert_eq!(answer(&cluster.url_of(&old.name), query).await, None, "{part}");
+        cluster.leader_after(&old).await;
+        assert_eq!(cluster.psql(query).await, expected, "{part}");
+    }
+
+    // One prepared transaction is in a file that the boot wrote, and one in the local log.
+    for (part, name) in [("pg_twophase", "old"), ("pg_wal/0", "new")] {
+        let old = cluster.leader().await;
+        if name == "new" {
+            cluster.psql("BEGIN; INSERT INTO late VALUES (2); PREPARE TRANSACTION 'new'").await;
+        }
+        damage(&data_directory(&old), part);
+        let commit = format!("COMMIT PREPARED '{name}'");
+        assert!(cluster.connect().await.batch_execute(&commit).await.is_err());
+        cluster.leader_after(&old).await;
+        cluster.psql(&commit).await;
+    }
+    assert_eq!(cluster.psql("SELECT sum(n) FROM late").await, "3");
+}
+
+#[tokio::test]
+async fn a_damaged_temporary_file_fails_only_its_statement() {
+    let cluster = Cluster::start().await;
+    let leader = cluster.leader().await;
+    let session = async |setup: &str| -> Client {
+        let client = cluster.connect().await;
+        client.batch_execute("SET work_mem = '64kB'; SET temp_buffers = '800kB'").await.unwrap();
+        client.batch_execute(setup).await.unwrap();
+        client
+    };
+    let numbers = "SELECT generate_series(1, 200000) AS n ORDER BY 1 DESC";
+    let cursor = format!("BEGIN; DECLARE c SCROLL CURSOR FOR {numbers}; MOVE 1000 IN c");
+    let table = format!("CREATE TEMPORARY TABLE scratch AS {numbers}");
+    for (setup, part, query) in
+        [(cursor, "pgsql_tmp", "FETCH ALL c"), (table, "5/t", "TABLE scratch")]
+    {
+        let client = session(&setup).await;
+        assert!(damage(&data_directory(&leader).join("base"), part) > 0);
+        let error = client.simple_query(query).await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::IO_ERROR), "{error:?}");
+    }
+    assert!(!cluster.log(&leader.name).contains("must end"));
+}
+
+#[tokio::test]
+async fn a_primary_that_cannot_write_gives_way() {
+    crate::survives(&[], async |cluster, _| {
+        let old = cluster.leader().await;
+        // Every segment of commit status is opened afresh, and this one is now always full.
+        let segment = data_directory(&old).join("pg_xact/0000");
+        fs::remove_file(&segment).unwrap();
+        std::os::unix::fs::symlink("/dev/full", segment).unwrap();
+        wait_until("the incarnation ends", async || {
+            answer(&cluster.url(), "CHECKPOINT").await;
+            cluster.log(&old.name).contains("its disk cannot be written")
+        })
+        .await;
+        cluster.leader_after(&old).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_sequence_value_that_left_in_an_error_is_not_drawn_again() {
+    let cluster = Cluster::start_with(&["--set", "wal_writer_delay=10s"]).await;
+    cluster.psql("CREATE SEQUENCE s; CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY CHECK (id < 0))").await;
+    for draw in ["SELECT ('(' || nextval('s') || ')')::int", "INSERT INTO t DEFAULT VALUES"] {
+        let mut seen = 0;
+        for _ in 0..2 {
+            let error = cluster.connect().await.batch_execute(draw).await.unwrap_err();
+            let error = error.as_db_error().unwrap();
+            let text = error.detail().unwrap_or(error.message());
+            let value: i32 = text.split(['(', ')']).nth(1).unwrap().parse().unwrap();
+            assert!(value > seen, "{value} was drawn after {seen}");
+            seen = value;
+            cluster.failover().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn space_that_was_free_before_a_failover_is_used_again() {
+    let cluster = Cluster::start().await;
+    let fill = "INSERT INTO queue SELECT generate_series(1, 50000)";
+    let empty = "DELETE FROM queue WHERE n > 0; VACUUM queue";
+    let create = "CREATE TABLE queue (n int) WITH (autovacuum_enabled = off)";
+    let size = "SELECT pg_relation_size('queue')";
+    // The last row keeps the table from being truncated.
+    let before = cluster
+        .psql(&format!("{create}; {fill}; INSERT INTO queue VALUES (0); {empty}; {size}"))
+        .await;
+    cluster.failover().await;
+    assert_eq!(cluster.psql(&format!("VACUUM queue; {fill}; {size}")).await, before);
+}

@@ -1,0 +1,124 @@
+//! A primary gives way when it is asked to, or when another could serve and it cannot.
+
+use std::fs;
+use std::process::Stdio;
+
+use node::{NodeConfig, Role};
+use testkit::{Cluster, wait_until};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::{Child, Command};
+use tokio::task::JoinSet;
+
+use crate::survives;
+
+/// Starts a node again, with its way to those that `is_far` picks through relays. Dropping the
+/// relays cuts it off from them.
+async fn behind_relays(
+    cluster: &Cluster,
+    name: &str,
+    is_far: impl Fn(&node::Member) -> bool,
+) -> (Child, JoinSet<()>) {
+    cluster.stop_node(name).await;
+    let file = cluster.config_file(name);
+    let (mut config, mut relays) = (NodeConfig::load(&file).unwrap(), JoinSet::new());
+    for member in config.cluster.members.iter_mut().filter(|member| is_far(member)) {
+        for address in [&mut member.address, &mut member.admin_address] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let target = std::mem::replace(address, listener.local_addr().unwrap().to_string());
+            relays.spawn(relay(listener, target));
+        }
+    }
+    fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
+    let log = fs::File::options().append(true).open(cluster.dir().join(format!("logs/{name}.log")));
+    let mut node = Command::new(Cluster::binary());
+    node.arg(config.me().unwrap().role.to_string()).arg("--config").arg(file);
+    let node = node.stdout(Stdio::null()).stderr(log.unwrap()).spawn().unwrap();
+    cluster.wait_until_whole().await;
+    (node, relays)
+}
+
+async fn relay(listener: TcpListener, target: String) {
+    let mut connections = JoinSet::new();
+    while let Ok((mut near, _)) = listener.accept().await {
+        if let Ok(mut far) = TcpStream::connect(&target).await {
+            [&near, &far].iter().for_each(|socket| drop(socket.set_nodelay(true)));
+            connections
+                .spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    }
+}
+
+async fn make_leader(cluster: &Cluster, name: &str) {
+    while cluster.leader().await.name != name {
+        cluster.tidemark(&["handover"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_primary_that_reaches_no_pageserver_gives_way_only_to_one_that_does() {
+    survives(&[], async |cluster, load| {
+        let (_primary, relays) =
+            behind_relays(cluster, "primary-1", |it| it.role == Role::Pageserver).await;
+        make_leader(cluster, "primary-1").await;
+        load.wait_for_more_commits().await;
+
+        let pageservers = ["pageserver-1", "pageserver-2"];
+        for name in pageservers {
+            cluster.pause(name).await;
+        }
+        drop(relays);
+        let knows = async || {
+            cluster
+                .status_of("primary-1")
+                .await
+                .problem
+                .is_some_and(|it| it.contains("no pageserver"))
+        };
+        wait_until("the leader finds no pageserver", knows).await;
+        assert!(!cluster.log("primary-1").contains("another primary does"));
+
+        for name in pageservers {
+            cluster.resume(name).await;
+        }
+        cluster.wait_for_state("primary-2", node::State::Leading).await;
+        load.wait_for_fresh_read(cluster).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_primary_that_no_gateway_reaches_gives_way() {
+    survives(&[], async |cluster, load| {
+        make_leader(cluster, "primary-1").await;
+        let (_gateway, relays) =
+            behind_relays(cluster, "gateway-1", |it| it.name == "primary-1").await;
+        load.wait_for_more_commits().await;
+        drop(relays);
+        cluster.wait_for_state("primary-2", node::State::Leading).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn handovers_and_a_restart_of_every_node_lose_nothing() {
+    survives(&[], async |cluster, load| {
+        for _ in 0..2 {
+            let old = cluster.leader().await;
+            assert_ne!(cluster.tidemark(&["handover"]).await, old.name);
+            load.wait_for_fresh_read(cluster).await;
+        }
+        let before = cluster.status().await;
+        cluster.tidemark(&["restart"]).await;
+        load.wait_for_fresh_read(cluster).await;
+        for node in cluster.status().await.nodes {
+            assert_ne!(node.pids[0], before.node(&node.name).pids[0], "{} was left out", node.name);
+        }
+
+        let leader = cluster.leader().await;
+        cluster.stop_node(if leader.name == "primary-1" { "primary-2" } else { "primary-1" }).await;
+        for (command, reason) in [("handover", "no other primary"), ("restart", "is down")] {
+            assert!(cluster.try_tidemark(&[command]).await.unwrap_err().contains(reason));
+        }
+    })
+    .await;
+}
