@@ -15,7 +15,7 @@ demo: build
 test: lint
 	@scripts/python -c ""
 	@scripts/node -e ""
-	cargo test --locked --workspace --no-fail-fast
+	@scripts/test
 
 lint:
 	@scripts/install-dependencies --linters

@@ -67,9 +67,13 @@ groups:
           summary: "The {{ $labels.position }} position is over five minutes behind"
           runbook: The object store is failing
       - alert: TidemarkLakeDiffers
-        expr: increase(tidemark_lake_mismatches_total[15m]) > 0
+        expr: increase(tidemark_lake_mismatches_total[15m]) > 0 or tidemark_pageserver_refused_images > 0
         labels: {severity: page}
         annotations: {summary: The lake and the pages disagreed, runbook: The two views differ}
+      - alert: TidemarkObjectLost
+        expr: increase(tidemark_lake_lost_files_total[15m]) > 0
+        labels: {severity: page}
+        annotations: {summary: An object in the bucket is missing or damaged, runbook: An object is missing or damaged}
 
   - name: tidemark-disk
     rules:

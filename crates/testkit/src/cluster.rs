@@ -5,22 +5,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
-use std::sync::LazyLock;
 
 use node::{ClusterConfig, NodeConfig, State};
 use tokio::process::Command;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{NodeStatus, Ports, Status, patiently, try_run, wait_for, wait_until};
 
-const CORES_PER_CLUSTER: usize = 4;
 const LOG_LINES_SHOWN: usize = 30;
-
-/// Nodes that starve for CPU lose their leases, so only so many tests run at once.
-static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
-    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
-    Semaphore::new(cores.div_ceil(CORES_PER_CLUSTER))
-});
 
 /// Dropping it stops the cluster and deletes its directory.
 pub struct Cluster {
@@ -28,7 +19,7 @@ pub struct Cluster {
     ports: Ports,
     /// Cleans up when its stdin closes, which it does even if this process is killed.
     janitor: Child,
-    _room: Option<SemaphorePermit<'static>>,
+    _room: Option<fs::File>,
 }
 
 impl Cluster {
@@ -46,7 +37,7 @@ impl Cluster {
 
     /// Waits for room on the machine, and gives a cluster that is yet to be created.
     pub async fn prepare() -> Cluster {
-        Cluster::allocate(Some(ROOM.acquire().await.expect("it is never closed")))
+        Cluster::allocate(Some(crate::room::take_place().await))
     }
 
     /// A second cluster for the same test, yet to be created. It does not wait for room, since the
@@ -55,7 +46,7 @@ impl Cluster {
         Cluster::allocate(None)
     }
 
-    fn allocate(room: Option<SemaphorePermit<'static>>) -> Cluster {
+    fn allocate(room: Option<fs::File>) -> Cluster {
         let dir =
             tempfile::Builder::new().prefix("tidemark-").tempdir().expect("a temporary directory");
         let dir = dir.keep().canonicalize().expect("it exists");

@@ -18,6 +18,7 @@ pub mod differential;
 mod faults;
 pub mod oracle;
 mod ports;
+mod room;
 mod sql;
 mod status;
 pub mod still;
