@@ -124,3 +124,8 @@ BOOKINGS ?= 20000000
 bench-queries: build
 	dir=$$(mktemp -d); trap 'target/release/tidemark down --dir $$dir/cluster; rm -rf $$dir' EXIT; \
 	scripts/python crates/benchmarks/queries.py target/release/tidemark $$dir/cluster $(BOOKINGS)
+
+# The bytes that a manifest costs in each round, by simulation, for a shard of 1.5 TB.
+.PHONY: bench-manifest
+bench-manifest:
+	TIDEMARK_IMAGES=96000 TIDEMARK_RETAINED_ROUNDS=8640 cargo test --locked --workspace --lib a_round_writes_little -- --nocapture

@@ -38,11 +38,20 @@ pub struct Entry {
     /// Also a time by which the position had been committed.
     pub stamp: Stamp,
     pub extent: Extent,
+    /// The least position among the images that entered it.
+    pub oldest_image: Lsn,
 }
 
 impl Head {
     pub fn newest(&self) -> Option<&Entry> {
         self.recent.last()
+    }
+
+    /// Drops the pages whose cuts are all before `position`.
+    pub fn forget_before(&mut self, position: Lsn) {
+        let successors = self.pages.iter().skip(1).chain(self.recent.first());
+        let expired = successors.take_while(|next| next.position < position).count();
+        self.pages.drain(..expired.min(self.pages.len()));
     }
 }
 

@@ -12,6 +12,7 @@ mod data_file;
 mod digest;
 mod extent;
 mod follower;
+mod garbage;
 mod head;
 mod iceberg;
 mod metrics;
@@ -27,6 +28,7 @@ pub use cut::{Cut, DataFile, Stamp, StoredFile, Table};
 pub use data_file::{ColumnChunk, FileReader, FileWriter, LiveRows, ROW_GROUP_ROWS, Values};
 pub use digest::Digest;
 pub use extent::Extent;
+pub use garbage::{DIRECTORY, Kept};
 pub use head::Deposed;
 pub use iceberg::Warehouse;
 pub use publisher::{

@@ -3,7 +3,6 @@
 use std::any::Any;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::{Epoch, Lsn};
@@ -40,6 +39,8 @@ pub struct Lake {
     epoch: Epoch,
     parsed: quick_cache::sync::Cache<Blob, Parsed, ByMemory>,
     head: Mutex<Option<StoredHead>>,
+    /// Earlier cuts have been given up for deletion here, and need not be listed any more.
+    pub(crate) expired_before: Mutex<Lsn>,
 }
 
 #[derive(Clone)]
@@ -78,7 +79,8 @@ impl Lake {
             Default::default(),
             Default::default(),
         );
-        Ok(Arc::new(Lake { store, cache, epoch, parsed, head: Mutex::default() }))
+        let (head, expired_before) = Default::default();
+        Ok(Arc::new(Lake { store, cache, epoch, parsed, head, expired_before }))
     }
 
     /// Reads the head again, and gives the newest cut's position.
@@ -117,10 +119,9 @@ impl Lake {
         }
     }
 
-    /// The position of the cut that a read of the state `retention` ago would start from.
-    pub async fn oldest_needed(&self, retention: Duration) -> Result<Lsn> {
-        let expired = Stamp::ago(retention);
-        let entry = self.find(|entry| entry.stamp <= expired).await?;
+    /// The position of the cut that [`Lake::cut_at_or_before`] would give.
+    pub async fn position_at_or_before(&self, position: Lsn) -> Result<Lsn> {
+        let entry = self.find(|entry| entry.position <= position).await?;
         Ok(entry.map_or(Lsn::ZERO, |entry| entry.position))
     }
 
@@ -210,7 +211,7 @@ impl Lake {
         self.parsed.get(&blob)?.value.downcast().ok()
     }
 
-    async fn record<T>(&self, blob: &Blob) -> Result<Arc<T>>
+    pub(crate) async fn record<T>(&self, blob: &Blob) -> Result<Arc<T>>
     where
         T: serde::de::DeserializeOwned + Send + Sync + 'static,
     {

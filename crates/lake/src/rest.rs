@@ -11,6 +11,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use base::Lsn;
 use node::config::StoreConfig;
 use rows::{Database, TableKind};
 use serde::Deserialize;
@@ -32,6 +33,8 @@ const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read 
 
 struct Catalog {
     lake: Arc<Lake>,
+    /// Keeps the cut at a position for as long as another engine may take to read it.
+    hold: Box<dyn Fn(Lsn) + Send + Sync>,
     warehouse: Warehouse,
     token: String,
     /// How to reach the bucket, for clients that have not been told otherwise.
@@ -41,7 +44,12 @@ struct Catalog {
 type Shared = State<Arc<Catalog>>;
 type Answer = Result<Json<Value>, Refusal>;
 
-pub fn router(lake: Arc<Lake>, store: &StoreConfig, token: String) -> Router {
+pub fn router(
+    lake: Arc<Lake>,
+    store: &StoreConfig,
+    token: String,
+    hold: impl Fn(Lsn) + Send + Sync + 'static,
+) -> Router {
     let mut defaults = json!({});
     if let Some(endpoint) = store.url() {
         defaults = json!({"s3.endpoint": endpoint, "s3.path-style-access": "true", "s3.region": "us-east-1"});
@@ -49,7 +57,8 @@ pub fn router(lake: Arc<Lake>, store: &StoreConfig, token: String) -> Router {
     if let Some(region) = &store.region {
         defaults["s3.region"] = region.as_str().into();
     }
-    let catalog = Arc::new(Catalog { lake, warehouse: Warehouse::new(store), token, defaults });
+    let (hold, warehouse) = (Box::new(hold), Warehouse::new(store));
+    let catalog = Arc::new(Catalog { lake, hold, warehouse, token, defaults });
     let exists = |answer: Answer| answer.map(|_| StatusCode::NO_CONTENT);
     Router::new()
         .route("/v1/config", get(config))
@@ -146,6 +155,7 @@ async fn table(
         TableKind::Unavailable(why) => missing(why),
         _ => missing(cut.cursor.failures().get(&found.id).map_or(MISFIT, |why| why)),
     })?;
+    (catalog.hold)(cut.position);
     Ok(Json(json!({
         "metadata-location": catalog.warehouse.url(&snapshot.metadata_key),
         "metadata": snapshot.metadata(&groups, &catalog.warehouse, cut.position),

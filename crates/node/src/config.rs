@@ -90,6 +90,10 @@ impl Default for PageserverConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct QueryConfig {
+    /// How long another engine has to read a table that it has loaded from the catalog, if the
+    /// retention is shorter.
+    #[serde(with = "humantime_serde")]
+    pub lake_grace: Duration,
     /// The bound on what a node's running queries hold in memory together.
     pub memory_bytes: u64,
     /// How much of its tails a node keeps in memory. The rest is spilled.
@@ -109,6 +113,7 @@ pub struct QueryConfig {
 impl Default for QueryConfig {
     fn default() -> QueryConfig {
         QueryConfig {
+            lake_grace: Duration::from_secs(60),
             memory_bytes: 8 << 30,
             tail_memory_bytes: 1 << 30,
             roles_age_max: Duration::from_secs(60),

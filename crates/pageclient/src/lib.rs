@@ -3,6 +3,7 @@
 //! Every call waits for as long as no replica can answer, and may be cancelled by dropping it.
 
 mod connection;
+mod holder;
 pub mod protocol;
 mod replicas;
 mod stripe;
@@ -16,7 +17,9 @@ use futures::{StreamExt, TryStreamExt};
 use node::ClusterConfig;
 use pgformat::boot::BootState;
 use pgformat::relation::{BlockNumber, RelFork};
+use pgformat::state::Timestamp;
 
+pub use holder::{Hold, Holder};
 use protocol::{Answer, PAGES_PER_REQUEST_MAX, Question};
 pub use protocol::{Error, ReadAt};
 use replicas::Replicas;
@@ -92,19 +95,28 @@ impl PageClient {
         }
     }
 
+    /// The position before the first commit after `time`. Without one, it is `applied` or later.
+    pub async fn position_at(&self, time: Timestamp, applied: Lsn) -> Result<Lsn, Error> {
+        let question = Question::PositionAt { time, applied };
+        match self.shards[0].ask(question).await? {
+            Answer::Position(position) => Ok(position),
+            _ => Err(unexpected(question)),
+        }
+    }
+
     /// A position that some replica of every shard has applied.
     pub async fn applied(&self) -> Result<Lsn, Error> {
         self.ask_every_shard(Question::Applied).await?.into_iter().try_fold(
             Lsn::MAX,
             |least, answer| match answer {
-                Answer::Applied(applied) => Ok(least.min(applied)),
+                Answer::Position(applied) => Ok(least.min(applied)),
                 _ => Err(unexpected(Question::Applied)),
             },
         )
     }
 
     /// Returns once the bucket alone holds everything up to `at`. With `compact`, every changed
-    /// stripe has also been imaged, and what retention no longer needs has been deleted.
+    /// stripe has also been imaged.
     pub async fn checkpoint(&self, at: Lsn, compact: bool) -> Result<(), Error> {
         self.await_every_shard(Question::Checkpoint { at, compact: false }).await?;
         if compact {
@@ -119,6 +131,16 @@ impl PageClient {
         let answers = self.ask_every_shard(question).await?;
         let done = answers.iter().all(|answer| matches!(answer, Answer::Checkpointed));
         if done { Ok(()) } else { Err(unexpected(question)) }
+    }
+
+    /// Deletes what retention no longer needs. If it is about to let go of all before `at`, that is
+    /// waited for. Gives the position of a reader that has kept it from doing so.
+    pub async fn reclaim(&self, at: Lsn) -> Result<Option<Lsn>, Error> {
+        let answers = self.ask_every_shard(Question::Expire { at }).await?;
+        // Only now, because the first shard deletes what all of them share.
+        self.ask_every_shard(Question::Sweep).await?;
+        let held_at = |answer| if let Answer::Expired(held_at) = answer { held_at } else { None };
+        Ok(answers.into_iter().filter_map(held_at).min())
     }
 
     async fn ask_every_shard(&self, question: Question) -> Result<Vec<Answer>, Error> {

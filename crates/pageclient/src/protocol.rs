@@ -5,6 +5,7 @@ use std::time::Duration;
 use base::Lsn;
 use bytes::Bytes;
 use pgformat::relation::{BlockNumber, RelFork};
+use pgformat::state::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// The largest frame is a boot state, which holds two bits for each transaction not yet frozen.
@@ -54,6 +55,11 @@ pub enum Question {
         at: Lsn,
     },
     Applied,
+    /// The last position before the first commit after `time`, as far as the log has been applied.
+    PositionAt {
+        time: Timestamp,
+        applied: Lsn,
+    },
     Checkpoint {
         at: Lsn,
         compact: bool,
@@ -62,6 +68,27 @@ pub enum Question {
     Image {
         at: Lsn,
     },
+    /// Replaces what this holder has claimed before, for one lease.
+    Hold(Claims),
+    /// Lets all before `at` expire, if retention and the holds allow that now or very soon.
+    Expire {
+        at: Lsn,
+    },
+    /// Deletes all that has expired.
+    Sweep,
+}
+
+/// How long claims last that are not renewed, counted while the pageserver runs.
+pub const HOLD_LEASE: Duration = Duration::from_secs(15);
+
+/// The oldest positions that one process needs. [`Lsn::MAX`] stands for none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claims {
+    pub holder: u64,
+    /// For queries, which take as long as their users like.
+    pub lasting: Lsn,
+    /// For what moves on by itself, and so is worth waiting for.
+    pub passing: Lsn,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -75,8 +102,17 @@ pub enum Answer {
     Pages(Vec<Bytes>),
     /// An encoded `BootState`.
     BootState(Bytes),
-    Applied(Lsn),
+    Position(Lsn),
     Checkpointed,
+    Held {
+        /// Claims to anything older came too late.
+        oldest: Lsn,
+        /// Whether this replica is the one that decides what expires.
+        is_uploader: bool,
+    },
+    /// The position of the hold that stood in the way, if one did.
+    Expired(Option<Lsn>),
+    Swept,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -94,6 +130,8 @@ pub enum Error {
     NoSuchRelation { relation: RelFork, at: Lsn },
     #[error("position {at} is no longer retained; the oldest readable position is {oldest}")]
     OutsideRetention { at: Lsn, oldest: Lsn },
+    #[error("that time is no longer retained; the earliest is {}", humantime::format_rfc3339_micros((*earliest).into()))]
+    TimeOutsideRetention { earliest: Timestamp },
     /// Waiting will not help. A client reports this only when every replica has said so.
     #[error("{0}")]
     Failed(String),

@@ -17,8 +17,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use pgformat::wal::{SEGMENT_BYTES, segment_name, segment_start};
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 
-use crate::manifest::Manifest;
-use crate::remote::manifest_path;
+use crate::remote::{Root, manifest_path};
 use crate::restore::Restores;
 use crate::sealed::unseal;
 
@@ -75,6 +74,21 @@ pub async fn upload(store: &dyn ObjectStore, config: &NodeConfig, range: Range<L
         written.map(drop).with_context(|| format!("cannot write {path} in the bucket"))
     };
     upload_with(config, range, put).await
+}
+
+/// Copies whole records from one bucket to another, where they are of the first epoch.
+pub(crate) async fn copy(
+    from: &dyn ObjectStore,
+    to: &dyn ObjectStore,
+    range: Range<Lsn>,
+) -> Result<()> {
+    let (mut start, mut pieces) = (range.start, Box::pin(read(from, range).await?));
+    while let Some(log) = pieces.try_next().await? {
+        let run = Run::new(Epoch::default(), start..start + log.len() as u64);
+        to.put(&run.path, compress(&log)?.into()).await?;
+        start = run.range.end;
+    }
+    Ok(())
 }
 
 pub(crate) async fn upload_with<F: Future<Output = Result<()>>>(
@@ -166,7 +180,7 @@ pub async fn restore_segments(
     dir: &std::path::Path,
 ) -> Result<Range<Lsn>> {
     let manifest = store.get(&manifest_path(0)).await.context("no log has been archived")?;
-    let manifest: Manifest =
+    let Root { manifest, .. } =
         unseal(&manifest.bytes().await?).context("cannot read the manifest")?;
     let runs = unbroken_runs(list(store).await?, manifest.position);
     let (first, last) =

@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use crate::layer::{Layer, LayerId, LayerReader, TablePart};
 use crate::layer_map::LayerMap;
 use crate::manifest::Published;
-use crate::metrics::METRICS;
+use crate::metrics::{Counted, METRICS};
 use crate::shard::Shard;
 
 /// A layer is held in memory while it is fetched, and a table's pages while they are rebuilt.
@@ -75,8 +75,8 @@ pub async fn fetch_for_read(
     Ok(readers.into_iter().flatten().collect())
 }
 
-/// Fetches the layers that the newest pages need, as far as they fit.
-pub async fn warm_up(shard: &Arc<Shard>, map: &LayerMap) {
+/// Fetches the layers among `chosen` that the newest pages need, as far as they fit.
+pub async fn warm_up(shard: &Arc<Shard>, map: &LayerMap, chosen: impl Fn(&Layer) -> bool) {
     let current = map.current(&shard.view().lifetimes);
     let budget = shard.config.cluster.pageserver.disk_bytes / 100 * WARM_PERCENT_OF_DISK;
     let (here, mut absent): (Vec<_>, Vec<_>) =
@@ -88,9 +88,12 @@ pub async fn warm_up(shard: &Arc<Shard>, map: &LayerMap) {
         bytes += layer.bytes;
         bytes <= budget
     });
-    let wanted: Vec<_> = absent.into_iter().filter_map(|layer| map.published(layer)).collect();
+    absent.retain(|layer| chosen(layer));
+    let count = |layer| Some((map.published(layer)?, Counted::new(&METRICS.warming_layers)));
+    let wanted: Vec<_> = absent.into_iter().filter_map(count).collect();
     let room = &Semaphore::new(WARMING_BYTES_MAX as usize);
-    let warm = |published: Published| async move {
+    let warm = |(published, counted): (Published, Counted)| async move {
+        let _counted = counted;
         let _room = room.acquire_many(weight(&published.layer)).await;
         if let Err(refusal) = fetch(shard, published).await {
             tracing::warn!("cannot warm up: {refusal}");

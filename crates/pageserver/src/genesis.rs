@@ -1,7 +1,7 @@
 //! A shard's first layers, from the database as it was created.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use node::ClusterConfig;
@@ -48,6 +48,9 @@ pub fn write_layers(
             }
         }
     }
-    let ledger = Ledger { log_end, state: genesis.state(), relations };
+    let state = genesis.state();
+    let created = Duration::from_secs(state.created_unix_seconds());
+    let last_commit = (SystemTime::UNIX_EPOCH + created).into();
+    let ledger = Ledger { log_end, last_commit, state, relations };
     Ok(vec![Arc::new(images.finish(LayerKind::Images, span)?), ledger.write_snapshot(disk, span)?])
 }

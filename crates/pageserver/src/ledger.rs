@@ -1,14 +1,15 @@
 //! The ledger is everything at one position that is not a page. The journal is how it moves on.
 //!
-//! The journal has an entry for every record, most of them three bytes long. So the ledger at any
+//! The journal has an entry for every record, most of them four bytes long. So the ledger at any
 //! position is a snapshot and the journal since, and knows exactly where the log ends there.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use base::Lsn;
 use pgformat::boot::BootState;
-use pgformat::state::{ClusterState, StateChange};
+use pgformat::state::{ClusterState, StateChange, Timestamp};
 use pgformat::wal::{self, LogEnd};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,7 @@ use crate::relations::{RelationChange, Relations};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ledger {
     pub log_end: LogEnd,
+    pub last_commit: Timestamp,
     pub state: ClusterState,
     pub relations: Relations,
 }
@@ -27,8 +29,28 @@ pub struct Ledger {
 pub struct JournalEntry {
     /// From the end of the record before to the end of this one.
     pub log_bytes: u64,
+    pub commit: Option<Timestamp>,
     pub state: Option<StateChange>,
     pub relations: Vec<RelationChange>,
+}
+
+/// Where a ledger is to stop: at this position, or before the first commit after this time.
+#[derive(Clone, Copy)]
+pub struct Until {
+    pub position: Lsn,
+    pub time: Timestamp,
+}
+
+impl From<Lsn> for Until {
+    fn from(position: Lsn) -> Until {
+        Until { position, time: Timestamp::MAX }
+    }
+}
+
+impl Until {
+    pub fn excludes(self, record_end: Lsn, commit: Option<Timestamp>) -> bool {
+        record_end > self.position || commit > Some(self.time)
+    }
 }
 
 impl JournalEntry {
@@ -42,9 +64,14 @@ impl Ledger {
         self.log_end.end
     }
 
-    /// Applies the records up to `at` from a piece of the journal that begins at `start`.
+    /// Applies the records of a piece of the journal that begins at `start`, and breaks at `until`.
     /// Pieces may overlap, so records that were applied before are passed over.
-    pub fn replay(&mut self, start: Lsn, mut journal: &[u8], at: Lsn) -> Result<()> {
+    pub fn replay(
+        &mut self,
+        start: Lsn,
+        mut journal: &[u8],
+        until: Until,
+    ) -> Result<ControlFlow<()>> {
         ensure!(
             start <= self.position(),
             "the journal from {} to {start} is missing",
@@ -56,16 +83,17 @@ impl Ledger {
             (entry, journal) = postcard::take_from_bytes(journal)?;
             let last_record = wal::next_record_start(end);
             end = end + entry.log_bytes;
-            if end > at {
-                break;
-            }
             if end > self.position() {
+                if until.excludes(end, entry.commit) {
+                    return Ok(ControlFlow::Break(()));
+                }
+                self.last_commit = entry.commit.unwrap_or(self.last_commit);
                 entry.state.iter().for_each(|change| self.state.apply(change));
                 entry.relations.iter().for_each(|change| self.relations.apply(change, end));
                 self.log_end = LogEnd { end, last_record };
             }
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 
     pub fn write_snapshot(&self, disk: &Disk, span: Span) -> Result<Arc<Layer>> {

@@ -18,6 +18,7 @@ mod manifest;
 mod memtable;
 mod metrics;
 mod read;
+mod reclaim;
 mod relations;
 mod remote;
 mod replica;

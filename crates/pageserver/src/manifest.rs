@@ -6,6 +6,7 @@ use base::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::layer::{Layer, LayerKind};
+use crate::retention::Ages;
 
 /// One replica's turn as its shard's uploader. A greater generation fences every lesser one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +24,7 @@ pub struct Manifest {
     pub shards: u32,
     /// For shard 0, the archived log reaches this far too.
     pub position: Lsn,
+    pub ages: Ages,
     /// Empty until the first uploader has published the cluster's genesis.
     pub layers: Vec<Published>,
 }

@@ -237,8 +237,7 @@ impl World {
         }
         let View { layers, lifetimes, .. } = self.view(replica);
         let held = Lsn(tip.end.0.saturating_sub(kept));
-        let oldest =
-            retention::oldest_position(&layers, &lifetimes, SystemTime::now(), held, |_| true);
+        let oldest = retention::oldest_position(&layers, &lifetimes, held, |_| true);
         let needed = retention::needed_layers(&layers, &lifetimes, oldest);
         let layers = layers.layers().filter(|layer| needed.contains(&layer.id));
         let layers =

@@ -13,12 +13,13 @@ use base::Lsn;
 use pageclient::{PAGE_BYTES, Stripe};
 use pgformat::redo;
 use pgformat::relation::PageId;
+use pgformat::state::Timestamp;
 use rustc_hash::FxHashMap;
 
 use crate::disk::Disk;
 use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader};
 use crate::layer_map::{LayerMap, StripeLayers};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Until};
 use crate::memtable::MemTable;
 use crate::relations::{Lifetimes, Origin};
 
@@ -183,17 +184,51 @@ impl<'a> Reader<'a> {
         Ok(ledger)
     }
 
+    /// The ledger before the first commit after `time`, or else at the applied position.
+    pub fn ledger_at_time(&self, time: Timestamp) -> Result<Ledger, ReadError> {
+        let snapshots = &self.view.layers.snapshots;
+        // This node's clock only guesses where to begin. The commits' own times decide.
+        let mut first =
+            snapshots.iter().rposition(|it| time >= it.span.ended_by.into()).unwrap_or(0);
+        let mut ledger = loop {
+            let ledger =
+                self.ledger(snapshots.get(first).context("there is no snapshot")?.span.end)?;
+            if ledger.last_commit <= time {
+                break ledger;
+            }
+            let earliest = ledger.last_commit;
+            first =
+                first.checked_sub(1).ok_or(pageclient::Error::TimeOutsideRetention { earliest })?;
+        };
+        // A snapshot at a time, so that layers beyond the answer are not fetched.
+        for position in snapshots[first..].iter().map(|it| it.span.end).chain([self.view.applied]) {
+            self.replay(&mut ledger, Until { position, time })?;
+            if ledger.position() < position {
+                break;
+            }
+        }
+        Ok(ledger)
+    }
+
     /// Moves a ledger forward to the last record end at or before `at`, at the cost of the records
     /// in between. After an error it is somewhere on the way.
     pub fn advance_ledger(&self, ledger: &mut Ledger, at: Lsn) -> Result<(), ReadError> {
+        self.replay(ledger, at.into())
+    }
+
+    fn replay(&self, ledger: &mut Ledger, until: Until) -> Result<(), ReadError> {
+        let at = until.position;
         self.require_readable(ledger.position())?;
         self.require_readable(at)?;
         let layers = self.view.layers.changes_between(ledger.position(), at);
         for layer in layers.clone() {
             let reader = open(self.disk, layer, layers.clone())?;
             for note in reader.notes() {
-                if ledger.position() < note.end && note.start < at {
-                    ledger.replay(note.start, &reader.read_note(note)?, at)?;
+                if ledger.position() < note.end
+                    && note.start < at
+                    && ledger.replay(note.start, &reader.read_note(note)?, until)?.is_break()
+                {
+                    return Ok(());
                 }
             }
         }
@@ -204,7 +239,9 @@ impl<'a> Reader<'a> {
             while replayed < at
                 && let Some(piece) = next_piece(replayed).filter(|it| it.start < at)
             {
-                ledger.replay(piece.start, &piece.bytes, at)?;
+                if ledger.replay(piece.start, &piece.bytes, until)?.is_break() {
+                    return Ok(());
+                }
                 replayed = piece.end;
             }
         }

@@ -8,7 +8,9 @@ use base::Lsn;
 use lake::{CacheLimits, Lake};
 use node::{NodeConfig, State};
 use pageclient::protocol::Refusal;
+use pgformat::DecodeError;
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use crate::disk::{Disk, Owner};
 use crate::feed::Feed;
@@ -17,7 +19,7 @@ use crate::imaging::Imager;
 use crate::ingest::Ingest;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::metrics::METRICS;
-use crate::remote::{self, Bucket, Remote};
+use crate::remote::{self, Bucket, Remote, Unreadable};
 use crate::shard::Shard;
 use crate::transcoder::Transcoder;
 use crate::{cache, genesis};
@@ -80,7 +82,13 @@ pub async fn live(
     let catalog = disk.load_catalog()?.filter(|it| it.manifest.epoch == config.cluster.epoch);
     let (layers, source) = match catalog.map(LayerMap::new) {
         Some(layers) if source == Source::Disk => (layers, Source::Disk),
-        _ => (LayerMap::new(catalog_from_bucket(config, bucket, &disk).await?), Source::Bucket),
+        _ => match catalog_from_bucket(config, bucket, &disk).await {
+            Err(error) if error.is::<Unreadable>() || error.is::<DecodeError>() => {
+                health.report(Concern::Rebuild, format!("{error:#}"));
+                return Ok(());
+            }
+            catalog => (LayerMap::new(catalog?), Source::Bucket),
+        },
     };
     disk.take_stock(&layers).context("cannot list the local layers")?;
     let is_whole = layers.catalog.own.iter().all(|layer| disk.has(layer));
@@ -138,12 +146,21 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
     let replica =
         Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed, transcoder });
 
+    let warm = CancellationToken::new();
+    let warm_up = async {
+        cache::warm_up(shard, &shard.layers(), |_| true).await;
+        warm.cancel();
+        std::future::pending().await
+    };
     let serve = async {
         // Every read names the position that it needs, so old layers can answer at once. A replica
-        // that has none would only keep its clients from the one that has.
+        // that has none would only keep its clients from the one that has, if there is one.
         match source {
             Source::Disk => drop(serving.send_replace(Some(replica.clone()))),
-            Source::Bucket => cache::warm_up(shard, &shard.layers()).await,
+            Source::Bucket => tokio::select! {
+                () = warm.cancelled() => {}
+                () = until_alone(shard) => {}
+            },
         }
         catch_up(shard).await;
         shard.health.update(|status| status.state = State::Up);
@@ -151,6 +168,7 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
         tracing::info!("caught up at {}", shard.applied());
         loop {
             tokio::time::sleep(TICK).await;
+            shard.retention.tick(shard.applied());
             // Layers that were in use at the last eviction may be free by now.
             shard.blocking(cache::evict).await;
         }
@@ -162,7 +180,14 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
         () = replica.imager.run(|| replica.remote.is_uploader()) => Ok(()),
         () = replica.remote.run() => Ok(()),
         () = replica.transcoder.run() => Ok(()),
+        () = warm_up => Ok(()),
         () = serve => Ok(()),
+    }
+}
+
+async fn until_alone(shard: &Shard) {
+    while remote::is_another_replica_up(shard).await {
+        tokio::time::sleep(TICK).await;
     }
 }
 

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use crate::metrics::{Counted, METRICS};
 use crate::read::{ReadError, Reader};
+use crate::reclaim;
 use crate::remote::not_the_uploader;
 use crate::replica::Replica;
 use crate::shard::Shard;
@@ -78,10 +79,21 @@ async fn answer(
             pages(replica, relation, first_block, count, at, is_alone).await.map(Answer::Pages)
         }
         Question::BootState { at } => boot_state(replica, at).await.map(Answer::BootState),
-        Question::Applied => Ok(Answer::Applied(replica.shard.applied())),
+        Question::Applied => Ok(Answer::Position(replica.shard.applied())),
+        Question::PositionAt { time, applied } => {
+            replica.reach(applied).await?;
+            let ledger = replica.shard.read(move |_, reader| reader.ledger_at_time(time)).await?;
+            Ok(Answer::Position(ledger.position()))
+        }
         Question::Checkpoint { at, compact } => {
             checkpoint(replica, at, compact).await.map(|()| Answer::Checkpointed)
         }
+        Question::Hold(claims) => {
+            let oldest = replica.shard.retention.hold(claims).max(replica.shard.layers().oldest());
+            Ok(Answer::Held { oldest, is_uploader: replica.remote.is_uploader() })
+        }
+        Question::Expire { at } => reclaim::expire(replica, at).await.map(Answer::Expired),
+        Question::Sweep => reclaim::sweep(replica).await.map(|()| Answer::Swept),
         Question::Image { at } => image(replica, at).await.map(|()| Answer::Checkpointed),
     }
 }

@@ -7,7 +7,7 @@ use base::Lsn;
 use lake::Lake;
 use node::NodeConfig;
 use pageclient::protocol::Refusal;
-use pageclient::{Error, Stripe};
+use pageclient::{Error, Hold, Holder, Stripe};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -23,6 +23,7 @@ use crate::metrics::METRICS;
 use crate::read::{ReadError, Reader, View};
 use crate::relations::Lifetimes;
 use crate::remote::Bucket;
+use crate::retention::Retention;
 
 /// A layer that is damaged again as soon as it is fetched points to the disk, or to a bug.
 const DAMAGE_PER_READ_MAX: usize = 64;
@@ -39,9 +40,11 @@ pub struct Shard {
     pub closing: CancellationToken,
     /// All work on the directory, which must end before the next copy begins.
     pub work: TaskTracker,
-    /// The oldest readable position does not move past this while this replica uploads.
-    pub retention_hold: Mutex<Lsn>,
-    /// Nor past the positions at which stripes are being imaged.
+    pub retention: Retention,
+    /// Keeps the uploader from deleting the layers that this replica has yet to fetch.
+    holder: Holder,
+    adopted: Mutex<Hold>,
+    /// Retention does not pass the positions at which stripes are being imaged.
     imaging_holds: Mutex<Vec<Weak<Lsn>>>,
     view: RwLock<View>,
     applied: watch::Sender<Lsn>,
@@ -64,6 +67,8 @@ impl Shard {
         let tables = [Arc::new(MemTable::new(applied))].into();
         let view =
             View { applied, tables, layers: layers.clone(), lifetimes: Lifetimes::default() };
+        let retention = Retention::new(config.cluster.retention, layers.oldest());
+        let holder = Holder::on_shards(&config.cluster, number..number + 1);
         let shard = Shard {
             config,
             number,
@@ -74,7 +79,9 @@ impl Shard {
             fetches: Fetches::default(),
             closing: CancellationToken::new(),
             work: TaskTracker::new(),
-            retention_hold: Mutex::new(Lsn::MAX),
+            retention,
+            adopted: Mutex::new(holder.passing(layers.catalog.manifest.position)),
+            holder,
             imaging_holds: Mutex::default(),
             view: RwLock::new(view),
             applied: watch::Sender::new(applied),
@@ -188,7 +195,11 @@ impl Shard {
         }
         METRICS.unpublished_bytes.set(layers.own_bytes() as i64);
         METRICS.oldest_position.set(layers.oldest().0 as i64);
-        self.health.update(|status| status.archived = Some(layers.catalog.manifest.position));
+        let (published, mut adopted) = (layers.catalog.manifest.position, self.adopted.lock());
+        self.health.update(|status| status.archived = Some(published));
+        if adopted.position() != published {
+            *adopted = self.holder.passing(published);
+        }
     }
 
     /// Whether layers that cannot be evicted have filled the disk.

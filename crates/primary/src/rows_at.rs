@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow};
 use base::Lsn;
 use node::ClusterConfig;
 use node::postgres::Postgres;
-use pageclient::{PageClient, ReadAt};
+use pageclient::{Error, Hold, Holder, PageClient, ReadAt};
 use pgformat::boot::{BootState, Mode};
 use shim::Channel;
 
@@ -28,11 +28,16 @@ const PRIVATE_CACHE_BYTES: u64 = 256 << 20;
 pub struct RowsAt {
     server: Server,
     url: String,
+    holder: Holder,
+    _hold: Hold,
 }
 
 /// Starts a read-only PostgreSQL on loopback that shows the transactions committed at or before
-/// `position`. Its cache is a new directory under `scratch_dir`.
+/// `position`, and keeps that position retained. Its cache is a new directory under `scratch_dir`.
 pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn) -> Result<RowsAt> {
+    let holder = Holder::start(cluster);
+    let (_hold, oldest) = (holder.lasting(position), holder.confirm().await);
+    anyhow::ensure!(position >= oldest, Error::OutsideRetention { at: position, oldest });
     let standby = Standby::at(cluster, position).await?;
     let mut attempts_left = START_ATTEMPTS;
     loop {
@@ -43,7 +48,9 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
         let mut server = standby.spawn(directory, &settings, cluster.postgres.cache_bytes)?;
         attempts_left -= 1;
         match server.ready().await {
-            Ok(()) => return Ok(RowsAt { server, url: cluster.postgres.url(&address) }),
+            Ok(()) => {
+                return Ok(RowsAt { server, url: cluster.postgres.url(&address), holder, _hold });
+            }
             Err(StartError::Refused) if attempts_left > 0 => {}
             Err(error) => return Err(error.into()),
         }
@@ -61,7 +68,7 @@ impl RowsAt {
     }
 
     pub async fn stop(self) {
-        self.server.stop().await;
+        tokio::join!(self.server.stop(), self.holder.release());
     }
 }
 

@@ -164,7 +164,8 @@ impl Follower {
         self.steps.push_back(position);
     }
 
-    fn set(&mut self, snapshot: Snapshot) {
+    fn set(&mut self, mut snapshot: Snapshot) {
+        snapshot.hold = Some(self.positions.holder.passing(snapshot.needed_for(snapshot.position)));
         self.current = snapshot.into();
         self.positions.publish(self.current.clone());
     }

@@ -5,6 +5,7 @@
 //! README beside this crate argues why `latest` is never stale, and why a tail is exact.
 
 mod account;
+mod choice;
 mod engine;
 mod follower;
 mod metrics;
@@ -66,7 +67,9 @@ pub async fn run(config: NodeConfig) -> Result<()> {
             listed.available().map(|it| it.largest_tables(TABLES_LISTED)).unwrap_or_default(),
         )
     };
-    let catalog = lake::rest::router(lake, &cluster.store, catalog_token(cluster));
+    let (holding, grace) = (positions.clone(), limits.lake_grace);
+    let hold = move |cut| holding.holder.grace(cut, grace);
+    let catalog = lake::rest::router(lake, &cluster.store, catalog_token(cluster), hold);
     let routes = axum::Router::new().nest(CATALOG_PATH, catalog);
     node::admin::serve_with_outsiders(
         &config,

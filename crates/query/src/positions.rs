@@ -1,21 +1,22 @@
 //! Chooses the position that a statement reads at, and says why when there is none.
 
 use std::collections::VecDeque;
-use std::fmt;
-use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use base::Lsn;
 use feed::{FeedClient, ReadAt};
-use lake::Lake;
+use lake::{Cut, Lake};
 use logclient::CommitRounds;
 use node::{ClusterConfig, State, Status};
+use pageclient::{Holder, PageClient};
 use parking_lot::Mutex;
+use pgformat::state::Timestamp;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use types::{Error, Result, SqlState};
 
+use crate::choice::Choice;
 use crate::metrics::METRICS;
 use crate::reading::{Past, Reading};
 use crate::snapshot::Snapshot;
@@ -45,18 +46,12 @@ const PASTS_MAX: usize = 8;
 const PAST_WAIT_MIN: Duration = Duration::from_secs(60);
 const HORIZON_WAIT: Duration = Duration::from_millis(250);
 
-/// The value of `tidemark.read_at`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Choice {
-    Latest,
-    Available,
-    Exactly(Lsn),
-}
-
 pub struct Positions {
     pub lake: Arc<Lake>,
     pub space: Space,
     pub feed: FeedClient,
+    pub holder: Holder,
+    pages: PageClient,
     rounds: CommitRounds,
     /// It never goes back. `None` until the node has a catalog.
     newest: watch::Sender<Option<Arc<Snapshot>>>,
@@ -64,6 +59,8 @@ pub struct Positions {
     wanted: watch::Sender<Lsn>,
     landmarks: Mutex<VecDeque<(Instant, Arc<Snapshot>)>>,
     pasts: Mutex<VecDeque<(Instant, Arc<Past>)>>,
+    /// The last that were asked for. Finding one takes as long as opening a past position.
+    times: Mutex<VecDeque<(Timestamp, Lsn)>>,
     health: Mutex<Health>,
 }
 
@@ -83,19 +80,27 @@ impl Positions {
             lake,
             space,
             feed: FeedClient::new(cluster),
+            holder: Holder::start(cluster),
+            pages: PageClient::new(cluster),
             rounds: CommitRounds::start(cluster),
             newest: Default::default(),
             wanted: Default::default(),
             landmarks: Default::default(),
             pasts: Default::default(),
+            times: Default::default(),
             health: Default::default(),
         }
     }
 
     pub async fn read(&self, choice: Choice, deadline: Instant) -> Result<Reading> {
         match choice {
-            Choice::Latest => self.latest(deadline).await.map(Reading::Whole),
-            Choice::Available => self.available().map(Reading::Whole),
+            Choice::Latest => {
+                self.latest(deadline).await.map(|it| Reading::whole(it, &self.holder))
+            }
+            Choice::Available => self.available().map(|it| Reading::whole(it, &self.holder)),
+            Choice::AtTime(time) => {
+                self.exactly(self.position_at(time, deadline).await?, deadline).await
+            }
             Choice::Exactly(position) => self.exactly(position, deadline).await,
         }
     }
@@ -171,6 +176,32 @@ impl Positions {
         not_now(format!("cannot read at the latest position: {distance}, and {age}{cause}"))
     }
 
+    async fn position_at(&self, time: Timestamp, deadline: Instant) -> Result<Lsn> {
+        if let Some((_, position)) = self.times.lock().iter().find(|(known, _)| *known == time) {
+            return Ok(*position);
+        }
+        let name = Choice::AtTime(time);
+        if time > SystemTime::now().into() {
+            return Err(not_now(format!("cannot read at {name}: that time has not come yet")));
+        }
+        let latest = self.latest(deadline).await?.position;
+        let found = timeout(PAST_WAIT_MIN, self.pages.position_at(time, latest)).await;
+        let found =
+            found.map_err(|_| not_now(format!("no pageserver gives the position at {name}")))?;
+        let position = found.map_err(|error| {
+            let is_old = matches!(error, pageclient::Error::TimeOutsideRetention { .. });
+            let code = if is_old { SqlState::SNAPSHOT_TOO_OLD } else { SqlState::IO_ERROR };
+            code.error(format!("cannot read at {name}: {error}"))
+        })?;
+        // Only a later commit settles it. Until then, one from before that time may be under way.
+        if position < latest {
+            let mut times = self.times.lock();
+            times.push_front((time, position));
+            times.truncate(PASTS_MAX);
+        }
+        Ok(position)
+    }
+
     async fn exactly(&self, position: Lsn, deadline: Instant) -> Result<Reading> {
         let Some(newest) = self.reach(position, deadline).await else {
             let range = self.range(self.oldest().await);
@@ -178,10 +209,10 @@ impl Positions {
             return Err(not_now(format!("position {position} {problem}; {range}")));
         };
         if newest.position == position {
-            return Ok(Reading::Whole(newest));
+            return Ok(Reading::whole(newest, &self.holder));
         }
         if let Some((_, past)) = self.pasts.lock().iter().find(|(_, it)| it.position == position) {
-            return Ok(Reading::Past(past.clone()));
+            return Ok(Reading::past(past.clone(), &self.holder));
         }
         let deadline = deadline.max(Instant::now() + PAST_WAIT_MIN);
         let silent = |_| not_now(format!("the store or the pageservers do not give {position}"));
@@ -190,21 +221,35 @@ impl Positions {
         let mut pasts = self.pasts.lock();
         pasts.push_front((Instant::now(), past.clone()));
         pasts.truncate(PASTS_MAX);
-        Ok(Reading::Past(past))
+        Ok(Reading::past(past, &self.holder))
     }
 
     async fn open_past(&self, position: Lsn, newest: Arc<Snapshot>) -> anyhow::Result<Past> {
+        let _hold = self.holder.lasting(position);
         let landmarks = self.landmarks.lock().clone();
         let start = match landmarks.into_iter().find(|(_, it)| it.position <= position) {
             Some((_, landmark)) => Ok(landmark),
             None if newest.cut.position <= position => Ok(Snapshot::of(newest.cut.clone()).into()),
-            None => self.lake.cut_at_or_before(position).await.map(|cut| Snapshot::of(cut).into()),
+            None => {
+                let oldest = self.holder.confirm().await;
+                anyhow::ensure!(
+                    position >= oldest,
+                    feed::Error::OutsideRetention { at: position, oldest }
+                );
+                self.retained_cut(position, oldest).await.map(|cut| Snapshot::of(cut).into())
+            }
         };
-        match async { Past::open(&self.feed, start?, position).await }.await {
+        match async { Past::open(self, start?, position).await }.await {
             // The pages alone can say whether the position is retained, and give its rows if it is.
-            Err(_) => Past::open(&self.feed, Snapshot::of(Arc::default()).into(), position).await,
+            Err(_) => Past::open(self, Snapshot::of(Arc::default()).into(), position).await,
             past => past,
         }
+    }
+
+    /// The cut to read `position` from. It is the empty one if that has expired.
+    async fn retained_cut(&self, position: Lsn, oldest: Lsn) -> anyhow::Result<Arc<Cut>> {
+        let is_retained = self.lake.position_at_or_before(position).await? >= oldest;
+        if is_retained { self.lake.cut_at_or_before(position).await } else { Ok(Arc::default()) }
     }
 
     /// What a client is told when a position in the past cannot be read.
@@ -298,26 +343,4 @@ impl Positions {
 
 fn not_now(message: String) -> Error {
     SqlState::CANNOT_CONNECT_NOW.error(message)
-}
-
-impl FromStr for Choice {
-    type Err = base::ParseLsnError;
-
-    fn from_str(text: &str) -> Result<Choice, Self::Err> {
-        match text.to_ascii_lowercase().as_str() {
-            "latest" => Ok(Choice::Latest),
-            "available" => Ok(Choice::Available),
-            _ => text.parse().map(Choice::Exactly),
-        }
-    }
-}
-
-impl fmt::Display for Choice {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Choice::Latest => f.write_str("latest"),
-            Choice::Available => f.write_str("available"),
-            Choice::Exactly(position) => position.fmt(f),
-        }
-    }
 }

@@ -8,6 +8,7 @@ use anyhow::Result;
 use base::Lsn;
 use feed::{Diff, ReadAt, Request};
 use lake::{Cut, DataFile};
+use pageclient::Hold;
 use rows::{Catalog, Cursor, Table, TableId};
 use types::{Error, SqlState};
 
@@ -20,6 +21,8 @@ pub struct Snapshot {
     pub position: Lsn,
     pub catalog: Arc<Catalog>,
     pub cut: Arc<Cut>,
+    /// On the cut, for one that the node has published.
+    pub hold: Option<Hold>,
     cursor: Cursor,
     /// Of the tables that have changed since the cut.
     tails: BTreeMap<TableId, Arc<Tail>>,
@@ -39,7 +42,7 @@ pub struct TableSize {
 impl Snapshot {
     pub fn of(cut: Arc<Cut>) -> Snapshot {
         let (position, catalog, cursor) = (cut.position, cut.catalog.clone(), cut.cursor.clone());
-        Snapshot { position, catalog, cut, cursor, tails: BTreeMap::new() }
+        Snapshot { position, catalog, cut, hold: None, cursor, tails: BTreeMap::new() }
     }
 
     /// Asks for a difference that [`Snapshot::advanced`] can take.
@@ -57,7 +60,8 @@ impl Snapshot {
             let tail = Arc::make_mut(tails.entry(changes.table).or_default());
             tail.apply(position, changes.ended, changes.born, space)?;
         }
-        Ok(Snapshot { position, catalog, cut: self.cut.clone(), cursor: diff.into_cursor(), tails })
+        let (cut, cursor) = (self.cut.clone(), diff.into_cursor());
+        Ok(Snapshot { position, catalog, cut, hold: None, cursor, tails })
     }
 
     /// The same tables on the newer cut of `bridge`, whose position is one of this snapshot's steps.
@@ -75,6 +79,11 @@ impl Snapshot {
             tails.extend((!tail.is_empty()).then(|| (table, tail.into())));
         }
         Ok(Some(Snapshot { cut: bridge.cut.clone(), tails, ..self.clone() }))
+    }
+
+    /// The oldest position that must be retained to read `position` from here.
+    pub fn needed_for(&self, position: Lsn) -> Lsn {
+        if self.cut.position > Lsn::ZERO { self.cut.position } else { position }
     }
 
     pub fn tail_rows(&self) -> usize {

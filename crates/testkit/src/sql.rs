@@ -106,12 +106,18 @@ impl RowsAt {
     pub async fn psql(&self, script: &str) -> String {
         psql(&self.url, script).await
     }
+
+    /// For the command, and not its PostgreSQL.
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = self.process.id() {
+            let _ = kill(Pid::from_raw(pid.cast_signed()), signal);
+        }
+    }
 }
 
 impl Drop for RowsAt {
     fn drop(&mut self) {
-        if let Some(pid) = self.process.id() {
-            let _ = kill(Pid::from_raw(pid.cast_signed()), Signal::SIGINT);
-        }
+        self.signal(Signal::SIGINT);
+        self.signal(Signal::SIGCONT);
     }
 }

@@ -25,18 +25,7 @@ pub async fn create(
     options: &UpOptions,
     started: &mut Vec<Started>,
 ) -> Result<ClusterConfig> {
-    let has_files = |path: &Path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
-    ensure!(
-        dir.creating().is_dir()
-            || !dir.homes().iter().chain([&dir.bucket()]).any(|path| has_files(path)),
-        "{} holds data but no cluster.toml; put that file back, or use an empty directory",
-        dir.root().display()
-    );
-    ensure_dir(&dir.creating(), PRIVATE)?;
-    processes::end(&dir.homes()).await?;
-    remove_dir(&dir.nodes())?;
-    remove_dir(&dir.bucket())?;
-
+    begin(dir).await?;
     let (password, encoded) = make_or_reuse_genesis(dir, options)?;
     let genesis = Genesis::decode(&encoded)?;
     let cluster = options.new_cluster(dir, genesis.cluster_id(), password)?;
@@ -59,6 +48,21 @@ pub async fn create(
     claim_bucket(&cluster, encoded).await?;
     dir.save(&cluster)?;
     Ok(cluster)
+}
+
+/// Marks the directory as unfinished, and clears away what an earlier attempt left.
+pub async fn begin(dir: &ClusterDir) -> Result<()> {
+    let has_files = |path: &Path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    ensure!(
+        dir.creating().is_dir()
+            || !dir.homes().iter().chain([&dir.bucket()]).any(|path| has_files(path)),
+        "{} holds data but no cluster.toml; put that file back, or use an empty directory",
+        dir.root().display()
+    );
+    ensure_dir(&dir.creating(), PRIVATE)?;
+    processes::end(&dir.homes()).await?;
+    remove_dir(&dir.nodes())?;
+    remove_dir(&dir.bucket())
 }
 
 /// An earlier attempt may have put its genesis in a bucket that is not ours to empty. With the

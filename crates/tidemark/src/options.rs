@@ -28,7 +28,7 @@ const RETENTION: Duration = Duration::from_secs(24 * 3600);
 const PRIMARY_CACHE: ByteSize = ByteSize::gb(4);
 
 /// An option that is left out keeps the value that the cluster has, or else takes its default.
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct UpOptions {
     /// Return once the cluster answers, and leave it running
     #[arg(long)]
@@ -88,6 +88,8 @@ pub struct UpOptions {
     replicas: Option<u32>,
     #[arg(long, hide = true, value_parser = parse_duration)]
     cut_interval: Option<Duration>,
+    #[arg(long, hide = true, value_parser = parse_duration)]
+    lake_grace: Option<Duration>,
     #[arg(long, hide = true)]
     memory_table: Option<ByteSize>,
     #[arg(long, hide = true)]
@@ -213,6 +215,20 @@ impl UpOptions {
         Ok(cluster)
     }
 
+    /// A cluster on this machine for a copy of `source`'s database, with the same settings.
+    pub fn cluster_like(
+        source: &ClusterConfig,
+        dir: &ClusterDir,
+        port: Option<u16>,
+        store: Option<BucketUrl>,
+    ) -> Result<ClusterConfig> {
+        let options =
+            UpOptions { port, store, shards: Some(source.shards), ..UpOptions::default() };
+        let cluster = options.new_cluster(dir, source.id, source.postgres.password.clone())?;
+        let ClusterConfig { retention, postgres, pageserver, query, .. } = source.clone();
+        Ok(ClusterConfig { retention, postgres, pageserver, query, ..cluster })
+    }
+
     /// Applies the options that can change in a cluster's life, and refuses changes to the others.
     pub fn adjust(&self, cluster: &mut ClusterConfig) -> Result<()> {
         let count = |role| cluster.with_role(role).count() as u32;
@@ -250,6 +266,7 @@ impl UpOptions {
         cluster.lease = self.lease.unwrap_or(cluster.lease);
         cluster.retention = self.retention.unwrap_or(cluster.retention);
         cluster.ack_delay = self.ack_delay.unwrap_or(cluster.ack_delay);
+        cluster.query.lake_grace = self.lake_grace.unwrap_or(cluster.query.lake_grace);
         let cut_interval = &mut cluster.pageserver.cut_interval;
         *cut_interval = self.cut_interval.unwrap_or(*cut_interval);
         for (asked, bytes) in [
@@ -337,7 +354,7 @@ impl FromStr for Latency {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-struct BucketUrl {
+pub struct BucketUrl {
     bucket: String,
     prefix: String,
 }

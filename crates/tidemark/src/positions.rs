@@ -8,6 +8,7 @@ use anyhow::{Result, anyhow};
 use base::Lsn;
 use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::PageClient;
+use tokio_postgres::NoTls;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
 use crate::{interruption, output, progress, start_logging, status};
@@ -21,11 +22,36 @@ pub async fn checkpoint(dir: &ClusterDir, compact: bool) -> Result<()> {
     let position = status::committed_position(&cluster).await?;
     progress(format_args!("Waiting for the object store to hold all up to {position}."));
     let pages = PageClient::new(&cluster);
+    let checkpoint = async {
+        pages.checkpoint(position, compact).await?;
+        if compact { reclaim(&cluster, &pages).await } else { Ok(()) }
+    };
     tokio::select! {
-        outcome = pages.checkpoint(position, compact) => outcome?,
+        outcome = checkpoint => outcome?,
         error = lasting_outage(&cluster) => return Err(error),
     }
     output(position)
+}
+
+async fn reclaim(cluster: &ClusterConfig, pages: &PageClient) -> Result<()> {
+    progress("Deleting what retention no longer needs.");
+    // Retention goes by positions, and in an idle cluster the files that compaction has replaced are
+    // at the newest one. Without this commit they would only stay until the next.
+    let commit = async {
+        let (client, connection) =
+            tokio_postgres::connect(&status::oltp_url(cluster)?, NoTls).await?;
+        tokio::spawn(connection);
+        client.batch_execute("SELECT pg_current_xact_id()").await?;
+        logclient::committed_position(cluster).await
+    };
+    let position = match tokio::time::timeout(OUTAGE_MAX, commit).await {
+        Ok(Ok(position)) => position,
+        _ => pages.applied().await?,
+    };
+    if let Some(held) = pages.reclaim(position).await? {
+        progress(format_args!("A reader still holds {held}, and so all that is newer."));
+    }
+    Ok(())
 }
 
 /// Completes when a checkpoint has long been impossible. The page client would wait for ever.

@@ -205,10 +205,12 @@ impl Draft {
 
         let (position, stamp) = (output.position, output.stamp);
         let mut next = Head::clone(&previous.head);
+        next.forget_before(*output.lake.expired_before.lock());
         if next.recent.len() >= CUTS_PER_PAGE {
             let page = std::mem::take(&mut next.recent);
             let extent = output.upload_and_keep("lake/history", "page", seal(&page)).await;
-            next.pages.push(Entry { extent, ..page[0].clone() });
+            let oldest_image = page.iter().map(|it| it.oldest_image).fold(Lsn::MAX, Lsn::min);
+            next.pages.push(Entry { extent, oldest_image, ..page[0].clone() });
         }
         let object = std::mem::take(&mut output.object);
         let object = object.finish(&Cut { position, stamp, cursor, catalog, tables, families });
@@ -216,7 +218,9 @@ impl Draft {
         let objects = output.uploads.finish().await? + output.entered_files;
         // The publisher goes on from what any reader would find.
         let cut = output.lake.cut(&extent).await?;
-        next.recent.push(Entry { position, stamp, extent });
+        let entered = cut.files().filter(|file| file.is_image && file.added == stamp);
+        let oldest_image = entered.map(|file| file.position).fold(Lsn::MAX, Lsn::min);
+        next.recent.push(Entry { position, stamp, extent, oldest_image });
         Ok(Uploaded { previous, next, cut, objects })
     }
 }

@@ -1,9 +1,11 @@
 //! The head's protocol, with cuts that have no tables. Whole clusters test the tables.
 
-use std::time::Duration;
-
+use base::{Epoch, OtherEpoch};
+use futures::TryStreamExt;
 use node::config::StoreConfig;
 use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tempfile::TempDir;
 
 use super::*;
@@ -28,6 +30,10 @@ impl Bucket {
     async fn claim(&self, generation: u64) -> Result<Publisher> {
         Publisher::claim(self.fresh_node(), Warehouse::new(&StoreConfig::default()), generation)
             .await
+    }
+
+    async fn keys(&self) -> Vec<Path> {
+        self.store.list(None).map_ok(|object| object.location).try_collect().await.unwrap()
     }
 
     async fn newest(&self) -> Option<Lsn> {
@@ -80,6 +86,49 @@ async fn any_cut_of_a_long_history_is_found_from_a_small_head() {
         let found = reader.cut_at_or_before(Lsn(position)).await.unwrap().position;
         assert_eq!(found, Lsn((position / 10).min(cuts) * 10));
     }
-    assert_eq!(reader.oldest_needed(Duration::from_secs(86_400)).await.unwrap(), Lsn::ZERO);
-    assert_eq!(reader.oldest_needed(Duration::ZERO).await.unwrap(), Lsn(cuts * 10));
+}
+
+#[tokio::test]
+async fn the_cuts_that_are_kept_can_be_found_after_all_else_is_deleted() {
+    let (bucket, page) = (Bucket::new(), CUTS_PER_PAGE as u64);
+    let mut publisher = bucket.claim(1).await.unwrap();
+    let mut newest = 0;
+    for oldest in [1, page - 1, page, page + 1, page + 2, 3 * page + 1, 4 * page + 5] {
+        while newest < oldest + page {
+            newest += 1;
+            publisher.publish(upload(&publisher, newest).await).await.unwrap();
+        }
+        // The second time, the head may have dropped pages, and the first may have deleted cuts.
+        for _ in 0..2 {
+            drop(upload(&publisher, newest + 1).await);
+            let kept = publisher.lake.keep_from(Lsn(oldest)).await.unwrap().unwrap();
+            for key in bucket.keys().await.iter().filter(|key| !kept.includes(key.as_ref())) {
+                bucket.store.delete(key).await.unwrap();
+            }
+            newest += 1;
+            publisher.publish(upload(&publisher, newest).await).await.unwrap();
+        }
+        let reader = bucket.fresh_node();
+        for position in (oldest..=newest).map(Lsn) {
+            assert_eq!(reader.cut_at_or_before(position).await.unwrap().position, position);
+        }
+        // Besides the cuts: the head, three pages, and what was abandoned since the oldest.
+        assert!(bucket.keys().await.len() as u64 <= newest - oldest + 20);
+    }
+    assert!(publisher.head.head.pages.len() <= 2);
+}
+
+#[tokio::test]
+async fn a_restore_goes_back_into_the_history_and_fences_the_publisher() {
+    let bucket = Bucket::new();
+    let mut old = bucket.claim(1).await.unwrap();
+    for position in 1..=CUTS_PER_PAGE as u64 + 3 {
+        old.publish(upload(&old, position).await).await.unwrap();
+    }
+    let late = upload(&old, 1000).await;
+    crate::rewind(&*bucket.store, Epoch(1), 2, Lsn(0)..=Lsn(100)).await.unwrap();
+    assert!(old.publish(late).await.is_err());
+    assert!(bucket.fresh_node().refresh().await.is_err_and(|error| error.is::<OtherEpoch>()));
+    let head = StoredHead::default().refreshed(&*bucket.store).await.unwrap().head;
+    assert_eq!((head.pages.len(), head.newest().map(|it| it.position)), (0, Some(Lsn(100))));
 }

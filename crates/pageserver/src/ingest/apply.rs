@@ -9,7 +9,7 @@ use pageclient::Stripe;
 use parking_lot::Mutex;
 use pgformat::record::Record;
 use pgformat::redo::{Effect, Splitter};
-use pgformat::state::relation_events;
+use pgformat::state::{Timestamp, relation_events};
 use pgformat::wal::{RawRecord, Scanner};
 use tokio::sync::mpsc;
 
@@ -181,7 +181,9 @@ impl Batch {
             }
         }
         let log_bytes = raw.end.bytes_since(ledger.position());
-        JournalEntry { log_bytes, state, relations }.append_to(&mut self.journal);
+        let commit = Timestamp::of_commit(&record);
+        ledger.last_commit = commit.unwrap_or(ledger.last_commit);
+        JournalEntry { log_bytes, commit, state, relations }.append_to(&mut self.journal);
         ledger.log_end = raw.log_end();
         Ok(())
     }

@@ -87,7 +87,7 @@ impl LayerKind {
 pub struct Span {
     pub start: Lsn,
     pub end: Lsn,
-    /// A time by which `end` had been committed. Retention counts from it.
+    /// A time by which `end` had been committed. It only paces images and snapshots.
     pub ended_by: SystemTime,
 }
 

@@ -2,18 +2,23 @@
 //!
 //! ```text
 //! pages/<shard>/manifest
+//! pages/<shard>/lists/<revision>-<random>
 //! pages/<shard>/<generation>/<layer>
 //! ```
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 
+use super::lists::{List, ListId, Root};
 use crate::health::{Concern, Health};
 use crate::layer::LayerId;
 use crate::manifest::{Generation, Manifest, Published};
@@ -22,11 +27,18 @@ use crate::sealed::{seal, unseal};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
+/// Bytes may be damaged on the way, and a list may be deleted just after its manifest was replaced.
+const READ_ATTEMPTS: usize = 3;
+
+const LIST_REQUESTS_MAX: usize = 32;
+
 #[derive(Clone)]
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
     shard: u32,
     health: Arc<Health>,
+    /// Each shard's manifest as it was last seen. Only what differs from it is transferred.
+    known: Arc<Mutex<HashMap<u32, Stored>>>,
 }
 
 /// A manifest as it was in the bucket. Before the first is written, it is an empty one.
@@ -34,6 +46,15 @@ pub struct Bucket {
 pub struct Stored {
     pub manifest: Arc<Manifest>,
     version: Option<UpdateVersion>,
+    lists: Arc<[List]>,
+}
+
+/// It may be gone when the object is read again.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read {path} in the bucket: {problem}")]
+pub struct Unreadable {
+    pub path: Path,
+    pub problem: String,
 }
 
 /// Someone else has written the manifest.
@@ -43,7 +64,12 @@ pub struct Deposed;
 
 impl Bucket {
     pub fn new(store: Arc<dyn ObjectStore>, shard: u32, health: Arc<Health>) -> Bucket {
-        Bucket { store, shard, health }
+        Bucket { store, shard, health, known: Arc::default() }
+    }
+
+    /// The same shard in another bucket.
+    pub fn in_store(&self, store: Arc<dyn ObjectStore>) -> Bucket {
+        Bucket::new(store, self.shard, self.health.clone())
     }
 
     pub fn store(&self) -> &dyn ObjectStore {
@@ -63,6 +89,20 @@ impl Bucket {
             Some((path, generation, id))
         };
         self.list(&format!("pages/{}", self.shard)).await.into_iter().filter_map(parse).collect()
+    }
+
+    /// The lists that neither the newest manifest nor any later one names.
+    pub async fn unused_lists(&self) -> Result<Vec<Path>> {
+        let directory = format!("pages/{}/lists", self.shard);
+        let (stored, mut paths) = tokio::join!(self.manifest(self.shard), self.list(&directory));
+        let Stored { manifest, lists, .. } = stored?;
+        let first_unwritten =
+            list_path(self.shard, ListId { revision: manifest.revision + 1, random: 0 });
+        paths.retain(|path| {
+            *path < first_unwritten
+                && lists.iter().all(|list| list_path(self.shard, list.id) != *path)
+        });
+        Ok(paths)
     }
 
     pub async fn list(&self, directory: &str) -> Vec<Path> {
@@ -100,13 +140,20 @@ impl Bucket {
         METRICS.deleted_objects.inc_by(paths.len() as u64);
     }
 
+    /// The newest manifest of any shard. Fails only with [`Unreadable`].
     pub async fn manifest(&self, shard: u32) -> Result<Stored> {
-        self.manifest_after(shard, &Stored::default()).await
+        for _ in 1..READ_ATTEMPTS {
+            match self.read_manifest(shard).await {
+                Ok(stored) => return Ok(stored),
+                Err(error) => tracing::warn!("{error}"),
+            }
+        }
+        Ok(self.read_manifest(shard).await?)
     }
 
-    /// The newest manifest, which is not transferred if it is still `known`.
-    pub async fn manifest_after(&self, shard: u32, known: &Stored) -> Result<Stored> {
-        let path = manifest_path(shard);
+    async fn read_manifest(&self, shard: u32) -> Result<Stored, Unreadable> {
+        let (path, known) = (manifest_path(shard), self.known.lock().get(&shard).cloned());
+        let known = known.unwrap_or_default();
         let if_none_match = known.version.as_ref().and_then(|version| version.e_tag.clone());
         let options = GetOptions { if_none_match, ..GetOptions::default() };
         let request = || async {
@@ -118,26 +165,57 @@ impl Bucket {
             let version = UpdateVersion { e_tag: meta.e_tag, version: meta.version };
             Ok(Some((version, object.bytes().await?)))
         };
-        let Some((version, bytes)) = self.insist(request).await else { return Ok(known.clone()) };
-        let manifest =
-            unseal(&bytes).with_context(|| format!("cannot read {path} in the bucket"))?;
-        Ok(Stored { manifest, version: Some(version) })
+        let Some((version, bytes)) = self.insist(request).await else { return Ok(known) };
+        let root: Root = parse(path, Some(bytes))?;
+        let known = &known.lists;
+        let read_list = |id: ListId| async move {
+            if let Some(list) = known.iter().find(|list| list.id == id) {
+                return Ok(list.clone());
+            }
+            let path = list_path(shard, id);
+            let bytes = self.get(&path).await;
+            parse(path, bytes).map(|layers| List { id, layers })
+        };
+        let reads = Vec::from_iter(root.lists.iter().map(|(id, _)| read_list(*id)));
+        let lists: Vec<_> =
+            futures::stream::iter(reads).buffered(LIST_REQUESTS_MAX).try_collect().await?;
+        Ok(self.remember(shard, root.into_manifest(&lists), version, lists))
+    }
+
+    fn remember(
+        &self,
+        shard: u32,
+        manifest: Manifest,
+        version: UpdateVersion,
+        lists: Vec<List>,
+    ) -> Stored {
+        let stored =
+            Stored { manifest: manifest.into(), version: Some(version), lists: lists.into() };
+        self.known.lock().insert(shard, stored.clone());
+        stored
     }
 
     /// Writes the manifest if `previous` is still the newest. Fails with [`Deposed`] if it is not.
     pub async fn publish(&self, previous: &Stored, manifest: Manifest) -> Result<Stored> {
-        let (path, bytes) = (manifest_path(self.shard), Bytes::from(seal(&manifest)));
+        let (root, lists) = Root::new(&manifest, &previous.lists);
+        let new = lists.iter().filter(|list| list.id.revision == manifest.revision).cloned();
+        let write_list = |List { id, layers }| async move {
+            self.put(&list_path(self.shard, id), seal(&layers).into()).await
+        };
+        futures::stream::iter(Vec::from_iter(new))
+            .for_each_concurrent(LIST_REQUESTS_MAX, write_list)
+            .await;
+
+        let (path, bytes) = (manifest_path(self.shard), Bytes::from(seal(&root)));
         let mode = previous.version.clone().map_or(PutMode::Create, PutMode::Update);
         loop {
             match self.store.put_opts(&path, bytes.clone().into(), mode.clone().into()).await {
-                Ok(put) => {
-                    return Ok(Stored { manifest: manifest.into(), version: Some(put.into()) });
-                }
+                Ok(put) => return Ok(self.remember(self.shard, manifest, put.into(), lists)),
                 Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => {}
                 Err(error) => self.pause_after(&error).await,
             }
             // An error, even a failed condition, may follow a write of ours that succeeded.
-            let found = self.manifest_after(self.shard, previous).await?;
+            let found = self.manifest(self.shard).await?;
             if *found.manifest == manifest {
                 return Ok(found);
             } else if found.manifest != previous.manifest {
@@ -172,11 +250,23 @@ pub fn manifest_path(shard: u32) -> Path {
     Path::from(format!("pages/{shard}/manifest"))
 }
 
+/// They sort by revision.
+fn list_path(shard: u32, ListId { revision, random }: ListId) -> Path {
+    Path::from(format!("pages/{shard}/lists/{revision:016X}-{random:016X}"))
+}
+
+fn parse<T: DeserializeOwned>(path: Path, bytes: Option<Bytes>) -> Result<T, Unreadable> {
+    let value = bytes.map_or_else(|| Err(anyhow::anyhow!("it is missing")), |bytes| unseal(&bytes));
+    value.map_err(|error| Unreadable { path, problem: format!("{error:#}") })
+}
+
 #[cfg(test)]
 mod tests {
     use object_store::memory::InMemory;
 
     use super::*;
+    use crate::layer::LayerKind;
+    use crate::remote::lists::tests::layer;
 
     #[tokio::test]
     async fn a_repeated_write_is_recognised_and_a_rivals_deposes() {
@@ -192,5 +282,28 @@ mod tests {
             // As when the store's answer to the first write was lost.
             previous = bucket.publish(&previous, by("first")).await.unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn a_large_manifest_is_whole_for_any_reader_while_its_old_lists_are_deleted() {
+        let store = Arc::new(InMemory::new());
+        let open = || Bucket::new(store.clone(), 0, Arc::new(Health::new()));
+        let (uploader, follower, mut stored) = (open(), open(), Stored::default());
+        let random = &mut rand::SeedableRng::seed_from_u64(1);
+        for revision in 1..=60 {
+            let mut next = Manifest { revision, ..Manifest::clone(&stored.manifest) };
+            next.layers.push(layer(LayerKind::Changes, revision, 3000, random));
+            next.layers.drain(..next.layers.len().saturating_sub(20));
+            let rival = Manifest { uploader: "rival".into(), ..next.clone() };
+            let previous = stored.clone();
+            stored = uploader.publish(&previous, next).await.unwrap();
+            assert!(open().publish(&previous, rival).await.is_err_and(|it| it.is::<Deposed>()));
+            uploader.delete(&uploader.unused_lists().await.unwrap()).await;
+            assert_eq!(uploader.list("pages/0/lists").await.len(), stored.lists.len());
+            for reader in [&follower, &open()] {
+                assert!(reader.manifest(0).await.unwrap().manifest == stored.manifest);
+            }
+        }
+        assert!(!stored.lists.is_empty());
     }
 }

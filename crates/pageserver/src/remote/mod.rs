@@ -4,8 +4,9 @@
 //! only chooses the moment to try, so a wrong guess costs time and nothing else.
 
 mod bucket;
+mod lists;
 mod publish;
-mod sweep;
+pub mod sweep;
 mod trim;
 
 use std::convert::Infallible;
@@ -19,9 +20,11 @@ use pageclient::protocol::Refusal;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-pub use bucket::{Bucket, Deposed, Stored, manifest_path};
+pub use bucket::{Bucket, Deposed, Stored, Unreadable, manifest_path};
+pub use lists::Root;
 
 use crate::health::Concern;
+use crate::layer::Layer;
 use crate::layer_map::LayerMap;
 use crate::manifest::{Generation, Manifest};
 use crate::metrics::METRICS;
@@ -42,7 +45,7 @@ const CHECKPOINTS_QUEUED_MAX: usize = 64;
 /// A wish that all up to `position` be published. Dropping it unanswered refuses it.
 struct Checkpoint {
     position: Lsn,
-    compact: bool,
+    with_snapshot: bool,
     done: oneshot::Sender<()>,
 }
 
@@ -72,12 +75,13 @@ impl Remote {
         self.tenure.borrow().is_some()
     }
 
-    /// Publishes the layers up to `position`, which must have been flushed.
-    pub async fn checkpoint(&self, position: Lsn, compact: bool) -> Result<(), Refusal> {
+    /// Publishes the layers up to `position`, which must have been flushed, and lets go of those that
+    /// have expired. Only at a snapshot can the oldest position ever come to rest.
+    pub async fn checkpoint(&self, position: Lsn, with_snapshot: bool) -> Result<(), Refusal> {
         let Tenure { checkpoints, .. } =
             self.tenure.borrow().clone().ok_or_else(not_the_uploader)?;
         let (done, published) = oneshot::channel();
-        let _ = checkpoints.send(Checkpoint { position, compact, done }).await;
+        let _ = checkpoints.send(Checkpoint { position, with_snapshot, done }).await;
         published.await.map_err(|_| not_the_uploader())
     }
 
@@ -116,7 +120,7 @@ impl Remote {
         self.tenure.send_replace(Some(Tenure { generation, checkpoints: sender }));
         tokio::select! {
             ended = publish::run(shard, claimed, checkpoints) => ended,
-            ended = sweep::run(shard, generation) => ended,
+            ended = sweep::run(shard, generation, || sweep::layers(shard, generation), || shard.layers().oldest()) => ended,
             ended = trim::run(shard) => ended,
         }
     }
@@ -128,7 +132,7 @@ impl Remote {
         let mut silent_since: Option<Instant> = None;
         let mut progressed = Instant::now();
         loop {
-            let found = shard.bucket.manifest_after(shard.number, &latest).await?;
+            let found = shard.bucket.manifest(shard.number).await?;
             check_fit(&found.manifest, &shard.config.cluster)?;
             if found.manifest.revision != latest.manifest.revision {
                 (silent_since, progressed) = (None, Instant::now());
@@ -182,8 +186,11 @@ impl Remote {
             return Ok(false);
         }
         if warm_up_first {
+            // The older layers may take a new replica hours, and a takeover must not wait for those.
+            let known = shard.layers();
             catalog.adopt(manifest.clone());
-            crate::cache::warm_up(shard, &LayerMap::new(catalog)).await;
+            let is_new = |layer: &Layer| !known.contains(layer.id);
+            crate::cache::warm_up(shard, &LayerMap::new(catalog), is_new).await;
         }
         let manifest = manifest.clone();
         shard
@@ -202,6 +209,17 @@ pub fn not_the_uploader() -> Refusal {
     Refusal::Unavailable("it is not the uploader".into())
 }
 
+/// How far the log is in the bucket.
+pub async fn archived(shard: &Shard) -> Result<Lsn> {
+    Ok(manifest_of(shard, 0).await?.position)
+}
+
+pub async fn is_another_replica_up(shard: &Shard) -> bool {
+    let others = replicas(shard).filter(|member| member.name != shard.config.name);
+    let statuses = futures::future::join_all(others.map(|member| status_of(shard, member))).await;
+    statuses.into_iter().flatten().any(|status| status.state == State::Up)
+}
+
 fn replicas(shard: &Shard) -> impl Iterator<Item = &Member> {
     shard.config.cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard.number)
 }
@@ -210,29 +228,16 @@ async fn status_of(shard: &Shard, member: &Member) -> Option<Status> {
     node::admin::status_of(&shard.config.cluster, member, STATUS_TIMEOUT).await.ok()
 }
 
-/// Follows the manifests of all shards but this one.
-pub struct OtherShards(Vec<(u32, Stored)>);
+/// Every shard's newest manifest, in order. This one's is the one that it has adopted.
+pub async fn all_manifests(shard: &Shard) -> Result<Vec<Arc<Manifest>>> {
+    let read = async |number| match number == shard.number {
+        true => Ok(shard.layers().catalog.manifest.clone()),
+        false => manifest_of(shard, number).await,
+    };
+    futures::future::try_join_all((0..shard.config.cluster.shards).map(read)).await
+}
 
-impl OtherShards {
-    pub fn new(shard: &Shard) -> OtherShards {
-        let others = (0..shard.config.cluster.shards).filter(|number| *number != shard.number);
-        OtherShards(others.map(|number| (number, Stored::default())).collect())
-    }
-
-    /// The least value among every shard's newest manifest.
-    async fn least(&mut self, shard: &Shard, value: fn(&Manifest) -> Lsn) -> Result<Lsn> {
-        Ok(self.all(shard).await?.iter().map(|it| value(it)).min().unwrap_or(Lsn::ZERO))
-    }
-
-    /// Every shard's newest manifest, this one's included.
-    pub async fn all(&mut self, shard: &Shard) -> Result<Vec<Arc<Manifest>>> {
-        let refreshed = self.0.iter_mut().map(|(number, stored)| async {
-            *stored = shard.bucket.manifest_after(*number, stored).await?;
-            check_fit(&stored.manifest, &shard.config.cluster)?;
-            anyhow::Ok(stored.manifest.clone())
-        });
-        let mut manifests = futures::future::try_join_all(refreshed).await?;
-        manifests.push(shard.layers().catalog.manifest.clone());
-        Ok(manifests)
-    }
+async fn manifest_of(shard: &Shard, number: u32) -> Result<Arc<Manifest>> {
+    let manifest = shard.bucket.manifest(number).await?.manifest;
+    check_fit(&manifest, &shard.config.cluster).map(|()| manifest)
 }

@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::{Epoch, Lsn};
@@ -15,7 +15,7 @@ use pgformat::wal::segment_start;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout};
 
-use super::{Checkpoint, POLL_INTERVAL, Stored, sweep};
+use super::{Checkpoint, POLL_INTERVAL, Stored};
 use crate::health::Concern;
 use crate::layer::{self, Layer, LayerKind, Span};
 use crate::layer_map::{Catalog, LayerMap};
@@ -45,19 +45,17 @@ pub async fn run(
     mut requests: mpsc::Receiver<Checkpoint>,
 ) -> Result<Infallible> {
     let interval = ROUND_INTERVAL.min(shard.config.cluster.retention);
+    shard.retention.take_over(stored.manifest.ages.clone(), stored.manifest.oldest());
     let mut next_round = Instant::now();
     let mut waiting: Vec<Checkpoint> = Vec::new();
     loop {
         waiting.extend(std::iter::from_fn(|| requests.try_recv().ok()));
         waiting.retain(|checkpoint| !checkpoint.done.is_closed());
-        let compact = waiting.iter().any(|checkpoint| checkpoint.compact);
+        let with_snapshot = waiting.iter().any(|checkpoint| checkpoint.with_snapshot);
         if !waiting.is_empty() || Instant::now() >= next_round {
             next_round = Instant::now() + interval;
-            stored = round(shard, stored, compact).await?;
+            stored = round(shard, stored, with_snapshot).await?;
             shard.health.clear(Concern::Upload);
-        }
-        if compact {
-            sweep::now(shard, stored.manifest.generation).await?;
         }
         for checkpoint in waiting.extract_if(.., |it| it.position <= stored.manifest.position) {
             let _ = checkpoint.done.send(());
@@ -71,17 +69,18 @@ pub async fn run(
     }
 }
 
-async fn round(shard: &Arc<Shard>, previous: Stored, compact: bool) -> Result<Stored> {
+async fn round(shard: &Arc<Shard>, previous: Stored, with_snapshot: bool) -> Result<Stored> {
     let tip = merge_backlog(shard).await?;
-    if is_snapshot_due(shard, tip, compact) {
+    if is_snapshot_due(shard, tip, with_snapshot) {
         snapshot(shard, tip).await?;
     }
+    let cut = oldest_cut_needed(shard, tip.end).await;
     let layers = shard.layers();
     let mut settled = layers.catalog.own.clone();
     settled.retain(|layer| layer.span.end <= tip.end);
     let oldest = previous.manifest.oldest();
     let new: Vec<_> = settled.iter().filter(|it| it.may_be_published(oldest)).cloned().collect();
-    let manifest = next_manifest(shard, &previous.manifest, &new, tip.end);
+    let manifest = next_manifest(shard, &previous.manifest, &new, tip.end, cut);
     if settled.is_empty() && manifest.layers == previous.manifest.layers {
         return Ok(previous);
     }
@@ -143,12 +142,13 @@ fn merge(shard: &Shard, group: &[Arc<Layer>]) -> Result<(), read::ReadError> {
     Ok(shard.change_layers(Some(merged.clone()), |catalog| catalog.replace(group, merged))?)
 }
 
-fn is_snapshot_due(shard: &Shard, tip: Span, compact: bool) -> bool {
+fn is_snapshot_due(shard: &Shard, tip: Span, with_snapshot: bool) -> bool {
     let layers = shard.layers().ledger_layers(tip.end);
     let Some((snapshot, journals)) = layers.split_first() else { return false };
-    let age = snapshot.span.ended_by.elapsed().unwrap_or_default();
+    // One from the future was made under a wrong clock.
+    let age = snapshot.span.ended_by.elapsed().unwrap_or(Duration::MAX);
     snapshot.span.end < tip.end
-        && (compact
+        && (with_snapshot
             || bytes_of(journals) >= snapshot.bytes * CHANGE_BYTES_PER_SNAPSHOT_BYTE
             || age >= shard.config.cluster.retention / SNAPSHOTS_PER_RETENTION)
 }
@@ -162,20 +162,35 @@ async fn snapshot(shard: &Arc<Shard>, tip: Span) -> Result<()> {
     Ok(shard.read(write).await?)
 }
 
-/// The previous manifest with the new layers, less what retention no longer needs.
+/// The position of the cut that the oldest reads start from. A restore may have to go back to the
+/// end of the archived log, so that counts as a read too.
+async fn oldest_cut_needed(shard: &Shard, tip: Lsn) -> Lsn {
+    let (limits, layers) = (shard.retention.limits(), shard.layers());
+    let wanted = limits.expired.min(limits.held()).min(tip);
+    if layers.snapshots.get(1).is_none_or(|next| next.span.end > wanted) {
+        return Lsn::ZERO;
+    }
+    let find = async {
+        let archived = if shard.number == 0 { tip } else { super::archived(shard).await? };
+        shard.lake.position_at_or_before(wanted.min(archived)).await
+    };
+    find.await.inspect_err(|error| tracing::warn!("nothing expires: {error:#}")).unwrap_or_default()
+}
+
+/// The previous manifest with the new layers, less what no read from `cut` on needs.
 fn next_manifest(
     shard: &Shard,
     previous: &Arc<Manifest>,
     new: &[Arc<Layer>],
     position: Lsn,
+    cut: Lsn,
 ) -> Manifest {
     let all = LayerMap::new(Catalog { manifest: previous.clone(), own: new.to_vec() });
     let lifetimes = shard.view().lifetimes;
-    let expired = SystemTime::now().checked_sub(shard.config.cluster.retention);
-    let expired = expired.unwrap_or(SystemTime::UNIX_EPOCH);
-    let held = shard.held_for_imaging().min(*shard.retention_hold.lock());
-    let oldest =
-        retention::oldest_position(&all, &lifetimes, expired, held, |stripe| shard.holds(stripe));
+    let oldest = shard.retention.decide(cut, |limit| {
+        let limit = limit.min(shard.held_for_imaging());
+        retention::oldest_position(&all, &lifetimes, limit, |stripe| shard.holds(stripe))
+    });
     let needed = retention::needed_layers(&all, &lifetimes, oldest);
 
     let generation = previous.generation;
@@ -188,6 +203,7 @@ fn next_manifest(
         uploader: previous.uploader.clone(),
         shards: previous.shards,
         position,
+        ages: shard.retention.ages(),
         layers: layers.filter(|it| needed.contains(&it.layer.id)).collect(),
     }
 }

@@ -1,43 +1,60 @@
-//! Deletes objects that no manifest will ever name again: replaced layers, the leavings of uploads
-//! that were cut short, and log older than every shard's oldest position.
+//! Deletes objects that nothing will ever name again. It finds them by listing the bucket, so it
+//! needs no record of what to delete, and a crash leaves nothing that the next sweep would miss.
 //!
-//! Each manifest is its predecessor plus layers of its own generation. So an object of this
-//! generation or an earlier one, which this uploader has neither in its manifest nor waiting to go
-//! there, is garbage for good, and deleting it is safe however late the request arrives.
+//! What is found is garbage for good, and so it is safe to delete however late the request arrives.
 
-use std::collections::HashSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
+use base::Lsn;
 use object_store::path::Path;
+use tokio::time::{Instant, sleep};
 
-use super::{Deposed, OtherShards};
-use crate::archive;
-use crate::manifest::{Generation, Manifest};
+use super::Deposed;
+use crate::manifest::Generation;
+use crate::metrics::METRICS;
 use crate::shard::Shard;
+use crate::transcoder::{Hold, Step};
 
 const INTERVAL_MIN: Duration = Duration::from_secs(5);
 const INTERVAL_MAX: Duration = Duration::from_secs(60);
 
-/// Garbage is left for one more sweep, by when the other replica has seen the newer manifest.
-pub async fn run(shard: &Shard, generation: Generation) -> Result<Infallible> {
-    let mut found_before = HashSet::new();
+/// Little becomes garbage unless the oldest position moves, which it does 16 times in a retention.
+/// That little, such as a deposed uploader's last upload, waits this long.
+const LISTING_INTERVAL_MAX: Duration = Duration::from_secs(6 * 3600);
+
+/// A failure repeats no more than this.
+const DELETED_AT_ONCE: usize = 10_000;
+
+/// Sweeps at first, and then whenever `oldest` has moved.
+pub async fn run<F: Future<Output = Result<Vec<Path>>>>(
+    shard: &Shard,
+    ours: Generation,
+    find: impl Fn() -> F,
+    oldest: impl Fn() -> Lsn,
+) -> Result<Infallible> {
+    let interval = shard.config.cluster.retention.clamp(INTERVAL_MIN, INTERVAL_MAX);
+    let (mut listed, mut garbage): (Option<(Lsn, Instant)>, _) = (None, Vec::new());
     loop {
-        tokio::time::sleep(shard.config.cluster.retention.clamp(INTERVAL_MIN, INTERVAL_MAX)).await;
-        let garbage = find_garbage(shard, generation).await?.into_iter();
-        let (ripe, fresh): (Vec<_>, Vec<_>) = garbage.partition(|path| found_before.contains(path));
-        delete(shard, generation, &ripe).await?;
-        found_before = fresh.into_iter().collect();
+        // Garbage is left this long, by when the other replica has seen the newer manifest.
+        sleep(interval).await;
+        delete(shard, ours, &std::mem::take(&mut garbage)).await?;
+        let oldest = oldest();
+        if listed.is_none_or(|(then, at)| then != oldest || at.elapsed() > LISTING_INTERVAL_MAX) {
+            METRICS.sweeps.inc();
+            (garbage, listed) = (find().await?, Some((oldest, Instant::now())));
+        }
     }
 }
 
-pub async fn now(shard: &Shard, generation: Generation) -> Result<()> {
-    delete(shard, generation, &find_garbage(shard, generation).await?).await
-}
-
-async fn find_garbage(shard: &Shard, ours: Generation) -> Result<Vec<Path>> {
-    let (objects, old_log) = tokio::join!(shard.bucket.list_layers(), find_old_log(shard));
+/// Replaced layers, and the leavings of uploads that were cut short.
+///
+/// Each manifest is its predecessor plus layers of its own generation. So an object of this
+/// generation or an earlier one, which this uploader has neither in its manifest nor waiting to go
+/// there, will never be named.
+pub async fn layers(shard: &Shard, ours: Generation) -> Result<Vec<Path>> {
+    let (objects, lists) = tokio::join!(shard.bucket.list_layers(), shard.bucket.unused_lists());
     // Taken after the listing, so that it knows of every upload that the listing saw.
     let layers = shard.layers();
     let garbage = objects.into_iter().filter(|&(_, generation, id)| {
@@ -45,29 +62,20 @@ async fn find_garbage(shard: &Shard, ours: Generation) -> Result<Vec<Path>> {
         let is_waiting = generation == ours && layers.is_own(id);
         generation <= ours && !is_published && !is_waiting
     });
-    Ok(garbage.map(|(path, ..)| path).chain(old_log?).collect())
+    Ok(garbage.map(|(path, ..)| path).chain(lists?).collect())
 }
 
-async fn find_old_log(shard: &Shard) -> Result<Vec<Path>> {
-    if shard.number != 0 {
-        return Ok(Vec::new());
-    }
-    let mut others = OtherShards::new(shard);
-    let (oldest, runs) =
-        tokio::join!(others.least(shard, Manifest::oldest), archive::list(shard.bucket.store()));
-    let (oldest, runs) = (oldest?, runs?.into_iter());
-    let is_old = |run: &archive::Run| run.range.is_empty() || run.range.end <= oldest;
-    Ok(runs.filter(is_old).map(|run| run.path).collect())
-}
-
-/// Checks the generation even with nothing to delete, which is how an idle uploader learns that it
-/// was deposed.
-async fn delete(shard: &Shard, ours: Generation, garbage: &[Path]) -> Result<()> {
+/// What was found is garbage only if this replica was still the uploader when it looked. That is
+/// checked even with nothing to delete, which is how an idle uploader learns that it was deposed.
+pub async fn delete(shard: &Shard, ours: Generation, garbage: &[Path]) -> Result<()> {
     if shard.bucket.manifest(shard.number).await?.manifest.generation != ours {
         return Err(Deposed.into());
     }
-    if !garbage.is_empty() {
-        shard.bucket.delete(garbage).await;
+    let hold = Hold::new(&shard.config.dir);
+    for batch in garbage.chunks(DELETED_AT_ONCE) {
+        hold.at(Step::GarbageFound).await;
+        shard.bucket.delete(batch).await;
+        hold.at(Step::GarbageDeleted).await;
     }
     Ok(())
 }

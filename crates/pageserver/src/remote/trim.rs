@@ -11,7 +11,7 @@ use futures::future::join_all;
 use logclient::ArchiveReporter;
 use node::Role;
 
-use super::{OtherShards, POLL_INTERVAL, status_of};
+use super::{POLL_INTERVAL, all_manifests, status_of};
 use crate::shard::Shard;
 
 /// A replica that is catching up holds back this much log at most. Without that, a slow store
@@ -23,9 +23,9 @@ pub async fn run(shard: &Shard) -> Result<Infallible> {
         return std::future::pending().await;
     }
     let safekeepers = ArchiveReporter::new(&shard.config);
-    let mut others = OtherShards::new(shard);
     loop {
-        let published = others.least(shard, |manifest| manifest.position).await?;
+        let published =
+            all_manifests(shard).await?.iter().map(|it| it.position).min().unwrap_or_default();
         let pageservers = shard.config.cluster.with_role(Role::Pageserver);
         let statuses = join_all(pageservers.map(|member| status_of(shard, member))).await;
         let consumed = statuses.into_iter().flatten().map(|it| it.consumed.unwrap_or(Lsn::ZERO));

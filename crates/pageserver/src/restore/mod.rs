@@ -5,6 +5,7 @@
 //! of the restore is written last, and no node can start in the new epoch before it. So a restore
 //! that is cut short anywhere can simply be run again.
 
+mod copy;
 mod record;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use base::{Epoch, LogEnd, Lsn};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use node::{ClusterConfig, Role};
 use object_store::ObjectStore;
 use pgformat::genesis::Genesis;
@@ -22,9 +24,13 @@ use crate::health::Health;
 use crate::layer::LayerKind;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest};
-use crate::read::{Reader, View};
+use crate::read::{ReadError, Reader, View};
 use crate::remote::{Bucket, Deposed, Stored};
+pub use copy::Target;
 pub use record::{Restore, Restores, take_founders_ticket};
+
+/// An object is held in memory on its way.
+const TRANSFERS_MAX: usize = 16;
 
 /// What was in the bucket a moment ago. Taking it changes nothing.
 pub struct Survey {
@@ -76,17 +82,15 @@ impl Survey {
         // An attempt that was cut short, or another that is under way, may have written some.
         let epochs = self.shards.iter().map(|(_, stored)| stored.manifest.epoch);
         let epoch = Epoch(epochs.fold(self.cluster.epoch, Epoch::max).0 + 1);
-        let rewind = |(_, stored): &(_, Stored)| {
-            let next = rewound(&stored.manifest, epoch, self.reach)?;
-            Ok(Manifest { shards: self.cluster.shards, ..next })
-        };
-        let manifests: Vec<_> = self.shards.iter().map(rewind).collect::<Result<_>>()?;
+        let rewound = |number| self.rewound(number, epoch, self.reach);
+        let manifests: Vec<_> = (0..self.shards.len()).map(rewound).collect::<Result<_>>()?;
 
         let (number, last) = (manifests.iter().enumerate().min_by_key(|(_, it)| it.position))
             .context("there is no shard")?;
         let log_start = match last.layers.is_empty() {
             true => self.genesis,
-            false => self.log_end(number, last).await?,
+            // Where its last record begins is known only to the ledger.
+            false => self.read(number, last, |it| it.ledger(last.position)).await?.log_end,
         };
         archive::covering(self.runs.clone(), &(log_start.end..self.reach))?;
 
@@ -101,21 +105,54 @@ impl Survey {
         Ok(restore)
     }
 
-    /// Where the last record of a manifest begins is known only to its ledger.
-    async fn log_end(&self, shard: usize, manifest: &Manifest) -> Result<LogEnd> {
+    /// A shard's manifest as it would be had it stopped at the last layer that ends by `position`.
+    /// The shard makes the rest again from the log.
+    fn rewound(&self, shard: usize, epoch: Epoch, position: Lsn) -> Result<Manifest> {
+        let mut next = Manifest::clone(&self.shards[shard].1.manifest);
+        let oldest = next.oldest();
+        ensure!(
+            oldest <= position,
+            "the bucket's pages begin at {oldest}, and its log ends before"
+        );
+        next.ages.forget_after(position);
+        let layers = next.layers.iter().map(|published| &published.layer);
+        let ends = layers.filter(|it| it.kind != LayerKind::Images).map(|layer| layer.span.end);
+        let position = ends.filter(|end| *end <= position).max().unwrap_or(Lsn::ZERO);
+        next.layers.retain(|published| published.layer.span.end <= position);
+        let (revision, generation) = (next.revision + 1, Generation(next.generation.0 + 1));
+        Ok(Manifest { epoch, revision, generation, position, shards: self.cluster.shards, ..next })
+    }
+
+    /// Reads a shard's ledger from the bucket, with no pageserver.
+    async fn read<T>(
+        &self,
+        shard: usize,
+        manifest: &Manifest,
+        read: impl Fn(&Reader) -> Result<T, ReadError>,
+    ) -> Result<T> {
         let (bucket, scratch) = (&self.shards[shard].0, tempfile::tempdir()?);
         let (cluster, shards) = (self.cluster.id, self.cluster.shards);
         let disk = Disk::open(scratch.path(), Owner { cluster, shard: shard as u32, shards })?;
         let layers = LayerMap::new(Catalog { manifest: manifest.clone().into(), own: Vec::new() });
+        let view = View { applied: manifest.position, layers: layers.into(), ..View::default() };
         let fetch = async |layer| {
-            let path = bucket.layer_path(&layers.published(&layer).context("it is published")?);
+            let path =
+                bucket.layer_path(&view.layers.published(&layer).context("it is published")?);
             let bytes = bucket.get(&path).await.filter(|bytes| layer.is_intact(bytes));
             let bytes = bytes.with_context(|| format!("{path} is missing or damaged"))?;
             anyhow::Ok(disk.store_fetched(&layer, &bytes)?)
         };
-        try_join_all(layers.ledger_layers(manifest.position).into_iter().map(fetch)).await?;
-        let view = View { applied: manifest.position, layers: layers.into(), ..View::default() };
-        Ok(Reader::new(&view, &disk).ledger(manifest.position)?.log_end)
+        loop {
+            match read(&Reader::new(&view, &disk)) {
+                Err(ReadError::Absent(layers)) => {
+                    stream::iter(layers)
+                        .map(Ok)
+                        .try_for_each_concurrent(TRANSFERS_MAX, &fetch)
+                        .await?
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
     }
 }
 
@@ -125,18 +162,4 @@ async fn genesis_end(store: &dyn ObjectStore, cluster: &ClusterConfig) -> Result
     let genesis = Genesis::decode(&bytes)?;
     crate::genesis::check_owner(&genesis, cluster)?;
     Ok(genesis.log_end())
-}
-
-/// The manifest as it would have been had it stopped at the last layer that ends by `position`.
-/// Its shard makes the rest again from the log.
-fn rewound(manifest: &Manifest, epoch: Epoch, position: Lsn) -> Result<Manifest> {
-    let oldest = manifest.oldest();
-    ensure!(oldest <= position, "the bucket's pages begin at {oldest}, and its log ends before");
-    let layers = manifest.layers.iter().map(|published| &published.layer);
-    let ends = layers.filter(|it| it.kind != LayerKind::Images).map(|layer| layer.span.end);
-    let position = ends.filter(|end| *end <= position).max().unwrap_or(Lsn::ZERO);
-    let mut next = manifest.clone();
-    next.layers.retain(|published| published.layer.span.end <= position);
-    let (revision, generation) = (next.revision + 1, Generation(next.generation.0 + 1));
-    Ok(Manifest { epoch, revision, generation, position, ..next })
 }

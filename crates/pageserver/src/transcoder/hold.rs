@@ -20,6 +20,10 @@ pub enum Step {
     ImageUploaded,
     /// Images are in a manifest, and are about to enter a cut.
     ImageEntering,
+    /// Objects have expired and been found, and are about to be deleted.
+    GarbageFound,
+    /// They have been, and others may not have.
+    GarbageDeleted,
 }
 
 pub struct Hold(PathBuf);
@@ -37,6 +41,8 @@ impl Hold {
             Step::Published => "published",
             Step::ImageUploaded => "image-uploaded",
             Step::ImageEntering => "image-entering",
+            Step::GarbageFound => "garbage-found",
+            Step::GarbageDeleted => "garbage-deleted",
         };
         let mut held = None;
         while std::fs::read_to_string(&self.0).is_ok_and(|text| text.trim() == name) {

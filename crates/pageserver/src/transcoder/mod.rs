@@ -1,8 +1,9 @@
 //! Turns the difference since the last cut into the next one, while this replica is the first
-//! shard's uploader. Every replica follows the cuts, to hold its retention back to them.
+//! shard's uploader. Every replica follows the cuts, since its retention stops at one.
 //!
 //! The transcoder is one more client of the feed, on a thread of its own. Ingest never waits for it.
 
+mod garbage;
 mod hold;
 mod pace;
 mod survey;
@@ -22,6 +23,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::health::Concern;
+use crate::manifest::Generation;
 use crate::remote::{Tenure, not_the_uploader};
 use crate::shard::Shard;
 pub use hold::{Hold, Step};
@@ -45,15 +47,24 @@ pub struct Transcoder {
     outdated: watch::Sender<Option<Stamp>>,
     surveyor: tokio::sync::Mutex<Surveyor>,
     survey: watch::Sender<Arc<Survey>>,
+    /// Held from before a cut takes its images from the survey until it is published or given up.
+    drafting: tokio::sync::Mutex<()>,
 }
 
 impl Transcoder {
     pub fn new(shard: Arc<Shard>, tenure: watch::Receiver<Option<Tenure>>) -> Arc<Self> {
-        // Until the cuts are known, any position may be one that they need.
-        *shard.retention_hold.lock() = Lsn::ZERO;
-        let (published, wanted, outdated, survey) = Default::default();
-        let surveyor = Surveyor::new(&shard).into();
-        Arc::new(Transcoder { shard, tenure, published, wanted, outdated, surveyor, survey })
+        let (published, wanted, outdated, survey, drafting) = Default::default();
+        let surveyor = Surveyor::default().into();
+        Arc::new(Transcoder {
+            shard,
+            tenure,
+            published,
+            wanted,
+            outdated,
+            surveyor,
+            survey,
+            drafting,
+        })
     }
 
     /// Whether a checkpoint at `position` has no cut to wait for here.
@@ -123,18 +134,16 @@ impl Transcoder {
             });
         }
         loop {
-            if let Err(error) = self.follow().await {
-                tracing::warn!("cannot follow the cuts: {error:#}");
+            match self.shard.lake.refresh().await {
+                Ok(newest) => newest.into_iter().for_each(|newest| self.note_cut(newest)),
+                Err(error) => tracing::warn!("cannot follow the cuts: {error:#}"),
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    async fn follow(&self) -> Result<()> {
-        self.shard.lake.refresh().await?.into_iter().for_each(|newest| self.note_cut(newest));
-        let needed = self.shard.lake.oldest_needed(self.shard.config.cluster.retention).await?;
-        *self.shard.retention_hold.lock() = needed;
-        Ok(())
+    pub fn newest_cut(&self) -> Lsn {
+        *self.published.borrow()
     }
 
     fn note_cut(&self, position: Lsn) {
@@ -148,8 +157,11 @@ impl Transcoder {
             let generation = tenure.borrow_and_update().as_ref().map(|it| it.generation.0);
             let publish = async {
                 if let Some(generation) = generation {
+                    // Since an earlier turn, another publisher may have deleted the images in it.
+                    self.survey.send_replace(Arc::default());
                     tokio::select! {
                         () = self.publish_until_deposed(generation) => {}
+                        () = self.keep_sweeping(Generation(generation)) => {}
                         () = self.keep_surveying() => {}
                     }
                 }
@@ -236,6 +248,7 @@ impl Turn<'_> {
         let started = Instant::now();
         let mut diff = self.open_diff(publisher).await?;
         let mut draft = publisher.draft(diff.position, diff.catalog.clone(), diff.reset.clone())?;
+        let _drafting = self.transcoder.drafting.lock().await;
         let images = self.transcoder.survey.borrow().images.clone();
         let is_entering = !images.is_empty();
         draft.offer(images);

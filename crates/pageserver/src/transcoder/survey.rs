@@ -10,7 +10,7 @@ use pgformat::relation::Fork;
 
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::Manifest;
-use crate::remote::OtherShards;
+use crate::remote::all_manifests;
 use crate::shard::Shard;
 
 /// What the publisher knows of the shards. Each survey's manifests are no older than the last one's.
@@ -30,18 +30,14 @@ impl Survey {
     }
 }
 
+#[derive(Default)]
 pub struct Surveyor {
-    others: OtherShards,
     last: Arc<Survey>,
 }
 
 impl Surveyor {
-    pub fn new(shard: &Shard) -> Surveyor {
-        Surveyor { others: OtherShards::new(shard), last: Arc::default() }
-    }
-
     pub async fn survey(&mut self, shard: &Arc<Shard>) -> Result<Arc<Survey>> {
-        let manifests = self.others.all(shard).await?;
+        let manifests = all_manifests(shard).await?;
         let known = self.last.manifests.iter().map(|it| it.revision);
         let is_known = manifests.iter().map(|it| it.revision).eq(known);
         let Some(cut) = shard.lake.cut_after(is_known.then_some(self.last.cut)).await? else {

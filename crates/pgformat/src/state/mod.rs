@@ -11,6 +11,7 @@ mod relations;
 mod slru;
 #[cfg(test)]
 mod tests;
+mod timestamp;
 mod transactions;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ pub use change::{AUTO_CONF_TAG, Effect, StateChange};
 pub use multixacts::{Member, RowLock};
 pub use records::StateError;
 pub use relations::{RelationEvent, relation_events};
+pub use timestamp::Timestamp;
 pub use transactions::{Outcome, Xid, XidStatus};
 
 pub(crate) use change::XLOG_CHECKPOINT_SHUTDOWN;
@@ -234,6 +236,10 @@ impl ClusterState {
 
     pub(crate) fn first_control(&self) -> &ControlFile {
         &self.first_control
+    }
+
+    pub fn created_unix_seconds(&self) -> u64 {
+        self.first_control().checkpoint().unix_seconds
     }
 
     /// The reverse of [`ClusterState::load`], but for `pg_control`.

@@ -101,6 +101,12 @@ pub(super) fn xact<'a>(record: &Record<'a>) -> Result<XactRecord<'a>, Problem> {
     }
 }
 
+pub(super) fn commit_time(record: &Record) -> Option<i64> {
+    let is_commit = record.rmgr == Rmgr::Transaction
+        && matches!(record.rmgr.operation(record.info), XACT_COMMIT | XACT_COMMIT_PREPARED);
+    record.main_data.first_chunk().filter(|_| is_commit).map(|time| i64::from_le_bytes(*time))
+}
+
 fn end<'a>(record: &Record<'a>, outcome: Outcome) -> Result<XactRecord<'a>, Problem> {
     let data = &mut Reader::new(record.main_data);
     let _time = data.u64()?;

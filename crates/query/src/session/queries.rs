@@ -13,8 +13,8 @@ use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Session;
 use super::portal::{Rows, text_column};
+use crate::choice::Choice;
 use crate::metrics::METRICS;
-use crate::positions::Choice;
 use crate::protocol::backend::TransactionStatus;
 use crate::reading::Reading;
 use crate::scan::Tally;
@@ -113,8 +113,7 @@ impl Session {
             occupant.activity.lock().wait = None;
             on_turn(wait)
         });
-        // The position stays readable for as long as the rows are being read.
-        Rows::new(columns, batches.inspect(move |_| _ = reading.position()).boxed())
+        Rows::new(columns, reading.hold_during(batches, self.server.positions.clone()).boxed())
     }
 
     /// Chooses a query's position, which in a block is then fixed. Also gives how long that took.

@@ -10,7 +10,7 @@ use types::definitions::Provider;
 use types::text::{Encoding, IntervalStyle, Style};
 use types::{Collation, Error, Result, SqlState, Zone};
 
-use crate::positions::Choice;
+use crate::choice::Choice;
 
 pub const READ_AT: &str = "tidemark.read_at";
 pub const LAST_POSITION: &str = "tidemark.last_position";
@@ -196,7 +196,7 @@ impl Settings {
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         let key = name.to_lowercase();
         let value = match value {
-            Some(value) => checked(&key, value, self.values.get(&key))?,
+            Some(value) => checked(&key, value, self.values.get(&key), &self.zone)?,
             None => self.at_login.get(&key).cloned().unwrap_or_default(),
         };
         if self.values.len() >= SETTINGS_MAX && !self.values.contains_key(&key) {
@@ -264,7 +264,7 @@ impl Settings {
     }
 
     pub fn read_at(&self) -> Choice {
-        self.values[READ_AT].parse().expect("it was checked")
+        Choice::parse(&self.values[READ_AT], &self.zone).expect("it was checked")
     }
 
     pub fn max_wait(&self) -> Duration {
@@ -295,7 +295,7 @@ fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
 }
 
 /// The value as `SHOW` will give it.
-fn checked(name: &str, value: &str, current: Option<&String>) -> Result<String> {
+fn checked(name: &str, value: &str, current: Option<&String>, zone: &Zone) -> Result<String> {
     let Some((name, _, kind)) = known(name) else {
         let is_custom = name.contains('.') && !name.starts_with("tidemark.");
         let is_idle = IDLE_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
@@ -316,7 +316,7 @@ fn checked(name: &str, value: &str, current: Option<&String>) -> Result<String> 
         Kind::Text | Kind::Style => Ok(value.to_owned()),
         Kind::Time => parse_milliseconds(value).map(print_milliseconds).ok_or_else(invalid),
         Kind::Zone => Ok(Zone::from_setting(value)?.name().to_owned()),
-        Kind::Position => Ok(value.parse::<Choice>().map_err(|_| invalid())?.to_string()),
+        Kind::Position => Ok(Choice::parse(value, zone).ok_or_else(invalid)?.to_string()),
     }
 }
 

@@ -3,6 +3,7 @@
 //! `docs/restore.md` says when to use it, and why two histories never mix.
 
 pub mod clean_stop;
+mod copy;
 pub mod epoch;
 
 use std::path::PathBuf;
@@ -32,13 +33,19 @@ pub struct RestoreOptions {
     /// Restore a cluster on other machines, given any of its nodes' configuration
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    #[command(flatten)]
+    copy: copy::CopyOptions,
 }
 
 pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
     start_logging("error");
-    let position = match &options.config {
-        Some(file) => restore_elsewhere(&NodeConfig::load(file)?.cluster, options.dry_run).await?,
-        None => {
+    let elsewhere = options.config.map(|file| NodeConfig::load(&file)).transpose()?;
+    let position = match (elsewhere.map(|node| node.cluster), options.copy.to) {
+        (source, Some(target)) => {
+            copy::run(dir, source, target, options.copy, options.dry_run).await?
+        }
+        (Some(cluster), None) => restore_elsewhere(&cluster, options.dry_run).await?,
+        (None, None) => {
             let mut started = Vec::new();
             let outcome = restore_here(dir, options.dry_run, &mut started).await;
             nodes::abandon(dir, &mut started).await?;
@@ -112,15 +119,24 @@ pub async fn restore_if_lost(
     let stopped_at = stopped_at.with_context(|| refusal("the cluster was not stopped cleanly"))?;
     progress(format_args!("Restoring from the bucket, to where it stopped, {stopped_at}."));
     processes::end(&dir.homes()).await?;
-    nodes::start_missing(dir, cluster, cluster.with_role(Role::Store), started).await?;
-    for store in started.iter_mut() {
-        store.await_answer(cluster).await?;
-    }
+    start_store(dir, cluster, started).await?;
     let survey = Survey::take(cluster).await?;
     if survey.reach != stopped_at {
         bail!(refusal(&format!("the bucket ends at {}, not {stopped_at}", survey.reach)));
     }
     begin_epoch(dir, cluster, survey).await.map(drop)
+}
+
+async fn start_store(
+    dir: &ClusterDir,
+    cluster: &ClusterConfig,
+    started: &mut Vec<Started>,
+) -> Result<()> {
+    nodes::start_missing(dir, cluster, cluster.with_role(Role::Store), started).await?;
+    for store in started {
+        store.await_answer(cluster).await?;
+    }
+    Ok(())
 }
 
 async fn begin_epoch(dir: &ClusterDir, cluster: &mut ClusterConfig, survey: Survey) -> Result<Lsn> {

@@ -57,7 +57,7 @@ async fn after_a_clean_stop_the_bucket_alone_brings_back_the_same_database() {
     }
     workload.wait_for_rounds(1).await;
     workload.stop().await;
-    cluster.tidemark(&["checkpoint", "--compact"]).await;
+    cluster.compact().await;
     // Some pages are then an image and changes, and the last changes are in the log alone.
     cluster.psql("UPDATE booking SET teu = teu WHERE id % 100 = 0").await;
     cluster.checkpoint().await;
@@ -69,6 +69,7 @@ async fn after_a_clean_stop_the_bucket_alone_brings_back_the_same_database() {
 
     cluster.up(&["--store-latency", "2s..5s"]).await;
     assert_eq!(checksums(&cluster).await, before);
+    assert!(cluster.metric("pageserver-1", "tidemark_pageserver_rebuilt_pages_total").await > 0.0);
     workload.verify().await;
     cluster.tidemark(&["store-faults", "--clear"]).await;
     tokio::join!(cluster.verify(), cluster.verify_at(stopped_at));
@@ -88,7 +89,7 @@ async fn what_is_ahead_of_the_archived_log_is_given_up_and_old_disks_do_not_brin
     }
     cluster.up(&[]).await;
     cluster.psql(&insert("old", 200_000)).await;
-    cluster.tidemark(&["checkpoint", "--compact"]).await;
+    cluster.compact().await;
     assert_histories(&cluster, "both|1000\nold|200000").await;
     let given_up = cluster.position().await;
     crash(&cluster).await;

@@ -1,5 +1,6 @@
 //! Looking at a whole database, and at the bucket's files.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use node::Role;
@@ -34,6 +35,19 @@ pub fn names(cluster: &Cluster, role: Role) -> Vec<String> {
 
 pub fn bucket(cluster: &Cluster) -> PathBuf {
     cluster.dir().join("bucket")
+}
+
+/// The files under `dir`, and their sizes.
+pub fn files(dir: &Path) -> BTreeMap<PathBuf, u64> {
+    let mut found = BTreeMap::new();
+    for entry in std::fs::read_dir(dir).into_iter().flatten().flatten() {
+        match entry.metadata() {
+            Ok(metadata) if metadata.is_dir() => found.extend(files(&entry.path())),
+            Ok(metadata) => drop(found.insert(entry.path(), metadata.len())),
+            Err(_) => {}
+        }
+    }
+    found
 }
 
 /// Replaces `to` with a copy of `from`.

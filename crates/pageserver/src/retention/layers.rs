@@ -1,7 +1,6 @@
 //! Moves the oldest readable position, and says which layers are still needed from there on.
 
 use std::collections::HashSet;
-use std::time::SystemTime;
 
 use base::Lsn;
 use pageclient::Stripe;
@@ -10,13 +9,12 @@ use crate::layer::LayerId;
 use crate::layer_map::LayerMap;
 use crate::relations::Lifetimes;
 
-/// The newest snapshot that was reached by `expired` and is not past `held`, and at which no copied
+/// The newest snapshot that is not past `limit`, and at which no copied
 /// stripe still reads through to its source's past.
 pub fn oldest_position(
     layers: &LayerMap,
     lifetimes: &Lifetimes,
-    expired: SystemTime,
-    held: Lsn,
+    limit: Lsn,
     holds: impl Fn(Stripe) -> bool,
 ) -> Lsn {
     let stands_alone = |at: &Lsn| {
@@ -25,7 +23,7 @@ pub fn oldest_position(
         })
     };
     let newer = layers.snapshots.iter().skip(1).rev();
-    let old_enough = newer.filter(|it| it.span.ended_by <= expired && it.span.end <= held);
+    let old_enough = newer.filter(|it| it.span.end <= limit);
     old_enough.map(|snapshot| snapshot.span.end).find(stands_alone).unwrap_or(layers.oldest())
 }
 

@@ -1,0 +1,78 @@
+//! Tells which of the lake's objects no retained cut needs, and no later cut ever will.
+//!
+//! A cut refers only to what its predecessor did, to objects with its own stamp, and to the images
+//! that enter it. So it is enough to read the oldest retained cut: whatever is older and not in it is
+//! in none of the others either. That finds the leavings of a publisher that died, too.
+
+use std::collections::HashSet;
+
+use anyhow::Result;
+use base::Lsn;
+
+use crate::cut::{Cut, Listing, Stamp};
+use crate::head::Entry;
+use crate::reader::Lake;
+
+pub const DIRECTORY: &str = "lake";
+
+/// What the cuts from some position on may refer to.
+pub struct Kept {
+    named: HashSet<String>,
+    newer_than: Stamp,
+    images_from: Lsn,
+}
+
+impl Lake {
+    /// Gives up the cuts before `position`. `None` if there is no cut to keep yet.
+    ///
+    /// Images from before `position` that have not entered a cut by now are the caller's concern.
+    pub async fn keep_from(&self, position: Lsn) -> Result<Option<Kept>> {
+        let head = self.refreshed_head().await?.head;
+        let (earlier, later) =
+            head.pages.split_at(head.pages.partition_point(|page| page.position < position));
+        let mut retained: Vec<Entry> = Vec::new();
+        // The oldest retained cut is in one of these two pages, if in any.
+        for page in earlier.last().into_iter().chain(later.first()) {
+            retained.extend_from_slice(&self.record::<Vec<Entry>>(&page.extent.as_blob()).await?);
+        }
+        retained.extend(later.iter().skip(1).chain(&head.recent).cloned());
+        retained.retain(|entry| entry.position >= position);
+        let Some((oldest, newer)) = retained.split_first() else { return Ok(None) };
+
+        let cut = self.cut(&oldest.extent).await?;
+        let records = head.pages.iter().chain([oldest]).map(|entry| &*entry.extent.key);
+        let named = keys(&cut).chain(records).map(str::to_owned).collect();
+        let images_from = newer.iter().map(|entry| entry.oldest_image).fold(position, Lsn::min);
+        *self.expired_before.lock() = position;
+        Ok(Some(Kept { named, newer_than: oldest.stamp, images_from }))
+    }
+}
+
+impl Kept {
+    /// A name that is not understood is kept, as the head's is.
+    pub fn includes(&self, key: &str) -> bool {
+        let name = key.rsplit('/').next().unwrap_or(key);
+        let number = name.split_once('-').filter(|(digits, _)| digits.len() == 16);
+        let is_recent = match number.map(|(digits, _)| u64::from_str_radix(digits, 16)) {
+            Some(Ok(position)) if name.contains("-image") => Lsn(position) >= self.images_from,
+            Some(Ok(stamp)) => Stamp(stamp) > self.newer_than,
+            _ => true,
+        };
+        is_recent || self.named.contains(key)
+    }
+}
+
+/// Every object that a reader of the cut may ask for, another engine included, but for its own.
+fn keys(cut: &Cut) -> impl Iterator<Item = &str> {
+    let groups = || cut.tables.values().flat_map(|table| &table.groups);
+    let listings = groups().filter_map(|group| match &group.listing {
+        Listing::At(blob) => Some(&*blob.extent.key),
+        Listing::InThisCut(_) => None,
+    });
+    let manifests = groups().flat_map(|it| it.delete_manifest.iter().chain([&it.data_manifest]));
+    let snapshots = cut.tables.values().map(|table| &table.snapshot);
+    let snapshots = snapshots.chain(cut.families.values().map(|family| &family.snapshot));
+    let metadata = snapshots.flat_map(|it| [&*it.manifest_list_key, &*it.metadata_key]);
+    let files = cut.files().flat_map(|file| file.keys());
+    files.chain(listings).chain(manifests.map(|manifest| &*manifest.key)).chain(metadata)
+}

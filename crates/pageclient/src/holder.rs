@@ -1,0 +1,165 @@
+//! Keeps positions readable for as long as this process needs them.
+//!
+//! A process tells every pageserver, again and again, the oldest thing that it needs. So the hold
+//! outlives a change of uploader, and ends by itself when the process dies or freezes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use base::Lsn;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use node::{ClusterConfig, Role};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::connection::Connection;
+use crate::protocol::{Answer, Claims, Question};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+
+/// A node that has not moved on for this long is stuck, and must not fill the bucket.
+const PASSING_MAX: Duration = Duration::from_secs(3600);
+
+pub struct Holder {
+    shared: Arc<Shared>,
+    _renewals: JoinSet<()>,
+}
+
+/// It ends when its last clone is dropped.
+#[derive(Clone)]
+pub struct Hold(Arc<Claim>);
+
+struct Claim {
+    position: Lsn,
+    /// `None` for one that lasts.
+    passes_by: Option<Instant>,
+}
+
+struct Shared {
+    id: u64,
+    shards: usize,
+    pageservers: Vec<Pageserver>,
+    claims: Mutex<Vec<Weak<Claim>>>,
+    /// Holds that end at a time, and not when they are dropped.
+    graces: Mutex<BTreeMap<Lsn, Instant>>,
+}
+
+struct Pageserver {
+    connection: Connection,
+    oldest: Mutex<Lsn>,
+}
+
+impl Holder {
+    pub fn start(cluster: &ClusterConfig) -> Holder {
+        Holder::on_shards(cluster, 0..cluster.shards)
+    }
+
+    pub fn on_shards(cluster: &ClusterConfig, shards: Range<u32>) -> Holder {
+        let members = cluster.with_role(Role::Pageserver).filter(|it| shards.contains(&it.shard));
+        let pageservers = members.map(|member| Pageserver {
+            connection: Connection::new(&member.address, cluster.credentials()),
+            oldest: Mutex::default(),
+        });
+        let shared = Arc::new(Shared {
+            id: rand::random(),
+            shards: shards.len(),
+            pageservers: pageservers.collect(),
+            claims: Mutex::default(),
+            graces: Mutex::default(),
+        });
+        let keep_renewing = |index| {
+            let shared = shared.clone();
+            async move {
+                loop {
+                    shared.renew(&shared.pageservers[index]).await;
+                    sleep(RENEWAL_INTERVAL).await;
+                }
+            }
+        };
+        Holder { _renewals: (0..shared.pageservers.len()).map(keep_renewing).collect(), shared }
+    }
+
+    /// For a query. Unless an older hold covers it, it is certain only after [`Holder::confirm`].
+    pub fn lasting(&self, position: Lsn) -> Hold {
+        self.add(Claim { position, passes_by: None })
+    }
+
+    /// For where a node stands on its way along the log.
+    pub fn passing(&self, position: Lsn) -> Hold {
+        self.add(Claim { position, passes_by: Some(Instant::now() + PASSING_MAX) })
+    }
+
+    /// For a reader that does not say when it has finished.
+    pub fn grace(&self, position: Lsn, length: Duration) {
+        self.shared.graces.lock().insert(position, Instant::now() + length);
+    }
+
+    fn add(&self, claim: Claim) -> Hold {
+        let claim = Arc::new(claim);
+        self.shared.claims.lock().push(Arc::downgrade(&claim));
+        Hold(claim)
+    }
+
+    /// Tells the pageservers of the holds now, and gives the oldest position that is still retained.
+    /// Holds on anything older have lapsed, or came too late.
+    pub async fn confirm(&self) -> Lsn {
+        let Shared { pageservers, shards, .. } = &*self.shared;
+        let renewals = pageservers.iter().map(|pageserver| self.shared.renew(pageserver));
+        let from_uploaders =
+            FuturesUnordered::from_iter(renewals).filter(|it| std::future::ready(*it));
+        from_uploaders.take(*shards).count().await;
+        pageservers.iter().map(|pageserver| *pageserver.oldest.lock()).max().unwrap_or_default()
+    }
+
+    /// Ends all holds now, so that nobody waits for the lease.
+    pub async fn release(self) {
+        self.shared.claims.lock().clear();
+        self.confirm().await;
+    }
+}
+
+impl Hold {
+    pub fn position(&self) -> Lsn {
+        self.0.position
+    }
+}
+
+impl Shared {
+    /// Says whether an uploader has answered.
+    async fn renew(&self, pageserver: &Pageserver) -> bool {
+        let claims = self.claims_from(*pageserver.oldest.lock());
+        match timeout(ANSWER_WITHIN, pageserver.connection.ask(Question::Hold(claims))).await {
+            Ok(Ok(Answer::Held { oldest, is_uploader })) => {
+                let mut known = pageserver.oldest.lock();
+                *known = oldest.max(*known);
+                is_uploader
+            }
+            _ => false,
+        }
+    }
+
+    /// A hold that has lapsed is left out: it would keep the rest, and save nothing.
+    fn claims_from(&self, oldest: Lsn) -> Claims {
+        let (now, mut claims, mut graces) =
+            (Instant::now(), self.claims.lock(), self.graces.lock());
+        claims.retain(|claim| claim.strong_count() > 0);
+        graces.retain(|_, end| *end > now);
+        let held = claims.iter().filter_map(Weak::upgrade).map(|it| (it.position, it.passes_by));
+        let all = held.chain(graces.iter().map(|(position, end)| (*position, Some(*end))));
+
+        let (mut lasting, mut passing) = (Lsn::MAX, Lsn::MAX);
+        for (position, passes_by) in all.filter(|(position, _)| *position >= oldest) {
+            match passes_by {
+                None => lasting = lasting.min(position),
+                Some(end) if end > now => passing = passing.min(position),
+                Some(_) => {}
+            }
+        }
+        Claims { holder: self.id, lasting, passing }
+    }
+}

@@ -1,0 +1,141 @@
+//! Fills another bucket with the database as it was at a position. The source is only read.
+//!
+//! The copy is the bucket of a cluster that lost its safekeepers just there, and is restored as one.
+//! It has no cuts, since Iceberg's metadata names its bucket: the new cluster's first writes them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use base::{LogEnd, Lsn};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use pageclient::Stripe;
+use pgformat::record::Record;
+use pgformat::state::Timestamp;
+use pgformat::wal::Scanner;
+
+use super::{Survey, TRANSFERS_MAX, record};
+use crate::layer_map::{Catalog, LayerMap};
+use crate::ledger::Until;
+use crate::manifest::Manifest;
+use crate::read::Reader;
+use crate::remote::Stored;
+use crate::{archive, retention};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Target {
+    Position(Lsn),
+    /// Just before the first commit after it.
+    Time(Timestamp),
+}
+
+impl Survey {
+    /// The end of the last record that belongs to the target.
+    pub async fn position_of(&self, target: Target) -> Result<Lsn> {
+        let manifest = &self.shards[0].1.manifest;
+        let until = match target {
+            Target::Position(position) => position.into(),
+            Target::Time(time) => Until { position: Lsn::MAX, time },
+        };
+        let read = |reader: &Reader| match target {
+            Target::Position(position) => reader.ledger(position.min(manifest.position)),
+            Target::Time(time) => reader.ledger_at_time(time),
+        };
+        let in_layers = match manifest.layers.is_empty() {
+            true => self.genesis,
+            false => self.read(0, manifest, read).await?.log_end,
+        };
+        let found = match in_layers.end < manifest.position || in_layers.end == until.position {
+            true => Some(in_layers.end),
+            false => self.find_in_log(in_layers, until).await?,
+        };
+        let oldest =
+            self.shards.iter().map(|(_, it)| it.manifest.oldest()).fold(self.genesis.end, Lsn::max);
+        found.filter(|found| (oldest..=until.position).contains(found)).with_context(|| {
+            format!(
+                "the bucket does not reach to there; it holds {oldest} to {}, and \"tidemark \
+                 checkpoint\" brings it up to date",
+                self.reach
+            )
+        })
+    }
+
+    /// `None` if the archive ends first. For a time, that is unless it has a later commit.
+    async fn find_in_log(&self, from: LogEnd, until: Until) -> Result<Option<Lsn>> {
+        let (mut scanner, mut end) = (Scanner::new(self.cluster.id, from), from.end);
+        let mut pieces = Box::pin(archive::read(&*self.store, from.end..self.reach).await?);
+        while let Some(piece) = pieces.try_next().await? {
+            let mut bytes = &piece[..];
+            while let Some(record) = scanner.next(&mut bytes)? {
+                if until.excludes(record.end, Timestamp::of_commit(&Record::parse(&record)?)) {
+                    return Ok(Some(end));
+                }
+                end = record.end;
+            }
+        }
+        Ok(Some(end).filter(|end| *end == until.position))
+    }
+
+    /// `position` is one that [`Survey::position_of`] gave. `report` is told how many objects have
+    /// been copied, and of how many.
+    pub async fn copy(
+        &self,
+        position: Lsn,
+        to: Arc<dyn ObjectStore>,
+        report: impl Fn(usize, usize),
+    ) -> Result<()> {
+        let genesis = node::bucket::GENESIS;
+        ensure!(
+            record::get(&*to, genesis).await?.is_none(),
+            "the new bucket already holds a cluster"
+        );
+        let (mut manifests, mut paths) = (Vec::new(), BTreeSet::from([Path::from(genesis)]));
+        for (number, (bucket, _)) in self.shards.iter().enumerate() {
+            let manifest = self.manifest_at(number, position).await?;
+            for published in &manifest.layers {
+                match published.layer.table_part() {
+                    Some(_) => paths.extend(published.layer.lake_keys().map(Path::from)),
+                    None => drop(paths.insert(bucket.layer_path(published))),
+                }
+            }
+            manifests.push(manifest);
+        }
+
+        let copy = async |path: &Path| {
+            let bytes = record::get(&*self.store, path.as_ref()).await?;
+            let (bytes, _) =
+                bytes.with_context(|| format!("{path} is missing, or has just expired"))?;
+            to.put(path, bytes.into()).await.with_context(|| format!("cannot write {path}"))
+        };
+        let mut copies = stream::iter(&paths).map(copy).buffer_unordered(TRANSFERS_MAX).enumerate();
+        while let Some((done, outcome)) = copies.next().await {
+            outcome?;
+            report(done + 1, paths.len());
+        }
+        let log_start = manifests.iter().map(|it| it.position).fold(position, Lsn::min);
+        archive::copy(&*self.store, &*to, log_start.max(self.genesis.end)..position).await?;
+        for ((bucket, _), manifest) in self.shards.iter().zip(manifests) {
+            bucket.in_store(to.clone()).publish(&Stored::default(), manifest).await?;
+        }
+        Ok(())
+    }
+
+    /// With as little history as it can have.
+    async fn manifest_at(&self, number: usize, position: Lsn) -> Result<Manifest> {
+        let mut manifest = self.rewound(number, self.cluster.epoch, position)?;
+        if manifest.layers.is_empty() {
+            return Ok(manifest);
+        }
+        let ledger =
+            self.read(number, &manifest, |reader| reader.ledger(manifest.position)).await?;
+        let lifetimes = &ledger.relations.lifetimes;
+        let layers = LayerMap::new(Catalog { manifest: manifest.clone().into(), own: Vec::new() });
+        let holds = |stripe: Stripe| stripe.shard(self.cluster.shards) as usize == number;
+        let oldest = retention::oldest_position(&layers, lifetimes, position, holds);
+        let needed = retention::needed_layers(&layers, lifetimes, oldest);
+        manifest.layers.retain(|published| needed.contains(&published.layer.id));
+        Ok(manifest)
+    }
+}

@@ -1,0 +1,62 @@
+//! Finds the garbage among what all shards share: the lake, and the archived log.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use anyhow::Result;
+use base::Lsn;
+use object_store::path::Path;
+use tokio::time::sleep;
+
+use super::{POLL_INTERVAL, Transcoder};
+use crate::archive;
+use crate::manifest::{Generation, Manifest};
+use crate::remote::sweep;
+
+impl Transcoder {
+    pub(super) async fn keep_sweeping(&self, ours: Generation) {
+        let oldest = || least_oldest(&self.survey.borrow().manifests);
+        loop {
+            let Err(error) = sweep::run(&self.shard, ours, || self.garbage(), oldest).await;
+            tracing::warn!("cannot sweep the lake and the log: {error:#}");
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn garbage(&self) -> Result<Vec<Path>> {
+        if self.shard.number != 0 {
+            return Ok(Vec::new());
+        }
+        let manifests = &self.survey().await?.manifests;
+        let oldest = least_oldest(manifests);
+        let (lake, log) = tokio::try_join!(self.in_lake(manifests, oldest), self.in_log(oldest))?;
+        Ok([lake, log].concat())
+    }
+
+    /// No later manifest names an object that these do not, unless a cut from `oldest` on has it or
+    /// it is an image from `oldest` on.
+    async fn in_lake(&self, manifests: &[Arc<Manifest>], oldest: Lsn) -> Result<Vec<Path>> {
+        // The cut under way may have images from older manifests. The cuts after it will not.
+        drop(self.drafting.lock().await);
+        let (kept, mut objects) = tokio::join!(
+            self.shard.lake.keep_from(oldest),
+            self.shard.bucket.list(lake::DIRECTORY)
+        );
+        let Some(kept) = kept? else { return Ok(Vec::new()) };
+        let layers = manifests.iter().flat_map(|manifest| &manifest.layers);
+        let under_pages: HashSet<&str> = layers.flat_map(|it| it.layer.lake_keys()).collect();
+        objects
+            .retain(|path| !kept.includes(path.as_ref()) && !under_pages.contains(path.as_ref()));
+        Ok(objects)
+    }
+
+    async fn in_log(&self, oldest: Lsn) -> Result<Vec<Path>> {
+        let runs = archive::list(self.shard.bucket.store()).await?.into_iter();
+        let is_garbage = |run: &archive::Run| run.range.is_empty() || run.range.end <= oldest;
+        Ok(runs.filter(is_garbage).map(|run| run.path).collect())
+    }
+}
+
+fn least_oldest(manifests: &[Arc<Manifest>]) -> Lsn {
+    manifests.iter().map(|manifest| manifest.oldest()).min().unwrap_or(Lsn::ZERO)
+}
