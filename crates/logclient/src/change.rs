@@ -60,7 +60,9 @@ impl Change {
                 if roster.is_settled() {
                     let commit = census.reports.values().map(|report| report.commit).max();
                     let commit = *committed_before.get_or_insert(commit.unwrap_or_default());
-                    if census.majority_has(|report| report.commit >= commit) {
+                    // A later leader could otherwise have been elected with the roster before.
+                    let term = roster.edition().term;
+                    if census.majority_has(|it| it.commit >= commit && it.promised == term) {
                         return Ok(census.roster);
                     }
                 }

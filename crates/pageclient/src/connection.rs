@@ -70,16 +70,22 @@ async fn converse(
 
     let mut silence_check = tokio::time::interval_at(Instant::now() + SILENCE_MAX, SILENCE_MAX);
     silence_check.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let mut heard = false;
+    let (mut heard, mut parts) = (false, Vec::new());
     loop {
         tokio::select! {
             biased;
             reply = receiver.receive() => {
                 heard = true;
-                if let Reply::To { id, outcome } = reply?
-                    && let Some(caller) = callers.remove(&id)
-                {
-                    let _ = caller.send(outcome);
+                match reply? {
+                    Reply::Heartbeat => {}
+                    Reply::Part(bytes) => parts.extend_from_slice(&bytes),
+                    Reply::To { id, mut outcome } => {
+                        if let Ok(Answer::BootState(last)) = &mut outcome {
+                            parts.extend_from_slice(last);
+                            *last = std::mem::take(&mut parts).into();
+                        }
+                        callers.remove(&id).map(|caller| caller.send(outcome));
+                    }
                 }
             }
             call = calls.recv(), if callers.len() < REQUESTS_IN_FLIGHT_MAX => {

@@ -9,6 +9,8 @@ use pgformat::state::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// The largest frame is a boot state, which holds two bits for each transaction not yet frozen.
+const PART_BYTES: usize = 64 << 10;
+
 pub const PROTOCOL: wire::Protocol =
     wire::Protocol { name: "pages", version: 1, frame_bytes_max: 1 << 30 };
 
@@ -94,7 +96,20 @@ pub struct Claims {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     Heartbeat,
-    To { id: u64, outcome: Result<Answer, Refusal> },
+    To {
+        id: u64,
+        outcome: Result<Answer, Refusal>,
+    },
+    /// Of a boot state whose other parts and end follow at once. No frame could hold the largest.
+    Part(Bytes),
+}
+
+impl Reply {
+    /// Takes a part off the front of a boot state, if it is too long to be sent at once.
+    pub fn take_part(&mut self) -> Option<Reply> {
+        let Reply::To { outcome: Ok(Answer::BootState(state)), .. } = self else { return None };
+        (state.len() > PART_BYTES).then(|| Reply::Part(state.split_to(PART_BYTES)))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -44,7 +44,12 @@ pub async fn converse(
                 Err(wire::Error::Closed) => return Ok(()),
                 Err(error) => return Err(error),
             },
-            Some(reply) = in_flight.next() => sender.queue(&reply)?,
+            Some(mut reply) = in_flight.next() => {
+                while let Some(part) = reply.take_part() {
+                    sender.send(&part).await?;
+                }
+                sender.queue(&reply)?;
+            }
             flushed = sender.flush(), if sender.queued_bytes() > 0 => flushed?,
             _ = heartbeat.tick(), if sender.queued_bytes() == 0 => sender.queue(&Reply::Heartbeat)?,
         }

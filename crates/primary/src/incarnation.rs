@@ -26,8 +26,10 @@ use crate::{metrics, pump};
 /// How long replies are held for a majority to come back, before clients are told that it is lost.
 const LAPSE_MAX: Duration = Duration::from_secs(5);
 
-/// After this another primary gets its turn, as it may reach a pageserver that this one cannot.
-const BOOT_STATE_WAIT_MAX: Duration = Duration::from_secs(10);
+/// After this another primary gets its turn, as it may reach a pageserver that this one cannot. The
+/// wait doubles each time, since the state may instead be gigabytes of multixacts.
+const BOOT_STATE_WAIT_MIN: Duration = Duration::from_secs(10);
+const BOOT_STATE_WAIT_MAX: Duration = Duration::from_secs(320);
 
 /// A primary that could not boot lets the others try first, and for longer asks none to give way.
 const PAUSE_AFTER_FAILED_BOOT: Duration = Duration::from_millis(500);
@@ -45,6 +47,7 @@ pub struct Supervisor {
     status: watch::Sender<Status>,
     /// Set when PostgreSQL has refused to start with what ALTER SYSTEM had stored.
     distrust_stored_settings: bool,
+    boot_state_wait: Duration,
 }
 
 /// What must be taken down, in order, however far the boot got.
@@ -77,6 +80,7 @@ impl Supervisor {
             commit_thread,
             status,
             distrust_stored_settings: false,
+            boot_state_wait: BOOT_STATE_WAIT_MIN,
         })
     }
 
@@ -139,9 +143,12 @@ impl Supervisor {
         let started = Instant::now();
         let cluster = &self.config.cluster;
         let inherited = leader.inherited();
-        let state = tokio::time::timeout(BOOT_STATE_WAIT_MAX, self.pages.boot_state(inherited.end))
+        let wait = self.boot_state_wait;
+        self.boot_state_wait = BOOT_STATE_WAIT_MAX.min(wait * 2);
+        let state = tokio::time::timeout(wait, self.pages.boot_state(inherited.end))
             .await
             .map_err(|_| anyhow!("no pageserver has reached {}", inherited.end))??;
+        self.boot_state_wait = BOOT_STATE_WAIT_MIN;
         anyhow::ensure!(
             state.log_end == inherited,
             "a pageserver's log ends at {:?}, not {inherited:?}",

@@ -70,7 +70,8 @@ int checked_open_sums(int fd, int flags)
     if (fstat(fd, &file) < 0)
         return -1;
     sums_path(path, &file);
-    return REAL(open)(path, O_RDWR | O_CREAT | O_CLOEXEC | (flags & O_TRUNC), S_IRUSR | S_IWUSR);
+    return REAL(open)(path, O_RDWR | O_CREAT | O_CLOEXEC | (flags & (O_TRUNC | O_EXCL) ? O_TRUNC : 0),
+                      S_IRUSR | S_IWUSR);
 }
 
 ssize_t checked_read(int fd, int sums, char *bytes, size_t length, off_t offset)
@@ -106,8 +107,9 @@ ssize_t checked_write(int fd, int sums, const char *bytes, size_t length, off_t 
             return -1;
         memcpy(block.data + skipped, bytes + done, piece);
         errno = ENOSPC;
-        if (REAL(pwrite)(fd, bytes + done, piece, offset + done) != (ssize_t) piece ||
-            !write_sum(sums, block.data, BLCKSZ, offset + done))
+        /* The sum goes first: another process may read a new block as soon as the file has grown. */
+        if (!write_sum(sums, block.data, BLCKSZ, offset + done) ||
+            REAL(pwrite)(fd, bytes + done, piece, offset + done) != (ssize_t) piece)
             return -1;
     }
     return length;

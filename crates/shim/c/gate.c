@@ -10,6 +10,7 @@
 #include "access/xlog.h"
 #include "libpq/pqsignal.h"
 #include "storage/lwlock.h"
+#include "storage/proc.h"
 #include "utils/memutils.h"
 
 #define NS_PER_SECOND UINT64CONST(1000000000)
@@ -102,7 +103,7 @@ void gate_note_sequence(void)
 static void write_log_behind_values(void)
 {
     /* Outside a critical section no lock of the log is held, and any other may be. */
-    if (CritSectionCount > 0 || !OidIsValid(MyDatabaseId))
+    if (CritSectionCount > 0 || MyProc == NULL || !OidIsValid(MyDatabaseId))
         return;
     if (used_sequence || CurrentMemoryContext == ErrorContext)
         ring_flush();

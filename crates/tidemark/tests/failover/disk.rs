@@ -173,3 +173,21 @@ async fn space_that_was_free_before_a_failover_is_used_again() {
     cluster.failover().await;
     assert_eq!(cluster.psql(&format!("VACUUM queue; {fill}; {size}")).await, before);
 }
+
+#[tokio::test]
+async fn a_boot_state_of_many_frames_arrives_whole() {
+    let cluster = Cluster::start().await;
+    // Each row gets a multixact of its own, which is all that says that it was updated.
+    let script = "
+        CREATE TABLE t (n int PRIMARY KEY, v int) WITH (autovacuum_enabled = off);
+        INSERT INTO t SELECT generate_series(1, 30000), 0;
+        DO $$ BEGIN FOR i IN 1..30000 LOOP
+            PERFORM FROM t WHERE n = i FOR SHARE;
+            BEGIN UPDATE t SET v = 1 WHERE n = i; EXCEPTION WHEN others THEN END;
+            COMMIT;
+        END LOOP; END $$";
+    cluster.psql(script).await;
+    let leader = cluster.failover().await;
+    assert!(fs::metadata(data_directory(&leader).join("pg_multixact/members/0001")).is_ok());
+    assert_eq!(cluster.psql("SELECT count(*), sum(v) FROM t").await, "30000|30000");
+}
