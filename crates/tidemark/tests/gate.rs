@@ -231,3 +231,19 @@ async fn a_frozen_supervisor_gives_errors_and_no_hang() {
     patiently("an error", scene.writer.batch_execute(INSERT)).await.unwrap_err();
     assert!(started.elapsed() < ERROR_WITHIN, "the error took {:?}", started.elapsed());
 }
+
+#[tokio::test]
+async fn an_error_does_not_quote_a_sequence_value_that_no_majority_has() {
+    let scene = Scene::new().await;
+    let identity = "CREATE TABLE refusing (id int GENERATED ALWAYS AS IDENTITY CHECK (id < 0))";
+    scene.cluster.psql(identity).await;
+    scene.lose_majority().await;
+    let outcomes = tokio::join!(
+        scene.writer.batch_execute("SELECT ('#' || nextval('s'))::int"),
+        scene.meddler.batch_execute("INSERT INTO refusing DEFAULT VALUES"),
+    );
+    for outcome in [outcomes.0, outcomes.1] {
+        let error = outcome.unwrap_err();
+        assert!(error.code().is_none_or(|code| code.code().starts_with("08")), "{error:?}");
+    }
+}

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use crate::group::{Group, Written};
 
 /// That nothing happens can only be shown by waiting. An election takes a little over one lease.
-async fn assert_nobody_is_elected(group: &Group) {
+pub async fn assert_nobody_is_elected(group: &Group) {
     let elected = timeout(group.config.cluster.lease * 4, campaign(&group.config)).await;
     assert!(elected.is_err(), "a leader was elected");
 }

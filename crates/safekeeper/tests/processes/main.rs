@@ -6,4 +6,5 @@ mod disk_faults;
 mod group;
 mod leading;
 mod lost_memory;
+mod removed;
 mod strangers;

@@ -142,24 +142,6 @@ async fn a_primary_that_cannot_write_gives_way() {
 }
 
 #[tokio::test]
-async fn a_sequence_value_that_left_in_an_error_is_not_drawn_again() {
-    let cluster = Cluster::start_with(&["--set", "wal_writer_delay=10s"]).await;
-    cluster.psql("CREATE SEQUENCE s; CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY CHECK (id < 0))").await;
-    for draw in ["SELECT ('(' || nextval('s') || ')')::int", "INSERT INTO t DEFAULT VALUES"] {
-        let mut seen = 0;
-        for _ in 0..2 {
-            let error = cluster.connect().await.batch_execute(draw).await.unwrap_err();
-            let error = error.as_db_error().unwrap();
-            let text = error.detail().unwrap_or(error.message());
-            let value: i32 = text.split(['(', ')']).nth(1).unwrap().parse().unwrap();
-            assert!(value > seen, "{value} was drawn after {seen}");
-            seen = value;
-            cluster.failover().await;
-        }
-    }
-}
-
-#[tokio::test]
 async fn space_that_was_free_before_a_failover_is_used_again() {
     let cluster = Cluster::start().await;
     let fill = "INSERT INTO queue SELECT generate_series(1, 50000)";
