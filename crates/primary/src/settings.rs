@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use node::Tls;
+use node::{Secret, Tls};
 use node::config::PostgresConfig;
 use shim::ShimDirectory;
+use shim::pooling::{GATEWAY_KEY_FILE, GATEWAY_KEY_PURPOSE};
 
 const PINNED: &[(&str, &str)] = &[
     // What the log holds. One committed record that pageservers cannot read would stop them all.
@@ -95,6 +96,7 @@ pub struct Settings {
     /// Who may connect, as the leading fields of the lines of `pg_hba.conf`.
     admission: &'static [&'static str],
     tls: Tls,
+    gateway_key: Option<Secret>,
 }
 
 /// Refuses a cluster's configuration that names a pinned setting.
@@ -133,6 +135,7 @@ impl Settings {
             ignore_stored: false,
             admission: ANYONE,
             tls: Tls::default(),
+            gateway_key: None,
         };
         DEFAULTS.iter().for_each(|(name, value)| settings.set(name, value));
         let memory_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
@@ -183,6 +186,11 @@ impl Settings {
         Settings { tls: tls.clone(), ..self }
     }
 
+    /// Lets a gateway that knows the cluster's secret open backends for the sessions that it pools.
+    pub fn with_gateway(self, secret: &Secret) -> Settings {
+        Settings { gateway_key: Some(secret.derive(GATEWAY_KEY_PURPOSE)), ..self }
+    }
+
     fn set(&mut self, name: &str, value: impl ToString) {
         self.adjustable.push((name.to_owned(), value.to_string()));
     }
@@ -191,16 +199,17 @@ impl Settings {
         let line = |(name, value): &(String, String)| {
             format!("{name} = '{}'\n", value.replace('\\', "\\\\").replace('\'', "''"))
         };
-        let method = if self.admission == OWN_SOCKET { "trust" } else { "scram-sha-256" };
+        let admit = |who| format!("{who} trust # Tidemark's library asks for the password\n");
         let mut files = vec![
             ("postgresql.conf", self.adjustable.iter().map(line).collect()),
-            ("pg_hba.conf", self.admission.iter().map(|who| format!("{who} {method}\n")).collect()),
+            ("pg_hba.conf", self.admission.iter().map(admit).collect()),
             ("pg_ident.conf", String::new()),
         ];
         if let Some(identity) = self.tls.config().map(|config| config.endpoint_identity()) {
             files.push((CERTIFICATE_FILE, identity.certificate.clone()));
             files.push((KEY_FILE, identity.key.reveal().to_owned()));
         }
+        files.extend(self.gateway_key.iter().map(|key| (GATEWAY_KEY_FILE, key.reveal().to_owned())));
         files
     }
 }

@@ -62,6 +62,7 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
         next_access_hook(access, class, object, part, argument);
     if (access != OAT_FUNCTION_EXECUTE)
         return;
+    session_note_function(object);
     switch (object) {
     case F_NEXTVAL:
     case F_CURRVAL:
@@ -150,17 +151,28 @@ static PlannedStmt *with_file_copy(const PlannedStmt *original)
     return plan;
 }
 
+static bool discards_sequences(Node *statement)
+{
+    DiscardStmt *discard = IsA(statement, DiscardStmt) ? (DiscardStmt *) statement : NULL;
+
+    return discard != NULL && (discard->target == DISCARD_ALL || discard->target == DISCARD_SEQUENCES);
+}
+
 static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree, ProcessUtilityContext context,
                        ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *destination,
                        QueryCompletion *completion)
 {
     bool alters_system = IsA(plan->utilityStmt, AlterSystemStmt);
+    bool resets_sequences = discards_sequences(plan->utilityStmt);
 
+    session_note_utility(plan->utilityStmt);
     refuse_if_unsafe(plan->utilityStmt);
     if (IsA(plan->utilityStmt, CreatedbStmt))
         plan = with_file_copy(plan);
     (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
                                                                       environment, destination, completion);
+    if (resets_sequences)
+        sequences_discard();
     if (alters_system)
         log_auto_conf();
 }

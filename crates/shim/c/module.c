@@ -53,6 +53,7 @@ void _PG_init(void)
     confinement_init();
     for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)
         pin(name);
+    admit_init();
     unpinner_init();
 }
 

@@ -112,6 +112,17 @@ void recover_free_space(void);
 void hooks_init(void);
 void confinement_init(void);
 
+/* admit.c */
+void admit_init(void);
+
+/* session.c */
+struct Node;
+void session_note_function(Oid function);
+void session_note_utility(struct Node *statement);
+
+/* sequences.c */
+void sequences_discard(void);
+
 /* unpinner.c */
 void unpinner_init(void);
 

@@ -1,4 +1,4 @@
-//! All that the shim and the supervisor must agree on. The build writes the C header from this file.
+//! All that the shim must agree on with the supervisor and the gateway. The C header is made from it.
 
 use std::sync::atomic::AtomicU64;
 
@@ -25,6 +25,45 @@ pub const SUMS_DIRECTORY: &str = "tidemark.sums";
 
 /// The environment variable that lists the settings which nobody may change.
 pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
+
+/// What the shim and the gateway say to each other, in order to share backends among sessions.
+pub mod pooling {
+    pub const POOLING_VERSION: u8 = 1;
+
+    /// The first parameter of a startup packet from the gateway, and its two values.
+    pub const GATEWAY_PARAMETER: &str = "tidemark.gateway";
+    pub const GATEWAY_FOR_LOGIN: &str = "login";
+    pub const GATEWAY_FOR_POOL: &str = "pool";
+    /// An authentication request with random bytes, to be answered with their HMAC-SHA-256.
+    pub const GATEWAY_CHALLENGE: u32 = 0x544d;
+    /// In the data directory until the postmaster has read it.
+    pub const GATEWAY_KEY_FILE: &str = "tidemark.key";
+    /// What that key is derived from the cluster's secret for.
+    pub const GATEWAY_KEY_PURPOSE: &str = "the gateway's key";
+
+    /// From the gateway: the sections of a session that moves in. From the shim, before a
+    /// ReadyForQuery: the count of messages that it has taken in 64 bits, the version, the flags, and
+    /// the sections that have changed. A section is a tag, a length in 32 bits, and its bytes.
+    pub const MESSAGE_SESSION: u8 = b'~';
+    /// A Parse of the unnamed statement, which is not to be answered.
+    pub const MESSAGE_PARSE_AGAIN: u8 = b'^';
+
+    pub const FLAG_MAY_LEAVE: u8 = 1;
+    /// The last Parse of the unnamed statement did not succeed.
+    pub const FLAG_UNNAMED_FAILED: u8 = 2;
+    /// The backend has gathered so much from past sessions that it should be replaced.
+    pub const FLAG_WORN: u8 = 4;
+
+    /// Whether the role is a superuser in one byte, two oids, and the names as startup parameters.
+    pub const SECTION_IDENTITY: u8 = b'I';
+    pub const SECTION_SETTINGS: u8 = b'S';
+    /// A prepared statement without its name. It begins with its id.
+    pub const SECTION_DEFINITION: u8 = b'D';
+    /// Empty, or a count in 32 bits, that many definitions' ids, and then their names.
+    pub const SECTION_STATEMENTS: u8 = b'N';
+    pub const SECTION_SEQUENCES: u8 = b'Q';
+    pub const DEFINITION_ID_BYTES: usize = 16;
+}
 
 /// A shared counter with a cache line to itself. A futex on it uses the low half.
 #[repr(C, align(64))]
@@ -82,6 +121,7 @@ pub const REQUEST_FIELDS: [&str; 6] =
 
 #[allow(dead_code, reason = "the build script calls it")]
 pub fn c_header() -> String {
+    use pooling::*;
     macro_rules! defines {
         ($($name:ident),*) => { [$(format!("#define {} {:?}\n", stringify!($name), $name)),*].concat() };
     }
@@ -99,7 +139,7 @@ pub fn c_header() -> String {
         CACHE_FILE,
         SUMS_DIRECTORY,
         PINNED_VARIABLE
-    );
+    ) + &defines!(POOLING_VERSION, GATEWAY_PARAMETER, GATEWAY_FOR_POOL, GATEWAY_CHALLENGE, GATEWAY_KEY_FILE, MESSAGE_SESSION, MESSAGE_PARSE_AGAIN, FLAG_MAY_LEAVE, FLAG_UNNAMED_FAILED, FLAG_WORN, SECTION_IDENTITY, SECTION_SETTINGS, SECTION_DEFINITION, SECTION_STATEMENTS, SECTION_SEQUENCES, DEFINITION_ID_BYTES);
     let words: String =
         WORD_NAMES.iter().map(|name| format!("_Alignas(64) _Atomic uint64 {name}; ")).collect();
     let fields = REQUEST_FIELDS.join(", ");

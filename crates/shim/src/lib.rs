@@ -15,3 +15,4 @@ pub use launch::{PLACEHOLDER_MODE, ShimDirectory};
 pub use layout::REQUESTS_IN_FLIGHT_MAX;
 pub use request::PageRequest;
 pub use sums::write_sums;
+pub use layout::pooling;

@@ -1,0 +1,110 @@
+/*
+ * Authentication: SCRAM for clients, and proof of its key for the gateway.
+ *
+ * pg_hba.conf cannot choose a method by who is asking, so it says "trust" and leaves the choice to
+ * this hook. That is safe only because PostgreSQL does not start without the shim.
+ */
+#include "pooling.h"
+
+#include <fcntl.h>
+
+#include "common/hmac.h"
+#include "common/sha2.h"
+#include "libpq/auth.h"
+#include "libpq/crypt.h"
+#include "libpq/libpq.h"
+#include "libpq/sasl.h"
+#include "libpq/scram.h"
+#include "storage/ipc.h"
+
+static ClientAuthentication_hook_type next_hook;
+
+static uint8 gateway_key[128];
+static ssize_t gateway_key_bytes;
+
+/* Removes the parameter that the gateway puts first in a startup packet, and returns its value. */
+static const char *take_gateway_parameter(Port *port)
+{
+    const char *value;
+
+    if (port->guc_options == NIL || strcmp(linitial(port->guc_options), GATEWAY_PARAMETER) != 0)
+        return NULL;
+    value = lsecond(port->guc_options);
+    port->guc_options = list_delete_first_n(port->guc_options, 2);
+    return value;
+}
+
+static void expected_proof(const uint8 *challenge, uint8 *proof)
+{
+    pg_hmac_ctx *mac = pg_hmac_create(PG_SHA256);
+
+    if (mac == NULL || pg_hmac_init(mac, gateway_key, gateway_key_bytes) < 0 ||
+        pg_hmac_update(mac, challenge, PG_SHA256_DIGEST_LENGTH) < 0 ||
+        pg_hmac_final(mac, proof, PG_SHA256_DIGEST_LENGTH) < 0)
+        elog(FATAL, "cannot compute the gateway's proof");
+    pg_hmac_free(mac);
+}
+
+static bool gateway_proves_itself(void)
+{
+    uint8 challenge[PG_SHA256_DIGEST_LENGTH], proof[PG_SHA256_DIGEST_LENGTH], difference = 0;
+    StringInfoData message;
+
+    if (gateway_key_bytes <= 0 || !pg_strong_random(challenge, sizeof(challenge)))
+        return false;
+    sendAuthRequest(MyProcPort, GATEWAY_CHALLENGE, (const char *) challenge, sizeof(challenge));
+    initStringInfo(&message);
+    pq_startmsgread();
+    if (pq_getbyte() != 'p' || pq_getmessage(&message, 2 * sizeof(proof)) != 0 || message.len != sizeof(proof))
+        return false;
+    expected_proof(challenge, proof);
+    for (size_t i = 0; i < sizeof(proof); i++)
+        difference |= proof[i] ^ (uint8) message.data[i];
+    return difference == 0;
+}
+
+/* What PostgreSQL does for the method scram-sha-256. */
+static void check_password(Port *port)
+{
+    const char *detail = NULL;
+    char *verifier = get_role_password(port->user_name, &detail);
+    int status = CheckSASLAuth(&pg_be_scram_mech, port, verifier, &detail);
+
+    if (status == STATUS_EOF)
+        proc_exit(0);
+    if (status != STATUS_OK || verifier == NULL)
+        ereport(FATAL, errcode(ERRCODE_INVALID_PASSWORD),
+                errmsg("password authentication failed for user \"%s\"", port->user_name),
+                detail ? errdetail_log("%s", detail) : 0);
+}
+
+static void on_authentication(Port *port, int status)
+{
+    const char *purpose = take_gateway_parameter(port);
+    bool is_for_pool = purpose != NULL && strcmp(purpose, GATEWAY_FOR_POOL) == 0;
+
+    if (purpose != NULL && !gateway_proves_itself())
+        ereport(FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
+                errmsg("only this cluster's gateway may set \"%s\"", GATEWAY_PARAMETER));
+    /* Only a private row store has a socket file, and whoever can reach that can read its pages. */
+    if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX)
+        check_password(port);
+    if (next_hook)
+        next_hook(port, status);
+    if (purpose != NULL)
+        session_begin(is_for_pool ? OPENED_FOR_POOL : OPENED_BY_LOGIN);
+}
+
+void admit_init(void)
+{
+    int file = open(GATEWAY_KEY_FILE, O_RDONLY);
+
+    if (file >= 0) {
+        gateway_key_bytes = read(file, gateway_key, sizeof(gateway_key));
+        close(file);
+        /* It opens every role, so it must not be there for pg_read_file. */
+        unlink(GATEWAY_KEY_FILE);
+    }
+    next_hook = ClientAuthentication_hook;
+    ClientAuthentication_hook = on_authentication;
+}

@@ -1,0 +1,184 @@
+/*
+ * The gateway's own messages, which travel among the client's and which PostgreSQL never sees.
+ *
+ * PostgreSQL is handed one message at a time. So when it asks for more it has finished with the
+ * last, and what it sends is the answer to the one that it was handed.
+ */
+#include "pooling.h"
+
+#include <sys/socket.h>
+
+#include "libpq/libpq.h"
+#include "utils/memutils.h"
+
+#define HEADER_BYTES 5
+#define READ_BYTES 16384
+
+typedef struct ssl_st SSL;
+int SSL_read(SSL *tls, void *bytes, int room);
+
+static const char CLOSE_UNNAMED[] = {'C', 0, 0, 0, 6, 'S', 0};
+
+static const PQcommMethods *socket_methods;
+static PQcommMethods filtering_methods;
+
+static enum { NOT_SHARED, LOGGING_IN, SHARED } stage;
+
+/* The client's, since it is read before any other can be opened. */
+static SSL *client_tls;
+
+static StringInfoData input;
+/* Of the message that is being handed over. */
+static size_t bytes_left;
+static uint64 messages_taken;
+
+/* The types of the messages that must not reach the client just now. */
+static const char *muted = "";
+
+static bool may_have_unnamed, is_parsing_unnamed, unnamed_failed;
+
+static void resume(char *message, size_t length)
+{
+    StringInfoData sections = {.data = message + HEADER_BYTES, .len = length - HEADER_BYTES};
+
+    muted = "NS";
+    session_resume(&sections);
+    muted = "";
+    input.cursor += length;
+    unnamed_failed = false;
+
+    /* Only a message can make PostgreSQL drop the last session's unnamed statement. */
+    if (may_have_unnamed) {
+        bytes_left = sizeof(CLOSE_UNNAMED);
+        input.cursor -= bytes_left;
+        memcpy(input.data + input.cursor, CLOSE_UNNAMED, bytes_left);
+        muted = "3";
+        may_have_unnamed = false;
+    }
+}
+
+/* Returns false if too little of the next message has arrived. */
+static bool begin_message(void)
+{
+    char *message = input.data + input.cursor;
+    size_t available = input.len - input.cursor, length;
+    uint32 field;
+
+    if (available < HEADER_BYTES)
+        return false;
+    memcpy(&field, message + 1, sizeof(field));
+    length = 1 + (size_t) Max(pg_ntoh32(field), sizeof(field));
+    if (available < (message[0] == MESSAGE_SESSION ? length : Min(length, HEADER_BYTES + 1)))
+        return false;
+
+    messages_taken++;
+    is_parsing_unnamed = false;
+    muted = "";
+    if (message[0] == MESSAGE_SESSION) {
+        resume(message, length);
+        return true;
+    }
+    if (message[0] == MESSAGE_PARSE_AGAIN) {
+        message[0] = 'P';
+        muted = "1";
+    } else if (message[0] == 'P' && length > HEADER_BYTES && message[HEADER_BYTES] == '\0') {
+        is_parsing_unnamed = unnamed_failed = true;
+    }
+    may_have_unnamed |= is_parsing_unnamed || muted[0] != '\0';
+    bytes_left = length;
+    return true;
+}
+
+static ssize_t read_socket(char *bytes, size_t room)
+{
+    if (client_tls != NULL)
+        return REAL(SSL_read)(client_tls, bytes, room);
+    return REAL(recv)(MyProcPort->sock, bytes, room, 0);
+}
+
+static ssize_t hand_over(void *bytes, size_t room)
+{
+    for (;;) {
+        size_t available = input.len - input.cursor;
+        ssize_t count = Min(Min(available, bytes_left), room);
+
+        if (count > 0) {
+            memcpy(bytes, input.data + input.cursor, count);
+            input.cursor += count;
+            bytes_left -= count;
+            return count;
+        }
+        if (bytes_left == 0 && begin_message())
+            continue;
+        if (input.cursor > 0)
+            memmove(input.data, input.data + input.cursor, available);
+        input.len = available;
+        input.cursor = 0;
+        enlargeStringInfo(&input, READ_BYTES);
+        count = read_socket(input.data + input.len, READ_BYTES);
+        if (count <= 0)
+            return count;
+        input.len += count;
+    }
+}
+
+ssize_t recv(int socket, void *bytes, size_t room, int flags)
+{
+    if (stage == SHARED && client_tls == NULL && socket == MyProcPort->sock)
+        return hand_over(bytes, room);
+    return REAL(recv)(socket, bytes, room, flags);
+}
+
+int SSL_read(SSL *tls, void *bytes, int room)
+{
+    if (client_tls == NULL && MyProcPort != NULL && MyProcPort->ssl_in_use)
+        client_tls = tls;
+    if (stage == SHARED && tls == client_tls)
+        return hand_over(bytes, room);
+    return REAL(SSL_read)(tls, bytes, room);
+}
+
+/* The count of messages lets the gateway see whether it has sent any that this does not cover. */
+static void report_session(void)
+{
+    StringInfoData report;
+    const int flags_at = sizeof(uint64) + 1;
+    bool may_leave;
+
+    initStringInfo(&report);
+    pq_sendint64(&report, messages_taken);
+    pq_sendbyte(&report, POOLING_VERSION);
+    pq_sendbyte(&report, 0);
+    may_leave = session_report(&report);
+    report.data[flags_at] = (may_leave ? FLAG_MAY_LEAVE : 0) | (unnamed_failed ? FLAG_UNNAMED_FAILED : 0) |
+                            (session_is_worn() ? FLAG_WORN : 0);
+    if (stage == LOGGING_IN)
+        stage = may_leave ? SHARED : NOT_SHARED;
+    if (stage == SHARED && (may_leave || report.len > flags_at + 1))
+        socket_methods->putmessage(MESSAGE_SESSION, report.data, report.len);
+    pfree(report.data);
+}
+
+static int put_message(char type, const char *body, size_t length)
+{
+    if (type == '1' && is_parsing_unnamed)
+        unnamed_failed = false;
+    if (muted[0] != '\0' && strchr(muted, type) != NULL)
+        return 0;
+    if (type == 'Z' && body[0] == 'I' && stage != NOT_SHARED && input.cursor == input.len)
+        report_session();
+    return socket_methods->putmessage(type, body, length);
+}
+
+void exchange_begin(void)
+{
+    MemoryContext outer = MemoryContextSwitchTo(TopMemoryContext);
+
+    initStringInfo(&input);
+    MemoryContextSwitchTo(outer);
+    socket_methods = PqCommMethods;
+    filtering_methods = *socket_methods;
+    filtering_methods.putmessage = put_message;
+    PqCommMethods = &filtering_methods;
+    stage = LOGGING_IN;
+}

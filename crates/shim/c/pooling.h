@@ -1,0 +1,61 @@
+/* What the files that let the gateway share a backend offer each other. README.md has the argument. */
+#ifndef TIDEMARK_POOLING_H
+#define TIDEMARK_POOLING_H
+
+#include "shim.h"
+
+/* Their headers may not be installed, and no field of a Port that is used here moves without them. */
+#undef ENABLE_GSS
+#undef USE_OPENSSL
+
+#include "lib/stringinfo.h"
+#include "libpq/pqformat.h"
+#include "utils/hsearch.h"
+
+#pragma GCC visibility push(hidden)
+
+/* How a backend came to be. */
+typedef enum {
+    /* A client logs in through the gateway, which may then share the backend. */
+    OPENED_BY_LOGIN,
+    /* The gateway needs one more, for clients that have logged in before. */
+    OPENED_FOR_POOL
+} Opening;
+
+/* exchange.c */
+void exchange_begin(void);
+
+/* session.c */
+void session_begin(Opening opening);
+bool session_report(StringInfo report);
+void session_resume(StringInfo sections);
+bool session_is_worn(void);
+void session_pin(void);
+void need_transaction(void);
+void add_section(StringInfo report, char tag, const void *bytes, size_t length);
+HTAB *find_table(const char *name);
+
+/* Each of these reports what has changed, or returns false if the session cannot leave just now. */
+
+/* settings.c */
+void settings_begin(void);
+void settings_note_change(void);
+bool settings_report(StringInfo report);
+void settings_resume(StringInfo section);
+bool settings_are_worn(void);
+
+/* statements.c */
+void statements_begin(void);
+bool statements_report(StringInfo report);
+void statements_define(StringInfo section);
+void statements_resume(StringInfo section);
+bool statements_are_worn(void);
+
+/* sequences.c */
+bool sequences_report(StringInfo report);
+void sequences_resume(StringInfo section);
+void sequences_restore(void);
+
+#pragma GCC visibility pop
+
+#endif

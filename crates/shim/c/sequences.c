@@ -1,0 +1,217 @@
+/*
+ * What currval and lastval would tell a session.
+ *
+ * Every insert into a table with a serial column changes that, and few sessions ever ask. So
+ * PostgreSQL's own record is emptied into ours after each transaction, and filled again only when
+ * a function that needs it is about to run.
+ */
+#include "pooling.h"
+
+#include "access/xact.h"
+#include "catalog/pg_authid.h"
+#include "commands/sequence.h"
+#include "storage/lmgr.h"
+#include "utils/fmgrprotos.h"
+#include "utils/syscache.h"
+
+/* A session that has used more stays where it is. */
+#define SEQUENCES_MAX 512
+
+#define TABLE_NAME "Sequence values"
+
+/* SeqTableData, which PostgreSQL's sequence.c keeps to itself. */
+typedef struct {
+    Oid sequence;
+    Oid file;
+    LocalTransactionId locked_in;
+    bool has_last;
+    int64 last;
+    int64 cached;
+    int64 increment;
+} Entry;
+
+StaticAssertDecl(PG_VERSION_NUM / 10000 == 15, "compare Entry with this version's SeqTableData");
+
+typedef struct {
+    int64 sequence;
+    int64 last;
+} Value;
+
+/* The section is the part of this that is in use. */
+static struct {
+    /* The sequence that lastval speaks of. */
+    int64 latest;
+    Value values[SEQUENCES_MAX];
+} carried;
+static int carried_count;
+
+static bool is_restored, was_discarded;
+
+#define each_value(entry, table, scan) \
+    (Entry *entry = (hash_seq_init(&scan, table), NULL); (entry = hash_seq_search(&scan)) != NULL;) if (entry->has_last)
+
+void sequences_resume(StringInfo section)
+{
+    carried.latest = InvalidOid;
+    memcpy(&carried, section->data, Min((size_t) section->len, sizeof(carried)));
+    carried_count = Min(section->len / sizeof(Value), SEQUENCES_MAX);
+}
+
+void sequences_discard(void)
+{
+    carried.latest = InvalidOid;
+    carried_count = 0;
+    was_discarded = true;
+}
+
+/* Whether the session may use a sequence was checked when it did, and is checked again when it asks. */
+static Datum call_as_superuser(PGFunction function, Datum argument)
+{
+    LOCAL_FCINFO(call, 1);
+    Oid user;
+    int context;
+    Datum result;
+
+    InitFunctionCallInfoData(*call, NULL, 1, InvalidOid, NULL, NULL);
+    call->args[0] = (NullableDatum) {argument, false};
+    GetUserIdAndSecContext(&user, &context);
+    SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, context | SECURITY_LOCAL_USERID_CHANGE);
+    result = function(call);
+    SetUserIdAndSecContext(user, context);
+    return result;
+}
+
+/* Makes PostgreSQL's entry for a sequence, and with it the table. False if it has been dropped. */
+static bool touch(Oid sequence)
+{
+    LockRelationOid(sequence, RowExclusiveLock);
+    if (!SearchSysCacheExists1(SEQRELID, ObjectIdGetDatum(sequence)))
+        return false;
+    call_as_superuser(pg_sequence_last_value, ObjectIdGetDatum(sequence));
+    return true;
+}
+
+/* Only nextval can choose lastval's sequence. Given a cached value to hand out, it does nothing else. */
+static void make_latest(Entry *entry)
+{
+    bool was_read_only = XactReadOnly;
+
+    entry->increment = entry->cached > 0 ? 1 : -1;
+    entry->last = entry->cached - entry->increment;
+    XactReadOnly = false;
+    nextval_internal(entry->sequence, false);
+    XactReadOnly = was_read_only;
+}
+
+void sequences_restore(void)
+{
+    HTAB *table = find_table(TABLE_NAME);
+    HASH_SEQ_STATUS scan;
+    bool needs_latest = carried.latest != InvalidOid;
+
+    if (is_restored || IsInParallelMode())
+        return;
+    if (table != NULL) {
+        for each_value(entry, table, scan)
+            needs_latest = false;
+    }
+    needs_latest = needs_latest && touch(carried.latest);
+    for (int i = 0; i < carried_count && find_table(TABLE_NAME) == NULL; i++)
+        touch(carried.values[i].sequence);
+    table = find_table(TABLE_NAME);
+
+    for (int i = 0; table != NULL && i < carried_count; i++) {
+        Oid sequence = carried.values[i].sequence;
+        bool is_known;
+        Entry *entry = hash_search(table, &sequence, HASH_ENTER, &is_known);
+
+        if (!is_known)
+            *entry = (Entry) {.sequence = sequence};
+        if (!entry->has_last) {
+            entry->has_last = true;
+            entry->last = entry->cached = carried.values[i].last;
+        }
+        if (needs_latest && sequence == carried.latest)
+            make_latest(entry);
+    }
+    is_restored = true;
+}
+
+/* Asks lastval, with each sequence's own id for its value. False if that would wait or is interrupted. */
+static bool find_latest(HTAB *table)
+{
+    MemoryContext outer = CurrentMemoryContext;
+    HASH_SEQ_STATUS scan;
+    volatile bool is_found = true;
+
+    StartTransactionCommand();
+    PG_TRY();
+    {
+        for each_value(entry, table, scan) {
+            entry->last = entry->sequence;
+            is_found &= ConditionalLockRelationOid(entry->sequence, RowExclusiveLock);
+        }
+        if (is_found)
+            carried.latest = DatumGetInt64(call_as_superuser(lastval, 0));
+        CommitTransactionCommand();
+    }
+    PG_CATCH();
+    {
+        is_found = geterrcode() == ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE;
+        if (is_found)
+            carried.latest = InvalidOid;
+        AbortCurrentTransaction();
+        FlushErrorState();
+    }
+    PG_END_TRY();
+    for each_value(entry, table, scan)
+        entry->last = entry->cached;
+    MemoryContextSwitchTo(outer);
+    return is_found;
+}
+
+static bool carry(const Entry *entry)
+{
+    int at = 0;
+
+    while (at < carried_count && carried.values[at].sequence != entry->sequence)
+        at++;
+    if (at == SEQUENCES_MAX)
+        return false;
+    carried.values[at] = (Value) {entry->sequence, entry->last};
+    carried_count = Max(carried_count, at + 1);
+    return true;
+}
+
+static bool collect(HTAB *table)
+{
+    HASH_SEQ_STATUS scan;
+    bool can_move = true;
+    int used_count = 0;
+    Oid used = InvalidOid;
+
+    for each_value(entry, table, scan) {
+        /* The rest of a sequence's CACHE belongs to this session, and is in this backend. */
+        can_move &= entry->last == entry->cached && carry(entry);
+        used = entry->sequence;
+        used_count++;
+    }
+    if (!can_move || ((used_count > 1 || (used_count == 1 && is_restored)) && !find_latest(table)))
+        return false;
+    if (used_count == 1 && !is_restored)
+        carried.latest = used;
+    ResetSequenceCaches();
+    return true;
+}
+
+bool sequences_report(StringInfo report)
+{
+    HTAB *table = find_table(TABLE_NAME);
+
+    if (table != NULL && !collect(table))
+        return false;
+    if (table != NULL || was_discarded)
+        add_section(report, SECTION_SEQUENCES, &carried, sizeof(carried.latest) + carried_count * sizeof(Value));
+    is_restored = was_discarded = false;
+    return true;
+}

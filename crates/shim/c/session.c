@@ -1,0 +1,243 @@
+/* Whether a session can leave its backend, what it takes along, and how the next one moves in. */
+#include "pooling.h"
+
+#include "access/htup_details.h"
+#include "access/xact.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_authid.h"
+#include "catalog/pg_database.h"
+#include "libpq/libpq-be.h"
+#include "storage/proc.h"
+#include "utils/fmgroids.h"
+#include "utils/guc.h"
+#include "utils/memutils.h"
+#include "utils/syscache.h"
+
+/* Libraries that remember nothing of a session but its settings. So do the encodings' converters. */
+static const char *const FORGETFUL_LIBRARIES[] = {
+    "_int.so",          "bloom.so",   "btree_gin.so", "btree_gist.so", "citext.so",    "cube.so",     "dict_snowball.so",
+    "earthdistance.so", "hstore.so",  "llvmjit.so",   "ltree.so",      "moddatetime.so", "pg_trgm.so", "pgcrypto.so",
+    "fuzzystrmatch.so", "plpgsql.so", "tablefunc.so", "unaccent.so",   "uuid-ossp.so", "vector.so",
+};
+
+static Opening opened;
+static bool is_shared, has_reported, is_pinned;
+
+/* Of the list of loaded libraries: as the postmaster left it, and when it was last looked at. */
+static Size preloaded_bytes, library_bytes;
+
+static HTAB *portals, *locks;
+
+/* Where the memory context of a hash table has its name, counted from the table. */
+static ptrdiff_t table_name_offset;
+
+static const char *find_table_name(const char *name)
+{
+    for (MemoryContext child = TopMemoryContext->firstchild; child != NULL; child = child->nextchild) {
+        if (child->ident != NULL && strcmp(child->ident, name) == 0)
+            return child->ident;
+    }
+    return NULL;
+}
+
+/* PostgreSQL keeps a session's state in hash tables that are static, but that can be found by name. */
+HTAB *find_table(const char *name)
+{
+    const char *found = find_table_name(name);
+
+    return found ? (HTAB *) (found - table_name_offset) : NULL;
+}
+
+static void measure_table_name_offset(void)
+{
+    HASHCTL shape = {.keysize = sizeof(int), .entrysize = sizeof(int)};
+    HTAB *sample = hash_create("tidemark sample", 1, &shape, HASH_ELEM | HASH_BLOBS);
+
+    table_name_offset = find_table_name("tidemark sample") - (char *) sample;
+    hash_destroy(sample);
+}
+
+void session_begin(Opening opening)
+{
+    opened = opening;
+    is_shared = true;
+    preloaded_bytes = library_bytes = EstimateLibraryStateSpace();
+    measure_table_name_offset();
+    portals = find_table("Portal hash");
+    locks = find_table("LOCALLOCK hash");
+    if (portals == NULL || locks == NULL)
+        elog(FATAL, "this PostgreSQL keeps its cursors and locks where Tidemark cannot see them");
+    settings_begin();
+    statements_begin();
+    exchange_begin();
+}
+
+/* For the rest of the session, which the backend does not outlive. */
+void session_pin(void)
+{
+    is_pinned = true;
+}
+
+void session_note_function(Oid function)
+{
+    switch (function) {
+    case F_SET_CONFIG:
+        settings_note_change();
+        break;
+    case F_CURRVAL:
+    case F_LASTVAL:
+    case F_SETVAL_REGCLASS_INT8:
+    case F_SETVAL_REGCLASS_INT8_BOOL:
+        if (is_shared)
+            sequences_restore();
+        break;
+    case F_SETSEED:
+    case F_PG_BACKEND_PID:
+        session_pin();
+    }
+}
+
+void session_note_utility(Node *statement)
+{
+    if (IsA(statement, VariableSetStmt) || IsA(statement, DiscardStmt))
+        settings_note_change();
+    if (IsA(statement, ListenStmt) || IsA(statement, LoadStmt))
+        session_pin();
+}
+
+static bool is_forgetful(const char *path)
+{
+    const char *file = last_dir_separator(path) ? last_dir_separator(path) + 1 : path;
+
+    for (size_t i = 0; i < lengthof(FORGETFUL_LIBRARIES); i++) {
+        if (strcmp(file, FORGETFUL_LIBRARIES[i]) == 0)
+            return true;
+    }
+    return strncmp(file, "utf8_and_", strlen("utf8_and_")) == 0;
+}
+
+static void check_libraries(void)
+{
+    Size bytes = EstimateLibraryStateSpace();
+    char *paths;
+
+    /* A library can change a setting without passing any hook. */
+    if (bytes != preloaded_bytes)
+        settings_note_change();
+    if (bytes == library_bytes)
+        return;
+    paths = palloc(bytes);
+    SerializeLibraryState(bytes, paths);
+    for (char *path = paths + library_bytes - 1; *path != '\0'; path += strlen(path) + 1)
+        is_pinned |= !is_forgetful(path);
+    pfree(paths);
+    library_bytes = bytes;
+}
+
+void add_section(StringInfo report, char tag, const void *bytes, size_t length)
+{
+    pq_sendbyte(report, tag);
+    pq_sendint32(report, length);
+    appendBinaryStringInfo(report, bytes, length);
+}
+
+/* PostgreSQL counts backends against these limits, so each session must keep its own. */
+static bool has_connection_limit(void)
+{
+    MemoryContext outer = CurrentMemoryContext;
+    HeapTuple role, database;
+    bool is_limited;
+
+    StartTransactionCommand();
+    role = SearchSysCacheCopy1(AUTHOID, ObjectIdGetDatum(GetAuthenticatedUserId()));
+    database = SearchSysCacheCopy1(DATABASEOID, ObjectIdGetDatum(MyDatabaseId));
+    is_limited = role == NULL || ((Form_pg_authid) GETSTRUCT(role))->rolconnlimit >= 0 || database == NULL ||
+                 ((Form_pg_database) GETSTRUCT(database))->datconnlimit >= 0;
+    CommitTransactionCommand();
+    MemoryContextSwitchTo(outer);
+    return is_limited;
+}
+
+/* All that a backend keeps from its login for good. Sessions share backends only where it is equal. */
+static void report_identity(StringInfo report)
+{
+    StringInfoData identity;
+
+    initStringInfo(&identity);
+    pq_sendbyte(&identity, GetAuthenticatedUserIsSuperuser());
+    pq_sendint32(&identity, GetAuthenticatedUserId());
+    pq_sendint32(&identity, MyDatabaseId);
+    appendStringInfo(&identity, "user%c%s%cdatabase%c%s%c", 0, MyProcPort->user_name, 0, 0,
+                     MyProcPort->database_name, 0);
+    add_section(report, SECTION_IDENTITY, identity.data, identity.len);
+}
+
+/* Between transactions, a lock is an advisory one and a portal is a held cursor. */
+static bool holds_something(void)
+{
+    Oid temporary_schema, its_toast;
+
+    GetTempNamespaceState(&temporary_schema, &its_toast);
+    return OidIsValid(temporary_schema) || hash_get_num_entries(locks) > 0 || hash_get_num_entries(portals) > 0 ||
+           GetSessionUserId() != GetAuthenticatedUserId() || IdleSessionTimeout > 0;
+}
+
+/* Called between transactions. Returns whether the session can go on in another backend. */
+bool session_report(StringInfo report)
+{
+    bool is_first = !has_reported;
+
+    has_reported = true;
+    if (is_first)
+        report_identity(report);
+    /* It has no session yet, and the first will bring its own settings. */
+    if (is_first && opened == OPENED_FOR_POOL)
+        return true;
+    is_pinned |= is_first && has_connection_limit();
+    if (!is_pinned)
+        check_libraries();
+    return !is_pinned && !holds_something() && settings_report(report) && statements_report(report) &&
+           sequences_report(report);
+}
+
+bool session_is_worn(void)
+{
+    return settings_are_worn() || statements_are_worn();
+}
+
+/* Most sessions move in without looking at the catalogs. */
+void need_transaction(void)
+{
+    if (!IsTransactionState())
+        StartTransactionCommand();
+}
+
+void session_resume(StringInfo sections)
+{
+    MemoryContext outer = CurrentMemoryContext;
+
+    /* The client's next message is already here, and must not run in half a session. */
+    ExitOnAnyError = true;
+    while (sections->cursor < sections->len) {
+        char tag = pq_getmsgbyte(sections);
+        StringInfoData section = {.len = pq_getmsgint(sections, 4)};
+
+        section.data = unconstify(char *, pq_getmsgbytes(sections, section.len));
+        if (tag == SECTION_SETTINGS)
+            settings_resume(&section);
+        else if (tag == SECTION_DEFINITION)
+            statements_define(&section);
+        else if (tag == SECTION_STATEMENTS)
+            statements_resume(&section);
+        else if (tag == SECTION_SEQUENCES)
+            sequences_resume(&section);
+        else
+            elog(FATAL, "the gateway sent a section of the unknown kind %d", tag);
+    }
+    if (IsTransactionState())
+        CommitTransactionCommand();
+    /* The client knows its own settings, so this goes nowhere. */
+    ReportChangedGUCOptions();
+    ExitOnAnyError = false;
+    MemoryContextSwitchTo(outer);
+}
