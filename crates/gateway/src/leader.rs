@@ -7,6 +7,13 @@ use futures::StreamExt;
 use node::{ClusterConfig, Member, Role, State};
 use tokio::sync::watch;
 
+use crate::protocol::{CANNOT_CONNECT_NOW, End};
+
+/// Clients are promised a primary or an error within 10 s.
+pub const HOLD_MAX: Duration = Duration::from_secs(8);
+/// For a primary that leads and does not take a connection.
+pub const RETRY_EVERY: Duration = Duration::from_millis(200);
+
 /// Part of every failover's time.
 const ASK_EVERY: Duration = Duration::from_millis(25);
 const CALL_EVERY: Duration = Duration::from_millis(250);
@@ -67,6 +74,15 @@ async fn keep_calling(cluster: ClusterConfig, primary: Member) {
         node::admin::call_as_gateway(&cluster, &primary, ANSWER_WITHIN).await;
         tokio::time::sleep(CALL_EVERY).await;
     }
+}
+
+pub async fn replaced(leader: &Leader, leaders: &mut LeaderWatch) {
+    let _ = leaders.wait_for(|current| current.as_ref() != Some(leader)).await;
+}
+
+pub fn none_leads() -> End {
+    let text = "no primary is accepting connections; \"tidemark status\" shows why";
+    End::fatal(CANNOT_CONNECT_NOW, text)
 }
 
 /// Waits until this primary says that it leads.

@@ -1,37 +1,81 @@
-//! One address for applications, which follows failover.
+//! One address for applications, which follows failover and shares a few backends among many sessions.
 //!
 //! The gateway adds no safety and needs none: it only passes on what a primary sent, and a primary
-//! sends nothing that is unsafe. A wrong idea of who leads costs time, never a right answer.
+//! sends nothing that is unsafe. A wrong idea of who leads costs time, never a right answer. The README
+//! beside this crate argues why sharing cannot be noticed.
 
+mod backend;
+mod cancel;
 mod leader;
+mod link;
+mod login;
+mod luggage;
 mod metrics;
+mod pool;
 mod protocol;
+mod relay;
 mod session;
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit};
+use node::lobby::Lobby;
 use node::{NodeConfig, State, Status};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{self, Handle};
 use tokio::sync::Semaphore;
 
+use crate::backend::Dialer;
+use crate::leader::LeaderWatch;
+use crate::pool::Pool;
+
 const SESSIONS_MAX: u64 = 50_000;
 /// Connections beyond the sessions: those still to say what they want, and those being refused.
-const NEWCOMERS_MAX: u64 = 128;
+const NEWCOMERS: RangeInclusive<u64> = 128..=4096;
+const NEWCOMER_STAY_MIN: Duration = Duration::from_secs(3);
+const LOGINS_MAX: usize = 256;
+/// Long enough for a client that opens many connections at once, and hashes its password for each.
+const LOGIN_STAY_MIN: Duration = Duration::from_secs(5);
+/// Chosen by measurement: journal 52.
+const TURNS_PER_CORE: usize = 4;
+const TURNS_MIN: usize = 32;
 /// Every application server reconnects at once after a failover. The kernel may cap this.
 const LISTEN_BACKLOG: u32 = 16_384;
 /// More workers pass on fewer messages at each waking, and wait longer for a busy machine's cores.
 const CORES_PER_WORKER: usize = 8;
 
+/// What all sessions share.
+struct Gateway {
+    leaders: LeaderWatch,
+    dialer: Arc<Dialer>,
+    sessions: Semaphore,
+    own_backends: Semaphore,
+    logins: Arc<Lobby>,
+    cancels: cancel::Directory,
+    sessions_numbered: AtomicU64,
+}
+
+impl Gateway {
+    fn next_session_number(&self) -> u64 {
+        self.sessions_numbered.fetch_add(1, Ordering::Relaxed)
+    }
+}
+
 /// Runs the gateway role. `pages` are served beside its status, to whomever they admit.
 pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     let address = &config.me()?.address;
     let listener = listen(address).await.with_context(|| format!("cannot listen on {address}"))?;
-    let workers = start_workers().context("cannot start the gateway's threads")?;
+    let cores = std::thread::available_parallelism()?.get();
+    let limits = &config.cluster.gateway;
+    let turns =
+        limits.pool_size.map_or((cores * TURNS_PER_CORE).max(TURNS_MIN), |it| it.get().into());
+    let workers = start_workers(cores.div_ceil(CORES_PER_WORKER).min(turns))
+        .context("cannot start the gateway's threads")?;
     let leader = leader::follow(config.cluster.clone());
 
     let known = leader.clone();
@@ -44,27 +88,32 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
 
     // A session takes two descriptors.
     let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    let sessions_max = (files_max.saturating_sub(3 * NEWCOMERS_MAX) / 2).clamp(1, SESSIONS_MAX);
+    let newcomers_max = (files_max / 32).clamp(*NEWCOMERS.start(), *NEWCOMERS.end());
+    let sessions_max = (files_max.saturating_sub(3 * newcomers_max) / 2).clamp(1, SESSIONS_MAX);
     metrics::SESSIONS_MAX.set(sessions_max as i64);
-    let sessions = Arc::new(Semaphore::new(sessions_max as usize));
-    let connections = Arc::new(Semaphore::new((sessions_max + NEWCOMERS_MAX) as usize));
+    let gateway = Arc::new(Gateway {
+        leaders: leader,
+        dialer: Arc::new(Dialer::new(&config.cluster)),
+        sessions: Semaphore::new(sessions_max as usize),
+        own_backends: Semaphore::new(limits.own_backends as usize),
+        logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
+        cancels: cancel::Directory::default(),
+        sessions_numbered: AtomicU64::new(0),
+    });
 
-    for worker in workers.iter().cycle() {
-        let slot = connections.clone().acquire_owned().await?;
-        match listener.accept().await.and_then(|(client, _)| client.into_std()) {
-            Ok(client) => {
-                let session = session::serve(client, leader.clone(), sessions.clone());
-                worker.spawn(async move {
-                    if let Err(error) = session.await {
-                        tracing::debug!("a connection ended early: {error}");
-                    }
-                    drop(slot);
-                });
-            }
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
+    // A pool for each worker, since a backend's socket belongs to one poller.
+    let start_pool = |worker: &Handle| {
+        let pool = Arc::new(Pool::new(gateway.dialer.clone(), turns.div_ceil(workers.len())));
+        worker.spawn(pool.clone().keep_tidy());
+        pool
+    };
+    let pools: Vec<_> = workers.iter().map(start_pool).collect();
+
+    let newcomers = Lobby::new(newcomers_max as usize, NEWCOMER_STAY_MIN);
+    for (worker, pool) in workers.iter().zip(&pools).cycle() {
+        let (client, visitor) = newcomers.accept(&listener).await;
+        if let Ok(client) = client.into_std() {
+            worker.spawn(login::serve(client, visitor, gateway.clone(), pool.clone()));
         }
     }
     Ok(())
@@ -79,8 +128,7 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 }
 
 /// Each worker is one thread with its own poller, so passing a message on never wakes another.
-fn start_workers() -> io::Result<Vec<Handle>> {
-    let count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_WORKER);
+fn start_workers(count: usize) -> io::Result<Vec<Handle>> {
     let start = |_| {
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();

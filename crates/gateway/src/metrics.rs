@@ -9,6 +9,15 @@ pub static SESSIONS_MAX: LazyLock<IntGauge> =
     LazyLock::new(|| gauge("sessions_max", "The bound on open sessions"));
 pub static HELD: LazyLock<IntGauge> =
     LazyLock::new(|| gauge("held_sessions", "Sessions that wait for a primary"));
+pub static QUEUED: LazyLock<IntGauge> =
+    LazyLock::new(|| gauge("queued_sessions", "Sessions that wait for a turn or a backend"));
+pub static BACKENDS: LazyLock<IntGauge> = LazyLock::new(|| gauge("backends", "Open backends"));
+pub static BACKENDS_OPENED: LazyLock<IntCounter> = LazyLock::new(|| {
+    counter("backends_opened_total", "Backends opened, for logins and for the pool")
+});
+pub static LONG_VISITS: LazyLock<IntGauge> = LazyLock::new(|| {
+    gauge("long_visits", "Pooled sessions that have kept a backend beyond their turn")
+});
 pub static REFUSED: LazyLock<IntCounter> =
     LazyLock::new(|| counter("refused_total", "Sessions refused for want of room or of a primary"));
 pub static CUT: LazyLock<IntCounter> = LazyLock::new(|| {

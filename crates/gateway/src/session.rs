@@ -1,169 +1,143 @@
-//! One client's connection: held until a primary greets it, then relayed until either side ends
-//! or that primary no longer leads.
+//! One client's session, from its login on: a visit to some backend for each transaction, or one
+//! visit for good if it cannot leave.
 
-use std::io::{self, ErrorKind};
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::leader::{Leader, LeaderWatch};
-use crate::metrics::{self, Counted};
-use crate::protocol::{self, Framing, Opening};
+use crate::backend::{Backend, Welcome};
+use crate::leader::{self, LeaderWatch};
+use crate::link::Link;
+use crate::luggage::{Luggage, Report};
+use crate::pool::{Pool, Turn};
+use crate::protocol::{self, End};
+use crate::relay::{Event, Relay};
+use crate::{Gateway, cancel, metrics};
 
-const OPENING_WITHIN: Duration = Duration::from_secs(30);
-/// Clients are promised a primary or an error within 10 s.
-const HOLD_MAX: Duration = Duration::from_secs(8);
-const RETRY_EVERY: Duration = Duration::from_millis(200);
-const FAREWELL_WITHIN: Duration = Duration::from_secs(1);
-/// Finds clients whose machines died, which may be holding locks.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
-/// For each direction. Only the part that gets used takes memory.
-const BUFFER_BYTES: usize = 32 * 1024;
+/// A visit keeps its turn for this long. Shorter, and a busy primary would be sent more work for
+/// being slow. Longer, and the pool would be slow to grow when all its backends are blocked.
+const TURN_MAX: Duration = Duration::from_millis(100);
+/// A backend that waits for its client uses no core, so that is put up with for less long.
+const TURN_WAITING_MAX: Duration = Duration::from_millis(20);
+/// PostgreSQL ignores a cancel that overtakes its statement, as one that has queued with it could.
+const CANCEL_NOT_BEFORE: Duration = Duration::from_millis(20);
 
-pub async fn serve(
-    client: std::net::TcpStream,
-    mut leaders: LeaderWatch,
-    sessions: Arc<Semaphore>,
-) -> io::Result<()> {
-    let mut client = TcpStream::from_std(client)?;
-    client.set_nodelay(true)?;
-    SockRef::from(&client).set_tcp_keepalive(&KEEPALIVE)?;
-
-    let startup = match timeout(OPENING_WITHIN, protocol::read_opening(&mut client)).await? {
-        Ok(Opening::Session(startup)) => startup,
-        Ok(Opening::Cancel(request)) => {
-            return timeout(HOLD_MAX, cancel(&request, &leaders)).await?;
-        }
-        Err(error) if error.kind() == ErrorKind::InvalidData => {
-            return farewell(&mut client, protocol::PROTOCOL_VIOLATION, &error.to_string()).await;
-        }
-        Err(error) => return Err(error),
-    };
-    let Ok(_slot) = sessions.try_acquire() else {
-        metrics::REFUSED.inc();
-        let text = "the gateway has too many connections; raise its limit on open files";
-        return farewell(&mut client, protocol::TOO_MANY_CONNECTIONS, text).await;
-    };
-    let _open = Counted::new(&metrics::SESSIONS);
-
-    let Ok((leader, mut server, greeting)) =
-        timeout(HOLD_MAX, reach_leader(&startup, &mut leaders)).await
-    else {
-        metrics::REFUSED.inc();
-        let text = "no primary is accepting connections; \"tidemark status\" shows why";
-        return farewell(&mut client, protocol::CANNOT_CONNECT_NOW, text).await;
-    };
-    client.write_all(&greeting).await?;
-
-    let mut sent = Framing::default();
-    tokio::select! {
-        biased;
-        outcome = relay(&mut client, &mut server, &mut sent) => return outcome,
-        () = replaced(&leader, &mut leaders) => metrics::CUT.inc(),
-    }
-    if sent.is_between_messages() {
-        let text = format!(
-            "{} no longer leads; a commit that was in progress may or may not have happened",
-            leader.name
-        );
-        farewell(&mut client, protocol::CONNECTION_FAILURE, &text).await?;
-    }
-    Ok(())
+pub struct Session<'a> {
+    client: &'a mut Link,
+    gateway: &'a Gateway,
+    pool: &'a Pool,
+    leaders: LeaderWatch,
+    cancels: cancel::Entry<'a>,
+    luggage: Luggage,
 }
 
-/// Until a primary's first message is passed on, the client cannot tell how many were tried.
-async fn reach_leader(startup: &[u8], leaders: &mut LeaderWatch) -> (Leader, TcpStream, Vec<u8>) {
-    let _held = Counted::new(&metrics::HELD);
-    loop {
-        let leader = leaders.borrow_and_update().clone();
-        let attempt = async {
-            if let Some(leader) = leader {
-                match greet(&leader, startup).await {
-                    Ok((server, greeting)) => return Some((leader, server, greeting)),
-                    Err(error) => {
-                        tracing::debug!("{} does not take a session: {error}", leader.name)
+impl Session<'_> {
+    pub async fn run(
+        client: &mut Link,
+        mut backend: Backend,
+        welcome: Welcome,
+        gateway: &Gateway,
+        pool: &Arc<Pool>,
+    ) -> Result<Infallible, End> {
+        let cancels = gateway.cancels.enter(welcome.report.is_none().then_some(backend.cancel_key));
+        client.output.extend_from_slice(&protocol::message(b'K', &cancels.key));
+        client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
+        let (leaders, luggage) = (gateway.leaders.clone(), Luggage::default());
+        let mut session = Session { client, gateway, pool, leaders, cancels, luggage };
+        let Some(report) = welcome.report else {
+            session.visit(&mut backend, &mut None).await?;
+            return Err(End::Quietly);
+        };
+
+        let report = Report::parse(&report)?;
+        session.luggage.pack(&report, &mut backend.furnishing, &pool.definitions)?;
+        let mut seat = pool.join(report.identity()?);
+        let mut visit = (gateway.next_session_number(), 0);
+        let mut turn = None;
+        loop {
+            backend.last_visit = Some(visit);
+            seat.leave(backend);
+            drop(turn);
+            session.await_request().await?;
+
+            let taken;
+            (taken, backend) = seat.visit(pool, &mut session.leaders).await?;
+            turn = Some(taken);
+            if backend.last_visit != Some(visit) {
+                session.luggage.unpack(&mut backend.furnishing, &mut backend.link.output);
+                backend.messages_sent += 1;
+                backend.has_unnamed = false;
+            }
+            visit.1 += 1;
+            session.visit(&mut backend, &mut turn).await?;
+        }
+    }
+
+    /// Sends the last reply, and waits without a backend.
+    async fn await_request(&mut self) -> Result<(), End> {
+        self.client.send(&[]).await?;
+        while self.client.input.len() < protocol::HEADER_BYTES {
+            tokio::select! {
+                biased;
+                outcome = self.client.fill() => outcome?,
+                _too_late = self.cancels.requests.recv() => {}
+            }
+        }
+        match self.client.input.starts_with(protocol::TERMINATE) {
+            true => Err(End::Quietly),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns when the session may leave the backend.
+    async fn visit(
+        &mut self,
+        backend: &mut Backend,
+        turn: &mut Option<Turn<'_>>,
+    ) -> Result<(), End> {
+        let (leader, key, started) = (backend.leader.clone(), backend.cancel_key, Instant::now());
+        let mut relay = Relay::new(self.client, backend, &mut self.luggage, self.pool);
+        let mut turn_end = pin!(sleep_until(started + TURN_MAX));
+        let mut replaced = pin!(leader::replaced(&leader, &mut self.leaders));
+        let mut cancel = None;
+        let mut _without_turn = None;
+        loop {
+            tokio::select! {
+                biased;
+                event = poll_fn(|context| relay.poll(context)) => match event? {
+                    Event::Idle => return Ok(()),
+                    Event::Waiting(_) if turn.is_none() => {}
+                    Event::Waiting(true) => {
+                        let end = (Instant::now() + TURN_WAITING_MAX).min(started + TURN_MAX);
+                        turn_end.as_mut().reset(end)
                     }
+                    Event::Waiting(false) => turn_end.as_mut().reset(started + TURN_MAX),
+                },
+                () = &mut turn_end, if turn.is_some() => {
+                    *turn = None;
+                    _without_turn = Some(metrics::Counted::new(&metrics::LONG_VISITS));
+                }
+                request = self.cancels.requests.recv(), if cancel.is_none() => cancel = request,
+                () = async { sleep_until(started + CANCEL_NOT_BEFORE).await }, if cancel.is_some() => {
+                    let cancelling = Box::pin(self.gateway.dialer.cancel(&leader, key));
+                    // If we do not know that it has arrived, it may arrive at any time.
+                    relay.backend.is_spent |=
+                        !matches!(timeout(leader::HOLD_MAX, cancelling).await, Ok(Ok(())));
+                    cancel = None;
+                }
+                () = &mut replaced => {
+                    metrics::CUT.inc();
+                    let text = format!(
+                        "{} no longer leads; a commit that was in progress may or may not have happened",
+                        leader.name
+                    );
+                    return Err(relay.cut(End::fatal(protocol::CONNECTION_FAILURE, &text)));
                 }
             }
-            sleep(RETRY_EVERY).await;
-            None
-        };
-        tokio::select! {
-            outcome = attempt => if let Some(reached) = outcome { return reached },
-            Ok(()) = leaders.changed() => {}
         }
     }
-}
-
-async fn greet(leader: &Leader, startup: &[u8]) -> io::Result<(TcpStream, Vec<u8>)> {
-    let mut server = TcpStream::connect(&leader.address).await?;
-    server.set_nodelay(true)?;
-    server.write_all(startup).await?;
-    let greeting = protocol::read_greeting(&mut server).await?;
-    if protocol::is_error(&greeting, protocol::CANNOT_CONNECT_NOW) {
-        return Err(io::Error::other("it is starting or stopping"));
-    }
-    Ok((server, greeting))
-}
-
-async fn replaced(leader: &Leader, leaders: &mut LeaderWatch) {
-    let _ = leaders.wait_for(|current| current.as_ref() != Some(leader)).await;
-}
-
-/// Ends when the server does: its last words must arrive even if the client is still sending.
-async fn relay(
-    client: &mut TcpStream,
-    server: &mut TcpStream,
-    sent: &mut Framing,
-) -> io::Result<()> {
-    let (from_client, mut to_client) = client.split();
-    let (from_server, mut to_server) = server.split();
-    let requests = async {
-        let _ = pump(from_client, &mut to_server, |_| ()).await;
-        let _ = to_server.shutdown().await;
-        std::future::pending().await
-    };
-    tokio::select! {
-        biased;
-        outcome = pump(from_server, &mut to_client, |bytes| sent.advance(bytes)) => outcome,
-        never = requests => never,
-    }
-}
-
-async fn pump(
-    mut from: ReadHalf<'_>,
-    to: &mut WriteHalf<'_>,
-    mut on_written: impl FnMut(&[u8]),
-) -> io::Result<()> {
-    let mut buffer = Vec::with_capacity(BUFFER_BYTES);
-    while from.read_buf(&mut buffer).await? > 0 {
-        let mut rest = &buffer[..];
-        while !rest.is_empty() {
-            let written;
-            (written, rest) = rest.split_at(to.write(rest).await?);
-            on_written(written);
-        }
-        buffer.clear();
-    }
-    Ok(())
-}
-
-/// The request's key means something only to the leader: sessions on other primaries are closed.
-async fn cancel(request: &[u8], leaders: &LeaderWatch) -> io::Result<()> {
-    let Some(leader) = leaders.borrow().clone() else { return Ok(()) };
-    let mut server = TcpStream::connect(&leader.address).await?;
-    server.write_all(request).await?;
-    // Clients take the close as word that the signal was sent, and go on to their next query.
-    server.read(&mut [0]).await.map(drop)
-}
-
-async fn farewell(client: &mut TcpStream, sqlstate: &str, text: &str) -> io::Result<()> {
-    timeout(FAREWELL_WITHIN, client.write_all(&protocol::fatal(sqlstate, text))).await?
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -43,6 +44,8 @@ pub struct ClusterConfig {
     pub pageserver: PageserverConfig,
     #[serde(default)]
     pub query: QueryConfig,
+    #[serde(default)]
+    pub gateway: GatewayConfig,
     pub postgres: PostgresConfig,
     pub store: StoreConfig,
     #[serde(default, skip_serializing_if = "Tls::is_absent")]
@@ -121,6 +124,22 @@ impl Default for QueryConfig {
             spill_bytes: 32 << 30,
             cache_bytes: 16 << 30,
         }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GatewayConfig {
+    /// So many sessions at a time get a backend of their own. Those beyond them share.
+    pub own_backends: u32,
+    /// How many short transactions of the sharing sessions run at once. By default, it follows from
+    /// the cores of the gateway's machine.
+    pub pool_size: Option<NonZeroU16>,
+}
+
+impl Default for GatewayConfig {
+    fn default() -> GatewayConfig {
+        GatewayConfig { own_backends: 32, pool_size: None }
     }
 }
 

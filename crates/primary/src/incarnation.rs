@@ -170,7 +170,8 @@ impl Supervisor {
         let pump = AbortOnDropHandle::new(self.commit_thread.spawn(pump));
 
         let mut settings = Settings::for_primary(&cluster.postgres, &self.config.me()?.address)?
-            .with_tls(&cluster.tls).with_gateway(&cluster.secret);
+            .with_tls(&cluster.tls)
+            .with_gateway(&cluster.secret);
         settings.ignore_stored = std::mem::take(&mut self.distrust_stored_settings);
         let problem = settings.ignore_stored.then(|| {
             "PostgreSQL did not start with the settings from ALTER SYSTEM, and runs without them".to_owned()

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use node::{Secret, Tls};
 use node::config::PostgresConfig;
+use node::{Secret, Tls};
 use shim::ShimDirectory;
 use shim::pooling::{GATEWAY_KEY_FILE, GATEWAY_KEY_PURPOSE};
 
@@ -209,7 +209,8 @@ impl Settings {
             files.push((CERTIFICATE_FILE, identity.certificate.clone()));
             files.push((KEY_FILE, identity.key.reveal().to_owned()));
         }
-        files.extend(self.gateway_key.iter().map(|key| (GATEWAY_KEY_FILE, key.reveal().to_owned())));
+        files
+            .extend(self.gateway_key.iter().map(|key| (GATEWAY_KEY_FILE, key.reveal().to_owned())));
         files
     }
 }

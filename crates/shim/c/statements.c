@@ -23,6 +23,7 @@
 #include "utils/array.h"
 #include "utils/memutils.h"
 #include "utils/pg_locale.h"
+#include "utils/resowner.h"
 #include "utils/syscache.h"
 #include "utils/timestamp.h"
 #include "utils/xml.h"
@@ -182,20 +183,32 @@ static void write_body(StringInfo body, const PreparedStatement *statement)
     }
 }
 
+/* The id is a hash of the body, so that backends agree on it. */
+static void write_id(StringInfo section)
+{
+    uint8 digest[PG_SHA256_DIGEST_LENGTH];
+    pg_cryptohash_ctx *hash;
+
+    /* Between transactions there is none, and the hash wants one. */
+    CurrentResourceOwner = ResourceOwnerCreate(NULL, "tidemark");
+    hash = pg_cryptohash_create(PG_SHA256);
+    if (pg_cryptohash_init(hash) < 0 || pg_cryptohash_update(hash, (uint8 *) section->data, section->len) < 0 ||
+        pg_cryptohash_final(hash, digest, sizeof(digest)) < 0)
+        elog(FATAL, "cannot hash a prepared statement");
+    pg_cryptohash_free(hash);
+    ResourceOwnerDelete(CurrentResourceOwner);
+    CurrentResourceOwner = NULL;
+    memcpy(section->data, digest, DEFINITION_ID_BYTES);
+}
+
 static Definition *report_definition(StringInfo report, const PreparedStatement *statement)
 {
-    pg_cryptohash_ctx *hash = pg_cryptohash_create(PG_SHA256);
-    uint8 digest[PG_SHA256_DIGEST_LENGTH];
     StringInfoData section;
 
     initStringInfo(&section);
     appendStringInfoSpaces(&section, DEFINITION_ID_BYTES);
     write_body(&section, statement);
-    if (pg_cryptohash_init(hash) < 0 || pg_cryptohash_update(hash, (uint8 *) section.data, section.len) < 0 ||
-        pg_cryptohash_final(hash, digest, sizeof(digest)) < 0)
-        elog(FATAL, "cannot hash a prepared statement");
-    pg_cryptohash_free(hash);
-    memcpy(section.data, digest, DEFINITION_ID_BYTES);
+    write_id(&section);
     add_section(report, SECTION_DEFINITION, section.data, section.len);
     return enter(section.data, section.len);
 }

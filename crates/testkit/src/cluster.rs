@@ -103,7 +103,11 @@ impl Cluster {
 
     pub async fn try_up(&self, options: &[&str]) -> Result<String, String> {
         let port = self.port().to_string();
-        self.try_tidemark(&[&["up", "--detach", "--port", &port], options].concat()).await
+        let mut up = [&["up", "--detach", "--port", &port], options].concat();
+        if std::env::var_os("TIDEMARK_POOL_ALL").is_some() && !up.contains(&"--own-backends") {
+            up.extend(["--own-backends", "0"]);
+        }
+        self.try_tidemark(&up).await
     }
 
     /// Creates or resumes the cluster, and waits until every node is up.

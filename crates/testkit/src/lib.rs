@@ -10,7 +10,8 @@
 //! ```
 //!
 //! All that concerns a cluster panics on failure. A test that panics prints the end of every node's log, and
-//! with `TIDEMARK_KEEP=1` leaves its directory behind.
+//! with `TIDEMARK_KEEP=1` leaves its directory behind. With `TIDEMARK_POOL_ALL=1` every session of
+//! every cluster is pooled, where normally the first few are not.
 
 mod analytic;
 mod cluster;

@@ -1,6 +1,7 @@
 //! The options of `up`, and the cluster that they describe.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -10,7 +11,9 @@ use base::ClusterId;
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use humantime::parse_duration;
-use node::config::{LocalStoreConfig, PageserverConfig, PostgresConfig, QueryConfig, StoreConfig};
+use node::config::{
+    GatewayConfig, LocalStoreConfig, PageserverConfig, PostgresConfig, QueryConfig, StoreConfig,
+};
 use node::genesis::InitOptions;
 use node::postgres::Postgres;
 use node::tls::{Identity, TlsConfig};
@@ -63,6 +66,12 @@ pub struct UpOptions {
     /// The bound on the memory of each query node's running queries [default: 8GiB]
     #[arg(long, value_name = "SIZE")]
     query_memory: Option<ByteSize>,
+    /// How many sessions at a time get a backend of their own; those beyond share [default: 32]
+    #[arg(long, value_name = "N")]
+    own_backends: Option<u32>,
+    /// How many short transactions of the sharing sessions run at once [default: 4 a core]
+    #[arg(long, value_name = "N")]
+    pool_size: Option<NonZeroU16>,
     /// A PostgreSQL setting; may be repeated
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_setting)]
     set: Vec<(String, String)>,
@@ -202,6 +211,7 @@ impl UpOptions {
             postgres,
             pageserver: PageserverConfig::default(),
             query: QueryConfig::default(),
+            gateway: GatewayConfig::default(),
             store,
             tls: Tls::default(),
             founders: Vec::new(),
@@ -263,6 +273,9 @@ impl UpOptions {
         if let Some(base) = self.port {
             move_ports(cluster, base)?;
         }
+        let gateway = &mut cluster.gateway;
+        gateway.own_backends = self.own_backends.unwrap_or(gateway.own_backends);
+        gateway.pool_size = self.pool_size.or(gateway.pool_size);
         cluster.lease = self.lease.unwrap_or(cluster.lease);
         cluster.retention = self.retention.unwrap_or(cluster.retention);
         cluster.ack_delay = self.ack_delay.unwrap_or(cluster.ack_delay);

@@ -17,7 +17,6 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 const VISITORS_MAX: usize = 1024;
-/// Nobody is thrown out sooner, so that a crowd of honest clients is only made to queue.
 const STAY_MIN: Duration = Duration::from_secs(1);
 const RETRY_EVERY: Duration = Duration::from_millis(10);
 /// So that a flood cannot fill the disk with the log of it.
@@ -34,6 +33,8 @@ static REFUSED: LazyLock<IntCounter> = LazyLock::new(|| {
 
 pub struct Lobby {
     visitors_max: usize,
+    /// Nobody is thrown out sooner, so that a crowd of honest clients is only made to queue.
+    stay_min: Duration,
     arrivals: AtomicU64,
     visitors: Mutex<BTreeMap<u64, (Instant, Arc<Notify>)>>,
 }
@@ -50,8 +51,13 @@ struct Place {
 }
 
 impl Lobby {
-    pub fn new(visitors_max: usize) -> Arc<Lobby> {
-        Arc::new(Lobby { visitors_max, arrivals: AtomicU64::new(0), visitors: Mutex::default() })
+    pub fn new(visitors_max: usize, stay_min: Duration) -> Arc<Lobby> {
+        Arc::new(Lobby {
+            visitors_max,
+            stay_min,
+            arrivals: AtomicU64::new(0),
+            visitors: Mutex::default(),
+        })
     }
 
     pub async fn accept(self: &Arc<Self>, listener: &TcpListener) -> (TcpStream, Visitor) {
@@ -84,7 +90,8 @@ impl Lobby {
     fn try_enter(&self, thrown_out: &Arc<Notify>) -> Option<u64> {
         let mut visitors = self.visitors.lock();
         if visitors.len() >= self.visitors_max {
-            let oldest = visitors.first_entry().filter(|it| it.get().0.elapsed() >= STAY_MIN)?;
+            let oldest =
+                visitors.first_entry().filter(|it| it.get().0.elapsed() >= self.stay_min)?;
             oldest.remove().1.notify_one();
             WAITING.dec();
             REFUSED.inc();
@@ -144,7 +151,7 @@ pub async fn serve<F>(listener: TcpListener, handle: impl Fn(TcpStream, Visitor)
 where
     F: Future<Output = ()> + Send + 'static,
 {
-    let lobby = Lobby::new(VISITORS_MAX);
+    let lobby = Lobby::new(VISITORS_MAX, STAY_MIN);
     loop {
         let (stream, visitor) = lobby.accept(&listener).await;
         tokio::spawn(visitor.clone().unless_thrown_out(handle(stream, visitor)));

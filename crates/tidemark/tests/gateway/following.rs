@@ -6,12 +6,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::{Client, NoTls};
 
-const SSL_REQUEST: &[u8] = b"\0\0\0\x08\x04\xd2\x16\x2f";
-const STARTUP: &[u8] = b"\0\0\0\x17\0\x03\0\0user\0postgres\0\0";
+use crate::sqlstate;
 
-fn sqlstate(error: &tokio_postgres::Error) -> &str {
-    error.code().unwrap_or_else(|| panic!("{error:?} is not from the server")).code()
-}
+const GSS_REQUEST: &[u8] = b"\0\0\0\x08\x04\xd2\x16\x30";
+const STARTUP: &[u8] = b"\0\0\0\x17\0\x03\0\0user\0postgres\0\0";
 
 async fn send(cluster: &Cluster, bytes: &[u8]) -> TcpStream {
     let mut stream = TcpStream::connect(("127.0.0.1", cluster.port())).await.unwrap();
@@ -100,11 +98,11 @@ async fn with_no_primary_to_take_over_everyone_gets_an_error() {
 async fn nonsense_is_answered_in_postgresqls_own_terms() {
     let cluster = Cluster::start().await;
     let _silent = send(&cluster, &STARTUP[..6]).await;
-    for nonsense in [&b"GET "[..], b"\0\0\0\0", b"\xff\xff\xff\xff", &SSL_REQUEST.repeat(3)] {
+    for nonsense in [&b"GET "[..], b"\0\0\0\0", b"\xff\xff\xff\xff", &GSS_REQUEST.repeat(3)] {
         let words = last_words(send(&cluster, nonsense).await).await;
         assert!(words.contains("C08P01"), "{words:?}");
     }
-    let mut polite = send(&cluster, &[SSL_REQUEST, STARTUP].concat()).await;
+    let mut polite = send(&cluster, &[GSS_REQUEST, STARTUP].concat()).await;
     let mut reply = [0; 2];
     polite.read_exact(&mut reply).await.unwrap();
     assert_eq!(&reply, b"NR");

@@ -1,0 +1,176 @@
+//! A connection to one of the primary's backends: opening it, logging in, and cancelling.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use hmac::{Hmac, Mac};
+use node::{ClusterConfig, Secret, Tls};
+use shim::pooling::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::leader::Leader;
+use crate::link::{self, Link};
+use crate::luggage::{Furnishing, Identity, Report};
+use crate::metrics::{self, Counted};
+use crate::protocol::{self, CancelKey, End, HEADER_BYTES, Packet, violation};
+
+/// The longest of a login's messages is the shim's report, with the session's settings.
+const GREETING_BYTES_MAX: usize = 1 << 20;
+
+const SASL: u32 = 10;
+const SASL_CONTINUE: u32 = 11;
+
+/// What the gateway needs to be let in by a primary.
+pub struct Dialer {
+    pub tls: Tls,
+    key: Secret,
+}
+
+pub struct Backend {
+    pub link: Link,
+    pub leader: Arc<Leader>,
+    pub cancel_key: CancelKey,
+    pub furnishing: Furnishing,
+    /// Since the login. The shim counts the same.
+    pub messages_sent: u64,
+    /// The session that it served last, and which of that session's visits it was.
+    pub last_visit: Option<(u64, u64)>,
+    /// Whether its unnamed statement is that session's.
+    pub has_unnamed: bool,
+    /// Whether it must not serve another session.
+    pub is_spent: bool,
+    _open: Counted,
+}
+
+/// How a login ended.
+pub struct Welcome {
+    /// If the shim lets the session leave this backend, its first report.
+    pub report: Option<BytesMut>,
+}
+
+impl Dialer {
+    pub fn new(cluster: &ClusterConfig) -> Dialer {
+        Dialer { tls: cluster.tls.clone(), key: cluster.secret.derive(GATEWAY_KEY_PURPOSE) }
+    }
+
+    async fn connect(&self, leader: &Leader) -> io::Result<Link> {
+        let mut socket = TcpStream::connect(&leader.address).await?;
+        link::tune(&socket)?;
+        if self.tls.is_required_on(&socket) {
+            let request = Packet { code: protocol::SSL_REQUEST, body: Vec::new() };
+            socket.write_all(&request.encode()).await?;
+            if socket.read_u8().await? != b'S' {
+                return Err(io::Error::other("it declines TLS"));
+            }
+        }
+        self.tls.connect_node(socket).await.map(Link::new)
+    }
+
+    /// Sends a startup packet, and returns once the primary has begun to answer it. `purpose` asks
+    /// for a backend that can be shared.
+    pub async fn greet(
+        &self,
+        leader: &Leader,
+        purpose: Option<&str>,
+        startup: &Packet,
+    ) -> io::Result<Backend> {
+        let ours = purpose.map(|it| format!("{GATEWAY_PARAMETER}\0{it}\0")).unwrap_or_default();
+        let startup =
+            Packet { code: startup.code, body: [ours.as_bytes(), &startup.body].concat() };
+        let mut link = self.connect(leader).await?;
+        link.send(&startup.encode()).await?;
+        let first = link.receive(GREETING_BYTES_MAX).await?;
+        if protocol::is_error(&first, protocol::CANNOT_CONNECT_NOW) {
+            return Err(io::Error::other("it is starting or stopping"));
+        }
+        link.input = [first, link.input].iter().flatten().collect();
+        metrics::BACKENDS_OPENED.inc();
+        Ok(Backend {
+            link,
+            leader: Arc::new(leader.clone()),
+            cancel_key: CancelKey::default(),
+            furnishing: Furnishing::default(),
+            messages_sent: 0,
+            last_visit: None,
+            has_unnamed: false,
+            is_spent: false,
+            _open: Counted::new(&metrics::BACKENDS),
+        })
+    }
+
+    /// Carries a login through to ReadyForQuery. PostgreSQL itself checks the client's password.
+    /// All that is for the client goes to it, but for the cancel key and ReadyForQuery.
+    pub async fn log_in(
+        &self,
+        backend: &mut Backend,
+        mut client: Option<&mut Link>,
+    ) -> Result<Welcome, End> {
+        let mut report = None;
+        loop {
+            let message = backend.link.receive(GREETING_BYTES_MAX).await?;
+            let body = &message[HEADER_BYTES..];
+            let request =
+                body.split_first_chunk().map(|(code, it)| (u32::from_be_bytes(*code), it));
+            match (message[0], request, &mut client) {
+                (b'R', Some((GATEWAY_CHALLENGE, challenge)), _) => {
+                    backend.link.send(&protocol::message(b'p', &self.prove(challenge))).await?
+                }
+                (b'R', Some((code @ (SASL | SASL_CONTINUE), _)), Some(client)) => {
+                    // A client that has no TLS takes an offer of channel binding for an attack.
+                    let offer = (code == SASL && !client.is_encrypted())
+                        .then(|| protocol::message(b'R', b"\0\0\0\x0aSCRAM-SHA-256\0\0"));
+                    client.send(offer.as_ref().unwrap_or(&message)).await?;
+                    let answer = client.receive(protocol::STARTUP_BYTES_MAX).await?;
+                    backend.link.send(&answer).await?;
+                }
+                (b'E', ..) => return Err(End::Saying(message)),
+                (b'K', ..) => {
+                    backend.cancel_key =
+                        body.try_into().map_err(|_| violation("a bad cancel key"))?
+                }
+                (MESSAGE_SESSION, ..) => report = Some(message),
+                (b'Z', ..) => return Ok(Welcome { report }),
+                (_, _, Some(client)) => client.output.extend_from_slice(&message),
+                (_, _, None) => {}
+            }
+        }
+    }
+
+    /// Opens a backend for sessions that have logged in before, and says as whom it came to be.
+    pub async fn open(
+        &self,
+        leader: &Leader,
+        identity: &Identity,
+    ) -> Result<(Backend, Identity), End> {
+        let body = [identity.startup_parameters(), b"\0"].concat();
+        let startup = Packet { code: protocol::VERSION_3, body };
+        let greeting = self.greet(leader, Some(GATEWAY_FOR_POOL), &startup).await;
+        let mut backend = greeting.map_err(|_| End::Quietly)?;
+        let report = self.log_in(&mut backend, None).await?.report;
+        let report = report.ok_or(violation("the primary does not share its backends"))?;
+        Ok((backend, Report::parse(&report)?.identity()?))
+    }
+
+    fn prove(&self, challenge: &[u8]) -> Vec<u8> {
+        let mac = Hmac::<sha2::Sha256>::new_from_slice(self.key.reveal().as_bytes());
+        let mac = mac.expect("a key may have any length").chain_update(challenge);
+        mac.finalize().into_bytes().to_vec()
+    }
+
+    /// Returns once the backend has been signalled, which is when the primary closes the connection.
+    pub async fn cancel(&self, leader: &Leader, key: CancelKey) -> io::Result<()> {
+        let mut link = self.connect(leader).await?;
+        link.send(&Packet { code: protocol::CANCEL_REQUEST, body: key.into() }.encode()).await?;
+        while link.fill().await.is_ok() {}
+        Ok(())
+    }
+}
+
+impl Backend {
+    /// Ends an idle backend the way that clients do.
+    pub fn retire(mut self) {
+        self.link.try_send(protocol::TERMINATE);
+    }
+}

@@ -1,0 +1,175 @@
+//! What a session takes from one backend to the next.
+//!
+//! The shim writes it and the shim reads it. The gateway only keeps the newest of each section, and
+//! leaves out what a backend already has.
+
+use std::io;
+use std::sync::{Arc, Weak};
+
+use bytes::{Buf, BufMut, BytesMut};
+use rustc_hash::{FxHashMap, FxHashSet};
+use shim::pooling::*;
+
+use crate::protocol::{self, HEADER_BYTES, violation};
+
+type DefinitionId = [u8; DEFINITION_ID_BYTES];
+
+/// What the shim says before a ReadyForQuery outside a transaction.
+pub struct Report<'a> {
+    pub messages_taken: u64,
+    flags: u8,
+    sections: Vec<(u8, &'a [u8])>,
+}
+
+impl<'a> Report<'a> {
+    pub fn parse(message: &'a [u8]) -> io::Result<Report<'a>> {
+        let mut rest = &message[HEADER_BYTES..];
+        let messages_taken = rest.try_get_u64().map_err(malformed)?;
+        if rest.try_get_u8() != Ok(POOLING_VERSION) {
+            return Err(violation("the primary pools by another version than the gateway"));
+        }
+        let flags = rest.try_get_u8().map_err(malformed)?;
+        let mut sections = Vec::new();
+        while let Ok(tag) = rest.try_get_u8() {
+            let length = rest.try_get_u32().map_err(malformed)? as usize;
+            sections.push((tag, rest.split_off(..length).ok_or_else(|| malformed(()))?));
+        }
+        Ok(Report { messages_taken, flags, sections })
+    }
+
+    pub fn has(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
+    pub fn identity(&self) -> io::Result<Identity> {
+        let section = self.sections.iter().find(|(tag, _)| *tag == SECTION_IDENTITY);
+        let section = section.filter(|(_, bytes)| bytes.len() > Identity::NAMES_AT);
+        section.map(|(_, bytes)| Identity((*bytes).into())).ok_or_else(|| malformed(()))
+    }
+}
+
+fn malformed<T>(_: T) -> io::Error {
+    violation("the primary's report on a session is malformed")
+}
+
+/// What a backend keeps from its login for good. Sessions share backends only where it is equal.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Identity(Arc<[u8]>);
+
+impl Identity {
+    const NAMES_AT: usize = 9;
+
+    pub fn startup_parameters(&self) -> &[u8] {
+        &self.0[Identity::NAMES_AT..]
+    }
+
+    /// Whether the role and the database are the same, though the role's powers may have changed.
+    pub fn is_same_login(&self, other: &Identity) -> bool {
+        self.0[1..] == other.0[1..]
+    }
+}
+
+/// Prepared statements' definitions, so that thousands of sessions keep one copy of each.
+#[derive(Default)]
+pub struct Definitions(FxHashMap<DefinitionId, Weak<Definition>>);
+
+struct Definition {
+    id: DefinitionId,
+    section: Box<[u8]>,
+}
+
+impl Definitions {
+    fn share(&mut self, section: &[u8]) -> io::Result<Arc<Definition>> {
+        let id = *section.first_chunk().ok_or_else(|| malformed(()))?;
+        let kept = self.0.entry(id).or_default();
+        Ok(kept.upgrade().unwrap_or_else(|| {
+            let definition = Arc::new(Definition { id, section: section.into() });
+            *kept = Arc::downgrade(&definition);
+            definition
+        }))
+    }
+
+    pub fn forget_unused(&mut self) {
+        self.0.retain(|_, definition| definition.strong_count() > 0);
+    }
+}
+
+/// What a backend has of past sessions' luggage.
+#[derive(Default)]
+pub struct Furnishing {
+    settings: Option<Arc<[u8]>>,
+    definitions: FxHashSet<DefinitionId>,
+}
+
+#[derive(Default)]
+pub struct Luggage {
+    settings: Arc<[u8]>,
+    statements: Vec<u8>,
+    definitions: Vec<Arc<Definition>>,
+    sequences: Vec<u8>,
+    /// The client's last Parse of the unnamed statement, which PostgreSQL keeps out of the shim's
+    /// reach. Empty if there is none.
+    pub unnamed: Vec<u8>,
+}
+
+impl Luggage {
+    /// Takes in what has changed in the backend that has `furnishing`.
+    pub fn pack(
+        &mut self,
+        report: &Report,
+        furnishing: &mut Furnishing,
+        shared: &parking_lot::Mutex<Definitions>,
+    ) -> io::Result<()> {
+        let mut new = Vec::new();
+        for &(tag, section) in &report.sections {
+            match tag {
+                SECTION_SETTINGS => {
+                    self.settings = section.into();
+                    furnishing.settings = Some(self.settings.clone());
+                }
+                SECTION_DEFINITION => new.push(shared.lock().share(section)?),
+                SECTION_STATEMENTS => {
+                    furnishing.definitions.extend(new.iter().map(|definition| definition.id));
+                    self.name_statements(section, &new)?;
+                }
+                SECTION_SEQUENCES => section.clone_into(&mut self.sequences),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn name_statements(&mut self, section: &[u8], new: &[Arc<Definition>]) -> io::Result<()> {
+        let known: FxHashMap<_, _> =
+            self.definitions.iter().chain(new).map(|it| (it.id, it)).collect();
+        let mut rest = section;
+        let count = rest.try_get_u32().map_err(malformed)? as usize;
+        let ids = rest.as_chunks().0.get(..count).ok_or_else(|| malformed(()))?;
+        let named = ids.iter().map(|id| known.get(id).map(|it| Arc::clone(it)));
+        self.definitions = named.collect::<Option<_>>().ok_or_else(|| malformed(()))?;
+        section.clone_into(&mut self.statements);
+        Ok(())
+    }
+
+    /// Appends the message that moves this session into the backend that has `furnishing`.
+    pub fn unpack(&self, furnishing: &mut Furnishing, output: &mut BytesMut) {
+        protocol::put_message(output, MESSAGE_SESSION, |output| {
+            let mut put = |tag, section: &[u8]| {
+                output.put_u8(tag);
+                output.put_u32(section.len() as u32);
+                output.put_slice(section);
+            };
+            if furnishing.settings.as_ref() != Some(&self.settings) {
+                furnishing.settings = Some(self.settings.clone());
+                put(SECTION_SETTINGS, &self.settings);
+            }
+            for definition in &self.definitions {
+                if furnishing.definitions.insert(definition.id) {
+                    put(SECTION_DEFINITION, &definition.section);
+                }
+            }
+            put(SECTION_STATEMENTS, &self.statements);
+            put(SECTION_SEQUENCES, &self.sequences);
+        })
+    }
+}

@@ -1,0 +1,218 @@
+//! The backends that one worker's sessions share, and whose turn it is to use one.
+//!
+//! What is bounded is the number of turns, not of backends. A session takes a turn for each visit to
+//! a backend, in the order of asking. A visit that lasts gives up its turn and keeps its backend, so
+//! sessions that wait for locks, sleep or sit in transactions never hold up the others.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::backend::{Backend, Dialer};
+use crate::leader::{self, Leader, LeaderWatch};
+use crate::luggage::{Definitions, Identity};
+use crate::metrics::{self, Counted};
+use crate::protocol::{self, End};
+
+/// A session that has had no backend for this long is ended.
+const WAIT_MAX: Duration = Duration::from_secs(60);
+const IDLE_MAX: Duration = Duration::from_secs(10);
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+/// While no backend can be opened, how often to look for one that has come free.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+pub struct Pool {
+    pub dialer: Arc<Dialer>,
+    pub definitions: Mutex<Definitions>,
+    turns: Semaphore,
+    turn_count: usize,
+    groups: Mutex<FxHashMap<Identity, Arc<Mutex<Group>>>>,
+}
+
+/// The sessions of one role in one database. It never has more backends than sessions, so it has
+/// none once they have gone, and the database can then be dropped or copied.
+#[derive(Default)]
+struct Group {
+    sessions: usize,
+    /// How many of them have a backend just now.
+    visiting: usize,
+    /// The one that was used last is at the back, and is used next: its caches are warm.
+    idle: VecDeque<(Instant, Backend)>,
+}
+
+/// A session's membership of its group.
+pub struct Seat {
+    pool: Arc<Pool>,
+    identity: Identity,
+    group: Arc<Mutex<Group>>,
+    is_visiting: bool,
+}
+
+pub type Turn<'a> = SemaphorePermit<'a>;
+
+impl Pool {
+    pub fn new(dialer: Arc<Dialer>, turn_count: usize) -> Pool {
+        let (definitions, groups) = Default::default();
+        Pool { dialer, definitions, turns: Semaphore::new(turn_count), turn_count, groups }
+    }
+
+    pub fn join(self: &Arc<Self>, identity: Identity) -> Seat {
+        let mut groups = self.groups.lock();
+        let group = groups.entry(identity.clone()).or_default().clone();
+        group.lock().sessions += 1;
+        Seat { pool: self.clone(), identity, group, is_visiting: false }
+    }
+
+    /// Closes the backends that have been idle for long, but for each group's last: PostgreSQL
+    /// should see that a database is in use. Never returns.
+    pub async fn keep_tidy(self: Arc<Self>) {
+        loop {
+            sleep(TIDY_EVERY).await;
+            self.definitions.lock().forget_unused();
+            self.groups.lock().retain(|_, group| {
+                let mut group = group.lock();
+                group.idle.retain_mut(|(_, backend)| backend.link.is_silent());
+                let old = group.idle.iter().filter(|(since, _)| since.elapsed() > IDLE_MAX).count();
+                let kept = (group.idle.len() - old).max(1);
+                group.shrink_to(kept);
+                group.sessions > 0
+            });
+        }
+    }
+}
+
+impl Group {
+    fn shrink_to(&mut self, idle_count: usize) {
+        let surplus = self.idle.len().saturating_sub(idle_count);
+        self.idle.drain(..surplus).for_each(|(_, backend)| backend.retire());
+    }
+}
+
+impl Seat {
+    /// Waits for a turn, and gets a backend of the primary that leads.
+    pub async fn visit<'a>(
+        &mut self,
+        pool: &'a Pool,
+        leaders: &mut LeaderWatch,
+    ) -> Result<(Turn<'a>, Backend), End> {
+        // The usual case needs no timer.
+        if let Ok(turn) = pool.turns.try_acquire()
+            && let Some(backend) = leaders.borrow().as_ref().and_then(|it| self.take_idle(it))
+        {
+            return Ok((turn, backend));
+        }
+
+        let (_waiting, started) = (Counted::new(&metrics::QUEUED), Instant::now());
+        let mut watch = leaders.clone();
+        let wait = async {
+            let turn = pool.turns.acquire().await.expect("it is never closed");
+            Ok((turn, self.take_or_open(leaders).await?))
+        };
+        let give_up = async {
+            sleep_until(started + leader::HOLD_MAX).await;
+            tokio::select! {
+                _ = watch.wait_for(Option::is_none) => leader::none_leads(),
+                () = sleep_until(started + WAIT_MAX) => {
+                    let text = "no backend has come free for a minute; the primary is overloaded, \
+                                or refuses new connections for this role and database";
+                    End::fatal(protocol::TOO_MANY_CONNECTIONS, text)
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = wait => outcome,
+            end = give_up => Err(end),
+        };
+        outcome.inspect_err(|_| metrics::REFUSED.inc())
+    }
+
+    fn take_idle(&mut self, leader: &Leader) -> Option<Backend> {
+        let mut group = self.group.lock();
+        let mut idle = std::iter::from_fn(|| group.idle.pop_back());
+        let backend = idle.find_map(|(_, mut backend)| {
+            (*backend.leader == *leader && backend.link.is_silent()).then_some(backend)
+        })?;
+        group.visiting += 1;
+        self.is_visiting = true;
+        Some(backend)
+    }
+
+    async fn take_or_open(&mut self, leaders: &mut LeaderWatch) -> Result<Backend, End> {
+        let mut open_at = Instant::now();
+        loop {
+            let leader = leaders.borrow_and_update().clone();
+            let Some(leader) = leader else {
+                leaders.changed().await.map_err(|_| End::Quietly)?;
+                continue;
+            };
+            if let Some(backend) = self.take_idle(&leader) {
+                return Ok(backend);
+            }
+            if Instant::now() < open_at {
+                sleep(LOOK_EVERY).await;
+                continue;
+            }
+            // On the heap, so that a session's task is small while it is not opening one.
+            let opened = tokio::select! {
+                opened = Box::pin(self.pool.dialer.open(&leader, &self.identity)) => opened,
+                _ = leaders.changed() => continue,
+            };
+            match opened {
+                Ok((backend, identity)) => return self.adopt(backend, identity),
+                Err(End::Saying(refusal)) if self.is_final(&refusal) => {
+                    return Err(End::Saying(refusal));
+                }
+                Err(_) => open_at = Instant::now() + leader::RETRY_EVERY,
+            }
+        }
+    }
+
+    /// A session outlives its role's right to log in, for as long as its group has a backend.
+    fn is_final(&self, refusal: &[u8]) -> bool {
+        let group = self.group.lock();
+        let passing = [protocol::TOO_MANY_CONNECTIONS, "57P01", "57P02", "08007"];
+        group.visiting + group.idle.len() == 0
+            && !passing.iter().any(|sqlstate| protocol::is_error(refusal, sqlstate))
+    }
+
+    fn adopt(&mut self, backend: Backend, identity: Identity) -> Result<Backend, End> {
+        if !identity.is_same_login(&self.identity) {
+            let text = "this session's role or database has been dropped or renamed";
+            return Err(End::fatal(protocol::INVALID_AUTHORIZATION, text));
+        }
+        if identity != self.identity {
+            *self = self.pool.join(identity);
+        }
+        self.group.lock().visiting += 1;
+        self.is_visiting = true;
+        Ok(backend)
+    }
+
+    /// Ends a visit, with the backend idle.
+    pub fn leave(&mut self, backend: Backend) {
+        let mut group = self.group.lock();
+        let was_visiting = std::mem::take(&mut self.is_visiting);
+        group.visiting -= usize::from(was_visiting);
+        // Every login brings a backend, and a crowd of them would bring far too many.
+        if backend.is_spent || (!was_visiting && group.idle.len() >= self.pool.turn_count) {
+            return backend.retire();
+        }
+        group.idle.push_back((Instant::now(), backend));
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        let mut group = self.group.lock();
+        group.sessions -= 1;
+        group.visiting -= usize::from(self.is_visiting);
+        let absent = group.sessions - group.visiting;
+        group.shrink_to(absent);
+    }
+}

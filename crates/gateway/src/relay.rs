@@ -1,0 +1,209 @@
+//! Passes messages both ways between a client and a backend, until the session may leave it.
+//!
+//! The gateway does not work out where a transaction ends. The shim says so, and how many messages
+//! it has taken by then; if that is all that were sent, the backend has nothing more to say.
+
+use std::io;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, BytesMut};
+use shim::pooling::*;
+
+use crate::backend::Backend;
+use crate::link::Link;
+use crate::luggage::{Luggage, Report};
+use crate::pool::Pool;
+use crate::protocol::{End, HEADER_BYTES, Header, violation};
+
+/// Reading from one side stops while this much waits to be written to the other.
+const BACKLOG_BYTES_MAX: usize = 64 << 10;
+/// A session whose unnamed statement is longer stays where it is.
+const UNNAMED_BYTES_MAX: usize = 256 << 10;
+/// Enough of a Bind for its two names, since PostgreSQL reads no more than 63 bytes of each.
+const HEAD_BYTES: usize = 256;
+
+pub enum Event {
+    /// The session may leave the backend.
+    Idle,
+    /// The backend waits for the client inside a transaction, or no longer does.
+    Waiting(bool),
+}
+
+/// One visit of a session to a backend.
+pub struct Relay<'a> {
+    client: &'a mut Link,
+    pub backend: &'a mut Backend,
+    luggage: &'a mut Luggage,
+    pool: &'a Pool,
+    /// What is left of the message that is passing in each direction.
+    request_bytes_left: usize,
+    reply_bytes_left: usize,
+    /// The count of messages after which the shim has let the session leave.
+    may_leave_after: Option<u64>,
+    has_long_unnamed: bool,
+    is_waiting: bool,
+    has_client_ended: bool,
+    has_backend_heard_all: bool,
+}
+
+impl<'a> Relay<'a> {
+    pub fn new(
+        client: &'a mut Link,
+        backend: &'a mut Backend,
+        luggage: &'a mut Luggage,
+        pool: &'a Pool,
+    ) -> Relay<'a> {
+        Relay {
+            client,
+            backend,
+            luggage,
+            pool,
+            request_bytes_left: 0,
+            reply_bytes_left: 0,
+            may_leave_after: None,
+            has_long_unnamed: false,
+            is_waiting: false,
+            has_client_ended: false,
+            has_backend_heard_all: false,
+        }
+    }
+
+    /// Ends the session, with `end`'s words only if the client is between two messages.
+    pub fn cut(&self, end: End) -> End {
+        if self.reply_bytes_left == 0 { end } else { End::Quietly }
+    }
+
+    /// A backend's end is the session's, and its last words arrive even if the client is still
+    /// sending. A client's end is passed on, so that what it has sent is carried out.
+    pub fn poll(&mut self, context: &mut Context) -> Poll<Result<Event, End>> {
+        let was_waiting = self.is_waiting;
+        loop {
+            self.pass_requests().map_err(|error| self.cut(error.into()))?;
+            let mut has_read = self.poll_requests(context);
+            if self.client.output.len() < BACKLOG_BYTES_MAX
+                && self.backend.link.poll_fill(context)?.is_ready()
+            {
+                has_read = true;
+                if self.pass_replies().map_err(|error| self.cut(error.into()))? {
+                    return Poll::Ready(Ok(Event::Idle));
+                }
+            }
+            let was_full = self.client.output.len() >= BACKLOG_BYTES_MAX;
+            let _ = self.client.poll_drain(context)?;
+            if !has_read && !(was_full && self.client.output.len() < BACKLOG_BYTES_MAX) {
+                break;
+            }
+        }
+        match self.is_waiting == was_waiting {
+            true => Poll::Pending,
+            false => Poll::Ready(Ok(Event::Waiting(self.is_waiting))),
+        }
+    }
+
+    /// Returns whether there is news from the client.
+    fn poll_requests(&mut self, context: &mut Context) -> bool {
+        let backend = &mut self.backend.link;
+        if self.has_backend_heard_all {
+            return false;
+        }
+        if self.has_client_ended {
+            self.has_backend_heard_all = backend.poll_shutdown(context).is_ready();
+            return false;
+        }
+        self.has_backend_heard_all = matches!(backend.poll_drain(context), Poll::Ready(Err(_)));
+        if self.has_backend_heard_all || backend.output.len() >= BACKLOG_BYTES_MAX {
+            return false;
+        }
+        let Poll::Ready(outcome) = self.client.poll_fill(context) else { return false };
+        self.has_client_ended = outcome.is_err();
+        self.backend.is_spent |= self.has_client_ended;
+        true
+    }
+
+    fn pass_requests(&mut self) -> io::Result<()> {
+        loop {
+            let (input, output) = (&mut self.client.input, &mut self.backend.link.output);
+            pass(input, output, &mut self.request_bytes_left);
+            let Some(header) = Header::read(input)? else { return Ok(()) };
+            let is_unnamed_parse = header.kind == b'P' && input.get(HEADER_BYTES) == Some(&0);
+            let is_kept = is_unnamed_parse && header.bytes <= UNNAMED_BYTES_MAX;
+            let needed = if is_kept { header.bytes } else { header.bytes.min(HEAD_BYTES) };
+            let Some(head) = input.get(..needed) else { return Ok(()) };
+
+            let unnamed = &mut self.luggage.unnamed;
+            match (header.kind, &head[HEADER_BYTES..]) {
+                (MESSAGE_SESSION | MESSAGE_PARSE_AGAIN, _) => {
+                    return Err(violation("invalid frontend message type"));
+                }
+                (b'P', [0, ..]) | (b'Q', _) | (b'C', b"S\0") => {
+                    unnamed.clear();
+                    unnamed.extend_from_slice(if is_kept { head } else { &[] });
+                    self.has_long_unnamed = is_unnamed_parse && !is_kept;
+                    self.backend.has_unnamed = true;
+                }
+                (kind, body) if !self.backend.has_unnamed && uses_unnamed(kind, body) => {
+                    if let Some((_, rest)) = unnamed.split_first() {
+                        output.extend_from_slice(&[MESSAGE_PARSE_AGAIN]);
+                        output.extend_from_slice(rest);
+                        self.backend.messages_sent += 1;
+                    }
+                    self.backend.has_unnamed = true;
+                }
+                _ => {}
+            }
+            self.backend.messages_sent += 1;
+            self.request_bytes_left = header.bytes;
+            self.is_waiting = false;
+        }
+    }
+
+    /// Returns whether the session may leave.
+    fn pass_replies(&mut self) -> io::Result<bool> {
+        loop {
+            let (input, output) = (&mut self.backend.link.input, &mut self.client.output);
+            pass(input, output, &mut self.reply_bytes_left);
+            let Some(header) = Header::read(input)? else { return Ok(false) };
+            self.reply_bytes_left = header.bytes;
+            if !matches!(header.kind, b'Z' | MESSAGE_SESSION) {
+                continue;
+            }
+            self.reply_bytes_left = 0;
+            let Some(message) = input.get(..header.bytes) else { return Ok(false) };
+            if header.kind == b'Z' {
+                output.extend_from_slice(message);
+                input.advance(header.bytes);
+                self.is_waiting = true;
+                if self.may_leave_after.take() == Some(self.backend.messages_sent) {
+                    return Ok(true);
+                }
+                continue;
+            }
+
+            let report = Report::parse(message)?;
+            self.luggage.pack(&report, &mut self.backend.furnishing, &self.pool.definitions)?;
+            self.backend.is_spent |= report.has(FLAG_WORN);
+            if report.has(FLAG_MAY_LEAVE) && !self.has_long_unnamed {
+                self.may_leave_after = Some(report.messages_taken);
+            }
+            if report.has(FLAG_UNNAMED_FAILED)
+                && report.messages_taken == self.backend.messages_sent
+            {
+                self.luggage.unnamed.clear();
+            }
+            input.advance(header.bytes);
+        }
+    }
+}
+
+fn pass(input: &mut BytesMut, output: &mut BytesMut, bytes_left: &mut usize) {
+    let count = input.len().min(*bytes_left);
+    output.extend_from_slice(&input[..count]);
+    input.advance(count);
+    *bytes_left -= count;
+}
+
+/// A Bind names its portal, and then its statement.
+fn uses_unnamed(kind: u8, body: &[u8]) -> bool {
+    let binds_it = || body.split(|byte| *byte == 0).nth(1).is_some_and(<[u8]>::is_empty);
+    (kind == b'B' && binds_it()) || (kind == b'D' && body == b"S\0")
+}

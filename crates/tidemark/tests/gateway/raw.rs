@@ -1,0 +1,110 @@
+//! A client that sends exactly the messages that it is told to, and shows exactly what comes back.
+
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use testkit::patiently;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+pub struct Raw(BufReader<TcpStream>);
+
+pub fn message(kind: u8, body: &[u8]) -> Vec<u8> {
+    [&[kind][..], &(4 + body.len() as u32).to_be_bytes(), body].concat()
+}
+
+pub fn startup(parameters: &[&str]) -> Vec<u8> {
+    let body = format!("\0\x03\0\0{}\0\0", parameters.join("\0"));
+    message(0, body.as_bytes())[1..].to_vec()
+}
+
+/// One message from its short form, which `conversations.txt` describes.
+pub fn encode(short: &str) -> Vec<u8> {
+    let (kind, rest) = short.split_once(' ').unwrap_or((short, ""));
+    let (name, more) = rest.split_once(' ').unwrap_or((rest, ""));
+    let name = name.trim_matches('_');
+    let body = match kind {
+        "Q" | "f" => format!("{rest}\0").into_bytes(),
+        "P" => format!("{name}\0{more}\0\0\0").into_bytes(),
+        "D" | "C" => format!("S{name}\0").into_bytes(),
+        "d" => format!("{rest}\n").into_bytes(),
+        "E" => [&[0][..], &name.parse::<u32>().unwrap_or(0).to_be_bytes()].concat(),
+        "B" => {
+            let values: Vec<_> = more.split_whitespace().collect();
+            let mut body = format!("\0{name}\0\0\0").into_bytes();
+            body.extend((values.len() as u16).to_be_bytes());
+            for value in values {
+                body.extend((value.len() as u32).to_be_bytes().into_iter().chain(value.bytes()));
+            }
+            [body, vec![0, 0]].concat()
+        }
+        _ => Vec::new(),
+    };
+    message(kind.as_bytes()[0], &body)
+}
+
+impl Raw {
+    /// Also gives what the server said after the password.
+    pub async fn log_in(address: &str, password: &str, parameters: &[&str]) -> (Raw, Vec<String>) {
+        let mut raw = Raw(BufReader::new(TcpStream::connect(address).await.unwrap()));
+        raw.0.get_ref().set_nodelay(true).unwrap();
+        let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
+        raw.send(&startup(parameters)).await;
+        raw.receive().await.expect("an offer of SCRAM");
+        let length = (scram.message().len() as u32).to_be_bytes();
+        let first = [SCRAM_SHA_256.as_bytes(), b"\0", &length, scram.message()].concat();
+        raw.send(&message(b'p', &first)).await;
+        scram.update(&raw.receive().await.expect("a challenge").1[4..]).unwrap();
+        raw.send(&message(b'p', scram.message())).await;
+        let mut said = raw.until(b'Z', 1).await;
+        said.retain(|line| !line.starts_with(['R', 'K']));
+        (raw, said)
+    }
+
+    pub async fn send(&mut self, bytes: &[u8]) {
+        let _ = self.0.write_all(bytes).await;
+    }
+
+    async fn receive(&mut self) -> Option<(u8, Vec<u8>)> {
+        let kind = patiently("a message", self.0.read_u8()).await.ok()?;
+        let mut body = vec![0; self.0.read_u32().await.ok()? as usize - 4];
+        self.0.read_exact(&mut body).await.ok()?;
+        Some((kind, body))
+    }
+
+    /// The messages up to so many of one kind, or to the end.
+    pub async fn until(&mut self, last: u8, mut count: usize) -> Vec<String> {
+        let mut said = Vec::new();
+        while count > 0
+            && let Some((kind, body)) = self.receive().await
+        {
+            count -= usize::from(kind == last);
+            said.push(format!("{} {}", kind as char, without_accidents(kind, body).escape_ascii()));
+        }
+        said
+    }
+
+    pub async fn query(&mut self, sql: &str) -> Vec<String> {
+        self.send(&encode(&format!("Q {sql}"))).await;
+        self.until(b'Z', 1).await
+    }
+}
+
+/// Leaves out what differs between any two runs: process ids, tables' oids, and where an error arose.
+fn without_accidents(kind: u8, mut body: Vec<u8>) -> Vec<u8> {
+    match kind {
+        b'A' => body[..4].fill(0),
+        b'E' => {
+            let fields = body.split_inclusive(|byte| *byte == 0);
+            body = fields.filter(|it| !b"FLR".contains(&it[0])).flatten().copied().collect();
+        }
+        b'T' => {
+            let mut at = 2;
+            while let Some(name_bytes) = body[at..].iter().position(|byte| *byte == 0) {
+                at += name_bytes + 1;
+                body[at..at + 4].fill(0);
+                at += 18;
+            }
+        }
+        _ => {}
+    }
+    body
+}
