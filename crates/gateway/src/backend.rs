@@ -68,15 +68,15 @@ impl Dialer {
         self.tls.connect_node(socket).await.map(Link::new)
     }
 
-    /// Sends a startup packet, and returns once the primary has begun to answer it. `purpose` asks
-    /// for a backend that can be shared.
+    /// Sends a startup packet, and returns once the primary has begun to answer it. Our `purpose`
+    /// always comes first: we answer the challenge for the first, and a client must not choose it.
     pub async fn greet(
         &self,
         leader: &Leader,
-        purpose: Option<&str>,
+        purpose: &str,
         startup: &Packet,
     ) -> io::Result<Backend> {
-        let ours = purpose.map(|it| format!("{GATEWAY_PARAMETER}\0{it}\0")).unwrap_or_default();
+        let ours = format!("{GATEWAY_PARAMETER}\0{purpose}\0");
         let startup =
             Packet { code: startup.code, body: [ours.as_bytes(), &startup.body].concat() };
         let mut link = self.connect(leader).await?;
@@ -146,7 +146,7 @@ impl Dialer {
     ) -> Result<(Backend, Identity), End> {
         let body = [identity.startup_parameters(), b"\0"].concat();
         let startup = Packet { code: protocol::VERSION_3, body };
-        let greeting = self.greet(leader, Some(GATEWAY_FOR_POOL), &startup).await;
+        let greeting = self.greet(leader, GATEWAY_FOR_POOL, &startup).await;
         let mut backend = greeting.map_err(|_| End::Quietly)?;
         let report = self.log_in(&mut backend, None).await?.report;
         let report = report.ok_or(violation("the primary does not share its backends"))?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use node::Stream;
 use node::lobby::Visitor;
-use shim::pooling::GATEWAY_FOR_LOGIN;
+use shim::pooling::{GATEWAY_FOR_LOGIN, GATEWAY_FOR_ONE};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -95,7 +95,7 @@ async fn run_session(
     visitor.admit();
     let _open = Counted::new(&metrics::SESSIONS);
     let own_backend = gateway.own_backends.try_acquire().ok();
-    let purpose = own_backend.is_none().then_some(GATEWAY_FOR_LOGIN);
+    let purpose = if own_backend.is_some() { GATEWAY_FOR_ONE } else { GATEWAY_FOR_LOGIN };
     let session = async {
         let (backend, welcome) =
             Box::pin(log_in(client, startup, purpose, visitor, gateway)).await?;
@@ -108,7 +108,7 @@ async fn run_session(
 async fn log_in(
     client: &mut Link,
     startup: Packet,
-    purpose: Option<&str>,
+    purpose: &str,
     visitor: &Visitor,
     gateway: &Gateway,
 ) -> Result<(Backend, Welcome), End> {
@@ -141,7 +141,7 @@ async fn log_in(
 /// Until a primary's first message is passed on, the client cannot tell how many were tried.
 async fn reach_leader(
     gateway: &Gateway,
-    purpose: Option<&str>,
+    purpose: &str,
     startup: &Packet,
     leaders: &mut LeaderWatch,
 ) -> Backend {

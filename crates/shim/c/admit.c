@@ -91,7 +91,7 @@ static void on_authentication(Port *port, int status)
         check_password(port);
     if (next_hook)
         next_hook(port, status);
-    if (purpose != NULL)
+    if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_ONE) != 0)
         session_begin(is_for_pool ? OPENED_FOR_POOL : OPENED_BY_LOGIN);
 }
 

@@ -30,8 +30,10 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 pub mod pooling {
     pub const POOLING_VERSION: u8 = 1;
 
-    /// The first parameter of a startup packet from the gateway, and its two values.
+    /// The first parameter of a startup packet from the gateway. Its value asks for a client's own
+    /// backend, for one that may be shared after a client's login, or for one with no login.
     pub const GATEWAY_PARAMETER: &str = "tidemark.gateway";
+    pub const GATEWAY_FOR_ONE: &str = "one";
     pub const GATEWAY_FOR_LOGIN: &str = "login";
     pub const GATEWAY_FOR_POOL: &str = "pool";
     /// An authentication request with random bytes, to be answered with their HMAC-SHA-256.
@@ -142,6 +144,7 @@ pub fn c_header() -> String {
     ) + &defines!(
         POOLING_VERSION,
         GATEWAY_PARAMETER,
+        GATEWAY_FOR_ONE,
         GATEWAY_FOR_POOL,
         GATEWAY_CHALLENGE,
         GATEWAY_KEY_FILE,

@@ -71,7 +71,7 @@ impl Stage<'_> {
         let messages: Vec<_> = messages.split(" | ").map(encode).collect();
         let session = self.sessions.get_mut(name).expect("it has logged in");
         session.send(&messages.concat()).await;
-        let answered = messages.iter().filter(|message| b"QS".contains(&message[0])).count();
+        let answered = messages.iter().filter(|it| matches!(it.first(), Some(b'Q' | b'S'))).count();
         session.until(last.map_or(b'Z', |it| it.as_bytes()[0]), last.map_or(answered, |_| 1)).await
     }
 }

@@ -22,6 +22,7 @@ pub fn encode(short: &str) -> Vec<u8> {
     let (name, more) = rest.split_once(' ').unwrap_or((rest, ""));
     let name = name.trim_matches('_');
     let body = match kind {
+        "-" => return Vec::new(),
         "Q" | "f" => format!("{rest}\0").into_bytes(),
         "P" => format!("{name}\0{more}\0\0\0").into_bytes(),
         "D" | "C" => format!("S{name}\0").into_bytes(),
