@@ -96,7 +96,7 @@ pub fn is_error(message: &[u8], sqlstate: &str) -> bool {
         && fields.any(|field| field.strip_prefix(b"C") == Some(sqlstate.as_bytes()))
 }
 
-pub fn violation(text: &'static str) -> io::Error {
+pub fn violation(text: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, text)
 }
 

@@ -132,8 +132,8 @@ impl<'a> Relay<'a> {
 
             let unnamed = &mut self.luggage.unnamed;
             match (header.kind, &head[HEADER_BYTES..]) {
-                (MESSAGE_SESSION | MESSAGE_PARSE_AGAIN, _) => {
-                    return Err(violation("invalid frontend message type"));
+                (kind @ (MESSAGE_SESSION | MESSAGE_PARSE_AGAIN), _) => {
+                    return Err(violation(&format!("invalid frontend message type {kind}")));
                 }
                 (b'P', [0, ..]) | (b'Q', _) | (b'C', b"S\0") => {
                     unnamed.clear();
