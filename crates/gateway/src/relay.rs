@@ -90,7 +90,8 @@ impl<'a> Relay<'a> {
             }
             let was_full = self.client.output.len() >= BACKLOG_BYTES_MAX;
             let _ = self.client.poll_drain(context)?;
-            if !has_read && !(was_full && self.client.output.len() < BACKLOG_BYTES_MAX) {
+            let has_made_room = was_full && self.client.output.len() < BACKLOG_BYTES_MAX;
+            if !has_read && !has_made_room {
                 break;
             }
         }

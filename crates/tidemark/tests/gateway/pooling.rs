@@ -114,7 +114,11 @@ async fn every_login_is_judged_by_postgresql_as_things_are_now() {
     for (change, undo, expected) in [
         ("ALTER USER ann NOLOGIN", "ALTER USER ann LOGIN", "28000"),
         ("ALTER USER ann VALID UNTIL '2001-1-1'", "ALTER USER ann VALID UNTIL 'infinity'", "28P01"),
-        ("REVOKE ALL ON DATABASE shop FROM PUBLIC", "GRANT ALL ON DATABASE shop TO PUBLIC", "42501"),
+        (
+            "REVOKE ALL ON DATABASE shop FROM PUBLIC",
+            "GRANT ALL ON DATABASE shop TO PUBLIC",
+            "42501",
+        ),
     ] {
         cluster.psql(change).await;
         assert_eq!(refusal(&url("new")).await, expected, "{change}");
