@@ -50,10 +50,10 @@ void _PG_init(void)
 {
     cache_init();
     hooks_init();
+    admit_init();
     confinement_init();
     for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)
         pin(name);
-    admit_init();
     unpinner_init();
 }
 

@@ -13,6 +13,6 @@ mod sums;
 pub use channel::{CacheUse, Channel, Doorbell};
 pub use launch::{PLACEHOLDER_MODE, ShimDirectory};
 pub use layout::REQUESTS_IN_FLIGHT_MAX;
+pub use layout::pooling;
 pub use request::PageRequest;
 pub use sums::write_sums;
-pub use layout::pooling;
