@@ -1,5 +1,6 @@
 //! A locale of the C library, and its cube root.
 
+use std::cmp::Ordering;
 use std::ffi::{CStr, CString, c_char, c_int, c_uint};
 use std::sync::LazyLock;
 
@@ -8,6 +9,7 @@ use libc::locale_t;
 use crate::{Case, Locale, filled, function, load};
 
 unsafe extern "C" {
+    fn strcoll_l(a: *const c_char, b: *const c_char, locale: locale_t) -> c_int;
     fn strxfrm_l(to: *mut c_char, from: *const c_char, size: usize, locale: locale_t) -> usize;
     fn towlower_l(character: c_uint, locale: locale_t) -> c_uint;
     fn towupper_l(character: c_uint, locale: locale_t) -> c_uint;
@@ -54,14 +56,29 @@ impl Locale for CLocale {
         unsafe { CStr::from_ptr(libc::gnu_get_libc_version()) }.to_string_lossy().into_owned()
     }
 
+    fn compare(&self, a: &str, b: &str) -> Ordering {
+        let [a, b] = [a, b].map(terminated);
+        // SAFETY: both end with a zero.
+        unsafe { strcoll_l(a.as_ptr().cast(), b.as_ptr().cast(), self.collate.0) }.cmp(&0)
+    }
+
+    /// Only the first level of `strxfrm`, which has the letters and digits without accents or case.
+    /// At the others it disagrees with `strcoll`, which is what PostgreSQL goes by.
     fn sort_key(&self, text: &str) -> Vec<u8> {
-        let text = [text.as_bytes(), &[0]].concat();
-        filled(8 * text.len(), |key: &mut [u8]| {
+        const END_OF_LEVEL: u8 = 1;
+        let text = terminated(text);
+        let mut key = filled(12 * text.len(), |key: &mut [u8]| {
             // SAFETY: the text ends with a zero, and no more than `key.len()` bytes are written.
             unsafe {
                 strxfrm_l(key.as_mut_ptr().cast(), text.as_ptr().cast(), key.len(), self.collate.0)
             }
-        })
+        });
+        key.truncate(key.iter().take_while(|byte| **byte != END_OF_LEVEL).count());
+        key
+    }
+
+    fn has_whole_keys(&self) -> bool {
+        false
     }
 
     fn change_case(&self, text: &str, case: Case) -> String {
@@ -77,6 +94,10 @@ impl Locale for CLocale {
         };
         text.chars().map(change).collect()
     }
+}
+
+fn terminated(text: &str) -> Vec<u8> {
+    [text.as_bytes(), &[0]].concat()
 }
 
 /// Rust links a `cbrt` of its own, whose last digit is not always the C library's.

@@ -1,5 +1,6 @@
 //! A locale of ICU.
 
+use std::cmp::Ordering;
 use std::ffi::{CString, c_char, c_void};
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -95,6 +96,14 @@ impl Locale for IcuLocale {
         unsafe { (self.library.version)(self.collator, &mut parts) };
         let shown = parts.iter().rposition(|part| *part != 0).unwrap_or(0).max(1);
         parts[..=shown].iter().map(u8::to_string).collect::<Vec<_>>().join(".")
+    }
+
+    fn compare(&self, a: &str, b: &str) -> Ordering {
+        self.sort_key(a).cmp(&self.sort_key(b))
+    }
+
+    fn has_whole_keys(&self) -> bool {
+        true
     }
 
     fn sort_key(&self, text: &str) -> Vec<u8> {

@@ -8,6 +8,7 @@
 mod c_library;
 mod icu;
 
+use std::cmp::Ordering;
 use std::ffi::{CString, c_void};
 use std::ptr::NonNull;
 
@@ -26,8 +27,13 @@ pub trait Locale {
     /// Of its order, as `pg_collation_actual_version` gives it.
     fn version(&self) -> String;
 
-    /// Bytes, none of them zero, that sort as the text does. Different texts may get the same.
+    fn compare(&self, a: &str, b: &str) -> Ordering;
+
+    /// Bytes, none of them zero. Texts whose keys differ compare as their keys do.
     fn sort_key(&self, text: &str) -> Vec<u8>;
+
+    /// Whether texts with the same key always compare as equal.
+    fn has_whole_keys(&self) -> bool;
 
     fn change_case(&self, text: &str, case: Case) -> String;
 }

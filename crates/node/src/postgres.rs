@@ -56,6 +56,8 @@ impl Postgres {
     pub fn server_command(&self, name: &str) -> Command {
         let mut command = Command::new(self.program(name));
         command.env_clear().env("PATH", "/usr/bin:/bin").env("LANG", "C.UTF-8").current_dir("/");
+        // PostgreSQL must find the same locales as the query nodes do.
+        command.envs(std::env::var_os("LOCPATH").map(|path| ("LOCPATH", path)));
         if let Some(user) = &self.stand_in {
             command.uid(user.uid.as_raw()).gid(user.gid.as_raw());
         }

@@ -5,11 +5,15 @@ use std::sync::Arc;
 
 use types::{Collation, Result, Zone};
 
+use crate::functions::collator::Ties;
+
 #[derive(Clone, Debug, Default)]
 pub struct Session {
     pub zone: Zone,
     /// The database's default.
     pub collation: Collation,
+    /// Empty at the start of a statement.
+    pub ties: Ties,
     /// Schema names, with `$user` already replaced.
     pub search_path: Vec<String>,
     pub user: String,

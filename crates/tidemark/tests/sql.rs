@@ -1,5 +1,7 @@
 //! The same SQL on both endpoints of a real cluster.
 
+use std::os::unix::fs::PermissionsExt;
+
 use testkit::differential::generate::{self, LANES, Tally, seeds};
 use testkit::differential::{self, Endpoint, run_script, tpch};
 use testkit::{Cluster, connect};
@@ -66,4 +68,37 @@ async fn a_parent_is_read_with_or_without_its_children() {
         assert_eq!(differential::difference(sql, &expected, &actual), None);
     }
     assert_eq!((&columns).ask("TABLE ONLY whole").await.code(), Some("0A000"));
+}
+
+/// Random texts that differ mostly in punctuation, on which `strxfrm` and `strcoll` disagree.
+#[tokio::test]
+async fn a_database_with_a_locale_of_the_c_library_sorts_as_postgresql_does() {
+    let locales = tempfile::tempdir().unwrap();
+    std::fs::set_permissions(&locales, PermissionsExt::from_mode(0o755)).unwrap();
+    let mut localedef = std::process::Command::new("localedef");
+    localedef.args(["-i", "en_US", "-f", "UTF-8"]).arg(locales.path().join("en_XX.UTF-8"));
+    assert!(localedef.status().unwrap().success());
+    let cluster = Cluster::prepare().await;
+    let mut up = cluster.command(&["up", "--detach", "--port", &cluster.port().to_string()]);
+    assert!(up.env("LOCPATH", locales.path()).output().await.unwrap().status.success());
+    cluster.psql("CREATE DATABASE en TEMPLATE template0 LOCALE 'en_XX.UTF-8'").await;
+    let (rows, columns) = endpoints(&cluster, "en").await;
+    let setup = "SELECT setseed(0); CREATE TABLE word AS SELECT n, (SELECT string_agg(
+            substr(E'aAéZ09 -.,\\u0301я😀', 1 + floor(random() * 13)::int, 1), '') FROM generate_series(0, n % 6)) t
+        FROM generate_series(1, 20000) n";
+    rows.batch_execute(setup).await.unwrap();
+    for sql in [
+        "SELECT t FROM word ORDER BY t",
+        "SELECT n, initcap(t), t ~* 'É' FROM word ORDER BY upper(t) DESC, n LIMIT 5000",
+        "SELECT n FROM word ORDER BY to_jsonb(t), ARRAY[t], n",
+        "SELECT min(t), max(t), array_agg(t ORDER BY t) FROM word GROUP BY n % 1000 ORDER BY 1, 2, 3",
+        "SELECT n, t < reverse(t), greatest(t, reverse(t)), rank() OVER (ORDER BY t) FROM word ORDER BY n",
+    ] {
+        let (expected, actual) = ((&rows).ask(sql).await, (&columns).ask(sql).await);
+        assert_eq!(differential::difference(sql, &expected, &actual), None);
+    }
+
+    cluster.psql("ALTER DATABASE en SET lc_monetary = 'en_XX.UTF-8'").await;
+    let columns = cluster.connect_olap_to("en").await;
+    assert_eq!((&columns).ask("SELECT 1::money").await.code(), Some("0A000"));
 }

@@ -70,7 +70,6 @@ impl SqlState {
     pub const INVALID_RECURSION: Self = Self("42P19");
     pub const WINDOWING_ERROR: Self = Self("42P20");
     pub const COLLATION_MISMATCH: Self = Self("42P21");
-    pub const INDETERMINATE_COLLATION: Self = Self("42P22");
     pub const INSUFFICIENT_RESOURCES: Self = Self("53000");
     pub const DISK_FULL: Self = Self("53100");
     pub const OUT_OF_MEMORY: Self = Self("53200");

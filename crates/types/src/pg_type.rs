@@ -209,6 +209,19 @@ impl PgType {
         }
     }
 
+    /// Whether it passes a test, or some element, bound or field of it does.
+    pub fn has_part(&self, test: &dyn Fn(&PgType) -> bool) -> bool {
+        test(self)
+            || match (self, self.kind()) {
+                (PgType::Array(array), _) => array.element.has_part(test),
+                (_, Kind::Range(bound)) => bound.has_part(test),
+                (PgType::Record(fields), _) | (_, Kind::Composite { fields, .. }) => {
+                    fields.iter().any(|(_, field)| field.has_part(test))
+                }
+                _ => false,
+            }
+    }
+
     pub fn oid(&self) -> u32 {
         match self {
             PgType::Enum(ty) => ty.oid,

@@ -181,6 +181,7 @@ impl Session {
         let session = sql::Session {
             zone: self.settings.zone().clone(),
             collation: sql::Catalog::definitions(&tables).default_collation.clone(),
+            ties: Default::default(),
             search_path,
             user: who.user_name.clone(),
             database: who.database_name.clone(),

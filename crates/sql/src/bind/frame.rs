@@ -165,7 +165,7 @@ fn measurable(key: Scalar) -> Result<Scalar> {
         Float4 | Float8 => cast::convert(key, &Float8),
         Date | Timestamp(_) => cast::convert(key, &PgType::TIMESTAMP),
         Timestamptz(_) => cast::convert(key, &PgType::TIMESTAMPTZ),
-        Time(_) | Interval(_) => cast::convert(key, &PgType::INTERVAL),
+        Interval(_) => cast::convert(key, &PgType::INTERVAL),
         ty => Err(Error::unsupported(format!("a RANGE offset for a key of type {ty}"))),
     }
 }

@@ -6,6 +6,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 use super::Binder;
 use super::coerce::{Category, category, common_type, is_preferred};
 use crate::functions::aggregate::is_row;
+use crate::functions::collator::Collator;
 use crate::functions::text::letters;
 use crate::functions::{Body, Declared, Function, TABLE, cast, collation};
 use crate::plan::{Callee, Collated, Op, Scalar};
@@ -162,7 +163,7 @@ impl Binder<'_> {
         match &collation.provider {
             _ if name == "width_bucket" && !collation.sorts_by_bytes() => Err(refusal()),
             _ if !has_classes => Ok(false),
-            _ if !collation::has_usual_ascii(collation) => Err(refusal()),
+            _ if !Collator::new(collation, self.session)?.has_usual_ascii() => Err(refusal()),
             Provider::Libc { ctype, .. } => Ok(["C", "POSIX"].contains(&ctype.as_str())),
             Provider::Icu { .. } => Ok(true),
         }

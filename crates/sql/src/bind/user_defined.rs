@@ -62,7 +62,7 @@ impl<'a> Binder<'a> {
     /// PostgreSQL choose another function, or could be used inside this one.
     pub(super) fn check_no_casts(&self, function: &str, ty: &PgType) -> Result<()> {
         let mut casts = self.definitions.casts.iter();
-        let is_source = |source| has_part(ty, &|part| part.oid() == source);
+        let is_source = |source| ty.has_part(&|part| part.oid() == source);
         let converts =
             function == "||" || function.contains("json") || function.starts_with("quote_");
         match casts.any(|cast| (cast.is_implicit || converts) && is_source(cast.source)) {
@@ -76,7 +76,7 @@ impl<'a> Binder<'a> {
     pub(super) fn check_money(&self, ty: &PgType) -> Result<()> {
         let locale = self.session.settings.get("lc_monetary").map_or("C", String::as_str);
         let is_known = AMERICAN_MONEY.contains(&locale.split('.').next().unwrap_or_default());
-        match !is_known && has_part(ty, &|part| *part.kind() == Kind::Money) {
+        match !is_known && ty.has_part(&|part| *part.kind() == Kind::Money) {
             true => Err(Error::unsupported(format!("money under lc_monetary \"{locale}\""))),
             false => Ok(()),
         }
@@ -173,18 +173,6 @@ impl<'a> Binder<'a> {
             _ => format!("{}.{}", quote_identifier(schema), quote_identifier(name)),
         }
     }
-}
-
-fn has_part(ty: &PgType, test: &dyn Fn(&PgType) -> bool) -> bool {
-    test(ty)
-        || match (ty, ty.kind()) {
-            (PgType::Array(array), _) => has_part(&array.element, test),
-            (_, Kind::Range(bound)) => has_part(bound, test),
-            (PgType::Record(fields), _) | (_, Kind::Composite { fields, .. }) => {
-                fields.iter().any(|(_, field)| has_part(field, test))
-            }
-            _ => false,
-        }
 }
 
 /// Of a value, its domain's name, whether that forbids nulls, and whether a check has failed.

@@ -289,6 +289,16 @@ pub fn field_of(record: Scalar, place: usize) -> Scalar {
 }
 
 fn string_agg(input: &Input) -> Result<Scalar> {
+    if let [text, separator] = &input.arguments[..]
+        && matches!(separator.value(), Some(Value::Text(_)))
+    {
+        let kernel = kernel!(|call| (all: AnyArray, separator: Text) {
+            let texts: Vec<_> = all.elements.iter().filter_map(super::text::text_or_null).collect();
+            (!texts.is_empty()).then(|| texts.join(separator))
+        });
+        let arguments = vec![input.collect(text.clone()), separator.clone()];
+        return Ok(Scalar::total("join", kernel, arguments, PgType::Text));
+    }
     let pair = record(input.arguments.iter().map(|value| (String::new(), value.clone())).collect());
     let kernel = kernel!(|call| (pairs: AnyArray) {
         let mut joined: Option<String> = None;

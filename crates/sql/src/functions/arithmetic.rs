@@ -3,7 +3,7 @@
 use num_traits::Float;
 use types::{Error, PgType, Result, SqlState};
 
-use super::{Declared, Function, Table, decimal, functions};
+use super::{Declared, Function, Table, decimal, functions, kernel};
 
 macro_rules! integer_operators {
     ($table:ident, $rust:ty, $result:ident, $name:literal: $(($left:ident, $right:ident)),+) => {
@@ -62,8 +62,6 @@ pub fn register(table: &mut Table) {
         "/"(a: Numeric, b: Numeric) -> Numeric = a.divide(&b)?;
         "%" | "mod"(a: Numeric, b: Numeric) -> Numeric = a.remainder(&b)?;
         #[total] "+"(a: Numeric) -> Numeric = a;
-        #[total] "-"(a: Numeric) -> Numeric = a.negate();
-        #[total] "@" | "abs"(a: Numeric) -> Numeric = a.abs();
     }
 
     const NUMERIC: Declared = Declared::Exact(PgType::NUMERIC);
@@ -71,6 +69,15 @@ pub fn register(table: &mut Table) {
     table.add(&["+"], operator(|operands, _| Ok(decimal::add(operands))));
     table.add(&["-"], operator(|operands, _| Ok(decimal::subtract(operands))));
     table.add(&["*"], operator(|operands, _| Ok(decimal::multiply(operands))));
+    let unary = |expansion| Function::expanding(vec![NUMERIC], NUMERIC, expansion);
+    table.add(
+        &["-"],
+        unary(|a, _| Ok(decimal::signed("-", kernel!(|call| (a: Numeric) a.negate()), a))),
+    );
+    table.add(
+        &["@", "abs"],
+        unary(|a, _| Ok(decimal::signed("abs", kernel!(|call| (a: Numeric) a.abs()), a))),
+    );
 }
 
 #[inline]

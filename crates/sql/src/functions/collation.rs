@@ -1,18 +1,15 @@
-//! Text under a collation: its sort keys and its cases, from the library that PostgreSQL uses.
+//! Text under a collation: the calls that compare it, make its sort keys and change its case.
 //!
 //! A kernel gets its collation as a constant argument, which is null for the database's default.
 
-use std::rc::Rc;
-
 use datafusion::arrow::array::ArrayRef;
-use locale::{CLocale, Case, IcuLocale, Locale};
-use types::definitions::Provider;
-use types::{Collation, ColumnBuilder, Error, PgType, Result, SqlState, Value};
+use locale::Case;
+use types::{Collation, Error, PgType, Result, Value};
 
-use super::memo::Memo;
-use super::{Call, Declared, Function, Kernel, Output, Table, form, kernel};
+use super::collator::Collator;
+use super::{Call, Declared, Function, Kernel, Table, kernel};
 use crate::Session;
-use crate::plan::{Collated, Op, Scalar};
+use crate::plan::{Collated, Comparison, Op, Scalar};
 
 /// The calls that do nothing if their collation sorts by bytes.
 const WITH_KEY: &str = "with_sort_key";
@@ -32,90 +29,15 @@ pub fn register(table: &mut Table) {
     );
 }
 
-pub struct Collator {
-    collation: Collation,
-    locale: Box<dyn Locale>,
-}
-
-impl Collator {
-    /// From a kernel's argument.
-    pub fn of(argument: &Value, session: &Session) -> Result<Rc<Collator>> {
-        thread_local!(static OPEN: Memo<Collator, Collation> = const { Memo::new() });
-        let collation = match argument {
-            Value::Bytes(bytes) => postcard::from_bytes(bytes).map_err(Error::internal)?,
-            _ => session.collation.clone(),
-        };
-        OPEN.with(|open| open.get("", collation.clone(), || Collator::open(collation)))
-    }
-
-    /// From the last argument of a call.
-    pub fn of_call(call: &Call) -> Result<Rc<Collator>> {
-        let last = call.arguments.last().filter(|constant| !constant.is_empty());
-        let argument = last.map(|constant| Value::at(constant, 0, &PgType::Bytea)).transpose()?;
-        Collator::of(&argument.unwrap_or(Value::Null), call.session)
-    }
-
-    /// Another version may sort otherwise than the primary's machine does.
-    fn open(collation: Collation) -> Result<Collator> {
-        let installed: Vec<Box<dyn Locale>> = match &collation.provider {
-            Provider::Libc { collate, ctype } => {
-                CLocale::open(collate, ctype).into_iter().map(|it| Box::new(it) as _).collect()
-            }
-            Provider::Icu { locale } => {
-                IcuLocale::open(locale).map(|it| Box::new(it) as _).collect()
-            }
-        };
-        let (name, version) = (&collation.name, collation.version.as_ref());
-        let locale =
-            installed.into_iter().find(|it| version.is_none_or(|own| *own == it.version()));
-        let locale = locale.ok_or_else(|| {
-            let version = version.map_or("any", String::as_str);
-            Error::unsupported(format!(
-                "collation \"{name}\", which this machine lacks in version {version},"
-            ))
-        })?;
-        Ok(Collator { collation, locale })
-    }
-
-    /// Text that sorts by its bytes as `text` does here. It ends with `text`, after a zero, unless
-    /// the collation is not deterministic.
-    pub fn key(&self, text: &str) -> String {
-        if self.collation.sorts_by_bytes() {
-            return text.to_owned();
-        }
-        let mut key: String = self.locale.sort_key(text).into_iter().map(char::from).collect();
-        if self.collation.is_deterministic {
-            key.extend(["\0", text]);
-        }
-        key
-    }
-
-    pub fn change_case(&self, text: &str, case: Case) -> String {
-        match case {
-            Case::Lower if text.is_ascii() && has_usual_ascii(&self.collation) => {
-                text.to_ascii_lowercase()
-            }
-            Case::Upper if text.is_ascii() && has_usual_ascii(&self.collation) => {
-                text.to_ascii_uppercase()
-            }
-            _ => self.locale.change_case(text, case),
-        }
-    }
-}
-
-/// In the Turkic languages the capital of `i` is not `I`.
-pub fn has_usual_ascii(collation: &Collation) -> bool {
-    let (Provider::Libc { ctype: name, .. } | Provider::Icu { locale: name }) = &collation.provider;
-    !["tr", "az", "crh", "ku", "tt"].iter().any(|language| name.starts_with(language))
-}
-
 /// `None` for the database's default.
 pub fn known(collated: &Collated) -> Result<Option<&Collation>> {
     match collated {
         Collated::Default => Ok(None),
         Collated::By(collation) => Ok(Some(collation)),
-        Collated::Conflict => Err(SqlState::INDETERMINATE_COLLATION
-            .error("could not determine which collation to use: apply a COLLATE clause")),
+        // PostgreSQL fails only if it comes to compare such values.
+        Collated::Conflict => {
+            Err(Error::unsupported("mixing two collations without a COLLATE clause"))
+        }
         Collated::Lost { .. } => Err(Error::unsupported("the collation of a field of a row")),
     }
 }
@@ -128,15 +50,18 @@ pub fn argument(collated: &Collated) -> Result<Scalar> {
 
 /// See [`Collator::key`].
 pub fn with_key(text: Scalar, collated: &Collated) -> Result<Scalar> {
-    let kernel = |call: &Call| each_text(call, Collator::key);
+    let kernel = |call: &Call| {
+        let (collator, call) = (Collator::of_call(call)?, &call.without_last());
+        kernel!(|call| (text: Text) collator.key(text)?)(call)
+    };
     keyed(WITH_KEY, kernel, text, collated)
 }
 
 /// The text that a key of a deterministic collation was made from.
 pub fn without_key(key: Scalar, collated: &Collated) -> Result<Scalar> {
     let kernel = |call: &Call| {
-        let call = &Call { arguments: &call.arguments[..1], ..*call };
-        kernel!(|call| (key: Text) key.split_once('\0').map_or(key, |(_, text)| text))(call)
+        let call = &call.without_last();
+        kernel!(|call| (key: Text) key.rsplit_once('\0').map_or(key, |(_, text)| text))(call)
     };
     keyed(WITHOUT_KEY, kernel, key, collated)
 }
@@ -156,6 +81,27 @@ pub fn is_needless(scalar: &Scalar, session: &Session) -> bool {
         && session.collation.sorts_by_bytes()
 }
 
+/// Makes a comparison of two keys one of their texts, which needs no memory of earlier rows.
+pub fn compare_directly(scalar: &mut Scalar, session: &Session) {
+    use Comparison::*;
+    let is_key = |it: &Scalar| {
+        matches!(&it.op, Op::Call(callee) if callee.name == WITH_KEY) && !is_needless(it, session)
+    };
+    if let (Op::Compare(Less | LessOrEqual | Greater | GreaterOrEqual), [a, b]) =
+        (&scalar.op, &scalar.args[..])
+        && is_key(a)
+        && is_key(b)
+    {
+        let kernel = |call: &Call| {
+            let (collator, call) = (Collator::of_call(call)?, &call.without_last());
+            kernel!(|call| (a: Text, b: Text) collator.compare(a, b) as i64)(call)
+        };
+        let arguments = [&a.args[..1], &b.args[..]].concat();
+        scalar.args =
+            vec![Scalar::total("collate", kernel, arguments, PgType::Int8), Scalar::int8(0)];
+    }
+}
+
 pub fn lower(text: Scalar) -> Result<Scalar> {
     cased("lower", |call| change(call, Case::Lower), text)
 }
@@ -166,17 +112,6 @@ fn cased(name: &'static str, kernel: Kernel, text: Scalar) -> Result<Scalar> {
 }
 
 fn change(call: &Call, case: Case) -> Result<ArrayRef> {
-    each_text(call, |collator, text| collator.change_case(text, case))
-}
-
-fn each_text(call: &Call, body: impl Fn(&Collator, &str) -> String) -> Result<ArrayRef> {
-    let (collator, texts) = (Collator::of_call(call)?, call.argument::<form::Text>(0));
-    let nulls = Call { arguments: &call.arguments[..1], ..*call }.nulls();
-    let mut out = ColumnBuilder::new(call.result, call.rows);
-    for row in 0..call.rows {
-        let is_valid = nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
-        let text = is_valid.then(|| texts.get(row)).transpose()?;
-        text.map(|text| body(&collator, text)).push_to(&mut out)?;
-    }
-    Ok(out.finish())
+    let (collator, call) = (Collator::of_call(call)?, &call.without_last());
+    kernel!(|call| (text: Text) collator.change_case(text, case))(call)
 }

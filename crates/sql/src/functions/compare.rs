@@ -3,13 +3,15 @@
 //! Every value has a *key* that Arrow compares, sorts and hashes as PostgreSQL does the value.
 //! For the common types the key is the value itself, and so costs nothing.
 
-use datafusion::arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, BinaryViewBuilder};
 use types::named::{self, Kind};
 use types::{Collation, Error, PgType, Result, SqlState, Value};
 
 use super::sortable::{Order, invert, sortable};
 use super::{Call, Declared, Function, Table, cast, collation, decimal, decimals, form, kernel};
-use crate::plan::{Collated, Comparison, Direction, Scalar, SortKey};
+use crate::plan::{Collated, Comparison, Direction, Op, Scalar, SortKey};
 
 fn count_nulls(call: &Call, are_null: bool) -> Result<ArrayRef> {
     call.each_row(|all| {
@@ -70,6 +72,11 @@ pub fn compare(comparison: Comparison, operands: Vec<Scalar>) -> Result<Scalar> 
         _ if cast::is_implicit(a, b) => b.plain(),
         _ => a.plain(),
     };
+    if ordered && common == PgType::NUMERIC {
+        let kernel = kernel!(|call| (a: Numeric, b: Numeric) a.compare(&b) as i64);
+        return Ok(Scalar::total("compare", kernel, operands, PgType::Int8)
+            .compare(comparison, Scalar::int8(0)));
+    }
     let mut keys = vec![];
     for operand in operands {
         let operand = match operand.ty {
@@ -93,7 +100,24 @@ fn relevant_collation(operands: &[Scalar], ordered: bool) -> Collated {
 /// For grouping.
 pub fn equality_key(value: Scalar) -> Result<Scalar> {
     let collated = relevant_collation(std::slice::from_ref(&value), false);
+    if has_one_form(&value.ty)
+        && collation::known(&collated)?.is_some_and(Collation::sorts_by_bytes)
+    {
+        return Ok(value);
+    }
     key_of(value, &collated)
+}
+
+/// Whether its equal values are held as the same bits.
+fn has_one_form(ty: &PgType) -> bool {
+    match (ty, ty.kind()) {
+        (PgType::Array(array), _) => {
+            array.element.decimal().is_none() && has_one_form(&array.element)
+        }
+        (PgType::Enum(_) | PgType::Bpchar(Some(_)), _) => true,
+        (_, Kind::Inet | Kind::Cidr | Kind::MacAddress | Kind::Money) => true,
+        _ => is_own_key(ty),
+    }
 }
 
 /// For sorting.
@@ -170,16 +194,17 @@ fn interval_keys(call: &Call) -> Result<ArrayRef> {
 }
 
 fn sortable_keys(call: &Call) -> Result<ArrayRef> {
-    let (order, call) = (Order::of_call(call)?, &Call { arguments: &call.arguments[..1], ..*call });
+    let (order, call) = (Order::of_call(call)?, &call.without_last());
     kernel!(|call| (value: Any) order.key(&value, &call.types[0])?)(call)
 }
 
 /// `GREATEST` or `LEAST` of values of one type.
 pub fn extreme(mut values: Vec<Scalar>, greatest: bool) -> Result<Scalar> {
+    /// Two small operands are computed twice, which is faster than going row by row.
+    const REPEATED_PARTS_MAX: usize = 8;
     fn pick(call: &Call, wanted: std::cmp::Ordering) -> Result<ArrayRef> {
         let order = Order::of_call(call)?;
-        call.each_row(|mut values| {
-            values.pop();
+        call.without_last().each_row(|values| {
             let mut best: Option<(Vec<u8>, Value)> = None;
             for value in values.into_iter().filter(|value| !value.is_null()) {
                 let key = order.key(&value, call.result)?;
@@ -192,6 +217,17 @@ pub fn extreme(mut values: Vec<Scalar>, greatest: bool) -> Result<Scalar> {
     }
     let ty = values[0].ty.clone();
     check_comparable(&ty)?;
+    if let [a, b] = &values[..]
+        && !a.is_collatable()
+        && !values.iter().any(|value| value.has(|op| *op == Op::Unnest))
+        && values.iter().all(|value| !value.is_volatile() && value.size() <= REPEATED_PARTS_MAX)
+    {
+        let comparison =
+            if greatest { Comparison::GreaterOrEqual } else { Comparison::LessOrEqual };
+        let first_wins =
+            Scalar::or(vec![compare(comparison, values.clone())?, b.clone().null_test()]);
+        return Ok(first_wins.choose(a.clone(), b.clone()));
+    }
     values.push(collation::argument(&Collated::of(&values))?);
     Ok(match greatest {
         true => {
@@ -216,19 +252,26 @@ pub fn combined_key(keys: &[SortKey]) -> Scalar {
 }
 
 fn combine_keys(call: &Call) -> Result<ArrayRef> {
-    call.each_row(|values| {
-        let mut bytes = vec![];
-        for (key, ty) in values.chunks(3).zip(call.types.iter().step_by(3)) {
-            let [descending, nulls_first] = [1, 2].map(|at| key[at] == Value::Bool(true));
-            bytes.push((key[0].is_null() != nulls_first).into());
+    let part = |at: usize| {
+        let flag = |after| call.argument::<form::Bool>(at + after);
+        (call.argument::<form::Any>(at), &call.types[at], flag(1), flag(2))
+    };
+    let parts: Vec<_> = (0..call.types.len()).step_by(3).map(part).collect();
+    let (mut out, mut bytes) = (BinaryViewBuilder::with_capacity(call.rows), vec![]);
+    for row in 0..call.rows {
+        bytes.clear();
+        for (keys, ty, descending, nulls_first) in &parts {
+            let key = keys.get(row)?;
+            bytes.push((key.is_null() != nulls_first.get(row)?).into());
             let start = bytes.len();
-            Order::default().write(&key[0], ty, &mut bytes)?;
-            if descending {
+            Order::default().write(&key, ty, &mut bytes)?;
+            if descending.get(row)? {
                 invert(&mut bytes[start..]);
             }
         }
-        Ok(Value::Bytes(bytes))
-    })
+        out.append_value(&bytes);
+    }
+    Ok(Arc::new(out.finish()))
 }
 
 /// A comparison of two keys that are constants.

@@ -7,7 +7,7 @@ use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::Decimal128Type;
 use types::{DECIMAL_NAN, Numeric, NumericShape, PgType, Result};
 
-use super::{Call, decimals, kernel};
+use super::{Call, Kernel, decimals, kernel};
 use crate::plan::Scalar;
 
 /// The type of an expression whose values all have this scale and at most this many digits.
@@ -67,6 +67,12 @@ pub fn multiply(operands: Vec<Scalar>) -> Scalar {
         }
         ty => Scalar::total("*", |call| combine(call, i128::wrapping_mul), operands, ty),
     }
+}
+
+/// A change of sign, which keeps the digits.
+pub fn signed(name: &'static str, kernel: Kernel, operand: Vec<Scalar>) -> Scalar {
+    let ty = covering(&operand[0].ty, &operand[0].ty, 0);
+    Scalar::total(name, kernel, operand, ty)
 }
 
 fn aligned(call: &Call, operation: impl Fn(i128, i128) -> i128) -> Result<ArrayRef> {

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use datafusion::arrow::array::AsArray;
+use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::Decimal128Type;
 use datafusion::logical_expr::AggregateUDF;
 use serde::de::DeserializeOwned;
@@ -27,6 +27,12 @@ pub trait Fold:
     /// Adds row `n` of the arguments to `states[groups[n]]`.
     fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()>;
     fn merge(&mut self, later: Self) -> Result<()>;
+
+    /// Takes out rows that were added, if it can do so exactly. It must keep some row.
+    fn take_back(&mut self, _arguments: &[ArrayRef]) -> bool {
+        false
+    }
+
     fn finish(&self, ty: &PgType) -> Result<Value>;
 }
 
@@ -139,6 +145,12 @@ impl Fold for DecimalSum {
         Ok(())
     }
 
+    fn take_back(&mut self, arguments: &[ArrayRef]) -> bool {
+        let Some(sum) = self.0.as_mut().filter(|sum| **sum != DECIMAL_NAN) else { return false };
+        *sum -= arguments[0].as_primitive::<Decimal128Type>().iter().flatten().sum::<i128>();
+        true
+    }
+
     fn finish(&self, ty: &PgType) -> Result<Value> {
         let scale = ty.decimal().map_or(0, |(_, scale)| scale);
         Ok(self.0.map_or(Value::Null, |units| Value::Numeric(Numeric::from_decimal(units, scale))))
@@ -223,6 +235,33 @@ impl Fold for Collect {
         let mut pairs: Vec<_> = self.0.iter().collect();
         pairs.sort_by_key(|(key, _)| key);
         let values = pairs.into_iter().map(|(_, value)| value.clone()).collect();
+        Ok(if self.0.is_empty() { Value::Null } else { Value::Array(Array::list(values)) })
+    }
+}
+
+/// An array of floats in ascending order: [`Collect`], without a key for each.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SortedFloats(Vec<f64>);
+
+impl Fold for SortedFloats {
+    const NAME: &'static str = "sorted_floats";
+    const DEPENDS_ON_ORDER: bool = true;
+    const KEEPS_ROWS: bool = true;
+
+    fn update(states: &mut [Self], groups: &[usize], call: &Call) -> Result<()> {
+        let floats = call.argument::<form::Float8>(0);
+        each_row(states, groups, call, |state, row| floats.get(row).map(|it| state.0.push(it)))
+    }
+
+    fn merge(&mut self, later: Self) -> Result<()> {
+        self.0.extend(later.0);
+        Ok(())
+    }
+
+    fn finish(&self, _: &PgType) -> Result<Value> {
+        let mut floats = self.0.clone();
+        floats.sort_by_key(|float| float_key(*float));
+        let values = floats.into_iter().map(Value::Float8).collect();
         Ok(if self.0.is_empty() { Value::Null } else { Value::Array(Array::list(values)) })
     }
 }

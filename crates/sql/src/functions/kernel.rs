@@ -31,6 +31,12 @@ impl<'a> Call<'a> {
         Argument { column: F::open(column, &self.types[index]), row_mask }
     }
 
+    /// The same without its last argument, which is a setting rather than a value.
+    pub fn without_last(&self) -> Call<'a> {
+        let count = self.arguments.len() - 1;
+        Call { arguments: &self.arguments[..count], types: &self.types[..count], ..*self }
+    }
+
     /// The rows in which some argument is null.
     pub fn nulls(&self) -> Option<NullBuffer> {
         let mut nulls = None;

@@ -8,6 +8,7 @@ mod arithmetic;
 pub mod array;
 pub mod cast;
 pub mod collation;
+pub mod collator;
 pub mod compare;
 mod datetime;
 pub mod decimal;

@@ -2,14 +2,12 @@
 //!
 //! No value's bytes are a prefix of another's, so they can be strung together or inverted.
 
-use std::rc::Rc;
-
 use locale::Case;
 use types::named::{Kind, Money, Network, Range, composite_fields};
 use types::{Error, Numeric, PgType, Result, Value};
 
 use super::Call;
-use super::collation::Collator;
+use super::collator::Collator;
 use super::compare::float_key;
 
 const END: u8 = 0;
@@ -19,9 +17,9 @@ const NULL: u8 = 2;
 /// The collations to go by. Without them text sorts by its bytes, which is enough to tell what is equal.
 #[derive(Clone, Default)]
 pub struct Order {
-    own: Option<Rc<Collator>>,
+    own: Option<Collator>,
     /// The database's, for `jsonb` and for the cases of `citext`.
-    default: Option<Rc<Collator>>,
+    default: Option<Collator>,
 }
 
 /// For a value that holds no text, or is only tested for equality. Nulls come last.
@@ -32,7 +30,10 @@ pub fn sortable(value: &Value, ty: &PgType) -> Result<Vec<u8>> {
 impl Order {
     /// By the collation that is the call's last argument.
     pub fn of_call(call: &Call) -> Result<Order> {
-        let default = Collator::of(&Value::Null, call.session)?;
+        if !call.types[0].has_part(&may_hold_text) {
+            return Ok(Order::default());
+        }
+        let default = Collator::new(&call.session.collation, call.session)?;
         Ok(Order { own: Some(Collator::of_call(call)?), default: Some(default) })
     }
 
@@ -58,7 +59,7 @@ impl Order {
             (Value::Float8(number), _) => write_integer(float_key(*number), out),
             (Value::Numeric(number), _) => write_numeric(number, out),
             (Value::Text(text), PgType::Bpchar(_)) => {
-                write_text(&self.own, text.trim_end_matches(' '), out)
+                write_text(&self.own, text.trim_end_matches(' '), out)?
             }
             // A byte beyond ASCII is held as an escape of four characters.
             (Value::Text(text), PgType::Char) => {
@@ -70,7 +71,7 @@ impl Order {
                 out,
             )?,
             (Value::Text(held), PgType::Printed(_)) => self.write_named(held, ty, out)?,
-            (Value::Text(text), _) => write_text(&self.own, text, out),
+            (Value::Text(text), _) => write_text(&self.own, text, out)?,
             (Value::Bytes(bytes), _) => write_bytes(bytes, out),
             (Value::Uuid(bytes), _) => out.extend(bytes),
             (Value::Interval(interval), _) => {
@@ -118,7 +119,7 @@ impl Order {
             (Kind::MacAddress, _) => write_bytes(held.as_bytes(), out),
             (Kind::Money, _) => write_integer(held.parse::<Money>()?.cents, out),
             (Kind::CaseInsensitive, Some(default)) => {
-                write_text(&self.own, &default.change_case(held, Case::Lower), out)
+                write_text(&self.own, &default.change_case(held, Case::Lower), out)?
             }
             (Kind::Range(bound), _) => {
                 for one in Range::held(held, bound)?.0.iter().flatten() {
@@ -142,11 +143,16 @@ impl Order {
     }
 }
 
-fn write_text(collator: &Option<Rc<Collator>>, text: &str, out: &mut Vec<u8>) {
-    match collator {
-        Some(collator) => write_bytes(collator.key(text).as_bytes(), out),
-        None => write_bytes(text.as_bytes(), out),
-    }
+fn may_hold_text(ty: &PgType) -> bool {
+    use PgType::*;
+    matches!(ty, Text | Varchar(_) | Bpchar(_) | Name | Jsonb)
+        || *ty.kind() == Kind::CaseInsensitive
+}
+
+fn write_text(collator: &Option<Collator>, text: &str, out: &mut Vec<u8>) -> Result<()> {
+    let key = collator.as_ref().map(|collator| collator.key(text)).transpose()?;
+    write_bytes(key.as_deref().unwrap_or(text).as_bytes(), out);
+    Ok(())
 }
 
 fn write_integer(number: i64, out: &mut Vec<u8>) {

@@ -3,7 +3,7 @@
 use types::{Array, Numeric, PgType, Result, Rounding, SqlState, Value};
 
 use super::aggregate::{Aggregator, Definition, Input, aggregate, generic};
-use super::folds::Moments;
+use super::folds::{Moments, SortedFloats};
 use super::{Declared, Kernel, Table, cast, decimal, interval, kernel, sortable, transcendental};
 use crate::plan::{Comparison, Scalar};
 
@@ -202,6 +202,9 @@ fn variance(
 
 fn sorted_values(input: &Input) -> Result<Scalar> {
     let value = &input.arguments[input.arguments.len() - 1];
+    if value.ty == PgType::Float8 && !input.order[0].direction.descending {
+        return Ok(input.fold::<SortedFloats>(vec![value.clone()], cast::internal_array(&value.ty)));
+    }
     Ok(input.skipping_nulls(value)?.collect(value.clone()))
 }
 

@@ -198,8 +198,8 @@ impl<F: Fold> GroupsAccumulator for Groups<F> {
 #[derive(Debug)]
 struct Single<F> {
     groups: Groups<F>,
-    /// The rows of a moving frame. It is folded again whenever it loses rows, because taking
-    /// them back out would not give the same digits.
+    /// The rows of a moving frame. It is folded again whenever it loses rows, unless taking them
+    /// back out gives the same digits.
     frame: Option<VecDeque<Vec<ArrayRef>>>,
 }
 
@@ -212,17 +212,24 @@ impl<F: Fold> Accumulator for Single<F> {
     }
 
     fn retract_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
-        let Some(frame) = self.frame.replace(VecDeque::new()) else {
+        let Some(frame) = &mut self.frame else {
             return internal_err!("rows were taken out of a frame that does not move");
         };
         let mut leaving = arguments[0].len();
-        let mut kept: Vec<Vec<ArrayRef>> = vec![vec![]; arguments.len()];
-        for batch in frame {
-            let skipped = leaving.min(batch[0].len());
-            leaving -= skipped;
-            for (kept, column) in kept.iter_mut().zip(batch) {
-                kept.push(column.slice(skipped, column.len() - skipped));
-            }
+        while let Some(batch) = frame.pop_front_if(|batch| batch[0].len() <= leaving) {
+            leaving -= batch[0].len();
+        }
+        for column in frame.front_mut().into_iter().flatten() {
+            *column = column.slice(leaving, column.len() - leaving);
+        }
+        let has_value = frame.iter().any(|batch| batch[0].null_count() < batch[0].len());
+        if has_value && self.groups.states[0].take_back(arguments) {
+            return Ok(());
+        }
+        let mut kept: Vec<Vec<ArrayRef>> =
+            arguments.iter().map(|it| vec![it.slice(0, 0)]).collect();
+        for batch in frame.drain(..) {
+            kept.iter_mut().zip(batch).for_each(|(kept, column)| kept.push(column));
         }
         let join = |parts: &Vec<ArrayRef>| {
             datafusion::arrow::compute::concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())

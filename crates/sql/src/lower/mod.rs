@@ -68,8 +68,14 @@ impl Lowering {
                 )?)
             }
             Node::Window(calls) => {
-                let input = self.input(rel)?;
-                let window = LogicalPlan::Window(Window::try_new(self.named(calls)?, input)?);
+                let (below, mut input) = (&rel.inputs[0], self.rel(&rel.inputs[0])?);
+                // DataFusion would move the sort below a join without the keys that are constant
+                // there, and then miss them when it checks its plan.
+                if has_join_on_top(below) {
+                    input = self.forget_constants(input, below, &below.columns())?;
+                }
+                let window =
+                    LogicalPlan::Window(Window::try_new(self.named(calls)?, input.into())?);
                 // DataFusion counts rows in unsigned integers.
                 self.reorder(window, &rel.columns(), &rel.columns())?
             }
@@ -330,4 +336,11 @@ impl Lowering {
 
 fn project(input: LogicalPlan, exprs: Vec<Expr>) -> Result<LogicalPlan> {
     Projection::try_new(exprs, Arc::new(input)).map(LogicalPlan::Projection)
+}
+
+fn has_join_on_top(rel: &Rel) -> bool {
+    match rel.node {
+        Node::Project(_) | Node::Filter(_) => has_join_on_top(&rel.inputs[0]),
+        _ => matches!(rel.node, Node::Join { .. }),
+    }
 }

@@ -9,6 +9,7 @@ use crate::Session;
 use crate::functions::{Call, cast, collation, compare};
 
 pub fn fold(scalar: &mut Scalar, session: &Session) -> Result<()> {
+    collation::compare_directly(scalar, session);
     match scalar.op {
         Op::And => return fold_junction(scalar, false, session),
         Op::Or => return fold_junction(scalar, true, session),

@@ -22,7 +22,8 @@ pub fn order(rel: Rel, above: Vec<Scalar>) -> Rel {
 
     let mut parts = vec![];
     for leaf in leaves {
-        let own = filters::take_for(&leaf, &mut conditions);
+        let mut own = filters::take_for(&leaf, &mut conditions);
+        own.extend(conditions.iter().filter_map(|condition| implied_for(&leaf, condition)));
         let rel = filters::push(leaf, own);
         parts.push(Part { columns: rel.columns(), rows: estimate_rows(&rel), rel });
     }
@@ -73,6 +74,17 @@ fn spread_constants(conditions: &mut Vec<Scalar>) {
             }));
     }
     conditions.extend(implied);
+}
+
+/// From `(a = 1 AND b = 2) OR (a = 3 AND b = 4)` follows `a = 1 OR a = 3`, which needs no join.
+fn implied_for(leaf: &Rel, condition: &Scalar) -> Option<Scalar> {
+    let own_part = |branch: &Scalar| {
+        let mut parts = filters::take_for(leaf, &mut branch.clone().conjuncts());
+        parts.retain(|part| !part.may_fail());
+        (!parts.is_empty()).then(|| Scalar::and(parts))
+    };
+    let branches = (condition.op == Op::Or).then_some(&condition.args)?;
+    branches.iter().map(own_part).collect::<Option<_>>().map(Scalar::or)
 }
 
 /// Guesses that columns which are equated hold keys of the smallest table among them.

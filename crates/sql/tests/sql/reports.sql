@@ -86,3 +86,5 @@ select 'Jan 5, 2024'::date, '5 January 2024 10:00 PM'::timestamp, '20240105'::da
 select true where 1 = 0 limit all
 select id::text::uuid from account where false
 select pg_size_pretty(sum(id) * 100000), sind(30), hashtext('a') is null from event -- refused
+with recursive r(id, tier, path) as (select id, tier, array[id] from account where id = 40 union select a.invited_by, a.tier, path[:2] || a.id from account a join r using (id)) select * from r
+select id, avg(price) over (order by id rows 29 preceding), sum(nullif(price, price * (id / 9 % 2))::numeric(7, 2)) over (order by id rows between 3 preceding and 1 preceding) from sale

@@ -57,7 +57,7 @@ create collation caseless (provider = icu, locale = 'und-u-ks-level2', determini
 create collation counting (provider = icu, locale = 'en-u-kn')
 select x from (values ('a10'), ('a9'), ('A9')) v(x) ORDER BY x collate counting
 select count(distinct english collate caseless), count(*) filter (where english = 'A' collate caseless), lower(min(english collate caseless)) from worded
-select id from worded where english > plain
+select id from worded where english > plain -- refused
 select english collate "C" < plain collate "en-x-icu" from worded
 select english collate "nowhere" from worded
 select english collate caseless like 'a' from worded -- refused

@@ -56,7 +56,7 @@ pub async fn run_lane(
         let random = &mut StdRng::seed_from_u64(seed);
         let sql = grammar.draw("query", random.random_range(0..=3), random);
         let (expected, actual) =
-            (reference.ask(&sql).await, crate::patiently(&sql, ours.ask(&sql)).await);
+            tokio::join!(reference.ask(&sql), crate::patiently(&sql, ours.ask(&sql)));
         tally.add(&format!("{sql} -- seed {seed}, in {zone}"), &expected, &actual);
     }
     tally

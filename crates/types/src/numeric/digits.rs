@@ -73,6 +73,11 @@ impl Numeric {
 
     /// The cast from a float, which keeps `digits` significant digits.
     pub fn from_float(float: f64, digits: usize) -> Numeric {
+        // Most floats were written with a few decimals, and are the nearest float to those.
+        let units = (float * 1e4).round();
+        if digits == f64::DIGITS as usize && units.abs() < 1e15 && units / 1e4 == float {
+            return Numeric::Small { units: (units as i64).into(), scale: 4 }.trim_scale();
+        }
         let precision = digits - 1;
         let parsed = format!("{float:.precision$e}").parse::<Numeric>();
         parsed.map_or(Numeric::NaN, |number| number.trim_scale())

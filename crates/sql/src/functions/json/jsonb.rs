@@ -50,17 +50,16 @@ fn is_scalar(json: &Json) -> bool {
     !matches!(json, Json::Array(_) | Json::Object(_))
 }
 
-type WriteText<'a> = &'a dyn Fn(&str, &mut Vec<u8>);
+type WriteText<'a> = &'a dyn Fn(&str, &mut Vec<u8>) -> Result<()>;
 
 /// Appends bytes in PostgreSQL's order: by kind, then by size, then part by part.
 pub fn write_sortable(json: &str, write_text: WriteText, out: &mut Vec<u8>) -> Result<()> {
     // Only at the top does an empty array come before everything.
     out.push((json != "[]").into());
-    write_nested(&json.parse()?, write_text, out);
-    Ok(())
+    write_nested(&json.parse()?, write_text, out)
 }
 
-fn write_nested(json: &Json, write_text: WriteText, out: &mut Vec<u8>) {
+fn write_nested(json: &Json, write_text: WriteText, out: &mut Vec<u8>) -> Result<()> {
     let mut begin = |rank: u8, size: usize| {
         out.push(rank);
         out.extend((size as u32).to_be_bytes());
@@ -69,7 +68,7 @@ fn write_nested(json: &Json, write_text: WriteText, out: &mut Vec<u8>) {
         Json::Null => begin(0, 0),
         Json::String(text) => {
             begin(1, 0);
-            write_text(text, out);
+            write_text(text, out)?;
         }
         Json::Number(number) => {
             begin(2, 0);
@@ -78,16 +77,17 @@ fn write_nested(json: &Json, write_text: WriteText, out: &mut Vec<u8>) {
         Json::Bool(value) => begin(3, (*value).into()),
         Json::Array(elements) => {
             begin(4, elements.len());
-            elements.iter().for_each(|element| write_nested(element, write_text, out));
+            elements.iter().try_for_each(|element| write_nested(element, write_text, out))?;
         }
         Json::Object(members) => {
             begin(5, members.len());
             for (key, value) in members {
-                write_text(key, out);
-                write_nested(value, write_text, out);
+                write_text(key, out)?;
+                write_nested(value, write_text, out)?;
             }
         }
     }
+    Ok(())
 }
 
 fn contains_at_top(whole: &Json, part: &Json) -> bool {
