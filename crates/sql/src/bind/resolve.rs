@@ -11,7 +11,7 @@ use crate::functions::text::letters;
 use crate::functions::{Body, Declared, Function, TABLE, cast, collation};
 use crate::plan::{Callee, Collated, Op, Scalar};
 
-/// What gives PostgreSQL's answer under a collation that calls different bytes equal.
+/// What gives PostgreSQL's answer under a collation that calls different bytes equal, or under two.
 const ANY_COLLATION: [&str; 27] = [
     "=",
     "<>",
@@ -146,8 +146,8 @@ impl Binder<'_> {
     fn knows_only_ascii(&self, name: &str, function: &Function, given: &[Scalar]) -> Result<bool> {
         let collated = Collated::checked(given)?;
         let refusal = || Error::unsupported(format!("{name} under this collation"));
-        if !collated.is_deterministic() && !ANY_COLLATION.contains(&name) && !name.contains("json")
-        {
+        let is_plain = collated.is_deterministic() && collated != Collated::Conflict;
+        if !is_plain && !ANY_COLLATION.contains(&name) && !name.contains("json") {
             return Err(refusal());
         }
         if !function.collated || !given.iter().any(Scalar::is_collatable) {

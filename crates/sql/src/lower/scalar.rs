@@ -216,7 +216,13 @@ pub(super) fn unknowable(column: Scalar, place: i64) -> Scalar {
     let ty = column.ty.clone();
     let arguments =
         vec![column, Scalar::int8(place), Scalar::new(Op::Call(varying), vec![], PgType::Bool)];
-    Scalar::total("unknowable", |call| Ok(call.arguments[0].clone()), arguments, ty)
+    let same = |call: &Call| match &call.arguments[0] {
+        column if column.len() == call.rows => Ok(column.clone()),
+        constant => ScalarValue::try_from_array(constant, 0)
+            .and_then(|it| it.to_array_of_size(call.rows))
+            .map_err(Error::internal),
+    };
+    Scalar::total("unknowable", same, arguments, ty)
 }
 
 fn operator(comparison: Comparison) -> Operator {

@@ -122,7 +122,11 @@ fn best_pair(
             most.is_some() || a.rows.min(b.rows) <= 1.0 && conditions.iter().any(filters);
         (!is_linked, a.rows * b.rows / most.unwrap_or(1.0), first, second)
     });
-    let best = candidates.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+    // Of equals the narrowest, which keeps the tree shallow: DataFusion plans a deep one very slowly.
+    let width =
+        |it: &(bool, f64, usize, usize)| parts[it.2].columns.len() + parts[it.3].columns.len();
+    let best = candidates
+        .min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)).then(width(a).cmp(&width(b))));
     best.map(|(_, rows, first, second)| (first, second, rows.max(1.0)))
 }
 

@@ -113,3 +113,13 @@ fn deep_statements_end_in_an_answer_or_an_error() {
         }
     })
 }
+
+/// A report with a count of each of hundreds of tables.
+#[test]
+fn hundreds_of_subqueries_side_by_side_are_answered() {
+    run(async || {
+        let counts = (0..400).map(|n| format!("(select count(*) from generate_series(1, {n}))"));
+        let sql = format!("select array[{}]", counts.collect::<Vec<_>>().join(", "));
+        assert_eq!(testkit::patiently("an answer", Engine::new().ask(&sql)).await.code(), None);
+    })
+}

@@ -60,7 +60,7 @@ CREATE VIEW common_tables AS WITH RECURSIVE t (n) AS (SELECT min(a) FROM u UNION
 
 CREATE FUNCTION lower(int) RETURNS int LANGUAGE sql AS 'SELECT 0';
 CREATE VIEW refused_function AS SELECT lower(a) FROM t;
-CREATE VIEW refused_domain AS SELECT a::positive FROM t;
+CREATE VIEW domain_cast AS SELECT (abs(a % 100) + 1)::positive FROM t;
 CREATE VIEW refused_whole_row AS SELECT u FROM u;
 CREATE VIEW refused_lock AS SELECT a FROM t FOR UPDATE;
 
