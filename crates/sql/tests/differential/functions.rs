@@ -27,9 +27,11 @@ const ELEMENTS: [&str; 4] = ["integer", "text", "numeric", "double precision"];
 /// These tell of the session or of chance, so only their types can be compared.
 const UNREPEATABLE: &str = "random/0 gen_random_uuid/0 now/0 transaction_timestamp/0 \
     statement_timestamp/0 clock_timestamp/0 version/0 current_database/0 age/1";
-/// PostgreSQL has these as syntax or not at all, or they need a user's type. The scripts try them.
+/// PostgreSQL has these as syntax or not at all, or they need a user's type or a real session. The
+/// scripts and the cluster's tests try them.
 const NOT_FUNCTIONS: &str = "enum_first enum_last enum_range tidemark_position current_timestamp localtimestamp localtime \
-    current_date current_time current_role user current_catalog";
+    current_date current_time current_role user current_catalog \
+    pg_backend_pid pg_cancel_backend pg_terminate_backend";
 
 /// By a type's name, which may be followed by ` in function.place`.
 static VALUES: LazyLock<BTreeMap<String, Vec<String>>> = LazyLock::new(|| {
