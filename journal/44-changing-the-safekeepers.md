@@ -46,8 +46,8 @@ pgbench with 16 clients, for 8 s around each command, three times each, on a mac
 
 ## How far the simulation can be trusted
 
-3,000 storms in which an operator keeps asking for other members (50,923 rosters, 13,587 terms) found no violation.
-Then each new rule was removed, and the same seeds were run again:
+30,000 storms in which an operator keeps asking for other members (498,216 rosters, 133,439 terms) found no violation.
+Then each new rule was removed, and the first 3,000 seeds were run again:
 
 | Rule removed | Seeds that failed |
 |---|---|
