@@ -53,6 +53,11 @@ simulate:
 bench-pages: build
 	target/release/bench-commit pages $(ARGS)
 
+# About eight minutes: what images cost under Kestrel's mix, and the wait for a cold page.
+.PHONY: bench-images
+bench-images: build
+	target/release/bench-commit images $(or $(ARGS),--bookings 5000000 --rate 10000 --seconds 300)
+
 # About eight minutes: Kestrel's job on Tidemark and on PostgreSQL with two standbys, in turn.
 .PHONY: bench-job
 bench-job: build

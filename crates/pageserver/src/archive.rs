@@ -21,7 +21,7 @@ use crate::remote::{Root, manifest_path};
 use crate::restore::Restores;
 use crate::sealed::unseal;
 
-const DIRECTORY: &str = "log";
+pub(crate) const DIRECTORY: &str = "log";
 
 /// Names the format.
 const SUFFIX: &str = ".v1.zst";

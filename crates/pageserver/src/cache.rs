@@ -12,10 +12,11 @@ use pageclient::protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::layer::{Layer, LayerId, LayerReader, TablePart};
+use crate::layer::{Layer, LayerId, LayerKind, LayerReader, TablePart};
 use crate::layer_map::LayerMap;
 use crate::manifest::Published;
 use crate::metrics::{Counted, METRICS};
+use crate::read_ahead::ReadAhead;
 use crate::shard::Shard;
 
 /// A layer is held in memory while it is fetched, and a table's pages while they are rebuilt.
@@ -37,6 +38,7 @@ pub struct Fetches {
     room: Semaphore,
     /// Rebuilding leaves half of the cores to other work.
     cores: Semaphore,
+    read_ahead: ReadAhead,
     /// Reads that miss the same layer take turns, so that only the first fetches it.
     turns: Mutex<HashMap<LayerId, Weak<tokio::sync::Mutex<()>>>>,
 }
@@ -45,7 +47,8 @@ impl Default for Fetches {
     fn default() -> Fetches {
         let cores = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
         let room = Semaphore::new(FETCHING_BYTES_MAX as usize);
-        Fetches { room, cores: Semaphore::new(cores), turns: Mutex::default() }
+        let (read_ahead, turns) = Default::default();
+        Fetches { room, cores: Semaphore::new(cores), read_ahead, turns }
     }
 }
 
@@ -69,10 +72,23 @@ pub async fn fetch_for_read(
         shard.rebuild("a layer that is not in the bucket yet is missing");
         return Err(Refusal::Unavailable("it is rebuilding".into()));
     }
+    if let [part] = Vec::from_iter(layers.iter().filter(|it| it.kind == LayerKind::Images))[..] {
+        read_ahead(shard, part, &map);
+    }
     // A layer that is in the map no more has been replaced since the read began.
     let published = layers.iter().filter_map(|layer| map.published(layer));
     let readers = try_join_all(published.map(|published| fetch(shard, published))).await?;
     Ok(readers.into_iter().flatten().collect())
+}
+
+fn read_ahead(shard: &Arc<Shard>, missed: &Layer, map: &LayerMap) {
+    let ahead = shard.fetches.read_ahead.after(missed, map, shard.config.cluster.shards.max(1));
+    for published in ahead.iter().filter_map(|layer| map.published(layer)) {
+        let this = shard.clone();
+        // If it fails, the scan finds out when it gets there.
+        let fetch = async move { drop(fetch(&this, published).await) };
+        shard.work.spawn(shard.closing.clone().run_until_cancelled_owned(fetch));
+    }
 }
 
 /// Fetches the layers among `chosen` that the newest pages need, as far as they fit.

@@ -18,6 +18,7 @@ mod manifest;
 mod memtable;
 mod metrics;
 mod read;
+mod read_ahead;
 mod reclaim;
 mod relations;
 mod remote;
@@ -28,6 +29,7 @@ mod sealed;
 mod service;
 mod shard;
 mod transcoder;
+pub mod usage;
 
 use std::sync::Arc;
 use std::time::Duration;

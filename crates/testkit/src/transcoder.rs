@@ -52,6 +52,26 @@ impl Cluster {
         self.tidemark(&["checkpoint", "--compact"]).await;
     }
 
+    /// Empties every pageserver's disk, and waits until they have rebuilt some pages from Parquet.
+    pub async fn rebuild_pageservers(&self) {
+        let names = self.pageservers();
+        for name in &names {
+            self.wipe(name).await;
+        }
+        for name in &names {
+            self.start_node(name).await;
+        }
+        self.wait_until_whole().await;
+        let has_rebuilt = async || {
+            let mut pages = 0.0;
+            for name in &names {
+                pages += self.metric(name, "tidemark_pageserver_rebuilt_pages_total").await;
+            }
+            pages > 0.0
+        };
+        wait_until("pages to be rebuilt", has_rebuilt).await
+    }
+
     /// Such a stripe is kept as pages and stays right, which would hide the defect.
     pub fn assert_no_image_was_refused(&self) {
         for name in self.pageservers() {

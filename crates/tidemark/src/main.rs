@@ -14,6 +14,7 @@ mod role;
 mod safekeepers;
 mod status;
 mod up;
+mod usage;
 mod verify;
 
 use std::io::{IsTerminal, Write};
@@ -99,6 +100,12 @@ enum Command {
     /// Set up a cluster on real machines
     #[command(subcommand)]
     Deploy(deploy::Step),
+    /// Show what the object store holds, by kind, against PostgreSQL's own size
+    Usage {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
     /// Copy a PostgreSQL database into the cluster, and check the copy
     Import(import::ImportOptions),
     /// Run Kestrel Freight's job, and check every answer
@@ -199,6 +206,7 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::RowsAt { lsn } => positions::rows_at(&dir()?, lsn).await,
         Command::Verify { at } => verify::verify(&dir()?, at, None).await,
         Command::Deploy(step) => deploy::run(&dir()?, step).await,
+        Command::Usage { json } => usage::usage(&dir()?, json).await,
         Command::Import(options) => import::import(&dir()?, options).await,
         Command::Completions { shell } => completions(shell),
         Command::Bench(options) => bench::bench(&dir()?, options).await,

@@ -29,16 +29,19 @@ async fn everything_survives_eviction_and_failovers() {
 
     let mut workload = Workload::start(&cluster.url()).await;
     for _ in 0..failovers {
-        workload.wait_for_rounds(ROUNDS_PER_TERM).await;
+        tokio::join!(workload.wait_for_rounds(ROUNDS_PER_TERM), cluster.compact());
         cluster.failover().await;
     }
     workload.wait_for_rounds(ROUNDS_PER_TERM).await;
     workload.stop().await;
-    // With an empty cache, every page that the checks read is one that a pageserver redid.
+    // With an empty cache, every page that the checks read is one that a pageserver rebuilt from
+    // Parquet and redid.
+    cluster.rebuild_pageservers().await;
     cluster.failover().await;
     workload.verify().await;
     assert_ids_wrapped_around(&cluster).await;
     assert_pages_are_evicted(&cluster).await;
+    cluster.assert_no_image_was_refused();
 
     // The sessions take a lost connection for one of our failovers, so a crash would go unseen.
     for name in ["primary-1", "primary-2"] {

@@ -206,7 +206,7 @@ impl Table {
     }
 }
 
-async fn connect(url: &str, database: &str, options: &str, tls: &Tls) -> Result<Client> {
+pub async fn connect(url: &str, database: &str, options: &str, tls: &Tls) -> Result<Client> {
     let mut config: Config = url.parse()?;
     let connecting = node::sql::connect(config.dbname(database).options(options), tls);
     Ok(tokio::time::timeout(CONNECT_TIME_MAX, connecting).await??)

@@ -45,11 +45,14 @@ async fn random_changes(grammar: &'static str, sessions: usize) {
     cluster.tidemark(&["store-faults", "--errors", "20%"]).await;
     let churn = Churn::start(&cluster, grammar, sessions).await;
     for _ in 0..3 * scale() {
-        churn.wait_for_rounds(1).await;
+        // Rows and schemas change between an image's position and the cut that it enters.
+        tokio::join!(churn.wait_for_rounds(1), cluster.compact());
         wait_for_two_more_cuts(&cluster).await;
     }
     churn.stop().await;
     cluster.tidemark(&["store-faults", "--clear"]).await;
+    // The row store, with which the cuts are compared, is then rebuilt from the images.
+    cluster.rebuild_pageservers().await;
     check_some(&cluster, &published, 8).await;
 }
 

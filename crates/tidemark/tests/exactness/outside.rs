@@ -10,10 +10,21 @@ use crate::scale;
 
 const OFTEN: [&str; 2] = ["--cut-interval", "200ms"];
 
-/// The transcoder is held meanwhile, so that both engines find the same snapshots, and the row store
-/// has moved on from them.
 async fn check(cluster: &Cluster) {
     cluster.checkpoint().await;
+    read(cluster).await;
+}
+
+/// Every row is then in an image, which later changes find in place.
+async fn check_compacted(cluster: &Cluster) {
+    cluster.compact().await;
+    cluster.assert_no_image_was_refused();
+    read(cluster).await;
+}
+
+/// The transcoder is held meanwhile, so that both engines find the same snapshots, and the row store
+/// has moved on from them.
+async fn read(cluster: &Cluster) {
     cluster.hold_transcoder();
     cluster.psql("CREATE TABLE too_late (); DROP TABLE too_late").await;
     cluster.held_transcoder().await;
@@ -40,6 +51,7 @@ async fn every_value_and_its_overflow() {
         FROM generate_series(-100, 100) n";
     cluster.psql(rest).await;
     check(&cluster).await;
+    check_compacted(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -50,7 +62,7 @@ async fn schema_changes_with_and_without_new_files() {
         CREATE TABLE t (gone int, exact numeric(8, 2), word varchar(5), moods mood[], at timestamp);
         INSERT INTO t SELECT n, n * 1.5, n, '{sad}', now() FROM generate_series(1, 100) n";
     cluster.psql(setup).await;
-    cluster.checkpoint().await;
+    cluster.compact().await;
     let rewritten =
         async || cluster.metric("pageserver-1", "tidemark_lake_rewritten_tables_total").await;
     let followed = "
@@ -65,6 +77,7 @@ async fn schema_changes_with_and_without_new_files() {
         CREATE SCHEMA other; ALTER TABLE t SET SCHEMA other; ALTER TABLE other.t RENAME TO u";
     cluster.psql(followed).await;
     check(&cluster).await;
+    check_compacted(&cluster).await;
     assert_eq!(rewritten().await, 0.0);
 
     for beyond_iceberg in [
@@ -77,6 +90,7 @@ async fn schema_changes_with_and_without_new_files() {
     ] {
         cluster.psql(beyond_iceberg).await;
         check(&cluster).await;
+        cluster.compact().await;
     }
 }
 
@@ -101,13 +115,15 @@ async fn a_parent_has_the_rows_of_its_partitions_and_heirs() {
     ] {
         cluster.psql(change).await;
         check(&cluster).await;
+        cluster.compact().await;
     }
 }
 
 async fn random_changes(grammar: &'static str) {
     let cluster = Cluster::start_with(&[OFTEN, ["--shards", "2"]].concat()).await;
     let churn = Churn::start(&cluster, grammar, 4).await;
-    churn.wait_for_rounds(2 * scale()).await;
+    churn.wait_for_rounds(scale()).await;
+    tokio::join!(churn.wait_for_rounds(scale()), cluster.compact());
     churn.stop().await;
     check(&cluster).await;
 }

@@ -3,4 +3,5 @@
 mod compaction;
 mod losses;
 mod rebuilding;
+mod size;
 mod support;

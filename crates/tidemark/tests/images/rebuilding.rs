@@ -3,7 +3,7 @@
 use pageclient::{PageClient, ReadAt};
 use pgformat::relation::{Fork, RelFile};
 use testkit::workload::Workload;
-use testkit::{Cluster, psql};
+use testkit::{Cluster, psql, wait_until};
 
 use crate::support::*;
 
@@ -52,7 +52,7 @@ async fn cold_reads_share_the_fetch_of_one_part() {
     // Too small to warm up with any part of the table or its index.
     let cluster =
         Cluster::start_with(&["--pageserver-disk", "16MB", "--memory-table", "4MB"]).await;
-    cluster.psql(&format!("{} CREATE INDEX wide ON t (noise)", noise("t", 40_000))).await;
+    cluster.psql(&format!("{} CREATE INDEX wide ON t (noise)", noise("t", 50_000))).await;
     cluster.compact().await;
     let at = cluster.position().await;
     let number = async |query: &str| cluster.psql(query).await.parse::<u32>().unwrap();
@@ -77,4 +77,10 @@ async fn cold_reads_share_the_fetch_of_one_part() {
         assert_eq!(count("fetches").await - before.0, 1, "for {name}");
         assert_eq!(count("rebuilt_pages").await - before.1, rebuilt_pages, "for {name}");
     }
+
+    // A miss at the start of the next part looks like a scan, and brings the rest of the table.
+    let number = number("SELECT pg_relation_filenode('t')").await;
+    let fork = RelFile { database, number }.fork(Fork::Main);
+    client.pages(fork, 4096, 1, ReadAt::exactly(at)).await.unwrap();
+    wait_until("the read-ahead", async || count("rebuilt_pages").await > 2 * 2048).await;
 }

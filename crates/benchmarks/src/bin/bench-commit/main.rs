@@ -5,6 +5,7 @@
 mod differences;
 mod failover;
 mod hot_row;
+mod images;
 mod job;
 mod pages;
 mod pauses;
@@ -37,6 +38,9 @@ struct Options {
     /// Transactions a second in the parts that are not closed loop [default: 300 a core]
     #[arg(long)]
     rate: Option<usize>,
+    /// The cluster's retention while images are measured
+    #[arg(long, default_value = "24h")]
+    retention: String,
     /// The directory of Kestrel's schema and scripts
     #[arg(long, default_value = "bench/kestrel")]
     workload: PathBuf,
@@ -58,6 +62,8 @@ enum Part {
     Differences,
     /// The whole job, analysts included, against PostgreSQL with two standbys
     Job,
+    /// Files and bytes that go to the bucket and stay there, and the wait for a cold page
+    Images,
 }
 
 /// What Tidemark and the peer have in common.
@@ -86,6 +92,7 @@ async fn main() -> Result<()> {
             Part::Pauses => pauses::measure(&options).await?,
             Part::Differences => differences::measure(&options).await?,
             Part::Job => job::measure(&options).await?,
+            Part::Images => images::measure(&options).await?,
             Part::Pages => pages::measure(&options).await?,
             Part::Failover => failover::measure(&options).await?,
         });
