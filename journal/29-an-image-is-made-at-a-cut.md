@@ -20,8 +20,8 @@ are still live are the image's live rows. The manifest is the only message, so t
 
 - A position no longer names a cut, because compacting an idle cluster makes a second one there. Cuts have stamps, and
   those are Iceberg's snapshot ids.
-- A stalled transcoder would let reads of hot tables go through ever more layers. Past 24 they are imaged as pages, which
-  stay on local disk.
+- A stalled transcoder would let reads of hot tables go through ever more layers. They are then imaged as pages for the
+  time being.
 - The layers do not say when a stripe needs an image: a commit makes rows visible and touches no page. So each data file
   lists its live rows by stripe, and the shard looks there too.
 - The comparison reads the replaced rows back. It is a digest, so it tells that rows differ and not which.

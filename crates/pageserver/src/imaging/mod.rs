@@ -13,6 +13,7 @@ mod tidiness;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::Lsn;
 use pageclient::protocol::Refusal;
 
 #[cfg(test)]
@@ -30,6 +31,9 @@ use tables::{TableImager, tables_by_file};
 
 /// With this many change layers that are not published, no image is to be expected from the bucket.
 const BACKLOG_LAYERS: usize = 24;
+
+/// With this many since the last cut, about ten minutes of them, none is to be expected soon.
+const UNCUT_LAYERS_MAX: usize = 64;
 
 const PASS_PAUSE: Duration = Duration::from_secs(1);
 const IDLE_PASS_INTERVAL: Duration = Duration::from_secs(10);
@@ -87,20 +91,26 @@ impl Imager {
         let find = move |shard: &Shard| {
             choice::candidates(&view.layers, &view.lifetimes, |it| shard.holds(it))
         };
-        let mut candidates = self.shard.blocking(find).await;
+        let candidates = self.shard.blocking(find).await;
 
-        // Reads of a table must not slow down for as long as cuts are stalled.
         let tables = cut.as_deref().map(tables_by_file);
-        let is_table = |it: &Candidate| tables.as_ref().is_none_or(|all| all.has(it.stripe));
-        candidates.retain(|it| !is_table(it) || it.depth > BACKLOG_LAYERS as u64);
-        let (stopgaps, others) = candidates.into_iter().partition::<Vec<_>, _>(is_table);
-        credit.earn(&layers, |stripe| tables.as_ref().is_none_or(|all| !all.has(stripe)));
+        let is_table = |stripe| tables.as_ref().is_none_or(|all| all.has(stripe));
+        let (mut stopgaps, others): (Vec<_>, _) =
+            candidates.into_iter().partition(|it| is_table(it.stripe));
+
+        // Reads of a table must not get ever slower while it cannot be imaged as rows.
+        let is_store_stalled = layers.own_changes().count() > BACKLOG_LAYERS;
+        let uncut =
+            cut.as_ref().map_or(0, |it| layers.changes_between(it.position, Lsn::MAX).count());
+        let is_stalled = is_store_stalled || uncut > UNCUT_LAYERS_MAX;
+        stopgaps.retain(|it| is_stalled && it.depth > BACKLOG_LAYERS as u64);
+
+        credit.earn(&layers, |stripe| is_stalled || !is_table(stripe));
+        let stopgaps = choice::choose(stopgaps, Urgency::None, &mut credit, usize::MAX);
         let others = choice::choose(others, urgency, &mut credit, usize::MAX);
-        let stopgaps = match layers.own_changes().count() > BACKLOG_LAYERS {
-            true => choice::choose(stopgaps, Urgency::None, &mut credit, usize::MAX),
-            false => Vec::new(),
-        };
-        self.write(others, span, false).await.and(self.write(stopgaps, span, true).await)
+        self.write(others, span, false)
+            .await
+            .and(self.write(stopgaps, span, is_store_stalled).await)
     }
 
     async fn write(
