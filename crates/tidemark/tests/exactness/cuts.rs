@@ -41,6 +41,8 @@ fn files<'a>(cut: &'a Cut, table: &str) -> Vec<&'a DataFile> {
 
 async fn random_changes(grammar: &'static str, sessions: usize) {
     let (cluster, published) = start(&["--shards", "2"]).await;
+    // So that there is something to rebuild, whatever becomes of the grammar's tables.
+    cluster.psql("CREATE TABLE untouched AS SELECT 1 AS n").await;
     // Some of these errors come after the write has taken effect.
     cluster.tidemark(&["store-faults", "--errors", "20%"]).await;
     let churn = Churn::start(&cluster, grammar, sessions).await;
