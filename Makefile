@@ -134,3 +134,14 @@ bench-queries: build
 .PHONY: bench-manifest
 bench-manifest:
 	TIDEMARK_IMAGES=96000 TIDEMARK_RETAINED_ROUNDS=8640 cargo test --locked --workspace --lib a_round_writes_little -- --nocapture
+
+# About three minutes: tables as Parquet and skeletons, and the rate of rebuilding their pages.
+.PHONY: bench-skeletons
+bench-skeletons: build
+	target/release/bench-commit skeletons $(ARGS)
+
+# libFuzzer on every parser of outside bytes, or on TARGETS. `make test` replays what this keeps.
+.PHONY: fuzz
+FUZZ_SECONDS ?= 60
+fuzz:
+	scripts/fuzz $(FUZZ_SECONDS) $(or $(JOBS),4) $(TARGETS)

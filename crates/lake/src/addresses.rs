@@ -144,7 +144,7 @@ impl From<Gaps> for AddressMap {
             last = Run { first: last.end().saturating_add(gap), first_row: last.end_row(), rows };
             last
         };
-        AddressMap { runs: gaps.into_iter().map(run).collect() }
+        AddressMap { runs: gaps.into_iter().filter(|(_, rows)| *rows > 0).map(run).collect() }
     }
 }
 

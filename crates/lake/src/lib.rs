@@ -12,6 +12,8 @@ mod data_file;
 mod digest;
 mod extent;
 mod follower;
+#[doc(hidden)]
+pub mod fuzz;
 mod garbage;
 mod head;
 mod iceberg;

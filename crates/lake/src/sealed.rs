@@ -1,11 +1,16 @@
 //! The envelope of the lake's own records: a format version, a checksum, and the compressed value.
 
+use std::io::Read;
+
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Of the head, cuts, listings and file indexes, with the catalog and the cursor inside them.
 const FORMAT: u16 = 1;
+
+/// Far more than any record has. Without a bound, a small object could stand for terabytes.
+const PLAIN_BYTES_MAX: u64 = 1 << 30;
 
 pub fn seal<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     let plain = postcard::to_stdvec(value).expect("the lake's records are plain data");
@@ -21,5 +26,7 @@ pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
     let (format, compressed) = checked.split_first_chunk().context("it is cut short")?;
     let format = u16::from_le_bytes(*format);
     ensure!(format == FORMAT, "its format is {format}, and this version reads {FORMAT}");
-    Ok(postcard::from_bytes(&zstd::decode_all(compressed)?)?)
+    let mut plain = Vec::new();
+    zstd::Decoder::with_buffer(compressed)?.take(PLAIN_BYTES_MAX).read_to_end(&mut plain)?;
+    Ok(postcard::from_bytes(&plain)?)
 }

@@ -122,6 +122,8 @@ impl PageClient {
         if compact {
             // Images are made at a cut, and the cut that they enter must wait for every shard's.
             self.await_every_shard(Question::Image { at }).await?;
+            self.await_every_shard(Question::EnterImages).await?;
+            self.await_every_shard(Question::ImageToast).await?;
             self.await_every_shard(Question::Checkpoint { at, compact }).await?;
         }
         Ok(())

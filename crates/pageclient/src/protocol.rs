@@ -70,6 +70,10 @@ pub enum Question {
     Image {
         at: Lsn,
     },
+    /// Waits for a cut that has the images that have been published.
+    EnterImages,
+    /// As `Image`, for TOAST relations. Their values come from the images in the newest cut.
+    ImageToast,
     /// Replaces what this holder has claimed before, for one lease.
     Hold(Claims),
     /// Lets all before `at` expire, if retention and the holds allow that now or very soon.

@@ -143,7 +143,11 @@ async fn fetch(
 }
 
 fn weight(layer: &Layer) -> u32 {
-    layer.bytes.clamp(FETCH_BYTES_MIN.into(), WARMING_BYTES_MAX.into()) as u32
+    let extents = layer.table_part().into_iter().flat_map(|part| &part.extents);
+    layer
+        .bytes
+        .max(extents.map(|it| it.bytes).sum())
+        .clamp(FETCH_BYTES_MIN.into(), WARMING_BYTES_MAX.into()) as u32
 }
 
 async fn rebuild(
@@ -172,6 +176,13 @@ async fn download(shard: &Arc<Shard>, published: &Published) -> Result<(), Refus
         return Err(gone(shard, published, format!("{path} is missing from the bucket")).await);
     };
     let keep = move |shard: &Shard| {
+        if layer.kind == LayerKind::Images {
+            let stored = shard.disk.store_unpacked(&layer, &bytes);
+            return stored.map_err(|error| match error.is::<std::io::Error>() {
+                true => error,
+                false => error.context(format!("{path} in the bucket is damaged")),
+            });
+        }
         anyhow::ensure!(layer.is_intact(&bytes), "{path} in the bucket is damaged");
         Ok(shard.disk.store_fetched(&layer, &bytes)?)
     };

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::layer::{Damage, Layer, LayerId, LayerReader, LayerWriter};
+use crate::layer::{Damage, Layer, LayerId, LayerKind, LayerReader, LayerWriter, Scan, packed};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::metrics::METRICS;
 use crate::read::Page;
@@ -134,6 +134,14 @@ impl Disk {
         Ok(())
     }
 
+    pub fn store_unpacked(&self, layer: &Arc<Layer>, object: &[u8]) -> anyhow::Result<()> {
+        let mut writer = self.create_layer()?;
+        packed::unpack(layer, object, &mut writer)?;
+        writer.finish_as(layer)?;
+        self.insert(layer, true);
+        Ok(())
+    }
+
     pub fn store_rebuilt(&self, layer: &Arc<Layer>, pages: &[Page]) -> io::Result<()> {
         let mut writer = self.create_layer()?;
         for share in &layer.stripes {
@@ -182,7 +190,16 @@ impl Disk {
         Ok(Some(reader))
     }
 
-    pub fn read_whole(&self, layer: &Arc<Layer>) -> Result<Vec<u8>, Damage> {
+    /// What the bucket is to have of the layer. The error may be a [`Damage`].
+    pub fn object(&self, layer: &Arc<Layer>) -> anyhow::Result<Vec<u8>> {
+        if layer.kind != LayerKind::Images {
+            return Ok(self.read_whole(layer)?);
+        }
+        let reader = self.reader(layer)?.ok_or_else(|| Damage::new(layer, "it is missing"))?;
+        packed::pack(layer, Scan::new(reader))
+    }
+
+    fn read_whole(&self, layer: &Arc<Layer>) -> Result<Vec<u8>, Damage> {
         let bytes = fs::read(self.path(layer)).map_err(|error| Damage::new(layer, error))?;
         if layer.is_intact(&bytes) {
             Ok(bytes)

@@ -7,6 +7,8 @@ pub mod archive;
 mod cache;
 mod disk;
 mod feed;
+#[doc(hidden)]
+pub mod fuzz;
 mod genesis;
 mod health;
 mod imaging;

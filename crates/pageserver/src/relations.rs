@@ -32,7 +32,15 @@ pub struct Relations {
 
 /// Each file number's turning points, oldest first. Cheap to clone.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<(RelFile, Vec<(Lsn, Turn)>)>")]
 pub struct Lifetimes(imbl::OrdMap<RelFile, Vec<(Lsn, Turn)>>);
+
+/// The map's own decoder would allocate for whatever count the bytes claim.
+impl From<Vec<(RelFile, Vec<(Lsn, Turn)>)>> for Lifetimes {
+    fn from(files: Vec<(RelFile, Vec<(Lsn, Turn)>)>) -> Lifetimes {
+        Lifetimes(files.into_iter().collect())
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Turn {

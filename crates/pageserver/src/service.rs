@@ -100,6 +100,8 @@ async fn answer(
         Question::Expire { at } => reclaim::expire(replica, at).await.map(Answer::Expired),
         Question::Sweep => reclaim::sweep(replica).await.map(|()| Answer::Swept),
         Question::Image { at } => image(replica, at).await.map(|()| Answer::Checkpointed),
+        Question::EnterImages => enter_images(replica).await.map(|()| Answer::Checkpointed),
+        Question::ImageToast => image_toast(replica).await.map(|()| Answer::Checkpointed),
     }
 }
 
@@ -161,6 +163,21 @@ async fn image(replica: &Replica, at: Lsn) -> Result<(), Refusal> {
     replica.transcoder.checkpoint(at).await?;
     replica.ingest.flush(at).await;
     replica.imager.image_all().await?;
+    replica.remote.checkpoint(replica.shard.layers().position(), false).await
+}
+
+async fn enter_images(replica: &Replica) -> Result<(), Refusal> {
+    if !replica.remote.is_uploader() {
+        return Err(not_the_uploader());
+    }
+    replica.transcoder.enter_images().await
+}
+
+async fn image_toast(replica: &Replica) -> Result<(), Refusal> {
+    if !replica.remote.is_uploader() {
+        return Err(not_the_uploader());
+    }
+    replica.imager.image_all_toast().await?;
     replica.remote.checkpoint(replica.shard.layers().position(), false).await
 }
 

@@ -204,7 +204,6 @@ fn checksum(file: &[u8]) -> u32 {
     crc32c::crc32c(&file[..at::CHECKSUM])
 }
 
-#[cfg(test)]
 impl ControlFile {
     /// Enough of a control file to hold a checkpoint. PostgreSQL would not start on it.
     pub(crate) fn imagined(checkpoint: Checkpoint) -> ControlFile {

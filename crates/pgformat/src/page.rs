@@ -31,7 +31,8 @@ pub(crate) const SIZE_AND_VERSION: usize = 18;
 pub(crate) const PRUNE_XID: usize = 20;
 
 pub(crate) const LAYOUT_VERSION: u16 = 4;
-pub(crate) const LINE_POINTER_BYTES: usize = 4;
+/// The size of a slot's entry at the front of the page.
+pub const LINE_POINTER_BYTES: usize = 4;
 
 /// Why a page cannot be read or changed as asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

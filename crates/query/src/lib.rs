@@ -8,6 +8,8 @@ mod account;
 mod choice;
 mod engine;
 mod follower;
+#[doc(hidden)]
+pub mod fuzz;
 mod metrics;
 mod positions;
 mod protocol;

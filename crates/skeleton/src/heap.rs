@@ -187,13 +187,12 @@ impl<'a> Draft<'a> {
         let needed = sources.iter().filter(|source| source.is_needed_in_line);
         let mut needed: Vec<_> = needed.flat_map(|it| &it.chunks).map(|it| &it.extent).collect();
         needed.sort_by_key(|extent| extent.offset);
-        let bounds = values_out_of_line.iter().min().zip(values_out_of_line.iter().max());
         Ok(NewSection {
             first_block: self.first_block,
             pages: self.pages,
             bones,
             extents: index::join(needed.into_iter(), file),
-            out_of_line: bounds.map(|(least, greatest)| *least..=*greatest),
+            out_of_line: index::bounds(values_out_of_line.into_iter()),
         })
     }
 

@@ -29,7 +29,7 @@ const GAP_BYTES_MAX: u64 = 256 << 10;
 pub struct Skeleton {
     format: u16,
     pub(crate) relation: Relation,
-    sections: Vec<Section>,
+    pub(crate) sections: Vec<Section>,
 }
 
 /// How the rows on the pages are made. With this a rebuild needs no catalog.
@@ -52,8 +52,8 @@ pub struct Section {
     pub blocks: Range<BlockNumber>,
     /// All that it takes: its bones, and then parts of data files.
     pub extents: Vec<Extent>,
-    /// Bounds the values that its rows have out of line.
-    pub(crate) out_of_line: Option<RangeInclusive<Oid>>,
+    /// Bounds the values that its rows have out of line, or that it has chunks of.
+    pub out_of_line: Option<RangeInclusive<Oid>>,
 }
 
 impl Skeleton {
@@ -178,6 +178,10 @@ pub(crate) fn join<'a>(
         (Extent::part(key.clone(), range.start, &bytes), bytes)
     };
     ranges.into_iter().map(extent).unzip()
+}
+
+pub(crate) fn bounds(values: impl Iterator<Item = Oid> + Clone) -> Option<RangeInclusive<Oid>> {
+    Some(values.clone().min()?..=values.max()?)
 }
 
 /// A section that is ready to be added to a skeleton.

@@ -6,8 +6,11 @@
 
 mod attribute;
 mod frame;
+#[doc(hidden)]
+pub mod fuzz;
 mod heap;
 mod index;
+mod planes;
 mod stream;
 mod toast;
 
@@ -20,10 +23,11 @@ use pgformat::relation::BlockNumber;
 
 pub use heap::{Keys, Stripe, take_apart};
 pub use index::{Section, Skeleton};
-pub use toast::{Fetch, take_apart_toast};
+pub use planes::{pack_pages, unpack_pages};
+pub use toast::{Fetch, take_apart_toast, values_on};
 
 /// 16 MB of pages: the most that is rebuilt for the sake of one.
-const SECTION_PAGES_MAX: usize = 2048;
+pub const SECTION_PAGES_MAX: usize = 2048;
 
 /// The objects that stand for some consecutive pages. Every page has been rebuilt from them once.
 pub struct Image {

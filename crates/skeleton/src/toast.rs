@@ -5,7 +5,7 @@
 //! those of dead rows, and of rows that are newer than the table's images.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use lake::{ColumnChunk, Extent};
@@ -19,7 +19,7 @@ use types::disk::Encoder;
 
 use crate::attribute::{COMPRESSIONS, Cells};
 use crate::heap::{self, Home, unreadable};
-use crate::index::{Failure, Fetched, NewSection, Relation, SkeletonWriter};
+use crate::index::{Failure, Fetched, NewSection, Relation, SkeletonWriter, bounds};
 use crate::stream::{self, BonesReader, BonesWriter, IMPOSSIBLE, Stream};
 use crate::{Damaged, Image, SECTION_PAGES_MAX, Skeleton, frame};
 
@@ -69,11 +69,22 @@ pub fn take_apart_toast(
             let used: BTreeSet<_> = plan.places.values().map(|it| it.source as usize).collect();
             let extents =
                 used.into_iter().map(|it| (extents[it].clone(), bytes[it].clone())).unzip();
-            skeleton.add(NewSection { first_block, pages, bones, extents, out_of_line: None })
+            skeleton.add(NewSection {
+                first_block,
+                pages,
+                bones,
+                extents,
+                out_of_line: values_on(pages),
+            })
         };
         add().map_err(unreadable)?;
     }
     Ok(skeleton.finish(None))
+}
+
+/// Bounds the values that these pages of a TOAST relation have chunks of.
+pub fn values_on(pages: &[PageBytes]) -> Option<RangeInclusive<Oid>> {
+    bounds(chunks(0, pages).iter().map(|it| it.piece.value))
 }
 
 /// Nothing is wrong with the pages, and another fetch may give other bytes.

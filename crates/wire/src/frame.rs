@@ -10,6 +10,7 @@ use crate::{Error, Protocol};
 
 const HEADER_BYTES: usize = 8;
 const READ_BYTES_MIN: usize = 16 << 10;
+const TRUSTED_BYTES_MAX: usize = 4 << 20;
 
 pub struct Sender {
     stream: WriteHalf,
@@ -98,23 +99,32 @@ impl Receiver {
 
     /// The next message, if it has already been read from the socket.
     pub fn buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
-        let Some((mut header, rest)) = self.buffer.split_at_checked(HEADER_BYTES) else {
-            return Ok(None);
-        };
-        let (bytes, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
-        if bytes > self.frame_bytes_max {
-            return Err(Error::Oversized { bytes, bytes_max: self.frame_bytes_max });
-        }
-        let Some(payload) = rest.get(..bytes) else {
-            self.buffer.reserve(bytes - rest.len());
-            return Ok(None);
-        };
-        if crc32c::crc32c(payload) != checksum {
-            return Err(Error::Malformed("its checksum is wrong".into()));
-        }
-        let message =
-            postcard::from_bytes(payload).map_err(|error| Error::Malformed(error.to_string()))?;
-        self.buffer.advance(HEADER_BYTES + bytes);
-        Ok(Some(message))
+        take_frame(&mut self.buffer, self.frame_bytes_max)
     }
+}
+
+/// Takes the first frame off the buffer, if all of it is there.
+pub fn take_frame<T: DeserializeOwned>(
+    buffer: &mut BytesMut,
+    bytes_max: usize,
+) -> Result<Option<T>, Error> {
+    let Some((mut header, rest)) = buffer.split_at_checked(HEADER_BYTES) else {
+        return Ok(None);
+    };
+    let (bytes, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
+    if bytes > bytes_max {
+        return Err(Error::Oversized { bytes, bytes_max });
+    }
+    let Some(payload) = rest.get(..bytes) else {
+        // A length is only a claim, so room grows with what has arrived.
+        buffer.reserve((bytes - rest.len()).min(rest.len().max(TRUSTED_BYTES_MAX)));
+        return Ok(None);
+    };
+    if crc32c::crc32c(payload) != checksum {
+        return Err(Error::Malformed("its checksum is wrong".into()));
+    }
+    let message =
+        postcard::from_bytes(payload).map_err(|error| Error::Malformed(error.to_string()))?;
+    buffer.advance(HEADER_BYTES + bytes);
+    Ok(Some(message))
 }

@@ -18,7 +18,7 @@ use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 
-pub use frame::{Receiver, Sender};
+pub use frame::{Receiver, Sender, take_frame};
 pub use stream::{ReadHalf, Stream, WriteHalf};
 pub use tls::Tls;
 

@@ -87,6 +87,8 @@ pub struct Candidate {
     untidy: Option<Untidy>,
     /// The bucket has lost a file that has rows of it.
     pub is_lost: bool,
+    /// It is a TOAST relation's, and the table has been imaged since.
+    is_outdated: bool,
 }
 
 /// How a stripe's rows in the lake differ from those of its image.
@@ -111,6 +113,7 @@ impl Candidate {
             since,
             untidy: None,
             is_lost: false,
+            is_outdated: false,
         }
     }
 
@@ -119,8 +122,13 @@ impl Candidate {
         self.untidy = Some(untidy);
     }
 
+    /// `since` is when its image was made.
+    pub fn outdate(&mut self, since: SystemTime) {
+        (self.since, self.is_outdated) = (self.since.min(since), true);
+    }
+
     pub fn is_untidy(&self) -> bool {
-        self.untidy.is_some()
+        self.untidy.is_some() || self.is_outdated
     }
 
     fn blocks(&self) -> usize {

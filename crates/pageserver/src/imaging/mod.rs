@@ -9,6 +9,7 @@ mod pages;
 mod stripe;
 mod tables;
 mod tidiness;
+mod toast;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +28,7 @@ use crate::metrics::METRICS;
 use crate::read::Reader;
 use crate::shard::Shard;
 use choice::{Candidate, Credit, Urgency};
-use tables::{TableImager, tables_by_file};
+use tables::{Relations, TableImager, tables_by_file};
 
 /// With this many change layers that are not published, no image is to be expected from the bucket.
 const BACKLOG_LAYERS: usize = 24;
@@ -59,8 +60,15 @@ impl Imager {
     /// Images every stripe that has changed: a table's up to the newest cut.
     pub async fn image_all(&self) -> Result<(), Refusal> {
         self.tables.load_cut().await?;
-        let (tables, pages) = tokio::join!(self.tables.image_all(), self.pass(Urgency::All));
+        let (tables, pages) =
+            tokio::join!(self.tables.image_all(Relations::Heaps), self.pass(Urgency::All));
         tables.and(pages)
+    }
+
+    /// Images every stripe of a TOAST relation that has changed, or whose table's images have.
+    pub async fn image_all_toast(&self) -> Result<(), Refusal> {
+        self.tables.load_cut().await?;
+        self.tables.image_all(Relations::Toast).await
     }
 
     async fn image_pages(&self, is_uploader: impl Fn() -> bool) {

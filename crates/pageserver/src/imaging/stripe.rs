@@ -7,15 +7,18 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lake::{Cut, DataFile, Lost};
+use anyhow::Context;
+use futures::future::try_join_all;
+use lake::{Cut, DataFile, Extent, Lost};
 use pageclient::protocol::Refusal;
 use pageclient::{Error, PAGE_BYTES, PageClient, ReadAt, Stripe};
 use pgformat::relation::BlockNumber;
 use rows::Table;
-use skeleton::{Image, Keys};
+use skeleton::{Image, Keys, Skeleton};
 use tokio::runtime::Handle;
 
 use super::pages;
+use super::toast::Holders;
 use crate::feed::Feed;
 use crate::layer::{Layer, LayerKind, Source, Span, TablePart};
 use crate::metrics::METRICS;
@@ -35,6 +38,7 @@ pub struct Job {
     pub table: Arc<Table>,
     pub stripe: Stripe,
     pub lost: Arc<HashSet<String>>,
+    pub holders: Arc<Holders>,
 }
 
 /// The form in which the stripe was imaged.
@@ -59,12 +63,19 @@ impl Job {
         let pages = Arc::new(self.read_pages().await?);
         let (mut uploaded, mut refusal) = (Uploaded::default(), None);
         while uploaded.blocks < pages.len() && refusal.is_none() {
-            match self.take_apart(&pages, uploaded.blocks).await? {
+            let image = match self.is_toast() {
+                true => self.take_toast_apart(&pages).await?,
+                false => self.take_apart(&pages, uploaded.blocks).await?,
+            };
+            match image {
                 Ok(image) => self.upload(image, &mut uploaded).await.map_err(failed)?,
                 Err(why) => refusal = Some(why),
             }
         }
-        if refusal.is_none() {
+        if self.is_toast() {
+            let basis = self.holders.basis(self.table.id, uploaded.parts.iter().map(|it| &it.1));
+            uploaded.parts.iter_mut().for_each(|(_, part)| part.basis = basis);
+        } else if refusal.is_none() {
             refusal = self.difference(uploaded.data_files).await?;
         }
         hold.at(Step::ImageUploaded).await;
@@ -73,6 +84,19 @@ impl Job {
         let job = self.clone();
         self.shard.blocking(move |_| job.add_layers(&pages, parts)).await.map_err(failed)?;
         Ok(refusal.map_or(Outcome::Rows, Outcome::Pages))
+    }
+
+    fn is_toast(&self) -> bool {
+        self.table.toast_file() == Some(self.stripe.relation.file)
+    }
+
+    fn keys(&self) -> Keys {
+        let directory = lake::table_directory(self.table.id);
+        let name = lake::image_name(self.cut.position);
+        Keys {
+            data_file: format!("{directory}/data/{name}.parquet"),
+            skeleton: format!("{directory}/skeletons/{name}.skeleton"),
+        }
     }
 
     fn span(&self) -> Span {
@@ -110,14 +134,8 @@ impl Job {
         done: usize,
     ) -> Result<Result<Image, String>, Refusal> {
         let (job, pages, at) = (self.clone(), pages.clone(), self.cut.position);
-        let name = lake::image_name(at);
         let take_apart = move |shard: &Shard, reader: &mut Reader| {
-            let directory = lake::table_directory(job.table.id);
-            let keys = Keys {
-                data_file: format!("{directory}/data/{name}.parquet"),
-                skeleton: format!("{directory}/skeletons/{name}.skeleton"),
-            };
-            let ledger = job.feed.ledger(at, reader)?;
+            let (ledger, keys) = (job.feed.ledger(at, reader)?, job.keys());
             let stripe = skeleton::Stripe {
                 table: &job.table,
                 at,
@@ -128,6 +146,39 @@ impl Job {
             job.feed.with_pages(shard, reader, |toast| skeleton::take_apart(stripe, toast, keys))
         };
         self.shard.read(take_apart).await
+    }
+
+    /// It reads the table's images from the bucket, and so proves that the chunks come back from there.
+    async fn take_toast_apart(
+        &self,
+        pages: &Arc<Vec<Page>>,
+    ) -> Result<Result<Image, String>, Refusal> {
+        let (job, pages, runtime) = (self.clone(), pages.clone(), Handle::current());
+        let take_apart = move |shard: &Shard| {
+            let fetch = &mut |extents: &[Extent]| {
+                let all = try_join_all(extents.iter().map(|it| shard.lake.fetch_uncached(it)));
+                Ok(runtime
+                    .block_on(shard.closing.run_until_cancelled(all))
+                    .context("it is rebuilding")??)
+            };
+            let indexes = job.holders.of(job.table.id, skeleton::values_on(&pages).as_ref());
+            let parse = || -> anyhow::Result<Vec<_>> {
+                let bytes: Vec<_> = fetch(&indexes)?;
+                indexes
+                    .iter()
+                    .zip(bytes)
+                    .map(|(index, it)| Ok(Skeleton::parse(index, &it)?))
+                    .collect()
+            };
+            let heaps = parse().map_err(rows::Error::Source)?;
+            let (first_block, key) = (job.stripe.first_block(), job.keys().skeleton);
+            skeleton::take_apart_toast(first_block, &pages, &Vec::from_iter(&heaps), fetch, key)
+        };
+        match self.shard.blocking(take_apart).await {
+            Ok(image) => Ok(Ok(image)),
+            Err(rows::Error::Unreadable(why)) => Ok(Err(why)),
+            Err(unavailable) => Err(Refusal::Unavailable(unavailable.to_string())),
+        }
     }
 
     async fn upload(&self, image: Image, uploaded: &mut Uploaded) -> anyhow::Result<()> {

@@ -19,11 +19,13 @@ use tokio::time::{Instant, sleep};
 
 use super::choice::{self, Candidate, Credit, Urgency};
 use super::stripe::{Job, Outcome};
+use super::toast::Holders;
 use super::{IDLE_PASS_INTERVAL, PASS_PAUSE, has_room, losses, tidiness};
 use crate::feed::Feed;
 use crate::health::Concern;
 use crate::ingest::Ingest;
 use crate::metrics::METRICS;
+use crate::remote::all_manifests;
 use crate::shard::Shard;
 
 /// On all shards together. They count towards the files by which cuts are paced.
@@ -36,17 +38,30 @@ const IMAGES_AT_ONCE_MAX: u32 = 32;
 /// A stripe that was kept as pages is not tried again sooner, unless someone asks.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(600);
 
-/// The tables whose rows a cut has.
+/// Which of a table's two relations a pass looks at.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Relations {
+    Heaps,
+    Toast,
+    Both,
+}
+
+/// The tables whose rows a cut has, by their own files and by those of their TOAST relations.
 pub struct TablesByFile<'a>(HashMap<RelFile, &'a Arc<Table>>);
 
 pub fn tables_by_file(cut: &Cut) -> TablesByFile<'_> {
     let tables = cut.tables.keys().filter_map(|id| cut.catalog.table(*id));
-    TablesByFile(tables.filter_map(|table| Some((table.file()?, table))).collect())
+    let files = |table: &Table| table.file().into_iter().chain(table.toast_file());
+    TablesByFile(tables.flat_map(|table| files(table).map(move |file| (file, table))).collect())
 }
 
 impl<'a> TablesByFile<'a> {
     pub fn get(&self, stripe: Stripe) -> Option<&'a Arc<Table>> {
         self.0.get(&stripe.relation.file).copied().filter(|_| stripe.relation.fork == Fork::Main)
+    }
+
+    pub fn is_toast(&self, stripe: Stripe) -> bool {
+        self.get(stripe).is_some_and(|table| table.toast_file() == Some(stripe.relation.file))
     }
 
     pub fn has(&self, stripe: Stripe) -> bool {
@@ -91,8 +106,8 @@ impl TableImager {
         tokio::join!(self.follow_cuts(), self.pass_after_each_cut(&is_uploader), scrub);
     }
 
-    pub async fn image_all(&self) -> Result<(), Refusal> {
-        self.pass(Urgency::All, usize::MAX).await?;
+    pub async fn image_all(&self, relations: Relations) -> Result<(), Refusal> {
+        self.pass(relations, Urgency::All, usize::MAX).await?;
         self.alarm().map_or(Ok(()), |alarm| Err(Error::Failed(alarm).into()))
     }
 
@@ -138,7 +153,7 @@ impl TableImager {
             // An image that replaces no rows brings no cut about.
             left = if is_new { most } else { left.max(1) };
             (last_cut, last_pass) = (newest, Instant::now());
-            match self.pass(Urgency::usual(shard), left).await {
+            match self.pass(Relations::Both, Urgency::usual(shard), left).await {
                 Ok(imaged) => {
                     left = left.saturating_sub(imaged);
                     shard.health.clear(Concern::ImagingTables);
@@ -152,7 +167,12 @@ impl TableImager {
     }
 
     /// Says how many stripes it took.
-    async fn pass(&self, urgency: Urgency, most: usize) -> Result<usize, Refusal> {
+    async fn pass(
+        &self,
+        relations: Relations,
+        urgency: Urgency,
+        most: usize,
+    ) -> Result<usize, Refusal> {
         let shard = &self.shard;
         let mut credit = self.credit.lock().await;
         let lost = Arc::new(losses::reported(shard).await);
@@ -170,11 +190,18 @@ impl TableImager {
         let tables = tables_by_file(&cut);
         credit.earn(&view.layers, |stripe| tables.has(stripe));
 
-        let (searched, losses) = (cut.clone(), lost.clone());
+        let has_toast = view.layers.stripes().any(|(stripe, _)| tables.is_toast(stripe));
+        let holders = match has_toast && relations != Relations::Heaps {
+            true => Arc::new(self.holders(&cut, &lost).await?),
+            false => Arc::default(),
+        };
+        let (searched, losses, held) = (cut.clone(), lost.clone(), holders.clone());
         let find = move |shard: &Shard| {
-            tidiness::candidates(&view, &searched, &losses, |it| shard.holds(it))
+            tidiness::candidates(&view, &searched, &losses, &held, |it| shard.holds(it))
         };
         let mut candidates = shard.blocking(find).await;
+        let left_out = |it| if tables.is_toast(it) { Relations::Heaps } else { Relations::Toast };
+        candidates.retain(|it| relations != left_out(it.stripe));
         self.refused.lock().retain(|stripe, _| tables.has(*stripe));
         let is_resting = |it: &Candidate| {
             self.refused.lock().get(&it.stripe).is_some_and(|it| it.0.elapsed() < REFUSAL_PAUSE)
@@ -188,7 +215,7 @@ impl TableImager {
             self.ingest.flush(cut.position).await;
         }
         let images = chosen.iter().filter_map(|candidate| {
-            Some(self.image(candidate, tables.get(candidate.stripe)?, &cut, &lost))
+            Some(self.image(candidate, tables.get(candidate.stripe)?, &cut, &lost, &holders))
         });
         let outcomes = join_all(images).await;
         match self.alarm() {
@@ -198,12 +225,19 @@ impl TableImager {
         outcomes.into_iter().collect::<Result<(), _>>().map(|()| chosen.len())
     }
 
+    async fn holders(&self, cut: &Cut, lost: &HashSet<String>) -> Result<Holders, Refusal> {
+        let manifests = all_manifests(&self.shard).await;
+        let manifests = manifests.map_err(|error| Refusal::Unavailable(format!("{error:#}")))?;
+        Ok(Holders::new(cut, &manifests, lost))
+    }
+
     async fn image(
         &self,
         candidate: &Candidate,
         table: &Arc<Table>,
         cut: &Arc<Cut>,
         lost: &Arc<HashSet<String>>,
+        holders: &Arc<Holders>,
     ) -> Result<(), Refusal> {
         let (shard, stripe) = (&self.shard, candidate.stripe);
         let weight = (candidate.cost_bytes() as u32).max(IMAGING_BYTES_MAX / IMAGES_AT_ONCE_MAX);
@@ -216,6 +250,7 @@ impl TableImager {
             cut: cut.clone(),
             table: table.clone(),
             lost: lost.clone(),
+            holders: holders.clone(),
             stripe,
         };
         match job.run().await? {

@@ -12,6 +12,7 @@ use pageclient::{STRIPE_BLOCKS, Stripe};
 use pgformat::relation::{BlockNumber, Fork};
 
 use super::choice::{self, Candidate, Untidy};
+use super::toast::Holders;
 use crate::layer_map::{Image, StripeLayers};
 use crate::read::View;
 
@@ -20,6 +21,7 @@ pub fn candidates(
     view: &View,
     cut: &Cut,
     lost: &HashSet<String>,
+    holders: &Holders,
     holds: impl Fn(Stripe) -> bool + Copy,
 ) -> Vec<Candidate> {
     let tables = super::tables_by_file(cut);
@@ -45,6 +47,15 @@ pub fn candidates(
                     Candidate::untouched(stripe, blocks.unwrap_or(STRIPE_BLOCKS), untidy.since);
                 found.entry(stripe).or_insert(new).add(untidy);
             }
+        }
+    }
+    for (stripe, _) in view.layers.stripes().filter(|(stripe, _)| tables.is_toast(*stripe)) {
+        if let Some((table, image)) = tables.get(stripe).zip(image_of(stripe).flatten())
+            && holders.have_outdated(table.id, image)
+        {
+            let (layer, share) = image.last_part();
+            let new = Candidate::untouched(stripe, share.blocks_end, layer.span.ended_by);
+            found.entry(stripe).or_insert(new).outdate(layer.span.ended_by);
         }
     }
     if !lost.is_empty() {

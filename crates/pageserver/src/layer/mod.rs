@@ -12,7 +12,9 @@
 //! So every byte that is read has been checked against an index that names this very layer.
 
 mod entry;
+pub mod fuzz;
 mod merge;
+pub mod packed;
 mod reader;
 mod table_part;
 mod writer;
@@ -112,7 +114,7 @@ pub struct Layer {
 /// What a layer's local file is a copy of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
-    /// An object with the same bytes.
+    /// An object with the same bytes or, for images, with the same pages [`packed`].
     File { checksum: u32 },
     /// Objects of the lake, which are in the bucket before the layer exists.
     Table(Box<TablePart>),

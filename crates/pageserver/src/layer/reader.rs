@@ -9,7 +9,7 @@ use std::sync::Arc;
 use pgformat::relation::RelFork;
 
 use super::*;
-use crate::sealed::unseal;
+use crate::sealed::{decompress, unseal};
 
 /// The local file cannot be trusted. A disk that fails a read counts the same as one that lies.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +64,7 @@ impl LayerReader {
     }
 
     fn decompress(&self, extent: Extent) -> Result<Vec<u8>, Damage> {
-        lz4_flex::decompress_size_prepended(&self.read(extent)?).map_err(|error| self.damage(error))
+        decompress(&self.read(extent)?).map_err(|error| self.damage(error))
     }
 
     fn read(&self, extent: Extent) -> Result<Vec<u8>, Damage> {

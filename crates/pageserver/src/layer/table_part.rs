@@ -1,11 +1,11 @@
 //! A part of a table's image, which the bucket has as rows in Parquet and a skeleton.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::Result;
 use bytes::Bytes;
 use lake::{Extent, StoredFile};
-use pgformat::relation::BlockNumber;
+use pgformat::relation::{BlockNumber, Oid};
 use rows::TableId;
 use serde::{Deserialize, Serialize};
 use skeleton::{Damaged, Image, Skeleton};
@@ -21,6 +21,10 @@ pub struct TablePart {
     section: usize,
     /// What enters the cuts. It is named by the first of the parts that share it.
     pub data_file: Option<StoredFile>,
+    /// Bounds the values that its rows have out of line or, in a TOAST relation, that it has chunks of.
+    pub out_of_line: Option<RangeInclusive<Oid>>,
+    /// In a TOAST relation, stands for the table's images that there were to take values from.
+    pub basis: u32,
 }
 
 impl TablePart {
@@ -34,15 +38,27 @@ impl TablePart {
         let mut data_file = image.data_file.as_ref().map(|(file, _)| file.stored());
         let parts = skeleton.sections().iter().enumerate().map(|(number, section)| {
             let extents = [&image.index].into_iter().chain(&section.extents).cloned().collect();
-            let part = TablePart { table, extents, section: number, data_file: data_file.take() };
+            let part = TablePart {
+                table,
+                extents,
+                section: number,
+                data_file: data_file.take(),
+                out_of_line: section.out_of_line.clone(),
+                basis: 0,
+            };
             (section.blocks.clone(), part)
         });
         Ok(parts.collect())
     }
 
+    /// Of its skeleton.
+    pub fn index(&self) -> &Extent {
+        &self.extents[0]
+    }
+
     /// Its pages, from the bytes of each of its extents.
     pub fn rebuild(&self, bytes: &[Bytes]) -> Result<Vec<Page>, Damaged> {
-        Skeleton::parse(&self.extents[0], &bytes[0])?.rebuild(self.section, &bytes[1..])
+        Skeleton::parse(self.index(), &bytes[0])?.rebuild(self.section, &bytes[1..])
     }
 
     /// Every extent that it stands on, or has put in the lake. They may overlap.

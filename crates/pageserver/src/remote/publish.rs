@@ -213,8 +213,10 @@ async fn upload_layers(shard: &Arc<Shard>, layers: Vec<Published>) -> Result<()>
     let upload = |published: Published| async move {
         let _room = room.acquire_many(published.layer.bytes.min(UPLOADING_BYTES_MAX) as u32).await;
         let path = shard.bucket.layer_path(&published);
-        let read = shard.blocking(move |shard| shard.disk.read_whole(&published.layer));
-        let bytes = read.await.inspect_err(|damage| shard.discard(damage))?;
+        let read = shard.blocking(move |shard| shard.disk.object(&published.layer));
+        let bytes = read.await.inspect_err(|error| {
+            error.downcast_ref().into_iter().for_each(|it| shard.discard(it))
+        })?;
         shard.bucket.put(&path, bytes.into()).await;
         Ok(())
     };

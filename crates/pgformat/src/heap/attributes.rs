@@ -36,6 +36,13 @@ impl Layout {
         self.length.is_some()
     }
 
+    /// Whether this value, with its length word, must begin at an aligned offset. A null need not,
+    /// nor a short value or a pointer, which begin with an odd byte.
+    #[inline]
+    pub fn aligns(self, stored: &[u8]) -> bool {
+        stored.first().is_some_and(|first| self.is_fixed() || first & 1 == 0)
+    }
+
     /// The first offset at or after this one where a value can begin.
     pub fn align(self, offset: usize) -> usize {
         let mask = usize::from(self.alignment).saturating_sub(1);

@@ -81,6 +81,12 @@ impl ClusterState {
         }
     }
 
+    /// Of a cluster that never was, for tests: all earlier transactions have left no status.
+    pub fn imagined(next_xid: u64) -> ClusterState {
+        let checkpoint = Checkpoint { next_xid, oldest_xid: 3, ..Checkpoint::default() };
+        ClusterState::load(ControlFile::imagined(checkpoint), &BTreeMap::new())
+    }
+
     /// Applies the log's next record, of whatever kind, and returns what it changed, if anything.
     /// After an error the state is as it was.
     pub fn follow(&mut self, record: &Record) -> Result<Option<StateChange>, StateError> {

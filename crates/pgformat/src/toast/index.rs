@@ -100,19 +100,25 @@ impl IndexSearch {
     }
 
     fn add_addresses(&mut self, entry: &[u8]) -> Result<(), Malformed> {
-        let mut header = Reader::new(entry);
-        let own = address(&mut header)?;
-        if header.u16()? & ADDRESS_REUSED == 0 || own.slot & POSTING_LIST == 0 {
+        let own = address(&mut Reader::new(entry))?;
+        let Some(start) = posting_list(entry) else {
             self.found.push(own);
             return Ok(());
-        }
-        let mut list = Reader::new(entry);
-        list.skip(own.block as usize)?;
+        };
+        let mut list = Reader::new(&entry[start..]);
         for _ in 0..own.slot & POSTING_COUNT {
             self.found.push(address(&mut list)?);
         }
         Ok(())
     }
+}
+
+/// Where in a btree's entry the list of addresses begins, if it has one.
+pub fn posting_list(entry: &[u8]) -> Option<usize> {
+    let mut header = Reader::new(entry);
+    let own = address(&mut header).ok()?;
+    let has_list = header.u16().ok()? & ADDRESS_REUSED != 0 && own.slot & POSTING_LIST != 0;
+    Some(own.block as usize).filter(|&start| has_list && start < entry.len())
 }
 
 fn root(metapage: &PageBytes) -> Result<BlockNumber, Malformed> {

@@ -6,7 +6,7 @@ mod pglz;
 
 use std::borrow::Cow;
 
-pub use index::{IndexSearch, Progress};
+pub use index::{IndexSearch, Progress, posting_list};
 
 use crate::heap::{Layout, Malformed, Tuple};
 use crate::record::Reader;

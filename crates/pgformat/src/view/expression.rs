@@ -40,8 +40,7 @@ const VALUE_FUNCTIONS: [&str; 15] = [
 ];
 
 impl Scope<'_> {
-    pub(super) fn expression(&self, tree: &Tree) -> Result {
-        let node = tree.node()?;
+    pub(super) fn node(&self, node: &Node) -> Result {
         let argument = || self.expression(node.get("arg"));
         let arguments = || self.expressions(node.list("args"));
         let between = |word: &str| joined(node.list("args"), word, |it| self.expression(it));

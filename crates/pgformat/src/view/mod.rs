@@ -9,6 +9,8 @@ mod expression;
 mod query;
 mod tree;
 
+use std::cell::Cell;
+
 use crate::relation::Oid;
 use tree::{Node, Tree};
 
@@ -39,13 +41,13 @@ pub fn to_sql(action: &str, columns: &[&str], names: &dyn Names) -> Result {
     let tree = Tree::parse(action)?;
     let [query] = tree.items() else { return Err(unsupported("a rule with several queries")) };
     let columns: Vec<_> = columns.iter().map(|name| quote_name(name)).collect();
-    Scope { names, query: query.node()?, outer: None, depth: 0 }.query(&columns)
+    Scope::outermost(names, query.node()?, &Cell::default()).query(&columns)
 }
 
 /// A domain's `conbin`, as a condition on `VALUE`.
 pub fn check_to_sql(check: &str, names: &dyn Names) -> Result {
     let tree = Tree::parse(check)?;
-    Scope { names, query: tree.node()?, outer: None, depth: 0 }.expression(&tree)
+    Scope::outermost(names, tree.node()?, &Cell::default()).expression(&tree)
 }
 
 pub fn quote_name(name: &str) -> String {
@@ -59,6 +61,36 @@ struct Scope<'a> {
     query: &'a Node,
     outer: Option<&'a Scope<'a>>,
     depth: usize,
+    effort: &'a Cell<Effort>,
+}
+
+/// A column of a join or a key of a window is written out wherever it is used. So the text is not
+/// bounded by the tree, and a tree that refers to itself has no end.
+#[derive(Clone, Copy, Default)]
+struct Effort {
+    open_expressions: usize,
+    /// Of all expressions so far, those inside others too.
+    bytes: usize,
+}
+
+const EFFORT_BYTES_MAX: usize = 64 << 20;
+
+impl<'a> Scope<'a> {
+    fn outermost(names: &'a dyn Names, query: &'a Node, effort: &'a Cell<Effort>) -> Scope<'a> {
+        Scope { names, query, outer: None, depth: 0, effort }
+    }
+
+    fn expression(&self, tree: &Tree) -> Result {
+        let Effort { open_expressions, bytes } = self.effort.get();
+        if open_expressions > tree::DEPTH_MAX || bytes > EFFORT_BYTES_MAX {
+            return Err(unsupported("a query that is this large"));
+        }
+        self.effort.set(Effort { open_expressions: open_expressions + 1, bytes });
+        let text = self.node(tree.node()?);
+        let bytes = self.effort.get().bytes + text.as_ref().map_or(0, String::len);
+        self.effort.set(Effort { open_expressions, bytes });
+        text
+    }
 }
 
 fn unsupported(what: &str) -> Unsupported {

@@ -6,7 +6,7 @@ use std::str::{Chars, FromStr};
 use super::{Result, Unsupported, unsupported};
 
 /// Reading and writing both recurse.
-const DEPTH_MAX: usize = 300;
+pub const DEPTH_MAX: usize = 300;
 
 pub enum Tree {
     Nothing,

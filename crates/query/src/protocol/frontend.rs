@@ -159,11 +159,11 @@ pub struct Body {
 }
 
 impl Body {
-    fn new(bytes: Bytes) -> Body {
+    pub fn new(bytes: Bytes) -> Body {
         Body { bytes, encoding: Encoding::default() }
     }
 
-    fn opening(mut self) -> Result<Opening> {
+    pub fn opening(mut self) -> Result<Opening> {
         let version = self.u32()?;
         match version {
             SSL_REQUEST => Ok(Opening::Tls),

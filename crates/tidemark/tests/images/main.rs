@@ -5,3 +5,4 @@ mod losses;
 mod rebuilding;
 mod size;
 mod support;
+mod toast;

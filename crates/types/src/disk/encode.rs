@@ -8,11 +8,11 @@ use arrow_array::{Array as _, ArrayRef};
 use arrow_buffer::Buffer;
 use pgformat::toast::Datum;
 
-use super::{Form, Stored, jsonb};
+use super::{Form, Stored, jsonb, unprint};
 use crate::{Array, Numeric, PgType, Value};
 
 const NAME_BYTES: usize = 64;
-const LENGTH_WORD_BYTES: usize = 4;
+pub(super) const LENGTH_WORD_BYTES: usize = 4;
 
 /// The inverse of [`super::Decoder`].
 pub struct Encoder<'a> {
@@ -71,6 +71,11 @@ impl Stored {
         match (&self.form, value) {
             (Form::Plain, _) => plain(&self.ty, value, out),
             (Form::Array(element), Value::Array(values)) => array(element, values, out),
+            (Form::Printed(printer), _) => unprint::simple(*printer, value, &self.ty, out),
+            (Form::Range(bound), Value::Text(text)) => unprint::range(&self.ty, bound, text, out),
+            (Form::Composite(fields), Value::Text(text)) => {
+                unprint::composite(&self.ty, fields, text, out)
+            }
             _ => None,
         }
     }

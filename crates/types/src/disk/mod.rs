@@ -4,6 +4,7 @@ mod encode;
 mod jsonb;
 pub(crate) mod nested;
 mod printed;
+mod unprint;
 
 use arrow_array::ArrayRef;
 use pgformat::heap::{Layout, Malformed};

@@ -11,6 +11,7 @@ mod pages;
 mod pauses;
 mod peer;
 mod pgbench;
+mod skeletons;
 mod throughput;
 mod workload;
 
@@ -60,6 +61,8 @@ enum Part {
     Pages,
     /// The differences that feed the columnar view: whole tables, a backlog, and small steps
     Differences,
+    /// The size of tables as Parquet and skeletons, and the rate of rebuilding their pages
+    Skeletons,
     /// The whole job, analysts included, against PostgreSQL with two standbys
     Job,
     /// Files and bytes that go to the bucket and stay there, and the wait for a cold page
@@ -91,6 +94,7 @@ async fn main() -> Result<()> {
             Part::HotRow => hot_row::measure(&options).await?,
             Part::Pauses => pauses::measure(&options).await?,
             Part::Differences => differences::measure(&options).await?,
+            Part::Skeletons => skeletons::measure(&options).await?,
             Part::Job => job::measure(&options).await?,
             Part::Images => images::measure(&options).await?,
             Part::Pages => pages::measure(&options).await?,

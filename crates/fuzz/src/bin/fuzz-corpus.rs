@@ -1,0 +1,196 @@
+//! Moves inputs between the repository and a directory for each target, and makes new ones.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use base::Lsn;
+use futures::TryStreamExt;
+use fuzz::{INPUT_BYTES_MAX, SEPARATOR, TARGETS, corpus};
+use object_store::{ObjectStore, ObjectStoreExt};
+use pageclient::{PageClient, ReadAt};
+use pageserver::archive;
+use pgformat::PAGE_BYTES;
+use pgformat::heap::HeapPage;
+use pgformat::page::{Page, PageBytes};
+use pgformat::record::Record;
+use pgformat::wal::Scanner;
+use testkit::Cluster;
+use testkit::still::Still;
+use testkit::workload::Workload;
+
+/// Of each target's inputs, the repository keeps the smallest that fit in this.
+const KEPT_BYTES_MAX: usize = 512 << 10;
+const RECORDS_PER_OPERATION: usize = 4;
+const START_AFRESH: &str = "DROP SCHEMA public CASCADE; CREATE SCHEMA public";
+const ZSTD_MAGIC: &[u8] = b"\x28\xB5\x2F\xFD";
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let [command, root] = &arguments[..] else { bail!("usage: fuzz-corpus unpack|seed|pack DIR") };
+    let root = Root(root.into());
+    match &command[..] {
+        "seed" => return seed(&root).await,
+        "unpack" => {
+            for (target, _) in TARGETS {
+                fs::create_dir_all(root.0.join(target))?;
+                for input in corpus::read(target).unwrap_or_default() {
+                    root.add(target, &[&input])?;
+                }
+            }
+        }
+        "pack" => TARGETS.iter().try_for_each(|(target, _)| pack(target, &root.0.join(target)))?,
+        other => bail!("{other} is not a command"),
+    }
+    Ok(())
+}
+
+struct Root(PathBuf);
+
+impl Root {
+    fn add(&self, target: &str, parts: &[&[u8]]) -> Result<()> {
+        let input = parts.join(SEPARATOR);
+        if input.len() <= INPUT_BYTES_MAX {
+            fs::write(self.0.join(format!("{target}/{:08x}", crc32c::crc32c(&input))), input)?;
+        }
+        Ok(())
+    }
+}
+
+fn pack(target: &str, dir: &Path) -> Result<()> {
+    let files = fs::read_dir(dir)?.map(|file| fs::read(file?.path()));
+    let mut inputs = files.collect::<Result<Vec<_>, _>>()?;
+    inputs.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+    let mut bytes = 0;
+    inputs.retain(|input| {
+        bytes += input.len();
+        bytes <= KEPT_BYTES_MAX
+    });
+    corpus::write(target, &inputs)
+}
+
+/// Takes inputs from a real cluster, so that fuzzing starts from the formats as they are today.
+async fn seed(root: &Root) -> Result<()> {
+    fuzz::MEMORY.set_limit(usize::MAX).expect("the limit grows");
+    root.add("log", &[&[0, 9, 50], &[0, 0, 0], &[1; 300], &[2; 9000], &[]])?;
+    root.add("layer", &[&[1, 0, 0, 0, 0, 0], &[0; 52]])?;
+    root.add("analytic", &[b"n,,n=,r=a", b"c=biws,r=abg==,p=AAAA"])?;
+    let cluster = Cluster::start_with(&["--shards", "1"]).await;
+    let start = cluster.position().await;
+    cluster.psql(include_str!("../../../tidemark/tests/exactness/values.sql")).await;
+    let still = Still::take(&cluster, cluster.position().await).await;
+    seed_tables(root, &still)?;
+    cluster.psql(START_AFRESH).await;
+    cluster.psql(include_str!("../../../tidemark/tests/exactness/views.sql")).await;
+    let trees = "SELECT ev_action FROM pg_rewrite WHERE oid >= 16384";
+    cluster.psql(trees).await.lines().try_for_each(|tree| root.add("view", &[tree.as_bytes()]))?;
+
+    cluster.psql(START_AFRESH).await;
+    let mut workload = Workload::start(&cluster.url()).await;
+    workload.wait_for_rounds(1).await;
+    workload.stop().await;
+    let end = cluster.position().await;
+    testkit::run(&mut cluster.command(&["checkpoint"])).await;
+    let store = node::bucket::open(&cluster.config().store)?;
+    seed_log(root, &cluster, &*store, start..end).await?;
+    seed_bucket(root, &*store).await
+}
+
+/// Without its free space.
+fn halves(page: &PageBytes) -> [&[u8]; 2] {
+    let free = Page::new(page).map_or(0..PAGE_BYTES, |page| page.free_space());
+    [&page[..free.start], &page[free.end..]]
+}
+
+fn seed_tables(root: &Root, still: &Still) -> Result<()> {
+    for pages in still.files.values() {
+        let Some(page) = pages.last() else { continue };
+        root.add("page", &halves(page))?;
+        root.add("skeleton", &[&[], &zstd::decode_all(&skeleton::pack_pages(&[*page])?[..])?])?;
+    }
+    for table in still.catalog.tables_with_rows() {
+        let images = still.image(table);
+        for skeleton in images.heap.iter().chain(&images.toast) {
+            let bytes = images.get(&skeleton.sections()[0].extents);
+            let (index, bones) = (postcard::to_stdvec(skeleton)?, zstd::decode_all(&bytes[0][..])?);
+            let data = bytes[1..].iter().map(|it| &it[..]);
+            root.add("skeleton", &Vec::from_iter([&index[..], &bones].into_iter().chain(data)))?;
+        }
+        let Some(page) = table.file().and_then(|file| still.files[&file].first()) else { continue };
+        let page = HeapPage::new(page)?;
+        for tuple in (1..=page.slots()).filter_map(|slot| page.tuple(slot).ok()?) {
+            let mut attributes = tuple.attributes();
+            for column in table.columns.iter().take(4) {
+                let Ok(Some(datum)) = attributes.read(column.stored().layout) else { continue };
+                let Ok(contents) = datum.inline() else { continue };
+                root.add("datum", &[&postcard::to_stdvec(column.stored())?, &contents])?;
+                let Ok(value) = column.stored().value(&contents) else { continue };
+                let Ok(text) = types::text::to_string(&value, &column.pg_type, &types::Zone::utc())
+                else {
+                    continue;
+                };
+                let oid = (column.pg_type.oid() as u16).to_be_bytes();
+                root.add("parameter", &[&[&oid[..], &[0], text.as_bytes()].concat()])?;
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn seed_log(
+    root: &Root,
+    cluster: &Cluster,
+    store: &dyn ObjectStore,
+    range: Range<Lsn>,
+) -> Result<()> {
+    let pages = PageClient::new(&cluster.config());
+    let boot = pages.boot_state(range.start).await?;
+    root.add("manifest", &[&postcard::to_stdvec(&(boot.log_end, &boot.state, [0u8; 2]))?])?;
+    let mut scanner = Scanner::new(boot.state.cluster_id(), boot.log_end);
+    let mut seen = HashMap::<_, usize>::new();
+    let mut log = std::pin::pin!(archive::read(store, boot.log_end.end..range.end).await?);
+    while let Some(bytes) = log.try_next().await? {
+        let mut rest = &bytes[..];
+        while let Some(raw) = scanner.next(&mut rest)? {
+            let record = Record::parse(&raw)?;
+            let count = seen.entry((record.rmgr, record.info, record.blocks().len())).or_default();
+            *count += 1;
+            if *count > RECORDS_PER_OPERATION {
+                continue;
+            }
+            let mut before = BTreeMap::from([(None, [0; PAGE_BYTES])]);
+            for block in record.blocks() {
+                let at = ReadAt::exactly(record.start);
+                if let Ok(found) = pages.pages(block.page.relation, block.page.block, 1, at).await {
+                    before.insert(Some(block.id), found[0][..].try_into()?);
+                }
+            }
+            for [front, back] in before.values().map(halves) {
+                root.add("redo", &[front, back, raw.bytes])?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The lake's records are zstd frames inside its objects.
+async fn seed_bucket(root: &Root, store: &dyn ObjectStore) -> Result<()> {
+    for object in store.list(None).try_collect::<Vec<_>>().await? {
+        let bytes = store.get(&object.location).await?.bytes().await?;
+        let key = object.location.as_ref();
+        if key.ends_with("manifest") {
+            root.add("manifest", &[&pageserver::fuzz::unsealed(&bytes)?])?;
+        } else if key.starts_with("lake/") {
+            let last_frames = memchr::memmem::rfind_iter(&bytes, ZSTD_MAGIC).take(2);
+            for frame in last_frames.map(|start| &bytes[start..]) {
+                let mut plain = Vec::new();
+                let _ = std::io::copy(&mut zstd::Decoder::new(frame)?.single_frame(), &mut plain);
+                root.add("cut", &[&plain])?;
+            }
+        }
+    }
+    Ok(())
+}

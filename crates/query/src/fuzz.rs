@@ -1,0 +1,22 @@
+//! A way in for the crate `fuzz`.
+
+use bytes::Bytes;
+use types::text::Encoding;
+
+use crate::protocol::frontend::{Body, Message};
+use crate::protocol::scram::{Exchange, Verifier};
+
+/// As the two messages of a login, and `first` as an opening and as a tag with its message.
+pub fn messages(first: &[u8], second: &[u8]) -> Option<()> {
+    let _ = str::from_utf8(first).map(Verifier::parse);
+    if let Ok((exchange, _)) = Exchange::begin(Verifier::decoy("user", b"secret"), first, b"n") {
+        assert!(exchange.finish(second).is_none(), "no password fits a decoy");
+    }
+    let body = |bytes| Body::new(Bytes::copy_from_slice(bytes));
+    let _ = body(first).opening();
+    let (&tag, rest) = first.split_first()?;
+    if let Message::Bind(bind) = body(rest).message(tag, Encoding::default()).ok()?? {
+        bind.parameter_formats.for_each_of(bind.parameters.len()).ok()?;
+    }
+    Some(())
+}
