@@ -15,7 +15,7 @@ pub fn record(plain: &[u8], journal: &[u8]) -> Option<()> {
         manifest.oldest();
     }
     let mut ledger: Ledger = postcard::from_bytes(plain).ok()?;
-    ledger.replay(ledger.position(), journal, Lsn::MAX).ok()?;
+    let _ = ledger.replay(ledger.position(), journal, Lsn::MAX.into()).ok()?;
     ledger.into_boot_state();
     Some(())
 }

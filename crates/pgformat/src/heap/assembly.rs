@@ -3,8 +3,8 @@
 use base::Lsn;
 
 use super::{
-    ATTRIBUTE_COUNT, COLUMNS_OFFSET, COMMAND, FIXED_BYTES, HAS_NULLS, HAS_VARIABLE_LENGTHS,
-    HeapAddress, INFOMASK, INFOMASK2, Layout, Malformed, NEXT_VERSION, Tuple, XMAX, XMIN,
+    ATTRIBUTE_COUNT, COLUMNS_OFFSET, COMMAND, FIXED_BYTES, HAS_NULLS, HeapAddress, INFOMASK,
+    INFOMASK2, Layout, Malformed, NEXT_VERSION, Tuple, XMAX, XMIN,
 };
 use crate::PAGE_BYTES;
 use crate::page::{self, LinePointer, Page, PageBytes, get_u16, get_u32, put_u16, put_u32};
@@ -79,30 +79,6 @@ pub struct TupleHeader {
 }
 
 impl TupleHeader {
-    /// Of a value of a composite type. Its xmin is where the length word goes.
-    pub fn of_composite<'a>(ty: u32, attributes: impl Iterator<Item = (Layout, &'a [u8])>) -> Self {
-        let (mut count, mut infomask) = (0usize, 0);
-        for (layout, stored) in attributes {
-            count += 1;
-            match stored {
-                [] => infomask |= HAS_NULLS,
-                _ if layout.is_fixed() => {}
-                _ => infomask |= HAS_VARIABLE_LENGTHS,
-            }
-        }
-        let bitmap_bytes = if infomask & HAS_NULLS == 0 { 0 } else { count.div_ceil(8) };
-        TupleHeader {
-            xmin: 0,
-            // The type's modifier, and the type.
-            xmax: u32::MAX,
-            command: ty,
-            next_version: HeapAddress { block: u32::MAX, slot: 0 },
-            infomask2: count as u16,
-            infomask,
-            columns_offset: page::align(FIXED_BYTES + bitmap_bytes) as u8,
-        }
-    }
-
     /// Appends the header. The rest of the tuple must follow.
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {

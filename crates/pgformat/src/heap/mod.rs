@@ -30,7 +30,6 @@ pub(crate) const FIXED_BYTES: usize = 23;
 
 // In the infomask.
 const HAS_NULLS: u16 = 0x0001;
-const HAS_VARIABLE_LENGTHS: u16 = 0x0002;
 const HAS_POINTERS: u16 = 0x0004;
 /// In the second infomask.
 const ATTRIBUTE_COUNT: u16 = 0x07FF;

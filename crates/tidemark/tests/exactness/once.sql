@@ -39,8 +39,6 @@ CALL fill('moods', 'mood[]', 'ARRAY(SELECT (enum_range(NULL::mood))[1 + number(3
 
 -- The types that Parquet has as their text.
 CREATE EXTENSION citext;
-CREATE TYPE part AS (gone int, n smallint, word text, at timestamptz, cost numeric);
-ALTER TYPE part DROP ATTRIBUTE gone;
 CALL fill('cased', 'citext', 'md5(random()::text)');
 CALL fill('addresses', 'inet', $$ (ARRAY['0.0.0.0', 'fe80::'])[1 + n % 2]::inet + number(4e9) $$);
 CALL fill('hardware', 'macaddr', 'encode(noise(6), ''hex'')::macaddr');
@@ -53,7 +51,6 @@ CALL fill('polygons', 'polygon', 'polygon(5, circle(point(random(), 1), random()
 CALL fill('vectors', 'tsvector', $$ setweight(to_tsvector('simple', prose(5)), 'B') || md5(n::text)::tsvector $$);
 CALL fill('periods', 'tstzrange', $$ tstzrange(moment(), (ARRAY[moment() + '200 years', NULL])[1 + n % 2]) $$);
 CALL fill('spans', 'numrange', $$ numrange(-random()::numeric, random()::numeric, '(]') $$);
-CALL fill('parts', 'part', 'ROW(nullif(n % 3, 0), md5(random()::text), moment(), random())::part');
 
 -- In line, out of line, and past the 64 kB at which lz4 changes its hash.
 CALL fill('by_pglz', 'text COMPRESSION pglz', 'prose((200 * 1.015 ^ n)::int)', 300);

@@ -73,9 +73,6 @@ impl Stored {
             (Form::Array(element), Value::Array(values)) => array(element, values, out),
             (Form::Printed(printer), _) => unprint::simple(*printer, value, &self.ty, out),
             (Form::Range(bound), Value::Text(text)) => unprint::range(&self.ty, bound, text, out),
-            (Form::Composite(fields), Value::Text(text)) => {
-                unprint::composite(&self.ty, fields, text, out)
-            }
             _ => None,
         }
     }

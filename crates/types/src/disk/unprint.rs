@@ -1,13 +1,12 @@
 //! Values that are held as their text, back into their bytes in tuples. See [`super::Encoder`].
 
-use pgformat::heap::TupleHeader;
 use pgformat::record::Reader;
 use pgformat::toast::Datum;
 
 use super::encode::LENGTH_WORD_BYTES;
 use super::nested::{EMPTY, LOWER_INCLUSIVE, LOWER_INFINITE, UPPER_INCLUSIVE, UPPER_INFINITE};
 use super::{Printer, Stored};
-use crate::named::{Range, composite_fields};
+use crate::named::Range;
 use crate::text::Encoding;
 use crate::{PgType, Value, binary};
 
@@ -85,29 +84,6 @@ pub fn range(ty: &PgType, bound: &Stored, text: &str, out: &mut Vec<u8>) -> Opti
         out.extend(stored);
     }
     out.push(flags);
-    Some(())
-}
-
-/// Its dropped fields are taken to be null.
-pub fn composite(
-    ty: &PgType,
-    fields: &[(Stored, bool)],
-    text: &str,
-    out: &mut Vec<u8>,
-) -> Option<()> {
-    let live = fields.iter().filter(|(_, is_live)| *is_live);
-    let types: Vec<_> = live.map(|(field, _)| (String::new(), field.ty.clone())).collect();
-    let mut values = composite_fields(text, &types).ok()?.into_iter();
-    let attribute = |(field, is_live): &(Stored, bool)| {
-        Some((
-            field.layout,
-            if *is_live { as_attribute(field, &values.next()?)? } else { Vec::new() },
-        ))
-    };
-    let attributes = fields.iter().map(attribute).collect::<Option<Vec<_>>>()?;
-    let attributes = attributes.iter().map(|(layout, stored)| (*layout, &stored[..]));
-    TupleHeader::of_composite(ty.oid(), attributes.clone()).form(attributes, out).ok()?;
-    out.drain(..LENGTH_WORD_BYTES);
     Some(())
 }
 
