@@ -7,7 +7,7 @@ use super::*;
 use crate::functions::aggregate::{field_of, record};
 use crate::functions::named_cast::to_record;
 use crate::functions::{Call, array, cast, compare};
-use crate::plan::Comparison;
+use crate::plan::{Collated, Comparison};
 
 /// The most that the wire protocol can carry.
 const PARAMETERS_MAX: usize = 65_535;
@@ -307,7 +307,9 @@ impl Binder<'_> {
             let message = format!("collations are not supported by type {}", value.ty);
             return Err(SqlState::DATATYPE_MISMATCH.error(message));
         }
-        Ok(value.collate(self.named_collation(&names(&collate.collname))?, true))
+        let collated = self.named_collation(&names(&collate.collname))?;
+        self.names_default_collation |= collated == Collated::Default;
+        Ok(value.collate(collated, true))
     }
 }
 

@@ -50,6 +50,8 @@ pub struct Binder<'a> {
     declared_types: Vec<(Scalar, Option<u32>)>,
     /// The SQL is a view's or a domain's, whose names PostgreSQL has already resolved.
     is_in_view: bool,
+    /// It has met `COLLATE "default"`, which leaves no trace in a query's result columns.
+    names_default_collation: bool,
     depth: usize,
 }
 
@@ -71,6 +73,7 @@ impl<'a> Binder<'a> {
             definitions: catalog.definitions(),
             declared_types: vec![],
             is_in_view: false,
+            names_default_collation: false,
             depth: 0,
         }
     }

@@ -7,7 +7,7 @@ use super::scope::Field;
 use super::*;
 use crate::functions::aggregate::Input;
 use crate::functions::compare;
-use crate::plan::{Column, Comparison, Named, Over, Rel};
+use crate::plan::{Collated, Column, Comparison, Named, Over, Rel};
 
 /// Both sides of a set operation with the same types, and the fields that read the result.
 pub struct Aligned {
@@ -25,6 +25,10 @@ impl Binder<'_> {
         let (mut outputs, mut columns, mut fields) = ([vec![], vec![]], vec![], vec![]);
         for (a, b) in left.fields.into_iter().zip(right.fields) {
             let pair = self.unify(vec![a.value, b.value], construct)?;
+            if self.names_default_collation && Collated::of(&pair) != Collated::Default {
+                let both = "COLLATE \"default\" and another collation";
+                return Err(Error::unsupported(format!("{construct} with {both}")));
+            }
             let column = Column::fresh(pair[0].ty.clone());
             fields.push(Field { name: a.name, value: column.scalar().collated_as(&pair) });
             columns.push(column);

@@ -66,3 +66,4 @@ select upper('iß' collate "tr-x-icu"), lower('ΑΣ' collate "en-x-icu"), initca
 select '10.0.0.1'::inet::text, '10.0.0.1'::inet, '10.0.0.1/8'::inet::cidr, '10.0.0.1'::cidr::inet, '::1'::inet || 'x', '10.1.0.0/16'::cidr << '10.0.0.0/8', '08-00-2B-01-02-03'::macaddr
 select 12.345::money, '-$1,234.5'::money::numeric, 3::money / 2::money, sum(id::money), max(id::money) from edge
 select '[2024-01-01,2024-02-01]'::daterange, '[2024-01-01 10:00,)'::tstzrange, '(1.0,1.00]'::numrange, array[span], to_json(span) from edge
+select plain collate "default" from worded union select english from worded ORDER BY 1 -- refused
