@@ -96,7 +96,7 @@ test-freshness:
 test-functions:
 	TIDEMARK_CALLS=400 cargo test --locked -p tidemark-sql --test differential every_function -- --nocapture
 
-# 100,000 generated queries on both endpoints of a cluster, instead of 1,500. About ten minutes.
+# 100,000 generated queries on both endpoints of a cluster, instead of 1,500. About 100 a second.
 .PHONY: test-sql
 QUERIES ?= 0..100000
 test-sql:
