@@ -58,6 +58,12 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("max_wal_size", "4GB"),
     ("checkpoint_timeout", "15min"),
     ("log_checkpoints", "off"),
+    // A connection that never logs in holds one of `max_connections` until then.
+    ("authentication_timeout", "20s"),
+    // At 40,000 a second every table is due for freezing each 83 minutes. So new rows are frozen at
+    // the first vacuum that meets them, while their pages are cached and not yet imaged.
+    ("autovacuum_vacuum_insert_scale_factor", "0.05"),
+    ("vacuum_freeze_min_age", "1000000"),
     // A boot copies every multixact that is not frozen.
     ("autovacuum_multixact_freeze_max_age", "20000000"),
     // A miss is a round trip, and several can be under way.
@@ -138,9 +144,7 @@ impl Settings {
             gateway_key: None,
         };
         DEFAULTS.iter().for_each(|(name, value)| settings.set(name, value));
-        let memory_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
-        let shared_bytes = config.cache_bytes.min(memory_bytes / 8).max(SHARED_BUFFERS_BYTES_MIN);
-        settings.set("shared_buffers", format!("{}kB", shared_bytes >> 10));
+        settings.fit_to_machine(config.cache_bytes)?;
         config.settings.iter().for_each(|(name, value)| settings.set(name, value));
         Ok(settings)
     }
@@ -189,6 +193,21 @@ impl Settings {
     /// Lets a gateway that knows the cluster's secret open backends for the sessions that it pools.
     pub fn with_gateway(self, secret: &Secret) -> Settings {
         Settings { gateway_key: Some(secret.derive(GATEWAY_KEY_PURPOSE)), ..self }
+    }
+
+    fn fit_to_machine(&mut self, cache_bytes: u64) -> Result<()> {
+        let memory_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
+        let cores = std::thread::available_parallelism()?.get();
+        let kilobytes = |bytes: u64| format!("{}kB", bytes >> 10);
+        let shared_bytes = cache_bytes.min(memory_bytes / 8).max(SHARED_BUFFERS_BYTES_MIN);
+        self.set("shared_buffers", kilobytes(shared_bytes));
+        // A vacuum reads every index again each time that this fills up.
+        self.set("maintenance_work_mem", kilobytes((memory_bytes / 128).clamp(64 << 20, 1 << 30)));
+        // Long vacuums of large tables must leave a worker for the small, hot ones.
+        self.set("autovacuum_max_workers", (cores / 5).clamp(3, 8));
+        // All workers share it. PostgreSQL's 200 lets them dirty 40 MB a second, whatever the machine.
+        self.set("autovacuum_vacuum_cost_limit", (cores * 50).clamp(200, 4000));
+        Ok(())
     }
 
     fn set(&mut self, name: &str, value: impl ToString) {
