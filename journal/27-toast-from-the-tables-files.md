@@ -42,3 +42,11 @@ images need not be of one position, and why a reused oid does no harm.
   Parquet's pages instead of its column chunks would lift the limit, at thousands of requests for a section;
   it was not built.
 - Row groups with such values end at 4 MB and not 16, for the same reason.
+
+## What went wrong
+
+At first, `checkpoint --compact` left three of four tables with their values twice until it was run again. The
+cut that the heaps' images enter can have the position of the cut before it, and a shard that does not publish cuts
+went by the head that it had last seen. It now reads the head first. The test had hidden this, because it
+compacts until the bucket is small, and it still does: a background image may rightly be left for one more round.
+By hand, on two shards, one compaction now leaves 12.5 MB of Parquet and no skeleton above 100 kB for 27 MB of chunks.

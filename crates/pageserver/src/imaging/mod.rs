@@ -67,6 +67,9 @@ impl Imager {
 
     /// Images every stripe of a TOAST relation that has changed, or whose table's images have.
     pub async fn image_all_toast(&self) -> Result<(), Refusal> {
+        // The cut with the tables' new images may have the position of one that is known here.
+        let head = self.shard.lake.refresh().await;
+        head.map_err(|error| Refusal::Unavailable(format!("{error:#}")))?;
         self.tables.load_cut().await?;
         self.tables.image_all(Relations::Toast).await
     }
