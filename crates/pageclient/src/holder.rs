@@ -36,8 +36,14 @@ pub struct Hold(Arc<Claim>);
 
 struct Claim {
     position: Lsn,
-    /// `None` for one that lasts.
-    passes_by: Option<Instant>,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Lasting,
+    Passing { until: Instant },
+    Following { until: Instant },
 }
 
 struct Shared {
@@ -75,8 +81,12 @@ impl Holder {
         let keep_renewing = |index| {
             let shared = shared.clone();
             async move {
+                let mut had_claims = false;
                 loop {
-                    shared.renew(&shared.pageservers[index]).await;
+                    let has_claims = shared.has_claims();
+                    if std::mem::replace(&mut had_claims, has_claims) || has_claims {
+                        shared.renew(&shared.pageservers[index]).await;
+                    }
                     sleep(RENEWAL_INTERVAL).await;
                 }
             }
@@ -86,12 +96,18 @@ impl Holder {
 
     /// For a query. Unless an older hold covers it, it is certain only after [`Holder::confirm`].
     pub fn lasting(&self, position: Lsn) -> Hold {
-        self.add(Claim { position, passes_by: None })
+        self.add(Claim { position, kind: Kind::Lasting })
     }
 
-    /// For where a node stands on its way along the log.
+    /// For work that ends by itself.
     pub fn passing(&self, position: Lsn) -> Hold {
-        self.add(Claim { position, passes_by: Some(Instant::now() + PASSING_MAX) })
+        self.add(Claim { position, kind: Kind::Passing { until: Instant::now() + PASSING_MAX } })
+    }
+
+    /// For where a node stands on its way along the log. If that has expired, it holds all that is
+    /// left, or whatever the node moved to next could expire before it got there.
+    pub fn following(&self, position: Lsn) -> Hold {
+        self.add(Claim { position, kind: Kind::Following { until: Instant::now() + PASSING_MAX } })
     }
 
     /// For a reader that does not say when it has finished.
@@ -130,6 +146,11 @@ impl Hold {
 }
 
 impl Shared {
+    /// Also those that have ended since the last renewal.
+    fn has_claims(&self) -> bool {
+        !self.claims.lock().is_empty() || !self.graces.lock().is_empty()
+    }
+
     /// Says whether an uploader has answered.
     async fn renew(&self, pageserver: &Pageserver) -> bool {
         let claims = self.claims_from(*pageserver.oldest.lock());
@@ -149,15 +170,16 @@ impl Shared {
             (Instant::now(), self.claims.lock(), self.graces.lock());
         claims.retain(|claim| claim.strong_count() > 0);
         graces.retain(|_, end| *end > now);
-        let held = claims.iter().filter_map(Weak::upgrade).map(|it| (it.position, it.passes_by));
-        let all = held.chain(graces.iter().map(|(position, end)| (*position, Some(*end))));
+        let held = claims.iter().filter_map(Weak::upgrade).map(|it| (it.position, it.kind));
+        let graces = graces.iter().map(|(&position, &until)| (position, Kind::Passing { until }));
 
         let (mut lasting, mut passing) = (Lsn::MAX, Lsn::MAX);
-        for (position, passes_by) in all.filter(|(position, _)| *position >= oldest) {
-            match passes_by {
-                None => lasting = lasting.min(position),
-                Some(end) if end > now => passing = passing.min(position),
-                Some(_) => {}
+        for (position, kind) in held.chain(graces) {
+            match kind {
+                Kind::Passing { until } | Kind::Following { until } if until <= now => {}
+                Kind::Lasting | Kind::Passing { .. } if position < oldest => {}
+                Kind::Lasting => lasting = lasting.min(position),
+                Kind::Passing { .. } | Kind::Following { .. } => passing = passing.min(position),
             }
         }
         Claims { holder: self.id, lasting, passing }

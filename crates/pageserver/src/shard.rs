@@ -46,6 +46,8 @@ pub struct Shard {
     adopted: Mutex<Hold>,
     /// Retention does not pass the positions at which stripes are being imaged.
     imaging_holds: Mutex<Vec<Weak<Lsn>>>,
+    /// Nor does any other shard's, since a row's large values may be there.
+    imaging_holder: Holder,
     view: RwLock<View>,
     applied: watch::Sender<Lsn>,
     /// Held from reading the catalog until its successor is in the view.
@@ -69,6 +71,7 @@ impl Shard {
             View { applied, tables, layers: layers.clone(), lifetimes: Lifetimes::default() };
         let retention = Retention::new(config.cluster.retention, layers.oldest());
         let holder = Holder::on_shards(&config.cluster, number..number + 1);
+        let imaging_holder = Holder::start(&config.cluster);
         let shard = Shard {
             config,
             number,
@@ -80,8 +83,9 @@ impl Shard {
             closing: CancellationToken::new(),
             work: TaskTracker::new(),
             retention,
-            adopted: Mutex::new(holder.passing(layers.catalog.manifest.position)),
+            adopted: Mutex::new(holder.following(layers.catalog.manifest.position)),
             holder,
+            imaging_holder,
             imaging_holds: Mutex::default(),
             view: RwLock::new(view),
             applied: watch::Sender::new(applied),
@@ -150,11 +154,11 @@ impl Shard {
     }
 
     /// Keeps the position readable until the answer is dropped.
-    pub fn hold_for_imaging(&self, position: Lsn) -> Arc<Lsn> {
+    pub fn hold_for_imaging(&self, position: Lsn) -> (Arc<Lsn>, Hold) {
         let (hold, mut holds) = (Arc::new(position), self.imaging_holds.lock());
         holds.retain(|hold| hold.strong_count() > 0);
         holds.push(Arc::downgrade(&hold));
-        hold
+        (hold, self.imaging_holder.passing(position))
     }
 
     pub fn held_for_imaging(&self) -> Lsn {
@@ -198,7 +202,7 @@ impl Shard {
         let (published, mut adopted) = (layers.catalog.manifest.position, self.adopted.lock());
         self.health.update(|status| status.archived = Some(published));
         if adopted.position() != published {
-            *adopted = self.holder.passing(published);
+            *adopted = self.holder.following(published);
         }
     }
 

@@ -11,6 +11,7 @@ use feed::{Diff, FeedClient, ReadAt};
 use futures::future::OptionFuture;
 use lake::Cut;
 use node::ClusterConfig;
+use pageclient::Hold;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -32,6 +33,7 @@ struct Follower {
     feed: FeedClient,
     cuts: Cuts,
     current: Arc<Snapshot>,
+    standing: Hold,
     /// The positions of steps since the cut. The current one is the last.
     steps: VecDeque<Lsn>,
     stepped_at: Instant,
@@ -40,11 +42,12 @@ struct Follower {
 }
 
 pub async fn follow(positions: Arc<Positions>, cluster: ClusterConfig) -> Result<()> {
-    let mut cuts = positions.lake.follow();
+    let (standing, mut cuts) = (positions.holder.following(Lsn::ZERO), positions.lake.follow());
     let first = cuts.wait_for(Option::is_some).await?.clone().unwrap_or_default();
     let (feed, current) = (FeedClient::new(&cluster), Snapshot::of(first.clone()).into());
     let (steps, stepped_at) = (VecDeque::new(), Instant::now());
-    let mut follower = Follower { positions, feed, cuts, current, steps, stepped_at, bridge: None };
+    let mut follower =
+        Follower { positions, feed, cuts, current, standing, steps, stepped_at, bridge: None };
     follower.start_from(first);
     loop {
         if let Err(error) = follower.step().await {
@@ -165,7 +168,8 @@ impl Follower {
     }
 
     fn set(&mut self, mut snapshot: Snapshot) {
-        snapshot.hold = Some(self.positions.holder.passing(snapshot.needed_for(snapshot.position)));
+        let (holder, needed) = (&self.positions.holder, snapshot.needed_for(snapshot.position));
+        (self.standing, snapshot.hold) = (holder.following(needed), Some(holder.passing(needed)));
         self.current = snapshot.into();
         self.positions.publish(self.current.clone());
     }

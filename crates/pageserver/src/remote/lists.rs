@@ -103,7 +103,7 @@ fn weight(layers: &[Published]) -> usize {
 
 #[cfg(test)]
 pub mod tests {
-    use std::time::SystemTime;
+    use std::time::{Instant, SystemTime};
 
     use base::Lsn;
     use pageclient::Stripe;
@@ -113,6 +113,7 @@ pub mod tests {
 
     use super::*;
     use crate::layer::{Layer, LayerId, LayerKind, Source, Span, StripeShare};
+    use crate::layer_map::{Catalog, LayerMap};
     use crate::sealed::seal;
 
     pub fn layer(kind: LayerKind, round: u64, stripes: u32, random: &mut StdRng) -> Published {
@@ -142,10 +143,14 @@ pub mod tests {
         let random = &mut StdRng::seed_from_u64(1);
         let layers = (0..images).map(|_| layer(LayerKind::Images, 0, 1, random)).collect();
         let mut manifest = Manifest { layers, ..Manifest::default() };
-        let (mut lists, mut replaced) = (Root::new(&manifest, &[]).1, HashSet::new());
         let mut current = Vec::from_iter(manifest.layers.iter().map(|it| it.layer.id));
+        manifest
+            .layers
+            .extend((1..=retained).map(|round| layer(LayerKind::Changes, round, 500, random)));
+        let (mut lists, mut replaced) = (Root::new(&manifest, &[]).1, HashSet::new());
         let (mut written, mut lists_max) = (0, 0);
-        for round in 1..=2 * retained {
+        let rounds = (retained / 16).max(320);
+        for round in retained + 1..=retained + rounds {
             manifest.revision = round;
             manifest.layers.push(layer(LayerKind::Changes, round, 500, random));
             for _ in 0..4 {
@@ -170,10 +175,13 @@ pub mod tests {
                 |manifest: &Manifest| Vec::from_iter(manifest.layers.iter().map(|it| it.layer.id));
             assert!(ids(&root.into_manifest(&lists)) == ids(&manifest));
         }
-        let (each_round, whole) = (written / (2 * retained as usize), seal(&manifest).len());
+        let (each_round, whole) = (written / rounds as usize, seal(&manifest).len());
         println!(
             "{each_round} bytes a round, of a manifest of {whole} in at most {lists_max} lists"
         );
+        let began = Instant::now();
+        LayerMap::new(Catalog { manifest: manifest.into(), own: Vec::new() });
+        println!("{:?} to index it", began.elapsed());
         assert!(each_round < 200_000 && whole > 1_000_000 && lists_max < 100);
     }
 }

@@ -253,21 +253,25 @@ async fn another_engine_has_time_to_read_the_table_that_it_loaded() {
 }
 
 #[tokio::test]
-async fn a_new_replica_catches_up_though_layers_expire_faster_than_the_store_gives_them() {
+async fn new_nodes_catch_up_though_objects_expire_faster_than_the_store_gives_them() {
     let cluster = start(&[]).await;
     cluster.psql(&create("t", 0)).await;
     cluster.compact().await;
     cluster.wipe("pageserver-2").await;
+    cluster.wipe("query-1").await;
     cluster.tidemark(&["store-faults", "--latency", "1s..2s"]).await;
     cluster.start_node("pageserver-2").await;
+    cluster.start_node("query-1").await;
     let mut n = 0;
-    wait_until("the replica to be up", async || {
+    wait_until("both to be up", async || {
         n += 1;
         cluster.psql(&format!("UPDATE t SET n = {n}")).await;
         cluster.status_of("pageserver-2").await.state == State::Up
+            && cluster.status_of("query-1").await.state == State::Up
     })
     .await;
     assert_eq!(cluster.metric("pageserver-2", "tidemark_pageserver_rebuilds_total").await, 1.0);
+    assert_eq!(read(&begin(cluster.connect_olap().await).await, "t").await.unwrap(), n);
     cluster.kill("pageserver-1").await;
     cluster.failover().await;
     assert_eq!(read(&cluster.connect().await, "t").await.unwrap(), n);

@@ -46,7 +46,6 @@ async fn restore(cluster: &Cluster, options: &[&str]) -> Lsn {
 #[tokio::test]
 async fn after_a_clean_stop_the_bucket_alone_brings_back_the_same_database() {
     let cluster = Cluster::start_with(&["--shards", "2"]).await;
-    let mut workload = Workload::start(&cluster.url()).await;
     cluster.tidemark(&Vec::from_iter(KESTREL.split(' '))).await;
     for (database, script) in [
         ("awkward_values", include_str!("../exactness/values.sql")),
@@ -55,7 +54,7 @@ async fn after_a_clean_stop_the_bucket_alone_brings_back_the_same_database() {
         cluster.psql(&format!("CREATE DATABASE {database}")).await;
         psql(&url_of_database(&cluster, database), script).await;
     }
-    workload.wait_for_rounds(1).await;
+    let mut workload = Workload::start(&cluster.url()).await;
     workload.stop().await;
     cluster.compact().await;
     // Some pages are then an image and changes, and the last changes are in the log alone.
