@@ -39,3 +39,17 @@ transaction so that there is a later position to move to. An idle cluster keeps 
 Clamping how fast the wall clock may advance would bound the harm of a jump, and not end it. Retention needs no date,
 only durations, so it counts the time for which an uploader runs. A cluster that was down for a week comes back with
 its last day of history intact. That is also the cost: one that runs an hour a day keeps 24 days.
+
+## Under load
+
+Kestrel's job at 1,000 transactions a second for 150 s, on a busy machine, with two shards, a retention of 2 s, a store that
+took 0.2 to 1 s and failed 3% of requests, and three pageservers stopped in turn, one of them wiped. From the 45th second on
+the bucket stayed between 252 and 371 objects, and its log between 4 and 9 MB. No answer was wrong or stale. Two of the job's
+comparisons at old positions, which nothing held, were refused as expired. `checkpoint --compact` then took 20 s and
+left 50 objects, with 8 kB each of log and change layers.
+
+## A gap found by reading
+
+A hold on a position that has expired was dropped, since it saves nothing. But a query node that starts behind a slow
+store has only such holds, and each cut that it loads could expire before it has it. A node's own place is now held even
+then.
