@@ -36,7 +36,7 @@ const STILL_READ_WITHIN: Duration = Duration::from_secs(15);
 
 pub struct Fetches {
     room: Semaphore,
-    /// Rebuilding leaves half of the cores to other work.
+    /// Rebuilding leaves most cores to other work.
     cores: Semaphore,
     read_ahead: ReadAhead,
     /// Reads that miss the same layer take turns, so that only the first fetches it.
@@ -45,7 +45,7 @@ pub struct Fetches {
 
 impl Default for Fetches {
     fn default() -> Fetches {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4);
         let room = Semaphore::new(FETCHING_BYTES_MAX as usize);
         let (read_ahead, turns) = Default::default();
         Fetches { room, cores: Semaphore::new(cores), read_ahead, turns }

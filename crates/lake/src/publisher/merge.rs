@@ -20,6 +20,9 @@ const TIER_BYTES: [u64; 3] = [256 << 10, 2 << 20, 16 << 20];
 const FILES_MIN: usize = 8;
 const FILES_MAX: usize = 64;
 
+/// Fewer files are merged too once images have hollowed them out, and left this many deleted rows.
+const DEAD_ROWS_MIN: u64 = 64 << 10;
+
 /// The rows are held in memory, and the cut waits for them.
 const BYTES_PER_CUT_MAX: u64 = 128 << 20;
 
@@ -44,13 +47,19 @@ impl Merging {
             let tier = TIER_BYTES.iter().position(|bytes| live_bytes(file) < *bytes);
             tier.into_iter().for_each(|tier| tiers[tier].push(file));
         }
-        let full = tiers.into_iter().find(|tier| tier.len() >= FILES_MIN).unwrap_or_default();
+        let is_due = |tier: &Vec<&DataFile>| {
+            let total = |of: fn(&DataFile) -> u64| tier.iter().map(|it| of(it)).sum::<u64>();
+            let live = total(DataFile::live_rows);
+            tier.len() >= FILES_MIN || total(DataFile::rows) - live > DEAD_ROWS_MIN.max(2 * live)
+        };
+        let due = tiers.into_iter().find(is_due).unwrap_or_default();
         let fits = |file: &&DataFile| {
             let left = self.bytes_left.checked_sub(live_bytes(file));
             left.inspect(|left| self.bytes_left = *left).is_some()
         };
-        let chosen: Vec<_> = full.into_iter().filter(fits).take(FILES_MAX).cloned().collect();
-        if chosen.len() > 1 { chosen } else { Vec::new() }
+        let chosen: Vec<_> = due.into_iter().filter(fits).take(FILES_MAX).cloned().collect();
+        let gains = chosen.len() > 1 || chosen.iter().any(|file| file.deleted.is_some());
+        if gains { chosen } else { Vec::new() }
     }
 }
 
