@@ -174,7 +174,7 @@ impl Neighbours {
         let columns = ACTIVITY_COLUMNS.iter().map(column).collect();
         Ok(Relation::Table {
             columns,
-            parts: vec![sql::Part { oid: 0, rows: Arc::new(table) }],
+            parts: vec![sql::Part { oid: 0, rows: Arc::new(table), applies_hints: false }],
             is_partitioned: false,
         })
     }

@@ -222,7 +222,11 @@ impl sql::Catalog for Tables {
         }
         let mut parts = Vec::new();
         for member in self.database.family(table) {
-            parts.extend(self.part(table, member)?.map(|rows| Part { oid: member.id.oid, rows }));
+            parts.extend(self.part(table, member)?.map(|rows| Part {
+                oid: member.id.oid,
+                rows,
+                applies_hints: true,
+            }));
         }
         let column = |column: &Column| TableColumn {
             name: column.name.clone(),
@@ -335,8 +339,11 @@ impl TableProvider for Guarded {
         filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
-        let is_read =
-            |(index, _): &(usize, &Column)| projection.is_none_or(|it| it.contains(index));
+        let tested: Vec<_> = filters.iter().flat_map(Expr::column_refs).collect();
+        let is_read = |(index, column): &(usize, &Column)| {
+            projection.is_none_or(|it| it.contains(index))
+                || tested.iter().any(|it| it.name == column.name)
+        };
         let read = self.table.columns.iter().enumerate().filter(is_read);
         let numbers: Vec<_> = read.map(|(_, column)| column.number).collect();
         self.rights

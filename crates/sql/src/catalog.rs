@@ -42,6 +42,8 @@ pub struct Part {
     pub oid: u32,
     /// The columns in order, in their Arrow forms. Joins are ordered by its statistics.
     pub rows: Arc<dyn TableProvider>,
+    /// Whether it applies every filter that it is given, which only compare columns and constants.
+    pub applies_hints: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -8,7 +8,7 @@ use datafusion::arrow::array::{
     ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch,
 };
 use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::arrow::compute::{FilterBuilder, FilterPredicate};
+use datafusion::arrow::compute::{FilterBuilder, FilterPredicate, concat};
 use lake::{FileReader, Values};
 use rows::Column;
 
@@ -56,8 +56,13 @@ impl Block {
             }
             _ => {
                 let loaded = self.load(&table.columns, table).await?;
+                let is_sparse = selected.count_set_bits() <= BATCH_ROWS;
                 let batches = in_batches(selected).filter(|(_, it)| it.count_set_bits() > 0);
-                Box::new(batches.map(move |(batch, selected)| loaded.select(batch, selected)))
+                let batches = batches.map(move |(batch, selected)| loaded.select(batch, selected));
+                match is_sparse {
+                    true => Box::new(std::iter::once(joined(batches.collect::<Result<_>>()?))),
+                    false => Box::new(batches),
+                }
             }
         })
     }
@@ -84,6 +89,14 @@ impl Block {
         }
         Ok(Loaded { own, wanted: wanted.clone(), values })
     }
+}
+
+/// Every operator above has a cost for each batch, however few its rows.
+fn joined(batches: Vec<Values>) -> Result<Values> {
+    let column =
+        |index: usize| concat(&Vec::from_iter(batches.iter().map(|it| &*it.arrays[index])));
+    let arrays = (0..batches[0].arrays.len()).map(column).collect::<Result<_, _>>()?;
+    Ok(Values { rows: batches.iter().map(|it| it.rows).sum(), arrays })
 }
 
 fn in_batches(rows: BooleanBuffer) -> impl Iterator<Item = (usize, BooleanBuffer)> {

@@ -34,6 +34,9 @@ use crate::tail::Part;
 /// Fewer rows than this are not worth another thread.
 const PARTITION_ROWS_MIN: usize = 64 << 10;
 
+/// What DataFusion too supposes of a filter that it knows nothing about.
+const ROWS_FOR_EACH_PASSING: usize = 5;
+
 /// Files that a partition opens ahead, so that cold ones come from the store side by side.
 const OPEN_AHEAD: usize = 16;
 
@@ -248,7 +251,10 @@ impl ExecutionPlan for ScanExec {
         let is_asked = |number: &usize| args.partition().is_none_or(|asked| asked == *number);
         let shares =
             (0..self.partitions.len()).filter(is_asked).flat_map(|it| &self.partitions[it]);
-        Ok(Arc::new(estimate(&self.schema(), shares.map(Share::rows).sum())))
+        let rows: usize = shares.map(Share::rows).sum();
+        let passing =
+            if self.filters.is_empty() { rows } else { rows.div_ceil(ROWS_FOR_EACH_PASSING) };
+        Ok(Arc::new(estimate(&self.schema(), passing)))
     }
 }
 

@@ -6,7 +6,7 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column as Name, DFSchema, Result};
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use datafusion::logical_expr::Expr;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use rows::Column;
 use rows::catalog::arrow_schema;
@@ -19,21 +19,7 @@ pub struct RowFilter {
 }
 
 impl RowFilter {
-    /// It is tried on dead rows too, so it may do nothing but compare: that cannot fail.
-    pub fn is_possible(filter: &Expr) -> bool {
-        let only_compares = |part: &Expr| match part {
-            Expr::BinaryExpr(BinaryExpr { op, .. }) => {
-                use Operator::*;
-                matches!(op, And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsNotDistinctFrom)
-            }
-            Expr::Column(_) | Expr::Literal(..) | Expr::InList(_) => true,
-            Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) => true,
-            _ => false,
-        };
-        filter.any_column_refs()
-            && filter.exists(|part| Ok(!only_compares(part))).is_ok_and(|it| !it)
-    }
-
+    /// It is tried on dead rows too. That does no harm, since comparing cannot fail.
     pub fn new(filter: &Expr, all: &[Column], session: &dyn Session) -> Result<RowFilter> {
         let names = filter.column_refs();
         let is_read = |column: &&Column| names.iter().any(|it| it.name == column.name);

@@ -130,7 +130,7 @@ impl TableProvider for TableScan {
         &self,
         filters: &[&Expr],
     ) -> Result<Vec<TableProviderFilterPushDown>> {
-        Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
+        Ok(vec![TableProviderFilterPushDown::Exact; filters.len()])
     }
 
     fn statistics(&self) -> Option<Statistics> {
@@ -151,9 +151,8 @@ impl TableProvider for TableScan {
             Some(wanted) => wanted.iter().map(|at| self.columns[*at].clone()).collect(),
             None => self.columns.clone(),
         };
-        let own = filters.iter().filter(|filter| RowFilter::is_possible(filter));
-        let own =
-            own.map(|it| RowFilter::new(it, &self.columns, session)).collect::<Result<_>>()?;
+        let own = filters.iter().map(|it| RowFilter::new(it, &self.columns, session));
+        let own = own.collect::<Result<_>>()?;
         let (table, threads) =
             (TableScan { columns, ..self.clone() }, session.config().target_partitions());
         Ok(Arc::new(ScanExec::new(table, self.conditions(filters), own, threads)))

@@ -283,9 +283,16 @@ impl Binder<'_> {
 fn scan(name: &str, columns: &[TableColumn], mut parts: Vec<Part>) -> (Bound, Option<Scalar>) {
     let fresh =
         || columns.iter().map(|column| Column::fresh(column.ty.clone())).collect::<Vec<_>>();
-    let read = |Part { oid, rows }| {
+    let read = |Part { oid, rows, applies_hints }| {
         let columns = fresh().into_iter().enumerate().collect();
-        let scan = Scan { name: name.to_owned(), source: rows, columns, hints: vec![] };
+        let scan = Scan {
+            name: name.to_owned(),
+            source: rows,
+            columns,
+            hints: vec![],
+            applies_hints,
+            unread: vec![],
+        };
         (Node::Scan(scan).over([]), Scalar::constant(Value::Oid(oid), PgType::Oid))
     };
     let (rel, oid) = if parts.len() == 1 {

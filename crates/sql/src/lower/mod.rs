@@ -175,8 +175,12 @@ impl Lowering {
     fn scan(&mut self, scan: &Scan) -> Result<LogicalPlan> {
         let schema = scan.source.schema();
         let mut in_source = Lowering::new(self.session.clone());
-        in_source.names =
-            scan.columns.iter().map(|(at, c)| (c.id, schema.field(*at).name().clone())).collect();
+        in_source.names = scan
+            .columns
+            .iter()
+            .chain(&scan.unread)
+            .map(|(at, c)| (c.id, schema.field(*at).name().clone()))
+            .collect();
         let hints =
             scan.hints.iter().map(|hint| in_source.scalar(hint)).collect::<Result<Vec<_>>>()?;
         let support = scan.source.supports_filters_pushdown(&hints.iter().collect::<Vec<_>>())?;

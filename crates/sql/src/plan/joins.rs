@@ -146,7 +146,9 @@ pub fn estimate_rows(rel: &Rel) -> f64 {
     let rows = match &rel.node {
         Node::Scan(scan) => {
             let rows = scan.source.statistics().and_then(|s| s.num_rows.get_value().copied());
+            let applied = scan.hints.iter().filter(|_| scan.applies_hints);
             rows.map_or(UNKNOWN_ROWS, |rows| rows as f64)
+                * applied.map(selectivity).product::<f64>()
         }
         Node::Values { rows, .. } => rows.len() as f64,
         Node::Filter(conditions) => inputs[0] * conditions.iter().map(selectivity).product::<f64>(),

@@ -83,6 +83,10 @@ pub struct Scan {
     pub columns: Vec<(usize, Column)>,
     /// Conditions that the source may use to skip rows.
     pub hints: Vec<Scalar>,
+    /// It gives only the rows that meet them, so nothing above need test them.
+    pub applies_hints: bool,
+    /// The columns that nothing above reads. Hints still may.
+    pub unread: Vec<(usize, Column)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

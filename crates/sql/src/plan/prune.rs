@@ -10,7 +10,9 @@ pub fn keep(rel: Rel, wanted: &HashSet<Id>) -> Rel {
     let drop_unwanted = |list: &mut Vec<Named>| list.retain(|n| wanted.contains(&n.column.id));
     let mut needed = wanted.clone();
     match &mut node {
-        Node::Scan(scan) => scan.columns.retain(|(_, column)| wanted.contains(&column.id)),
+        Node::Scan(scan) => scan
+            .unread
+            .extend(scan.columns.extract_if(.., |(_, column)| !wanted.contains(&column.id))),
         Node::Project(outputs) => {
             drop_unwanted(outputs);
             needed.clear();

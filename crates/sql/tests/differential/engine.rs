@@ -173,7 +173,7 @@ impl Engine {
             MemTable::try_new(schema.clone(), partitions).unwrap().with_constraints(constraints);
         Relation::Table {
             columns,
-            parts: vec![Part { oid, rows: Arc::new(table) }],
+            parts: vec![Part { oid, rows: Arc::new(table), applies_hints: false }],
             is_partitioned: false,
         }
     }
