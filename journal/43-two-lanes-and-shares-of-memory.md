@@ -29,6 +29,6 @@ Without that, a session with enough open cursors would wait for itself.
 The last is how network switches share a buffer among ports. One query alone gets three quarters, eight that
 all want more get 12% each and leave 4% free, and no query needs a class.
 
-**What it does not do.** Only what DataFusion's operators keep is counted. Batches on their way are not, so
-a function that makes a gigabyte from each row can still exhaust the machine. The tasks that a misjudged query
+**What it does not do.** Only what DataFusion's operators keep is counted. Batches on their way are not, so many
+queries that each make very long values can together pass the bound. The tasks that a misjudged query
 has already started stay on the small lane's threads, up to 16 wide.

@@ -2,8 +2,9 @@
 
 Usage: queries.py TIDEMARK DIR [BOOKINGS]
 
-It makes the cluster in DIR, or goes on with the one that is there. A million bookings are from the last
-minute, as at the peak rate, one in twenty is cancelled, and the clock stands still.
+It makes a cluster in DIR. A million bookings are from the last minute, as at the peak rate, one in twenty is
+cancelled, and the clock stands still. Then five minutes of that rate are added with the store stalled, and the
+queries are run over that tail, and again once it is in files.
 """
 
 import json
@@ -24,17 +25,21 @@ BOOKINGS = int(sys.argv[3]) if len(sys.argv) > 3 else 20_000_000
 RECENT, LOAD_ROWS = 1_000_000, 1_000_000
 NOW = "timestamptz '2027-01-04 12:00:00+00'"
 QUERIES_A_SECOND, ROUNDS, RUNS = 30, 3, 20
+STALL_SECONDS, BOOKINGS_A_SECOND, CANCELS_A_SECOND = 300, 20_000, 4_000
 SQL = Path(__file__).parents[2] / "bench/kestrel"
 TABLES = ["customer", "sailing", "price", "booking"]
 
-BOOK = f"""
+BOOK = """
     INSERT INTO booking (sailing_id, customer_id, equipment, teu, amount, created_at)
     SELECT floor(20 * 2501 ^ random()) - 19, 1 + floor(random() * 100000), 1 + n %% 4, 1 + floor(random() * 4),
-           500 + random() * 19500, {NOW} - CASE WHEN age < {RECENT} THEN interval '1 minute' * (age / {RECENT})
-                                               ELSE interval '180 days' * (age / {BOOKINGS - RECENT} - {RECENT / (BOOKINGS - RECENT)}) + '1 minute' END
+           500 + random() * 19500, """
+BOOK_EARLIER = f"""{BOOK} {NOW} - interval '1 minute' * least(age / {RECENT}, 1)
+        - interval '180 days' * greatest((age - {RECENT}) / {BOOKINGS - RECENT}, 0)
     FROM generate_series(%s::bigint, %s::bigint) n, LATERAL (SELECT {BOOKINGS} - n::float8) _ (age)"""
-CANCEL = """
-    UPDATE booking SET status = 'cancelled', cancelled_at = created_at WHERE random() < 0.05;
+BOOK_LATER = f"""{BOOK} {NOW} + interval '1 second' * (%s + n / {BOOKINGS_A_SECOND}.0)
+    FROM generate_series(1, {BOOKINGS_A_SECOND}) n"""
+CANCEL = "UPDATE booking SET status = 'cancelled', cancelled_at = created_at WHERE random() < %s"
+SETTLE = """
     UPDATE sailing SET booked_teu = sold.teu
     FROM (SELECT sailing_id, sum(teu) AS teu FROM booking WHERE status = 'booked' GROUP BY 1) sold
     WHERE sold.sailing_id = sailing.id"""
@@ -50,9 +55,10 @@ def load(url):
             return
         rows.execute((SQL / "schema.sql").read_text().split("INSERT INTO booking")[0])
         for first in range(1, BOOKINGS, LOAD_ROWS):
-            rows.execute(BOOK, [first, first + LOAD_ROWS - 1])
+            rows.execute(BOOK_EARLIER, [first, first + LOAD_ROWS - 1])
         tidemark("checkpoint")
-        rows.execute(CANCEL)
+        rows.execute(CANCEL, [0.05])
+        rows.execute(SETTLE)
         tidemark("checkpoint")
 
 
@@ -82,9 +88,22 @@ def measure(engine, pid, query):
     cpu, began = cpu_seconds(pid), time.monotonic()
     for _ in range(RUNS):
         sailing, origin = int(20 * 2501 ** random.random()) - 19, random.randrange(61)
-        text = query.replace(":sailing", str(sailing)).replace(":origin", f"'P{origin}'").replace("now()", NOW)
+        text = query.replace(":sailing", str(sailing)).replace(":origin", f"'P{origin}'")
         engine.execute(text).fetchall()
     return 1000 * (cpu_seconds(pid) - cpu) / RUNS, 1000 * (time.monotonic() - began) / RUNS
+
+
+def compare(names, engines, now):
+    """Prints each query's figures for the engines, which take turns."""
+    print(f"\n| Query | CPU ms: {' | '.join(names)} | Elapsed ms: {' | '.join(names)} |\n|---|" + "---|---|" * len(names))
+    cores = [0] * len(names)
+    for name, share, query in re.findall(r"-- (\w+) (\d+)%.*?\n(.*?);", (SQL / "queries.sql").read_text(), re.S):
+        rounds = [[measure(*engine, query.replace("now()", now)) for engine in engines] for _ in range(ROUNDS)]
+        cells = [sorted(one[engine][figure] for one in rounds) for figure in (0, 1) for engine in range(len(names))]
+        print(f"| {name} |", " | ".join(f"{it[ROUNDS // 2]:.1f} ({it[0]:.0f} to {it[-1]:.0f})" for it in cells), "|", flush=True)
+        cores = [sum + statistics.median(it) * int(share) * QUERIES_A_SECOND / 1e5 for sum, it in zip(cores, cells)]
+    resident = re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{engines[0][1]}/status").read_text())[1]
+    print(f"\nCores for {QUERIES_A_SECOND} queries a second:", *(f"{it:.2f}" for it in cores), f"The node has {int(resident) >> 10} MiB.")
 
 
 def main():
@@ -95,16 +114,22 @@ def main():
     (node,) = [node["pids"][0] for node in status["nodes"] if node["role"] == "query"]
     ours = psycopg.connect(status["olap_url"], autocommit=True, prepare_threshold=None)
     ours.execute("SET tidemark.max_wait = '5min'")
-    engines = [(ours, node), (copy_to_parquet(status["oltp_url"]), os.getpid())]
+    compare(["Tidemark", "DuckDB"], [(ours, node), (copy_to_parquet(status["oltp_url"]), os.getpid())], NOW)
 
-    print("| Query | CPU ms | DuckDB's | Elapsed ms | DuckDB's |\n|---|---|---|---|---|")
-    cores = [0, 0]
-    for name, share, query in re.findall(r"-- (\w+) (\d+)%.*?\n(.*?);", (SQL / "queries.sql").read_text(), re.S):
-        rounds = [[measure(*engine, query) for engine in engines] for _ in range(ROUNDS)]
-        cells = [sorted(one[engine][figure] for one in rounds) for figure in (0, 1) for engine in (0, 1)]
-        print(f"| {name} |", " | ".join(f"{it[ROUNDS // 2]:.1f} ({it[0]:.0f} to {it[-1]:.0f})" for it in cells), "|", flush=True)
-        cores = [sum + statistics.median(it) * int(share) * QUERIES_A_SECOND / 1e5 for sum, it in zip(cores, cells)]
-    print(f"\n{QUERIES_A_SECOND} queries a second take {cores[0]:.2f} cores, and in DuckDB {cores[1]:.2f}.")
+    tidemark("store-faults", "--stall")
+    with psycopg.connect(status["oltp_url"], autocommit=True) as rows:
+        for second in range(STALL_SECONDS):
+            rows.execute(BOOK_LATER, [second])
+        rows.execute(CANCEL, [CANCELS_A_SECOND * STALL_SECONDS / (BOOKINGS + BOOKINGS_A_SECOND * STALL_SECONDS)])
+        rows.execute(SETTLE + "; UPDATE price SET revision = revision + 1")
+    later = f"({NOW} + interval '{STALL_SECONDS} seconds')"
+    ours.execute("SELECT")
+    compare(["stalled"], [(ours, node)], later)
+    tidemark("store-faults", "--clear")
+    tidemark("checkpoint")
+    while ("Tail Rows: 0 read, 0 pruned",) not in ours.execute("EXPLAIN TABLE booking").fetchall():
+        time.sleep(1)
+    compare(["in files"], [(ours, node)], later)
 
 
 main()

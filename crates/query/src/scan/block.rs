@@ -43,7 +43,11 @@ impl Block {
             Block::Tail(part) => part.live(),
         };
         for filter in filters {
-            if selected.count_set_bits() > 0 {
+            let may_fail = match &self {
+                Block::RowGroup(file, number) => file.row_groups()[*number].may_meet(&filter.failing.files),
+                Block::Tail(part) => part.statistics().may_meet(&filter.failing.tail),
+            };
+            if may_fail && selected.count_set_bits() > 0 {
                 selected = self.load(&filter.columns, table).await?.narrow(&selected, filter)?;
             }
         }

@@ -27,7 +27,7 @@ use rows::catalog::arrow_schema;
 
 use super::block::Block;
 use super::filter::RowFilter;
-use super::{TableScan, Tally, estimate};
+use super::{Conditions, TableScan, Tally, estimate};
 use crate::engine::storage_failure;
 use crate::tail::Part;
 
@@ -69,7 +69,7 @@ pub struct ScanExec {
 impl ScanExec {
     pub fn new(
         table: TableScan,
-        (condition, tail_condition): (Condition, Condition),
+        Conditions { files: condition, tail: tail_condition }: Conditions,
         filters: Arc<[RowFilter]>,
         threads: usize,
     ) -> ScanExec {
@@ -264,6 +264,7 @@ impl DisplayAs for ScanExec {
         let names: Vec<_> = table.columns.iter().map(|column| column.name.as_str()).collect();
         let Tally { files, files_pruned, tail_rows, .. } = self.tally;
         write!(f, "ScanExec: columns=[{}], ", names.join(", "))?;
+        self.filters.iter().try_for_each(|filter| write!(f, "filter={}, ", filter.test))?;
         write!(f, "files={files} of {}, tail_rows={tail_rows}", files + files_pruned)
     }
 }

@@ -6,24 +6,28 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column as Name, DFSchema, Result};
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::{BinaryExpr, Expr, binary_expr, lit};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use rows::Column;
 use rows::catalog::arrow_schema;
+
+use super::{Conditions, TableScan};
 
 pub struct RowFilter {
     /// Those that it reads.
     pub columns: Arc<[Column]>,
     pub schema: SchemaRef,
     pub test: Arc<dyn PhysicalExpr>,
+    /// What every row meets that fails it. Where statistics rule that out, it need not be tried.
+    pub failing: Conditions,
 }
 
 impl RowFilter {
     /// It is tried on dead rows too. That does no harm, since comparing cannot fail.
-    pub fn new(filter: &Expr, all: &[Column], session: &dyn Session) -> Result<RowFilter> {
+    pub fn new(filter: &Expr, table: &TableScan, session: &dyn Session) -> Result<RowFilter> {
         let names = filter.column_refs();
         let is_read = |column: &&Column| names.iter().any(|it| it.name == column.name);
-        let columns: Arc<[Column]> = all.iter().filter(is_read).cloned().collect();
+        let columns: Arc<[Column]> = table.columns.iter().filter(is_read).cloned().collect();
         let unqualified = filter.clone().transform(|part| {
             Ok(match part {
                 Expr::Column(named) => Transformed::yes(Name::new_unqualified(named.name).into()),
@@ -38,6 +42,14 @@ impl RowFilter {
             session.execution_props(),
             &Default::default(),
         )?;
-        Ok(RowFilter { columns, schema, test })
+        Ok(RowFilter { columns, schema, test, failing: table.conditions(&[failing(filter)]) })
     }
+}
+
+/// A comparison fails if its opposite holds, or a column is null. Of other filters, nothing is said.
+fn failing(filter: &Expr) -> Expr {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = filter else { return lit(true) };
+    let Some(opposite) = op.negate() else { return lit(true) };
+    let nulls = filter.column_refs().into_iter().map(|name| Expr::from(name.clone()).is_null());
+    nulls.fold(binary_expr((**left).clone(), opposite, (**right).clone()), Expr::or)
 }

@@ -68,6 +68,12 @@ impl Tally {
     }
 }
 
+/// Something that statistics can rule out, for files and for the tail.
+pub struct Conditions {
+    files: Condition,
+    tail: Condition,
+}
+
 #[derive(Clone)]
 pub struct TableScan {
     pub files_from: Arc<Files>,
@@ -97,9 +103,9 @@ impl TableScan {
         self.files.iter().flat_map(|table| table.files())
     }
 
-    /// What the files' statistics can tell of these filters, and what the tail's can. Bounds from
-    /// before a column changed its type tell nothing.
-    fn conditions(&self, filters: &[Expr]) -> (Condition, Condition) {
+    /// What statistics can tell of these filters. Bounds from before a column changed its type tell
+    /// nothing.
+    fn conditions(&self, filters: &[Expr]) -> Conditions {
         let names: Vec<_> = filters.iter().flat_map(Expr::column_refs).collect();
         let condition = |has_statistics: &dyn Fn(&Column) -> bool| {
             let named =
@@ -112,7 +118,7 @@ impl TableScan {
             let mut own = self.tail.iter().flat_map(|part| part.columns().iter());
             own.all(|own| own.number != column.number || own.pg_type == column.pg_type)
         };
-        (condition(&in_files), condition(&in_tail))
+        Conditions { files: condition(&in_files), tail: condition(&in_tail) }
     }
 }
 
@@ -151,7 +157,7 @@ impl TableProvider for TableScan {
             Some(wanted) => wanted.iter().map(|at| self.columns[*at].clone()).collect(),
             None => self.columns.clone(),
         };
-        let own = filters.iter().map(|it| RowFilter::new(it, &self.columns, session));
+        let own = filters.iter().map(|it| RowFilter::new(it, self, session));
         let own = own.collect::<Result<_>>()?;
         let (table, threads) =
             (TableScan { columns, ..self.clone() }, session.config().target_partitions());

@@ -23,6 +23,11 @@ const FILTERS: &str = "
     word = 'a'
     word IS NULL
     rare IS NOT NULL
+    rare = 1
+    rare <> 2
+    small < 5 AND n > 0
+    n >= small
+    word > 'a'
     NOT (n > 5)";
 
 async fn assert_same_answers(cluster: &Cluster) {
