@@ -127,7 +127,11 @@ impl Tables {
         })
     }
 
-    /// Unless this is empty, what was planned is of no use: load these, and plan again.
+    /// If so, what was planned is of no use: load them, and plan again.
+    pub fn has_missing(&self) -> bool {
+        !self.missing.lock().is_empty()
+    }
+
     pub fn take_missing(&self) -> BTreeSet<TableId> {
         std::mem::take(&mut self.missing.lock())
     }

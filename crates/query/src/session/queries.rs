@@ -7,13 +7,16 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use futures::StreamExt;
 use sql::{Description, Field, Introspection, Query};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Session;
 use super::portal::{Rows, text_column};
 use crate::choice::Choice;
+use crate::engine::fault;
 use crate::metrics::METRICS;
 use crate::protocol::backend::TransactionStatus;
 use crate::reading::Reading;
@@ -23,6 +26,7 @@ use crate::sessions::Neighbours;
 use crate::tables::{Identity, Tables};
 
 /// All that a query's answer depends on.
+#[derive(Clone)]
 struct Context {
     tables: Tables,
     session: Arc<sql::Session>,
@@ -214,26 +218,44 @@ impl Context {
 
 impl Server {
     async fn plan(
+        self: &Arc<Self>,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+        context: &Context,
+    ) -> Result<Planned> {
+        loop {
+            // It can take long and never yields, so on the session's thread it would hold up
+            // other sessions, and could not be timed out.
+            let work = (self.clone(), query.clone(), parameters.to_vec(), context.clone());
+            let planning = spawn_blocking(move || work.0.try_plan(&work.1, &work.2, &work.3));
+            if let Some(planned) = planning.await.map_err(|_| fault())?? {
+                return Ok(planned);
+            }
+            let reading = &context.tables.reading;
+            let loaded = reading.load(context.tables.take_missing(), &self.positions).await;
+            loaded.map_err(|error| self.positions.explain(reading.position(), error))?;
+        }
+    }
+
+    /// `None` if some tables have yet to be loaded.
+    fn try_plan(
         &self,
         query: &Query,
         parameters: &[(PgType, Value)],
         Context { tables, session }: &Context,
-    ) -> Result<Planned> {
+    ) -> Result<Option<Planned>> {
         // Only a plan tells how many rows are to be read, and so how many threads to plan for.
         let mut threads = 1;
         loop {
             let logical = query.plan(tables, session, parameters)?;
-            let missing = tables.take_missing();
-            if !missing.is_empty() {
-                let loaded = tables.reading.load(missing, &self.positions).await;
-                loaded.map_err(|error| self.positions.explain(tables.reading.position(), error))?;
-                continue;
+            if tables.has_missing() {
+                return Ok(None);
             }
-            let plan = logical.physical(self.engine.planner(threads)).await?;
+            let plan = Handle::current().block_on(logical.physical(self.engine.planner(threads)))?;
             let tally = tables.take_tally();
             match self.engine.threads_for(tally.rows()) {
                 more @ 2.. if threads == 1 => threads = more,
-                _ => return Ok(Planned { columns: logical.columns, plan, tally }),
+                _ => return Ok(Some(Planned { columns: logical.columns, plan, tally })),
             }
         }
     }

@@ -165,6 +165,17 @@ async fn a_built_in_is_not_taken_for_a_users_function_of_the_same_name() {
 }
 
 #[tokio::test]
+async fn what_cannot_be_read_fails_only_the_queries_that_touch_it() {
+    let (cluster, reader) = start(&[]).await;
+    cluster.psql("CREATE UNLOGGED TABLE u AS SELECT 1; ALTER TABLE t ADD q tsquery DEFAULT 'a & b'").await;
+    for (query, cause) in [("TABLE u", "unlogged"), ("TABLE t", "tsquery")] {
+        let (code, message) = attempt(&reader, query).await.unwrap_err();
+        assert!(code == "0A000" && message.contains(cause), "{query}: {message}");
+    }
+    assert_eq!(answer(&reader, "SELECT sum(id) FROM t").await, "500500");
+}
+
+#[tokio::test]
 async fn a_statement_can_be_stopped_and_is_bounded() {
     let (cluster, reader) = start(&["--query-memory", "64MB"]).await;
     assert_eq!(
@@ -175,6 +186,9 @@ async fn a_statement_can_be_stopped_and_is_bounded() {
     let few_pairs_match = "SET statement_timeout = 200;
         SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 5000000) b WHERE a + b = 7 * a::bigint";
     assert_eq!(refusal(&reader, few_pairs_match).await, "57014");
+
+    let hard_to_plan = vec!["(SELECT max(id) FROM t)"; 120].join(", ");
+    assert_eq!(refusal(&reader, &format!("SET statement_timeout = 20; SELECT {hard_to_plan}")).await, "57014");
 
     // A cancel that comes before the statement is lost, as it is in PostgreSQL.
     let keep_cancelling = async {
@@ -234,4 +248,24 @@ async fn noise_harms_no_other_client() {
     let deep = format!("SELECT {}1{}", "(1 + ".repeat(100_000), ")".repeat(100_000));
     assert_eq!(refusal(&reader, &deep).await, "54001");
     assert_eq!(cluster.olap("SELECT count(*) FROM t").await, "1000");
+}
+
+#[tokio::test]
+async fn a_crowd_of_silent_strangers_keeps_nobody_out() {
+    use nix::sys::resource::{Resource, getrlimit, setrlimit};
+    let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
+    let (cluster, reader) = start(&[]).await;
+    let address = cluster.config().member("query-1").unwrap().address.clone();
+    let mut crowd = Vec::new();
+    for number in 0..2000 {
+        let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+        // Nothing, a request for TLS, or the start of a login.
+        let first: [&[u8]; 3] = [b"", b"\0\0\0\x08\x04\xd2\x16\x2f", b"\0\0\0\x12\0\x03\0\0user\0any\0\0"];
+        socket.write_all(first[number % 3]).await.unwrap();
+        crowd.push(socket);
+    }
+    assert_eq!(cluster.olap("SELECT count(*) FROM t").await, "1000");
+    assert_eq!(answer(&reader, "SELECT count(*) FROM t").await, "1000");
+    assert!(cluster.metric("query-1", "tidemark_lobby_refused_total").await > 900.0);
 }

@@ -126,6 +126,8 @@ async fn random_changes(grammar: &'static str) {
     tokio::join!(churn.wait_for_rounds(scale()), cluster.compact());
     churn.stop().await;
     check(&cluster).await;
+    cluster.compact().await;
+    check(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
