@@ -44,7 +44,9 @@ impl Block {
         };
         for filter in filters {
             let may_fail = match &self {
-                Block::RowGroup(file, number) => file.row_groups()[*number].may_meet(&filter.failing.files),
+                Block::RowGroup(file, number) => {
+                    file.row_groups()[*number].may_meet(&filter.failing.files)
+                }
                 Block::Tail(part) => part.statistics().may_meet(&filter.failing.tail),
             };
             if may_fail && selected.count_set_bits() > 0 {

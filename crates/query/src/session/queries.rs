@@ -251,7 +251,8 @@ impl Server {
             if tables.has_missing() {
                 return Ok(None);
             }
-            let plan = Handle::current().block_on(logical.physical(self.engine.planner(threads)))?;
+            let plan =
+                Handle::current().block_on(logical.physical(self.engine.planner(threads)))?;
             let tally = tables.take_tally();
             match self.engine.threads_for(tally.rows()) {
                 more @ 2.. if threads == 1 => threads = more,

@@ -159,7 +159,7 @@ async fn another_roles_query_can_be_neither_read_nor_stopped() {
 
 #[tokio::test]
 async fn a_client_can_verify_the_endpoint_and_must_use_tls_where_that_is_asked() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_with(&["--tls-on-loopback"]).await;
     let authority = cluster.dir().join("authority-for-the-test.pem");
     std::fs::write(&authority, &cluster.config().tls.config().unwrap().authority).unwrap();
     let url = cluster.olap_url();
@@ -167,6 +167,8 @@ async fn a_client_can_verify_the_endpoint_and_must_use_tls_where_that_is_asked()
     let verified = format!("{url}?sslmode=verify-full&sslrootcert={}", authority.display());
     let query = "SET tidemark.max_wait = '2min'; SELECT repeat('x', 300000)";
     assert_eq!(testkit::psql(&verified, query).await.len(), 300_000);
+    let plain = try_connect(&format!("{url}?sslmode=disable")).await.unwrap_err();
+    assert_eq!(plain.code().unwrap().code(), "28000");
 }
 
 #[tokio::test]

@@ -167,7 +167,9 @@ async fn a_built_in_is_not_taken_for_a_users_function_of_the_same_name() {
 #[tokio::test]
 async fn what_cannot_be_read_fails_only_the_queries_that_touch_it() {
     let (cluster, reader) = start(&[]).await;
-    cluster.psql("CREATE UNLOGGED TABLE u AS SELECT 1; ALTER TABLE t ADD q tsquery DEFAULT 'a & b'").await;
+    cluster
+        .psql("CREATE UNLOGGED TABLE u AS SELECT 1; ALTER TABLE t ADD q tsquery DEFAULT 'a & b'")
+        .await;
     for (query, cause) in [("TABLE u", "unlogged"), ("TABLE t", "tsquery")] {
         let (code, message) = attempt(&reader, query).await.unwrap_err();
         assert!(code == "0A000" && message.contains(cause), "{query}: {message}");
@@ -188,7 +190,10 @@ async fn a_statement_can_be_stopped_and_is_bounded() {
     assert_eq!(refusal(&reader, few_pairs_match).await, "57014");
 
     let hard_to_plan = vec!["(SELECT max(id) FROM t)"; 120].join(", ");
-    assert_eq!(refusal(&reader, &format!("SET statement_timeout = 20; SELECT {hard_to_plan}")).await, "57014");
+    assert_eq!(
+        refusal(&reader, &format!("SET statement_timeout = 20; SELECT {hard_to_plan}")).await,
+        "57014"
+    );
 
     // A cancel that comes before the statement is lost, as it is in PostgreSQL.
     let keep_cancelling = async {
@@ -261,7 +266,8 @@ async fn a_crowd_of_silent_strangers_keeps_nobody_out() {
     for number in 0..2000 {
         let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
         // Nothing, a request for TLS, or the start of a login.
-        let first: [&[u8]; 3] = [b"", b"\0\0\0\x08\x04\xd2\x16\x2f", b"\0\0\0\x12\0\x03\0\0user\0any\0\0"];
+        let first: [&[u8]; 3] =
+            [b"", b"\0\0\0\x08\x04\xd2\x16\x2f", b"\0\0\0\x12\0\x03\0\0user\0any\0\0"];
         socket.write_all(first[number % 3]).await.unwrap();
         crowd.push(socket);
     }
