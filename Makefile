@@ -123,7 +123,7 @@ test-alerts:
 bench-peak: build
 	target/release/bench-peak $(ARGS)
 
-# The CPU time of each of Kestrel's queries, against DuckDB. About five minutes and 10 GB of disk.
+# The CPU time of each of Kestrel's queries, against DuckDB and with the store stalled. It needs 15 GB of disk.
 .PHONY: bench-queries
 BOOKINGS ?= 20000000
 bench-queries: build
