@@ -19,4 +19,7 @@ enter. It costs 8 bytes a row in memory while a merged file's index is open, and
 because the merge holds the rows and a few compressed bytes can stand for gigabytes. The publisher keeps what it writes in its own cache,
 so a merge does not wait for the store.
 
+A tier is also merged when it is mostly deleted rows. Without that, Kestrel's deleted rows went from 150,000 to over 500,000 when a few
+stripes were imaged: a cut's file keeps a handful of rows of every other stripe, and all the rest stays in it, masked.
+
 Before, a table under 64 MB was tidied by writing all of it anew inside a cut, and a larger one never.
