@@ -71,6 +71,8 @@ pub enum Kind {
     /// The leader is replaced while it has no unsent log, so that only its lease holds its replies.
     QuietDeposal,
     KillEverything,
+    /// After a compaction, every cache is lost at once: all pages must be rebuilt from the bucket.
+    ColdStart,
     /// A majority of safekeepers crash, and one comes back intact.
     MajorityCrash,
     /// The only voter that had some commits comes back with an older disk.
@@ -138,6 +140,7 @@ pub(super) const KINDS: &[(Kind, u32, &[Victim])] = &[
     (FailoverInFailover, 3, &[Leader]),
     (QuietDeposal, 2, &[Leader]),
     (KillEverything, 2, &[Leader]),
+    (ColdStart, 4, &[Leader]),
     (MajorityCrash, 1, &[Safekeeper]),
     (HiddenRollback, 1, &[Safekeeper]),
     (LoneWitness, 1, &[Pageserver]),
@@ -180,7 +183,7 @@ impl Fault {
 
     /// Whether it picks its own nodes as it goes, and so must have the cluster's processes to itself.
     fn is_scenario(&self) -> bool {
-        matches!(self.kind, FailoverInFailover | KillEverything)
+        matches!(self.kind, FailoverInFailover | KillEverything | ColdStart)
     }
 
     /// Whether it stops or starts its victim, so that no other such fault may have the same one.

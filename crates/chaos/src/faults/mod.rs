@@ -165,15 +165,13 @@ impl Strike<'_> {
             Kind::FailingStore => self.trouble_store(&["--errors", "50%"]).await?,
             Kind::StalledStore => self.trouble_store(&["--stall"]).await?,
             Kind::LyingStore => self.turn(Dial::ReadsLie, 1, lasts + BETWEEN_WRITES).await?,
-            Kind::Compaction => {
-                let mut command = machines.cluster.command(&["checkpoint", "--compact"]);
-                let _ = timeout(lasts, testkit::try_run(&mut command)).await;
-            }
+            Kind::Compaction => self.compact_for(lasts).await,
             Kind::Replacement => self.replace_safekeeper().await?,
             Kind::Resize => self.resize().await?,
             Kind::FailoverInFailover => self.failover_in_failover().await?,
             Kind::QuietDeposal => self.quiet_deposal().await?,
             Kind::KillEverything => self.kill_everything().await?,
+            Kind::ColdStart => self.cold_start().await?,
             Kind::MajorityCrash => self.majority_crash().await?,
             Kind::HiddenRollback => self.hidden_rollback().await?,
             Kind::LoneWitness => self.lone_witness().await?,
@@ -204,6 +202,12 @@ impl Strike<'_> {
     async fn restart_if_stopping(&self) -> Result<()> {
         sleep(Duration::from_millis(500)).await;
         self.restart_if_stopped().await
+    }
+
+    /// The command is killed if it takes longer.
+    async fn compact_for(&self, time: Duration) {
+        let mut command = self.machines.cluster.command(&["checkpoint", "--compact"]);
+        let _ = timeout(time, testkit::try_run(&mut command)).await;
     }
 
     async fn turn(&self, dial: Dial, value: i64, time: Duration) -> Result<()> {

@@ -15,6 +15,7 @@ use crate::clients::persist;
 use crate::history::{Source, Time};
 
 pub(super) const SETTLE: Duration = Duration::from_millis(600);
+const COMPACTION_TAKES: Duration = Duration::from_secs(3);
 
 impl<'a> Strike<'a> {
     pub(super) fn shuffled(&mut self, keep: impl Fn(&Member) -> bool) -> Vec<&'a Member> {
@@ -84,6 +85,14 @@ impl<'a> Strike<'a> {
             self.machines.start_node(member)?;
         }
         Ok(())
+    }
+
+    pub(super) async fn cold_start(&mut self) -> Result<()> {
+        self.compact_for(self.fault.lasts + COMPACTION_TAKES).await;
+        let caches = self.shuffled(|it| !matches!(it.role, Role::Safekeeper | Role::Store));
+        self.machines.kill(&caches).await;
+        caches.iter().try_for_each(|member| self.machines.replace_disk(member, None))?;
+        self.start_all(&caches)
     }
 
     pub(super) async fn majority_crash(&mut self) -> Result<()> {
