@@ -6,8 +6,10 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use node::Role;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -58,11 +60,18 @@ pub async fn run(
     clients.finish().await;
     if has_recovered {
         inspect(&machines, &clients).await;
+        let rebuilt = machines
+            .config
+            .with_role(Role::Pageserver)
+            .map(|it| machines.cluster.metric(&it.name, "tidemark_pageserver_rebuilt_pages_total"));
+        let rebuilt: f64 = join_all(rebuilt).await.into_iter().sum();
+        eprintln!("Since they last started, pageservers rebuilt {rebuilt} pages from Parquet.");
     }
     clients
         .shared
         .recorder
         .inspect("no process crashes by itself", find_crashes(&machines, &so_far));
+    clients.shared.recorder.inspect("every image agrees with the lake", find_refusals(&machines));
     clients.shared.recorder.inspect("no log holds a secret", find_secrets(&machines));
 
     let history = clients.shared.recorder.take();
@@ -187,6 +196,11 @@ fn find_crashes(machines: &Machines, plan: &Plan) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A pageserver that finds its two forms of a table to differ keeps the pages, and no client can tell.
+fn find_refusals(machines: &Machines) -> Result<()> {
+    machines.cluster.refused_image().map_or(Ok(()), |line| bail!("{line}"))
 }
 
 fn find_secrets(machines: &Machines) -> Result<()> {
