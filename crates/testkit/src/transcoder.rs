@@ -74,12 +74,17 @@ impl Cluster {
 
     /// Such a stripe is kept as pages and stays right, which would hide the defect.
     pub fn assert_no_image_was_refused(&self) {
-        for name in self.pageservers() {
+        assert_eq!(self.refused_image(), None);
+    }
+
+    /// The first line in a pageserver's log that tells of one.
+    pub fn refused_image(&self) -> Option<String> {
+        self.pageservers().into_iter().find_map(|name| {
             let signs = ["was not published", "at their addresses"];
             let log = self.log(&name);
-            let refusal = log.lines().find(|line| signs.iter().any(|sign| line.contains(sign)));
-            assert_eq!(refusal, None, "in the log of {name}");
-        }
+            let line = log.lines().find(|line| signs.iter().any(|sign| line.contains(sign)))?;
+            Some(format!("{name}: {line}"))
+        })
     }
 
     fn pageservers(&self) -> Vec<String> {

@@ -67,6 +67,10 @@ pub enum Kind {
     Replacement,
     /// Three safekeepers become five, or five three.
     Resize,
+    /// An operator asks the leader to give way, with a command that may die halfway.
+    Handover,
+    /// The leader reaches the safekeepers, but no pageserver or no gateway.
+    StrandedLeader,
     FailoverInFailover,
     /// The leader is replaced while it has no unsent log, so that only its lease holds its replies.
     QuietDeposal,
@@ -137,6 +141,8 @@ pub(super) const KINDS: &[(Kind, u32, &[Victim])] = &[
     (Compaction, 5, &[Pageserver]),
     (Replacement, 4, &[Safekeeper]),
     (Resize, 4, &[Safekeeper]),
+    (Handover, 5, &[Leader]),
+    (StrandedLeader, 2, &[Leader]),
     (FailoverInFailover, 3, &[Leader]),
     (QuietDeposal, 2, &[Leader]),
     (KillEverything, 2, &[Leader]),
@@ -209,9 +215,8 @@ impl Fault {
         let is_local = other.needs_node() && other.victim != Safekeeper;
         match self.kind {
             // These claim that commits resume, or that a pageserver is heard.
-            QuietDeposal | MajorityCrash | HiddenRollback | LoneWitness | MajorityCannotSync => {
-                false
-            }
+            QuietDeposal | StrandedLeader | MajorityCrash | HiddenRollback | LoneWitness
+            | MajorityCannotSync => false,
             // An operator makes one change at a time, and each of these may restart a newcomer.
             Resize => !matches!(other.kind, Resize | Replacement | KillEverything),
             _ if self.is_scenario() => !other.needs_node() && !other.is_scenario(),

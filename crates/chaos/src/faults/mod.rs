@@ -168,6 +168,11 @@ impl Strike<'_> {
             Kind::Compaction => self.compact_for(lasts).await,
             Kind::Replacement => self.replace_safekeeper().await?,
             Kind::Resize => self.resize().await?,
+            Kind::Handover => {
+                // Another fault may leave nobody to take over.
+                let _ = timeout(lasts, machines.operate(&["handover"])).await;
+            }
+            Kind::StrandedLeader => self.stranded_leader().await?,
             Kind::FailoverInFailover => self.failover_in_failover().await?,
             Kind::QuietDeposal => self.quiet_deposal().await?,
             Kind::KillEverything => self.kill_everything().await?,

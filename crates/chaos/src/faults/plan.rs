@@ -95,7 +95,7 @@ fn shape(seed: u64) -> String {
         ("--safekeepers", &["3", "3", "3", "5"]),
         ("--shards", &["1", "1", "2"]),
         ("--store-latency", &["0s", "0s", "20ms..200ms", "20ms..200ms", "2s..5s"]),
-        ("--retention", &["24h", "30s", "10s"]),
+        ("--retention", &["24h", "30s", "10s", "2s"]),
         ("--primary-cache", &["8MB", "32MB"]),
         ("--memory-table", &["4MB", "16MB"]),
         ("--set", &["shared_buffers=4MB", "shared_buffers=16MB"]),

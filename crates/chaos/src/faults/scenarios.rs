@@ -73,6 +73,23 @@ impl<'a> Strike<'a> {
         outcome
     }
 
+    /// It must give way to one that does better, while the partition lasts.
+    pub(super) async fn stranded_leader(&mut self) -> Result<()> {
+        let Strike { machines, victim, .. } = *self;
+        let role = if self.rng.random() { Role::Pageserver } else { Role::Gateway };
+        let links = machines.config.with_role(role).map(|peer| Link::new(&victim.name, &peer.name));
+        let links = links.flat_map(|link| [link.reversed(), link]).collect();
+        let succession = async {
+            let has_given_way = async || {
+                let successor = machines.leader().await.filter(|it| it.name != victim.name);
+                successor.map(drop).with_context(|| format!("it leads with no {role}"))
+            };
+            persist(has_given_way).await?;
+            self.await_commit().await
+        };
+        machines.network.trouble(links, Trouble::Cut, succession).await
+    }
+
     /// The nodes come back in any order, those that hold nothing durable perhaps with empty disks.
     pub(super) async fn kill_everything(&mut self) -> Result<()> {
         let members = self.shuffled(|_| true);
