@@ -53,25 +53,57 @@ async fn seed_312() {
     replay(312).await
 }
 
-/// The hidden rollback at its worst: each pageserver as the only witness, with query nodes that
-/// were cut off, paused or killed.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_rollback_with_one_witness() {
-    replay(3).await
-}
+mod with_probes {
+    use super::replay;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn disks_that_are_full_fail_or_hang() {
-    replay(4).await
-}
+    /// The hidden rollback at its worst: each pageserver as the only witness, with query nodes that
+    /// were cut off, paused or killed.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_rollback_with_one_witness() {
+        replay(3).await;
+    }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn clocks_that_jump_and_networks_that_lose() {
-    replay(5).await
-}
+    #[tokio::test(flavor = "multi_thread")]
+    async fn disks_that_are_full_fail_or_hang() {
+        replay(4).await;
+    }
 
-/// The command is killed halfway, and other faults overlap. In the end no founder is left.
-#[tokio::test(flavor = "multi_thread")]
-async fn changes_of_the_safekeepers() {
-    replay(8).await
+    #[tokio::test(flavor = "multi_thread")]
+    async fn clocks_that_jump_and_networks_that_lose() {
+        replay(5).await;
+    }
+
+    /// The command is killed halfway, and other faults overlap. In the end no founder is left.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn changes_of_the_safekeepers() {
+        replay(8).await;
+    }
+
+    /// Pageservers once stopped for good in its fifth episode, as in seed 1103.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn compaction_deletion_and_cold_starts() {
+        replay(9).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn handovers_and_a_primarys_damaged_files() {
+        replay(10).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn sessions_that_share_four_backends() {
+        replay(11).await;
+    }
+
+    /// Bits flip in a query node's spilled tail. Analysts once got wrong sums.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn seed_6() {
+        replay(6).await;
+    }
+
+    /// A pageserver starts while the store returns flipped bits. It once stopped for good.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn seed_1103() {
+        replay(1103).await;
+    }
 }

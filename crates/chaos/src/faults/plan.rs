@@ -91,7 +91,7 @@ fn episode(seed: u64, number: u32) -> Vec<Fault> {
 /// objects are always on the move.
 fn shape(seed: u64) -> String {
     let rng = &mut StdRng::seed_from_u64(!seed);
-    let choices: [(&str, &[&str]); 12] = [
+    let choices: [(&str, &[&str]); 14] = [
         ("--safekeepers", &["3", "3", "3", "5"]),
         ("--shards", &["1", "1", "2"]),
         ("--store-latency", &["0s", "0s", "20ms..200ms", "20ms..200ms", "2s..5s"]),
@@ -105,7 +105,24 @@ fn shape(seed: u64) -> String {
         ("--pageserver-disk", &["64MB", "16GB"]),
         // The second wraps around within a minute or so.
         ("--first-xid", &["1000000", "4294900000"]),
+        ("--own-backends", &["0", "0", "32"]),
+        ("--pool-size", &["8", "32"]),
     ];
     let choose = |(option, values): (_, &[_])| [option, *values.choose(rng).expect("some")];
     choices.into_iter().flat_map(choose).collect::<Vec<_>>().join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_kind_of_fault_is_in_a_kept_plan() {
+        let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/plans")).unwrap();
+        let plans = files.map(|file| Plan::load(&file.unwrap().path()).unwrap());
+        let faults: Vec<_> = plans.flat_map(|plan| plan.episodes.into_values().flatten()).collect();
+        for (kind, ..) in KINDS {
+            assert!(faults.iter().any(|fault| fault.kind == *kind), "no plan has {kind:?}");
+        }
+    }
 }
