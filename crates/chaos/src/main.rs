@@ -37,6 +37,9 @@ enum Command {
         /// Skip the episodes that have this fault; may be repeated
         #[arg(long, value_name = "FAULT")]
         without: Vec<String>,
+        /// Options for `tidemark up`, in place of those that the seed draws
+        #[arg(long, value_name = "OPTIONS", allow_hyphen_values = true)]
+        shape: Option<String>,
         #[command(flatten)]
         trial: TrialOptions,
     },
@@ -95,6 +98,7 @@ async fn main() -> Result<ExitCode> {
             episodes,
             with,
             without,
+            shape,
             trial: TrialOptions { evidence, load },
         } => {
             let end = Instant::now() + Duration::from_secs_f64(minutes * 60.0);
@@ -106,6 +110,7 @@ async fn main() -> Result<ExitCode> {
                     }
                     false => (Plan::draw(seed, episodes.iter().copied()), None),
                 };
+                plan.shape = shape.clone().unwrap_or(plan.shape);
                 let wanted = with.as_deref().unwrap_or_default();
                 plan.episodes.retain(|_, faults| {
                     let has = |name: &str| faults.iter().any(|it| it.to_string().starts_with(name));
