@@ -70,7 +70,7 @@ MINUTES ?= 10
 chaos: build
 	target/release/chaos run --seed $(SEED) --minutes $(MINUTES) $(ARGS)
 
-# Plants bugs in a scratch copy of the system, and fails unless the checker catches each. About ten minutes,
+# Plants bugs in a scratch copy of the system, and fails unless the checker catches each. About 25 minutes,
 # after a build of its own.
 .PHONY: planted-bugs
 planted-bugs:

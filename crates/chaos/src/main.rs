@@ -11,12 +11,15 @@ use chaos::history::History;
 use chaos::report::{self, Report};
 use chaos::{checker, trial};
 use clap::Parser;
+use futures::{StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::spawn_blocking;
 
 /// A history is held in memory, so a long run takes a new cluster, and the next seed, this often.
 const TRIAL_MAX: Duration = Duration::from_secs(180);
 /// More than fit in that time.
 const EPISODES_MAX: u32 = 5000;
+const CHECKS_AT_ONCE: usize = 4;
 
 #[derive(Parser)]
 #[command(about)]
@@ -136,12 +139,19 @@ async fn main() -> Result<ExitCode> {
             judge(&file.display().to_string(), &history, checker::check(&history));
         }
         Command::Check { histories } => {
-            for file in &histories {
-                let history = History::load(file)?;
+            let check = |file: PathBuf| {
+                spawn_blocking(move || {
+                    let history = History::load(&file)?;
+                    anyhow::Ok((file, checker::check(&history), history))
+                })
+            };
+            let mut checks = stream::iter(histories.clone()).map(check).buffered(CHECKS_AT_ONCE);
+            while let Some(checked) = checks.next().await {
+                let (file, findings, history) = checked??;
                 if histories.len() == 1 {
                     report::timeline(&history).iter().for_each(|line| println!("{line}"));
                 }
-                judge(&file.display().to_string(), &history, checker::check(&history));
+                judge(&file.display().to_string(), &history, findings);
             }
         }
     }

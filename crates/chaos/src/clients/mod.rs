@@ -84,6 +84,8 @@ pub struct Shared {
     /// For each source, when the newest commit or analytic query that succeeded was sent.
     served: Mutex<BTreeMap<Source, Time>>,
     hushed: Mutex<Vec<Source>>,
+    /// Zero while it is not known.
+    retention: Mutex<Duration>,
     stop: CancellationToken,
 }
 
@@ -110,11 +112,6 @@ impl Shared {
         let landmarks = self.landmarks.lock();
         let age = (landmarks.len() as f64 * rng.random::<f64>().powi(3)) as usize;
         landmarks.iter().rev().nth(age).cloned()
-    }
-
-    fn oldest_landmark_within(&self, age_max: Duration) -> Option<Landmark> {
-        let now = self.recorder.now();
-        self.landmarks.lock().iter().find(|it| now.since(it.new_at) < age_max).cloned()
     }
 
     fn note_served(&self, source: Source, sent: Time) {
@@ -177,6 +174,7 @@ impl Clients {
             landmarks: Mutex::default(),
             served: Mutex::default(),
             hushed: Mutex::default(),
+            retention: Mutex::default(),
             stop: CancellationToken::new(),
         });
         let session = |url: &str, source| Session::new(shared.clone(), url, source);
@@ -211,6 +209,7 @@ impl Clients {
 
     /// Adds the clients that know what their answers must be, and record only those that are not.
     pub async fn probe(&mut self, retention: Option<Duration>) -> Result<()> {
+        *self.shared.retention.lock() = retention.unwrap_or_default();
         let session = |url: &str, source| Session::new(self.shared.clone(), url, source);
         let oltp = || session(&self.endpoints.oltp, Source::Gateway);
         oltp().patient().run(parcels::SCHEMA).await.context("cannot create the tables")?;
@@ -224,9 +223,6 @@ impl Clients {
         self.tasks.spawn(probes::cancel(oltp()));
         for session in olap() {
             self.tasks.spawn(probes::write_to_analytic(session));
-        }
-        for (session, retention) in olap().zip(retention.into_iter().cycle()) {
-            self.tasks.spawn(probes::read_the_past(session, retention));
         }
         for session in olap().chain([oltp()]) {
             self.tasks.spawn(probes::guess_password(session));

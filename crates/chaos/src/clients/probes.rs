@@ -9,9 +9,7 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, NoTls};
 
-use super::reader;
 use super::session::{REPLY_WITHIN, Session, sqlstate};
-use crate::history::Source;
 
 const STATEMENTS_PER_SESSION: u32 = 40;
 
@@ -126,25 +124,6 @@ pub async fn cancel(mut session: Session) {
             Ok((Ok(()), _)) => {}
             Ok((Err(error), _)) if error.code() == Some(&SqlState::QUERY_CANCELED) => {}
             _ => session.disconnect(),
-        }
-    }
-}
-
-/// Reads at the very edge of the retention.
-pub async fn read_the_past(mut session: Session, retention: Duration) {
-    const CLAIM: &str = "a position is readable for as long as the retention";
-    let shared = session.shared.clone();
-    session.source = Source::AtPosition;
-    let mut pace = shared.pace(0.5);
-    while pace.next().await {
-        if let Some(landmark) = shared.oldest_landmark_within(retention.mul_f64(0.9))
-            && let Err(error) = reader::query(&mut session, landmark.question()).await
-            && sqlstate(&error) == Some(&SqlState::SNAPSHOT_TOO_OLD)
-        {
-            let age = shared.recorder.now().since(landmark.new_at);
-            if age < retention {
-                shared.refute(CLAIM, format_args!("after {age:?} of {retention:?}: {error:#}"));
-            }
         }
     }
 }

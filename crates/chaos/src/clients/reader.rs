@@ -6,8 +6,9 @@ use anyhow::Result;
 use base::Lsn;
 use rand::Rng;
 use rand::rngs::StdRng;
+use tokio_postgres::error::SqlState;
 
-use super::session::{Results, Session};
+use super::session::{Results, Session, sqlstate};
 use super::{Landmark, READS_PER_SECOND};
 use crate::history::{Event, Key, Query, Source, Time, Totals};
 
@@ -39,14 +40,24 @@ pub async fn read(mut session: Session, mut rng: StdRng) {
             continue;
         }
         let totals = rng.random_ratio(1, if is_analytic { 4 } else { 400 });
-        let question = if session.source == Source::AtPosition {
-            let Some(landmark) = shared.some_landmark(&mut rng) else { continue };
-            Question { totals, ..landmark.question() }
-        } else {
+        if session.source != Source::AtPosition {
             let keys = keys_around(rng.random_range(shared.hot_keys()));
-            Question { keys, position: None, totals }
-        };
-        let _ = query(&mut session, question).await;
+            let _ = query(&mut session, Question { keys, position: None, totals }).await;
+        } else if let Some(landmark) = shared.some_landmark(&mut rng) {
+            read_the_past(&mut session, landmark, totals).await;
+        }
+    }
+}
+
+async fn read_the_past(session: &mut Session, landmark: Landmark, totals: bool) {
+    const CLAIM: &str = "a position is readable for as long as the retention";
+    let Err(error) = query(session, Question { totals, ..landmark.question() }).await else {
+        return;
+    };
+    let shared = &session.shared;
+    let (age, retention) = (shared.recorder.now().since(landmark.new_at), *shared.retention.lock());
+    if sqlstate(&error) == Some(&SqlState::SNAPSHOT_TOO_OLD) && age < retention {
+        shared.refute(CLAIM, format_args!("after {age:?} of {retention:?}: {error:#}"));
     }
 }
 
