@@ -3,7 +3,7 @@
 use std::fs;
 
 use base::Lsn;
-use node::{Role, State};
+use node::{NodeConfig, Role};
 use testkit::workload::Workload;
 use testkit::{Cluster, patiently, psql, run, try_run, wait_until};
 use tokio::process::Command;
@@ -223,7 +223,7 @@ async fn safekeepers_found_a_restored_cluster_by_themselves_and_only_once() {
     wipe_safekeepers(&cluster).await;
     for name in names(&cluster, Role::Safekeeper) {
         cluster.start_node(&name).await;
-        let status = cluster.status_of(&name).await;
-        assert!(status.state == State::CatchingUp && status.problem.is_some(), "{status:?}");
+        let config = NodeConfig::load(&cluster.config_file(&name)).unwrap();
+        assert_eq!(safekeeper::memory(&config).unwrap(), safekeeper::Memory::Rejoining);
     }
 }
