@@ -13,6 +13,15 @@ async fn log_in(cluster: &Cluster, credentials: &str, database: &str) -> Result<
     client.map_err(|error| error.code().unwrap_or_else(|| panic!("{error:?}")).code().to_owned())
 }
 
+/// A node that is behind says so, and the client tries again.
+async fn session_of(cluster: &Cluster, credentials: &str) -> Client {
+    let attempt = async || match log_in(cluster, credentials, "postgres").await {
+        Err(code) if code == "57P03" => None,
+        outcome => Some(outcome.unwrap()),
+    };
+    testkit::wait_for("a session", attempt).await
+}
+
 #[tokio::test]
 async fn a_login_is_judged_by_the_roles_as_they_are_now() {
     let cluster = Cluster::start().await;
@@ -56,7 +65,7 @@ async fn privileges_are_those_of_now_even_in_the_past() {
     answer(&admin, setup).await;
     let past = cluster.position().await;
     cluster.olap("SELECT").await;
-    let ann = log_in(&cluster, "ann:x", "postgres").await.unwrap();
+    let ann = session_of(&cluster, "ann:x").await;
 
     for (change, query, expected) in [
         ("", "TABLE hr.pay", "42501"),
@@ -107,8 +116,8 @@ async fn a_node_that_is_behind_honours_nothing_that_may_have_been_withdrawn() {
     .await;
     let past = cluster.position().await;
     cluster.olap("SELECT").await;
-    let ann = log_in(&cluster, "ann:x", "postgres").await.unwrap();
-    let in_block = log_in(&cluster, "ann:x", "postgres").await.unwrap();
+    let ann = session_of(&cluster, "ann:x").await;
+    let in_block = session_of(&cluster, "ann:x").await;
     answer(&in_block, "BEGIN; TABLE t; SET tidemark.max_wait = '200ms'").await;
     answer(
         &ann,
@@ -137,8 +146,8 @@ async fn another_roles_query_can_be_neither_read_nor_stopped() {
     answer(&admin, "CREATE ROLE ann LOGIN PASSWORD 'x'; CREATE ROLE bo LOGIN PASSWORD 'x'").await;
     let founder = cluster.connect_olap().await;
     let founders = answer(&founder, "SELECT pg_backend_pid()").await;
-    let ann = log_in(&cluster, "ann:x", "postgres").await.unwrap();
-    let bo = log_in(&cluster, "bo:x", "postgres").await.unwrap();
+    let ann = session_of(&cluster, "ann:x").await;
+    let bo = session_of(&cluster, "bo:x").await;
     answer(&bo, "SELECT 'private'").await;
     let read = "SELECT state, query FROM pg_stat_activity WHERE usename = 'bo'";
     let stop = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'bo'";
