@@ -14,8 +14,8 @@ use crate::protocol::{Answer, PROTOCOL, Question, Refusal, Reply, Request};
 /// Callers beyond this many wait for their turn.
 const REQUESTS_IN_FLIGHT_MAX: usize = 1024;
 
-/// Many heartbeats. Reads do not wait for this: it only clears away a connection whose peer is gone.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// Three heartbeats. Reads wait for this only if the connections to all replicas have died unnoticed.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
 
 type Outcome = Result<Answer, Refusal>;
 type Call = (Question, oneshot::Sender<Outcome>);

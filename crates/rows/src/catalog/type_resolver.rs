@@ -144,6 +144,7 @@ impl Walk<'_> {
                 let live = declared.iter().zip(&stored).filter(|(field, _)| !field.is_dropped);
                 let kind = Kind::Composite {
                     is_collated: live.clone().any(|(field, _)| has_own_collation(field.collation)),
+                    has_domains: live.clone().any(|(it, _)| resolver.domain(it.type_oid).is_some()),
                     fields: live.map(|(it, (own, _))| (it.name.clone(), own.ty.clone())).collect(),
                 };
                 printed(Form::Composite(stored), kind)

@@ -163,7 +163,7 @@ pub fn check_comparable(ty: &PgType) -> Result<()> {
         PgType::Json => Err(SqlState::UNDEFINED_FUNCTION
             .error("could not identify an equality operator for type json")),
         PgType::Printed(named) | PgType::Opaque(named) => match &named.kind {
-            Kind::Composite { fields, is_collated: false } => {
+            Kind::Composite { fields, is_collated: false, .. } => {
                 check_comparable(&PgType::Record(fields.clone()))
             }
             Kind::CaseInsensitive => Ok(()),

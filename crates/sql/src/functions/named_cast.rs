@@ -33,6 +33,11 @@ pub fn change_type(value: Scalar, to: &PgType) -> Result<std::result::Result<Sca
             let kernel = kernel!(|call| (a: Numeric) Money::from_numeric(&a)?.to_string());
             Scalar::call("cast", kernel, vec![convert(value, &PgType::NUMERIC)?], to.clone())
         }
+        (_, Kind::Composite { has_domains: true, .. }) if matches!(value.ty, Record(_)) => {
+            return Err(Error::unsupported(format!(
+                "a cast to {to}, which has a field of a domain"
+            )));
+        }
         (_, Kind::Composite { fields, .. }) if matches!(value.ty, Record(_)) => {
             composite(value, fields, to)?
         }
@@ -58,7 +63,7 @@ fn composite(row: Scalar, fields: &[(String, PgType)], to: &PgType) -> Result<Sc
 
 /// A composite as a record. Any other value stays as it is.
 pub fn to_record(value: Scalar) -> Scalar {
-    let Kind::Composite { fields, is_collated } = value.ty.kind().clone() else { return value };
+    let Kind::Composite { fields, is_collated, .. } = value.ty.kind().clone() else { return value };
     let kernel = kernel!(|call| (held: Text) match call.result {
         PgType::Record(fields) => Value::Record(composite_fields(held, fields)?),
         _ => Value::Null,

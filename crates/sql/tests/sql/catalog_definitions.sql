@@ -24,6 +24,8 @@ select count(distinct home), count(distinct homes) from owned
 select a.id, b.id from owned a join owned b on a.home < b.home
 select h.* from owned, unnest(homes) h
 select row('x', 1, '2024-01-01'::timestamptz, null::text[], '10.0.0.0/8'::inet)::place, to_json(o) from owned o
+create type order_line as (n small)
+select row(100)::order_line -- refused
 create view homes as select id, (home).city, id::small s, home from owned order by c collate "C"
 select * from homes
 set timezone = 'Asia/Tokyo'

@@ -42,6 +42,8 @@ pub enum Kind {
         fields: Arc<[(String, PgType)]>,
         /// Whether some field has a collation of its own.
         is_collated: bool,
+        /// Whether some field is of a domain. `fields` has its base type, without the constraints.
+        has_domains: bool,
     },
     /// Only passed through, as text or in binary.
     Simple(Printer),
