@@ -147,7 +147,8 @@ fn a_large_tail_goes_to_disk_until_that_is_full_too() {
         outcome.map(|()| (model, tail) = (next, attempt)).err()
     });
     assert!(error.unwrap().is::<Full>());
-    let (memory, disk) = (space.memory.bytes(), space.disk.account.bytes());
+    let memory = space.memory.bytes() + space.addresses.bytes();
+    let disk = space.disk.account.bytes();
     assert!(memory <= 1 << 20 && (2 << 20..=8 << 20).contains(&disk), "{memory} and {disk}");
     assert!(read(&Model::new(), &tail) == model);
 }

@@ -8,6 +8,7 @@ use tokio_postgres::{Client, NoTls};
 
 use crate::sqlstate;
 
+const SSL_REQUEST: &[u8] = b"\0\0\0\x08\x04\xd2\x16\x2f";
 const GSS_REQUEST: &[u8] = b"\0\0\0\x08\x04\xd2\x16\x30";
 const STARTUP: &[u8] = b"\0\0\0\x17\0\x03\0\0user\0postgres\0\0";
 
@@ -101,6 +102,11 @@ async fn nonsense_is_answered_in_postgresqls_own_terms() {
     for nonsense in [&b"GET "[..], b"\0\0\0\0", b"\xff\xff\xff\xff", &GSS_REQUEST.repeat(3)] {
         let words = last_words(send(&cluster, nonsense).await).await;
         assert!(words.contains("C08P01"), "{words:?}");
+    }
+    // Plain bytes behind a request for TLS end the handshake, and are never taken for a login.
+    for smuggled in [SSL_REQUEST, STARTUP] {
+        let words = last_words(send(&cluster, &[SSL_REQUEST, smuggled].concat()).await).await;
+        assert!(words == "S" || words.starts_with("S\x15"), "no TLS alert: {words:?}");
     }
     let mut polite = send(&cluster, &[GSS_REQUEST, STARTUP].concat()).await;
     let mut reply = [0; 2];
