@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use base::Lsn;
+use lake::{CacheLimits, Lake};
 use nix::sys::signal::Signal;
 use node::{Role, State};
 use pageclient::PageClient;
@@ -62,6 +63,21 @@ async fn table_dir(cluster: &Cluster, database: &str, table: &str) -> PathBuf {
         "SELECT oid || '/' || '{table}'::regclass::oid FROM pg_database WHERE datname = '{database}'"
     );
     bucket(cluster).join("lake/tables").join(psql(&url_of_database(cluster, database), &name).await)
+}
+
+/// The files that hold a table's rows at a position. Its directory may also have some that were replaced.
+async fn files_at(cluster: &Cluster, table: &str, position: Lsn) -> Vec<PathBuf> {
+    let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
+    let limits = CacheLimits { disk_bytes: 1 << 26, memory_bytes: 1 << 26 };
+    let store = node::bucket::open(&config.store).unwrap();
+    let lake = Lake::open(store, config.epoch, cache.path(), limits).unwrap();
+    lake.refresh().await.unwrap();
+    let cut = lake.cut_at_or_before(position).await.unwrap();
+    let id = cut.catalog.database("postgres").unwrap().table("public", table).unwrap().id;
+    let keys = cut.tables[&id].files().flat_map(|file| file.keys());
+    let files = Vec::from_iter(keys.map(|key| bucket(cluster).join(key)));
+    assert!(!files.is_empty());
+    files
 }
 
 fn ending_in(dir: &Path, ending: &str) -> BTreeSet<PathBuf> {
@@ -203,6 +219,7 @@ async fn a_frozen_reader_does_not_hold_for_ever_and_is_told_so() {
     cluster.psql(&replace_rows("t", 2)).await;
     cluster.compact().await;
     assert!(held.iter().any(|file| file.exists()));
+    assert!(files_at(&cluster, "t", position).await.iter().all(|file| file.exists()));
 
     rows.signal(Signal::SIGSTOP);
     cluster.pause("query-1").await;
@@ -246,7 +263,7 @@ async fn another_engine_has_time_to_read_the_table_that_it_loaded() {
     let answer = request.bearer_auth(status.catalog_token).send().await.unwrap();
     let table: serde_json::Value = answer.json().await.unwrap();
     let (_, metadata) = table["metadata-location"].as_str().unwrap().split_once("/lake/").unwrap();
-    let held = ending_in(&dir, ".parquet");
+    let held = files_at(&cluster, "loaded", Lsn::MAX).await;
 
     cluster.psql(&replace_rows("loaded", 2)).await;
     let replaced = cluster.position().await;
@@ -259,7 +276,7 @@ async fn another_engine_has_time_to_read_the_table_that_it_loaded() {
             && metric("oldest_position").await + metric("held_bytes").await > replaced.0
     };
     wait_until("all else to expire", is_held).await;
-    assert!(held.iter().any(|file| file.exists()));
+    assert!(held.iter().all(|file| file.exists()));
     assert!(bucket(&cluster).join("lake").join(metadata).exists());
 }
 
