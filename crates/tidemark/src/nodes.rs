@@ -17,7 +17,7 @@ use crate::restore::clean_stop;
 use crate::{ERROR_PREFIX, progress, status};
 
 /// Otherwise glibc keeps the buffers of imaging and rebuilding, once for each thread that had them.
-const RETURN_LARGE_BUFFERS: (&str, &str) = ("MALLOC_MMAP_THRESHOLD_", "1048576");
+pub const RETURN_LARGE_BUFFERS: (&str, &str) = ("MALLOC_MMAP_THRESHOLD_", "1048576");
 
 pub const POLL_EVERY: Duration = Duration::from_millis(20);
 const ANSWER_WITHIN: Duration = Duration::from_secs(60);
