@@ -268,4 +268,14 @@ async fn a_crowd_of_silent_strangers_keeps_nobody_out() {
     assert_eq!(cluster.olap("SELECT count(*) FROM t").await, "1000");
     assert_eq!(answer(&reader, "SELECT count(*) FROM t").await, "1000");
     assert!(cluster.metric("query-1", "tidemark_lobby_refused_total").await > 0.0);
+    assert!(cluster.metric("query-1", "tidemark_lobby_connections").await <= 1024.0);
+    // On a slow machine some run out of time before they are thrown out, and are not counted.
+    let is_closed = |socket: &&tokio::net::TcpStream| match socket.try_read(&mut [0; 256]) {
+        Ok(bytes) => bytes == 0,
+        Err(error) => error.kind() != std::io::ErrorKind::WouldBlock,
+    };
+    testkit::wait_until("the surplus to be sent away", async || {
+        crowd.iter().filter(is_closed).count() > 900
+    })
+    .await;
 }
