@@ -32,8 +32,9 @@ was taken for the object's, though it was the read's. A supervisor that restarts
 further tries never took more than 1.4 s. The episode before it had been a `BlackHole` around the other primary. The
 two in a row gave 12.1 s.
 
-**Cause.** A primary keeps its connections to the pageservers, and gives one up after 10 s of silence. Asking the other
+**Cause.** A primary keeps its connections to the pageservers, and gave one up after 10 s of silence. Asking the other
 replica does not help when both connections have died without a reset, as when a firewall forgets them.
+With 3 s, the same episode took 2.9 s (one run).
 
 **Why it was missed.** A cut that heals delivers what it held back, and a killed peer sends a reset. No fault left a
 connection dead and its peer alive. And since a waiting primary's connections are idle, the episode that does the harm
