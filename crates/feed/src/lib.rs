@@ -4,6 +4,7 @@
 //! dropping it. Pageservers keep nothing for a reader, so a stream can rest for as long as its
 //! positions are retained, and goes on with whichever replica answers.
 
+pub mod born;
 pub mod protocol;
 mod replicas;
 

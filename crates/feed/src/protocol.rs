@@ -5,11 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow_array::cast::AsArray;
-use arrow_array::{ArrayRef, RecordBatch};
-use arrow_buffer::Buffer;
-use arrow_ipc::reader::StreamDecoder;
-use arrow_ipc::writer::StreamWriter;
 use arrow_schema::ArrowError;
 use bytes::Bytes;
 use pageclient::protocol::Refusal;
@@ -17,8 +12,10 @@ use pageclient::{Error, ReadAt};
 use pgformat::relation::Oid;
 use rows::catalog::Roles;
 use rows::diff::{Outline, Piece, Place, Progress};
-use rows::{Batch, Catalog, Changes, Column, Cursor, Database, HeapAddress, Scope};
+use rows::{Catalog, Changes, Cursor, Database, HeapAddress, Scope};
 use serde::{Deserialize, Serialize};
+
+use crate::born;
 
 /// A piece holds at least one row, and a row can have several values of a gigabyte.
 pub const PROTOCOL: wire::Protocol =
@@ -88,7 +85,7 @@ impl CatalogUpdate {
 pub struct EncodedPiece {
     pub progress: Progress,
     ended: Vec<HeapAddress>,
-    /// An Arrow stream of one batch: the addresses, then the values. Empty if no row began or ended.
+    /// As [`born`] encodes them. Empty if no row began or ended.
     born: Bytes,
 }
 
@@ -97,13 +94,7 @@ impl EncodedPiece {
         let Some(Changes { ended, born, .. }) = changes else {
             return Ok(EncodedPiece { progress, ended: Vec::new(), born: Bytes::new() });
         };
-        let addresses: ArrayRef = Arc::new(born.addresses);
-        let arrays = std::iter::once(&addresses).chain(born.values.columns());
-        let batch = RecordBatch::try_from_iter(arrays.map(|array| ("", array.clone())))?;
-        let bytes = Vec::with_capacity(batch.get_array_memory_size());
-        let mut writer = StreamWriter::try_new(bytes, batch.schema_ref())?;
-        writer.write(&batch)?;
-        Ok(EncodedPiece { progress, ended, born: writer.into_inner()?.into() })
+        Ok(EncodedPiece { progress, ended, born: born::encode(&born)? })
     }
 
     pub(crate) fn changes(&self, catalog: &Catalog) -> Result<Option<Changes>, Error> {
@@ -115,16 +106,8 @@ impl EncodedPiece {
             |why| Error::Failed(format!("a piece of table {table} is malformed: {why}"));
         let columns =
             &catalog.table(table).ok_or_else(|| malformed("no such table".into()))?.columns;
-        let born = self.born(columns).map_err(|error| malformed(error.to_string()))?;
+        let born =
+            born::decode(&self.born, columns).map_err(|error| malformed(error.to_string()))?;
         Ok(Some(Changes { table, ended: self.ended.clone(), born }))
-    }
-
-    fn born(&self, columns: &Arc<[Column]>) -> Result<Batch, ArrowError> {
-        let incomplete = || ArrowError::IpcError("it has no addresses".into());
-        let batch = StreamDecoder::new().decode(&mut Buffer::from(self.born.clone()))?;
-        let batch = batch.ok_or_else(incomplete)?;
-        let (addresses, values) = batch.columns().split_first().ok_or_else(incomplete)?;
-        let addresses = addresses.as_primitive_opt().ok_or_else(incomplete)?;
-        Batch::new(columns.clone(), values.to_vec(), addresses.clone())
     }
 }

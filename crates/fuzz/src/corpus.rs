@@ -13,8 +13,10 @@ fn path(name: &str) -> PathBuf {
 pub fn read(target: &str) -> Result<Vec<Vec<u8>>> {
     let packed = fs::read(path(&format!("{target}.zst")))?;
     let mut inputs: Vec<_> = postcard::from_bytes(&zstd::decode_all(&packed[..])?)?;
-    for file in fs::read_dir(path("failed"))? {
-        let file = file?;
+    let mut failed = fs::read_dir(path("failed"))?.collect::<Result<Vec<_>, _>>()?;
+    // The order decides which changes the replay makes, and a directory's differs between machines.
+    failed.sort_by_key(|file| file.file_name());
+    for file in failed {
         if file.file_name().to_string_lossy().starts_with(&format!("{target}-")) {
             inputs.push(fs::read(file.path())?);
         }

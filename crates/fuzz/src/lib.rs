@@ -22,7 +22,7 @@ pub const INPUT_BYTES_MAX: usize = 24 << 10;
 /// Gives `None` if the parser refuses the input.
 pub type Target = fn(&[u8]) -> Option<()>;
 
-pub const TARGETS: [(&str, Target); 13] = [
+pub const TARGETS: [(&str, Target); 16] = [
     ("log", postgres::log),
     ("redo", postgres::redo),
     ("page", postgres::page),
@@ -33,7 +33,10 @@ pub const TARGETS: [(&str, Target); 13] = [
     ("layer", layer),
     ("manifest", manifest),
     ("cut", lake::fuzz::record),
+    ("safekeeper", safekeeper),
     ("frames", protocols::frames),
+    ("arrow", protocols::arrow),
+    ("gateway", protocols::gateway),
     ("analytic", protocols::analytic),
     ("parameter", protocols::parameter),
 ];
@@ -71,6 +74,11 @@ fn layer(input: &[u8]) -> Option<()> {
 }
 
 fn manifest(input: &[u8]) -> Option<()> {
-    let ([record, journal], _) = parts(input);
-    pageserver::fuzz::record(record, journal)
+    let ([record, second], _) = parts(input);
+    pageserver::fuzz::record(record, second)
+}
+
+fn safekeeper(input: &[u8]) -> Option<()> {
+    let ([control, progress, log], _) = parts(input);
+    safekeeper::fuzz::start(control, progress, log)
 }

@@ -1,6 +1,6 @@
 //! The bytes that come over sockets: from other nodes, and from clients on both endpoints.
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 use types::{PgType, Zone, binary, text};
 
@@ -25,6 +25,18 @@ fn message<T: DeserializeOwned>(payload: &[u8]) -> Option<T> {
     let header = [payload.len() as u32, crc32c::crc32c(payload)].map(u32::to_le_bytes);
     let mut frame = BytesMut::from(&[header.as_flattened(), payload].concat()[..]);
     wire::take_frame(&mut frame, FRAME_BYTES_MAX).ok()?
+}
+
+/// A column, and the new rows of a piece of the feed whose table has only that column.
+pub fn arrow(input: &[u8]) -> Option<()> {
+    let ([column, stream], _) = parts(input);
+    let column: rows::Column = postcard::from_bytes(column).ok()?;
+    feed::born::decode(&Bytes::copy_from_slice(stream), &[column].into()).ok().map(drop)
+}
+
+pub fn gateway(input: &[u8]) -> Option<()> {
+    let ([opening, greeting], pieces) = parts(input);
+    gateway::fuzz::session(opening, greeting, &pieces)
 }
 
 pub fn analytic(input: &[u8]) -> Option<()> {

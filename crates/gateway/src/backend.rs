@@ -25,7 +25,7 @@ const SASL_CONTINUE: u32 = 11;
 /// What the gateway needs to be let in by a primary.
 pub struct Dialer {
     pub tls: Tls,
-    key: Secret,
+    pub key: Secret,
 }
 
 pub struct Backend {
@@ -87,17 +87,7 @@ impl Dialer {
         }
         link.input = [first, link.input].iter().flatten().collect();
         metrics::BACKENDS_OPENED.inc();
-        Ok(Backend {
-            link,
-            leader: Arc::new(leader.clone()),
-            cancel_key: CancelKey::default(),
-            furnishing: Furnishing::default(),
-            messages_sent: 0,
-            last_visit: None,
-            has_unnamed: false,
-            is_spent: false,
-            _open: Counted::new(&metrics::BACKENDS),
-        })
+        Ok(Backend::new(link, leader))
     }
 
     /// Carries a login through to ReadyForQuery. PostgreSQL itself checks the client's password.
@@ -169,6 +159,20 @@ impl Dialer {
 }
 
 impl Backend {
+    pub fn new(link: Link, leader: &Leader) -> Backend {
+        Backend {
+            link,
+            leader: Arc::new(leader.clone()),
+            cancel_key: CancelKey::default(),
+            furnishing: Furnishing::default(),
+            messages_sent: 0,
+            last_visit: None,
+            has_unnamed: false,
+            is_spent: false,
+            _open: Counted::new(&metrics::BACKENDS),
+        }
+    }
+
     /// Ends an idle backend the way that clients do.
     pub fn retire(mut self) {
         self.link.try_send(protocol::TERMINATE);

@@ -6,6 +6,8 @@
 
 mod backend;
 mod cancel;
+#[doc(hidden)]
+pub mod fuzz;
 mod leader;
 mod link;
 mod login;

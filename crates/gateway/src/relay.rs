@@ -31,7 +31,7 @@ pub enum Event {
 
 /// One visit of a session to a backend.
 pub struct Relay<'a> {
-    client: &'a mut Link,
+    pub client: &'a mut Link,
     pub backend: &'a mut Backend,
     luggage: &'a mut Luggage,
     pool: &'a Pool,
@@ -121,7 +121,7 @@ impl<'a> Relay<'a> {
         true
     }
 
-    fn pass_requests(&mut self) -> io::Result<()> {
+    pub fn pass_requests(&mut self) -> io::Result<()> {
         loop {
             let (input, output) = (&mut self.client.input, &mut self.backend.link.output);
             pass(input, output, &mut self.request_bytes_left);
@@ -159,7 +159,7 @@ impl<'a> Relay<'a> {
     }
 
     /// Returns whether the session may leave.
-    fn pass_replies(&mut self) -> io::Result<bool> {
+    pub fn pass_replies(&mut self) -> io::Result<bool> {
         loop {
             let (input, output) = (&mut self.backend.link.input, &mut self.client.output);
             pass(input, output, &mut self.reply_bytes_left);

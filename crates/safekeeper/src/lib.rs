@@ -16,6 +16,8 @@ use node::{NodeConfig, State, Status};
 use quorum::{Duty, MemberId, Standing};
 use tokio::task::{JoinSet, spawn_blocking};
 
+#[doc(hidden)]
+pub use crate::disk::fuzz;
 use crate::disk::{Disk, Store};
 pub use crate::disk::{Memory, memory, set_aside_old_epoch};
 use crate::janitor::{Chores, Janitor};

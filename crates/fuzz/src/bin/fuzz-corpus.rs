@@ -24,6 +24,7 @@ use testkit::workload::Workload;
 /// Of each target's inputs, the repository keeps the smallest that fit in this.
 const KEPT_BYTES_MAX: usize = 512 << 10;
 const RECORDS_PER_OPERATION: usize = 4;
+const FEED_ROWS_MAX: usize = 9;
 const START_AFRESH: &str = "DROP SCHEMA public CASCADE; CREATE SCHEMA public";
 const ZSTD_MAGIC: &[u8] = b"\x28\xB5\x2F\xFD";
 
@@ -78,11 +79,13 @@ async fn seed(root: &Root) -> Result<()> {
     root.add("log", &[&[0, 9, 50], &[0, 0, 0], &[1; 300], &[2; 9000], &[]])?;
     root.add("layer", &[&[1, 0, 0, 0, 0, 0], &[0; 52]])?;
     root.add("analytic", &[b"n,,n=,r=a", b"c=biws,r=abg==,p=AAAA"])?;
+    seed_gateway(root)?;
     let cluster = Cluster::start_with(&["--shards", "1"]).await;
     let start = cluster.position().await;
     cluster.psql(include_str!("../../../tidemark/tests/exactness/values.sql")).await;
     let still = Still::take(&cluster, cluster.position().await).await;
     seed_tables(root, &still)?;
+    seed_feed(root, &cluster, still.at).await?;
     cluster.psql(START_AFRESH).await;
     cluster.psql(include_str!("../../../tidemark/tests/exactness/views.sql")).await;
     let trees = "SELECT ev_action FROM pg_rewrite WHERE oid >= 16384";
@@ -96,7 +99,57 @@ async fn seed(root: &Root) -> Result<()> {
     testkit::run(&mut cluster.command(&["checkpoint"])).await;
     let store = node::bucket::open(&cluster.config().store)?;
     seed_log(root, &cluster, &*store, start..end).await?;
+    seed_safekeeper(root, &cluster)?;
     seed_bucket(root, &*store).await
+}
+
+/// A login, a statement that is parsed on one backend, and its use on the next.
+fn seed_gateway(root: &Root) -> Result<()> {
+    let message = |kind: u8, body: &[u8]| {
+        [&[kind][..], &(4 + body.len() as u32).to_be_bytes(), body].concat()
+    };
+    let section =
+        |tag: u8, body: &[u8]| [&[tag][..], &(body.len() as u32).to_be_bytes(), body].concat();
+    let sections = [
+        section(b'I', b"\0\0\0\0\0\0\0\0\0user\0a\0"),
+        section(b'S', b"a\0b\0"),
+        section(b'D', &[7; 20]),
+        section(b'N', &[&[0, 0, 0, 1][..], &[7; 16], b"name\0"].concat()),
+    ];
+    let ready = |taken: u64| {
+        let report = [&taken.to_be_bytes()[..], &[1, 1], &sections.concat()].concat();
+        [message(b'~', &report), message(b'Z', b"I")].concat()
+    };
+    let opening = [&b"\0\0\0\x10\0\x03\0\0user\0a\0\0"[..], &message(b'p', b"proof")].concat();
+    let requests = [message(b'R', b"\0\0TMrandom"), message(b'R', b"\0\0\0\x0a")].concat();
+    let greeting = [requests, message(b'K', &[1; 8]), ready(0)].concat();
+    let (parse, bind) = (message(b'P', b"\0SELECT\0\0\0"), message(b'B', &[0; 8]));
+    root.add("gateway", &[&opening, &greeting, &parse, &ready(2), &bind, &ready(5)])
+}
+
+async fn seed_feed(root: &Root, cluster: &Cluster, at: Lsn) -> Result<()> {
+    let (from, scope) = Default::default();
+    let request = feed::Request { from, to: ReadAt::exactly(at), scope };
+    let mut diff = feed::FeedClient::new(&cluster.config()).diff(request).await?;
+    while let Some(changes) = diff.next().await? {
+        let born = changes.born.slice(0, changes.born.len().min(FEED_ROWS_MAX));
+        for (column, values) in born.columns.iter().zip(born.values.columns()) {
+            let columns = [column.clone()].into();
+            let one = rows::Batch::new(columns, vec![values.clone()], born.addresses.clone())?;
+            root.add("arrow", &[&postcard::to_stdvec(column)?, &feed::born::encode(&one)?])?;
+        }
+    }
+    Ok(())
+}
+
+fn seed_safekeeper(root: &Root, cluster: &Cluster) -> Result<()> {
+    for member in cluster.config().with_role(node::Role::Safekeeper) {
+        let [control, progress] =
+            ["control", "progress"].map(|file| fs::read(cluster.node_dir(&member.name).join(file)));
+        // A value follows a format and a length. What follows it in turn is ignored.
+        root.add("safekeeper", &[&control?[8..], &progress?[8..], &[0; 64]])?;
+    }
+    Ok(())
 }
 
 /// Without its free space.
@@ -182,7 +235,10 @@ async fn seed_bucket(root: &Root, store: &dyn ObjectStore) -> Result<()> {
         let bytes = store.get(&object.location).await?.bytes().await?;
         let key = object.location.as_ref();
         if key.ends_with("manifest") {
-            root.add("manifest", &[&pageserver::fuzz::unsealed(&bytes)?])?;
+            let plain = pageserver::fuzz::unsealed(&bytes)?;
+            root.add("manifest", &[&plain])?;
+            let [root_with_list, list] = pageserver::fuzz::listed(&plain)?;
+            root.add("manifest", &[&root_with_list, &list])?;
         } else if key.starts_with("lake/") {
             let last_frames = memchr::memmem::rfind_iter(&bytes, ZSTD_MAGIC).take(2);
             for frame in last_frames.map(|start| &bytes[start..]) {

@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use bucket::{Bucket, Deposed, Stored, Unreadable, manifest_path};
-pub use lists::Root;
+pub use lists::{List, ListId, Root};
 
 use crate::health::Concern;
 use crate::layer::Layer;

@@ -9,6 +9,7 @@
 //! | `epoch-N/` | all of those, from before a restore | never again, and not read |
 
 mod files;
+pub mod fuzz;
 mod segments;
 mod store;
 mod writer;
