@@ -50,6 +50,7 @@ bool statements_report(StringInfo report);
 void statements_define(StringInfo section);
 void statements_resume(StringInfo section);
 bool statements_are_worn(void);
+uint64 hash_text(const char *text, uint64 seed);
 
 /* sequences.c */
 bool sequences_report(StringInfo report);

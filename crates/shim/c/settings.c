@@ -5,6 +5,7 @@
 #include "mb/pg_wchar.h"
 #include "utils/guc_tables.h"
 #include "utils/memutils.h"
+#include "utils/plancache.h"
 #include "utils/timestamp.h"
 
 /*
@@ -26,6 +27,15 @@ typedef struct {
     GucSource source;
     char *value;
 } Default;
+
+/* An entry of the section. */
+typedef struct {
+    const char *name, *value;
+    GucSource source;
+    GucContext context;
+    Oid role;
+    bool is_custom;
+} Described;
 
 static MemoryContext defaults_memory;
 static List *defaults;
@@ -229,23 +239,48 @@ static void remove_last_sessions(void)
     }
 }
 
+static Described read_described(StringInfo section)
+{
+    Described setting;
+
+    setting.name = pq_getmsgrawstring(section);
+    setting.value = pq_getmsgrawstring(section);
+    setting.source = pq_getmsgbyte(section);
+    setting.context = pq_getmsgbyte(section);
+    setting.role = pq_getmsgint(section, 4);
+    setting.is_custom = strchr(setting.name, '.') != NULL;
+    return setting;
+}
+
+static uint64 hash_custom_settings(StringInfoData section)
+{
+    uint64 hash = 0;
+
+    while (section.cursor < section.len) {
+        Described setting = read_described(&section);
+
+        if (setting.is_custom)
+            hash = hash_text(setting.value, hash_text(setting.name, hash));
+    }
+    return hash;
+}
+
 void settings_resume(StringInfo section)
 {
+    /* Applications read a session's tenant through a function marked IMMUTABLE, which puts it in plans. */
+    if (hash_custom_settings(*section) != hash_custom_settings(reported))
+        ResetPlanCache();
     need_transaction();
     remove_last_sessions();
     while (section->cursor < section->len) {
-        const char *name = pq_getmsgrawstring(section);
-        const char *value = pq_getmsgrawstring(section);
-        GucSource source = pq_getmsgbyte(section);
-        GucContext context = pq_getmsgbyte(section);
-        Oid role = pq_getmsgint(section, 4);
-        bool is_custom = strchr(name, '.') != NULL;
+        Described setting = read_described(section);
+        bool has_value = setting.source != PGC_S_DEFAULT;
 
-        if (is_custom)
-            reveal(name);
+        if (setting.is_custom)
+            reveal(setting.name);
         /* A library that is loaded here may refuse a custom value, as it would on being loaded there. */
-        set_config_option_ext(name, value, source == PGC_S_DEFAULT ? PGC_USERSET : context, source, role,
-                              GUC_ACTION_SET, source != PGC_S_DEFAULT, is_custom ? DEBUG1 : ERROR, false);
+        set_config_option_ext(setting.name, setting.value, has_value ? setting.context : PGC_USERSET, setting.source,
+                              setting.role, GUC_ACTION_SET, has_value, setting.is_custom ? DEBUG1 : ERROR, false);
     }
     resetStringInfo(&reported);
     appendBinaryStringInfo(&reported, section->data, section->len);

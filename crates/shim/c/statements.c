@@ -36,17 +36,14 @@
 #define DEFINITIONS_MAX 2048
 #define DEFINITION_BYTES_MAX (4 << 20)
 
-#define UNKNOWN_DIALECT 0
-
 typedef struct {
     char id[DEFINITION_ID_BYTES];
     char *body;
     int body_bytes;
     /* The plan that outlives sessions, if there is one. */
     CachedPlanSource *plan;
-    /* The plan's constants were read no earlier than this, and under these settings. */
+    /* The plan's constants were read no earlier than this. */
     TimestampTz read_since;
-    uint64 dialect;
     /* The last session that had the plan under a name. */
     uint64 named_by;
 } Definition;
@@ -69,7 +66,7 @@ static bool has_mixed_dialects = true;
 static long reported_count;
 static bool has_dropped;
 
-static uint64 hash_text(const char *text, uint64 seed)
+uint64 hash_text(const char *text, uint64 seed)
 {
     return hash_bytes_extended((const unsigned char *) text, strlen(text), seed);
 }
@@ -80,7 +77,7 @@ static uint64 dialect(void)
     uint64 choices = DateOrder | IntervalStyle << 4 | Array_nulls << 8 | Transform_null_equals << 9 | xmloption << 10;
     uint64 zones = hash_text(GetConfigOption("timezone_abbreviations", false, false), choices);
 
-    return hash_text(locale_monetary, hash_text(pg_get_timezone_name(session_timezone), zones)) | 1;
+    return hash_text(locale_monetary, hash_text(pg_get_timezone_name(session_timezone), zones));
 }
 
 static void on_analysis(ParseState *state, Query *query, JumbleState *jumble)
@@ -165,7 +162,7 @@ static void write_body(StringInfo body, const PreparedStatement *statement)
     const CachedPlanSource *plan = statement->plansource;
 
     /* Sessions that would keep invalidating each other's plan get one each. */
-    pq_sendint64(body, hash_text(namespace_search_path, dialect()));
+    pq_sendint64(body, hash_text(namespace_search_path, 0));
     appendBinaryStringInfo(body, plan->query_string, strlen(plan->query_string) + 1);
     pq_sendbyte(body, statement->from_sql);
     pq_sendint32(body, plan->raw_parse_tree ? plan->raw_parse_tree->stmt_location : 0);
@@ -335,20 +332,16 @@ static void remove_last_sessions(void)
         return;
     hash_seq_init(&scan, prepared);
     for (PreparedStatement *statement; (statement = hash_seq_search(&scan)) != NULL;) {
-        Definition *definition = definition_of(statement->plansource);
-
-        if (definition->plan == statement->plansource)
-            definition->dialect = has_mixed_dialects ? UNKNOWN_DIALECT : session_dialect;
-        else
+        if (definition_of(statement->plansource)->plan != statement->plansource)
             DropCachedPlan(statement->plansource);
         hash_search(prepared, statement->stmt_name, HASH_REMOVE, NULL);
     }
 }
 
-/* A constant such as 'today' must not be older than the session's statement, nor another zone's. */
+/* A constant such as 'today' must not be older than the session's statement. */
 static void refresh(Definition *definition, TimestampTz prepared_at)
 {
-    if (definition->dialect == session_dialect && definition->read_since >= prepared_at)
+    if (definition->read_since >= prepared_at)
         return;
     definition->read_since = GetCurrentTimestamp();
     if (needs_analysis(definition->plan))
@@ -383,6 +376,9 @@ void statements_resume(StringInfo section)
 
     remove_last_sessions();
     session_number++;
+    /* No constant may be another zone's, whether in these plans or in PL/pgSQL's. */
+    if (has_mixed_dialects || session_dialect != dialect())
+        ResetPlanCache();
     session_dialect = dialect();
     has_mixed_dialects = false;
     for (int i = 0; i < count; i++) {

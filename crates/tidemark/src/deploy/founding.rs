@@ -2,6 +2,9 @@
 //!
 //! An empty directory otherwise means a wiped member. So a founder takes a ticket in the bucket that
 //! is given out once, and no configuration or installer, however often it is run, makes a second.
+//!
+//! One that came late has rejoined and left its ticket, and may take it after losing its disk. That is
+//! harmless: a majority knows it by a later incarnation, so the founder counts as a disk rolled back.
 
 use std::time::Duration;
 

@@ -1,0 +1,25 @@
+# An independent audit of logins, pooling and deletion
+
+The code that admits users and the code that deletes objects were read by someone who had written neither, and each
+suspicion was tried on a running cluster where that was possible.
+
+## A pooled session got another's constants (a wrong answer)
+
+PL/pgSQL keeps its plans in the backend, with their constants already read. Two sessions of one role called a function
+that returns `'2020-01-01'::timestamptz`, one in UTC and one in Tokyo. Directly they got 1577836800 and 1577804400.
+Through the pool both got the first. Worse, a function that reads `current_setting('app.tenant')` and is marked
+`IMMUTABLE` gave tenant b the name of tenant a. That marking is untrue, but it is common, and it works in PostgreSQL
+for as long as a session has one tenant.
+
+The shim had guarded prepared statements' plans one by one, and the tests had no function with such a constant. Now a
+backend invalidates all its plans when the next session has another time zone, date order or custom setting. Doing so
+for any change of settings would be simpler, but sessions that differ only in `application_name` would pay for it. The
+cost, not measured, is that sessions which do differ plan again whenever they follow each other.
+
+## A wrong guess: the founder that comes late
+
+A founder that starts after the first election rejoins, and leaves its ticket in the bucket. We let one do so, had it
+acknowledge a commit with one peer, wiped it, and started it beside the other peer alone. It did take the ticket and
+format itself. But the commit was not lost: to rejoin, it had made a majority save its new incarnation, so that peer
+found it rolled back, and nothing was elected. Spending the ticket before rejoining would have made a wiped member wait
+for the bucket, and gained nothing.
