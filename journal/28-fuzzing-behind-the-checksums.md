@@ -52,5 +52,6 @@ allocation beyond 512 MB and no hang. That is short. Edges are those of our own 
 | `frames` | 1,293,079 | 4,850 | `view` | 183,147 | 2,205 |
 | `cut` | 1,173,226 | 4,303 | `page` | 50,232 | 2,439 |
 
-`make test` replays the inputs that caused the failures above. [The crate's README](../crates/fuzz/README.md) lists what is
+A second run, of 45 s each, tried 9,817,153 more and found nothing. `make test` replays the inputs that caused
+the failures above. [The crate's README](../crates/fuzz/README.md) lists what is
 not fuzzed.
