@@ -16,6 +16,13 @@ backend invalidates all its plans when the next session has another time zone, d
 for any change of settings would be simpler, but sessions that differ only in `application_name` would pay for it. The
 cost, not measured, is that sessions which do differ plan again whenever they follow each other.
 
+## A sweep did not wait for the fence
+
+A new uploader begins to sweep and to claim the lake's head at the same time. Until the claim lands, a frozen
+predecessor can still publish its draft, and that may have an image which no manifest names any more. This was found by
+reading and not seen on a cluster: it needs the claim to be held up while other requests succeed. A sweep now fails
+unless the head that it reads has its own generation or a later one.
+
 ## A wrong guess: the founder that comes late
 
 A founder that starts after the first election rejoins, and leaves its ticket in the bucket. We let one do so, had it

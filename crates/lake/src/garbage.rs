@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use base::Lsn;
 
 use crate::cut::{Cut, Listing, Stamp};
@@ -26,8 +26,10 @@ impl Lake {
     /// Gives up the cuts before `position`. `None` if there is no cut to keep yet.
     ///
     /// Images from before `position` that have not entered a cut by now are the caller's concern.
-    pub async fn keep_from(&self, position: Lsn) -> Result<Option<Kept>> {
+    /// An earlier publisher may have some in a draft, so this fails until `generation` has fenced it.
+    pub async fn keep_from(&self, position: Lsn, generation: u64) -> Result<Option<Kept>> {
         let head = self.refreshed_head().await?.head;
+        ensure!(head.generation >= generation, "the last publisher has not been fenced yet");
         let (earlier, later) =
             head.pages.split_at(head.pages.partition_point(|page| page.position < position));
         let mut retained: Vec<Entry> = Vec::new();

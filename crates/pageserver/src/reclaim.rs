@@ -53,7 +53,7 @@ pub async fn sweep(replica: &Replica) -> Result<(), Refusal> {
     let shard = &replica.shard;
     let sweep = async {
         let (layers, shared) =
-            tokio::try_join!(sweep::layers(shard, ours), replica.transcoder.garbage())?;
+            tokio::try_join!(sweep::layers(shard, ours), replica.transcoder.garbage(ours))?;
         sweep::delete(shard, ours, &[layers, shared].concat()).await
     };
     sweep.await.map_err(|error| Refusal::Unavailable(format!("{error:#}")))

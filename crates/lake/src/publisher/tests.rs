@@ -101,7 +101,7 @@ async fn the_cuts_that_are_kept_can_be_found_after_all_else_is_deleted() {
         // The second time, the head may have dropped pages, and the first may have deleted cuts.
         for _ in 0..2 {
             drop(upload(&publisher, newest + 1).await);
-            let kept = publisher.lake.keep_from(Lsn(oldest)).await.unwrap().unwrap();
+            let kept = publisher.lake.keep_from(Lsn(oldest), 1).await.unwrap().unwrap();
             for key in bucket.keys().await.iter().filter(|key| !kept.includes(key.as_ref())) {
                 bucket.store.delete(key).await.unwrap();
             }
@@ -116,6 +116,17 @@ async fn the_cuts_that_are_kept_can_be_found_after_all_else_is_deleted() {
         assert!(bucket.keys().await.len() as u64 <= newest - oldest + 20);
     }
     assert!(publisher.head.head.pages.len() <= 2);
+}
+
+#[tokio::test]
+async fn nothing_is_garbage_while_an_earlier_publisher_can_still_publish() {
+    let bucket = Bucket::new();
+    let mut old = bucket.claim(1).await.unwrap();
+    old.publish(upload(&old, 1).await).await.unwrap();
+    let successor = bucket.fresh_node();
+    assert!(successor.keep_from(Lsn(1), 2).await.is_err());
+    bucket.claim(2).await.unwrap();
+    assert!(successor.keep_from(Lsn(1), 2).await.unwrap().is_some());
 }
 
 #[tokio::test]

@@ -17,29 +17,35 @@ impl Transcoder {
     pub(super) async fn keep_sweeping(&self, ours: Generation) {
         let oldest = || least_oldest(&self.survey.borrow().manifests);
         loop {
-            let Err(error) = sweep::run(&self.shard, ours, || self.garbage(), oldest).await;
+            let Err(error) = sweep::run(&self.shard, ours, || self.garbage(ours), oldest).await;
             tracing::warn!("cannot sweep the lake and the log: {error:#}");
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    pub async fn garbage(&self) -> Result<Vec<Path>> {
+    pub async fn garbage(&self, ours: Generation) -> Result<Vec<Path>> {
         if self.shard.number != 0 {
             return Ok(Vec::new());
         }
         let manifests = &self.survey().await?.manifests;
         let oldest = least_oldest(manifests);
-        let (lake, log) = tokio::try_join!(self.in_lake(manifests, oldest), self.in_log(oldest))?;
+        let (lake, log) =
+            tokio::try_join!(self.in_lake(ours, manifests, oldest), self.in_log(oldest))?;
         Ok([lake, log].concat())
     }
 
     /// No later manifest names an object that these do not, unless a cut from `oldest` on has it or
     /// it is an image from `oldest` on.
-    async fn in_lake(&self, manifests: &[Arc<Manifest>], oldest: Lsn) -> Result<Vec<Path>> {
+    async fn in_lake(
+        &self,
+        ours: Generation,
+        manifests: &[Arc<Manifest>],
+        oldest: Lsn,
+    ) -> Result<Vec<Path>> {
         // The cut under way may have images from older manifests. The cuts after it will not.
         drop(self.drafting.lock().await);
         let (kept, mut objects) = tokio::join!(
-            self.shard.lake.keep_from(oldest),
+            self.shard.lake.keep_from(oldest, ours.0),
             self.shard.bucket.list(lake::DIRECTORY)
         );
         let Some(kept) = kept? else { return Ok(Vec::new()) };
