@@ -23,6 +23,15 @@ predecessor can still publish its draft, and that may have an image which no man
 reading and not seen on a cluster: it needs the claim to be held up while other requests succeed. A sweep now fails
 unless the head that it reads has its own generation or a later one.
 
+## Found by reading, and mended without being reproduced
+
+- A new uploader could sweep the lake before it had fenced the old publisher, which could then publish a cut that named a
+  deleted image. The sweep now waits for the fence.
+- Passwords are asked for by a hook. A library that was preloaded after the shim, and did not pass the hook on, would have let
+  everyone in. The shim is now loaded last.
+- The note of a clean stop was withdrawn by `up` and `node start`, but not by a safekeeper that was started by hand. After a loss
+  of most disks, `up` would then have restored without its commits, and said nothing. The safekeeper now withdraws it itself.
+
 ## A wrong guess: the founder that comes late
 
 A founder that starts after the first election rejoins, and leaves its ticket in the bucket. We let one do so, had it

@@ -125,7 +125,11 @@ impl Settings {
     pub fn for_primary(config: &PostgresConfig, address: &str) -> Result<Settings> {
         let (host, port) =
             address.rsplit_once(':').with_context(|| format!("{address} has no port"))?;
-        let libraries = [Some(ShimDirectory::library()), config.settings.get(PRELOAD).cloned()];
+        // The shim comes last, so that no other library can drop its hooks: one of them asks for passwords.
+        let libraries = [
+            config.settings.get(PRELOAD).filter(|own| !own.is_empty()).cloned(),
+            Some(ShimDirectory::library()),
+        ];
         let mut pinned: Vec<_> =
             PINNED.iter().map(|&(name, value)| (name, value.to_owned())).collect();
         pinned.extend([

@@ -8,7 +8,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use node::{NodeConfig, Role};
 
 use crate::deploy::founding;
-use crate::restore::epoch;
+use crate::restore::{clean_stop, epoch};
 
 #[derive(Args)]
 pub struct RoleOptions {
@@ -43,6 +43,7 @@ async fn serve(role: Role, config: NodeConfig) -> Result<()> {
     match role {
         Role::Store => store::run(config).await,
         Role::Safekeeper => {
+            clean_stop::withdraw_for(&config)?;
             founding::enter(&config).await?;
             epoch::enter(&config).await?;
             safekeeper::run(config).await

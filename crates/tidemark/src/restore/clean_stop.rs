@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base::Lsn;
-use node::{ClusterConfig, Role, processes};
+use node::{ClusterConfig, NodeConfig, Role, processes};
 
 use super::{archive_log, as_client, ask_safekeepers, can_commit};
 use crate::cluster_dir::{ClusterDir, remove_file, write_private};
@@ -51,6 +51,14 @@ pub fn note(dir: &ClusterDir, position: Lsn) -> Result<()> {
 
 pub fn withdraw(dir: &ClusterDir) -> Result<()> {
     remove_file(&dir.stopped_file())
+}
+
+/// For a safekeeper of a cluster on this machine, which may have been started by hand.
+pub fn withdraw_for(config: &NodeConfig) -> Result<()> {
+    let Some(root) = config.dir.ancestors().nth(2) else { return Ok(()) };
+    let dir = ClusterDir::at(root)?;
+    let is_noted = dir.node_dir(&config.name) == config.dir && dir.stopped_file().exists();
+    if is_noted { withdraw(&dir) } else { Ok(()) }
 }
 
 /// Where the log ends, if the cluster was stopped cleanly and has not run since.

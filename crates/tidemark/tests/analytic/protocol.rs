@@ -189,6 +189,12 @@ async fn a_statement_can_be_stopped_and_is_bounded() {
         SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 5000000) b WHERE a + b = 7 * a::bigint";
     assert_eq!(refusal(&reader, few_pairs_match).await, "57014");
 
+    let hard_to_plan = vec!["(SELECT max(id) FROM t)"; 400].join(", ");
+    assert_eq!(
+        refusal(&reader, &format!("SET statement_timeout = 20; SELECT {hard_to_plan}")).await,
+        "57014"
+    );
+
     // A cancel that comes before the statement is lost, as it is in PostgreSQL.
     let keep_cancelling = async {
         loop {
@@ -256,26 +262,22 @@ async fn a_crowd_of_silent_strangers_keeps_nobody_out() {
     setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
     let (cluster, reader) = start(&[]).await;
     let address = cluster.config().member("query-1").unwrap().address.clone();
-    let mut crowd = Vec::new();
-    for number in 0..2000 {
-        let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
-        // Nothing, a request for TLS, or the start of a login.
-        let first: [&[u8]; 3] =
-            [b"", b"\0\0\0\x08\x04\xd2\x16\x2f", b"\0\0\0\x12\0\x03\0\0user\0any\0\0"];
-        socket.write_all(first[number % 3]).await.unwrap();
-        crowd.push(socket);
-    }
-    assert_eq!(cluster.olap("SELECT count(*) FROM t").await, "1000");
-    assert_eq!(answer(&reader, "SELECT count(*) FROM t").await, "1000");
-    assert!(cluster.metric("query-1", "tidemark_lobby_refused_total").await > 0.0);
-    assert!(cluster.metric("query-1", "tidemark_lobby_connections").await <= 1024.0);
-    // On a slow machine some run out of time before they are thrown out, and are not counted.
-    let is_closed = |socket: &&tokio::net::TcpStream| match socket.try_read(&mut [0; 256]) {
-        Ok(bytes) => bytes == 0,
-        Err(error) => error.kind() != std::io::ErrorKind::WouldBlock,
-    };
-    testkit::wait_until("the surplus to be sent away", async || {
-        crowd.iter().filter(is_closed).count() > 900
+    let mut crowd = std::collections::VecDeque::new();
+    // On a slow machine many run out of time before they are thrown out, and so more must come.
+    testkit::wait_until("hundreds to be thrown out", async || {
+        for number in 0..2000 {
+            let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+            // Nothing, a request for TLS, or the start of a login.
+            let first: [&[u8]; 3] =
+                [b"", b"\0\0\0\x08\x04\xd2\x16\x2f", b"\0\0\0\x12\0\x03\0\0user\0any\0\0"];
+            socket.write_all(first[number % 3]).await.unwrap();
+            crowd.push_back(socket);
+            crowd.drain(..crowd.len().saturating_sub(3000));
+        }
+        assert_eq!(cluster.olap("SELECT count(*) FROM t").await, "1000");
+        assert_eq!(answer(&reader, "SELECT count(*) FROM t").await, "1000");
+        assert!(cluster.metric("query-1", "tidemark_lobby_connections").await <= 1024.0);
+        cluster.metric("query-1", "tidemark_lobby_refused_total").await > 900.0
     })
     .await;
 }
