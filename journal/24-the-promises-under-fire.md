@@ -85,6 +85,15 @@ Locks on catalogs are released before the commit, so the rewrite meets an update
 `rewriteheap.c`, it puts the old version aside until it has seen the new one. If that is dead by then, it discards both,
 though the old one lives again.
 
+We took that for the whole cause, and kept aborts away from the rewrite. The test then failed again, with a table gone. Stock
+PostgreSQL has a second form of the bug, which needs no race. This lost the table each time that we tried it:
+
+```sql
+BEGIN; ALTER TABLE t ADD b int; SAVEPOINT s; ALTER TABLE t ADD c int; ROLLBACK TO s;    -- one session
+VACUUM FULL pg_class;                                                                   -- another, to its end
+COMMIT;                                                                                 -- the first
+```
+
 So the test was wrong to assume that PostgreSQL survives its workload. The rewrite of a catalog now runs while the other
-sessions stand between two statements. Their transactions stay open across it, so our reader still meets rewritten catalogs
+sessions stand between two statements. Unless they have rolled back to a savepoint, their transactions stay open across it, so our reader still meets rewritten catalogs
 with uncommitted rows, which then commit or abort. No rule was removed, and no limit changed.
