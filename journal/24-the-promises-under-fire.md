@@ -94,6 +94,8 @@ VACUUM FULL pg_class;                                                           
 COMMIT;                                                                                 -- the first
 ```
 
+With only that first cure, six copies of the grammar against the stock server lost `heir` and `summary` within four minutes.
+
 So the test was wrong to assume that PostgreSQL survives its workload. The rewrite of a catalog now runs while the other
 sessions stand between two statements. Unless they have rolled back to a savepoint, their transactions stay open across it, so our reader still meets rewritten catalogs
 with uncommitted rows, which then commit or abort. No rule was removed, and no limit changed.
