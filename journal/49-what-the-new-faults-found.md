@@ -40,6 +40,16 @@ With 3 s, the same episode took 2.9 s (one run).
 connection dead and its peer alive. And since a waiting primary's connections are idle, the episode that does the harm
 looks harmless.
 
+## A backend that outlived its directory
+
+**How it showed.** In the check after the last fixes, seed 710301: a backend of a deposed primary panicked, since it could not
+create a file. No client saw anything wrong, for the gate was shut.
+
+**Cause.** The leader handed over while its disk hung. Its postmaster did not end in time, so it alone was killed, and the directory
+was deleted under backends that still ran. They are now ended first. The episode gave 4 panics in 6 tries before, and none in 18 after.
+
+**Why it was missed.** A postmaster that is told to quit ends its backends within milliseconds, unless it hangs itself.
+
 ## The harness's own
 
 A full disk makes PostgreSQL panic when it writes its log, which the harness took for a crash of its own accord. That one

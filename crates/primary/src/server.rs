@@ -131,6 +131,10 @@ impl Server {
         if timeout(QUIT_WAIT_MAX, self.postmaster.wait()).await.is_err() {
             let _ = self.postmaster.kill().await;
         }
+        // A postmaster that was killed leaves its backends, and they panic if their directory goes.
+        if let Err(error) = node::processes::end(&[self.directory.path().to_owned()]).await {
+            tracing::warn!("{error:#}");
+        }
     }
 
     fn is_stopped(&self) -> bool {

@@ -106,4 +106,10 @@ mod with_probes {
     async fn seed_1103() {
         replay(1103).await;
     }
+
+    /// The leader hands over while its disk hangs. A backend once outlived its directory, and panicked.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn seed_710301() {
+        replay(710301).await;
+    }
 }
