@@ -98,4 +98,5 @@ With only that first cure, six copies of the grammar against the stock server lo
 
 So the test was wrong to assume that PostgreSQL survives its workload. The rewrite of a catalog now runs while the other
 sessions stand between two statements. Unless they have rolled back to a savepoint, their transactions stay open across it, so our reader still meets rewritten catalogs
-with uncommitted rows, which then commit or abort. No rule was removed, and no limit changed.
+with uncommitted rows, which then commit or abort. No rule was removed, and no limit changed. In 104 runs of 30 s
+the stock server then lost nothing. The cost is one case that it would survive: a savepoint that is open across the rewrite.
