@@ -33,3 +33,11 @@ and presumes that the pages are the side that is right.
 **What went wrong.** An image at a cut can be ahead of the change layers, and is published only with them. On a disk of 40 MB
 one image of 64 MB filled the allowance for unpublished layers, so ingest could not write the layers that it was waiting for.
 The test of a disk smaller than the data hung. Layers are now flushed up to the cut first.
+
+## A replica gave up pages for an image that was lost
+
+`images/losses` failed once: an image was never written again, though the second replica had had its pages. The object was lost
+just after it was published. That replica failed to rebuild it, logged that, and adopted the manifest all the same, after which its
+older layers were no longer read. It now keeps to its own layers until the image has been written again, or until it takes over.
+The test usually gave the replica time to rebuild first. Our first thought was to make it wait for that; an independent review
+showed that this would only have hidden the defect.

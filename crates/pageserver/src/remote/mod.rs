@@ -168,7 +168,8 @@ impl Remote {
             .find(|member| manifest.revision == 0 || member.name == manifest.uploader)
     }
 
-    /// Reads from the manifest's layers in place of own ones. False if ingest is not there yet.
+    /// Reads from the manifest's layers in place of own ones. False if ingest is not there yet,
+    /// or if the bucket has lost a new image, which the uploader must first write again.
     async fn adopt(&self, manifest: &Arc<Manifest>, warm_up_first: bool) -> Result<bool> {
         let shard = &self.shard;
         let mut catalog = shard.layers().catalog.clone();
@@ -190,7 +191,18 @@ impl Remote {
             let known = shard.layers();
             catalog.adopt(manifest.clone());
             let is_new = |layer: &Layer| !known.contains(layer.id);
-            crate::cache::warm_up(shard, &LayerMap::new(catalog), is_new).await;
+            let offered = LayerMap::new(catalog);
+            crate::cache::warm_up(shard, &offered, is_new).await;
+            // The layers that such an image would replace may be the last that give its pages.
+            let (lost, current) = (shard.lake.lost(), offered.current(&shard.view().lifetimes));
+            let is_lost = |layer: &Layer| {
+                let mut extents = layer.table_part().into_iter().flat_map(|part| &part.extents);
+                extents.any(|extent| lost.iter().any(|key| **key == *extent.key))
+            };
+            let mut needed = offered.layers().filter(|it| current.contains(&it.id) && is_new(it));
+            if needed.any(|layer| is_lost(layer) && !shard.disk.has(layer)) {
+                return Ok(false);
+            }
         }
         let manifest = manifest.clone();
         shard
