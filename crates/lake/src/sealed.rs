@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Of the head, cuts, listings and file indexes, with the catalog and the cursor inside them.
-const FORMAT: u16 = 1;
+const FORMAT: u16 = 2;
 
 /// Far more than any record has. Without a bound, a small object could stand for terabytes.
 const PLAIN_BYTES_MAX: u64 = 1 << 30;

@@ -14,6 +14,7 @@ mod metrics;
 mod positions;
 mod protocol;
 mod reading;
+mod rights;
 mod scan;
 mod server;
 mod session;

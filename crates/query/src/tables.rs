@@ -17,6 +17,7 @@ use sql::{Part, Relation, TableColumn};
 use types::{Definitions, Error, Result, SqlState};
 
 use crate::reading::Reading;
+use crate::rights::{Rights, denied};
 use crate::scan::{Files, TableScan, Tally};
 use crate::sessions::Neighbours;
 
@@ -76,16 +77,10 @@ pub struct Tables {
     rights: Rights,
     /// Inside a view, the role whose policies PostgreSQL would apply.
     view_role: Option<u32>,
+    /// Inside a view whose query is the same today.
+    is_in_present_view: bool,
     /// Tables that were asked for before they were loaded, and so were given without their rows.
     missing: Arc<Mutex<BTreeSet<TableId>>>,
-}
-
-#[derive(Clone, Debug)]
-struct Rights {
-    role: u32,
-    /// The newest that the node has, as is the database.
-    catalog: Arc<Catalog>,
-    database: Arc<Database>,
 }
 
 impl Tables {
@@ -122,6 +117,7 @@ impl Tables {
             rights,
             reader: who.role,
             view_role: None,
+            is_in_present_view: false,
             missing: Arc::default(),
             neighbours,
         })
@@ -143,10 +139,9 @@ impl Tables {
 
     /// Names are looked for only in schemas that exist, and that the role may use.
     pub fn may_search(&self, schema: &str) -> bool {
-        let Rights { role, catalog, database } = &self.rights;
-        self.database.schema(schema).is_some_and(|then| {
-            catalog.roles.may_use(*role, database, database.schemas.get(&then.oid).unwrap_or(then))
-        })
+        let now = &self.rights.database.schemas;
+        let then = self.database.schema(schema);
+        then.is_some_and(|then| self.rights.may_use(now.get(&then.oid).unwrap_or(then)))
     }
 
     /// The names that the role and the database had then. Their present ones may have been others'.
@@ -162,16 +157,32 @@ impl Tables {
         self.database.table(schema, name).is_some()
     }
 
-    fn view(&self, table: &Arc<Table>, view: &View) -> Result<Relation> {
+    /// A view's names were looked up when it was made, and it is read with the rights that it lends.
+    /// Both hold only where today's view means this table. Otherwise the reader might have named it.
+    fn rights_on(&self, table: &Table) -> Result<Rights> {
+        if self.is_in_present_view && self.rights.has_kept_its_names(table) {
+            return Ok(self.rights.clone());
+        }
+        let own = self.rights.of(self.reader);
+        own.check_schema(table, self.database.schema(&table.schema))?;
+        Ok(own)
+    }
+
+    fn view(&self, table: &Arc<Table>, view: &View, rights: &Rights) -> Result<Relation> {
         let all: Vec<_> = table.columns.iter().map(|column| column.number).collect();
-        self.rights.check(table, &all)?;
+        rights.check(table, &all)?;
         let refusal =
             |construct| Error::unsupported(format!("{construct}, in the view \"{}\",", table.name));
         Ok(Relation::View { sql: view.sql.clone().map_err(refusal)? })
     }
 
     /// The rows of one member of `head`'s family, in `head`'s columns.
-    fn part(&self, head: &Arc<Table>, member: &Table) -> Result<Option<Arc<dyn TableProvider>>> {
+    fn part(
+        &self,
+        head: &Arc<Table>,
+        member: &Arc<Table>,
+        rights: &Rights,
+    ) -> Result<Option<Arc<dyn TableProvider>>> {
         let columns = if member.id == head.id {
             head.columns.clone()
         } else {
@@ -200,7 +211,8 @@ impl Tables {
             rows: Arc::new(scan),
             key: primary_key(head),
             table: head.clone(),
-            rights: self.rights.clone(),
+            member: member.clone(),
+            rights: rights.clone(),
         })))
     }
 }
@@ -210,23 +222,22 @@ impl sql::Catalog for Tables {
         if (schema, name) == ("pg_catalog", "pg_stat_activity") {
             return self.neighbours.activity().map(Some);
         }
-        // A view's names were looked up when it was made.
-        let is_named = self.view_role.is_none() && self.database.schema(schema).is_some();
-        if is_named && !self.may_search(schema) {
-            return Err(denied("schema", schema));
-        }
-        let Some(table) = self.database.table(schema, name) else { return Ok(None) };
-        self.rights.check(table, &[])?;
+        let Some(table) = self.database.table(schema, name) else {
+            let is_closed = self.database.schema(schema).is_some() && !self.may_search(schema);
+            return if is_closed { Err(denied("schema", schema)) } else { Ok(None) };
+        };
+        let rights = self.rights_on(table)?;
+        rights.check(table, &[])?;
         if let TableKind::View(view) = &table.kind {
-            return self.view(table, view).map(Some);
+            return self.view(table, view, &rights).map(Some);
         }
         // PostgreSQL would apply the policies of a view's owner, even for a reader who is exempt.
         if let Some(role) = self.view_role {
-            Rights { role, ..self.rights.clone() }.check_no_policies(table)?;
+            rights.of(role).check_no_policies(table)?;
         }
         let mut parts = Vec::new();
         for member in self.database.family(table) {
-            parts.extend(self.part(table, member)?.map(|rows| Part {
+            parts.extend(self.part(table, member, &rights)?.map(|rows| Part {
                 oid: member.id.oid,
                 rows,
                 applies_hints: true,
@@ -258,34 +269,14 @@ impl sql::Catalog for Tables {
     fn inside_view(&self, schema: &str, name: &str) -> Option<Box<dyn sql::Catalog>> {
         let then = self.database.table(schema, name)?;
         let TableKind::View(view) = &then.kind else { return None };
-        let now = self.rights.database.tables.get(&then.id.oid).filter(|now| now.kind == then.kind);
+        let now = self.rights.present(then).filter(|now| now.kind == then.kind);
         let lender = now.filter(|_| !view.is_security_invoker && !view.is_security_barrier);
         let mut inside = self.clone();
         inside.rights.role = lender.map_or(self.reader, |view| view.access.owner);
+        inside.is_in_present_view = now.is_some();
         let owner = now.unwrap_or(then).access.owner;
         inside.view_role = Some(if view.is_security_invoker { self.reader } else { owner });
         Some(Box::new(inside))
-    }
-}
-
-impl Rights {
-    /// A table that has been dropped keeps the privileges that it had at the position.
-    fn check(&self, then: &Arc<Table>, columns: &[i16]) -> Result<()> {
-        let Rights { role, catalog, database } = self;
-        let table = database.tables.get(&then.id.oid).unwrap_or(then);
-        if !catalog.roles.may_select(*role, database, table, columns) {
-            return Err(denied("table", &then.name));
-        }
-        self.check_no_policies(then)
-    }
-
-    fn check_no_policies(&self, then: &Arc<Table>) -> Result<()> {
-        let Rights { role, catalog, database } = self;
-        let table = database.tables.get(&then.id.oid).unwrap_or(then);
-        if catalog.roles.is_under_row_security(*role, database, table) {
-            return Err(Error::unsupported(format!("the row-level security of \"{}\"", then.name)));
-        }
-        Ok(())
     }
 }
 
@@ -298,16 +289,14 @@ fn primary_key(table: &Table) -> Constraints {
     Constraints::new_unverified(key.map(Constraint::PrimaryKey).into_iter().collect())
 }
 
-fn denied(kind: &str, name: &str) -> Error {
-    SqlState::INSUFFICIENT_PRIVILEGE.error(format!("permission denied for {kind} {name}"))
-}
-
 /// Checks the privileges on columns at the scan, where no column can be read without being named.
 #[derive(Debug)]
 struct Guarded {
     rows: Arc<dyn TableProvider>,
     key: Constraints,
     table: Arc<Table>,
+    /// The table itself, or the partition or heir whose rows these are.
+    member: Arc<Table>,
     rights: Rights,
 }
 
@@ -352,6 +341,7 @@ impl TableProvider for Guarded {
         let numbers: Vec<_> = read.map(|(_, column)| column.number).collect();
         self.rights
             .check(&self.table, &numbers)
+            .and_then(|()| self.rights.check_member(&self.table, &self.member, &numbers))
             .map_err(|error| DataFusionError::External(error.into()))?;
         self.rows.scan(session, projection, filters, limit).await
     }

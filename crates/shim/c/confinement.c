@@ -10,9 +10,14 @@
 #include "access/transam.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_language.h"
+#include "catalog/pg_largeobject.h"
 #include "catalog/pg_proc.h"
+#include "catalog/pg_statistic.h"
+#include "catalog/pg_statistic_ext_data.h"
+#include "catalog/pg_user_mapping.h"
 #include "executor/executor.h"
 #include "fmgr.h"
+#include "utils/acl.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
@@ -71,6 +76,21 @@ static bool on_function_lookup(Oid function)
     return false;
 }
 
+/* PostgreSQL's views show these to whoever had some privilege at the position. */
+static bool holds_users_values(Oid relation)
+{
+    return relation >= FirstNormalObjectId || relation == StatisticRelationId ||
+           relation == StatisticExtDataRelationId || relation == LargeObjectRelationId ||
+           relation == UserMappingRelationId;
+}
+
+/* The role may have been a superuser then. So it reads only what every role may. */
+static bool takes_a_privilege(const RangeTblEntry *entry)
+{
+    return entry->requiredPerms != 0 && !OidIsValid(entry->checkAsUser) &&
+           pg_class_aclcheck(entry->relid, ACL_ID_PUBLIC, ACL_SELECT) != ACLCHECK_OK;
+}
+
 static bool on_relations(List *range_table, bool reports pg_attribute_unused())
 {
     ListCell *cell;
@@ -78,7 +98,7 @@ static bool on_relations(List *range_table, bool reports pg_attribute_unused())
     foreach (cell, range_table) {
         RangeTblEntry *entry = lfirst(cell);
 
-        if (entry->rtekind == RTE_RELATION && entry->relid >= FirstNormalObjectId)
+        if (entry->rtekind == RTE_RELATION && (holds_users_values(entry->relid) || takes_a_privilege(entry)))
             refuse("table", get_rel_name(entry->relid));
     }
     return true;

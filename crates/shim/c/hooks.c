@@ -87,6 +87,16 @@ static bool creates_extension(Node *statement, const char *name)
     return IsA(statement, CreateExtensionStmt) && strcmp(((CreateExtensionStmt *) statement)->extname, name) == 0;
 }
 
+static bool chooses_database_oid(Node *statement)
+{
+    ListCell *cell;
+
+    foreach (cell, IsA(statement, CreatedbStmt) ? ((CreatedbStmt *) statement)->options : NIL)
+        if (strcmp(lfirst_node(DefElem, cell)->defname, "oid") == 0)
+            return true;
+    return false;
+}
+
 static void refuse_if_unsafe(Node *statement)
 {
     if (IsA(statement, CreateTableSpaceStmt))
@@ -99,6 +109,9 @@ static void refuse_if_unsafe(Node *statement)
         refuse("adminpack", "The files that it writes would not be there after a failover.");
     if (creates_extension(statement, "pg_walinspect"))
         refuse("pg_walinspect", "The primary keeps no log. Run pg_waldump on a safekeeper's directory.");
+    if (chooses_database_oid(statement) && !superuser())
+        refuse("choosing a database's OID, except by a superuser",
+               "It could take the place of a dropped database at old positions.");
     if (IsA(statement, AlterSystemStmt))
         PreventCommandDuringRecovery("ALTER SYSTEM");
 }

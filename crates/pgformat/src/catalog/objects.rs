@@ -54,6 +54,8 @@ impl CatalogRow for PgClass {
 }
 
 pub struct PgAttribute {
+    /// The transaction that wrote this row. Freezing and rewriting the catalog both keep it.
+    pub xmin: u32,
     pub relation: Oid,
     pub name: String,
     pub type_oid: Oid,
@@ -81,6 +83,7 @@ impl CatalogRow for PgAttribute {
         let is_not_null = row.after("cc")?.bool()?;
         let has_missing = row.after("c")?.bool()?;
         Ok(PgAttribute {
+            xmin: row.xmin,
             relation,
             name,
             type_oid,

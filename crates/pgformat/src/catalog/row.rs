@@ -42,13 +42,14 @@ impl Grant {
 type Fetch<'a, E> = dyn FnMut(Pointer) -> Result<Vec<u8>, E> + 'a;
 
 pub struct Row<'a, E> {
+    pub(super) xmin: u32,
     attributes: Attributes<'a>,
     fetch: &'a mut Fetch<'a, E>,
 }
 
 impl<'a, E: From<Malformed>> Row<'a, E> {
     pub fn new(tuple: Tuple<'a>, fetch: &'a mut Fetch<'a, E>) -> Row<'a, E> {
-        Row { attributes: tuple.attributes(), fetch }
+        Row { xmin: tuple.xmin(), attributes: tuple.attributes(), fetch }
     }
 
     pub(super) fn oid(&mut self) -> Result<Oid, E> {

@@ -155,7 +155,7 @@ impl<'a> Tuple<'a> {
         &self.0[self.0[COLUMNS_OFFSET].into()..]
     }
 
-    fn xmin(self) -> u32 {
+    pub(crate) fn xmin(self) -> u32 {
         get_u32(self.0, XMIN)
     }
 

@@ -36,6 +36,8 @@ pub struct Role {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     pub owner: Oid,
+    /// The transaction that made it, which tells it from a later table with its oid. A view has none.
+    pub created_by: Option<u32>,
     pub(super) grants: Vec<Grant>,
     pub(super) column_grants: BTreeMap<i16, Vec<Grant>>,
     pub(super) has_row_security: bool,

@@ -20,6 +20,9 @@ use crate::{Error, Ledger, Pages};
 const TEMPORARY: u8 = b't';
 const UNLOGGED: u8 = b'u';
 
+/// The system column `cmax`. Its row is written with its table, and again only by a grant on it alone.
+const UNCHANGING_COLUMN: i16 = -5;
+
 /// A database whose catalogs cannot be read comes back empty, with the reason.
 pub fn read_database(
     row: &PgDatabase,
@@ -63,6 +66,7 @@ pub struct Rows<'a> {
     pub attributes: BTreeMap<Oid, Vec<PgAttribute>>,
     pub types: TypeResolver,
     pub collations: BTreeMap<Oid, PgCollation>,
+    creators: BTreeMap<Oid, u32>,
     children: BTreeMap<Oid, Vec<PgInherits>>,
     indexes: BTreeMap<Oid, Vec<PgIndex>>,
     pub view_queries: BTreeMap<Oid, String>,
@@ -88,6 +92,8 @@ impl<'a> Rows<'a> {
         scanner.classes = &classes;
 
         let mut attributes: Vec<PgAttribute> = scanner.scan()?;
+        let unchanging = attributes.iter().filter(|it| it.number == UNCHANGING_COLUMN);
+        let creators = unchanging.map(|it| (it.relation, it.xmin)).collect();
         attributes.retain(|attribute| attribute.number > 0);
         attributes.sort_unstable_by_key(|attribute| attribute.number);
         let mut children: Vec<PgInherits> = scanner.scan()?;
@@ -114,6 +120,7 @@ impl<'a> Rows<'a> {
             routines: Routines::read(&mut scanner)?,
             casts: scanner.scan()?,
             constraints: grouped(scanner.scan()?, |constraint: &PgConstraint| constraint.domain),
+            creators,
             view_queries,
             classes,
         })
@@ -148,6 +155,7 @@ impl<'a> Rows<'a> {
                 .collect(),
             access: Access {
                 owner: class.owner,
+                created_by: self.creators.get(&class.oid).copied(),
                 grants: grants(&class.acl, Some(class.owner), Privilege::Select),
                 column_grants: live().filter_map(|it| Some((it.number, it.acl.clone()?))).collect(),
                 has_row_security: class.has_row_security,

@@ -14,7 +14,7 @@ async fn log_in(cluster: &Cluster, credentials: &str, database: &str) -> Result<
 }
 
 /// A node that is behind says so, and the client tries again.
-async fn session_of(cluster: &Cluster, credentials: &str) -> Client {
+pub async fn session_of(cluster: &Cluster, credentials: &str) -> Client {
     let attempt = async || match log_in(cluster, credentials, "postgres").await {
         Err(code) if code == "57P03" => None,
         outcome => Some(outcome.unwrap()),

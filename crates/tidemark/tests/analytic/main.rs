@@ -5,6 +5,7 @@ mod bench;
 mod freshness;
 mod load;
 mod outages;
+mod past_privileges;
 mod positions;
 mod protocol;
 mod styles;

@@ -1,0 +1,119 @@
+//! What a role may read of the tables at some position: what today's grants give it.
+//!
+//! A grant is on a table or a column, not on its name, so each is first followed to the present. One
+//! that no longer exists has no grants. Its owner at the position may read it, and superusers.
+
+use std::sync::Arc;
+
+use rows::catalog::Schema;
+use rows::{Catalog, Column, Database, Table};
+use types::{Error, Result, SqlState};
+
+#[derive(Clone, Debug)]
+pub struct Rights {
+    pub role: u32,
+    /// The newest that the node has, as is the database.
+    pub catalog: Arc<Catalog>,
+    pub database: Arc<Database>,
+}
+
+impl Rights {
+    pub fn of(&self, role: u32) -> Rights {
+        Rights { role, ..self.clone() }
+    }
+
+    /// The same table as it is now, under whatever name.
+    pub fn present(&self, then: &Table) -> Option<&Arc<Table>> {
+        let now = self.database.tables.get(&then.id.oid);
+        now.filter(|now| now.access.created_by == then.access.created_by)
+    }
+
+    /// Whether the table's name, and those of its columns, have not passed to others since.
+    pub fn has_kept_its_names(&self, then: &Table) -> bool {
+        self.present(then).is_some_and(|now| {
+            let is_kept = |it: &Column| now.column(&it.name).is_none_or(|c| c.number == it.number);
+            (&now.schema, &now.name) == (&then.schema, &then.name)
+                && then.columns.iter().all(is_kept)
+        })
+    }
+
+    pub fn may_use(&self, schema: &Schema) -> bool {
+        self.catalog.roles.may_use(self.role, &self.database, schema)
+    }
+
+    /// A table is behind the schema that it is in now. One that is gone stays behind `schema_then`,
+    /// for as long as that exists.
+    pub fn check_schema(&self, then: &Table, schema_then: Option<&Schema>) -> Result<()> {
+        let schema = match self.present(then) {
+            Some(now) => self.database.schema(&now.schema),
+            None => schema_then.and_then(|it| self.database.schemas.get(&it.oid)),
+        };
+        match schema {
+            Some(schema) if !self.may_use(schema) => Err(denied("schema", &schema.name)),
+            _ => Ok(()),
+        }
+    }
+
+    /// For reading these columns, or if none is named, for counting the rows.
+    pub fn check(&self, then: &Table, columns: &[i16]) -> Result<()> {
+        let (roles, now) = (&self.catalog.roles, self.present(then));
+        let exists = |number: &i16| now.is_some_and(|now| column(now, *number).is_some());
+        let (kept, gone): (Vec<_>, Vec<_>) = columns.iter().copied().partition(exists);
+        let is_granted = |now: &Arc<Table>| roles.may_select(self.role, &self.database, now, &kept);
+        let was_owner = || roles.has_privileges_of(self.role, then.access.owner, &self.database);
+        let has_lost_any = || now.is_none() || !then.columns.iter().all(|it| exists(&it.number));
+        let is_allowed = match (kept.is_empty(), gone.is_empty()) {
+            (true, true) => now.is_some_and(is_granted) || was_owner() && has_lost_any(),
+            (true, false) => was_owner(),
+            (false, is_all_kept) => now.is_some_and(is_granted) && (is_all_kept || was_owner()),
+        };
+        if !is_allowed {
+            return Err(denied("table", &then.name));
+        }
+        self.check_no_policies(then)
+    }
+
+    /// For reading a partition or an heir by way of `head`, in `head`'s columns. The grants on `head`
+    /// cover it only if the same query would read the same values today.
+    pub fn check_member(&self, head: &Table, member: &Table, columns: &[i16]) -> Result<()> {
+        if member.id == head.id {
+            return Ok(());
+        }
+        let own = |number: &i16| Some(member.column(&column(head, *number)?.name)?.number);
+        let own: Vec<_> = columns.iter().filter_map(own).collect();
+        let is_still_covered = |(head, member): (&Arc<Table>, &Arc<Table>)| {
+            let is_matched = |(in_head, in_member): (&i16, &i16)| {
+                let both = column(head, *in_head).zip(column(member, *in_member));
+                both.is_some_and(|(one, other)| one.name == other.name)
+            };
+            columns.iter().zip(&own).all(is_matched) && self.descends(member, head)
+        };
+        if self.present(head).zip(self.present(member)).is_some_and(is_still_covered) {
+            return Ok(());
+        }
+        self.check_schema(member, None)?;
+        self.check(member, &own)
+    }
+
+    fn descends(&self, member: &Table, head: &Arc<Table>) -> bool {
+        head.children.contains(&member.id.oid)
+            || self.database.family(head).iter().any(|it| it.id == member.id)
+    }
+
+    pub fn check_no_policies(&self, then: &Table) -> Result<()> {
+        let table = self.present(then).map_or(then, |now| now);
+        if self.catalog.roles.is_under_row_security(self.role, &self.database, table) {
+            return Err(Error::unsupported(format!("the row-level security of \"{}\"", then.name)));
+        }
+        Ok(())
+    }
+}
+
+fn column(table: &Table, number: i16) -> Option<&Column> {
+    let place = table.columns.binary_search_by_key(&number, |column| column.number);
+    table.columns.get(place.ok()?)
+}
+
+pub fn denied(kind: &str, name: &str) -> Error {
+    SqlState::INSUFFICIENT_PRIVILEGE.error(format!("permission denied for {kind} {name}"))
+}
