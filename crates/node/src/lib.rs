@@ -7,6 +7,7 @@ pub mod config;
 pub mod genesis;
 pub mod http;
 pub mod logs;
+pub mod memory;
 pub mod postgres;
 pub mod processes;
 pub mod sql;

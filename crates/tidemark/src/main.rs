@@ -33,6 +33,9 @@ use crate::cluster_dir::ClusterDir;
 use crate::options::{Latency, UpOptions};
 use crate::role::RoleOptions;
 
+#[global_allocator]
+static ALLOCATOR: node::memory::Allocator = node::memory::Allocator;
+
 const EXAMPLES: &str = "\
 Examples:
   tidemark up --detach                         a whole cluster on this machine

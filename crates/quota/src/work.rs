@@ -1,0 +1,210 @@
+//! Work that can be stopped, and which of it a thread is doing.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::panic::resume_unwind;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+
+use crate::allocator::{self, STEP_BYTES};
+use crate::holder::Tag;
+use crate::{Holder, process};
+
+/// Stopped work gets so many of the allocator's steps to reach a checkpoint. Only then are its small
+/// allocations refused, so that a short stretch of code, such as the first use of a static, runs whole.
+const GRACE_STEPS: u32 = 8;
+
+/// Why work was stopped. It is also what stopped work unwinds with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// Nobody wants its result any more.
+    Abandoned,
+    OutOfMemory {
+        held_bytes: usize,
+        asked_bytes: usize,
+        free_bytes: usize,
+    },
+}
+
+/// Such as a statement, on however many threads.
+#[derive(Clone, Debug)]
+pub struct Work(Arc<State>);
+
+#[derive(Debug)]
+struct State {
+    holder: Arc<Holder>,
+    stop: OnceLock<Stop>,
+    /// It may be in the middle of changing what others share.
+    is_careful: bool,
+}
+
+/// How a thread is doing its work.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Manner {
+    Own,
+    /// See [`shared`].
+    Shared,
+    /// See [`foreign`].
+    Foreign,
+}
+
+thread_local! {
+    static CURRENT: RefCell<Option<Work>> = const { RefCell::new(None) };
+    /// Whether `CURRENT` has work. Unlike that, it may be read while a thread starts and ends.
+    static MANNER: Cell<Option<Manner>> = const { Cell::new(None) };
+    static STEPS_SINCE_STOP: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Puts back what the thread was doing, also when it unwinds.
+struct Before(Option<Work>, Option<Manner>);
+
+impl Before {
+    fn switch(work: Option<Work>, manner: Option<Manner>) -> (Option<Work>, Option<Manner>) {
+        let charged = work.as_ref().filter(|_| manner != Some(Manner::Shared));
+        allocator::charge_to(charged.map_or(Tag::NOBODY, |work| work.0.holder.tag));
+        let manner_before = MANNER.take();
+        let before = CURRENT.replace(work);
+        MANNER.set(manner);
+        (before, manner_before)
+    }
+
+    fn entering(work: Option<Work>, manner: Manner) -> Before {
+        let manner = work.is_some().then_some(manner);
+        let (work, manner) = Before::switch(work, manner);
+        Before(work, manner)
+    }
+}
+
+impl Drop for Before {
+    fn drop(&mut self) {
+        if self.1.is_none() {
+            STEPS_SINCE_STOP.set(0);
+        }
+        Before::switch(self.0.take(), self.1);
+    }
+}
+
+impl Work {
+    /// Work that changes only what is its own, but inside [`shared`].
+    pub fn new(holder: Arc<Holder>) -> Work {
+        Work(Arc::new(State { holder, stop: OnceLock::new(), is_careful: false }))
+    }
+
+    /// Work that may change anything. It unwinds only at checkpoints and large allocations.
+    pub fn careful(holder: Arc<Holder>) -> Work {
+        Work(Arc::new(State { holder, stop: OnceLock::new(), is_careful: true }))
+    }
+
+    /// What this thread is doing.
+    pub fn current() -> Option<Work> {
+        MANNER.get().and_then(|_| CURRENT.with_borrow(Clone::clone))
+    }
+
+    /// The first reason stands.
+    pub fn stop(&self, reason: Stop) {
+        let _ = self.0.stop.set(reason);
+    }
+
+    pub fn stopped(&self) -> Option<Stop> {
+        self.0.stop.get().copied()
+    }
+
+    /// Unwinds with a [`Stop`] if the work is stopped meanwhile, or has been.
+    pub fn run<T>(&self, part: impl FnOnce() -> T) -> T {
+        let _before = Before::entering(Some(self.clone()), Manner::Own);
+        checkpoint();
+        part()
+    }
+
+    /// The same for each poll of a future.
+    pub async fn drive<T>(self, part: impl Future<Output = T>) -> T {
+        let mut part = pin!(part);
+        poll_fn(|context| self.run(|| part.as_mut().poll(context))).await
+    }
+
+    /// Stops the work unless its holder may take so much more.
+    fn check_room(&self, asked_bytes: usize, manner: Manner) {
+        let holder = &self.0.holder;
+        let needed =
+            if manner == Manner::Shared { asked_bytes } else { holder.needs_free(asked_bytes) };
+        let free_bytes = process::free_bytes(needed);
+        if free_bytes < needed {
+            self.stop(Stop::OutOfMemory { held_bytes: holder.bytes(), asked_bytes, free_bytes });
+        }
+    }
+}
+
+/// Unwinds if this thread's work has been stopped. A loop that may run long without allocating must
+/// call it.
+#[inline]
+pub fn checkpoint() {
+    if MANNER.get().is_some_and(|manner| manner != Manner::Foreign)
+        && let Some(reason) = CURRENT.with_borrow(|work| work.as_ref()?.stopped())
+        && !std::thread::panicking()
+    {
+        unwind(reason)
+    }
+}
+
+#[cold]
+fn unwind(reason: Stop) -> ! {
+    // Or the allocation of the box could be refused.
+    let _before = Before::entering(None, Manner::Own);
+    resume_unwind(Box::new(reason))
+}
+
+/// For a part of some work that fills a cache. What it allocates is charged to nobody, and is
+/// refused only if it is large.
+pub async fn shared<T>(part: impl Future<Output = T>) -> T {
+    let mut part = pin!(part);
+    poll_fn(|context| {
+        let _before = Before::entering(Work::current(), Manner::Shared);
+        part.as_mut().poll(context)
+    })
+    .await
+}
+
+/// For a call into C that needs at most so much memory. It is made only if there is room for that,
+/// and then runs to its end.
+pub fn foreign<T>(bytes: usize, call: impl FnOnce() -> T) -> T {
+    struct Charge(isize);
+    impl Drop for Charge {
+        fn drop(&mut self) {
+            allocator::charge_foreign(-self.0);
+        }
+    }
+    let Some(work) = Work::current().filter(|_| bytes >= STEP_BYTES) else {
+        let _before = Before::entering(Work::current(), Manner::Foreign);
+        return call();
+    };
+    work.check_room(bytes, Manner::Own);
+    checkpoint();
+    let _before = Before::entering(Some(work), Manner::Foreign);
+    allocator::charge_foreign(bytes.cast_signed());
+    let _charge = Charge(bytes.cast_signed());
+    call()
+}
+
+pub(crate) enum Review {
+    Allow,
+    Refuse,
+}
+
+/// At each of the allocator's steps, before an allocation of this size.
+pub(crate) fn review(bytes: usize) -> Review {
+    let Some(manner @ (Manner::Own | Manner::Shared)) = MANNER.get() else { return Review::Allow };
+    CURRENT.with_borrow(|work| {
+        let Some(work) = work else { return Review::Allow };
+        if work.stopped().is_none() {
+            work.check_room(bytes, manner);
+        }
+        if work.stopped().is_none() || !crate::UNWINDS_FROM_ALLOCATIONS || std::thread::panicking()
+        {
+            return Review::Allow;
+        }
+        STEPS_SINCE_STOP.set(STEPS_SINCE_STOP.get().saturating_add(1));
+        let is_overdue =
+            manner == Manner::Own && !work.0.is_careful && STEPS_SINCE_STOP.get() > GRACE_STEPS;
+        if is_overdue || bytes >= STEP_BYTES { Review::Refuse } else { Review::Allow }
+    })
+}
