@@ -102,6 +102,12 @@ QUERIES ?= 0..100000
 test-sql:
 	TIDEMARK_SQL_SEEDS=$(QUERIES) cargo test --locked -p tidemark --test sql generated -- --nocapture
 
+# The queries of PostgreSQL's own regression suite on both endpoints. SOURCE is a source tree of PostgreSQL 15.
+.PHONY: test-regress
+test-regress:
+	cargo build --locked --workspace --bin tidemark --example regress
+	target/debug/examples/regress $(or $(SOURCE),$(error say where PostgreSQL's source is: make test-regress SOURCE=...))
+
 # One transaction of 3 GB, with a safekeeper down meanwhile. It needs about 20 GB of disk.
 .PHONY: test-huge
 test-huge:

@@ -7,6 +7,7 @@
 //! `-- refused` must fail with 0A000. A file whose name starts with `catalog_` needs a real cluster.
 
 pub mod generate;
+pub mod suite;
 mod tally;
 pub mod tpch;
 
@@ -59,6 +60,15 @@ impl Endpoint for &Client {
 
 /// How `actual` differs from `expected`, if it does.
 pub fn difference(sql: &str, expected: &Answer, actual: &Answer) -> Option<String> {
+    difference_in(sql, sql.contains("ORDER BY"), expected, actual)
+}
+
+fn difference_in(
+    sql: &str,
+    is_in_order: bool,
+    expected: &Answer,
+    actual: &Answer,
+) -> Option<String> {
     use Answer::{Error, Rows};
     let detail = match (expected, actual) {
         (Error { code: expected, .. }, Error { code, .. }) if expected == code => return None,
@@ -67,7 +77,7 @@ pub fn difference(sql: &str, expected: &Answer, actual: &Answer) -> Option<Strin
         }
         (Rows { rows: expected, .. }, Rows { rows, .. }) => {
             let (mut expected, mut rows) = (expected.clone(), rows.clone());
-            if !sql.contains("ORDER BY") {
+            if !is_in_order {
                 expected.sort();
                 rows.sort();
             }
