@@ -194,6 +194,8 @@ impl Tables {
         };
         let empty = TableScan::empty(self.files.clone(), self.tally.clone(), columns);
         let scan = match (&member.kind, self.reading.snapshot_for(member.id)) {
+            // Refused at its scan, so that `ONLY` can read the parent.
+            (TableKind::Unavailable(_), _) if member.id != head.id => empty,
             (TableKind::Unavailable(why), _) => {
                 return Err(SqlState::FEATURE_NOT_SUPPORTED.error(why));
             }
@@ -343,6 +345,10 @@ impl TableProvider for Guarded {
             .check(&self.table, &numbers)
             .and_then(|()| self.rights.check_member(&self.table, &self.member, &numbers))
             .map_err(|error| DataFusionError::External(error.into()))?;
+        if let TableKind::Unavailable(why) = &self.member.kind {
+            let refusal = SqlState::FEATURE_NOT_SUPPORTED.error(why);
+            return Err(DataFusionError::External(refusal.into()));
+        }
         self.rows.scan(session, projection, filters, limit).await
     }
 }

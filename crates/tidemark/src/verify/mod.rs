@@ -2,21 +2,23 @@
 //! analytic endpoint, row by row.
 //!
 //! PostgreSQL says which tables and columns there are, so one that the other side lacks is found.
+//! What the columnar view leaves out by design is listed. No table's trouble keeps another unchecked.
 
 mod compare;
 
 use std::collections::VecDeque;
 use std::pin::pin;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use base::Lsn;
 use feed::{FeedClient, ReadAt};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use node::{ClusterConfig, Role, Tls};
-use rows::{Catalog, Database};
-use tokio_postgres::{Client, Config};
+use rows::Database;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Config, Row};
 use types::PgType;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
@@ -29,21 +31,35 @@ const CONNECT_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// Both sides must print alike, whatever the database and the role have set.
 const SESSION: &str = "-c TimeZone=UTC -c DateStyle=ISO,MDY -c IntervalStyle=postgres \
-    -c extra_float_digits=1 -c bytea_output=hex -c statement_timeout=0 -c search_path=pg_catalog";
+    -c extra_float_digits=1 -c bytea_output=hex -c statement_timeout=0 -c search_path=pg_catalog \
+    -c standard_conforming_strings=on -c array_nulls=on -c transform_null_equals=off \
+    -c lc_monetary=C -c lc_numeric=C -c lc_time=C -c role=none";
 
-/// Permanent tables that hold rows, each with its columns.
+/// Each with the reason to leave it out, if there is one. Nobody can ever have changed `template0`.
+const DATABASES: &str = "
+    SELECT oid, datname::text, CASE
+        WHEN NOT datallowconn OR datconnlimit = -2 THEN 'it took no connections at the position'
+        WHEN pg_encoding_to_char(encoding) <> 'UTF8' THEN 'its encoding is not UTF8' END
+    FROM pg_database WHERE datallowconn OR datname <> 'template0' ORDER BY 2";
+
+/// Tables that have rows of their own, each with its columns and the reason to leave it out.
 const TABLES: &str = "
     SELECT c.oid, format('%I.%I', n.nspname, c.relname),
            array(SELECT attname::text FROM pg_attribute
-                 WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
-    FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-    WHERE c.relkind IN ('r', 'm') AND c.relpersistence = 'p' AND c.relispopulated AND c.oid >= 16384
+                 WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+           CASE WHEN c.relkind = 'f' THEN 'it is a foreign table'
+                WHEN c.relpersistence = 'u' THEN 'it is unlogged'
+                WHEN NOT c.relispopulated THEN 'it has not been populated'
+                WHEN am.amname <> 'heap' THEN 'its access method is not heap' END
+    FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_am am ON am.oid = c.relam
+    WHERE c.relkind IN ('r', 'm', 'f') AND c.relpersistence <> 't' AND c.oid >= 16384
     ORDER BY c.relpages DESC, 2";
 
 struct Verification<'a> {
     cluster: &'a ClusterConfig,
     position: Lsn,
     rows_url: &'a str,
+    findings: Mutex<Findings>,
 }
 
 struct Table {
@@ -54,10 +70,11 @@ struct Table {
 }
 
 #[derive(Default)]
-struct Totals {
+struct Findings {
     tables: usize,
     rows: u64,
     different: Vec<String>,
+    unchecked: Vec<String>,
 }
 
 /// Of all the databases, or `only` one.
@@ -77,85 +94,117 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
         () = &mut interrupted => return Err(interruption()),
         rows = primary::rows_at(&cluster, scratch.path(), position) => rows?,
     };
-    let verification = Verification { cluster: &cluster, position, rows_url: rows.url() };
-    let totals = tokio::select! {
+    let (rows_url, findings) = (rows.url(), Mutex::default());
+    let verification = Verification { cluster: &cluster, position, rows_url, findings };
+    let outcome = tokio::select! {
         () = interrupted => Err(interruption()),
-        totals = verification.databases(only) => totals,
+        outcome = verification.databases(only) => outcome,
     };
+    let Findings { tables, rows: row_count, different, unchecked } =
+        std::mem::take(&mut *verification.findings());
     rows.stop().await;
 
-    let Totals { tables, rows, different } = totals?;
-    ensure!(different.is_empty(), "the two views differ at {position} in {}", different.join(", "));
-    output(format_args!("The two views agree at {position}: {rows} rows in {tables} tables."))
+    outcome?;
+    let (different, unchecked) = (different.join(", "), unchecked.join(", "));
+    ensure!(different.is_empty(), "the two views differ at {position} in {different}");
+    if !unchecked.is_empty() {
+        bail!("{tables} tables agree at {position}, but {unchecked} could not be compared");
+    }
+    output(format_args!("The two views agree at {position}: {row_count} rows in {tables} tables."))
 }
 
 impl Verification<'_> {
-    async fn databases(&self, only: Option<&str>) -> Result<Totals> {
+    async fn databases(&self, only: Option<&str>) -> Result<()> {
         let feed = FeedClient::new(self.cluster);
         let (_, then) = feed.catalog(ReadAt::exactly(self.position)).await?;
         let (_, now) = feed.catalog(ReadAt::at_least(self.position)).await?;
         let entrance = then.databases.values().filter(|database| database.allows_connections);
-        let entrance = entrance.min_by_key(|database| database.name != "postgres");
-        let list = "SELECT oid, datname::text FROM pg_database WHERE datallowconn ORDER BY 2";
+        let entrance = entrance.min_by_key(|it| (it.failure.is_some(), it.name != "postgres"));
         let client = self.row_store(entrance.map_or("postgres", |database| &database.name)).await?;
 
-        let totals = Mutex::default();
-        for row in client.query(list, &[]).await? {
-            let (oid, name): (u32, &str) = (row.get(0), row.get(1));
+        for row in client.query(DATABASES, &[]).await? {
+            let (oid, name): (u32, &str) = (row.try_get(0)?, row.try_get(1)?);
             if only.is_some_and(|only| only != name) {
                 continue;
             }
-            match now.databases.get(&oid).filter(|database| database.allows_connections) {
-                Some(current) => self.database(name, current, &then, &totals).await?,
-                None => {
-                    progress(format_args!("{name}: left out, since it takes no connections now."))
+            match (row.try_get(2)?, now.databases.get(&oid)) {
+                (Some(why), _) => leave_out(name, why),
+                (_, None) => leave_out(name, "it has been dropped since"),
+                (_, Some(current)) if !current.allows_connections => {
+                    leave_out(name, "it takes no connections now")
+                }
+                (_, Some(current)) => {
+                    let known = then.databases.get(&oid).map(|it| &**it);
+                    let checked = self.database(name, &current.name, known).await;
+                    checked.unwrap_or_else(|error| self.give_up_on(name, &error));
                 }
             }
         }
-        Ok(totals.into_inner().expect("nothing has panicked"))
+        Ok(())
     }
 
-    async fn database(
-        &self,
-        name: &str,
-        current: &Database,
-        then: &Catalog,
-        totals: &Mutex<Totals>,
-    ) -> Result<()> {
-        let listed = self.row_store(name).await?.query(TABLES, &[]).await?;
-        let table = |row: &tokio_postgres::Row| Table {
-            oid: row.get(0),
-            name: row.get(1),
-            columns: row.get(2),
-        };
-        let queue = Mutex::new(listed.iter().map(table).collect::<VecDeque<_>>());
+    async fn database(&self, name: &str, name_now: &str, known: Option<&Database>) -> Result<()> {
+        let mut queue = VecDeque::new();
+        for row in self.row_store(name).await?.query(TABLES, &[]).await? {
+            let table = Table::listed_in(&row)?;
+            match row.try_get(3)? {
+                Some(why) => leave_out(&format!("{name}.{}", table.name), why),
+                None => queue.push_back(table),
+            }
+        }
+        let (workers, queue) = (TABLES_AT_ONCE.min(queue.len()), Mutex::new(queue));
         let next = || queue.lock().expect("nothing has panicked").pop_front();
-        let known = then.databases.get(&current.oid);
 
         let worker = async |_| {
-            let (rows, columnar) =
-                tokio::try_join!(self.row_store(name), self.analytic(&current.name))?;
-            let pair = Pair { rows: Arc::new(rows), columnar: Arc::new(columnar) };
+            let mut kept = None;
             while let Some(table) = next() {
+                let pair = match kept.take() {
+                    Some(pair) => pair,
+                    None => self.pair(name, name_now).await?,
+                };
                 let title = format!("{name}.{}", table.name);
-                let query = table.query(known.map(|it| &**it), &title);
-                let verdict = pair
-                    .compare(&query)
-                    .await
-                    .with_context(|| format!("cannot compare {title}"))?;
-                let mut totals = totals.lock().expect("nothing has panicked");
-                totals.tables += 1;
-                match verdict {
-                    Verdict::Same { rows } => totals.rows += rows,
-                    Verdict::Different(how) => {
-                        output(format_args!("{title} differs: {how}"))?;
-                        totals.different.push(title);
+                // After a failure, either connection may be gone or in the middle of its answer.
+                match pair.compare(&table.query(known, &title)).await {
+                    Ok(verdict) => {
+                        self.record(title, verdict)?;
+                        kept = Some(pair);
                     }
+                    Err(error) => match refusal_in(&error) {
+                        Some(why) => leave_out(&title, why),
+                        None => self.give_up_on(&title, &error),
+                    },
                 }
             }
             anyhow::Ok(())
         };
-        try_join_all((0..TABLES_AT_ONCE.min(listed.len())).map(worker)).await.map(drop)
+        join_all((0..workers).map(worker)).await.into_iter().collect()
+    }
+
+    fn record(&self, title: String, verdict: Verdict) -> Result<()> {
+        let mut findings = self.findings();
+        findings.tables += 1;
+        match verdict {
+            Verdict::Same { rows } => findings.rows += rows,
+            Verdict::Different(how) => {
+                output(format_args!("{title} differs: {how}"))?;
+                findings.different.push(title);
+            }
+        }
+        Ok(())
+    }
+
+    fn give_up_on(&self, title: &str, error: &anyhow::Error) {
+        progress(format_args!("{title} could not be compared: {error:#}"));
+        self.findings().unchecked.push(title.to_owned());
+    }
+
+    fn findings(&self) -> MutexGuard<'_, Findings> {
+        self.findings.lock().expect("nothing has panicked")
+    }
+
+    async fn pair(&self, name: &str, name_now: &str) -> Result<Pair> {
+        let (rows, columnar) = tokio::try_join!(self.row_store(name), self.analytic(name_now))?;
+        Ok(Pair { rows: Arc::new(rows), columnar: Arc::new(columnar) })
     }
 
     async fn row_store(&self, database: &str) -> Result<Client> {
@@ -185,7 +234,21 @@ impl Verification<'_> {
     }
 }
 
+fn leave_out(title: &str, why: &str) {
+    progress(format_args!("{title} is left out: {why}."));
+}
+
+/// The analytic endpoint's own words, if it declines a table for one of its stated limits.
+fn refusal_in(error: &anyhow::Error) -> Option<&str> {
+    let error = error.downcast_ref::<tokio_postgres::Error>()?.as_db_error()?;
+    (*error.code() == SqlState::FEATURE_NOT_SUPPORTED).then(|| error.message())
+}
+
 impl Table {
+    fn listed_in(row: &Row) -> Result<Table> {
+        Ok(Table { oid: row.try_get(0)?, name: row.try_get(1)?, columns: row.try_get(2)? })
+    }
+
     /// Columns that the analytic endpoint keeps only as bytes have no text to compare.
     fn query(&self, known: Option<&Database>, title: &str) -> String {
         let known = known.and_then(|database| database.tables.get(&self.oid));
@@ -194,15 +257,13 @@ impl Table {
             let is_opaque =
                 ty.is_some_and(|ty| matches!(ty.element().unwrap_or(ty), PgType::Opaque(_)));
             if is_opaque {
-                progress(format_args!(
-                    "{title}: column {name} is left out, since its type is not interpreted."
-                ));
+                leave_out(&format!("{title}.{name}"), "its type is not interpreted");
             }
             !is_opaque
         };
         let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
         let columns: Vec<_> = self.columns.iter().filter(has_text).map(quoted).collect();
-        format!("COPY (SELECT {} FROM {}) TO STDOUT", columns.join(", "), self.name)
+        format!("COPY (SELECT {} FROM ONLY {}) TO STDOUT", columns.join(", "), self.name)
     }
 }
 

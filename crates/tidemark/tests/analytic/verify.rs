@@ -85,3 +85,44 @@ async fn the_views_agree_while_all_of_postgresql_runs() {
         cluster.verify_at(position).await;
     }
 }
+
+#[tokio::test]
+async fn what_cannot_be_compared_is_listed_and_the_rest_is_checked() {
+    let cluster = Cluster::start().await;
+    let tables = r"
+        CREATE ACCESS METHOD other TYPE TABLE HANDLER heap_tableam_handler;
+        CREATE TABLE foreign_method USING other AS SELECT 1 AS n;
+        CREATE TABLE parent AS SELECT 2 AS n, 'a'::tsquery AS opaque;
+        CREATE UNLOGGED TABLE heir () INHERITS (parent);
+        CREATE MATERIALIZED VIEW later AS SELECT 3 WITH NO DATA;
+        CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE 'C';
+        CREATE DATABASE shut ALLOW_CONNECTIONS false;
+        CREATE DATABASE unusual;
+        ALTER DATABASE unusual SET standard_conforming_strings = off;
+        \connect unusual
+        CREATE TABLE t AS SELECT 4 AS n;";
+    cluster.psql(tables).await;
+    let verify = async || {
+        let mut verify = cluster.command(&["verify"]);
+        let output = patiently("verify", verify.stdin(Stdio::null()).output()).await.unwrap();
+        (
+            output.status.success(),
+            String::from_utf8([output.stderr, output.stdout].concat()).unwrap(),
+        )
+    };
+    let (has_passed, said) = verify().await;
+    assert!(has_passed && said.ends_with("2 rows in 2 tables.\n"), "{said}");
+    for name in ["foreign_method", "parent.opaque", "heir", "later", "latin", "shut"] {
+        assert!(said.contains(&format!("{name} is left out: ")), "{name} in {said}");
+    }
+    assert_eq!(
+        crate::refusal(&cluster.connect_olap().await, "SELECT n FROM parent").await,
+        "0A000"
+    );
+
+    cluster.psql("CREATE DATABASE broken").await;
+    cluster.psql("ALTER DATABASE broken SET session_preload_libraries = missing").await;
+    let (has_passed, said) = verify().await;
+    assert!(!has_passed && said.contains("2 tables agree"), "{said}");
+    assert!(said.contains("broken could not be compared: "), "{said}");
+}
