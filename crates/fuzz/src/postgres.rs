@@ -99,7 +99,7 @@ pub fn datum(input: &[u8]) -> Option<()> {
     let ([stored, contents], _) = parts(input);
     let stored: Stored = postcard::from_bytes(stored).ok().filter(is_storable)?;
     let mut decoder = Decoder::new(&stored);
-    decoder.push(Some(contents)).ok()?;
+    decoder.push(Some(Datum::Plain(contents)), &mut types::disk::Budget::new(usize::MAX)).ok()?;
     ValueEncoder::new(&stored, &decoder.finish()).contents(0).map(drop)
 }
 

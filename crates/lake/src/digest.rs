@@ -20,14 +20,16 @@ pub struct Digest {
 
 impl Digest {
     fn add(&mut self, batch: &Batch) -> Result<()> {
-        let mut arrays = batch.values.columns().to_vec();
-        arrays.push(Arc::new(batch.addresses.clone()) as ArrayRef);
-        let fields = arrays.iter().map(|array| SortField::new(array.data_type().clone()));
-        for row in &RowConverter::new(fields.collect())?.convert_columns(&arrays)? {
-            let mut hasher = DefaultHasher::new();
-            hasher.write(row.data());
-            (self.rows, self.sum) = (self.rows + 1, self.sum.wrapping_add(hasher.finish()));
+        // A column at a time, since rows that share bytes in memory each get a copy here.
+        let mut hashers = vec![DefaultHasher::new(); batch.len()];
+        let addresses: ArrayRef = Arc::new(batch.addresses.clone());
+        for array in batch.values.columns().iter().chain([&addresses]) {
+            let converter = RowConverter::new(vec![SortField::new(array.data_type().clone())])?;
+            let values = converter.convert_columns(std::slice::from_ref(array))?;
+            hashers.iter_mut().zip(&values).for_each(|(hasher, value)| hasher.write(value.data()));
         }
+        self.rows += batch.len() as u64;
+        self.sum = hashers.iter().map(Hasher::finish).fold(self.sum, u64::wrapping_add);
         Ok(())
     }
 }

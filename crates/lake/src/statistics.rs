@@ -1,7 +1,7 @@
 //! What is known of some rows without reading them, and the conditions that this can rule out.
 //!
 //! Bounds are taken from the columns as queries see them, before any value has overflowed. So an
-//! infinity or a NaN is within them like any other value.
+//! infinity or a NaN is within them like any other value. Where a value is withheld there are none.
 
 use std::cmp::Ordering;
 
@@ -12,6 +12,7 @@ use arrow_array::{Array, ArrowNumericType};
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 use types::PgType;
+use types::disk::Withheld;
 
 const TEXT_BOUND_BYTES: usize = 32;
 
@@ -88,7 +89,8 @@ pub struct ColumnStatistics {
 
 impl ColumnStatistics {
     pub fn of(number: i16, values: &dyn Array, ty: &PgType, overflowed: u64) -> ColumnStatistics {
-        let (lower, upper) = Bound::of(values, ty).unzip();
+        let (lower, upper) =
+            Bound::of(values, ty).filter(|_| Withheld::rows(values).is_empty()).unzip();
         let next = |last: char| (last..=char::MAX).nth(1).map(String::from);
         ColumnStatistics {
             number,

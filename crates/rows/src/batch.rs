@@ -1,21 +1,20 @@
 //! Rows as Arrow, and the making of them from tuples.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow_array::{RecordBatch, RecordBatchOptions, UInt64Array};
 use base::Lsn;
-use pgformat::heap::{HeapAddress, Layout, Malformed, Tuple};
+use pgformat::heap::{HeapAddress, Layout, Tuple};
 use pgformat::state::ClusterState;
 use pgformat::toast::Datum;
-use types::disk::Decoder;
+use types::disk::{Budget, Decoder};
 
 use crate::catalog::arrow_schema;
 use crate::toast::ToastReader;
 use crate::{Column, Error, Pages, Table, Unconvertible, conform};
 
-/// Half of what a frame between nodes can hold. Only a single row can take a batch this far.
-const BATCH_BYTES_MAX: usize = 2 << 30;
+/// Half of what a frame between nodes can hold.
+const ROW_BYTES_MAX: usize = 2 << 30;
 
 /// Rows of one table, in the order of their addresses.
 #[derive(Clone, Debug)]
@@ -104,24 +103,23 @@ impl<'a> BatchBuilder<'a> {
         pages: &mut dyn Pages,
     ) -> Result<(), Error> {
         let (mut datums, stored_count) = (tuple.attributes(), tuple.attribute_count());
+        let mut budget = Budget::new(ROW_BYTES_MAX);
         for (index, (layout, wanted)) in self.attributes.iter_mut().enumerate() {
             let datum = if index < stored_count { Some(datums.read(*layout)?) } else { None };
             let Some((column, decoder)) = wanted else { continue };
-            let contents = match datum {
-                None => column.missing.as_deref().map(Cow::Borrowed),
-                Some(None) => None,
-                Some(Some(Datum::Plain(contents))) => Some(Cow::Borrowed(contents)),
-                Some(Some(Datum::External(to))) => Some(self.toast.fetch(to, pages)?.into()),
-                Some(Some(compressed)) => Some(compressed.inline()?),
+            let pushed = match datum {
+                None => decoder.push_missing(column.missing.as_deref(), &mut budget),
+                Some(Some(Datum::External(pointer))) => {
+                    let mut chunks = Vec::new();
+                    self.toast.append_chunks(pointer, pages, &mut chunks)?;
+                    decoder.push(Some(pointer.datum(&chunks)?), &mut budget)
+                }
+                Some(datum) => decoder.push(datum, &mut budget),
             };
-            let within_column =
-                |why| Error::from(why).within(format_args!("column {}", column.name));
-            self.bytes +=
-                size_of::<u64>() + decoder.push(contents.as_deref()).map_err(within_column)?;
-            if self.bytes > BATCH_BYTES_MAX {
-                return Err(Malformed("a row is larger than 2 GB").into());
-            }
+            pushed
+                .map_err(|why| Error::from(why).within(format_args!("column {}", column.name)))?;
         }
+        self.bytes += ROW_BYTES_MAX - budget.left();
         self.addresses.push(address.to_bits());
         Ok(())
     }

@@ -5,7 +5,7 @@
 //! functions here must agree: what [`is_convertible`] allows, [`conform`] does.
 
 use arrow_array::{ArrayRef, new_null_array};
-use types::disk::{Form, Stored};
+use types::disk::{Form, Stored, Withheld};
 use types::{ColumnBuilder, PgType, Value};
 
 use crate::Column;
@@ -37,6 +37,9 @@ pub fn conform(
     }
     if *values.data_type() == arrow_type {
         return Ok(values.clone());
+    }
+    if !Withheld::rows(values).is_empty() {
+        return Err(problem(&"a value that is kept as its bytes cannot take another form"));
     }
     let mut converted = ColumnBuilder::new(&wanted.pg_type, rows);
     (0..values.len())

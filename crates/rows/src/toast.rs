@@ -36,11 +36,25 @@ impl<'a> ToastReader<'a> {
         ToastReader { files, at, state, recent: Vec::new() }
     }
 
+    /// The value's contents.
     pub fn fetch(&mut self, pointer: Pointer, pages: &mut dyn Pages) -> Result<Vec<u8>, Error> {
+        let mut chunks = Vec::new();
+        self.append_chunks(pointer, pages, &mut chunks)?;
+        Ok(pointer.datum(&chunks)?.inline()?.into_owned())
+    }
+
+    /// Appends the value as it is stored, which may be compressed.
+    pub fn append_chunks(
+        &mut self,
+        pointer: Pointer,
+        pages: &mut dyn Pages,
+        joined: &mut Vec<u8>,
+    ) -> Result<(), Error> {
         let files =
             self.files.ok_or(Malformed("a value is out of line, with no TOAST relation"))?;
         let state = self.state;
-        let mut joined = Vec::with_capacity(pointer.stored_bytes);
+        let start = joined.len();
+        joined.reserve(pointer.stored_bytes);
         let mut next_number = 0;
         for HeapAddress { block, slot } in self.find(files.index, pointer, pages)? {
             let page = HeapPage::new(self.page(files.chunks, block, pages)?)?;
@@ -55,7 +69,7 @@ impl<'a> ToastReader<'a> {
                 next_number += 1;
             }
         }
-        Ok(pointer.contents(joined)?)
+        Ok(pointer.datum(&joined[start..]).map(drop)?)
     }
 
     fn find(

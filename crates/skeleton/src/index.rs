@@ -19,7 +19,7 @@ use crate::stream::{self, BonesReader, BonesWriter};
 use crate::{Damaged, Image, SECTION_PAGES_MAX, heap, toast};
 
 /// Of the index and the bones, and of all that turns a value back into its bytes.
-const FORMAT: u16 = 1;
+const FORMAT: u16 = 2;
 
 /// Columns of a file that are nearer than this are fetched with one request.
 const GAP_BYTES_MAX: u64 = 256 << 10;

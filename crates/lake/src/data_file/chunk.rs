@@ -18,7 +18,7 @@ use rows::Column;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Layout, Place};
-use super::{ROW_GROUP_ROWS, form};
+use super::{ROW_GROUP_ROWS, overflow};
 use crate::extent::Extent;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -83,6 +83,6 @@ impl ColumnChunk {
             .build()?;
         let stored = batches.next().context("a column has no rows")??;
         ensure!(stored.num_rows() == rows, "a column has too few rows");
-        form::restore(stored.column(0), stored.columns().get(1), &column.pg_type)
+        overflow::restore(stored.column(0), stored.columns().get(1), column.stored())
     }
 }

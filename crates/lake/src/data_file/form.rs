@@ -1,7 +1,7 @@
-//! A column's way from its form in memory to its Iceberg type, and back, with nothing lost.
+//! A column's way from its form in memory to its Iceberg type, and back.
 //!
-//! A value that the Iceberg type cannot hold is null there, and PostgreSQL's text of it is in the
-//! column's overflow field: a numeric NaN, an infinite date, 24:00:00, an array that is not a list.
+//! A value that the type cannot hold becomes null. [`super::overflow`] checks what comes back, and
+//! keeps the rest.
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
@@ -13,12 +13,13 @@ use arrow_array::types::{
     Date32Type, Decimal128Type, Int32Type, Int64Type, Time64MicrosecondType,
     TimestampMicrosecondType,
 };
-use arrow_array::{Array, ArrayRef, BooleanArray, ListArray, UInt32Array, new_null_array};
+use arrow_array::{Array, ArrayRef, ListArray, UInt32Array};
 use arrow_buffer::{NullBuffer, OffsetBuffer};
 use arrow_cast::cast;
 use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
+use types::named::held_value;
 use types::time::{MICROS_PER_DAY, UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS};
-use types::{ArrayType, ColumnBuilder, DECIMAL_NAN, EnumType, PgType, Value, Zone, text};
+use types::{ArrayType, ColumnBuilder, EnumType, PgType, Value, Zone, text};
 
 use crate::iceberg::Type;
 
@@ -53,18 +54,19 @@ pub fn store(values: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
     let kind = Type::of(ty);
     let stored_type = arrow_type(&kind);
     Ok(match (&kind, ty) {
-        (Type::Decimal { .. }, _) => {
+        (Type::Decimal { precision, .. }, _) => {
+            // NaN is beyond every precision. Parquet would cut such a number short.
+            let limit = 10u128.pow((*precision).into());
+            let fits = |units: i128| (units.unsigned_abs() < limit).then_some(units);
             let units = values.as_primitive::<Decimal128Type>();
-            let finite =
-                units.unary_opt::<_, Decimal128Type>(|it| (it != DECIMAL_NAN).then_some(it));
-            Arc::new(finite.with_data_type(stored_type))
+            Arc::new(units.unary_opt::<_, Decimal128Type>(fits).with_data_type(stored_type))
         }
         (Type::Date, _) => {
             let shift = |days: i32| days.checked_add(UNIX_EPOCH_DAYS).filter(|_| days != i32::MIN);
             Arc::new(values.as_primitive::<Int32Type>().unary_opt::<_, Date32Type>(shift))
         }
         (Type::Time, _) => {
-            let within_day = |micros| (micros < MICROS_PER_DAY).then_some(micros);
+            let within_day = |micros| (0..MICROS_PER_DAY).contains(&micros).then_some(micros);
             let micros = values.as_primitive::<Int64Type>();
             Arc::new(micros.unary_opt::<_, Time64MicrosecondType>(within_day))
         }
@@ -79,22 +81,14 @@ pub fn store(values: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
             Arc::new(shifted.with_data_type(stored_type))
         }
         (Type::List(element), PgType::Array(array)) => store_lists(values, ty, array, element)?,
-        (Type::String, _) if ty.arrow() != stored_type => print(values, ty, |_| true)?,
+        (Type::String, _) if ty.arrow() != stored_type => print(values, ty)?,
         _ => cast(values, &stored_type)?,
     })
 }
 
-/// The text of the values that [`store`] left out.
-pub fn overflow(values: &ArrayRef, stored: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
-    if stored.null_count() == values.null_count() {
-        return Ok(new_null_array(&DataType::Utf8View, values.len()));
-    }
-    print(values, ty, |row| stored.is_null(row))
-}
-
-/// The values that were given to [`store`].
-pub fn restore(stored: &ArrayRef, overflow: Option<&ArrayRef>, ty: &PgType) -> Result<ArrayRef> {
-    let values: ArrayRef = match (Type::of(ty), ty) {
+/// The values that [`store`] kept.
+pub fn restore(stored: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
+    Ok(match (Type::of(ty), ty) {
         (Type::Date, _) => {
             let days = stored.as_primitive::<Date32Type>();
             Arc::new(days.unary::<_, Int32Type>(|days| days.wrapping_sub(UNIX_EPOCH_DAYS)))
@@ -107,48 +101,33 @@ pub fn restore(stored: &ArrayRef, overflow: Option<&ArrayRef>, ty: &PgType) -> R
         (_, PgType::Enum(labels)) => restore_labels(stored, labels)?,
         (Type::String, _) if ty.arrow() != DataType::Utf8View => parse(stored, ty)?,
         _ => cast(stored, &ty.arrow())?,
-    };
-    let Some(overflow) = overflow.filter(|texts| texts.null_count() < texts.len()) else {
-        return Ok(values);
-    };
-    let is_overflowed: BooleanArray = arrow_arith::boolean::is_not_null(overflow)?;
-    Ok(arrow_select::zip::zip(&is_overflowed, &parse(overflow, ty)?, &values)?)
+    })
 }
 
-fn print(values: &ArrayRef, ty: &PgType, is_wanted: impl Fn(usize) -> bool) -> Result<ArrayRef> {
+/// Null for a value that has no text.
+fn print(values: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
     let (mut texts, mut text) = (StringViewBuilder::with_capacity(values.len()), String::new());
     for row in 0..values.len() {
-        if values.is_null(row) || !is_wanted(row) {
-            texts.append_null();
-            continue;
-        }
         text.clear();
-        text::print(&Value::at(values, row, ty)?, ty, &UTC, &mut text)?;
-        texts.try_append_value(&text)?;
+        match values.is_valid(row)
+            && text::print(&Value::at(values, row, ty)?, ty, &UTC, &mut text).is_ok()
+        {
+            true => texts.try_append_value(&text)?,
+            false => texts.append_null(),
+        }
     }
     Ok(Arc::new(texts.finish()))
 }
 
 fn parse(texts: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
-    let (mut values, parsed_as) = (ColumnBuilder::new(ty, texts.len()), as_printed(ty));
+    let mut values = ColumnBuilder::new(ty, texts.len());
     for text in texts.as_string_view() {
         match text {
-            Some(text) => values.push(&text::parse(text, &parsed_as, &UTC)?)?,
+            Some(text) => values.push(&held_value(text, ty)?)?,
             None => values.push_null(),
         }
     }
     Ok(values.finish())
-}
-
-/// The type whose input leaves a printed value as it is: nothing rounded, padded or normalised.
-fn as_printed(ty: &PgType) -> PgType {
-    match ty {
-        PgType::Array(array) => {
-            PgType::Array(Arc::new(ArrayType { element: as_printed(&array.element), ..**array }))
-        }
-        _ if ty.arrow() == DataType::Utf8View => PgType::Text,
-        _ => ty.plain(),
-    }
 }
 
 fn restore_labels(stored: &ArrayRef, ty: &EnumType) -> Result<ArrayRef> {
@@ -167,10 +146,14 @@ fn store_lists(
     element_kind: &Type,
 ) -> Result<ArrayRef> {
     let mut elements = ColumnBuilder::new(&array.element, values.len());
+    let fits = |element: &Value| match (element, array.element.decimal()) {
+        (Value::Numeric(number), Some((_, scale))) => number.to_decimal(scale).is_some(),
+        _ => true,
+    };
     let mut lengths = Vec::with_capacity(values.len());
     for row in 0..values.len() {
         lengths.push(match Value::at(values, row, ty)? {
-            Value::Array(list) if list.is_list() => {
+            Value::Array(list) if list.is_list() && list.elements.iter().all(fits) => {
                 list.elements.iter().try_for_each(|element| elements.push(element))?;
                 Some(list.elements.len())
             }
@@ -189,14 +172,18 @@ fn store_lists(
 }
 
 fn restore_lists(lists: &ListArray, ty: &PgType, array: &ArrayType) -> Result<ArrayRef> {
-    let elements = restore(lists.values(), None, &array.element)?;
+    // The lists may be a slice.
+    let (first, last) = (lists.offsets()[0], lists.offsets()[lists.len()]);
+    let elements = lists.values().slice(first as usize, (last - first) as usize);
+    let elements = restore(&elements, &array.element)?;
     let mut values = ColumnBuilder::new(ty, lists.len());
     for (row, ends) in lists.offsets().windows(2).enumerate() {
         if lists.is_null(row) {
             values.push_null();
             continue;
         }
-        let list = (ends[0]..ends[1]).map(|at| Value::at(&elements, at as usize, &array.element));
+        let list = (ends[0]..ends[1])
+            .map(|at| Value::at(&elements, (at - first) as usize, &array.element));
         values.push(&Value::Array(types::Array::list(list.collect::<Result<_, _>>()?)))?;
     }
     Ok(values.finish())

@@ -7,6 +7,7 @@ mod batches;
 mod chunk;
 mod form;
 mod layout;
+mod overflow;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -25,7 +26,7 @@ use crate::cut::LiveInStripe;
 use crate::statistics::{ColumnStatistics, Statistics};
 pub use chunk::ColumnChunk;
 pub use reader::{FileReader, LiveRows, Values};
-pub use writer::{FileWriter, ROW_GROUP_ROWS};
+pub use writer::{FileWriter, ROW_GROUP_ROWS, value_bytes};
 
 #[derive(Serialize, Deserialize)]
 pub struct FileIndex {

@@ -19,7 +19,7 @@ use roaring::RoaringBitmap;
 use rows::{Column, HeapAddress};
 
 use super::layout::{Layout, Place};
-use super::{FileIndex, form};
+use super::{FileIndex, overflow};
 use crate::cut::DataFile;
 use crate::extent::{Blob, Extent};
 use crate::reader::Lake;
@@ -228,7 +228,7 @@ impl LiveRows {
             };
             let own = &self.own[*own];
             let values =
-                form::restore(field(place.value), place.overflow.map(field), &own.pg_type)?;
+                overflow::restore(field(place.value), place.overflow.map(field), own.stored())?;
             Ok(rows::conform(Some((own, &values)), wanted, rows)?)
         };
         let arrays = self.sources.iter().zip(&*self.wanted).map(array).collect::<Result<_>>()?;

@@ -75,13 +75,15 @@ fn values(ty: &PgType) -> BoxedStrategy<Value> {
                 .prop_map(|days| Value::Int4(days as i32))
                 .boxed()
         }
-        PgType::Time(_) => edgy(0..=MICROS_PER_DAY, &[]).prop_map(Value::Int8).boxed(),
-        PgType::TimeTz(_) => (edgy(0..=MICROS_PER_DAY, &[]), -57_599..=57_599)
-            .prop_map(|(micros, seconds_west)| Value::TimeTz(TimeTz { micros, seconds_west }))
-            .boxed(),
+        PgType::Time(_) => edgy(0..=MICROS_PER_DAY, &[-1, i64::MIN]).prop_map(Value::Int8).boxed(),
+        PgType::TimeTz(_) => {
+            (edgy(0..=MICROS_PER_DAY, &[-1]), prop_oneof![-57_599..=57_599, int32()])
+                .prop_map(|(micros, seconds_west)| Value::TimeTz(TimeTz { micros, seconds_west }))
+                .boxed()
+        }
         PgType::Timestamp(_) | PgType::Timestamptz(_) => {
             let range = -JULIAN_EPOCH_DAYS * MICROS_PER_DAY..=106_751_983 * MICROS_PER_DAY - 1;
-            let others = [i64::MIN, i64::MAX, i64::MAX - UNIX_EPOCH_MICROS];
+            let others = [i64::MIN, i64::MAX, i64::MAX - UNIX_EPOCH_MICROS, i64::MAX - 1];
             edgy(range, &others).prop_map(Value::Int8).boxed()
         }
         PgType::Interval(_) => (int32(), int32(), edgy(i64::MIN..=i64::MAX, &[]))
@@ -97,6 +99,7 @@ fn values(ty: &PgType) -> BoxedStrategy<Value> {
 
 fn shaped(mut array: Array, shape: i32) -> Array {
     match (array.dimensions.first_mut(), shape) {
+        (None, 0) => array.dimensions.push(Dimension { length: 0, lower_bound: 0 }),
         (Some(dimension), 0) => dimension.lower_bound = -3,
         (Some(_), 1) => array.dimensions.push(Dimension { length: 1, lower_bound: 1 }),
         _ => {}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use arrow_array::{Array, Int64Array, RecordBatch};
+use arrow_array::{Array, ArrayRef, Int64Array, RecordBatch};
 use base::Lsn;
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
@@ -12,7 +12,7 @@ use parquet::file::metadata::KeyValue;
 use rows::{Batch, Column, HeapAddress};
 
 use super::layout::Layout;
-use super::{FileIndex, form};
+use super::{FileIndex, overflow};
 use crate::addresses::AddressMap;
 use crate::cut::{DataFile, StoredFile};
 use crate::extent::Extent;
@@ -22,6 +22,10 @@ use crate::statistics::{ColumnStatistics, Statistics};
 /// A row group is what statistics skip, and what one thread of a scan takes at a time.
 pub const ROW_GROUP_ROWS: usize = 128 << 10;
 const ROW_GROUP_BYTES: usize = 16 << 20;
+
+/// Rows can share their bytes in memory, as those with a column's missing value do. In a file each
+/// has its own, so a batch is written in parts of at most this, or of one row.
+const PART_BYTES_MAX: usize = 32 << 20;
 
 pub struct FileWriter {
     parquet: ArrowWriter<Vec<u8>>,
@@ -64,7 +68,12 @@ impl FileWriter {
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
         let mut first = 0;
         while first < batch.len() {
-            let rows = (batch.len() - first).min(ROW_GROUP_ROWS - self.row_group.rows as usize);
+            let mut rows = (batch.len() - first).min(ROW_GROUP_ROWS - self.row_group.rows as usize);
+            while rows > 1
+                && value_bytes(batch.slice(first, rows).values.columns()) > PART_BYTES_MAX
+            {
+                rows /= 2;
+            }
             self.add_to_row_group(&batch.slice(first, rows))?;
             first += rows;
         }
@@ -80,19 +89,15 @@ impl FileWriter {
         let (mut arrays, mut columns) = (Vec::new(), Vec::new());
         let places = self.index.columns.iter().zip(&self.layout.places);
         for ((column, place), values) in places.zip(batch.values.columns()) {
-            let ty = &column.pg_type;
-            let in_column = || format!("cannot store column {}", column.name);
-            let stored = form::store(values, ty).with_context(in_column)?;
-            let overflowed = (stored.null_count() - values.null_count()) as u64;
-            columns.push(ColumnStatistics::of(column.number, values, ty, overflowed));
-            let overflow = place.overflow.map(|_| form::overflow(values, &stored, ty));
-            arrays
-                .extend([stored].into_iter().chain(overflow.transpose().with_context(in_column)?));
-            let long_bytes = long_value_bytes(values);
-            let width = values.data_type().primitive_width().unwrap_or(size_of::<u128>());
-            self.row_group_bytes += long_bytes;
-            self.index.value_bytes += (long_bytes + width * values.len()) as u64;
+            let (own, overflow) = overflow::store(values, column.stored())
+                .with_context(|| format!("cannot store column {}", column.name))?;
+            let overflowed = (own.null_count() - values.null_count()) as u64;
+            ensure!(overflowed == 0 || place.overflow.is_some(), "{} would change", column.name);
+            columns.push(ColumnStatistics::of(column.number, values, &column.pg_type, overflowed));
+            arrays.extend([own].into_iter().chain(place.overflow.map(|_| overflow)));
+            self.row_group_bytes += long_value_bytes(values);
         }
+        self.index.value_bytes += value_bytes(batch.values.columns()) as u64;
         let addresses: Int64Array = batch.addresses.unary(u64::cast_signed);
         arrays.push(Arc::new(addresses));
         self.parquet.write(&RecordBatch::try_new(self.layout.arrow.clone(), arrays)?)?;
@@ -138,6 +143,13 @@ impl FileWriter {
         let stored = StoredFile { contents: whole, index, rows: rows.into() };
         Ok((DataFile::new(stored, &self.index, position)?, contents))
     }
+}
+
+/// What these columns take in memory once they are read from a file.
+pub fn value_bytes(arrays: &[ArrayRef]) -> usize {
+    let width =
+        |values: &ArrayRef| values.data_type().primitive_width().unwrap_or(size_of::<u128>());
+    arrays.iter().map(|values| long_value_bytes(values) + width(values) * values.len()).sum()
 }
 
 fn long_value_bytes(values: &dyn Array) -> usize {

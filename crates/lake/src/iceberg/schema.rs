@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use rows::Column;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
+use types::disk::Withheld;
 use types::time::{UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS};
 use types::{PgType, Value, Zone, text};
 
@@ -63,10 +64,10 @@ impl Type {
         !matches!(self, Type::List(_))
     }
 
-    /// Whether PostgreSQL has values that this type cannot hold.
+    /// Whether PostgreSQL has values that this type cannot hold, or that can be withheld.
     pub fn can_overflow(&self) -> bool {
         use Type::*;
-        matches!(self, Decimal { .. } | Date | Time | Timestamp | Timestamptz | List(_))
+        !matches!(self, Boolean | Int | Long | Float | Double | Uuid)
     }
 
     /// A bound as manifests have it.
@@ -264,8 +265,8 @@ fn reads_the_same(old: &PgType, new: &PgType) -> bool {
 /// Dates and timestamps are not among them: pyiceberg drops such rows when it filters on the column.
 fn default(column: &Column) -> Option<Json> {
     let ty = &column.pg_type;
-    let value =
-        Value::at(&column.missing_values(1).ok()?, 0, ty).ok().filter(|it| !it.is_null())?;
+    let missing = column.missing_values(1).ok().filter(|it| Withheld::at(it, 0).is_none())?;
+    let value = Value::at(&missing, 0, ty).ok().filter(|it| !it.is_null())?;
     let text = text::to_string(&value, ty, &Zone::utc()).ok()?;
     match (Type::of(ty), value) {
         (_, Value::Bool(value)) => Some(value.into()),

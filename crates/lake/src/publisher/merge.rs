@@ -11,7 +11,7 @@ use base::Lsn;
 use rows::{Batch, Column};
 
 use crate::cut::DataFile;
-use crate::data_file::FileWriter;
+use crate::data_file::{FileWriter, value_bytes};
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 
@@ -41,7 +41,12 @@ impl Merging {
         Merging { bytes_left: BYTES_PER_CUT_MAX }
     }
 
-    pub fn choose<'a>(&mut self, files: impl Iterator<Item = &'a DataFile>) -> Vec<DataFile> {
+    /// The merged file will have `columns`.
+    pub fn choose<'a>(
+        &mut self,
+        files: impl Iterator<Item = &'a DataFile>,
+        columns: &[Column],
+    ) -> Vec<DataFile> {
         let mut tiers = TIER_BYTES.map(|_| Vec::new());
         for file in files.filter(|file| !file.is_image) {
             let tier = TIER_BYTES.iter().position(|bytes| live_bytes(file) < *bytes);
@@ -54,7 +59,7 @@ impl Merging {
         };
         let due = tiers.into_iter().find(is_due).unwrap_or_default();
         let fits = |file: &&DataFile| {
-            let left = self.bytes_left.checked_sub(live_bytes(file));
+            let left = self.bytes_left.checked_sub(bytes_made(file, columns));
             left.inspect(|left| self.bytes_left = *left).is_some()
         };
         let chosen: Vec<_> = due.into_iter().filter(fits).take(FILES_MAX).cloned().collect();
@@ -65,6 +70,14 @@ impl Merging {
 
 fn live_bytes(file: &DataFile) -> u64 {
     (file.value_bytes / file.rows() + ROW_OVERHEAD_BYTES) * file.live_rows()
+}
+
+/// What merging the file makes at most. Its dead rows are decoded too, and may be the small ones,
+/// and each live row is given the columns that were added since.
+fn bytes_made(file: &DataFile, columns: &[Column]) -> u64 {
+    let added = columns.iter().filter(|column| file.statistics.column(column.number).is_none());
+    let added: Vec<_> = added.filter_map(|column| column.missing_values(1).ok()).collect();
+    file.value_bytes + (value_bytes(&added) as u64 + ROW_OVERHEAD_BYTES) * file.live_rows()
 }
 
 /// The files' live rows, in heap order. `None` if there are none.

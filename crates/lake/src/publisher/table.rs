@@ -82,7 +82,7 @@ impl TableDraft {
         merging: &mut Merging,
         output: &mut Output,
     ) -> Result<()> {
-        let small = merging.choose(self.older.all());
+        let small = merging.choose(self.older.all(), &self.columns);
         if let Some(writer) = merge::rewrite(&output.lake, &small, &self.columns).await? {
             let latest = small.iter().map(|file| file.position).max().unwrap_or_default();
             let merged = self.upload(writer, latest, output).await?;

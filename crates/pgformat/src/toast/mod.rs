@@ -108,6 +108,18 @@ impl<'a> Datum<'a> {
         out.extend_from_slice(contents);
     }
 
+    /// How long it says that its contents are.
+    #[inline]
+    pub fn plain_bytes(self) -> usize {
+        match self {
+            Datum::Plain(contents) => contents.len(),
+            Datum::Compressed(stored) => {
+                Reader::new(stored).u32().map_or(0, |header| (header & SIZE_MASK) as usize)
+            }
+            Datum::External(pointer) => pointer.plain_bytes,
+        }
+    }
+
     /// The contents of a value in a place where PostgreSQL puts no pointers.
     pub fn inline(self) -> Result<Cow<'a, [u8]>, Malformed> {
         match self {
@@ -154,12 +166,16 @@ impl Pointer {
         );
     }
 
-    /// The value's contents, given its chunks joined in order.
-    pub fn contents(self, chunks: Vec<u8>) -> Result<Vec<u8>, Malformed> {
+    /// The value, given its chunks joined in order.
+    pub fn datum(self, chunks: &[u8]) -> Result<Datum<'_>, Malformed> {
         if chunks.len() != self.stored_bytes {
             return Err(Malformed("a value lacks some of its chunks"));
         }
-        if self.compression.is_some() { decompress(&chunks) } else { Ok(chunks) }
+        Ok(if self.compression.is_some() {
+            Datum::Compressed(chunks)
+        } else {
+            Datum::Plain(chunks)
+        })
     }
 }
 

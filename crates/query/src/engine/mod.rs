@@ -218,6 +218,10 @@ pub fn fault() -> Error {
 
 /// Usually the store is away, or a file will be made again, so the error is worth a retry.
 pub fn storage_failure(error: anyhow::Error) -> DataFusionError {
+    let error = match error.downcast::<types::Error>() {
+        Ok(of_a_value) => return DataFusionError::External(of_a_value.into()),
+        Err(error) => error,
+    };
     let code = if error.is::<Full>() { SqlState::DISK_FULL } else { SqlState::IO_ERROR };
     DataFusionError::External(code.error(format!("{error:#}")).into())
 }

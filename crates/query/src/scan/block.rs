@@ -9,11 +9,14 @@ use datafusion::arrow::array::{
 };
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::{FilterBuilder, FilterPredicate, concat};
+use itertools::Itertools;
 use lake::{FileReader, Values};
 use rows::Column;
+use types::disk::Withheld;
 
 use super::decoded::Batches;
 use super::filter::RowFilter;
+use super::withheld::Whole;
 use super::{BATCH_ROWS, TableScan};
 use crate::tail::Part;
 
@@ -37,7 +40,12 @@ struct Loaded {
 
 impl Block {
     /// The rows that are live and pass the filters.
-    pub async fn read(self, table: &TableScan, filters: &[RowFilter]) -> Result<BlockValues> {
+    pub async fn read(
+        self,
+        table: &TableScan,
+        filters: &[RowFilter],
+        row_bytes_max: usize,
+    ) -> Result<BlockValues> {
         let mut selected = match &self {
             Block::RowGroup(file, row_group) => file.live_rows(*row_group, &table.ended),
             Block::Tail(part) => part.live(),
@@ -50,10 +58,11 @@ impl Block {
                 Block::Tail(part) => part.statistics().may_meet(&filter.failing.tail),
             };
             if may_fail && selected.count_set_bits() > 0 {
-                selected = self.load(&filter.columns, table).await?.narrow(&selected, filter)?;
+                let loaded = self.load(&filter.columns, table).await?;
+                selected = loaded.narrow(&selected, filter, row_bytes_max).await?;
             }
         }
-        Ok(match &self {
+        let batches: BlockValues = match &self {
             _ if selected.count_set_bits() == 0 => Box::new(std::iter::empty()),
             Block::RowGroup(file, row_group) if table.columns.len() > WHOLE_COLUMNS_MAX => {
                 Box::new(
@@ -70,7 +79,10 @@ impl Block {
                     false => Box::new(batches),
                 }
             }
-        })
+        };
+        let columns = table.columns.clone();
+        let whole = move |values| Whole::new(values, &columns, row_bytes_max);
+        Ok(Box::new(batches.map_ok(whole).flatten_ok().map(|values| values?)))
     }
 
     async fn load(&self, wanted: &Arc<[Column]>, table: &TableScan) -> Result<Loaded> {
@@ -110,20 +122,43 @@ fn in_batches(rows: BooleanBuffer) -> impl Iterator<Item = (usize, BooleanBuffer
     starts.map(move |at| rows.slice(at, BATCH_ROWS.min(rows.len() - at))).enumerate()
 }
 
+fn passing(filter: &RowFilter, arrays: Vec<ArrayRef>) -> Result<BooleanBuffer> {
+    let rows = RecordBatch::try_new(filter.schema.clone(), arrays)?;
+    let passes = filter.test.evaluate(&rows)?.into_array(rows.num_rows())?;
+    let holds = passes.as_boolean().values();
+    Ok(passes.nulls().map_or_else(|| holds.clone(), |known| holds & known.inner()))
+}
+
 impl Loaded {
-    fn narrow(&self, selected: &BooleanBuffer, filter: &RowFilter) -> Result<BooleanBuffer> {
+    async fn narrow(
+        &self,
+        selected: &BooleanBuffer,
+        filter: &RowFilter,
+        row_bytes_max: usize,
+    ) -> Result<BooleanBuffer> {
         let mut narrowed = BooleanBufferBuilder::new(selected.len());
-        for (batch, mut selected) in in_batches(selected.clone()) {
-            if selected.count_set_bits() > 0 {
-                let arrays = self.arrays(batch, selected.len(), None)?;
-                let rows = RecordBatch::try_new(filter.schema.clone(), arrays)?;
-                let passes = filter.test.evaluate(&rows)?.into_array(selected.len())?;
-                selected = &selected & passes.as_boolean().values();
-                if let Some(known) = passes.nulls() {
-                    selected = &selected & known.inner();
-                }
+        for (batch, selected) in in_batches(selected.clone()) {
+            let first = narrowed.len();
+            if selected.count_set_bits() == 0 {
+                narrowed.append_buffer(&selected);
+                continue;
             }
-            narrowed.append_buffer(&selected);
+            let arrays = self.arrays(batch, selected.len(), None)?;
+            if arrays.iter().all(|array| Withheld::rows(array).is_empty()) {
+                narrowed.append_buffer(&(&selected & &passing(filter, arrays)?));
+                continue;
+            }
+            // Decoding can fail, so it is not tried on rows that are dead or ruled out.
+            narrowed.append_n(selected.len(), false);
+            let mut rows = selected.set_indices();
+            for values in
+                Whole::new(self.select(batch, selected.clone())?, &self.wanted, row_bytes_max)
+            {
+                for (passes, row) in passing(filter, values?.arrays)?.iter().zip(&mut rows) {
+                    narrowed.set_bit(first + row, passes);
+                }
+                tokio::task::yield_now().await;
+            }
         }
         Ok(narrowed.finish())
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, Statistics};
+use datafusion::execution::memory_pool::MemoryLimit;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
@@ -39,6 +40,10 @@ const ROWS_FOR_EACH_PASSING: usize = 5;
 
 /// Files that a partition opens ahead, so that cold ones come from the store side by side.
 const OPEN_AHEAD: usize = 16;
+
+/// Of the withheld values of one row, once they are decoded. That takes about a second, in which
+/// the query cannot be stopped.
+const ROW_BYTES_MAX: usize = 512 << 20;
 
 #[derive(Clone)]
 enum Share {
@@ -162,6 +167,7 @@ struct ShareReader {
     condition: Arc<Condition>,
     filters: Arc<[RowFilter]>,
     row_groups_read: Count,
+    row_bytes_max: usize,
 }
 
 impl ShareReader {
@@ -184,7 +190,7 @@ impl ShareReader {
         self.row_groups_read.add(matches!(block, Block::RowGroup(..)).into());
         // A block that gives no rows must still let the query be stopped, and others run.
         tokio::task::yield_now().await;
-        Ok(stream::iter(block.read(&self.table, &self.filters).await?).boxed())
+        Ok(stream::iter(block.read(&self.table, &self.filters, self.row_bytes_max).await?).boxed())
     }
 }
 
@@ -215,13 +221,22 @@ impl ExecutionPlan for ScanExec {
         Ok(TreeNodeRecursion::Continue)
     }
 
-    fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    fn execute(
+        &self,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        let row_bytes_max = match context.memory_pool().memory_limit() {
+            MemoryLimit::Finite(bytes) => ROW_BYTES_MAX.min(bytes / 4),
+            _ => ROW_BYTES_MAX,
+        };
         let counter = |name| MetricBuilder::new(&self.metrics).counter(name, partition);
         let reader = Arc::new(ShareReader {
             table: self.table.clone(),
             condition: self.condition.clone(),
             filters: self.filters.clone(),
             row_groups_read: counter("row_groups_read"),
+            row_bytes_max,
         });
         let shares = stream::iter(self.partitions[partition].clone());
         let opener = reader.clone();

@@ -9,6 +9,7 @@ mod condition;
 mod decoded;
 mod exec;
 mod filter;
+mod withheld;
 
 use std::fmt;
 use std::sync::Arc;

@@ -15,13 +15,14 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use arrow_array::ArrayRef;
+use arrow_array::{ArrayRef, UInt32Array};
 use arrow_schema::{Field, Schema as ArrowSchema, SchemaRef};
 use bytes::Bytes;
 use pgformat::heap::{Layout, Malformed};
 use pgformat::relation::{Oid, RelFile};
+use pgformat::toast::Datum;
 use serde::{Deserialize, Serialize};
-use types::disk::{Decoder, Stored};
+use types::disk::{Budget, Decoder, Source, Stored, Withheld};
 use types::{Collation, Definitions, PgType};
 
 pub use access::{Access, Role, Roles};
@@ -243,8 +244,7 @@ impl fmt::Display for TableId {
 impl Column {
     /// A column of no real table, for rows that do not come from pages.
     pub fn new(number: i16, name: &str, pg_type: PgType) -> Column {
-        let (layout, form) = (Layout::new(-1, b'i'), types::disk::Form::Plain);
-        let (name, stored) = (name.to_owned(), Stored { layout, ty: pg_type.clone(), form });
+        let (name, stored) = (name.to_owned(), Stored::of(pg_type.clone()));
         Column {
             number,
             name,
@@ -262,10 +262,26 @@ impl Column {
         self.missing.is_some()
     }
 
-    /// What it holds in so many rows from before it was added.
+    /// What it holds in so many rows from before it was added. They share the value's bytes.
     pub fn missing_values(&self, rows: usize) -> Result<ArrayRef, Malformed> {
         let mut decoder = self.decoder();
-        (0..rows).try_for_each(|_| decoder.push(self.missing.as_deref()).map(drop))?;
+        decoder.push_missing(self.missing.as_deref(), &mut Budget::new(usize::MAX))?;
+        arrow_select::take::take(&decoder.finish(), &UInt32Array::from_value(0, rows), None)
+            .map_err(|_| Malformed("a missing value cannot be repeated"))
+    }
+
+    /// Decodes one of its values that was withheld, into an array of one row.
+    pub fn whole_value(&self, value: Withheld, budget: &mut Budget) -> Result<ArrayRef, Malformed> {
+        let source = value.source().map_err(|_| Malformed("its stored bytes are damaged"))?;
+        let datum = match &source {
+            Source::Plain(contents) => Datum::Plain(contents),
+            Source::Compressed(stored) => Datum::Compressed(stored),
+            Source::Missing => {
+                Datum::Plain(self.missing.as_deref().ok_or(Malformed("it has no default"))?)
+            }
+        };
+        let mut decoder = self.decoder();
+        decoder.push_whole(datum, budget)?;
         Ok(decoder.finish())
     }
 

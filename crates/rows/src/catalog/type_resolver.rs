@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pgformat::catalog::{self, FIRST_USER_OID, PgAttribute, PgEnum, PgRange};
 use pgformat::heap::Layout;
 use pgformat::relation::Oid;
-use types::disk::{Form, Printer, Stored};
+use types::disk::{Field, Form, Printer, Stored};
 use types::named::Kind;
 use types::{ArrayType, EnumType, NamedType, PgType};
 
@@ -135,9 +135,13 @@ impl Walk<'_> {
                 printed(Form::Multirange(bound.into()), kind)
             }
             (b'c', _) => {
-                let field = |field: &PgAttribute| match field.is_dropped {
-                    true => Some((resolver.opaque(field.type_oid, field.layout), false)),
-                    false => Some((inner(field.type_oid, field.modifier)?, true)),
+                let field = |field: &PgAttribute| {
+                    let stored = match field.is_dropped {
+                        true => resolver.opaque(field.type_oid, field.layout),
+                        false => inner(field.type_oid, field.modifier)?,
+                    };
+                    let missing = field.missing.clone();
+                    Some(Field { stored, is_dropped: field.is_dropped, missing })
                 };
                 let declared = group(attributes, row.relation);
                 let stored: Vec<_> = declared.iter().map(field).collect::<Option<_>>()?;
@@ -145,7 +149,9 @@ impl Walk<'_> {
                 let kind = Kind::Composite {
                     is_collated: live.clone().any(|(field, _)| has_own_collation(field.collation)),
                     has_domains: live.clone().any(|(it, _)| resolver.domain(it.type_oid).is_some()),
-                    fields: live.map(|(it, (own, _))| (it.name.clone(), own.ty.clone())).collect(),
+                    fields: live
+                        .map(|(it, own)| (it.name.clone(), own.stored.ty.clone()))
+                        .collect(),
                 };
                 printed(Form::Composite(stored), kind)
             }

@@ -11,6 +11,9 @@ use super::database::{Rows, group, keyed};
 use super::scan::Scanner;
 use crate::Error;
 
+/// Of a constant in a view, once it is decoded.
+const CONSTANT_BYTES_MAX: usize = 16 << 20;
+
 type Result<T = String> = std::result::Result<T, Unsupported>;
 
 pub const PG_CATALOG: Oid = 11;
@@ -107,7 +110,8 @@ impl Names for Rows<'_> {
 
     fn print(&self, type_oid: Oid, contents: &[u8]) -> Result {
         let text = self.types.interpret(type_oid, -1, &self.attributes).and_then(|stored| {
-            types::text::to_string(&stored.value(contents).ok()?, &stored.ty, &Zone::utc()).ok()
+            let value = stored.value(contents, types::disk::Budget::new(CONSTANT_BYTES_MAX));
+            types::text::to_string(&value.ok()?, &stored.ty, &Zone::utc()).ok()
         });
         let name = &found(self.types.row(type_oid))?.name;
         text.ok_or_else(|| Unsupported(format!("a constant of type {name}")))

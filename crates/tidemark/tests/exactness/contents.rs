@@ -51,7 +51,7 @@ impl Rows {
     }
 
     /// A few of the values and rows that differ.
-    fn differences(&self, expected: &Rows) -> Vec<String> {
+    pub fn differences(&self, expected: &Rows) -> Vec<String> {
         let shorten = |text: String| text.chars().take(SHOWN_CHARACTERS_MAX).collect();
         if self.columns != expected.columns {
             return vec![format!("columns {:?}, expected {:?}", self.columns, expected.columns)];

@@ -175,15 +175,14 @@ async fn all_of_postgresqls_storage_at_once() {
 async fn what_cannot_be_read_stops_nothing_else() {
     let cluster = Cluster::start().await;
     let mut mirror = Mirror::default();
-    let setup = r"
+    let setup = "
         CREATE DATABASE latin ENCODING LATIN1 LOCALE 'C' TEMPLATE template0;
         CREATE UNLOGGED TABLE unlogged AS SELECT 1 AS n;
-        CREATE CAST (bytea AS text) WITHOUT FUNCTION;
-        CREATE TABLE bad AS SELECT '\xff'::bytea::text AS word;
+        CREATE TABLE bad AS SELECT * FROM unnest(ARRAY[ROW(1.234)]) AS (amount numeric(5, 2));
         CREATE TABLE good AS SELECT 1 AS n, 'a & b'::tsquery AS query";
     cluster.psql(setup).await;
     assert_eq!(catch_up(&mut mirror, &cluster).await, 1);
-    cluster.psql("INSERT INTO bad VALUES ('fine'); INSERT INTO good VALUES (2)").await;
+    cluster.psql("INSERT INTO bad VALUES (1); INSERT INTO good VALUES (2)").await;
     assert_eq!(catch_up(&mut mirror, &cluster).await, 1);
 
     let catalog = mirror.catalog.clone();
@@ -193,10 +192,12 @@ async fn what_cannot_be_read_stops_nothing_else() {
         matches!(&table("unlogged").kind, TableKind::Unavailable(why) if why.contains("unlogged"))
     );
     assert!(matches!(table("good").columns[1].pg_type, PgType::Opaque(_)));
-    let failure = "block 0: column word: a text is not valid UTF-8".to_owned();
+    let failure =
+        "block 0: column amount: a numeric does not have its column's precision and scale"
+            .to_owned();
     assert_eq!(mirror.cursor.failures(), &[(table("bad").id, failure)].into());
 
-    cluster.psql("DELETE FROM bad WHERE word <> 'fine'; VACUUM FULL bad; DROP TABLE good").await;
+    cluster.psql("DELETE FROM bad WHERE amount <> 1; VACUUM FULL bad; DROP TABLE good").await;
     catch_up(&mut mirror, &cluster).await;
     mirror.assert_same_as_row_store(&cluster).await;
 }

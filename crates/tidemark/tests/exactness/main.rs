@@ -8,6 +8,7 @@ mod churn;
 mod contents;
 mod cuts;
 mod differences;
+mod drawn;
 mod endpoint;
 mod mirror;
 mod outside;

@@ -7,6 +7,7 @@ use base::Lsn;
 use feed::{Diff, FeedClient, ReadAt, Request};
 use rows::{Batch, Catalog, Changes, Cursor, HeapAddress, Table, TableId};
 use testkit::{Cluster, patiently};
+use types::disk::{Budget, Withheld};
 use types::{PgType, Value, Zone};
 
 use crate::contents::{Contents, Rows, TableName};
@@ -86,7 +87,9 @@ impl Mirror {
                 .entry(Arc::as_ptr(batch))
                 .or_insert_with(|| batch.conform(&table.columns).unwrap());
             let values = table.columns.iter().zip(batch.values.columns()).map(|(column, array)| {
-                text(&Value::at(array, *row, &column.pg_type).unwrap(), &column.pg_type)
+                let whole = |it| column.whole_value(it, &mut Budget::new(1 << 30)).unwrap();
+                let value = Withheld::at(array, *row).map_or_else(|| array.slice(*row, 1), whole);
+                text(&Value::at(&value, 0, &column.pg_type).unwrap(), &column.pg_type)
             });
             std::iter::once(Some(address.to_string())).chain(values).collect()
         };

@@ -141,6 +141,12 @@ def equalities(postgres, table, columns):
 def differences(postgres, iceberg, duck, schema, name, oid):
     columns = postgres.execute(COLUMNS, [oid]).fetchall()
     table, loaded = Identifier(schema, name), iceberg.load_table((schema, name))
+    if name == "withheld":
+        for found in [loaded.scan().to_arrow(), duck.sql("FROM lake.public.withheld").to_arrow_table()]:
+            for column, _ in columns:
+                kinds = {text.split()[0] for text in found[f"{column}__overflow"].to_pylist()}
+                assert found[column].null_count == len(found) == 3 and kinds == {"\\stored", "\\compressed"}, found
+        return
     for condition, expression in [(SQL("true"), AlwaysTrue()), *equalities(postgres, table, columns)]:
         query = SQL("SELECT * FROM {} WHERE {}")
         expected = printed(postgres, query.format(table, condition))

@@ -34,9 +34,11 @@ CALL sample('oid', '0', '4294967295');
 CALL sample('real', '0', '-0', 'NaN', 'Infinity', '-Infinity', '1e-45', '3.4028235e38', '0.1', '1234567');
 CALL sample('double precision', '0', '-0', 'NaN', 'Infinity', '-Infinity', '5e-324',
     '1.7976931348623157e308', '0.1', '1e23', '123456789012345678');
-CALL sample('numeric', '0', '0.000', '-0.0001', '1.10', '10000', '1e-100', '-1e100', '1e-16383', 'NaN',
-    'Infinity', '-Infinity', '170141183460469231731687303715884105727', '1e256', '1e-64',
-    repeat('9', 131072), '0.' || repeat('123', 5000));
+CALL sample('numeric', '0', '0.000', '-0.0001', '1.10', '10000', '1e-100', '-1e100', 'NaN',
+    'Infinity', '-Infinity', '170141183460469231731687303715884105727', '1e256', '1e-64');
+-- These would take too much for what they store, and stay in their bytes until a query asks for them.
+CREATE TABLE withheld AS SELECT value, ARRAY[value, NULL] AS many
+FROM unnest(ARRAY['1e-16383', repeat('9', 131072), '0.' || repeat('123', 5000)]::numeric[]) value;
 CALL sample('numeric(12,2)', '0', '-9999999999.99', '0.01', '100', 'NaN');
 CALL sample('numeric(38,0)', repeat('9', 38), '-' || repeat('9', 38), 'NaN');
 CALL sample('numeric(38,38)', '0.' || repeat('9', 38), '1e-38', '0');

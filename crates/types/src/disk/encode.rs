@@ -8,7 +8,7 @@ use arrow_array::{Array as _, ArrayRef};
 use arrow_buffer::Buffer;
 use pgformat::toast::Datum;
 
-use super::{Form, Stored, jsonb, unprint};
+use super::{Form, Stored, Withheld, jsonb, unprint};
 use crate::{Array, Numeric, PgType, Value};
 
 const NAME_BYTES: usize = 64;
@@ -45,10 +45,15 @@ impl<'a> Encoder<'a> {
         Encoder { stored, column, way: way.unwrap_or(Way::Values), scratch: Vec::new() }
     }
 
-    /// A row's contents, with no length word. `None` for a null, or if their form is not known.
+    /// A row's contents, with no length word. `None` for a null, a value that is withheld, or if
+    /// their form is not known.
     #[inline]
     pub fn contents(&mut self, row: usize) -> Option<&[u8]> {
         if row >= self.column.len() || self.column.is_null(row) {
+            return None;
+        }
+        // Making its contents would take all that withholding it has saved.
+        if !matches!(self.way, Way::Numbers { .. }) && Withheld::at(self.column, row).is_some() {
             return None;
         }
         Some(match &self.way {

@@ -7,7 +7,7 @@ use pgformat::heap::Malformed;
 use pgformat::record::Reader;
 use pgformat::toast::Datum;
 
-use super::{Result, check_length, encode, numeric, utf8};
+use super::{Meter, Result, encode, numeric, utf8};
 use crate::text::Json;
 
 /// Of a header, the count. Of an entry, the child's length or the offset of its end.
@@ -28,9 +28,12 @@ const TRUE: u32 = 3;
 const NULL: u32 = 4;
 const CONTAINER: u32 = 5;
 
+/// About what is printed around a child, or for one that is a word.
+const PUNCTUATION_BYTES: usize = 8;
+
 const MISPLACED: Malformed = Malformed("a part of a jsonb lies outside it");
 
-pub fn print(bytes: &[u8]) -> Result<String> {
+pub fn print(bytes: &[u8], meter: &mut Meter) -> Result<String> {
     let mut out = String::with_capacity(bytes.len());
     let mut open = vec![Container::open(bytes, &mut out)?];
     while let Some(container) = open.last_mut() {
@@ -39,21 +42,22 @@ pub fn print(bytes: &[u8]) -> Result<String> {
             open.pop();
             continue;
         }
+        // Entries can overlap only in a malformed document, but then without limit.
+        meter.hold(PUNCTUATION_BYTES)?;
         out.push_str(std::mem::replace(&mut container.separator, ", "));
         if let Some(Child::String(key)) = container.keys.next()? {
-            print_string(utf8(key)?, &mut out);
+            print_string(utf8(key)?, meter, &mut out)?;
             out.push_str(": ");
         }
         match container.values.next()?.ok_or(MISPLACED)? {
-            Child::String(text) => print_string(utf8(text)?, &mut out),
+            Child::String(text) => print_string(utf8(text)?, meter, &mut out)?,
             Child::Word(word) => out.push_str(word),
             Child::Container(bytes) => open.push(Container::open(bytes, &mut out)?),
             Child::Number(bytes) => {
-                let contents = Datum::read(&mut Reader::new(bytes))?.inline()?;
-                out.push_str(&numeric(&contents)?.to_string());
+                let contents = super::contents(Datum::read(&mut Reader::new(bytes))?, meter)?;
+                out.push_str(&numeric(&contents, meter)?.to_string());
             }
         }
-        check_length(&out)?;
     }
     Ok(out)
 }
@@ -117,7 +121,10 @@ impl<'a> Children<'a> {
     }
 }
 
-fn print_string(text: &str, out: &mut String) {
+fn print_string(text: &str, meter: &mut Meter, out: &mut String) -> Result<()> {
+    let escapes = text.bytes().filter(|byte| matches!(byte, ..b' ' | b'"' | b'\\')).count();
+    meter.hold(text.len())?;
+    meter.spend(escapes * "u0000".len())?;
     out.push('"');
     for character in text.chars() {
         match character {
@@ -132,6 +139,7 @@ fn print_string(text: &str, out: &mut String) {
         }
     }
     out.push('"');
+    Ok(())
 }
 
 /// `out` must be empty, because what is inside a document is aligned from its start.

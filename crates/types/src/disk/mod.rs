@@ -1,25 +1,34 @@
 //! Values as they lie in tuples, into their form in Arrow and back.
 
+mod budget;
+mod decode;
 mod encode;
 mod jsonb;
 pub(crate) mod nested;
 mod printed;
 mod unprint;
+mod withheld;
 
-use arrow_array::ArrayRef;
+use std::borrow::Cow;
+
 use pgformat::heap::{Layout, Malformed};
 use pgformat::record::Reader;
+use pgformat::toast::Datum;
 use serde::{Deserialize, Serialize};
 
+use budget::Meter;
+pub use budget::{Budget, TOO_LARGE};
+pub use decode::Decoder;
 pub use encode::Encoder;
 pub use printed::Printer;
+pub use withheld::{Source, Withheld};
 
-use crate::{ColumnBuilder, Interval, Numeric, PgType, TimeTz, Value};
+use crate::{Interval, Numeric, PgType, TimeTz, Value};
 
 type Result<T> = std::result::Result<T, Malformed>;
 
-/// PostgreSQL cannot print more either.
-const TEXT_BYTES_MAX: usize = 1 << 30;
+/// Arithmetic on a numeric takes time by the square of its length. Past this, that is what counts.
+const QUICK_DIGITS_MAX: usize = 1024;
 
 /// What a [`PgType`] does not say about the bytes of its values.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +39,17 @@ pub enum Form {
     Array(Box<Stored>),
     Range(Box<Stored>),
     Multirange(Box<Stored>),
-    /// A dropped field is held as bytes, and `false` marks it.
-    Composite(Vec<(Stored, bool)>),
+    Composite(Vec<Field>),
+}
+
+/// An attribute of a composite type, or of the table whose row type that is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Field {
+    pub stored: Stored,
+    pub is_dropped: bool,
+    /// Its value in a tuple that is older than it. A table's tuple becomes a value of its row type as
+    /// it is, so such a value can be stored long after the column was added.
+    pub missing: Option<Vec<u8>>,
 }
 
 /// A type, with all that it takes to find and read a value of it.
@@ -42,78 +60,44 @@ pub struct Stored {
     pub form: Form,
 }
 
-/// Builds a column from stored values.
-pub struct Decoder<'a> {
-    stored: &'a Stored,
-    column: ColumnBuilder,
-}
-
-impl<'a> Decoder<'a> {
-    pub fn new(stored: &'a Stored) -> Decoder<'a> {
-        Decoder { stored, column: ColumnBuilder::new(&stored.ty, 0) }
-    }
-
-    /// Takes a value's contents, decompressed and with no length word, or `None` for a null.
-    /// Returns about how many bytes the column has grown by.
-    #[inline]
-    pub fn push(&mut self, contents: Option<&[u8]>) -> Result<usize> {
-        use PgType::{Bpchar, Bytea, Json, Opaque, Text, Varchar};
-        let misfit = |_| Malformed("a value does not fit its column's type");
-        let Some(bytes) = contents else {
-            self.column.push_null();
-            return Ok(0);
-        };
-        // The common types go straight in, and long values are not copied on the way.
-        match (&mut self.column, &self.stored.ty) {
-            (ColumnBuilder::Int2(column), _) => {
-                column.append_value(i16::from_le_bytes(fixed(bytes)?))
-            }
-            (ColumnBuilder::Int4(column), _) => {
-                column.append_value(i32::from_le_bytes(fixed(bytes)?))
-            }
-            (ColumnBuilder::Int8(column), _) => {
-                column.append_value(i64::from_le_bytes(fixed(bytes)?))
-            }
-            (ColumnBuilder::Text(column), Text | Varchar(_) | Bpchar(_) | Json) => {
-                column.append_value(utf8(bytes)?)
-            }
-            (ColumnBuilder::Bytes(column), Bytea | Opaque(_)) => column.append_value(bytes),
-            (column, PgType::Numeric(_)) => {
-                column.push_numeric(&numeric(bytes)?).map_err(misfit)?
-            }
-            (column, _) => {
-                let value = self.stored.value(bytes)?;
-                column.push(&value).map_err(misfit)?;
-                if let Value::Text(text) = value {
-                    return Ok(text.len());
-                }
-            }
-        }
-        Ok(bytes.len())
-    }
-
-    pub fn finish(mut self) -> ArrayRef {
-        self.column.finish()
-    }
-}
-
 impl Stored {
+    /// For values that do not come from pages. Each is laid out as if its length could vary.
+    pub fn of(ty: PgType) -> Stored {
+        let element = ty.element().map(|element| Stored::of(element.clone()).into());
+        Stored { layout: Layout::new(-1, b'i'), form: element.map_or(Form::Plain, Form::Array), ty }
+    }
+
     /// Reads a value's contents.
-    pub fn value(&self, bytes: &[u8]) -> Result<Value> {
-        let text = match &self.form {
-            Form::Plain => return plain(&self.ty, bytes),
-            Form::Array(element) => return nested::array(element, bytes),
-            Form::Printed(printer) => printer.print(bytes)?,
-            Form::Range(bound) => nested::range(bound, bytes)?,
-            Form::Multirange(bound) => nested::multirange(bound, bytes)?,
-            Form::Composite(fields) => nested::composite(fields, bytes)?,
-        };
-        check_length(&text)?;
-        Ok(Value::Text(text))
+    pub fn value(&self, bytes: &[u8], mut budget: Budget) -> Result<Value> {
+        self.read(bytes, &mut Meter::new(Budget::new(usize::MAX), &mut budget))
+    }
+
+    /// `bytes` have been paid for, and so has one copy of them.
+    fn read(&self, bytes: &[u8], meter: &mut Meter) -> Result<Value> {
+        Ok(Value::Text(match &self.form {
+            Form::Plain => return plain(&self.ty, bytes, meter),
+            Form::Array(element) => return nested::array(element, bytes, meter),
+            Form::Printed(printer) => {
+                meter.hold(printer.growth_max() * bytes.len())?;
+                let text = printer.print(bytes)?;
+                meter.spend(text.len().saturating_sub(bytes.len()))?;
+                text
+            }
+            Form::Range(bound) => nested::range(bound, bytes, meter)?,
+            Form::Multirange(bound) => nested::multirange(bound, bytes, meter)?,
+            Form::Composite(fields) => nested::composite(fields, bytes, meter)?,
+        }))
     }
 }
 
-fn plain(ty: &PgType, bytes: &[u8]) -> Result<Value> {
+/// A value's contents, decompressed and paid for.
+#[inline]
+fn contents<'a>(datum: Datum<'a>, meter: &mut Meter) -> Result<Cow<'a, [u8]>> {
+    meter.spend(datum.plain_bytes())?;
+    datum.inline()
+}
+
+fn plain(ty: &PgType, bytes: &[u8], meter: &mut Meter) -> Result<Value> {
     use PgType::*;
     let mut fields = Reader::new(bytes);
     Ok(match ty {
@@ -126,7 +110,7 @@ fn plain(ty: &PgType, bytes: &[u8]) -> Result<Value> {
         Oid | Enum(_) => Value::Oid(fields.u32()?),
         Float4 => Value::Float4(f32::from_le_bytes(fixed(bytes)?)),
         Float8 => Value::Float8(f64::from_le_bytes(fixed(bytes)?)),
-        Numeric(_) => Value::Numeric(numeric(bytes)?),
+        Numeric(_) => Value::Numeric(numeric(bytes, meter)?),
         Text | Varchar(_) | Bpchar(_) | Json => Value::Text(utf8(bytes)?.to_owned()),
         Name => {
             let unpadded = bytes.split(|&byte| byte == 0).next().unwrap_or_default();
@@ -138,7 +122,7 @@ fn plain(ty: &PgType, bytes: &[u8]) -> Result<Value> {
             other => format!("\\{other:03o}"),
         }),
         Uuid => Value::Uuid(fixed(bytes)?),
-        Jsonb => Value::Text(jsonb::print(bytes)?),
+        Jsonb => Value::Text(jsonb::print(bytes, meter)?),
         TimeTz(_) => Value::TimeTz(self::TimeTz {
             micros: fields.u64()?.cast_signed(),
             seconds_west: fields.u32()?.cast_signed(),
@@ -157,7 +141,7 @@ fn plain(ty: &PgType, bytes: &[u8]) -> Result<Value> {
 
 /// A header of one word, or of two for a large weight or scale, and then digits in base 10,000.
 #[inline]
-fn numeric(bytes: &[u8]) -> Result<Numeric> {
+fn numeric(bytes: &[u8], meter: &mut Meter) -> Result<Numeric> {
     let mut reader = Reader::new(bytes);
     let header = reader.u16()?;
     let (negative, scale, weight) = match header >> 12 {
@@ -168,6 +152,9 @@ fn numeric(bytes: &[u8]) -> Result<Numeric> {
         0x8..=0xB => (header & 0x2000 != 0, header >> 7 & 0x3F, (header << 9).cast_signed() >> 9),
         _ => (header & 0x4000 != 0, header & 0x3FFF, reader.u16()?.cast_signed()),
     };
+    let printed = 4 * usize::try_from(i32::from(weight) + 1).unwrap_or(0) + usize::from(scale);
+    let length = printed.max(2 * reader.remaining());
+    meter.spend(length * (1 + length / QUICK_DIGITS_MAX))?;
     let digits = reader.rest().as_chunks().0.iter().map(|&digit| u16::from_le_bytes(digit));
     Ok(Numeric::from_groups(negative, weight, scale, digits))
 }
@@ -177,12 +164,11 @@ fn fixed<const BYTES: usize>(bytes: &[u8]) -> Result<[u8; BYTES]> {
     bytes.try_into().map_err(|_| Malformed("a value has the wrong length for its type"))
 }
 
+/// PostgreSQL can make a text with a zero byte, where some of its functions end and others do not.
 #[inline]
 fn utf8(bytes: &[u8]) -> Result<&str> {
+    if bytes.contains(&0) {
+        return Err(Malformed("a text has a zero byte"));
+    }
     str::from_utf8(bytes).map_err(|_| Malformed("a text is not valid UTF-8"))
-}
-
-fn check_length(text: &str) -> Result<()> {
-    let fits = text.len() <= TEXT_BYTES_MAX;
-    fits.then_some(()).ok_or(Malformed("a value is too long to print"))
 }

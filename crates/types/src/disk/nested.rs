@@ -2,10 +2,12 @@
 
 use pgformat::heap::{self, Attributes, Malformed, Tuple};
 use pgformat::record::Reader;
+use pgformat::toast::Datum;
 
-use super::{Result, Stored};
+use super::{Field, Meter, Result, Stored, contents};
+use crate::named::held_text;
 use crate::text::{self, Quoting};
-use crate::{Array, Dimension, Value, Zone};
+use crate::{Array, Dimension, Value};
 
 // A range's flags.
 pub const EMPTY: u8 = 0x01;
@@ -14,27 +16,35 @@ pub const UPPER_INCLUSIVE: u8 = 0x04;
 pub const LOWER_INFINITE: u8 = 0x08;
 pub const UPPER_INFINITE: u8 = 0x10;
 
-pub fn array(element: &Stored, bytes: &[u8]) -> Result<Value> {
+/// What an element costs besides its contents, even a null.
+const ELEMENT_BYTES: usize = 2;
+
+pub(super) fn array(element: &Stored, bytes: &[u8], meter: &mut Meter) -> Result<Value> {
     let mut array = heap::Array::parse(bytes)?;
     let dimension = |stored: &heap::Dimension| Dimension {
         length: stored.length as i32,
         lower_bound: stored.lower_bound,
     };
     let dimensions = array.dimensions.iter().map(dimension).collect();
-    let elements = (0..array.count).map(|_| next_value(&mut array.elements, element));
-    Ok(Value::Array(Array { dimensions, elements: elements.collect::<Result<_>>()? }))
+    meter.spend(array.count * ELEMENT_BYTES)?;
+    meter.hold(array.count * size_of::<Value>())?;
+    let mut elements = Vec::with_capacity(array.count);
+    for _ in 0..array.count {
+        elements.push(part(array.elements.read(element.layout)?, element, meter)?);
+    }
+    Ok(Value::Array(Array { dimensions, elements }))
 }
 
 /// The type's oid, the finite bounds, and the flags.
-pub fn range(bound: &Stored, bytes: &[u8]) -> Result<String> {
+pub(super) fn range(bound: &Stored, bytes: &[u8], meter: &mut Meter) -> Result<String> {
     let flags = *bytes.last().ok_or(Malformed("a range has no flags"))?;
     let mut out = String::new();
-    print_range(flags, &mut Attributes::within(bytes, 4), bound, &mut out)?;
+    print_range(flags, &mut Attributes::within(bytes, 4), bound, meter, &mut out)?;
     Ok(out)
 }
 
 /// The type's oid, a count, an offset for each range but the first, all flags, and all bounds.
-pub fn multirange(bound: &Stored, bytes: &[u8]) -> Result<String> {
+pub(super) fn multirange(bound: &Stored, bytes: &[u8], meter: &mut Meter) -> Result<String> {
     let mut reader = Reader::new(bytes);
     let (_type, count) = (reader.u32()?, reader.u32()? as usize);
     reader.skip(4 * count.saturating_sub(1))?;
@@ -43,29 +53,42 @@ pub fn multirange(bound: &Stored, bytes: &[u8]) -> Result<String> {
     let mut out = String::from("{");
     for (index, &flags) in all_flags.iter().enumerate() {
         out.extend((index > 0).then_some(','));
-        print_range(flags, &mut bounds, bound, &mut out)?;
+        print_range(flags, &mut bounds, bound, meter, &mut out)?;
     }
     Ok(out + "}")
 }
 
 /// A tuple, whose header begins with the length word.
-pub fn composite(fields: &[(Stored, bool)], bytes: &[u8]) -> Result<String> {
+pub(super) fn composite(fields: &[Field], bytes: &[u8], meter: &mut Meter) -> Result<String> {
+    meter.spend(fields.len())?;
     let whole = [&[0; 4], bytes].concat();
     let tuple = Tuple::new(&whole)?;
     let mut attributes = tuple.attributes();
-    let mut texts = Vec::new();
-    for (index, (field, is_live)) in fields.iter().enumerate() {
-        let is_stored = index < tuple.attribute_count();
-        let value = if is_stored { next_value(&mut attributes, field)? } else { Value::Null };
-        if *is_live {
-            let text = texts.push_mut(String::new());
-            print_part(&value, field, Quoting::Field, text)?;
+    let (mut out, mut separator) = (String::from("("), "");
+    for (index, Field { stored, is_dropped, missing }) in fields.iter().enumerate() {
+        let value = match index < tuple.attribute_count() {
+            true if *is_dropped => attributes.read(stored.layout).map(|_| Value::Null)?,
+            true => part(attributes.read(stored.layout)?, stored, meter)?,
+            false => {
+                meter.spend(missing.as_ref().map_or(0, Vec::len))?;
+                part(missing.as_deref().map(Datum::Plain), stored, meter)?
+            }
+        };
+        if !is_dropped {
+            out.push_str(std::mem::replace(&mut separator, ","));
+            print_part(value, stored, Quoting::Field, meter, &mut out)?;
         }
     }
-    Ok(format!("({})", texts.join(",")))
+    Ok(out + ")")
 }
 
-fn print_range(flags: u8, bounds: &mut Attributes, bound: &Stored, out: &mut String) -> Result<()> {
+fn print_range(
+    flags: u8,
+    bounds: &mut Attributes,
+    bound: &Stored,
+    meter: &mut Meter,
+    out: &mut String,
+) -> Result<()> {
     if flags & EMPTY != 0 {
         out.push_str("empty");
         return Ok(());
@@ -74,32 +97,36 @@ fn print_range(flags: u8, bounds: &mut Attributes, bound: &Stored, out: &mut Str
     let closing = if flags & UPPER_INCLUSIVE == 0 { ')' } else { ']' };
     for (infinite, after) in [(LOWER_INFINITE, ','), (UPPER_INFINITE, closing)] {
         if flags & infinite == 0 {
-            print_part(&next_value(bounds, bound)?, bound, Quoting::Bound, out)?;
+            let value = part(bounds.read(bound.layout)?, bound, meter)?;
+            print_part(value, bound, Quoting::Bound, meter, out)?;
         }
         out.push(after);
     }
     Ok(())
 }
 
-fn next_value(values: &mut Attributes, stored: &Stored) -> Result<Value> {
-    match values.read(stored.layout)? {
-        Some(datum) => stored.value(&datum.inline()?),
+/// Plain contents were paid for with the value that they are in.
+fn part(datum: Option<Datum>, stored: &Stored, meter: &mut Meter) -> Result<Value> {
+    match datum {
+        Some(Datum::Plain(bytes)) => stored.read(bytes, meter),
+        Some(compressed) => stored.read(&contents(compressed, meter)?, meter),
         None => Ok(Value::Null),
     }
 }
 
 /// A null prints as nothing.
-fn print_part(value: &Value, stored: &Stored, quoting: Quoting, out: &mut String) -> Result<()> {
+fn print_part(
+    value: Value,
+    stored: &Stored,
+    quoting: Quoting,
+    meter: &mut Meter,
+    out: &mut String,
+) -> Result<()> {
     if !value.is_null() {
-        let text = match value {
-            Value::Text(held) => Ok(held.clone()),
-            _ => text::to_string(value, &stored.ty, &Zone::utc()),
-        };
-        text::print_quoted(
-            &text.map_err(|_| Malformed("a value cannot be printed"))?,
-            quoting,
-            out,
-        );
+        let (text, start) = (held_text(value, &stored.ty), out.len());
+        meter.hold(text.len())?;
+        text::print_quoted(&text, quoting, out);
+        meter.spend(out.len() - start)?;
     }
     Ok(())
 }

@@ -65,6 +65,11 @@ impl Printer {
         matches!(self, Box | Circle | Line | Path | Point | Polygon | Segment)
     }
 
+    /// How many bytes printing can take for each that is stored, besides a copy of them.
+    pub(super) fn growth_max(self) -> usize {
+        if matches!(self, Printer::Text | Printer::Xml) { 0 } else { 8 }
+    }
+
     pub(super) fn print(self, bytes: &[u8]) -> Result<String> {
         let data = &mut Reader::new(bytes);
         Ok(match self {

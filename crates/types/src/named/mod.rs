@@ -1,7 +1,9 @@
 //! The types that are held as their text, and how to take that text apart.
 //!
 //! The text is always what PostgreSQL prints by default and in UTC, so equal texts are equal values.
+//! A part whose text would not read back is packed instead: see [`held_text`].
 
+mod held;
 mod money;
 mod network;
 mod range;
@@ -10,12 +12,13 @@ use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 
+pub use held::{held_text, held_value};
 pub use money::Money;
 pub use network::Network;
 pub use range::{Bound, Range};
 
 use crate::disk::Printer;
-use crate::text::{self, parse};
+use crate::text;
 use crate::{Error, PgType, Result, Value, Zone, is_space};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -150,17 +153,6 @@ pub fn composite_fields(held: &str, fields: &[(String, PgType)]) -> Result<Vec<V
         part.map_or(Ok(Value::Null), |part| held_value(&part, ty))
     };
     fields.iter().map(field).collect()
-}
-
-/// A value of any type, from the text that it has inside a held text.
-pub fn held_value(text: &str, ty: &PgType) -> Result<Value> {
-    match ty {
-        PgType::Printed(_) => Ok(Value::Text(text.to_owned())),
-        PgType::Array(array) => {
-            Ok(Value::Array(text::parse_array(text, |one| held_value(one, &array.element))?))
-        }
-        _ => parse(text, ty, &Zone::utc()),
-    }
 }
 
 /// Takes a field or a bound, up to one of `ends`, and unquotes it. A null is written as nothing.

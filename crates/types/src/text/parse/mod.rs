@@ -6,12 +6,14 @@
 mod array;
 mod datetime;
 mod interval;
+mod printed;
 #[cfg(test)]
 mod tests;
 
 use std::num::IntErrorKind;
 
 pub(crate) use array::parse as parse_array;
+pub(crate) use printed::parse as parse_printed_time;
 
 use super::{Json, parse_float};
 use crate::{Error, PgType, Result, SqlState, Value, Zone, is_space};
@@ -119,7 +121,7 @@ fn bytes(text: &str) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn hexadecimal(text: &str) -> Result<Vec<u8>> {
+pub fn hexadecimal(text: &str) -> Result<Vec<u8>> {
     let wrong = |why: String| SqlState::INVALID_PARAMETER_VALUE.error(why);
     let digit = |character: Option<char>| match character {
         Some(it) => {

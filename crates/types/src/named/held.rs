@@ -1,0 +1,46 @@
+//! A value as text inside another, such that it is known to come back the same.
+
+use crate::text::{self, parse};
+use crate::{Error, PgType, Result, Value, Zone};
+use arrow_schema::DataType;
+use std::sync::LazyLock;
+
+/// What follows this is a packed value in hexadecimal. PostgreSQL prints nothing with a zero byte.
+const PACKED: &str = "\0";
+
+static UTC: LazyLock<Zone> = LazyLock::new(Zone::utc);
+
+/// PostgreSQL's text of a value that is not null, if [`held_value`] reads that as the value. Some
+/// texts stand for several, as `{}` does for every array without elements.
+pub fn held_text(value: Value, ty: &PgType) -> String {
+    let reads_back = |text: &String| held_value(text, ty).is_ok_and(|back| back == value);
+    match value {
+        Value::Text(text) if !text.starts_with(PACKED) => text,
+        _ => text::to_string(&value, ty, &UTC).ok().filter(reads_back).unwrap_or_else(|| {
+            let mut text = PACKED.to_owned();
+            text::print_hex(&value.pack(), &mut text);
+            text
+        }),
+    }
+}
+
+/// A value of any type, from a text that we printed. Unlike a client's, that is not rounded, padded,
+/// normalised or held to the range of the type's input.
+pub fn held_value(text: &str, ty: &PgType) -> Result<Value> {
+    use PgType::{Array, Date, Interval, Time, TimeTz, Timestamp, Timestamptz};
+    match ty {
+        _ if let Some(digits) = text.strip_prefix(PACKED) => {
+            Value::unpack(&text::parse_hex(digits)?)
+        }
+        Array(array) => {
+            Ok(Value::Array(text::parse_array(text, |one| held_value(one, &array.element))?))
+        }
+        Date | Time(_) | TimeTz(_) | Timestamp(_) | Timestamptz(_) => {
+            text::parse_printed_time(text, ty)
+                .ok_or_else(|| Error::internal(format!("\"{text}\" is not a printed {ty}")))
+        }
+        Interval(_) => parse(text, &PgType::INTERVAL, &UTC),
+        _ if ty.arrow() == DataType::Utf8View => Ok(Value::Text(text.to_owned())),
+        _ => parse(text, ty, &UTC),
+    }
+}
