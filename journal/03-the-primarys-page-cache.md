@@ -30,8 +30,8 @@ transaction showed a cursor 1,001 rows where it should have shown one. Neon adds
 format. We keep the stock log, and so pin each written page until every transaction that was running at the
 write has ended. Real transaction ids are not enough, since a concurrent GIN build has none.
 
-The cost is that one long transaction pins everything written while it runs, and that is in
-`docs/limits.md`. The eviction test failed with each of two deliberately broken versions of the rule.
+The cost is that one long transaction pins everything written while it runs, which is why journal 71 has
+replaced this rule. The eviction test failed with each of two deliberately broken versions of the rule.
 
 A fetch must name a position after the page's last change. Neon remembers one for each page. We keep one
 for the whole cache, the greatest stamp among the evicted pages. The oldest pages go first, so it trails the

@@ -7,7 +7,6 @@
 #include "shim.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 
 #include "common/hashfn.h"
 #include "port/pg_bitutils.h"
@@ -27,15 +26,17 @@
 /* How many pages are unpinned or trimmed under one hold of a lock. */
 #define BATCH_PAGES 32
 
-#define SEQUENCE_MAGIC 0x1717
+/* About how many of the held pages are looked at again in one epoch. */
+#define REVIEWED_PAGES 8192
 
 /* Slot 0 is never used, so that zeroed memory is an empty cache. */
 typedef uint32 SlotNumber;
 
 typedef enum {
     EVICTABLE, /* the pageservers can give it back */
-    WRITTEN,   /* pinned until the transactions of its epoch have ended */
-    KEPT,      /* pinned for good */
+    WRITTEN,   /* waits for its epoch to end, and the log to be flushed */
+    HELD,      /* has a pin that has outlasted its epoch */
+    KEPT,      /* exists nowhere else */
     SPARE,     /* unused, and still on disk */
     HOLE,      /* unused, and given back to the file system */
     QUEUES
@@ -48,6 +49,7 @@ typedef struct {
     SlotNumber next_in_bucket;
     SlotNumber older, newer;
     pg_crc32c checksum;
+    Pin pin;
     uint8 queue;
     _Atomic bool recently_read;
 } Slot;
@@ -70,7 +72,7 @@ typedef struct {
 
 static struct {
     _Atomic uint64 epoch;
-    _Atomic bool epoch_has_writes;
+    _Atomic bool epoch_has_work;
     _Atomic uint64 evicted_through;
     Partition partitions[PARTITIONS_MAX];
 } *cache;
@@ -116,7 +118,7 @@ static pg_crc32c checksum_of(const char *page)
 
 static uint32 pinned_pages(const Partition *partition)
 {
-    return partition->queues[WRITTEN].length + partition->queues[KEPT].length;
+    return partition->queues[WRITTEN].length + partition->queues[HELD].length + partition->queues[KEPT].length;
 }
 
 static uint32 cached_pages(const Partition *partition)
@@ -238,6 +240,11 @@ static void discard_damaged(uint32 bucket, PageKey key)
     LWLockRelease(lock_of(bucket));
 }
 
+static bool read_slot(SlotNumber slot, char *page)
+{
+    return REAL(pread)(cache_fd, page, BLCKSZ, offset_of(slot)) == BLCKSZ && checksum_of(page) == slots[slot].checksum;
+}
+
 bool cache_read(PageKey key, char *page)
 {
     uint32 bucket = bucket_of(key);
@@ -247,8 +254,7 @@ bool cache_read(PageKey key, char *page)
     LWLockAcquire(lock_of(bucket), LW_SHARED);
     slot = *link_to(bucket, key);
     if (slot != 0) {
-        intact = REAL(pread)(cache_fd, page, BLCKSZ, offset_of(slot)) == BLCKSZ &&
-                 checksum_of(page) == slots[slot].checksum;
+        intact = read_slot(slot, page);
         atomic_store_explicit(&slots[slot].recently_read, true, memory_order_relaxed);
     }
     LWLockRelease(lock_of(bucket));
@@ -257,31 +263,51 @@ bool cache_read(PageKey key, char *page)
     return intact;
 }
 
-/* The log runs 32 values ahead of a sequence's page, so evicting it would make the sequence skip. */
-static bool is_sequence(const char *page)
+static void note_work(void)
 {
-    const uint32 magic = SEQUENCE_MAGIC;
-    uint16 special = ((const PageHeaderData *) page)->pd_special;
-
-    return special == BLCKSZ - MAXALIGN(sizeof(magic)) && memcmp(page + special, &magic, sizeof(magic)) == 0;
+    if (!cache->epoch_has_work)
+        cache->epoch_has_work = true;
 }
 
-bool cache_write(PageKey key, const char *page)
+static void move_to_written(SlotNumber slot)
+{
+    slots[slot].epoch = cache->epoch;
+    move_to(slot, WRITTEN);
+}
+
+bool cache_write(PageKey key, const char *page, Pin pin)
 {
     uint32 bucket = bucket_of(key);
     SlotNumber slot;
+    PGAlignedBlock copy;
 
+    /* Others set hints in a buffer while it is written, and the checksum must be of the same bytes. */
+    page = memcpy(copy.data, page, BLCKSZ);
     LWLockAcquire(lock_of(bucket), LW_EXCLUSIVE);
     buckets[bucket].version++;
     slot = store(bucket, key, page);
     if (slot != 0) {
-        slots[slot].epoch = cache->epoch;
-        move_to(slot, is_sequence(page) ? KEPT : WRITTEN);
-        if (!cache->epoch_has_writes)
-            cache->epoch_has_writes = true;
+        slots[slot].pin = pin;
+        if (pin.is_only_copy)
+            move_to(slot, KEPT);
+        else
+            move_to_written(slot);
+        note_work();
     }
     LWLockRelease(lock_of(bucket));
     return slot != 0;
+}
+
+bool cache_is_kept(PageKey key)
+{
+    uint32 bucket = bucket_of(key);
+    SlotNumber slot;
+    bool is_kept;
+
+    LWLockAcquire(lock_of(bucket), LW_SHARED);
+    is_kept = (slot = *link_to(bucket, key)) != 0 && slots[slot].queue == KEPT;
+    LWLockRelease(lock_of(bucket));
+    return is_kept;
 }
 
 /* Whether the page needs fetching. If so, cache_fill wants `version` back with the answer. */
@@ -327,13 +353,37 @@ XLogRecPtr cache_evicted_through(void)
     return cache->evicted_through;
 }
 
-/* Starts a new epoch, unless nothing was written in this one. */
+/* Starts a new epoch, unless no page is waiting for this one to end. */
 bool cache_end_epoch(uint64 *ended)
 {
-    if (!atomic_exchange(&cache->epoch_has_writes, false))
+    if (!atomic_exchange(&cache->epoch_has_work, false))
         return false;
     *ended = cache->epoch++;
     return true;
+}
+
+static bool is_still_pinned(SlotNumber slot)
+{
+    Pin *pin = &slots[slot].pin;
+    PGAlignedBlock page;
+
+    if (pin_loosen(pin, slots[slot].key)) {
+        if (!read_slot(slot, page.data))
+            end_incarnation("a page that may exist nowhere else is damaged in " CACHE_FILE);
+        pin->commander = commands_needed_by(slots[slot].key, page.data);
+        pin->has_commands = TransactionIdIsValid(pin->commander);
+    }
+    return !pin_is_empty(pin);
+}
+
+/* A page that has lost its pin waits for one more flush, which covers all that its holder logged. */
+static void judge(SlotNumber slot)
+{
+    if (is_still_pinned(slot))
+        move_to(slot, HELD);
+    else
+        move_to_written(slot);
+    note_work();
 }
 
 /* Returns whether the partition may have more to unpin. */
@@ -344,19 +394,37 @@ static bool unpin_batch(uint32 number, uint64 epoch, XLogRecPtr logged_through)
 
     LWLockAcquire(lock_of(number), LW_EXCLUSIVE);
     for (SlotNumber slot; done < BATCH_PAGES && (slot = written->oldest) != 0 && slots[slot].epoch <= epoch; done++) {
-        slots[slot].logged_through = logged_through;
-        /* Not known when the page was written: an index gets its init fork after it is built. */
-        move_to(slot, is_unlogged(slots[slot].key) ? KEPT : EVICTABLE);
+        if (pin_is_empty(&slots[slot].pin)) {
+            slots[slot].logged_through = logged_through;
+            /* Not known when the page was written: an index gets its init fork after it is built. */
+            move_to(slot, is_unlogged(slots[slot].key) ? KEPT : EVICTABLE);
+        } else {
+            judge(slot);
+        }
     }
     LWLockRelease(lock_of(number));
     return done == BATCH_PAGES;
 }
 
+/* Held pages take turns, so that millions of them cost no more than a few. */
+static void review_held(uint32 number)
+{
+    Queue *held = &partition_of(number)->queues[HELD];
+
+    LWLockAcquire(lock_of(number), LW_EXCLUSIVE);
+    for (uint32 left = Min(held->length, Max(BATCH_PAGES, REVIEWED_PAGES / partition_count)); left > 0; left--)
+        judge(held->oldest);
+    LWLockRelease(lock_of(number));
+}
+
+/* The log has been flushed, and the running transactions looked at, since the epoch ended. */
 void cache_unpin(uint64 epoch, XLogRecPtr logged_through)
 {
-    for (uint32 number = 0; number < partition_count; number++)
+    for (uint32 number = 0; number < partition_count; number++) {
+        review_held(number);
         while (unpin_batch(number, epoch, logged_through))
             ;
+    }
 }
 
 static bool takes_too_much_disk(const Partition *partition)
@@ -406,17 +474,6 @@ static void find_locks(void)
     if (next_startup_hook)
         next_startup_hook();
     locks = GetNamedLWLockTranche(TRANCHE);
-}
-
-static void *map_zeros(size_t bytes)
-{
-    void *memory = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-
-    if (memory == MAP_FAILED)
-        elog(FATAL, "cannot map %zu bytes for the page cache: %m", bytes);
-    /* A core dump would touch every page of it. */
-    madvise(memory, bytes, MADV_DONTDUMP);
-    return memory;
 }
 
 void cache_init(void)

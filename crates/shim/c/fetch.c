@@ -98,6 +98,7 @@ static void collect_answer(char *wanted)
         char *destination = i == 0 && wanted != NULL ? wanted : page.data;
 
         receive(destination, BLCKSZ);
+        commands_restore(key, destination);
         cache_fill(key, destination, request->versions[i]);
     }
     out_of_step = false;

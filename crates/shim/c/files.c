@@ -170,8 +170,9 @@ static ssize_t read_pages(int fd, char *pages, size_t length, off_t offset)
     return done;
 }
 
-static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offset)
+static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offset, bool is_copy)
 {
+    PageKey first_page = open_files[fd].first_page;
     off_t end = offset + length;
     struct stat placeholder;
 
@@ -179,9 +180,14 @@ static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offse
         return fail(EINVAL);
     if (fstat(fd, &placeholder) < 0)
         return -1;
-    for (size_t done = 0; done < length; done += BLCKSZ)
-        if (!cache_write(page_at(open_files[fd].first_page, offset + done), pages + done))
+    if (placeholder.st_size == 0 && first_page.block == 0 && !note_new_file(first_page))
+        return fail(ENOMEM);
+    for (size_t done = 0; done < length; done += BLCKSZ) {
+        PageKey key = page_at(first_page, offset + done);
+
+        if (!cache_write(key, pages + done, pin_of(key, pages + done, is_copy)))
             return -1;
+    }
     /* Only the holder of the relation's extension lock writes past the end, so this never shrinks. */
     if (end > placeholder.st_size && REAL(ftruncate)(fd, end) < 0)
         return -1;
@@ -223,7 +229,7 @@ ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset)
     if (checked)
         return insist(checked->kind, checked_write(fd, checked->sums, bytes, length, offset));
     if (file_of_kind(fd, PLACEHOLDER))
-        return insist(PLACEHOLDER, write_pages(fd, bytes, length, offset));
+        return insist(PLACEHOLDER, write_pages(fd, bytes, length, offset, false));
     if (file_of_kind(fd, LOG_SEGMENT))
         return insist(LOG_SEGMENT, write_log(fd, bytes, length, offset));
     return REAL(pwrite)(fd, bytes, length, offset);
@@ -244,7 +250,9 @@ ssize_t read(int fd, void *bytes, size_t length)
 
 ssize_t write(int fd, const void *bytes, size_t length)
 {
-    if (file_of_kind(fd, PLACEHOLDER) || checked_file(fd))
+    if (file_of_kind(fd, PLACEHOLDER))
+        return advance(fd, insist(PLACEHOLDER, write_pages(fd, bytes, length, lseek(fd, 0, SEEK_CUR), true)));
+    if (checked_file(fd))
         return advance(fd, pwrite(fd, bytes, length, lseek(fd, 0, SEEK_CUR)));
     return REAL(write)(fd, bytes, length);
 }

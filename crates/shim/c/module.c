@@ -29,6 +29,18 @@ __attribute__((constructor)) static void join_supervisor(void)
     unsetenv("LD_PRELOAD");
 }
 
+/* For the postmaster, whose children then share it. What is never touched takes no memory. */
+void *map_zeros(size_t bytes)
+{
+    void *memory = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+
+    if (memory == MAP_FAILED)
+        elog(FATAL, "cannot map %zu bytes: %m", bytes);
+    /* A core dump would touch every page of it. */
+    madvise(memory, bytes, MADV_DONTDUMP);
+    return memory;
+}
+
 /*
  * Every route to a setting (SET, ALTER ROLE, ALTER DATABASE, ALTER SYSTEM, a function's own
  * settings, connection options, a reload) checks its context, and all refuse an internal one.
@@ -49,6 +61,9 @@ static void pin(const char *name)
 void _PG_init(void)
 {
     cache_init();
+    pins_init();
+    commands_init();
+    newfiles_init();
     hooks_init();
     admit_init();
     confinement_init();

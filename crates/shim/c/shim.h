@@ -8,7 +8,9 @@
 #include <stdatomic.h>
 #include <unistd.h>
 
+#include "access/transam.h"
 #include "access/xlogdefs.h"
+#include "common/relpath.h"
 #include "layout.h"
 #include "miscadmin.h"
 
@@ -38,6 +40,16 @@ typedef enum {
     SHARED_MEMORY,
 } FileKind;
 
+/* Why a written page cannot be evicted yet. It can once no reason is left, and the log has been flushed. */
+typedef struct {
+    bool is_only_copy : 1;        /* until it is written again, if ever */
+    bool is_in_new_file : 1;      /* until the transaction that began its file has ended */
+    bool has_commands : 1;        /* until its command ids are needless, or can be restored */
+    uint16 vacuum_cycle;          /* until that vacuum of a B-tree has ended */
+    TransactionId commander;      /* the last that was found to need the command ids */
+    TransactionId writers_before; /* until all transactions with earlier ids have ended */
+} Pin;
+
 static inline int fail(int error)
 {
     errno = error;
@@ -54,6 +66,7 @@ static inline void raise_to(_Atomic uint64 *word, uint64 value)
 
 /* module.c */
 extern Channel *channel;
+void *map_zeros(size_t bytes);
 
 /* ring.c */
 void ring_write(const char *bytes, size_t length, XLogRecPtr start);
@@ -69,7 +82,8 @@ void end_incarnation(const char *why) pg_attribute_noreturn();
 /* cache.c */
 void cache_init(void);
 bool cache_read(PageKey key, char *page);
-bool cache_write(PageKey key, const char *page);
+bool cache_write(PageKey key, const char *page, Pin pin);
+bool cache_is_kept(PageKey key);
 bool cache_lacks(PageKey key, uint32 *version);
 void cache_fill(PageKey key, const char *page, uint32 version);
 void cache_forget(PageKey key);
@@ -77,6 +91,28 @@ XLogRecPtr cache_evicted_through(void);
 bool cache_end_epoch(uint64 *ended);
 void cache_unpin(uint64 epoch, XLogRecPtr logged_through);
 bool cache_trim(void);
+
+/* pins.c */
+void pins_init(void);
+bool was_never_logged(const char *page);
+Pin pin_of(PageKey key, const char *page, bool is_copy);
+bool pin_is_empty(const Pin *pin);
+void pins_look_at_running(void);
+bool pin_loosen(Pin *pin, PageKey key);
+bool was_running(TransactionId xid);
+TransactionId oldest_running_xid(void);
+
+/* commands.c */
+void commands_init(void);
+bool is_heap_page(PageKey key, const char *page);
+bool commands_may_matter(const char *page, TransactionId oldest_running, bool *has_unnamed_writer);
+TransactionId commands_needed_by(PageKey key, const char *page);
+void commands_restore(PageKey key, char *page);
+
+/* newfiles.c */
+void newfiles_init(void);
+bool note_new_file(PageKey key);
+bool is_new_file(PageKey key);
 
 /* fetch.c */
 typedef struct {

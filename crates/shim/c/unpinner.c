@@ -4,35 +4,12 @@
 #include "access/transam.h"
 #include "postmaster/bgworker.h"
 #include "storage/latch.h"
-#include "storage/procarray.h"
 #include "tcop/tcopprot.h"
 #include "utils/wait_event.h"
 
 #define TICK_MS 20
 
 void tidemark_unpinner(Datum unused);
-
-static VirtualTransactionId *running_transactions(int *count)
-{
-    return GetCurrentVirtualXIDs(InvalidTransactionId, false, true, 0, count);
-}
-
-static int compare_transactions(const void *left, const void *right)
-{
-    return memcmp(left, right, sizeof(VirtualTransactionId));
-}
-
-static bool any_still_running(const VirtualTransactionId *sorted, int count)
-{
-    int running_count;
-    VirtualTransactionId *running = running_transactions(&running_count);
-    bool found = false;
-
-    for (int i = 0; i < running_count && !found; i++)
-        found = bsearch(&running[i], sorted, count, sizeof(*sorted), compare_transactions) != NULL;
-    pfree(running);
-    return found;
-}
 
 static void tick(void)
 {
@@ -42,22 +19,6 @@ static void tick(void)
     WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, cache_trim() ? 0 : TICK_MS, PG_WAIT_EXTENSION);
     ResetLatch(MyLatch);
     CHECK_FOR_INTERRUPTS();
-}
-
-/*
- * A transaction that was running when a page was written has either ended or is still running
- * when the page's epoch ends. So it is enough to wait for those that are running then.
- */
-static void unpin_when_safe(uint64 epoch)
-{
-    int count;
-    VirtualTransactionId *running = running_transactions(&count);
-
-    qsort(running, count, sizeof(*running), compare_transactions);
-    while (any_still_running(running, count))
-        tick();
-    pfree(running);
-    cache_unpin(epoch, ring_flush());
 }
 
 void tidemark_unpinner(Datum unused pg_attribute_unused())
@@ -71,11 +32,9 @@ void tidemark_unpinner(Datum unused pg_attribute_unused())
 
         if (!cache_end_epoch(&epoch))
             continue;
-        /* Without a log, the only changes to pages are hints. */
-        if (channel->read_only)
-            cache_unpin(epoch, InvalidXLogRecPtr);
-        else
-            unpin_when_safe(epoch);
+        if (!channel->read_only)
+            pins_look_at_running();
+        cache_unpin(epoch, channel->read_only ? InvalidXLogRecPtr : ring_flush());
     }
 }
 

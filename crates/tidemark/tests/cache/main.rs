@@ -1,5 +1,8 @@
 //! The primary's cache keeps to its bound, evicts nothing too early, and believes nothing damaged.
 
+mod extensions;
+mod pins;
+
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
@@ -12,6 +15,8 @@ const TINY: &[&str] =
 /// About 50 MB.
 const FILL: &str =
     "CREATE TABLE big AS SELECT n, repeat('x', 200) AS padding FROM generate_series(1, 200000) n";
+/// After that in the same transaction, it leaves combo command ids on every page, which pin them.
+const TOUCH: &str = "UPDATE big SET n = n WHERE n % 20 = 0";
 const SUM: &str = "SELECT sum(n) FROM big";
 const TOTAL: &str = "20000100000";
 
@@ -37,7 +42,7 @@ async fn pages_of_a_running_transaction_stay_and_then_the_bound_holds_again() {
     // the rows that were inserted after it was opened.
     let script = format!(
         "BEGIN; CREATE TABLE t AS SELECT 0 AS n; DECLARE early CURSOR FOR SELECT count(*) FROM t;
-         INSERT INTO t SELECT generate_series(1, 1000); {FILL}"
+         INSERT INTO t SELECT generate_series(1, 1000); {FILL}; {TOUCH}"
     );
     client.batch_execute(&script).await.unwrap();
     let is_over_bound = async || {
@@ -102,7 +107,7 @@ async fn a_damaged_cache_costs_time_and_not_the_answer() {
 async fn damage_to_a_page_that_exists_nowhere_else_is_a_failover_like_any_other() {
     let cluster = Cluster::start_with(&["--set", "shared_buffers=1MB"]).await;
     let (leader, open) = (cluster.leader().await, cluster.connect().await);
-    open.batch_execute(&format!("BEGIN; {FILL}")).await.unwrap();
+    open.batch_execute(&format!("BEGIN; {FILL}; {TOUCH}")).await.unwrap();
 
     let file = std::fs::OpenOptions::new().write(true).open(cache_file(&cluster).await).unwrap();
     for offset in (8000..file.metadata().unwrap().len()).step_by(8192) {

@@ -1,0 +1,56 @@
+//! What an extension builds without WAL survives eviction and a failover.
+
+use std::os::unix::fs::PermissionsExt;
+
+use testkit::{Cluster, run};
+use tokio::process::Command;
+
+use crate::{FILL, SUM, TINY};
+
+#[tokio::test]
+async fn indexes_that_are_logged_late_or_never_are_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::set_permissions(&dir, PermissionsExt::from_mode(0o755)).unwrap();
+    let library = dir.path().join("careless.so");
+    let headers = format!("-I/usr/include/postgresql/{}/server", pgformat::MAJOR_VERSION);
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cache/careless_index.c");
+    run(Command::new("cc").args(["-shared", "-fPIC", &headers, source, "-o"]).arg(&library)).await;
+
+    let cluster = Cluster::start_with(TINY).await;
+    let mut setup = format!(
+        "CREATE EXTENSION rum; CREATE EXTENSION bloom;
+         CREATE FUNCTION careless(internal) RETURNS index_am_handler LANGUAGE c AS '{}', 'careless_handler';
+         CREATE ACCESS METHOD careless TYPE INDEX HANDLER careless;
+         CREATE OPERATOR CLASS careless_ops DEFAULT FOR TYPE int USING careless
+             AS OPERATOR 1 =, FUNCTION 1 hashint4(int);",
+        library.display()
+    );
+    let fill = |table| {
+        format!("INSERT INTO {table} SELECT n % 100, n % 50 FROM generate_series(1, 50000) n;")
+    };
+    for (kind, table) in [("", "kept"), ("UNLOGGED", "emptied")] {
+        setup += &format!(
+            "CREATE {kind} TABLE {table} (a int, b int); {}
+             CREATE INDEX ON {table} USING rum (a); CREATE INDEX CONCURRENTLY ON {table} USING careless (b);
+             BEGIN; REINDEX TABLE {table}; ROLLBACK;",
+            fill(table)
+        );
+    }
+    cluster.psql(&setup).await;
+    let search = async |table| {
+        let count = |condition| format!("SELECT count(*) FROM {table} WHERE {condition};");
+        cluster
+            .psql(&format!("SET enable_seqscan = off; {} {}", count("a = 7"), count("b = 7")))
+            .await
+    };
+    for rebuild in [
+        "",
+        "REINDEX TABLE kept; BEGIN; TRUNCATE emptied; PREPARE TRANSACTION 't'; COMMIT PREPARED 't'",
+    ] {
+        cluster.psql(rebuild).await;
+        cluster.failover().await;
+        cluster.psql(&fill("emptied")).await;
+        cluster.psql(&format!("DROP TABLE IF EXISTS big; {FILL}; {SUM}")).await;
+        assert_eq!([search("kept").await, search("emptied").await], ["500\n1000"; 2]);
+    }
+}
