@@ -108,6 +108,12 @@ test-regress:
 	cargo build --locked --workspace --bin tidemark --example regress
 	target/debug/examples/regress $(or $(SOURCE),$(error say where PostgreSQL's source is: make test-regress SOURCE=...))
 
+# Generated conversations, pooled and not: 240 instead of 8, which is each setting five times. About ten minutes.
+.PHONY: test-pool
+CONVERSATIONS ?= 240
+test-pool:
+	TIDEMARK_SEED=$(SEED) TIDEMARK_CONVERSATIONS=$(CONVERSATIONS) cargo test --locked --workspace --test gateway generated
+
 # One transaction of 3 GB, with a safekeeper down meanwhile. It needs about 20 GB of disk.
 .PHONY: test-huge
 test-huge:

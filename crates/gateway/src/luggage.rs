@@ -94,16 +94,25 @@ impl Definitions {
     }
 }
 
+/// The same for sessions whose settings let them share caches. It only helps to choose a backend:
+/// the shim compares the settings themselves.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Likeness([u8; 8]);
+
 /// What a backend has of past sessions' luggage.
 #[derive(Default)]
 pub struct Furnishing {
     settings: Option<Arc<[u8]>>,
+    /// Whose caches it has, unless they will serve nobody else.
+    pub warm_for: Option<Likeness>,
     definitions: FxHashSet<DefinitionId>,
 }
 
 #[derive(Default)]
 pub struct Luggage {
+    libraries: Vec<u8>,
     settings: Arc<[u8]>,
+    pub likeness: Likeness,
     statements: Vec<u8>,
     definitions: Vec<Arc<Definition>>,
     sequences: Vec<u8>,
@@ -123,9 +132,13 @@ impl Luggage {
         let mut new = Vec::new();
         for &(tag, section) in &report.sections {
             match tag {
+                SECTION_LIBRARIES => section.clone_into(&mut self.libraries),
                 SECTION_SETTINGS => {
                     self.settings = section.into();
                     furnishing.settings = Some(self.settings.clone());
+                }
+                SECTION_LIKENESS => {
+                    self.likeness = Likeness(section.try_into().map_err(malformed)?)
                 }
                 SECTION_DEFINITION => new.push(shared.lock().share(section)?),
                 SECTION_STATEMENTS => {
@@ -136,6 +149,7 @@ impl Luggage {
                 _ => {}
             }
         }
+        furnishing.warm_for = (!report.has(FLAG_MIXED)).then_some(self.likeness);
         Ok(())
     }
 
@@ -159,6 +173,7 @@ impl Luggage {
                 output.put_u32(section.len() as u32);
                 output.put_slice(section);
             };
+            put(SECTION_LIBRARIES, &self.libraries);
             if furnishing.settings.as_ref() != Some(&self.settings) {
                 furnishing.settings = Some(self.settings.clone());
                 put(SECTION_SETTINGS, &self.settings);

@@ -15,6 +15,9 @@ pub static BACKENDS: LazyLock<IntGauge> = LazyLock::new(|| gauge("backends", "Op
 pub static BACKENDS_OPENED: LazyLock<IntCounter> = LazyLock::new(|| {
     counter("backends_opened_total", "Backends opened, for logins and for the pool")
 });
+pub static COLD_MOVES: LazyLock<IntCounter> = LazyLock::new(|| {
+    counter("cold_moves_total", "Moves to a backend whose caches were filled under other settings")
+});
 pub static LONG_VISITS: LazyLock<IntGauge> = LazyLock::new(|| {
     gauge("long_visits", "Pooled sessions that have kept a backend beyond their turn")
 });

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::backend::{Backend, Dialer};
 use crate::leader::{self, Leader, LeaderWatch};
-use crate::luggage::{Definitions, Identity};
+use crate::luggage::{Definitions, Identity, Likeness};
 use crate::metrics::{self, Counted};
 use crate::protocol::{self, End};
 
@@ -25,6 +25,8 @@ const IDLE_MAX: Duration = Duration::from_secs(10);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// While no backend can be opened, how often to look for one that has come free.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// How many idle backends are looked at for one whose caches a session can use.
+const CHOICE_MAX: usize = 64;
 
 pub struct Pool {
     pub dialer: Arc<Dialer>,
@@ -87,6 +89,17 @@ impl Pool {
 }
 
 impl Group {
+    /// The newest that is warm for such a session, or else one whose caches are of no use to anybody.
+    fn take_best(&mut self, likeness: Likeness) -> Option<Backend> {
+        let newest = |warm_for| {
+            let mut choice = self.idle.iter().enumerate().rev().take(CHOICE_MAX);
+            choice.find_map(|(at, (_, it))| (it.furnishing.warm_for == warm_for).then_some(at))
+        };
+        let last = self.idle.len().checked_sub(1)?;
+        let best = newest(Some(likeness)).or_else(|| newest(None)).unwrap_or(last);
+        self.idle.remove(best).map(|(_, backend)| backend)
+    }
+
     fn shrink_to(&mut self, idle_count: usize) {
         let surplus = self.idle.len().saturating_sub(idle_count);
         self.idle.drain(..surplus).for_each(|(_, backend)| backend.retire());
@@ -99,10 +112,12 @@ impl Seat {
         &mut self,
         pool: &'a Pool,
         leaders: &mut LeaderWatch,
+        likeness: Likeness,
     ) -> Result<(Turn<'a>, Backend), End> {
         // The usual case needs no timer.
         if let Ok(turn) = pool.turns.try_acquire()
-            && let Some(backend) = leaders.borrow().as_ref().and_then(|it| self.take_idle(it))
+            && let Some(backend) =
+                leaders.borrow().as_ref().and_then(|it| self.take_idle(it, likeness))
         {
             return Ok((turn, backend));
         }
@@ -111,7 +126,7 @@ impl Seat {
         let mut watch = leaders.clone();
         let wait = async {
             let turn = pool.turns.acquire().await.expect("it is never closed");
-            Ok((turn, self.take_or_open(leaders).await?))
+            Ok((turn, self.take_or_open(leaders, likeness).await?))
         };
         let give_up = async {
             sleep_until(started + leader::HOLD_MAX).await;
@@ -132,10 +147,10 @@ impl Seat {
         outcome.inspect_err(|_| metrics::REFUSED.inc())
     }
 
-    fn take_idle(&mut self, leader: &Leader) -> Option<Backend> {
+    fn take_idle(&mut self, leader: &Leader, likeness: Likeness) -> Option<Backend> {
         let mut group = self.group.lock();
-        let mut idle = std::iter::from_fn(|| group.idle.pop_back());
-        let backend = idle.find_map(|(_, mut backend)| {
+        let mut idle = std::iter::from_fn(|| group.take_best(likeness));
+        let backend = idle.find_map(|mut backend| {
             (*backend.leader == *leader && backend.link.is_silent()).then_some(backend)
         })?;
         group.visiting += 1;
@@ -143,7 +158,11 @@ impl Seat {
         Some(backend)
     }
 
-    async fn take_or_open(&mut self, leaders: &mut LeaderWatch) -> Result<Backend, End> {
+    async fn take_or_open(
+        &mut self,
+        leaders: &mut LeaderWatch,
+        likeness: Likeness,
+    ) -> Result<Backend, End> {
         let mut open_at = Instant::now();
         loop {
             let leader = leaders.borrow_and_update().clone();
@@ -151,7 +170,7 @@ impl Seat {
                 leaders.changed().await.map_err(|_| End::Quietly)?;
                 continue;
             };
-            if let Some(backend) = self.take_idle(&leader) {
+            if let Some(backend) = self.take_idle(&leader, likeness) {
                 return Ok(backend);
             }
             if Instant::now() < open_at {

@@ -65,9 +65,13 @@ impl Session<'_> {
             session.await_request().await?;
 
             let taken;
-            (taken, backend) = seat.visit(pool, &mut session.leaders).await?;
+            (taken, backend) =
+                seat.visit(pool, &mut session.leaders, session.luggage.likeness).await?;
             turn = Some(taken);
             if backend.last_visit != Some(visit) {
+                if backend.furnishing.warm_for != Some(session.luggage.likeness) {
+                    metrics::COLD_MOVES.inc();
+                }
                 session.luggage.unpack(&mut backend.furnishing, &mut backend.link.output);
                 backend.messages_sent += 1;
                 backend.has_unnamed = false;

@@ -37,6 +37,9 @@ static const char *muted = "";
 
 static bool may_have_unnamed, is_parsing_unnamed, unnamed_failed;
 
+static bool is_parsing_again;
+static Quoting sessions_quoting;
+
 static void resume(char *message, size_t length)
 {
     StringInfoData sections = {.data = message + HEADER_BYTES, .len = length - HEADER_BYTES};
@@ -57,6 +60,13 @@ static void resume(char *message, size_t length)
     }
 }
 
+static void finish_parsing_again(void)
+{
+    if (is_parsing_again)
+        quote_by(sessions_quoting);
+    is_parsing_again = false;
+}
+
 /* Returns false if too little of the next message has arrived. */
 static bool begin_message(void)
 {
@@ -74,13 +84,16 @@ static bool begin_message(void)
     messages_taken++;
     is_parsing_unnamed = false;
     muted = "";
+    finish_parsing_again();
     if (message[0] == MESSAGE_SESSION) {
         resume(message, length);
         return true;
     }
     if (message[0] == MESSAGE_PARSE_AGAIN) {
         message[0] = 'P';
-        muted = "1";
+        muted = "1N";
+        is_parsing_again = true;
+        sessions_quoting = quote_by_the_standard();
     } else if (message[0] == 'P' && length > HEADER_BYTES && message[HEADER_BYTES] == '\0') {
         is_parsing_unnamed = unnamed_failed = true;
     }
@@ -151,7 +164,7 @@ static void report_session(void)
     pq_sendbyte(&report, 0);
     may_leave = session_report(&report);
     report.data[flags_at] = (may_leave ? FLAG_MAY_LEAVE : 0) | (unnamed_failed ? FLAG_UNNAMED_FAILED : 0) |
-                            (session_is_worn() ? FLAG_WORN : 0);
+                            (session_is_worn() ? FLAG_WORN : 0) | (caches_are_mixed() ? FLAG_MIXED : 0);
     if (stage == LOGGING_IN)
         stage = may_leave ? SHARED : NOT_SHARED;
     if (stage == SHARED && (may_leave || report.len > flags_at + 1))
@@ -161,6 +174,8 @@ static void report_session(void)
 
 static int put_message(char type, const char *body, size_t length)
 {
+    if (type == 'E')
+        finish_parsing_again();
     if (type == '1' && is_parsing_unnamed)
         unnamed_failed = false;
     if (muted[0] != '\0' && strchr(muted, type) != NULL)

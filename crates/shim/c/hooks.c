@@ -184,6 +184,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
         plan = with_file_copy(plan);
     (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
                                                                       environment, destination, completion);
+    session_note_utility_end();
     if (resets_sequences)
         sequences_discard();
     if (alters_system)

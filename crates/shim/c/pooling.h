@@ -14,6 +14,12 @@
 
 #pragma GCC visibility push(hidden)
 
+#define each_setting(setting) \
+    (struct config_generic **at = get_guc_variables(), **end = at + GetNumConfigOptions(), *setting; \
+     at < end && (setting = *at); at++)
+
+struct config_generic;
+
 /* How a backend came to be. */
 typedef enum {
     /* A client logs in through the gateway, which may then share the backend. */
@@ -21,6 +27,12 @@ typedef enum {
     /* The gateway needs one more, for clients that have logged in before. */
     OPENED_FOR_POOL
 } Opening;
+
+/* The settings that decide how a text is parsed. */
+typedef struct {
+    bool is_standard;
+    int backslash_quote;
+} Quoting;
 
 /* exchange.c */
 void exchange_begin(void);
@@ -35,13 +47,30 @@ void need_transaction(void);
 void add_section(StringInfo report, char tag, const void *bytes, size_t length);
 HTAB *find_table(const char *name);
 
+/* caches.c */
+void caches_begin(void);
+void caches_note_other_settings(void);
+bool caches_are_mixed(void);
+void caches_drop_foreign(void);
+void caches_resume(bool is_like_last);
+
+/* libraries.c */
+void libraries_check(void);
+void libraries_report(StringInfo report);
+void libraries_resume(StringInfo section);
+
+/* changes.c */
+void changes_watch(void);
+
 /* Each of these reports what has changed, or returns false if the session cannot leave just now. */
 
 /* settings.c */
 void settings_begin(void);
-void settings_note_change(void);
+void settings_note_assignment(const struct config_generic *setting, bool is_change);
+void settings_note_unknown_change(void);
 bool settings_report(StringInfo report);
-void settings_resume(StringInfo section);
+void settings_check_for_new(void);
+bool settings_resume(StringInfo section);
 bool settings_are_worn(void);
 
 /* statements.c */
@@ -49,8 +78,10 @@ void statements_begin(void);
 bool statements_report(StringInfo report);
 void statements_define(StringInfo section);
 void statements_resume(StringInfo section);
+void statements_forget_costs(void);
 bool statements_are_worn(void);
-uint64 hash_text(const char *text, uint64 seed);
+Quoting quote_by_the_standard(void);
+void quote_by(Quoting quoting);
 
 /* sequences.c */
 bool sequences_report(StringInfo report);

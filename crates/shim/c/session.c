@@ -13,18 +13,8 @@
 #include "utils/memutils.h"
 #include "utils/syscache.h"
 
-/* Libraries that remember nothing of a session but its settings. So do the encodings' converters. */
-static const char *const FORGETFUL_LIBRARIES[] = {
-    "_int.so",          "bloom.so",   "btree_gin.so", "btree_gist.so", "citext.so",    "cube.so",     "dict_snowball.so",
-    "earthdistance.so", "hstore.so",  "llvmjit.so",   "ltree.so",      "moddatetime.so", "pg_trgm.so", "pgcrypto.so",
-    "fuzzystrmatch.so", "plpgsql.so", "tablefunc.so", "unaccent.so",   "uuid-ossp.so", "vector.so",
-};
-
 static Opening opened;
 static bool is_shared, has_reported, is_pinned;
-
-/* Of the list of loaded libraries: as the postmaster left it, and when it was last looked at. */
-static Size preloaded_bytes, library_bytes;
 
 static HTAB *portals, *locks;
 
@@ -61,7 +51,6 @@ void session_begin(Opening opening)
 {
     opened = opening;
     is_shared = true;
-    preloaded_bytes = library_bytes = EstimateLibraryStateSpace();
     measure_table_name_offset();
     portals = find_table("Portal hash");
     locks = find_table("LOCALLOCK hash");
@@ -82,7 +71,8 @@ void session_note_function(Oid function)
 {
     switch (function) {
     case F_SET_CONFIG:
-        settings_note_change();
+        /* It may make a custom setting, which cannot be watched until the statement has ended. */
+        caches_drop_foreign();
         break;
     case F_CURRVAL:
     case F_LASTVAL:
@@ -99,39 +89,14 @@ void session_note_function(Oid function)
 
 void session_note_utility(Node *statement)
 {
-    if (IsA(statement, VariableSetStmt) || IsA(statement, DiscardStmt))
-        settings_note_change();
     if (IsA(statement, ListenStmt) || IsA(statement, LoadStmt))
         session_pin();
 }
 
-static bool is_forgetful(const char *path)
+void session_note_utility_end(void)
 {
-    const char *file = last_dir_separator(path) ? last_dir_separator(path) + 1 : path;
-
-    for (size_t i = 0; i < lengthof(FORGETFUL_LIBRARIES); i++) {
-        if (strcmp(file, FORGETFUL_LIBRARIES[i]) == 0)
-            return true;
-    }
-    return strncmp(file, "utf8_and_", strlen("utf8_and_")) == 0;
-}
-
-static void check_libraries(void)
-{
-    Size bytes = EstimateLibraryStateSpace();
-    char *paths;
-
-    /* A library can change a setting without passing any hook. */
-    if (bytes != preloaded_bytes)
-        settings_note_change();
-    if (bytes == library_bytes)
-        return;
-    paths = palloc(bytes);
-    SerializeLibraryState(bytes, paths);
-    for (char *path = paths + library_bytes - 1; *path != '\0'; path += strlen(path) + 1)
-        is_pinned |= !is_forgetful(path);
-    pfree(paths);
-    library_bytes = bytes;
+    if (is_shared)
+        settings_check_for_new();
 }
 
 void add_section(StringInfo report, char tag, const void *bytes, size_t length)
@@ -182,22 +147,35 @@ static bool holds_something(void)
            GetSessionUserId() != GetAuthenticatedUserId() || IdleSessionTimeout > 0;
 }
 
+static bool report_state(StringInfo report)
+{
+    if (is_pinned)
+        return false;
+    libraries_check();
+    libraries_report(report);
+    return !is_pinned && !holds_something() && settings_report(report) && statements_report(report) &&
+           sequences_report(report) && !is_pinned;
+}
+
 /* Called between transactions. Returns whether the session can go on in another backend. */
 bool session_report(StringInfo report)
 {
-    bool is_first = !has_reported;
+    bool may_leave;
 
+    if (has_reported)
+        return report_state(report);
     has_reported = true;
-    if (is_first)
-        report_identity(report);
-    /* It has no session yet, and the first will bring its own settings. */
-    if (is_first && opened == OPENED_FOR_POOL)
-        return true;
-    is_pinned |= is_first && has_connection_limit();
-    if (!is_pinned)
-        check_libraries();
-    return !is_pinned && !holds_something() && settings_report(report) && statements_report(report) &&
-           sequences_report(report);
+    report_identity(report);
+    if (opened == OPENED_FOR_POOL) {
+        /* It has no session yet, and the first will bring its own settings. */
+        libraries_check();
+        may_leave = true;
+    } else {
+        is_pinned |= has_connection_limit();
+        may_leave = report_state(report);
+    }
+    caches_begin();
+    return may_leave;
 }
 
 bool session_is_worn(void)
@@ -215,6 +193,8 @@ void need_transaction(void)
 void session_resume(StringInfo sections)
 {
     MemoryContext outer = CurrentMemoryContext;
+    StringInfoData statements = {0};
+    bool is_like_last = true;
 
     /* The client's next message is already here, and must not run in half a session. */
     ExitOnAnyError = true;
@@ -223,17 +203,21 @@ void session_resume(StringInfo sections)
         StringInfoData section = {.len = pq_getmsgint(sections, 4)};
 
         section.data = unconstify(char *, pq_getmsgbytes(sections, section.len));
-        if (tag == SECTION_SETTINGS)
-            settings_resume(&section);
+        if (tag == SECTION_LIBRARIES)
+            libraries_resume(&section);
+        else if (tag == SECTION_SETTINGS)
+            is_like_last = settings_resume(&section);
         else if (tag == SECTION_DEFINITION)
             statements_define(&section);
         else if (tag == SECTION_STATEMENTS)
-            statements_resume(&section);
+            statements = section;
         else if (tag == SECTION_SEQUENCES)
             sequences_resume(&section);
         else
             elog(FATAL, "the gateway sent a section of the unknown kind %d", tag);
     }
+    caches_resume(is_like_last);
+    statements_resume(&statements);
     if (IsTransactionState())
         CommitTransactionCommand();
     /* The client knows its own settings, so this goes nowhere. */

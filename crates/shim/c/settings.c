@@ -2,24 +2,28 @@
 #include "pooling.h"
 
 #include "catalog/pg_authid.h"
+#include "common/hashfn.h"
 #include "mb/pg_wchar.h"
 #include "utils/guc_tables.h"
 #include "utils/memutils.h"
-#include "utils/plancache.h"
 #include "utils/timestamp.h"
 
 /*
  * A custom setting such as app.user exists from its first use on, and cannot be removed. It is
- * hidden from later sessions by this suffix, which no name can have and which keeps the names sorted.
+ * hidden from later sessions under this name, which nobody can write and no library reserves.
  */
 #define HIDDEN "\x01"
 #define HIDDEN_MAX 1000
 
 #define SECTION_BYTES_MAX (64 << 10)
 
-#define each_setting(setting) \
-    (struct config_generic **at = get_guc_variables(), **end = at + GetNumConfigOptions(), *setting; \
-     at < end && (setting = *at); at++)
+/* PostgreSQL compiles, plans and caches the same whatever these are. Every other setting counts. */
+static const char *const HARMLESS[] = {
+    "application_name",      "default_transaction_deferrable",      "default_transaction_isolation",
+    "lock_timeout",          "default_transaction_read_only",       "idle_session_timeout",
+    "statement_timeout",     "idle_in_transaction_session_timeout", "synchronous_commit",
+    "transaction_isolation", "transaction_deferrable",              "transaction_read_only",
+};
 
 /* What a setting is when no session has a say. */
 typedef struct {
@@ -41,10 +45,10 @@ static MemoryContext defaults_memory;
 static List *defaults;
 static TimestampTz defaults_loaded_at;
 
-static bool may_have_changed = true;
+static bool may_have_changed = true, is_resuming;
 static int settings_count, hidden_count;
 
-/* The section as the gateway has it. */
+/* The entries of the section as the gateway has it. */
 static StringInfoData reported;
 
 static bool is_from_session(GucSource source)
@@ -60,7 +64,16 @@ static bool can_move(const struct config_generic *setting)
 
 static bool is_hidden(const struct config_generic *setting)
 {
-    return setting->name[strlen(setting->name) - 1] == HIDDEN[0];
+    return setting->name[0] == HIDDEN[0];
+}
+
+static bool is_harmless(const char *name)
+{
+    for (size_t i = 0; i < lengthof(HARMLESS); i++) {
+        if (strcmp(name, HARMLESS[i]) == 0)
+            return true;
+    }
+    return false;
 }
 
 /* Whether it exists only because the session has named it. */
@@ -117,9 +130,33 @@ void settings_begin(void)
     remember_defaults();
 }
 
-void settings_note_change(void)
+void settings_note_assignment(const struct config_generic *setting, bool is_change)
 {
+    if (is_resuming)
+        return;
+    may_have_changed |= can_move(setting);
+    if (is_change && !is_harmless(setting->name))
+        caches_note_other_settings();
+    if (strcmp(setting->name, "seed") == 0)
+        session_pin();
+}
+
+/* A setting may have been made and changed before it could be watched. */
+void settings_note_unknown_change(void)
+{
+    if (is_resuming)
+        return;
     may_have_changed = true;
+    caches_note_other_settings();
+}
+
+void settings_check_for_new(void)
+{
+    if (settings_count == GetNumConfigOptions())
+        return;
+    settings_count = GetNumConfigOptions();
+    settings_note_unknown_change();
+    changes_watch();
 }
 
 bool settings_are_worn(void)
@@ -141,12 +178,60 @@ static void describe(StringInfo section, struct config_generic *setting, bool af
     pfree(value);
 }
 
+static Described read_described(StringInfo entries)
+{
+    Described setting;
+
+    setting.name = pq_getmsgrawstring(entries);
+    setting.value = pq_getmsgrawstring(entries);
+    setting.source = pq_getmsgbyte(entries);
+    setting.context = pq_getmsgbyte(entries);
+    setting.role = pq_getmsgint(entries, 4);
+    setting.is_custom = strchr(setting.name, '.') != NULL;
+    return setting;
+}
+
+/* The names and values that caches may depend on. */
+static StringInfoData those_that_count(StringInfoData entries)
+{
+    StringInfoData counted;
+
+    initStringInfo(&counted);
+    while (entries.cursor < entries.len) {
+        Described setting = read_described(&entries);
+
+        if (is_harmless(setting.name))
+            continue;
+        appendBinaryStringInfo(&counted, setting.name, strlen(setting.name) + 1);
+        appendBinaryStringInfo(&counted, setting.value, strlen(setting.value) + 1);
+    }
+    return counted;
+}
+
+static bool are_equal(StringInfoData a, StringInfoData b)
+{
+    return a.len == b.len && memcmp(a.data, b.data, a.len) == 0;
+}
+
+static void report_entries(StringInfo report, StringInfoData entries)
+{
+    StringInfoData counted = those_that_count(entries);
+    uint64 likeness = hash_bytes_extended((unsigned char *) counted.data, counted.len, 0);
+
+    add_section(report, SECTION_SETTINGS, entries.data, entries.len);
+    add_section(report, SECTION_LIKENESS, &likeness, sizeof(likeness));
+    resetStringInfo(&reported);
+    appendBinaryStringInfo(&reported, entries.data, entries.len);
+}
+
 bool settings_report(StringInfo report)
 {
     StringInfoData section;
 
-    if (!may_have_changed && settings_count == GetNumConfigOptions())
+    settings_check_for_new();
+    if (!may_have_changed)
         return true;
+    changes_watch();
     initStringInfo(&section);
     for each_setting(setting) {
         if (can_move(setting)) {
@@ -162,13 +247,9 @@ bool settings_report(StringInfo report)
     }
     if (section.len > SECTION_BYTES_MAX)
         return false;
-    if (section.len != reported.len || memcmp(section.data, reported.data, section.len) != 0) {
-        add_section(report, SECTION_SETTINGS, section.data, section.len);
-        resetStringInfo(&reported);
-        appendBinaryStringInfo(&reported, section.data, section.len);
-    }
+    if (!are_equal(section, reported))
+        report_entries(report, section);
     may_have_changed = false;
-    settings_count = GetNumConfigOptions();
     return true;
 }
 
@@ -193,31 +274,53 @@ static void return_to_default(struct config_generic *setting)
     set(setting->name, found.value, found.source);
 }
 
-static void hide(struct config_generic *setting)
+static void rename_setting(struct config_generic *setting, const char *name)
 {
-    char *hidden;
+    char *copy = strdup(name);
 
-    if (asprintf(&hidden, "%s" HIDDEN, setting->name) < 0)
+    if (copy == NULL)
         elog(FATAL, "out of memory");
     free(unconstify(char *, setting->name));
-    setting->name = hidden;
+    setting->name = copy;
+}
+
+/* The order in which PostgreSQL keeps its settings. */
+static bool sorts_before(const char *a, const char *b)
+{
+    while (*a != '\0' && pg_ascii_tolower(*a) == pg_ascii_tolower(*b))
+        a++, b++;
+    return *b != '\0' && (*a == '\0' || (char) pg_ascii_tolower(*a) < (char) pg_ascii_tolower(*b));
+}
+
+/* Those that it passes on its way to the front move one place back. */
+static void hide(struct config_generic **at)
+{
+    struct config_generic *setting = *at;
+
+    rename_setting(setting, HIDDEN);
+    for (; at > get_guc_variables() && sorts_before(HIDDEN, at[-1]->name); at--)
+        at[0] = at[-1];
+    *at = setting;
     hidden_count++;
 }
 
+/* Gives a hidden setting this name, unless there is one that has it. */
 static void reveal(const char *name)
 {
-    size_t length = strlen(name);
+    struct config_generic **all = get_guc_variables(), *spare;
+    int first = 0, place, count = GetNumConfigOptions();
 
-    for each_setting(setting) {
-        if (!(setting->flags & GUC_CUSTOM_PLACEHOLDER) || pg_strncasecmp(setting->name, name, length) != 0)
-            continue;
-        if (setting->name[length] == HIDDEN[0]) {
-            unconstify(char *, setting->name)[length] = '\0';
-            hidden_count--;
-        }
-        if (setting->name[length] == '\0')
-            return;
-    }
+    for (place = 0; place < count && sorts_before(all[place]->name, name); place++)
+        ;
+    while (first < place && !is_hidden(all[first]))
+        first++;
+    if (first == place || (place < count && !sorts_before(name, all[place]->name)))
+        return;
+    spare = all[first];
+    rename_setting(spare, name);
+    memmove(all + first, all + first + 1, (place - first - 1) * sizeof(*all));
+    all[place - 1] = spare;
+    hidden_count--;
 }
 
 static void remove_last_sessions(void)
@@ -230,7 +333,7 @@ static void remove_last_sessions(void)
         else if (setting->source == PGC_S_SESSION)
             set(setting->name, NULL, PGC_S_SESSION);
         if (is_invented(setting))
-            hide(setting);
+            hide(at);
     }
     /* A reload passes over the settings that a login has overridden. */
     if (defaults_loaded_at != PgReloadTime) {
@@ -239,37 +342,12 @@ static void remove_last_sessions(void)
     }
 }
 
-static Described read_described(StringInfo section)
+/* Returns whether the caches that suited the last session suit this one. */
+bool settings_resume(StringInfo section)
 {
-    Described setting;
+    bool is_like_last = are_equal(those_that_count(*section), those_that_count(reported));
 
-    setting.name = pq_getmsgrawstring(section);
-    setting.value = pq_getmsgrawstring(section);
-    setting.source = pq_getmsgbyte(section);
-    setting.context = pq_getmsgbyte(section);
-    setting.role = pq_getmsgint(section, 4);
-    setting.is_custom = strchr(setting.name, '.') != NULL;
-    return setting;
-}
-
-static uint64 hash_custom_settings(StringInfoData section)
-{
-    uint64 hash = 0;
-
-    while (section.cursor < section.len) {
-        Described setting = read_described(&section);
-
-        if (setting.is_custom)
-            hash = hash_text(setting.value, hash_text(setting.name, hash));
-    }
-    return hash;
-}
-
-void settings_resume(StringInfo section)
-{
-    /* Applications read a session's tenant through a function marked IMMUTABLE, which puts it in plans. */
-    if (hash_custom_settings(*section) != hash_custom_settings(reported))
-        ResetPlanCache();
+    is_resuming = true;
     need_transaction();
     remove_last_sessions();
     while (section->cursor < section->len) {
@@ -284,6 +362,8 @@ void settings_resume(StringInfo section)
     }
     resetStringInfo(&reported);
     appendBinaryStringInfo(&reported, section->data, section->len);
-    may_have_changed = false;
+    changes_watch();
+    may_have_changed = is_resuming = false;
     settings_count = GetNumConfigOptions();
+    return is_like_last;
 }

@@ -155,6 +155,7 @@ void admit_init(void);
 struct Node;
 void session_note_function(Oid function);
 void session_note_utility(struct Node *statement);
+void session_note_utility_end(void);
 
 /* sequences.c */
 void sequences_discard(void);

@@ -8,25 +8,18 @@
  */
 #include "pooling.h"
 
-#include "catalog/namespace.h"
 #include "catalog/pg_type.h"
 #include "commands/prepare.h"
 #include "common/cryptohash.h"
-#include "common/hashfn.h"
 #include "common/sha2.h"
 #include "parser/analyze.h"
-#include "parser/parse_expr.h"
 #include "parser/parser.h"
-#include "pgtime.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
-#include "utils/array.h"
 #include "utils/memutils.h"
-#include "utils/pg_locale.h"
 #include "utils/resowner.h"
 #include "utils/syscache.h"
 #include "utils/timestamp.h"
-#include "utils/xml.h"
 
 /* A session with more stays where it is. */
 #define SESSION_STATEMENTS_MAX 1024
@@ -60,33 +53,17 @@ static post_parse_analyze_hook_type next_analysis_hook;
 static HTAB *definitions, *prepared;
 static size_t definition_bytes;
 
-static uint64 session_number = 1, session_dialect;
-static bool has_mixed_dialects = true;
+static uint64 session_number = 1;
 
 static long reported_count;
 static bool has_dropped;
-
-uint64 hash_text(const char *text, uint64 seed)
-{
-    return hash_bytes_extended((const unsigned char *) text, strlen(text), seed);
-}
-
-/* The settings that decide what a constant in a statement means. */
-static uint64 dialect(void)
-{
-    uint64 choices = DateOrder | IntervalStyle << 4 | Array_nulls << 8 | Transform_null_equals << 9 | xmloption << 10;
-    uint64 zones = hash_text(GetConfigOption("timezone_abbreviations", false, false), choices);
-
-    return hash_text(locale_monetary, hash_text(pg_get_timezone_name(session_timezone), zones));
-}
 
 static void on_analysis(ParseState *state, Query *query, JumbleState *jumble)
 {
     if (next_analysis_hook)
         next_analysis_hook(state, query, jumble);
-    has_mixed_dialects = has_mixed_dialects || dialect() != session_dialect;
-    /* These decide how a text is parsed, which happens again in each backend. */
-    if (!standard_conforming_strings || backslash_quote != BACKSLASH_QUOTE_SAFE_ENCODING)
+    /* A text is parsed again in each backend, and always by the standard. */
+    if (!standard_conforming_strings)
         session_pin();
 }
 
@@ -161,8 +138,6 @@ static void write_body(StringInfo body, const PreparedStatement *statement)
 {
     const CachedPlanSource *plan = statement->plansource;
 
-    /* Sessions that would keep invalidating each other's plan get one each. */
-    pq_sendint64(body, hash_text(namespace_search_path, 0));
     appendBinaryStringInfo(body, plan->query_string, strlen(plan->query_string) + 1);
     pq_sendbyte(body, statement->from_sql);
     pq_sendint32(body, plan->raw_parse_tree ? plan->raw_parse_tree->stmt_location : 0);
@@ -255,12 +230,30 @@ bool statements_report(StringInfo report)
     return true;
 }
 
+/* A text that has been parsed once keeps its meaning, whatever has been SET since. */
+Quoting quote_by_the_standard(void)
+{
+    Quoting sessions = {standard_conforming_strings, backslash_quote};
+
+    quote_by((Quoting) {true, BACKSLASH_QUOTE_ON});
+    return sessions;
+}
+
+void quote_by(Quoting quoting)
+{
+    standard_conforming_strings = quoting.is_standard;
+    backslash_quote = quoting.backslash_quote;
+}
+
 /* For PREPARE, the text is all that was sent with it. */
 static RawStmt *parse(const char *text, bool from_sql, int location)
 {
+    Quoting sessions = quote_by_the_standard();
+    List *statements = raw_parser(text, RAW_PARSE_DEFAULT);
     ListCell *cell;
 
-    foreach (cell, raw_parser(text, RAW_PARSE_DEFAULT)) {
+    quote_by(sessions);
+    foreach (cell, statements) {
         RawStmt *raw = lfirst(cell);
 
         if (!from_sql)
@@ -301,7 +294,7 @@ static bool needs_analysis(const CachedPlanSource *plan)
 /* Takes no lock on any table, and fails on nothing that has happened to one. */
 static CachedPlanSource *build(const Definition *definition)
 {
-    StringInfoData body = {.data = definition->body, .len = definition->body_bytes, .cursor = sizeof(uint64)};
+    StringInfoData body = {.data = definition->body, .len = definition->body_bytes};
     const char *text = pq_getmsgrawstring(&body);
     bool from_sql = pq_getmsgbyte(&body);
     RawStmt *raw = parse(text, from_sql, pq_getmsgint(&body, 4));
@@ -335,6 +328,22 @@ static void remove_last_sessions(void)
         if (definition_of(statement->plansource)->plan != statement->plansource)
             DropCachedPlan(statement->plansource);
         hash_search(prepared, statement->stmt_name, HASH_REMOVE, NULL);
+    }
+}
+
+/* They choose between a generic plan and custom ones, and outlive an invalidation. */
+void statements_forget_costs(void)
+{
+    HASH_SEQ_STATUS scan;
+
+    hash_seq_init(&scan, definitions);
+    for (Definition *definition; (definition = hash_seq_search(&scan)) != NULL;) {
+        CachedPlanSource *plan = definition->plan;
+
+        if (plan != NULL) {
+            plan->generic_cost = -1;
+            plan->total_custom_cost = plan->num_custom_plans = plan->num_generic_plans = 0;
+        }
     }
 }
 
@@ -376,11 +385,6 @@ void statements_resume(StringInfo section)
 
     remove_last_sessions();
     session_number++;
-    /* No constant may be another zone's, whether in these plans or in PL/pgSQL's. */
-    if (has_mixed_dialects || session_dialect != dialect())
-        ResetPlanCache();
-    session_dialect = dialect();
-    has_mixed_dialects = false;
     for (int i = 0; i < count; i++) {
         Definition *definition = hash_search(definitions, ids + i * DEFINITION_ID_BYTES, HASH_FIND, NULL);
         const char *name = pq_getmsgrawstring(section);

@@ -28,7 +28,7 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
-    pub const POOLING_VERSION: u8 = 1;
+    pub const POOLING_VERSION: u8 = 2;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a client's own
     /// backend, for one that may be shared after a client's login, or for one with no login.
@@ -55,10 +55,15 @@ pub mod pooling {
     pub const FLAG_UNNAMED_FAILED: u8 = 2;
     /// The backend has gathered so much from past sessions that it should be replaced.
     pub const FLAG_WORN: u8 = 4;
+    /// Its caches were filled under more than one set of settings, and will serve no other session.
+    pub const FLAG_MIXED: u8 = 8;
 
     /// Whether the role is a superuser in one byte, two oids, and the names as startup parameters.
     pub const SECTION_IDENTITY: u8 = b'I';
+    pub const SECTION_LIBRARIES: u8 = b'B';
     pub const SECTION_SETTINGS: u8 = b'S';
+    /// From the shim only: 64 bits that are the same for settings under which caches can be shared.
+    pub const SECTION_LIKENESS: u8 = b'L';
     /// A prepared statement without its name. It begins with its id.
     pub const SECTION_DEFINITION: u8 = b'D';
     /// Empty, or a count in 32 bits, that many definitions' ids, and then their names.
@@ -153,8 +158,11 @@ pub fn c_header() -> String {
         FLAG_MAY_LEAVE,
         FLAG_UNNAMED_FAILED,
         FLAG_WORN,
+        FLAG_MIXED,
         SECTION_IDENTITY,
+        SECTION_LIBRARIES,
         SECTION_SETTINGS,
+        SECTION_LIKENESS,
         SECTION_DEFINITION,
         SECTION_STATEMENTS,
         SECTION_SEQUENCES,

@@ -1,15 +1,12 @@
 //! The same conversations with the primary itself and through the pool must get the same answers,
 //! message for message, while other sessions do their best to get in the way.
 
-use std::collections::HashMap;
-
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use testkit::Cluster;
 
-use crate::raw::{Raw, encode};
-use crate::{TIGHT, gauge};
+use crate::stage::{Company, differences, start, transcript};
 
 const CONVERSATIONS: &str = include_str!("conversations.txt");
 
@@ -19,114 +16,10 @@ const FRESH_START: &str = "
     CREATE TABLE t (id serial, n int); CREATE TABLE u (id int GENERATED ALWAYS AS IDENTITY (START 100));
     CREATE SEQUENCE noise; GRANT ALL ON t, u, t_id_seq, noise TO PUBLIC";
 
-/// All that a session can leave behind, under the names that the conversations use.
-const NOISE: &str = "Q DEALLOCATE ALL; PREPARE s AS SELECT 'noise'; PREPARE s2 AS SELECT 'noise';
-    SET TimeZone = 'Pacific/Chatham'; SET app.who = 'noise'; SET work_mem = '77MB';
-    SELECT nextval('noise') | P _ SELECT 'noise' | B _ | E | S";
-
-struct Stage<'a> {
-    address: &'a str,
-    password: &'a str,
-    sessions: HashMap<String, Raw>,
-    /// For each role, sessions that take the backend which was used last.
-    bystanders: Vec<[Raw; 2]>,
-    lines_spoken: usize,
-}
-
-impl Stage<'_> {
-    async fn log_in(&self, parameters: &str) -> (Raw, Vec<String>) {
-        let mut all = vec!["user", "postgres", "database", "postgres"];
-        all.extend(parameters.split(';').flat_map(|it| it.trim().splitn(2, '=')));
-        all.retain(|word| !word.is_empty());
-        Raw::log_in(self.address, self.password, &all).await
-    }
-
-    /// In turn: a bystander uses the backend and leaves it, or stays in it so that another is needed.
-    async fn interfere(&mut self) {
-        self.lines_spoken += 1;
-        for [passing, staying] in &mut self.bystanders {
-            passing.send(&NOISE.split(" | ").flat_map(encode).collect::<Vec<_>>()).await;
-            passing.until(b'Z', 2).await;
-            match self.lines_spoken % 3 {
-                0 => drop(staying.query("BEGIN").await),
-                1 => drop(staying.query("COMMIT").await),
-                _ => {}
-            }
-        }
-    }
-
-    async fn speak(&mut self, line: &str) -> Vec<String> {
-        let (name, rest) = line.split_once(' ').expect("a session and its messages");
-        if let Some(parameters) = rest.strip_prefix("logs in") {
-            let (session, said) = self.log_in(parameters).await;
-            self.sessions.insert(name.to_owned(), session);
-            return said;
-        }
-        if !self.sessions.contains_key(name) {
-            self.sessions.insert(name.to_owned(), self.log_in("").await.0);
-        }
-        self.interfere().await;
-        let (messages, last) =
-            rest.split_once(" => ").map_or((rest, None), |it| (it.0, Some(it.1)));
-        let messages: Vec<_> = messages.split(" | ").map(encode).collect();
-        let session = self.sessions.get_mut(name).expect("it has logged in");
-        session.send(&messages.concat()).await;
-        let answered = messages.iter().filter(|it| matches!(it.first(), Some(b'Q' | b'S'))).count();
-        session.until(last.map_or(b'Z', |it| it.as_bytes()[0]), last.map_or(answered, |_| 1)).await
-    }
-}
-
-async fn transcript(cluster: &Cluster, node: &str, lines: &[&str]) -> Vec<Vec<String>> {
-    let config = cluster.config();
-    let (address, password) = (&config.member(node).unwrap().address, &config.postgres.password);
-    let (sessions, bystanders) = Default::default();
-    let mut stage =
-        Stage { address, password: password.reveal(), sessions, bystanders, lines_spoken: 0 };
-    let outcome = stage.log_in("").await.0.query(FRESH_START).await;
-    assert!(!outcome.iter().any(|line| line.starts_with('E')), "{outcome:?}");
-    for role in ["", "user=visitor"].into_iter().filter(|_| node == "gateway-1") {
-        let pair = [stage.log_in(role).await.0, stage.log_in(role).await.0];
-        stage.bystanders.push(pair);
-    }
-    let mut said = Vec::new();
-    for line in lines {
-        if *line == "all are pooled" {
-            // There is one turn, so whoever has kept a backend has had to give it up for these.
-            for [_, staying] in &mut stage.bystanders {
-                staying.query("COMMIT").await;
-            }
-            assert_eq!(gauge(cluster, "long_visits").await, 0, "after {:?}", lines[said.len() - 1]);
-            said.push(Vec::new());
-        } else {
-            said.push(stage.speak(line).await);
-        }
-    }
-    for session in stage.sessions.values_mut() {
-        session.send(&encode("X")).await;
-    }
-    drop(stage);
-    let others = "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'";
-    let observer = cluster.connect().await;
-    let is_alone = async || observer.query_one(others, &[]).await.unwrap().get::<_, i64>(0) == 1;
-    testkit::wait_until("the sessions' backends to end", is_alone).await;
-    said
-}
-
 async fn compare(cluster: &Cluster, primary: &str, lines: &[&str]) -> Vec<String> {
-    let direct = transcript(cluster, primary, lines).await;
-    let pooled = transcript(cluster, "gateway-1", lines).await;
-    let both = lines.iter().zip(direct.iter().zip(&pooled));
-    let differing = both.filter(|(_, (direct, pooled))| direct != pooled);
-    differing.map(|(line, (a, b))| format!("{line}\n  direct {a:?}\n  pooled {b:?}")).collect()
-}
-
-async fn start() -> (Cluster, String) {
-    let cluster = Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await;
-    let password = cluster.config().postgres.password;
-    let roles = format!("CREATE ROLE other; CREATE USER visitor PASSWORD '{}'", password.reveal());
-    cluster.psql(&format!("{roles}; GRANT other TO visitor")).await;
-    let primary = cluster.leader().await.name;
-    (cluster, primary)
+    let direct = transcript(cluster, primary, FRESH_START, Company::None, lines).await;
+    let pooled = transcript(cluster, "gateway-1", FRESH_START, Company::Noisy, lines).await;
+    differences(lines, &direct, &pooled)
 }
 
 #[tokio::test]

@@ -2,9 +2,11 @@
 
 mod conversations;
 mod following;
+mod generated;
 mod pooling;
 mod raw;
 mod security;
+mod stage;
 
 use testkit::Cluster;
 
