@@ -2,13 +2,17 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hmac::{Hmac, Mac};
 use node::{ClusterConfig, Secret, Tls};
 use shim::pooling::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::leader::Leader;
 use crate::link::{self, Link};
@@ -18,6 +22,8 @@ use crate::protocol::{self, CancelKey, End, HEADER_BYTES, Packet, violation};
 
 /// The longest of a login's messages is the shim's report, with the session's settings.
 const GREETING_BYTES_MAX: usize = 1 << 20;
+
+const SECOND_TRY_AFTER: Duration = Duration::from_secs(2);
 
 const SASL: u32 = 10;
 const SASL_CONTINUE: u32 = 11;
@@ -48,6 +54,19 @@ pub struct Backend {
 pub struct Welcome {
     /// If the shim lets the session leave this backend, its first report.
     pub report: Option<BytesMut>,
+}
+
+/// A new connection can die without a word, so more are tried, ever more rarely. None is given up,
+/// since it may only be queueing.
+pub async fn first_of_tries<F: Future>(connect: impl Fn() -> F) -> F::Output {
+    let (mut tries, mut patience) = (FuturesUnordered::new(), SECOND_TRY_AFTER);
+    loop {
+        tries.push(connect());
+        if let Ok(Some(outcome)) = timeout(patience, tries.next()).await {
+            return outcome;
+        }
+        patience *= 2;
+    }
 }
 
 impl Dialer {

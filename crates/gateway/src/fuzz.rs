@@ -18,12 +18,13 @@ use crate::luggage::{Luggage, Report};
 use crate::pool::Pool;
 use crate::protocol::{self, Packet};
 use crate::relay::Relay;
+use crate::silence::Wait;
 
 /// A client's `opening` with its answers to the primary's `greeting`, and then `pieces` from the
 /// client and from the primary in turn. The session moves to a new backend whenever it may.
 pub fn session(mut opening: &[u8], greeting: &[u8], pieces: &[&[u8]]) -> Option<()> {
     let packet = Packet::read(&mut opening).now_or_never()?.ok()?;
-    Directory::default().cancel(&packet.body).now_or_never()?;
+    Directory::new(0).cancel(&packet.body).now_or_never()?;
     protocol::is_error(greeting, protocol::CANNOT_CONNECT_NOW);
 
     let runtime = runtime::Builder::new_current_thread().enable_io().build().expect("a runtime");
@@ -38,14 +39,19 @@ pub fn session(mut opening: &[u8], greeting: &[u8], pieces: &[&[u8]]) -> Option<
         let report = Report::parse(report).ok()?;
         luggage.pack(&report, &mut backend.furnishing, &pool.definitions).ok()?;
         let identity = report.identity().ok()?;
-        let _ = (identity.startup_parameters(), identity.is_same_login(&identity));
+        let _ = (
+            identity.startup_parameters(),
+            identity.role(),
+            identity.is_same_login(&identity.with_password_of(&identity)),
+        );
     }
+    let wait = Wait::default();
     let mut exchanges = pieces.as_chunks().0.iter();
     loop {
         (backend.furnishing, backend.has_unnamed) = Default::default();
         luggage.unpack(&mut backend.furnishing, &mut backend.link.output);
         backend.messages_sent += 1;
-        let mut relay = Relay::new(&mut client, &mut backend, &mut luggage, &pool);
+        let mut relay = Relay::new(&mut client, &mut backend, &mut luggage, &pool, &wait);
         loop {
             let Some([requests, replies]) = exchanges.next() else { return Some(()) };
             relay.client.input.extend_from_slice(requests);
@@ -59,7 +65,7 @@ pub fn session(mut opening: &[u8], greeting: &[u8], pieces: &[&[u8]]) -> Option<
 }
 
 /// Its peer has said `input`, and takes whatever it is sent. A local pair of sockets needs no port.
-fn link(input: &[u8]) -> Link {
+pub(crate) fn link(input: &[u8]) -> Link {
     let (ours, theirs) = UnixStream::pair().expect("a pair of sockets");
     let [ours, mut theirs] = [ours, theirs].map(|socket| {
         socket.set_nonblocking(true).expect("it need not block");

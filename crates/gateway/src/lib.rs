@@ -6,6 +6,7 @@
 
 mod backend;
 mod cancel;
+mod control;
 #[doc(hidden)]
 pub mod fuzz;
 mod leader;
@@ -17,6 +18,7 @@ mod pool;
 mod protocol;
 mod relay;
 mod session;
+mod silence;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -27,12 +29,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit};
 use node::lobby::Lobby;
-use node::{NodeConfig, State, Status};
+use node::{NodeConfig, Role, State, Status};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{self, Handle};
 use tokio::sync::Semaphore;
 
 use crate::backend::Dialer;
+use crate::control::Control;
 use crate::leader::LeaderWatch;
 use crate::pool::Pool;
 
@@ -59,6 +62,7 @@ struct Gateway {
     own_backends: Semaphore,
     logins: Arc<Lobby>,
     cancels: cancel::Directory,
+    control: Control,
     sessions_numbered: AtomicU64,
 }
 
@@ -93,15 +97,19 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     let newcomers_max = (files_max / 32).clamp(*NEWCOMERS.start(), *NEWCOMERS.end());
     let sessions_max = (files_max.saturating_sub(3 * newcomers_max) / 2).clamp(1, SESSIONS_MAX);
     metrics::SESSIONS_MAX.set(sessions_max as i64);
+    let (control, questions) = Control::new();
+    let place = config.cluster.with_role(Role::Gateway).position(|it| it.name == config.name);
     let gateway = Arc::new(Gateway {
         leaders: leader,
         dialer: Arc::new(Dialer::new(&config.cluster)),
         sessions: Semaphore::new(sessions_max as usize),
         own_backends: Semaphore::new(limits.own_backends as usize),
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
-        cancels: cancel::Directory::default(),
+        cancels: cancel::Directory::new(place.unwrap_or_default()),
+        control,
         sessions_numbered: AtomicU64::new(0),
     });
+    tokio::spawn(control::keep_connected(gateway.clone(), questions));
 
     // A pool for each worker, since a backend's socket belongs to one poller.
     let start_pool = |worker: &Handle| {

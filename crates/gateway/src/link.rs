@@ -83,6 +83,12 @@ impl Link {
         poll_fn(|context| self.poll_drain(context)).await
     }
 
+    /// Under TLS, a peer takes an end that is not announced for an attack.
+    pub async fn close_with(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.output.extend_from_slice(bytes);
+        poll_fn(|context| self.poll_shutdown(context)).await
+    }
+
     /// Sends as much as can go at once.
     pub fn try_send(&mut self, bytes: &[u8]) {
         self.output.extend_from_slice(bytes);

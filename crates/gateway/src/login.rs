@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use node::Stream;
 use node::lobby::Visitor;
 use shim::pooling::{GATEWAY_FOR_LOGIN, GATEWAY_FOR_ONE};
@@ -12,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Gateway;
-use crate::backend::{Backend, Welcome};
+use crate::backend::{Backend, Welcome, first_of_tries};
 use crate::leader::{self, HOLD_MAX, LeaderWatch};
 use crate::link::{self, Link};
 use crate::metrics::{self, Counted};
@@ -39,7 +40,8 @@ pub async fn serve(
     let end = match packet {
         Err(error) => error.into(),
         Ok(Packet { code: protocol::CANCEL_REQUEST, body }) => {
-            return visitor.unless_thrown_out(gateway.cancels.cancel(&body)).await;
+            visitor.clone().unless_thrown_out(gateway.cancels.cancel(&body)).await?;
+            End::Quietly
         }
         Ok(_) if needs_tls => {
             let text = "this gateway takes only encrypted connections; use sslmode=require";
@@ -47,11 +49,12 @@ pub async fn serve(
         }
         Ok(startup) => run_session(&mut client, startup, &visitor, &gateway, &pool).await,
     };
-    match end {
-        End::Saying(words) => timeout(FAREWELL_WITHIN, client.send(&words)).await.ok()?.ok(),
+    let (words, within) = match end {
+        End::Saying(words) => (words, FAREWELL_WITHIN),
         // The backend's own last words may be waiting.
-        End::Quietly => timeout(OPENING_WITHIN, client.send(&[])).await.ok()?.ok(),
-    }
+        End::Quietly => (BytesMut::new(), OPENING_WITHIN),
+    };
+    timeout(within, client.close_with(&words)).await.ok()?.ok()
 }
 
 /// Reads a client's first packet, after the two kinds of encryption that it may ask for.
@@ -149,7 +152,7 @@ async fn reach_leader(
         let leader = leaders.borrow_and_update().clone();
         let attempt = async {
             if let Some(leader) = leader {
-                match gateway.dialer.greet(&leader, purpose, startup).await {
+                match first_of_tries(|| gateway.dialer.greet(&leader, purpose, startup)).await {
                     Ok(backend) => return Some(backend),
                     Err(error) => {
                         tracing::debug!("{} does not take a session: {error}", leader.name)

@@ -4,13 +4,14 @@
 //! leaves out what a backend already has.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::{Buf, BufMut, BytesMut};
 use rustc_hash::{FxHashMap, FxHashSet};
 use shim::pooling::*;
 
-use crate::protocol::{self, HEADER_BYTES, violation};
+use crate::protocol::{self, HEADER_BYTES, RoleId, violation};
 
 type DefinitionId = [u8; DEFINITION_ID_BYTES];
 
@@ -57,7 +58,13 @@ fn malformed<T>(_: T) -> io::Error {
 pub struct Identity(Arc<[u8]>);
 
 impl Identity {
-    const NAMES_AT: usize = 9;
+    const PASSWORD: Range<usize> = 1..9;
+    const ROLE_AT: usize = 9;
+    const NAMES_AT: usize = 17;
+
+    pub fn role(&self) -> RoleId {
+        RoleId((&self.0[Identity::ROLE_AT..]).get_u32())
+    }
 
     pub fn startup_parameters(&self) -> &[u8] {
         &self.0[Identity::NAMES_AT..]
@@ -65,7 +72,13 @@ impl Identity {
 
     /// Whether the role and the database are the same, though the role's powers may have changed.
     pub fn is_same_login(&self, other: &Identity) -> bool {
-        self.0[1..] == other.0[1..]
+        self.0[Identity::ROLE_AT..] == other.0[Identity::ROLE_AT..]
+    }
+
+    pub fn with_password_of(&self, other: &Identity) -> Identity {
+        let mut bytes = self.0.to_vec();
+        bytes[Identity::PASSWORD].copy_from_slice(&other.0[Identity::PASSWORD]);
+        Identity(bytes.into())
     }
 }
 

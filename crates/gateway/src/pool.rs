@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::backend::{Backend, Dialer};
+use crate::backend::{Backend, Dialer, first_of_tries};
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::luggage::{Definitions, Identity, Likeness};
 use crate::metrics::{self, Counted};
@@ -179,7 +179,7 @@ impl Seat {
             }
             // On the heap, so that a session's task is small while it is not opening one.
             let opened = tokio::select! {
-                opened = Box::pin(self.pool.dialer.open(&leader, &self.identity)) => opened,
+                opened = Box::pin(first_of_tries(|| self.pool.dialer.open(&leader, &self.identity))) => opened,
                 _ = leaders.changed() => continue,
             };
             match opened {
@@ -192,17 +192,27 @@ impl Seat {
         }
     }
 
-    /// A session outlives its role's right to log in, for as long as its group has a backend.
-    fn is_final(&self, refusal: &[u8]) -> bool {
+    /// A session outlives its password and its role's right to log in, for as long as its group has
+    /// a backend. So terminating a role's backends throws out those who could not come back.
+    fn has_backend_left(&self) -> bool {
         let group = self.group.lock();
-        let passing = [protocol::TOO_MANY_CONNECTIONS, "57P01", "57P02", "08007"];
-        group.visiting + group.idle.len() == 0
+        group.visiting + group.idle.len() > 0
+    }
+
+    fn is_final(&self, refusal: &[u8]) -> bool {
+        let passing = [protocol::TOO_MANY_CONNECTIONS, protocol::ADMIN_SHUTDOWN, "57P02", "08007"];
+        !self.has_backend_left()
             && !passing.iter().any(|sqlstate| protocol::is_error(refusal, sqlstate))
     }
 
-    fn adopt(&mut self, backend: Backend, identity: Identity) -> Result<Backend, End> {
+    fn adopt(&mut self, backend: Backend, opened_as: Identity) -> Result<Backend, End> {
+        let identity = opened_as.with_password_of(&self.identity);
         if !identity.is_same_login(&self.identity) {
             let text = "this session's role or database has been dropped or renamed";
+            return Err(End::fatal(protocol::INVALID_AUTHORIZATION, text));
+        }
+        if identity != opened_as && !self.has_backend_left() {
+            let text = "this session's password has been changed or has expired; log in again";
             return Err(End::fatal(protocol::INVALID_AUTHORIZATION, text));
         }
         if identity != self.identity {

@@ -15,6 +15,7 @@ pub const GSS_REQUEST: u32 = 80_877_104;
 pub const HEADER_BYTES: usize = 5;
 pub const TERMINATE: &[u8] = b"X\0\0\0\x04";
 
+pub const ADMIN_SHUTDOWN: &str = "57P01";
 pub const CANNOT_CONNECT_NOW: &str = "57P03";
 pub const CONNECTION_FAILURE: &str = "08006";
 pub const INVALID_AUTHORIZATION: &str = "28000";
@@ -23,6 +24,19 @@ pub const TOO_MANY_CONNECTIONS: &str = "53300";
 
 /// A process id and a secret.
 pub type CancelKey = [u8; 8];
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct ProcessId(pub i32);
+
+impl ProcessId {
+    pub fn of([id @ .., _, _, _, _]: CancelKey) -> ProcessId {
+        ProcessId(i32::from_be_bytes(id))
+    }
+}
+
+/// A role's oid.
+#[derive(Clone, Copy)]
+pub struct RoleId(pub u32);
 
 #[derive(Clone, Copy)]
 pub struct Header {

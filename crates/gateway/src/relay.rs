@@ -14,6 +14,7 @@ use crate::link::Link;
 use crate::luggage::{Luggage, Report};
 use crate::pool::Pool;
 use crate::protocol::{End, HEADER_BYTES, Header, violation};
+use crate::silence::{Debt, Wait};
 
 /// Reading from one side stops while this much waits to be written to the other.
 const BACKLOG_BYTES_MAX: usize = 64 << 10;
@@ -35,6 +36,10 @@ pub struct Relay<'a> {
     pub backend: &'a mut Backend,
     luggage: &'a mut Luggage,
     pool: &'a Pool,
+    wait: &'a Wait,
+    debt: Debt,
+    /// How often bytes have passed on the backend's connection.
+    progress: u64,
     /// What is left of the message that is passing in each direction.
     request_bytes_left: usize,
     reply_bytes_left: usize,
@@ -52,12 +57,16 @@ impl<'a> Relay<'a> {
         backend: &'a mut Backend,
         luggage: &'a mut Luggage,
         pool: &'a Pool,
+        wait: &'a Wait,
     ) -> Relay<'a> {
         Relay {
             client,
             backend,
             luggage,
             pool,
+            wait,
+            debt: Debt::default(),
+            progress: 0,
             request_bytes_left: 0,
             reply_bytes_left: 0,
             may_leave_after: None,
@@ -84,6 +93,7 @@ impl<'a> Relay<'a> {
                 && self.backend.link.poll_fill(context)?.is_ready()
             {
                 has_read = true;
+                self.progress += 1;
                 if self.pass_replies().map_err(|error| self.cut(error.into()))? {
                     return Poll::Ready(Ok(Event::Idle));
                 }
@@ -95,10 +105,17 @@ impl<'a> Relay<'a> {
                 break;
             }
         }
+        self.wait.set(self.waits_for_backend(), self.progress);
         match self.is_waiting == was_waiting {
             true => Poll::Pending,
             false => Poll::Ready(Ok(Event::Waiting(self.is_waiting))),
         }
+    }
+
+    fn waits_for_backend(&self) -> bool {
+        let is_owed = self.debt.is_owed() && self.request_bytes_left == 0;
+        self.client.output.len() < BACKLOG_BYTES_MAX
+            && (is_owed || self.has_client_ended || !self.backend.link.output.is_empty())
     }
 
     /// Returns whether there is news from the client.
@@ -111,7 +128,9 @@ impl<'a> Relay<'a> {
             self.has_backend_heard_all = backend.poll_shutdown(context).is_ready();
             return false;
         }
+        let unsent_bytes = backend.output.len();
         self.has_backend_heard_all = matches!(backend.poll_drain(context), Poll::Ready(Err(_)));
+        self.progress += u64::from(backend.output.len() < unsent_bytes);
         if self.has_backend_heard_all || backend.output.len() >= BACKLOG_BYTES_MAX {
             return false;
         }
@@ -153,6 +172,7 @@ impl<'a> Relay<'a> {
                 _ => {}
             }
             self.backend.messages_sent += 1;
+            self.debt.note_request(header.kind);
             self.request_bytes_left = header.bytes;
             self.is_waiting = false;
         }
@@ -166,6 +186,7 @@ impl<'a> Relay<'a> {
             let Some(header) = Header::read(input)? else { return Ok(false) };
             self.reply_bytes_left = header.bytes;
             if !matches!(header.kind, b'Z' | MESSAGE_SESSION) {
+                self.debt.note_reply(header.kind);
                 continue;
             }
             self.reply_bytes_left = 0;
@@ -173,6 +194,7 @@ impl<'a> Relay<'a> {
             if header.kind == b'Z' {
                 output.extend_from_slice(message);
                 input.advance(header.bytes);
+                self.debt.note_reply(header.kind);
                 self.is_waiting = true;
                 if self.may_leave_after.take() == Some(self.backend.messages_sent) {
                     return Ok(true);
@@ -207,4 +229,49 @@ fn pass(input: &mut BytesMut, output: &mut BytesMut, bytes_left: &mut usize) {
 fn uses_unnamed(kind: u8, body: &[u8]) -> bool {
     let binds_it = || body.split(|byte| *byte == 0).nth(1).is_some_and(<[u8]>::is_empty);
     (kind == b'B' && binds_it()) || (kind == b'D' && body == b"S\0")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use base::Term;
+    use node::{Secret, Tls};
+
+    use super::*;
+    use crate::backend::Dialer;
+    use crate::fuzz::link;
+    use crate::leader::Leader;
+    use crate::protocol::{CONNECTION_FAILURE, fatal, message};
+
+    #[tokio::test]
+    async fn an_error_of_ours_never_lands_inside_a_message_however_the_stream_is_cut() {
+        let report = message(MESSAGE_SESSION, &[&[0; 8][..], &[POOLING_VERSION, 0]].concat());
+        let (parsed, ready, error) =
+            (message(b'1', b""), message(b'Z', b"I"), fatal("57P01", "gone"));
+        let stream = [&parsed[..], &report, &ready, &error].concat();
+        let for_client = [&parsed[..], &ready, &error].concat();
+        let boundaries = [0, parsed.len(), parsed.len() + ready.len(), for_client.len()];
+
+        let pool = Pool::new(Arc::new(Dialer { tls: Tls::default(), key: Secret::new("key") }), 1);
+        let leader = Leader { name: String::new(), address: String::new(), term: Term(1) };
+        let (mut client, mut backend) = (link(b""), Backend::new(link(b""), &leader));
+        let (mut luggage, wait) = Default::default();
+        for first in 0..=stream.len() {
+            for second in first..=stream.len() {
+                client.output.clear();
+                backend.link.input.clear();
+                let mut relay = Relay::new(&mut client, &mut backend, &mut luggage, &pool, &wait);
+                for piece in [&stream[..first], &stream[first..second]] {
+                    relay.backend.link.input.extend_from_slice(piece);
+                    relay.pass_replies().unwrap();
+                }
+                let speaks =
+                    matches!(relay.cut(End::fatal(CONNECTION_FAILURE, "")), End::Saying(_));
+                assert!(for_client.starts_with(&client.output), "{first}, {second}");
+                assert_eq!(speaks, boundaries.contains(&client.output.len()), "{first}, {second}");
+                assert!(second < stream.len() || client.output == for_client);
+            }
+        }
+    }
 }

@@ -10,12 +10,14 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::backend::{Backend, Welcome};
-use crate::leader::{self, LeaderWatch};
+use crate::cancel::{Naming, Request};
+use crate::leader::{self, Leader, LeaderWatch};
 use crate::link::Link;
 use crate::luggage::{Luggage, Report};
 use crate::pool::{Pool, Turn};
-use crate::protocol::{self, End};
+use crate::protocol::{self, End, ProcessId};
 use crate::relay::{Event, Relay};
+use crate::silence::Wait;
 use crate::{Gateway, cancel, metrics};
 
 /// A visit keeps its turn for this long. Shorter, and a busy primary would be sent more work for
@@ -33,6 +35,7 @@ pub struct Session<'a> {
     leaders: LeaderWatch,
     cancels: cancel::Entry<'a>,
     luggage: Luggage,
+    is_terminated: bool,
 }
 
 impl Session<'_> {
@@ -43,17 +46,21 @@ impl Session<'_> {
         gateway: &Gateway,
         pool: &Arc<Pool>,
     ) -> Result<Infallible, End> {
-        let cancels = gateway.cancels.enter(welcome.report.is_none().then_some(backend.cancel_key));
+        let report = welcome.report.as_deref().map(Report::parse).transpose()?;
+        let cancels = gateway.cancels.enter(match &report {
+            Some(report) => Naming::Pooled(report.identity()?.role()),
+            None => Naming::Own(ProcessId::of(backend.cancel_key)),
+        });
         client.output.extend_from_slice(&protocol::message(b'K', &cancels.key));
         client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
         let (leaders, luggage) = (gateway.leaders.clone(), Luggage::default());
-        let mut session = Session { client, gateway, pool, leaders, cancels, luggage };
-        let Some(report) = welcome.report else {
+        let mut session =
+            Session { client, gateway, pool, leaders, cancels, luggage, is_terminated: false };
+        let Some(report) = report else {
             session.visit(&mut backend, &mut None).await?;
             return Err(End::Quietly);
         };
 
-        let report = Report::parse(&report)?;
         session.luggage.pack(&report, &mut backend.furnishing, &pool.definitions)?;
         let mut seat = pool.join(report.identity()?);
         let mut visit = (gateway.next_session_number(), 0);
@@ -83,12 +90,25 @@ impl Session<'_> {
 
     /// Sends the last reply, and waits without a backend.
     async fn await_request(&mut self) -> Result<(), End> {
-        self.client.send(&[]).await?;
-        while self.client.input.len() < protocol::HEADER_BYTES {
+        loop {
+            if self.is_terminated {
+                let text = "terminating connection due to administrator command";
+                return Err(End::fatal(protocol::ADMIN_SHUTDOWN, text));
+            }
+            let next_request = async {
+                self.client.send(&[]).await?;
+                while self.client.input.len() < protocol::HEADER_BYTES {
+                    self.client.fill().await?;
+                }
+                Ok::<_, End>(())
+            };
             tokio::select! {
                 biased;
-                outcome = self.client.fill() => outcome?,
-                _too_late = self.cancels.requests.recv() => {}
+                outcome = next_request => break outcome?,
+                // For a cancel it is too late.
+                request = self.cancels.requests.recv() => {
+                    self.is_terminated = matches!(request, Some(Request::Terminate(_)));
+                }
             }
         }
         match self.client.input.starts_with(protocol::TERMINATE) {
@@ -104,7 +124,9 @@ impl Session<'_> {
         turn: &mut Option<Turn<'_>>,
     ) -> Result<(), End> {
         let (leader, key, started) = (backend.leader.clone(), backend.cancel_key, Instant::now());
-        let mut relay = Relay::new(self.client, backend, &mut self.luggage, self.pool);
+        let wait = Wait::default();
+        let mut relay = Relay::new(self.client, backend, &mut self.luggage, self.pool, &wait);
+        let mut dead = pin!(wait.until_dead(&self.gateway.control, &leader, key));
         let mut turn_end = pin!(sleep_until(started + TURN_MAX));
         let mut replaced = pin!(leader::replaced(&leader, &mut self.leaders));
         let mut cancel = None;
@@ -125,7 +147,14 @@ impl Session<'_> {
                     *turn = None;
                     _without_turn = Some(metrics::Counted::new(&metrics::LONG_VISITS));
                 }
-                request = self.cancels.requests.recv(), if cancel.is_none() => cancel = request,
+                request = self.cancels.requests.recv(), if cancel.is_none() => match request {
+                    Some(Request::Terminate(asker)) => {
+                        (self.is_terminated, relay.backend.is_spent) = (true, true);
+                        let _ = asker.send(ProcessId::of(key));
+                    }
+                    Some(Request::Cancel(asker)) => cancel = Some(asker),
+                    None => {}
+                },
                 () = async { sleep_until(started + CANCEL_NOT_BEFORE).await }, if cancel.is_some() => {
                     let cancelling = Box::pin(self.gateway.dialer.cancel(&leader, key));
                     // If we do not know that it has arrived, it may arrive at any time.
@@ -133,15 +162,16 @@ impl Session<'_> {
                         !matches!(timeout(leader::HOLD_MAX, cancelling).await, Ok(Ok(())));
                     cancel = None;
                 }
-                () = &mut replaced => {
-                    metrics::CUT.inc();
-                    let text = format!(
-                        "{} no longer leads; a commit that was in progress may or may not have happened",
-                        leader.name
-                    );
-                    return Err(relay.cut(End::fatal(protocol::CONNECTION_FAILURE, &text)));
-                }
+                // A visit that is over within its turn needs no timer for this.
+                () = &mut dead, if turn.is_none() => return Err(relay.cut(lost(&leader, "has gone silent"))),
+                () = &mut replaced => return Err(relay.cut(lost(&leader, "no longer leads"))),
             }
         }
     }
+}
+
+fn lost(leader: &Leader, how: &str) -> End {
+    metrics::CUT.inc();
+    let doubt = "a commit that was in progress may or may not have happened";
+    End::fatal(protocol::CONNECTION_FAILURE, &format!("{} {how}; {doubt}", leader.name))
 }

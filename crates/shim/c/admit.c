@@ -8,6 +8,7 @@
 
 #include <fcntl.h>
 
+#include "common/hashfn.h"
 #include "common/hmac.h"
 #include "common/sha2.h"
 #include "libpq/auth.h"
@@ -64,10 +65,8 @@ static bool gateway_proves_itself(void)
 }
 
 /* What PostgreSQL does for the method scram-sha-256. */
-static void check_password(Port *port)
+static void check_password(Port *port, char *verifier, const char *detail)
 {
-    const char *detail = NULL;
-    char *verifier = get_role_password(port->user_name, &detail);
     int status = CheckSASLAuth(&pg_be_scram_mech, port, verifier, &detail);
 
     if (status == STATUS_EOF)
@@ -78,21 +77,38 @@ static void check_password(Port *port)
                 detail ? errdetail_log("%s", detail) : 0);
 }
 
+/* Changes when the password does, or expires. The verifier's salt keeps it from telling anything of the password. */
+static uint64 mark_of(const char *verifier)
+{
+    return verifier ? hash_bytes_extended((const unsigned char *) verifier, strlen(verifier), 0) : 0;
+}
+
 static void on_authentication(Port *port, int status)
 {
     const char *purpose = take_gateway_parameter(port);
     bool is_for_pool = purpose != NULL && strcmp(purpose, GATEWAY_FOR_POOL) == 0;
+    const char *detail = NULL;
+    char *verifier;
 
     if (purpose != NULL && !gateway_proves_itself())
         ereport(FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
                 errmsg("only this cluster's gateway may set \"%s\"", GATEWAY_PARAMETER));
+    /* The gateway has a lobby of its own for the logins that it passes on. */
+    if (purpose != NULL) {
+        lobby_admit();
+        control_note_backend();
+    }
+    if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_CONTROL) == 0)
+        control_serve();
+    verifier = get_role_password(port->user_name, &detail);
     /* Only a private row store has a socket file, and whoever can reach that can read its pages. */
     if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX)
-        check_password(port);
+        check_password(port, verifier, detail);
+    lobby_admit();
     if (next_hook)
         next_hook(port, status);
     if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_ONE) != 0)
-        session_begin(is_for_pool ? OPENED_FOR_POOL : OPENED_BY_LOGIN);
+        session_begin(is_for_pool ? OPENED_FOR_POOL : OPENED_BY_LOGIN, mark_of(verifier));
 }
 
 void admit_init(void)
@@ -105,6 +121,9 @@ void admit_init(void)
         /* It opens every role, so it must not be there for pg_read_file. */
         unlink(GATEWAY_KEY_FILE);
     }
+    lobby_init();
+    control_init();
+    signals_init();
     next_hook = ClientAuthentication_hook;
     ClientAuthentication_hook = on_authentication;
 }

@@ -16,6 +16,7 @@
 
 typedef struct ssl_st SSL;
 int SSL_read(SSL *tls, void *bytes, int room);
+int SSL_pending(const SSL *tls);
 
 static const char CLOSE_UNNAMED[] = {'C', 0, 0, 0, 6, 'S', 0};
 
@@ -149,6 +150,12 @@ int SSL_read(SSL *tls, void *bytes, int room)
     if (stage == SHARED && tls == client_tls)
         return hand_over(bytes, room);
     return REAL(SSL_read)(tls, bytes, room);
+}
+
+/* Such input does not make the socket readable. */
+bool exchange_has_decrypted_input(void)
+{
+    return client_tls != NULL && REAL(SSL_pending)(client_tls) > 0;
 }
 
 /* The count of messages lets the gateway see whether it has sent any that this does not cover. */

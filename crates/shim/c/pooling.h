@@ -34,11 +34,28 @@ typedef struct {
     int backslash_quote;
 } Quoting;
 
+/* What a gateway says of one of its sessions. */
+typedef struct {
+    Oid role;
+    /* The process id of the backend that it is in, and that no other session will have; or 0. */
+    int32 backend;
+} PooledSession;
+
+/* control.c */
+void control_init(void);
+void control_note_backend(void);
+void control_serve(void) pg_attribute_noreturn();
+PooledSession control_ask(int32 id, char verb);
+
+/* signals.c */
+void signals_init(void);
+
 /* exchange.c */
+bool exchange_has_decrypted_input(void);
 void exchange_begin(void);
 
 /* session.c */
-void session_begin(Opening opening);
+void session_begin(Opening opening, uint64 password_mark);
 bool session_report(StringInfo report);
 void session_resume(StringInfo sections);
 bool session_is_worn(void);

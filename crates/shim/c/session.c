@@ -14,6 +14,7 @@
 #include "utils/syscache.h"
 
 static Opening opened;
+static uint64 password;
 static bool is_shared, has_reported, is_pinned;
 
 static HTAB *portals, *locks;
@@ -47,8 +48,9 @@ static void measure_table_name_offset(void)
     hash_destroy(sample);
 }
 
-void session_begin(Opening opening)
+void session_begin(Opening opening, uint64 password_mark)
 {
+    password = password_mark;
     opened = opening;
     is_shared = true;
     measure_table_name_offset();
@@ -130,6 +132,7 @@ static void report_identity(StringInfo report)
 
     initStringInfo(&identity);
     pq_sendbyte(&identity, GetAuthenticatedUserIsSuperuser());
+    pq_sendint64(&identity, password);
     pq_sendint32(&identity, GetAuthenticatedUserId());
     pq_sendint32(&identity, MyDatabaseId);
     appendStringInfo(&identity, "user%c%s%cdatabase%c%s%c", 0, MyProcPort->user_name, 0, 0,

@@ -67,6 +67,7 @@ static inline void raise_to(_Atomic uint64 *word, uint64 value)
 /* module.c */
 extern Channel *channel;
 void *map_zeros(size_t bytes);
+void *share_with_children(size_t bytes);
 
 /* ring.c */
 void ring_write(const char *bytes, size_t length, XLogRecPtr start);
@@ -150,6 +151,10 @@ void confinement_init(void);
 
 /* admit.c */
 void admit_init(void);
+
+/* lobby.c */
+void lobby_init(void);
+void lobby_admit(void);
 
 /* session.c */
 struct Node;

@@ -31,11 +31,13 @@ pub mod pooling {
     pub const POOLING_VERSION: u8 = 2;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a client's own
-    /// backend, for one that may be shared after a client's login, or for one with no login.
+    /// backend, for one that may be shared after a client's login, for one with no login,
+    /// or for a control connection.
     pub const GATEWAY_PARAMETER: &str = "tidemark.gateway";
     pub const GATEWAY_FOR_ONE: &str = "one";
     pub const GATEWAY_FOR_LOGIN: &str = "login";
     pub const GATEWAY_FOR_POOL: &str = "pool";
+    pub const GATEWAY_FOR_CONTROL: &str = "control";
     /// An authentication request with random bytes, to be answered with their HMAC-SHA-256.
     pub const GATEWAY_CHALLENGE: u32 = 0x544d;
     /// In the data directory until the postmaster has read it.
@@ -58,7 +60,8 @@ pub mod pooling {
     /// Its caches were filled under more than one set of settings, and will serve no other session.
     pub const FLAG_MIXED: u8 = 8;
 
-    /// Whether the role is a superuser in one byte, two oids, and the names as startup parameters.
+    /// Whether the role is a superuser in one byte, a mark of its password in eight, two oids, and
+    /// the names as startup parameters.
     pub const SECTION_IDENTITY: u8 = b'I';
     pub const SECTION_LIBRARIES: u8 = b'B';
     pub const SECTION_SETTINGS: u8 = b'S';
@@ -70,6 +73,21 @@ pub mod pooling {
     pub const SECTION_STATEMENTS: u8 = b'N';
     pub const SECTION_SEQUENCES: u8 = b'Q';
     pub const DEFINITION_ID_BYTES: usize = 16;
+
+    /// A pooled session is told a process id from here up, which is above any that Linux gives out.
+    pub const POOLED_ID_MIN: i32 = 1 << 30;
+
+    /// On a control connection. The gateway sends a backend's cancel key. The shim answers with one
+    /// byte: 1 if that backend waits for its connection, or is gone.
+    pub const CONTROL_BACKEND: u8 = b'b';
+    /// The same, and the backend is terminated.
+    pub const CONTROL_END_BACKEND: u8 = b'e';
+    /// The shim sends a question's number, a pooled session's id and a verb. The gateway answers with
+    /// that number, the session's role or 0, and the process id of a backend to terminate or 0.
+    pub const CONTROL_SESSION: u8 = b's';
+    pub const VERB_FIND: u8 = b'f';
+    pub const VERB_CANCEL: u8 = b'c';
+    pub const VERB_TERMINATE: u8 = b't';
 }
 
 /// A shared counter with a cache line to itself. A futex on it uses the low half.
@@ -167,6 +185,15 @@ pub fn c_header() -> String {
         SECTION_STATEMENTS,
         SECTION_SEQUENCES,
         DEFINITION_ID_BYTES
+    ) + &defines!(
+        GATEWAY_FOR_CONTROL,
+        POOLED_ID_MIN,
+        CONTROL_BACKEND,
+        CONTROL_END_BACKEND,
+        CONTROL_SESSION,
+        VERB_FIND,
+        VERB_CANCEL,
+        VERB_TERMINATE
     );
     let words: String =
         WORD_NAMES.iter().map(|name| format!("_Alignas(64) _Atomic uint64 {name}; ")).collect();

@@ -4,7 +4,7 @@ use std::io;
 use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -82,6 +82,8 @@ impl ClosingHalf {
 
 impl Drop for ClosingHalf {
     fn drop(&mut self) {
+        // A peer takes an end that TLS has not announced for an attack.
+        let _ = Pin::new(&mut self.writer).poll_shutdown(&mut Context::from_waker(Waker::noop()));
         let _ = self.socket.shutdown(Shutdown::Write);
     }
 }

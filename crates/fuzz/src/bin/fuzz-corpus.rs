@@ -111,13 +111,15 @@ fn seed_gateway(root: &Root) -> Result<()> {
     let section =
         |tag: u8, body: &[u8]| [&[tag][..], &(body.len() as u32).to_be_bytes(), body].concat();
     let sections = [
-        section(b'I', b"\0\0\0\0\0\0\0\0\0user\0a\0"),
+        section(b'I', &[&[0; 17][..], b"user\0a\0"].concat()),
+        section(b'B', &[1]),
+        section(b'L', &[7; 8]),
         section(b'S', b"a\0b\0"),
         section(b'D', &[7; 20]),
         section(b'N', &[&[0, 0, 0, 1][..], &[7; 16], b"name\0"].concat()),
     ];
     let ready = |taken: u64| {
-        let report = [&taken.to_be_bytes()[..], &[1, 1], &sections.concat()].concat();
+        let report = [&taken.to_be_bytes()[..], &[2, 1], &sections.concat()].concat();
         [message(b'~', &report), message(b'Z', b"I")].concat()
     };
     let opening = [&b"\0\0\0\x10\0\x03\0\0user\0a\0\0"[..], &message(b'p', b"proof")].concat();

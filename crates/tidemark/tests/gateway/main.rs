@@ -6,6 +6,8 @@ mod generated;
 mod pooling;
 mod raw;
 mod security;
+mod signals;
+mod silence;
 mod stage;
 
 use testkit::Cluster;

@@ -5,7 +5,11 @@ use testkit::patiently;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-pub struct Raw(BufReader<TcpStream>);
+pub struct Raw {
+    stream: BufReader<TcpStream>,
+    /// As the server gave it at the login.
+    pub process_id: i32,
+}
 
 pub fn message(kind: u8, body: &[u8]) -> Vec<u8> {
     [&[kind][..], &(4 + body.len() as u32).to_be_bytes(), body].concat()
@@ -45,8 +49,9 @@ pub fn encode(short: &str) -> Vec<u8> {
 impl Raw {
     /// Also gives what the server said after the password.
     pub async fn log_in(address: &str, password: &str, parameters: &[&str]) -> (Raw, Vec<String>) {
-        let mut raw = Raw(BufReader::new(TcpStream::connect(address).await.unwrap()));
-        raw.0.get_ref().set_nodelay(true).unwrap();
+        let stream = BufReader::new(TcpStream::connect(address).await.unwrap());
+        let mut raw = Raw { stream, process_id: 0 };
+        raw.stream.get_ref().set_nodelay(true).unwrap();
         let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
         raw.send(&startup(parameters)).await;
         raw.receive().await.expect("an offer of SCRAM");
@@ -61,13 +66,16 @@ impl Raw {
     }
 
     pub async fn send(&mut self, bytes: &[u8]) {
-        let _ = self.0.write_all(bytes).await;
+        let _ = self.stream.write_all(bytes).await;
     }
 
     async fn receive(&mut self) -> Option<(u8, Vec<u8>)> {
-        let kind = patiently("a message", self.0.read_u8()).await.ok()?;
-        let mut body = vec![0; self.0.read_u32().await.ok()? as usize - 4];
-        self.0.read_exact(&mut body).await.ok()?;
+        let kind = patiently("a message", self.stream.read_u8()).await.ok()?;
+        let mut body = vec![0; self.stream.read_u32().await.ok()? as usize - 4];
+        self.stream.read_exact(&mut body).await.ok()?;
+        if kind == b'K' {
+            self.process_id = i32::from_be_bytes(*body.first_chunk()?);
+        }
         Some((kind, body))
     }
 

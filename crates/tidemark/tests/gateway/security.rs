@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::raw::{message, startup};
-use crate::sqlstate;
+use crate::{TIGHT, sqlstate};
 
 async fn send(address: &str, bytes: &[u8]) -> TcpStream {
     let mut stream = patiently(address, TcpStream::connect(address)).await.unwrap();
@@ -65,6 +65,13 @@ async fn a_cluster_works_with_everything_encrypted_and_with_the_users_own_certif
         format!("{}?sslmode=verify-full&sslrootcert={authority}", cluster.url_of("query-1"));
     for url in [verified("gateway-1"), verified(&leader), strict] {
         assert_eq!(psql(&url, "SELECT count(*) FROM t").await, "100");
+    }
+
+    let root = env!("CARGO_MANIFEST_DIR");
+    for node in ["gateway-1", "query-1"] {
+        let mut python = tokio::process::Command::new(format!("{root}/../../scripts/python"));
+        python.arg(format!("{root}/tests/gateway/cancel_safe.py"));
+        testkit::run(python.arg(format!("{}?sslmode=require", cluster.url_of(node)))).await;
     }
 
     for node in ["gateway-1", &leader, "query-1"] {
@@ -122,7 +129,7 @@ async fn strangers_are_let_in_nowhere() {
 async fn noise_and_floods_on_each_port_harm_no_other_client() {
     /// More than a node's lobby holds.
     const FLOOD: usize = 1100;
-    /// PostgreSQL gives each a process, and has no defence: `docs/security.md`.
+    /// PostgreSQL gives each a process. The next test has more than it has room for.
     const FLOOD_ON_POSTGRESQL: usize = 30;
     let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
@@ -162,4 +169,41 @@ async fn noise_and_floods_on_each_port_harm_no_other_client() {
         stalled.push(send(&config.members[0].address, &startup(&["user", "postgres"])).await);
     }
     assert_eq!(cluster.psql("SELECT count(*) FROM t").await, writes.to_string());
+}
+
+#[tokio::test]
+async fn a_flood_of_more_than_max_connections_on_a_primarys_port_keeps_nobody_out() {
+    const CONNECTIONS_MAX: usize = 40;
+    let limit = format!("max_connections={CONNECTIONS_MAX}");
+    // So that it is not PostgreSQL's own timer that makes room.
+    let settings = ["--set", &limit, "--set", "authentication_timeout=10min"];
+    let cluster =
+        Cluster::start_with(&[&TIGHT[..], &settings, &["--query-nodes", "0"]].concat()).await;
+    let leader = cluster.leader().await;
+    let (busy, idle) = (cluster.connect().await, cluster.connect().await);
+    let direct = testkit::connect(&cluster.url_of(&leader.name)).await;
+    direct.batch_execute("CREATE TABLE t (n int)").await.unwrap();
+    busy.batch_execute("BEGIN; INSERT INTO t VALUES (1)").await.unwrap();
+
+    let (mut rng, mut noise) = (StdRng::seed_from_u64(1), [0; 100]);
+    let mut flood = Vec::new();
+    for _ in 0..CONNECTIONS_MAX + 5 {
+        flood.push(send(&leader.address, &startup(&["user", "postgres"])).await);
+    }
+    for half_said in [&b""[..], b"\0\0", b"\0\0\0\x08\x04\xd2\x16\x2f", b"\0\0\x01\0"].repeat(3) {
+        rng.fill_bytes(&mut noise);
+        flood.extend([send(&leader.address, half_said).await, send(&leader.address, &noise).await]);
+    }
+
+    // Each of these is behind the whole flood. The first needs the pool to grow.
+    let url = cluster.url_of(&leader.name);
+    let (grown, _, _) = tokio::join!(
+        patiently("a backend", idle.batch_execute("INSERT INTO t VALUES (2)")),
+        testkit::connect(&url),
+        cluster.psql("INSERT INTO t VALUES (3)")
+    );
+    grown.unwrap();
+    busy.batch_execute("COMMIT").await.unwrap();
+    assert_eq!(direct.execute("TABLE t", &[]).await.unwrap(), 3);
+    assert_eq!(cluster.leader().await.pids, leader.pids);
 }

@@ -1,0 +1,152 @@
+//! The control connection to the primary that leads, on which each side asks what only the other knows.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::Term;
+use bytes::{Buf, BytesMut};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shim::pooling::*;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use crate::Gateway;
+use crate::cancel::Directory;
+use crate::leader::{self, Leader};
+use crate::link::Link;
+use crate::protocol::{self, CancelKey, End, HEADER_BYTES, Packet, ProcessId, violation};
+
+/// It can die without a word like any other, so it is tried this often, and made again if the
+/// last try has had no answer.
+const TRY_EVERY: Duration = Duration::from_secs(1);
+const OPEN_WITHIN: Duration = Duration::from_secs(2);
+const MESSAGE_BYTES_MAX: usize = 1 << 10;
+
+pub struct Control(mpsc::Sender<Question>);
+
+pub struct Question {
+    term: Term,
+    kind: u8,
+    backend: CancelKey,
+    answer: oneshot::Sender<bool>,
+}
+
+impl Control {
+    pub fn new() -> (Control, mpsc::Receiver<Question>) {
+        let (sender, receiver) = mpsc::channel(1024);
+        (Control(sender), receiver)
+    }
+
+    /// Whether the primary says that this backend waits for its connection, or is gone.
+    pub async fn is_waiting(&self, leader: &Leader, backend: CancelKey) -> bool {
+        self.ask(leader.term, CONTROL_BACKEND, backend).await == Some(true)
+    }
+
+    /// Returns whether the backend has been told to end, or is gone.
+    pub async fn end(&self, leader: &Leader, backend: CancelKey) -> bool {
+        self.ask(leader.term, CONTROL_END_BACKEND, backend).await.is_some()
+    }
+
+    async fn ask(&self, term: Term, kind: u8, backend: CancelKey) -> Option<bool> {
+        let (answer, answered) = oneshot::channel();
+        self.0.send(Question { term, kind, backend, answer }).await.ok()?;
+        answered.await.ok()
+    }
+}
+
+/// Never returns.
+pub async fn keep_connected(gateway: Arc<Gateway>, mut questions: mpsc::Receiver<Question>) {
+    let mut leaders = gateway.leaders.clone();
+    loop {
+        let leader = leaders.borrow_and_update().clone();
+        let attempt = async {
+            if let Some(leader) = leader
+                && let Ok(Ok(link)) = timeout(OPEN_WITHIN, open(&gateway, &leader)).await
+            {
+                let Err(error) =
+                    converse(link, leader.term, &gateway.cancels, &mut questions).await;
+                tracing::debug!("the control connection to {} has ended: {error}", leader.name);
+            }
+            sleep(leader::RETRY_EVERY).await;
+        };
+        tokio::select! {
+            () = attempt => {}
+            Ok(()) = leaders.changed() => {}
+        }
+    }
+}
+
+async fn open(gateway: &Gateway, leader: &Leader) -> Result<Link, End> {
+    // PostgreSQL wants a name, though the login never gets as far as looking it up.
+    let startup = Packet { code: protocol::VERSION_3, body: b"user\0gateway\0\0".into() };
+    let mut backend = gateway.dialer.greet(leader, GATEWAY_FOR_CONTROL, &startup).await?;
+    gateway.dialer.log_in(&mut backend, None).await?;
+    Ok(backend.link)
+}
+
+async fn converse(
+    mut link: Link,
+    term: Term,
+    sessions: &Directory,
+    questions: &mut mpsc::Receiver<Question>,
+) -> io::Result<Infallible> {
+    // The primary answers in order. Nobody waits for the answer to a try.
+    let mut waiting: VecDeque<Option<oneshot::Sender<bool>>> = VecDeque::new();
+    let mut answering = FuturesUnordered::new();
+    let (mut tries, mut has_heard) = (interval(TRY_EVERY), true);
+    tries.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let words = tokio::select! {
+            biased;
+            message = link.receive(MESSAGE_BYTES_MAX) => {
+                let message = message?;
+                has_heard = true;
+                match message[0] {
+                    CONTROL_SESSION => answering.push(answer(sessions, message)),
+                    CONTROL_BACKEND => if let Some(asker) = waiting.pop_front().flatten() {
+                        let _ = asker.send(message[HEADER_BYTES..] == [1]);
+                    },
+                    _ => return Err(violation("the primary has sent something else than an answer")),
+                }
+                continue;
+            }
+            Some(answer) = answering.next() => answer?,
+            _ = tries.tick() => {
+                if !std::mem::take(&mut has_heard) {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                waiting.push_back(None);
+                protocol::message(CONTROL_BACKEND, &CancelKey::default())
+            }
+            Some(question) = questions.recv() => {
+                if question.term != term {
+                    continue;
+                }
+                waiting.push_back(Some(question.answer));
+                protocol::message(question.kind, &question.backend)
+            }
+        };
+        timeout(TRY_EVERY, link.send(&words)).await??;
+    }
+}
+
+/// The shim has checked that whoever asks may do this to a session of that role.
+async fn answer(sessions: &Directory, question: BytesMut) -> io::Result<BytesMut> {
+    let mut fields = &question[HEADER_BYTES..];
+    let (number, id, verb) = (fields.try_get_u32()?, fields.try_get_i32()?, fields.try_get_u8()?);
+    let (mut role, mut backend) = (0, None);
+    if let Some((its_role, key)) = sessions.find_pooled(ProcessId(id)) {
+        role = its_role.0;
+        match verb {
+            VERB_CANCEL => sessions.cancel(&key).await,
+            VERB_TERMINATE => backend = sessions.terminate(&key).await,
+            _ => {}
+        }
+    }
+    let fields = [number, role, backend.map_or(0, |it| it.0 as u32)];
+    Ok(protocol::message(CONTROL_SESSION, fields.map(u32::to_be_bytes).as_flattened()))
+}

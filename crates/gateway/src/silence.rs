@@ -1,0 +1,112 @@
+//! Finds a connection to a backend that has died without a word.
+//!
+//! Silence alone proves nothing, since a statement may take hours. But if the gateway waits for the
+//! backend while the primary says that the backend waits for the gateway, something has been lost.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::control::Control;
+use crate::leader::Leader;
+use crate::protocol::CancelKey;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Enough for a packet that is on its way, or that TCP has to send again three times.
+const LOOKS_MAX: u32 = 4;
+
+/// The replies that a backend is sure to owe. It may owe more.
+#[derive(Default)]
+pub struct Debt {
+    replies: u32,
+    /// After an error, PostgreSQL passes over everything up to the next Sync.
+    is_unsynced: bool,
+    is_simple: bool,
+    /// During COPY FROM it passes over a Sync.
+    is_copying: bool,
+}
+
+impl Debt {
+    pub fn note_request(&mut self, kind: u8) {
+        match (kind, self.is_copying) {
+            (b'c' | b'f', true) => (self.is_copying, self.replies) = (false, self.is_simple.into()),
+            (_, true) | (b'c' | b'f' | b'd' | b'H', _) => {}
+            (b'Q' | b'F', _) if !self.is_unsynced => {
+                (self.replies, self.is_simple) = (self.replies + 1, true)
+            }
+            (b'S', _) => (self.replies, self.is_unsynced) = (self.replies + 1, false),
+            _ => (self.is_unsynced, self.is_simple) = (true, false),
+        }
+    }
+
+    pub fn note_reply(&mut self, kind: u8) {
+        match kind {
+            b'G' => (self.replies, self.is_copying) = (0, true),
+            b'Z' => (self.replies, self.is_copying) = (self.replies.saturating_sub(1), false),
+            _ => {}
+        }
+    }
+
+    pub fn is_owed(&self) -> bool {
+        self.replies > 0
+    }
+}
+
+/// Whether a relay waits for its backend, and whether it is still the same wait.
+#[derive(Default)]
+pub struct Wait(AtomicU64);
+
+impl Wait {
+    /// `progress` grows whenever bytes pass on the backend's connection.
+    pub fn set(&self, is_waiting: bool, progress: u64) {
+        self.0.store(if is_waiting { progress + 1 } else { 0 }, Relaxed);
+    }
+
+    /// Returns when the connection is dead, and the backend has been ended so that its locks come free.
+    pub async fn until_dead(&self, control: &Control, leader: &Leader, backend: CancelKey) {
+        let mut looks = 0;
+        loop {
+            let wait = self.0.load(Relaxed);
+            sleep(LOOK_EVERY).await;
+            let is_same = || wait != 0 && self.0.load(Relaxed) == wait;
+            let is_stuck = is_same() && control.is_waiting(leader, backend).await && is_same();
+            looks = if is_stuck { looks + 1 } else { 0 };
+            if looks == LOOKS_MAX {
+                while !control.end(leader, backend).await {
+                    sleep(LOOK_EVERY).await;
+                }
+                return;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Requests, with replies after a `<`.
+    fn is_owed_after(conversation: &str) -> bool {
+        let mut debt = Debt::default();
+        for word in conversation.split(' ') {
+            match word.strip_prefix('<') {
+                Some(replies) => replies.bytes().for_each(|kind| debt.note_reply(kind)),
+                None => word.bytes().for_each(|kind| debt.note_request(kind)),
+            }
+        }
+        debt.is_owed()
+    }
+
+    #[test]
+    fn a_backend_that_rightly_waits_for_its_client_owes_nothing() {
+        let rightly =
+            ["Q <CZ", "PBE", "PBEH <12C", "PQ <E", "Q <G dS", "PBES <12G dc", "Q <G d <EZ dc"];
+        for conversation in rightly {
+            assert!(!is_owed_after(conversation), "{conversation}");
+        }
+        for conversation in ["Q", "Q <TD", "BESBES <2CZ", "Q <G dc", "PBES <12G dcS", "PS <EZ Q"] {
+            assert!(is_owed_after(conversation), "{conversation}");
+        }
+    }
+}

@@ -1,0 +1,205 @@
+/*
+ * A gateway's control connection, on which each side asks what only the other knows.
+ *
+ * The gateway asks whether a backend that it hears nothing from is waiting for it. A backend asks
+ * about a pooled session, on behalf of signals.c. The process that serves the connection never
+ * finishes its login, so it is in no database and is no session.
+ */
+#include "pooling.h"
+
+#include <signal.h>
+
+#include "access/xact.h"
+#include "libpq/libpq.h"
+#include "postmaster/postmaster.h"
+#include "storage/ipc.h"
+#include "storage/lwlock.h"
+#include "storage/proc.h"
+#include "storage/procarray.h"
+#include "utils/timeout.h"
+#include "utils/timestamp.h"
+#include "utils/wait_event.h"
+
+/* A gateway speaks every second. */
+#define SILENCE_MS_MAX 5000
+#define ANSWER_MS_MAX 3000
+
+/* With room for the connections that gateways have given up, and that have not noticed yet. */
+#define CONNECTIONS_MAX 128
+
+typedef struct {
+    /* Of the process that serves it, or NULL. */
+    Latch *_Atomic latch;
+    /* The numbers of the last question and of the last one that was answered. */
+    _Atomic uint32 asked, answered;
+    PooledSession answer;
+} Connection;
+
+static struct {
+    /* Held by the one backend that is asking. */
+    LWLock asking;
+    Latch *_Atomic asker;
+    /* A session's id in the high half, and a verb. */
+    _Atomic uint64 question;
+    Connection connections[CONNECTIONS_MAX];
+    /* By the number of a backend's PGPROC. They tell it from a later one with the same process id. */
+    int32 cancel_keys[MAX_BACKENDS];
+} *shared;
+
+void control_init(void)
+{
+    shared = share_with_children(sizeof(*shared));
+    LWLockInitialize(&shared->asking, LWTRANCHE_FIRST_USER_DEFINED);
+}
+
+void control_note_backend(void)
+{
+    shared->cancel_keys[MyProc->pgprocno] = MyCancelKey;
+}
+
+static bool await_answer(Connection *connection, uint32 number)
+{
+    TimestampTz deadline = TimestampTzPlusMilliseconds(GetCurrentTimestamp(), ANSWER_MS_MAX);
+
+    while (connection->answered != number && connection->latch != NULL && GetCurrentTimestamp() < deadline) {
+        WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, 100, PG_WAIT_EXTENSION);
+        ResetLatch(MyLatch);
+    }
+    return connection->answered == number;
+}
+
+/* Asks each gateway in turn. The role is invalid if none has such a session. */
+PooledSession control_ask(int32 id, char verb)
+{
+    PooledSession found = {InvalidOid, 0};
+
+    LWLockAcquire(&shared->asking, LW_EXCLUSIVE);
+    shared->asker = MyLatch;
+    shared->question = (uint64) id << 32 | verb;
+    for (int i = 0; i < CONNECTIONS_MAX && !OidIsValid(found.role); i++) {
+        Connection *connection = &shared->connections[i];
+        Latch *latch = connection->latch;
+        uint32 number;
+
+        if (latch == NULL)
+            continue;
+        number = ++connection->asked;
+        SetLatch(latch);
+        if (await_answer(connection, number))
+            found = connection->answer;
+        /* A question that has been given up must not be passed on later, in the next one's words. */
+        connection->answered = number;
+    }
+    LWLockRelease(&shared->asking);
+    return found;
+}
+
+static void send_message(StringInfo message)
+{
+    pq_endmessage(message);
+    if (pq_flush() != 0)
+        proc_exit(0);
+}
+
+static void pass_question_on(Connection *connection)
+{
+    static uint32 passed;
+    uint32 number = connection->asked;
+    uint64 question = shared->question;
+    StringInfoData message;
+
+    if (number == passed || number == connection->answered)
+        return;
+    passed = number;
+    pq_beginmessage(&message, CONTROL_SESSION);
+    pq_sendint32(&message, number);
+    pq_sendint32(&message, question >> 32);
+    pq_sendbyte(&message, (uint8) question);
+    send_message(&message);
+}
+
+static void pass_answer_on(Connection *connection, StringInfo message)
+{
+    uint32 number = pq_getmsgint(message, 4);
+
+    if (number != connection->asked || number == connection->answered)
+        return;
+    connection->answer.role = pq_getmsgint(message, 4);
+    connection->answer.backend = pq_getmsgint(message, 4);
+    connection->answered = number;
+    SetLatch(shared->asker);
+}
+
+static void look_at_backend(StringInfo message, bool ends_it)
+{
+    int32 pid = pq_getmsgint(message, 4), key = pq_getmsgint(message, 4);
+    PGPROC *backend = BackendPidGetProc(pid);
+    bool is_gone = backend == NULL || shared->cancel_keys[backend->pgprocno] != key;
+    uint32 event = is_gone ? 0 : backend->wait_event_info;
+    StringInfoData answer;
+
+    if (ends_it && !is_gone)
+        kill(pid, SIGTERM);
+    pq_beginmessage(&answer, CONTROL_BACKEND);
+    pq_sendbyte(&answer, is_gone || event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE);
+    send_message(&answer);
+}
+
+static void take_message(Connection *connection)
+{
+    StringInfoData message;
+    int type;
+
+    initStringInfo(&message);
+    pq_startmsgread();
+    if ((type = pq_getbyte()) == EOF || pq_getmessage(&message, 64) != 0)
+        proc_exit(0);
+    if (type == CONTROL_SESSION)
+        pass_answer_on(connection, &message);
+    else
+        look_at_backend(&message, type == CONTROL_END_BACKEND);
+    pfree(message.data);
+}
+
+static void on_exit_of(int code pg_attribute_unused(), Datum connection)
+{
+    ((Connection *) DatumGetPointer(connection))->latch = NULL;
+}
+
+static Connection *take_place(void)
+{
+    for (int i = 0; i < CONNECTIONS_MAX; i++) {
+        Latch *vacant = NULL;
+
+        if (atomic_compare_exchange_strong(&shared->connections[i].latch, &vacant, MyLatch)) {
+            before_shmem_exit(on_exit_of, PointerGetDatum(&shared->connections[i]));
+            return &shared->connections[i];
+        }
+    }
+    ereport(FATAL, errcode(ERRCODE_TOO_MANY_CONNECTIONS), errmsg("a primary serves at most %d gateways", CONNECTIONS_MAX));
+}
+
+void control_serve(void)
+{
+    Connection *connection = take_place();
+    StringInfoData greeting;
+
+    /* The login's snapshot would hold back vacuum, and its timer would end us. */
+    CommitTransactionCommand();
+    disable_timeout(STATEMENT_TIMEOUT, false);
+    pq_beginmessage(&greeting, 'Z');
+    send_message(&greeting);
+    for (int events = 0; !(events & WL_TIMEOUT);) {
+        ResetLatch(MyLatch);
+        CHECK_FOR_INTERRUPTS();
+        pass_question_on(connection);
+        if ((events & WL_SOCKET_READABLE) || pq_buffer_has_data() || exchange_has_decrypted_input()) {
+            take_message(connection);
+            events = 0;
+        } else {
+            events = WaitLatchOrSocket(MyLatch, WL_LATCH_SET | WL_SOCKET_READABLE | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
+                                       MyProcPort->sock, SILENCE_MS_MAX, PG_WAIT_EXTENSION);
+        }
+    }
+    proc_exit(0);
+}

@@ -1,0 +1,95 @@
+//! Cancelling and terminating a pooled session by the process id that it was told.
+
+use testkit::{Cluster, wait_until};
+use tokio_postgres::Client;
+
+use crate::raw::{Raw, encode};
+use crate::{TIGHT, sqlstate};
+
+async fn log_in(cluster: &Cluster, user: &str) -> Raw {
+    let config = cluster.config();
+    let (address, password) = (&config.members[0].address, config.postgres.password.reveal());
+    Raw::log_in(address, password, &["user", user, "database", "postgres"]).await.0
+}
+
+async fn signal(by: &Client, verb: &str, id: i32) -> Result<bool, tokio_postgres::Error> {
+    Ok(by.query_one(&format!("SELECT pg_{verb}_backend({id})"), &[]).await?.get(0))
+}
+
+async fn begin_sleeping(cluster: &Cluster, session: &mut Raw) {
+    session.send(&encode("Q SELECT pg_sleep(1000)")).await;
+    wait_for_sleepers(cluster, "1").await;
+}
+
+async fn wait_for_sleepers(cluster: &Cluster, count: &str) {
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until("the sleepers", async || cluster.psql(sleepers).await == count).await;
+}
+
+#[track_caller]
+fn assert_error(said: Vec<String>, sqlstate: &str) {
+    assert!(said.iter().any(|it| it.starts_with('E') && it.contains(sqlstate)), "{said:?}");
+}
+
+#[tokio::test]
+async fn a_signal_reaches_the_session_that_it_names_and_no_other() {
+    let cluster = Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await;
+    let password = cluster.config().postgres.password;
+    let create = |name| format!("CREATE USER {name} PASSWORD '{}';", password.reveal());
+    cluster.psql(&["ann", "bob"].map(create).concat()).await;
+    let direct = testkit::connect(&cluster.url_of(&cluster.leader().await.name)).await;
+    let as_user =
+        async |name| testkit::connect(&cluster.url().replacen("postgres:", name, 1)).await;
+    let (ann, bob) = (as_user("ann:").await, as_user("bob:").await);
+
+    let mut session = log_in(&cluster, "ann").await;
+    let (id, mighty) = (session.process_id, log_in(&cluster, "postgres").await);
+    wait_until("the gateway to be known", async || signal(&ann, "cancel", id).await.unwrap()).await;
+    for verb in ["cancel", "terminate"] {
+        assert_eq!(sqlstate(&signal(&bob, verb, id).await.unwrap_err()), "42501");
+    }
+    cluster.psql("GRANT pg_signal_backend TO bob").await;
+    assert_eq!(sqlstate(&signal(&bob, "terminate", mighty.process_id).await.unwrap_err()), "42501");
+    begin_sleeping(&cluster, &mut session).await;
+    assert!(signal(&bob, "cancel", id).await.unwrap());
+    assert_error(session.until(b'Z', 1).await, "57014");
+
+    // Another session is in the backend that this one used last.
+    ann.batch_execute("BEGIN").await.unwrap();
+    assert!(signal(&direct, "terminate", id).await.unwrap());
+    assert_error(session.until(b'Z', 1).await, "57P01");
+    ann.batch_execute("COMMIT").await.unwrap();
+    assert!(!signal(&direct, "terminate", id).await.unwrap());
+
+    let mut session = log_in(&cluster, "ann").await;
+    begin_sleeping(&cluster, &mut session).await;
+    assert!(signal(&ann, "terminate", session.process_id).await.unwrap());
+    assert_error(session.until(b'Z', 1).await, "57P01");
+    wait_for_sleepers(&cluster, "0").await;
+
+    for (verb, expected) in [("cancel", "57014"), ("terminate", "57P01")] {
+        let mut session = log_in(&cluster, "ann").await;
+        let own = format!("SELECT pg_{verb}_backend({}), pg_sleep(1000)", session.process_id);
+        assert_error(session.query(&own).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn terminating_a_roles_backends_ends_the_sessions_that_could_not_log_in_again() {
+    let cluster = Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await;
+    let url =
+        |password| format!("postgresql://ann:{password}@127.0.0.1:{}/postgres", cluster.port());
+    let terminate =
+        "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'ann'";
+    for change in ["PASSWORD 'new'", "VALID UNTIL '2001-1-1'", "NOLOGIN"] {
+        cluster.psql("DROP USER IF EXISTS ann; CREATE USER ann PASSWORD 'old'").await;
+        let thief = testkit::connect(&url("old")).await;
+        cluster.psql(&format!("ALTER USER ann {change}")).await;
+        thief.batch_execute("SELECT 1").await.unwrap();
+        cluster.psql(terminate).await;
+        // Its backend is not for those who came with the old password.
+        let _owner = testkit::try_connect(&url("new")).await;
+        let error = thief.batch_execute("SELECT 1").await.expect_err(change);
+        assert_eq!(sqlstate(&error), "28000", "{change}");
+    }
+}

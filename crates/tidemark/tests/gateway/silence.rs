@@ -1,0 +1,66 @@
+//! Connections between the gateway and the primary that die without a word, while new ones work.
+
+use std::fs;
+
+use node::NodeConfig;
+use testkit::{Cluster, patiently};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use crate::sqlstate;
+
+/// Passes connections on until `deaths` changes. Those that are open then stay open, and carry nothing.
+async fn carry(listener: TcpListener, to: String, deaths: watch::Sender<()>) {
+    while let Ok((mut dialler, _)) = listener.accept().await {
+        let (to, mut death) = (to.clone(), deaths.subscribe());
+        tokio::spawn(async move {
+            let Ok(mut server) = TcpStream::connect(to).await else { return };
+            tokio::select! {
+                biased;
+                _ = death.changed() => std::future::pending().await,
+                _ = tokio::io::copy_bidirectional(&mut dialler, &mut server) => {}
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_dead_connection_ends_its_session_and_frees_its_locks_and_a_slow_one_does_not() {
+    let options =
+        ["--own-backends", "1", "--pool-size", "1", "--primaries", "1", "--query-nodes", "0"];
+    let cluster = Cluster::start_with(&options).await;
+    let (file, deaths) = (cluster.config_file("gateway-1"), watch::Sender::new(()));
+    let mut config = NodeConfig::load(&file).unwrap();
+    let primary = config.cluster.members.iter_mut().find(|it| it.name == "primary-1").unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address =
+        std::mem::replace(&mut primary.address, listener.local_addr().unwrap().to_string());
+    tokio::spawn(carry(listener, address, deaths.clone()));
+    cluster.stop_node("gateway-1").await;
+    fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
+    let mut gateway = tokio::process::Command::new(Cluster::binary());
+    let _gateway =
+        gateway.args(["gateway", "--config"]).arg(file).kill_on_drop(true).spawn().unwrap();
+
+    let own =
+        testkit::wait_for("the gateway", async || testkit::try_connect(&cluster.url()).await.ok())
+            .await;
+    let pooled = cluster.connect().await;
+    own.batch_execute("CREATE TABLE a (); CREATE TABLE b ()").await.unwrap();
+    own.batch_execute("BEGIN; LOCK a").await.unwrap();
+    pooled.batch_execute("BEGIN; LOCK b").await.unwrap();
+    deaths.send_replace(());
+
+    let newcomer = cluster.connect().await;
+    let sessions = async {
+        tokio::join!(
+            own.batch_execute("COMMIT"),
+            pooled.batch_execute("COMMIT"),
+            // It is silent for longer than they are.
+            newcomer.batch_execute("BEGIN; LOCK a, b; SELECT pg_sleep(2); COMMIT")
+        )
+    };
+    let (own, pooled, newcomer) = patiently("the dead connections to be found", sessions).await;
+    assert_eq!([sqlstate(&own.unwrap_err()), sqlstate(&pooled.unwrap_err())], ["08006"; 2]);
+    newcomer.unwrap();
+}
