@@ -11,7 +11,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use rustc_hash::{FxHashMap, FxHashSet};
 use shim::pooling::*;
 
-use crate::protocol::{self, HEADER_BYTES, RoleId, violation};
+use crate::protocol::{self, HEADER_BYTES, ProcessId, RoleId, violation};
 
 type DefinitionId = [u8; DEFINITION_ID_BYTES];
 
@@ -123,6 +123,8 @@ pub struct Furnishing {
 
 #[derive(Default)]
 pub struct Luggage {
+    /// As the client was told it.
+    pub process_id: ProcessId,
     libraries: Vec<u8>,
     settings: Arc<[u8]>,
     pub likeness: Likeness,

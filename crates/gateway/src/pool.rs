@@ -25,8 +25,6 @@ const IDLE_MAX: Duration = Duration::from_secs(10);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// While no backend can be opened, how often to look for one that has come free.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
-/// How many idle backends are looked at for one whose caches a session can use.
-const CHOICE_MAX: usize = 64;
 
 pub struct Pool {
     pub dialer: Arc<Dialer>,
@@ -90,9 +88,10 @@ impl Pool {
 
 impl Group {
     /// The newest that is warm for such a session, or else one whose caches are of no use to anybody.
-    fn take_best(&mut self, likeness: Likeness) -> Option<Backend> {
+    /// Only the newest `choice_max` are in the running, so that the others grow old and are closed.
+    fn take_best(&mut self, likeness: Likeness, choice_max: usize) -> Option<Backend> {
         let newest = |warm_for| {
-            let mut choice = self.idle.iter().enumerate().rev().take(CHOICE_MAX);
+            let mut choice = self.idle.iter().enumerate().rev().take(choice_max);
             choice.find_map(|(at, (_, it))| (it.furnishing.warm_for == warm_for).then_some(at))
         };
         let last = self.idle.len().checked_sub(1)?;
@@ -149,7 +148,7 @@ impl Seat {
 
     fn take_idle(&mut self, leader: &Leader, likeness: Likeness) -> Option<Backend> {
         let mut group = self.group.lock();
-        let mut idle = std::iter::from_fn(|| group.take_best(likeness));
+        let mut idle = std::iter::from_fn(|| group.take_best(likeness, self.pool.turn_count));
         let backend = idle.find_map(|mut backend| {
             (*backend.leader == *leader && backend.link.is_silent()).then_some(backend)
         })?;

@@ -25,7 +25,7 @@ pub const TOO_MANY_CONNECTIONS: &str = "53300";
 /// A process id and a secret.
 pub type CancelKey = [u8; 8];
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct ProcessId(pub i32);
 
 impl ProcessId {

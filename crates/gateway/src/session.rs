@@ -53,7 +53,8 @@ impl Session<'_> {
         });
         client.output.extend_from_slice(&protocol::message(b'K', &cancels.key));
         client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
-        let (leaders, luggage) = (gateway.leaders.clone(), Luggage::default());
+        let (leaders, mut luggage) = (gateway.leaders.clone(), Luggage::default());
+        luggage.process_id = ProcessId::of(cancels.key);
         let mut session =
             Session { client, gateway, pool, leaders, cancels, luggage, is_terminated: false };
         let Some(report) = report else {

@@ -48,7 +48,7 @@ static struct {
 
 void control_init(void)
 {
-    shared = share_with_children(sizeof(*shared));
+    shared = map_zeros(sizeof(*shared));
     LWLockInitialize(&shared->asking, LWTRANCHE_FIRST_USER_DEFINED);
 }
 

@@ -179,6 +179,25 @@ static void report_session(void)
     pfree(report.data);
 }
 
+/* Clients know their own notifications by their process id, which the gateway has given out and fills in. */
+static int put_own_notification(const char *body, size_t length)
+{
+    char *copy = palloc0(length);
+    int status;
+
+    memcpy(copy + sizeof(int32), body + sizeof(int32), length - sizeof(int32));
+    status = socket_methods->putmessage('A', copy, length);
+    pfree(copy);
+    return status;
+}
+
+static bool is_from_this_backend(const char *notification)
+{
+    uint32 pid = pg_hton32(MyProcPid);
+
+    return memcmp(notification, &pid, sizeof(pid)) == 0;
+}
+
 static int put_message(char type, const char *body, size_t length)
 {
     if (type == 'E')
@@ -187,6 +206,8 @@ static int put_message(char type, const char *body, size_t length)
         unnamed_failed = false;
     if (muted[0] != '\0' && strchr(muted, type) != NULL)
         return 0;
+    if (type == 'A' && stage == SHARED && is_from_this_backend(body) && !session_knows_backend())
+        return put_own_notification(body, length);
     if (type == 'Z' && body[0] == 'I' && stage != NOT_SHARED && input.cursor == input.len)
         report_session();
     return socket_methods->putmessage(type, body, length);

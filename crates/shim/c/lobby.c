@@ -38,7 +38,7 @@ static bool has_accepted;
 void lobby_init(void)
 {
     place_count = Max(1, Min(PLACES_MAX, MaxConnections / 2));
-    places = share_with_children(place_count * sizeof(Place));
+    places = map_zeros(place_count * sizeof(Place));
 }
 
 void lobby_admit(void)

@@ -58,16 +58,6 @@ static void pin(const char *name)
     elog(FATAL, "cannot pin the unknown setting %s", name);
 }
 
-/* Zeroed, and only the pages that are touched take memory. */
-void *share_with_children(size_t bytes)
-{
-    void *memory = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-
-    if (memory == MAP_FAILED)
-        elog(FATAL, "cannot map shared memory: %m");
-    return memory;
-}
-
 void _PG_init(void)
 {
     cache_init();

@@ -60,6 +60,7 @@ bool session_report(StringInfo report);
 void session_resume(StringInfo sections);
 bool session_is_worn(void);
 void session_pin(void);
+bool session_knows_backend(void);
 void need_transaction(void);
 void add_section(StringInfo report, char tag, const void *bytes, size_t length);
 HTAB *find_table(const char *name);

@@ -15,7 +15,7 @@
 
 static Opening opened;
 static uint64 password;
-static bool is_shared, has_reported, is_pinned;
+static bool is_shared, has_reported, is_pinned, knows_backend;
 
 static HTAB *portals, *locks;
 
@@ -83,10 +83,19 @@ void session_note_function(Oid function)
         if (is_shared)
             sequences_restore();
         break;
-    case F_SETSEED:
     case F_PG_BACKEND_PID:
+        knows_backend = true;
+        session_pin();
+        break;
+    case F_SETSEED:
         session_pin();
     }
+}
+
+/* Whether the session has asked for this backend's process id, and so goes by that. */
+bool session_knows_backend(void)
+{
+    return knows_backend;
 }
 
 void session_note_utility(Node *statement)

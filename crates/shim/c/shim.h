@@ -67,7 +67,6 @@ static inline void raise_to(_Atomic uint64 *word, uint64 value)
 /* module.c */
 extern Channel *channel;
 void *map_zeros(size_t bytes);
-void *share_with_children(size_t bytes);
 
 /* ring.c */
 void ring_write(const char *bytes, size_t length, XLogRecPtr start);

@@ -75,6 +75,7 @@ pub mod pooling {
     pub const DEFINITION_ID_BYTES: usize = 16;
 
     /// A pooled session is told a process id from here up, which is above any that Linux gives out.
+    /// In its own notifications the shim leaves 0 for the gateway to fill in.
     pub const POOLED_ID_MIN: i32 = 1 << 30;
 
     /// On a control connection. The gateway sends a backend's cancel key. The shim answers with one

@@ -28,3 +28,10 @@ def session(number):
 psycopg.connect(URL, autocommit=True).execute("CREATE TABLE notes (id serial, who int)")
 with ThreadPoolExecutor(16) as threads:
     list(threads.map(session, range(16)))
+
+# A session knows its own notifications by the process id that it was told, or by the one that it asked for.
+with psycopg.connect(URL, autocommit=True) as db:
+    db.execute("LISTEN news; NOTIFY news")
+    assert [note.pid for note in db.notifies(stop_after=1)] == [db.info.backend_pid]
+    (pid,) = db.execute("SELECT pg_backend_pid(); NOTIFY news").fetchone()
+    assert [note.pid for note in db.notifies(stop_after=1)] == [pid]
