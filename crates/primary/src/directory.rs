@@ -6,8 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use pgformat::directory::{AUTO_CONF_PATH, DataDirectory};
-use shim::PLACEHOLDER_MODE;
+use pgformat::directory::{AUTO_CONF_PATH, DataDirectory, Placeholder};
 
 use crate::settings::Settings;
 
@@ -15,21 +14,24 @@ const NAME_PREFIX: &str = "pgdata-";
 
 pub struct Directory {
     path: PathBuf,
+    /// Not written here: the shim makes each when it is first used.
+    pub placeholders: Vec<Placeholder>,
 }
 
 impl Directory {
     /// Makes a directory with a new name under `parent`, so that no boot waits for a deletion.
     pub async fn write(
         parent: &Path,
-        contents: DataDirectory,
+        mut contents: DataDirectory,
         settings: &Settings,
     ) -> Result<Directory> {
         let (parent, settings) = (parent.to_owned(), settings.clone());
         tokio::task::spawn_blocking(move || {
-            let write = || {
+            let mut write = || {
                 DirBuilder::new().recursive(true).mode(0o700).create(&parent)?;
                 let path = tempfile::Builder::new().prefix(NAME_PREFIX).tempdir_in(&parent)?.keep();
-                let directory = Directory { path };
+                let placeholders = std::mem::take(&mut contents.placeholders);
+                let directory = Directory { path, placeholders };
                 directory.fill(&contents, &settings).map(|()| directory)
             };
             write()
@@ -47,9 +49,6 @@ impl Directory {
             let is_ignored = settings.ignore_stored && file.path == AUTO_CONF_PATH;
             self.write_file(&file.path, if is_ignored { &[] } else { &file.contents })?;
         }
-        for placeholder in &contents.placeholders {
-            self.create(&placeholder.path, PLACEHOLDER_MODE)?.set_len(placeholder.length)?;
-        }
         for (path, text) in settings.files() {
             self.write_file(path, text.as_bytes())?;
         }
@@ -57,16 +56,16 @@ impl Directory {
     }
 
     fn write_file(&self, path: &str, contents: &[u8]) -> io::Result<()> {
-        let file = self.create(path, 0o600)?;
+        let file = OpenOptions::new()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(self.path.join(path))?;
         // The log's records have checksums of their own.
         if !path.starts_with("pg_wal/") {
             shim::write_sums(&self.path, &file, contents)?;
         }
         write_sparsely(&file, contents)
-    }
-
-    fn create(&self, path: &str, mode: u32) -> io::Result<File> {
-        OpenOptions::new().write(true).create_new(true).mode(mode).open(self.path.join(path))
     }
 
     pub fn path(&self) -> &Path {
@@ -77,7 +76,7 @@ impl Directory {
     pub fn discard_leftovers(parent: &Path) {
         for entry in parent.read_dir().into_iter().flatten().flatten() {
             if entry.file_name().to_string_lossy().starts_with(NAME_PREFIX) {
-                drop(Directory { path: entry.path() });
+                drop(Directory { path: entry.path(), placeholders: Vec::new() });
             }
         }
     }

@@ -52,13 +52,15 @@ impl Server {
     /// PostgreSQL dies with the calling thread, so that must be one of the runtime's own.
     pub fn spawn(
         postgres: &Postgres,
-        directory: Directory,
+        mut directory: Directory,
         settings: &Settings,
         channel: &Channel,
         pages: PageClient,
         positions: impl Positions,
     ) -> Result<Server> {
         let shim = ShimDirectory::equip(directory.path()).context("cannot install the shim")?;
+        let placeholders = std::mem::take(&mut directory.placeholders);
+        channel.list_placeholders(&placeholders).context("cannot list the relations")?;
         let listener =
             UnixListener::bind(shim.page_socket()).context("cannot make the page socket")?;
         postgres.hand_over(directory.path())?;

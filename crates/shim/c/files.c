@@ -10,9 +10,6 @@
 
 #define DESCRIPTORS_MAX 65536
 
-/* Opened and created for writing only, so that a read which bypasses the shim fails. */
-#define PLACEHOLDER_MODE S_IWUSR
-
 typedef struct {
     FileKind kind;
     int sums;
@@ -37,7 +34,7 @@ static OpenFile *checked_file(int fd)
  * PostgreSQL would report the error and go on leading, unable to commit or even to log anyone in.
  * Another incarnation has another directory, and perhaps another disk.
  */
-static ssize_t insist(FileKind kind, ssize_t result)
+ssize_t insist(FileKind kind, ssize_t result)
 {
     if (result < 0 && kind != SCRATCH_FILE && (errno == EIO || errno == ENOSPC || errno == EDQUOT || errno == EROFS))
         end_incarnation(errno == EIO ? "a file of its directory is damaged" : "its disk cannot be written");
@@ -90,7 +87,7 @@ int open(const char *path, int flags, ...)
     }
     if (is_placeholder(path, &file.first_page)) {
         file.kind = PLACEHOLDER;
-        fd = REAL(open)(path, (flags & ~O_ACCMODE) | O_WRONLY, PLACEHOLDER_MODE);
+        fd = make_if_listed(path) < 0 ? -1 : REAL(open)(path, (flags & ~O_ACCMODE) | O_WRONLY, PLACEHOLDER_MODE);
     } else if ((flags & O_ACCMODE) != O_RDONLY && is_log_segment(path, &file.log_start)) {
         file.kind = LOG_SEGMENT;
         if (channel->read_only)

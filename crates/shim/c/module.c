@@ -61,6 +61,7 @@ static void pin(const char *name)
 void _PG_init(void)
 {
     cache_init();
+    placeholders_init();
     pins_init();
     commands_init();
     newfiles_init();

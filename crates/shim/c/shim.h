@@ -125,6 +125,13 @@ void read_ahead_note(ReadAhead *ahead, PageKey key);
 void fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page);
 void prefetch_page(PageKey key);
 
+/* files.c */
+ssize_t insist(FileKind kind, ssize_t result);
+
+/* placeholders.c */
+void placeholders_init(void);
+int make_if_listed(const char *path);
+
 /* checked.c */
 int checked_open_sums(int fd, int flags);
 bool checked_drop_if_unlinked(int fd);

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
 
 use base::Lsn;
@@ -10,10 +11,13 @@ use memmap2::MmapRaw;
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use node::clock::BootTime;
+use pgformat::directory::Placeholder;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::layout::{GATE_BIT_SHIFT, RING_BYTES, RING_OFFSET, Word, Words};
+use crate::layout::{
+    GATE_BIT_SHIFT, LISTED_FIELDS, LISTED_PATH_BYTES, RING_BYTES, RING_OFFSET, Word, Words,
+};
 
 const ALL_WAITERS: u32 = u32::MAX;
 const FIRST_WOKEN: i32 = 3;
@@ -52,6 +56,23 @@ impl Channel {
         let channel = Channel { memory: MmapRaw::map_raw(&file)?, file, doorbell };
         channel.words().cache_pages_max.set(cache_bytes / pgformat::PAGE_BYTES as u64);
         Ok(channel)
+    }
+
+    /// Tells the shim, before it starts, which placeholders to make when they are first used.
+    pub fn list_placeholders(&self, placeholders: &[Placeholder]) -> io::Result<()> {
+        let mut sorted = Vec::from_iter(placeholders);
+        sorted.sort_by_key(|it| (it.source.file.database, it.source.file.number));
+        let mut list = Vec::new();
+        for Placeholder { path, length, source, .. } in sorted {
+            let blocks = (length / pgformat::PAGE_BYTES as u64) as u32;
+            let fields: [u32; LISTED_FIELDS.len()] =
+                [source.file.database, source.file.number, blocks, 0];
+            assert!(path.len() < LISTED_PATH_BYTES, "{path} is too long for a relation's file");
+            list.extend(fields.map(u32::to_le_bytes).as_flattened());
+            list.extend(path.as_bytes());
+            list.resize(list.len() + LISTED_PATH_BYTES - path.len(), 0);
+        }
+        self.file.write_all_at(&list, (RING_OFFSET + RING_BYTES) as u64)
     }
 
     /// How far PostgreSQL has written its log.

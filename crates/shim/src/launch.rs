@@ -16,9 +16,6 @@ use crate::layout::{
     CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, LIBRARY_FD, PAGE_SOCKET, PINNED_VARIABLE,
 };
 
-/// A placeholder cannot be opened for reading, so a read that bypasses the shim fails.
-pub const PLACEHOLDER_MODE: u32 = 0o200;
-
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/tidemark.so"));
 
 /// PostgreSQL without the shim reads this as the directory's version, and refuses to start.

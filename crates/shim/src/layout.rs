@@ -23,6 +23,14 @@ pub const PAGE_SOCKET: &str = "tidemark.pages";
 pub const CACHE_FILE: &str = "tidemark.cache";
 pub const SUMS_DIRECTORY: &str = "tidemark.sums";
 
+/// A placeholder cannot be opened for reading, so a read that bypasses the shim fails.
+pub const PLACEHOLDER_MODE: u32 = 0o200;
+
+/// After the ring, each placeholder of the boot has these fields, 32 bits each, and its path with
+/// zeros after it. They are in order of the first two. The state is the shim's, and starts as 0.
+pub const LISTED_FIELDS: [&str; 4] = ["database", "number", "blocks", "state"];
+pub const LISTED_PATH_BYTES: usize = 48;
+
 /// The environment variable that lists the settings which nobody may change.
 pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
@@ -164,6 +172,7 @@ pub fn c_header() -> String {
         PAGE_SOCKET,
         CACHE_FILE,
         SUMS_DIRECTORY,
+        PLACEHOLDER_MODE,
         PINNED_VARIABLE
     ) + &defines!(
         POOLING_VERSION,
@@ -199,7 +208,9 @@ pub fn c_header() -> String {
     let words: String =
         WORD_NAMES.iter().map(|name| format!("_Alignas(64) _Atomic uint64 {name}; ")).collect();
     let fields = REQUEST_FIELDS.join(", ");
+    let listed = LISTED_FIELDS.join(", ");
     format!(
-        "{constants}typedef struct {{ {words}}} Channel;\ntypedef struct {{ uint64 {fields}; }} PageRequest;\n"
+        "{constants}typedef struct {{ {words}}} Channel;\ntypedef struct {{ uint64 {fields}; }} PageRequest;\n\
+         typedef struct {{ _Atomic uint32 {listed}; char path[{LISTED_PATH_BYTES}]; }} ListedPlaceholder;\n"
     )
 }

@@ -11,7 +11,7 @@ mod request;
 mod sums;
 
 pub use channel::{CacheUse, Channel, Doorbell};
-pub use launch::{PLACEHOLDER_MODE, ShimDirectory};
+pub use launch::ShimDirectory;
 pub use layout::REQUESTS_IN_FLIGHT_MAX;
 pub use layout::pooling;
 pub use request::PageRequest;

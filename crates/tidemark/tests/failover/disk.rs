@@ -157,6 +157,32 @@ async fn space_that_was_free_before_a_failover_is_used_again() {
 }
 
 #[tokio::test]
+async fn a_boot_makes_no_file_for_a_relation_and_nobody_can_tell() {
+    let cluster = Cluster::start_with(&["--set", "autovacuum=off"]).await;
+    let setup = r"
+        CREATE DATABASE source; CREATE DATABASE measured; CREATE DATABASE dropped OID 50000;
+        CREATE TABLE sized AS SELECT generate_series(1, 10000); CREATE TABLE gone AS TABLE sized;
+        SELECT pg_relation_filepath('sized'), pg_relation_filepath('gone'), pg_relation_size('sized');
+        \connect source
+        CREATE TABLE t AS SELECT generate_series(1, 1000) n; CREATE UNLOGGED TABLE u (n int PRIMARY KEY);";
+    let before = cluster.psql(setup).await;
+    let [sized, gone, size] = before.split('|').collect::<Vec<_>>()[..] else { panic!("{before}") };
+    let directory = data_directory(&cluster.failover().await);
+    assert!(!directory.join(sized).exists());
+
+    assert_eq!(cluster.psql("SELECT pg_relation_size('sized')").await, size);
+    let is_gone =
+        format!("DROP TABLE gone; CHECKPOINT; SELECT pg_stat_file('{gone}', true) IS NULL");
+    assert_eq!(cluster.psql(&is_gone).await, "t");
+    assert_eq!(cluster.psql("SELECT pg_database_size('measured') > 5e6").await, "t");
+    let copy = r"
+        DROP DATABASE dropped; CREATE DATABASE copy TEMPLATE source OID 50000;
+        \connect copy
+        INSERT INTO u TABLE t; SELECT sum(n) FROM u";
+    assert_eq!(cluster.psql(copy).await, "500500");
+}
+
+#[tokio::test]
 async fn a_boot_state_of_many_frames_arrives_whole() {
     let cluster = Cluster::start().await;
     // Each row gets a multixact of its own, which is all that says that it was updated.

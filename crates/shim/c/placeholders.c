@@ -1,0 +1,123 @@
+/*
+ * Makes a relation's placeholders when its name is first used, so that a boot takes no time for each.
+ *
+ * The supervisor lists those of the boot after the ring, in order. Every call that takes a relation's
+ * name, or lists a directory of relations, comes here first. So PostgreSQL cannot tell that a file
+ * was not there before, and one that it has removed is not made again.
+ */
+#include "shim.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#define WAIT_US 100
+
+/* Kept in the first of a relation's entries, for all of its forks and segments. */
+enum { UNMADE, BEING_MADE, MADE };
+
+static ListedPlaceholder *listed, *listed_end;
+
+void placeholders_init(void)
+{
+    const off_t start = RING_OFFSET + RING_BYTES;
+    struct stat file;
+    char *memory;
+
+    if (fstat(CHANNEL_FD, &file) < 0 ||
+        (memory = mmap(NULL, file.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, CHANNEL_FD, 0)) == MAP_FAILED)
+        elog(FATAL, "cannot map the list of relations: %m");
+    listed = (ListedPlaceholder *) (memory + start);
+    listed_end = (ListedPlaceholder *) (memory + file.st_size);
+}
+
+static uint64 file_of(const ListedPlaceholder *entry)
+{
+    return (uint64) entry->database << 32 | entry->number;
+}
+
+static ListedPlaceholder *first_from(uint64 file)
+{
+    ListedPlaceholder *low = listed, *high = listed_end;
+
+    while (low < high) {
+        ListedPlaceholder *middle = low + (high - low) / 2;
+
+        if (file_of(middle) < file)
+            low = middle + 1;
+        else
+            high = middle;
+    }
+    return low;
+}
+
+/* Without a descriptor, since the process may have none to spare. An earlier attempt may have got halfway. */
+static bool make_files(const ListedPlaceholder *first)
+{
+    for (const ListedPlaceholder *entry = first; entry < listed_end && file_of(entry) == file_of(first); entry++)
+        if ((mknod(entry->path, S_IFREG | PLACEHOLDER_MODE, 0) < 0 && errno != EEXIST) ||
+            REAL(truncate)(entry->path, (off_t) entry->blocks * BLCKSZ) < 0)
+            return false;
+    return true;
+}
+
+/* A process that dies in here ends the incarnation, so nobody waits for ever. */
+static int make_once(ListedPlaceholder *first)
+{
+    while (first->state != MADE) {
+        uint32 state = UNMADE;
+
+        if (atomic_compare_exchange_strong(&first->state, &state, BEING_MADE)) {
+            bool is_made = make_files(first);
+
+            first->state = is_made ? MADE : UNMADE;
+            return insist(PLACEHOLDER, is_made ? 0 : -1);
+        }
+        pg_usleep(WAIT_US);
+    }
+    return 0;
+}
+
+/* Takes any path. */
+int make_if_listed(const char *path)
+{
+    PageKey key;
+    ListedPlaceholder *first;
+
+    if (listed == NULL || !is_placeholder(path, &key))
+        return 0;
+    first = first_from((uint64) key.database << 32 | key.number);
+    return first < listed_end && first->database == key.database && first->number == key.number ? make_once(first) : 0;
+}
+
+int stat(const char *path, struct stat *file)
+{
+    return make_if_listed(path) < 0 ? -1 : REAL(stat)(path, file);
+}
+
+int lstat(const char *path, struct stat *file)
+{
+    return make_if_listed(path) < 0 ? -1 : REAL(lstat)(path, file);
+}
+
+int access(const char *path, int mode)
+{
+    return make_if_listed(path) < 0 ? -1 : REAL(access)(path, mode);
+}
+
+/* A start looks only for temporary and unlogged files to remove, and the boot has left none. */
+DIR *opendir(const char *path)
+{
+    char inside[MAXPGPATH];
+    PageKey key;
+
+    snprintf(inside, sizeof(inside), "%s/0", path);
+    if (IsUnderPostmaster && !AmStartupProcess() && is_placeholder(inside, &key)) {
+        for (ListedPlaceholder *first = first_from((uint64) key.database << 32);
+             first < listed_end && first->database == key.database; first = first_from(file_of(first) + 1))
+            if (make_once(first) < 0)
+                return NULL;
+    }
+    return REAL(opendir)(path);
+}
