@@ -42,8 +42,7 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
     let mut attempts_left = START_ATTEMPTS;
     loop {
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
-        let settings =
-            Settings::for_standby(&cluster.postgres, &address, standby.prepared_count())?;
+        let settings = Settings::for_standby(&cluster.postgres, &address)?;
         let directory = standby.directory(scratch_dir, &settings).await?;
         let mut server = standby.spawn(directory, &settings, cluster.postgres.cache_bytes)?;
         attempts_left -= 1;
@@ -86,7 +85,7 @@ impl PrivateRows {
         position: Lsn,
     ) -> Result<PrivateRows> {
         let standby = Standby::at(cluster, position).await?;
-        let settings = Settings::for_private_standby(&cluster.postgres, standby.prepared_count())?;
+        let settings = Settings::for_private_standby(&cluster.postgres)?;
         let directory = standby.directory(scratch_dir, &settings).await?;
         let opened = File::open(directory.path())?;
         let mut server = standby.spawn(directory, &settings, PRIVATE_CACHE_BYTES)?;
@@ -121,10 +120,6 @@ impl Standby {
             .await
             .map_err(|_| anyhow!("no pageserver has reached {position}; either it is not committed yet or they are down"))??;
         Ok(Standby { postgres, pages, state, position })
-    }
-
-    fn prepared_count(&self) -> usize {
-        self.state.state.prepared_count()
     }
 
     async fn directory(&self, parent: &Path, settings: &Settings) -> Result<Directory> {

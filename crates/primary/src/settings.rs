@@ -45,13 +45,18 @@ const SOCKET_DIRECTORIES: &str = "unix_socket_directories";
 
 /// The shim's own.
 const CATALOGS_ONLY: &str = "tidemark.catalogs_only";
+const PREPARE_TRANSACTIONS: &str = "tidemark.prepare_transactions";
+const MEMORY_RESERVE: &str = "tidemark.memory_reserve";
+const PROCESS_MEMORY_LIMIT: &str = "tidemark.process_memory_limit";
+
+const MAX_PREPARED_TRANSACTIONS: &str = "max_prepared_transactions";
 
 const CERTIFICATE_FILE: &str = "server.crt";
 const KEY_FILE: &str = "server.key";
 
 const DEFAULTS: &[(&str, &str)] = &[
     ("max_connections", "2200"),
-    ("max_prepared_transactions", "200"),
+    (MAX_PREPARED_TRANSACTIONS, "200"),
     ("max_worker_processes", "16"),
     ("min_dynamic_shared_memory", "256MB"),
     // A local checkpoint saves nothing, and only frees the local copy of the log.
@@ -149,20 +154,20 @@ impl Settings {
         };
         DEFAULTS.iter().for_each(|(name, value)| settings.set(name, value));
         settings.fit_to_machine(config.cache_bytes)?;
+        // Naming it is how any PostgreSQL is opened to prepared transactions.
+        let is_opened = config.settings.contains_key(MAX_PREPARED_TRANSACTIONS);
+        settings.set(PREPARE_TRANSACTIONS, is_opened);
         config.settings.iter().for_each(|(name, value)| settings.set(name, value));
         Ok(settings)
     }
 
-    /// For a row store at an old position, in which `prepared_count` transactions are prepared.
-    pub fn for_standby(
-        config: &PostgresConfig,
-        address: &str,
-        prepared_count: usize,
-    ) -> Result<Settings> {
+    /// For a row store at an old position.
+    pub fn for_standby(config: &PostgresConfig, address: &str) -> Result<Settings> {
         let mut settings = Settings::for_primary(config, address)?;
         settings.ignore_stored = true;
         settings.set("hot_standby", "on");
-        settings.set("max_prepared_transactions", prepared_count);
+        // The shim makes room for those that there are.
+        settings.set(MAX_PREPARED_TRANSACTIONS, 0);
         // It would say, rightly, that it has nowhere to get more log from. Clients get their errors.
         settings.set("log_min_messages", "fatal");
         Ok(settings)
@@ -170,8 +175,8 @@ impl Settings {
 
     /// For a small standby that listens only on a socket in its own directory. Whoever can reach
     /// that could read its pages anyway, and is taken for any role.
-    pub fn for_private_standby(config: &PostgresConfig, prepared_count: usize) -> Result<Settings> {
-        let mut settings = Settings::for_standby(config, ":5432", prepared_count)?;
+    pub fn for_private_standby(config: &PostgresConfig) -> Result<Settings> {
+        let mut settings = Settings::for_standby(config, ":5432")?;
         settings.pinned.retain(|(name, _)| *name != SOCKET_DIRECTORIES);
         settings.pinned.push((SOCKET_DIRECTORIES, "/proc/self/cwd".to_owned()));
         settings.pinned.push((CATALOGS_ONLY, "on".to_owned()));
@@ -207,6 +212,9 @@ impl Settings {
         self.set("shared_buffers", kilobytes(shared_bytes));
         // A vacuum reads every index again each time that this fills up.
         self.set("maintenance_work_mem", kilobytes((memory_bytes / 128).clamp(64 << 20, 1 << 30)));
+        // The kernel would kill a backend, and a crash ends the incarnation.
+        self.set(PROCESS_MEMORY_LIMIT, kilobytes((memory_bytes / 4).max(2 << 30)));
+        self.set(MEMORY_RESERVE, kilobytes(memory_bytes / 32));
         // Long vacuums of large tables must leave a worker for the small, hot ones.
         self.set("autovacuum_max_workers", (cores / 5).clamp(3, 8));
         // All workers share it. PostgreSQL's 200 lets them dirty 40 MB a second, whatever the machine.

@@ -64,6 +64,14 @@ static bool gateway_proves_itself(void)
     return difference == 0;
 }
 
+/* Whoever has the key can be any role already. This lets an ordinary driver prove it. */
+static char *verifier_for(Port *port, const char **detail)
+{
+    if (gateway_key_bytes > 0 && port->application_name && strcmp(port->application_name, OPERATOR_APPLICATION) == 0)
+        return pg_be_scram_build_secret(pnstrdup((const char *) gateway_key, gateway_key_bytes));
+    return get_role_password(port->user_name, detail);
+}
+
 /* What PostgreSQL does for the method scram-sha-256. */
 static void check_password(Port *port, char *verifier, const char *detail)
 {
@@ -100,7 +108,7 @@ static void on_authentication(Port *port, int status)
     }
     if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_CONTROL) == 0)
         control_serve();
-    verifier = get_role_password(port->user_name, &detail);
+    verifier = verifier_for(port, &detail);
     /* Only a private row store has a socket file, and whoever can reach that can read its pages. */
     if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX)
         check_password(port, verifier, detail);

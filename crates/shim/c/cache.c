@@ -183,13 +183,20 @@ static void evict_one(Partition *partition)
     release(slot);
 }
 
+/* The bound may be more than the disk has left. */
+static bool must_not_grow(const Partition *partition)
+{
+    return partition->queues[SPARE].length == 0 && partition->queues[EVICTABLE].length > PARTITION_PAGES_MIN / 4 &&
+           disk_is_short(2);
+}
+
 /* A slot in the SPARE queue, or 0 if there can be no more. */
 static SlotNumber find_spare(uint32 bucket)
 {
     Partition *partition = partition_of(bucket);
     uint64 unmade = (uint64) (partition->slots_made + 1) * partition_count + bucket % partition_count;
 
-    if (lacks_room(partition, 1))
+    if (lacks_room(partition, 1) || must_not_grow(partition))
         evict_one(partition);
     if (partition->queues[SPARE].length == 0) {
         if (partition->queues[HOLE].length > 0) {

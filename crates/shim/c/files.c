@@ -12,6 +12,7 @@
 
 typedef struct {
     FileKind kind;
+    bool is_rationed;
     int sums;
     XLogRecPtr log_start;
     PageKey first_page;
@@ -85,6 +86,9 @@ int open(const char *path, int flags, ...)
         mode = va_arg(arguments, mode_t);
         va_end(arguments);
     }
+    file.is_rationed = (flags & O_ACCMODE) != O_RDONLY && is_rationed(path);
+    if (file.is_rationed && (flags & O_CREAT) && !disk_admits_scratch(BLCKSZ))
+        return fail(ENOSPC);
     if (is_placeholder(path, &file.first_page)) {
         file.kind = PLACEHOLDER;
         fd = make_if_listed(path) < 0 ? -1 : REAL(open)(path, (flags & ~O_ACCMODE) | O_WRONLY, PLACEHOLDER_MODE);
@@ -129,6 +133,8 @@ FILE *fopen(const char *path, const char *mode)
 
     if (path[0] == '/' && strcmp(within_directory(path), "PG_VERSION") == 0)
         return fmemopen(version, strlen(version), "r");
+    if (mode[0] != 'r' && is_rationed(path) && !disk_admits_scratch(BLCKSZ))
+        return errno = ENOSPC, NULL;
     if (mode[0] != 'r' || kind_of_own_file(path) != VITAL_FILE)
         return REAL(fopen)(path, mode);
     if (insist(VITAL_FILE, fd = open_checked(path, O_RDONLY, 0, &sums)) < 0)
@@ -176,18 +182,21 @@ static ssize_t write_pages(int fd, const char *pages, size_t length, off_t offse
     if (length % BLCKSZ != 0 || offset % BLCKSZ != 0)
         return fail(EINVAL);
     if (fstat(fd, &placeholder) < 0)
-        return -1;
+        return insist(PLACEHOLDER, -1);
+    /* An extension can be refused with no harm, where a changed page has to go somewhere. */
+    if (end > placeholder.st_size && !disk_admits_pages(length))
+        return fail(ENOSPC);
     if (placeholder.st_size == 0 && first_page.block == 0 && !note_new_file(first_page))
         return fail(ENOMEM);
     for (size_t done = 0; done < length; done += BLCKSZ) {
         PageKey key = page_at(first_page, offset + done);
 
         if (!cache_write(key, pages + done, pin_of(key, pages + done, is_copy)))
-            return -1;
+            return insist(PLACEHOLDER, -1);
     }
     /* Only the holder of the relation's extension lock writes past the end, so this never shrinks. */
     if (end > placeholder.st_size && REAL(ftruncate)(fd, end) < 0)
-        return -1;
+        return insist(PLACEHOLDER, -1);
     return length;
 }
 
@@ -223,10 +232,12 @@ ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset)
 {
     OpenFile *checked = checked_file(fd);
 
+    if (checked && checked->is_rationed && !disk_admits_scratch(length))
+        return fail(ENOSPC);
     if (checked)
         return insist(checked->kind, checked_write(fd, checked->sums, bytes, length, offset));
     if (file_of_kind(fd, PLACEHOLDER))
-        return insist(PLACEHOLDER, write_pages(fd, bytes, length, offset, false));
+        return write_pages(fd, bytes, length, offset, false);
     if (file_of_kind(fd, LOG_SEGMENT))
         return insist(LOG_SEGMENT, write_log(fd, bytes, length, offset));
     return REAL(pwrite)(fd, bytes, length, offset);
@@ -248,7 +259,7 @@ ssize_t read(int fd, void *bytes, size_t length)
 ssize_t write(int fd, const void *bytes, size_t length)
 {
     if (file_of_kind(fd, PLACEHOLDER))
-        return advance(fd, insist(PLACEHOLDER, write_pages(fd, bytes, length, lseek(fd, 0, SEEK_CUR), true)));
+        return advance(fd, write_pages(fd, bytes, length, lseek(fd, 0, SEEK_CUR), true));
     if (checked_file(fd))
         return advance(fd, pwrite(fd, bytes, length, lseek(fd, 0, SEEK_CUR)));
     return REAL(write)(fd, bytes, length);

@@ -77,6 +77,12 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
     case F_PG_CREATE_LOGICAL_REPLICATION_SLOT:
     case F_PG_REPLICATION_ORIGIN_CREATE:
         refuse("replication slots and origins", NO_REPLICATION);
+    case F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT:
+    case F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA:
+        if (!superuser())
+            refuse("logical messages, except from a superuser",
+                   "Nothing here decodes them, and every commit would wait for a large one.");
+        break;
     case F_PG_PROMOTE:
         refuse("promotion", "The safekeepers choose the primary.");
     }
@@ -206,6 +212,9 @@ static void on_message(ErrorData *message)
         next_log_hook(message);
     if (message->elevel >= ERROR && message->funcname && strcmp(message->funcname, "XlogReadTwoPhaseData") == 0)
         end_incarnation(message->message);
+    /* Any role can have gigabytes logged, and the log may be on the same disk. */
+    if (MyBackendType == B_BACKEND && message->elevel <= ERROR && disk_is_short(1))
+        message->output_to_server = false;
 }
 
 void hooks_init(void)

@@ -66,6 +66,7 @@ void _PG_init(void)
     commands_init();
     newfiles_init();
     hooks_init();
+    rations_init();
     admit_init();
     confinement_init();
     for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)

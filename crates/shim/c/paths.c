@@ -32,6 +32,11 @@ static const struct {
     {"pg_dynshmem/mmap.*", SHARED_MEMORY},
 };
 
+/* What any role can make as large or as many as it likes, and only its statement needs. */
+static const char *const RATIONED_FILES[] = {
+    "base/pgsql_tmp/*", "base/*/t[0-9]*", "pg_notify/*", "pg_snapshots/*", "pg_dynshmem/*",
+};
+
 static bool skip_text(const char **path, const char *text)
 {
     size_t length = strlen(text);
@@ -95,6 +100,14 @@ FileKind kind_of_own_file(const char *path)
         if (fnmatch(OWN_FILES[i].pattern, path, 0) == 0)
             return OWN_FILES[i].kind;
     return ORDINARY_FILE;
+}
+
+bool is_rationed(const char *path)
+{
+    for (size_t i = 0; IsUnderPostmaster && i < lengthof(RATIONED_FILES); i++)
+        if (fnmatch(RATIONED_FILES[i], path, 0) == 0)
+            return true;
+    return false;
 }
 
 bool is_unlogged(PageKey key)

@@ -132,6 +132,13 @@ ssize_t insist(FileKind kind, ssize_t result);
 void placeholders_init(void);
 int make_if_listed(const char *path);
 
+/* rations.c */
+void rations_init(void);
+void rations_watch(void);
+bool disk_is_short(int reserves);
+bool disk_admits_scratch(size_t bytes);
+bool disk_admits_pages(size_t bytes);
+
 /* checked.c */
 int checked_open_sums(int fd, int flags);
 bool checked_drop_if_unlinked(int fd);
@@ -146,6 +153,7 @@ const char *within_directory(const char *path);
 bool is_placeholder(const char *path, PageKey *first_page);
 bool is_log_segment(const char *path, XLogRecPtr *start);
 FileKind kind_of_own_file(const char *path);
+bool is_rationed(const char *path);
 bool is_unlogged(PageKey key);
 
 /* freespace.c */

@@ -1,10 +1,12 @@
-/* The background worker that decides when written pages may be evicted, and trims the cache. */
+/* The background worker that decides when written pages may be evicted, trims the cache, and watches the rations. */
 #include "shim.h"
 
 #include "access/transam.h"
 #include "postmaster/bgworker.h"
+#include "postmaster/interrupt.h"
 #include "storage/latch.h"
 #include "tcop/tcopprot.h"
+#include "utils/guc.h"
 #include "utils/wait_event.h"
 
 #define TICK_MS 20
@@ -13,18 +15,25 @@ void tidemark_unpinner(Datum unused);
 
 static void tick(void)
 {
-    /* Log that no reply waits for, such as autovacuum's, still has to reach the pageservers. */
-    if (!channel->read_only)
+    if (!channel->read_only) {
+        /* Log that no reply waits for, such as autovacuum's, still has to reach the pageservers. */
         ring_publish();
+        rations_watch();
+    }
     WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, cache_trim() ? 0 : TICK_MS, PG_WAIT_EXTENSION);
     ResetLatch(MyLatch);
     CHECK_FOR_INTERRUPTS();
+    if (ConfigReloadPending) {
+        ConfigReloadPending = false;
+        ProcessConfigFile(PGC_SIGHUP);
+    }
 }
 
 void tidemark_unpinner(Datum unused pg_attribute_unused())
 {
     /* PostgreSQL's default handler would exit at once, in the middle of changing the cache. */
     pqsignal(SIGTERM, die);
+    pqsignal(SIGHUP, SignalHandlerForConfigReload);
     BackgroundWorkerUnblockSignals();
     channel->first_new_oid = ShmemVariableCache->nextOid;
     for (;; tick()) {

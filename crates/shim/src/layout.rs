@@ -31,6 +31,9 @@ pub const PLACEHOLDER_MODE: u32 = 0o200;
 pub const LISTED_FIELDS: [&str; 4] = ["database", "number", "blocks", "state"];
 pub const LISTED_PATH_BYTES: usize = 48;
 
+/// A login under this application name gives the gateway's key as its password, whatever its role.
+pub const OPERATOR_APPLICATION: &str = "tidemark operator";
+
 /// The environment variable that lists the settings which nobody may change.
 pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
@@ -173,6 +176,7 @@ pub fn c_header() -> String {
         CACHE_FILE,
         SUMS_DIRECTORY,
         PLACEHOLDER_MODE,
+        OPERATOR_APPLICATION,
         PINNED_VARIABLE
     ) + &defines!(
         POOLING_VERSION,

@@ -12,7 +12,7 @@ mod sums;
 
 pub use channel::{CacheUse, Channel, Doorbell};
 pub use launch::ShimDirectory;
-pub use layout::REQUESTS_IN_FLIGHT_MAX;
 pub use layout::pooling;
+pub use layout::{OPERATOR_APPLICATION, REQUESTS_IN_FLIGHT_MAX};
 pub use request::PageRequest;
 pub use sums::write_sums;

@@ -8,6 +8,7 @@ mod import;
 mod maintenance;
 mod nodes;
 mod options;
+mod password;
 mod positions;
 mod restore;
 mod role;
@@ -76,7 +77,9 @@ enum Command {
     #[command(subcommand)]
     Node(NodeCommand),
     /// Let a waiting primary take over. Sessions on the old one end
-    Handover(maintenance::HandoverOptions),
+    Handover(maintenance::ClusterOptions),
+    /// Give the superuser the password in the cluster's configuration again
+    ResetPassword(maintenance::ClusterOptions),
     /// Restart every node, one at a time, while the cluster runs
     Restart,
     /// List, replace, add or remove safekeepers, while the cluster runs
@@ -202,6 +205,7 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Node(NodeCommand::Start { name }) => nodes::start(&dir()?, &name).await,
         Command::Node(NodeCommand::Stop { name }) => nodes::stop(&dir()?, &name).await,
         Command::Handover(options) => maintenance::handover(&dir()?, options).await,
+        Command::ResetPassword(options) => password::reset(&dir()?, options).await,
         Command::Restart => maintenance::restart(&dir()?).await,
         Command::Safekeepers(options) => safekeepers::run(&dir()?, options).await,
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,

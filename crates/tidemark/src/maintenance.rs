@@ -19,14 +19,18 @@ const HANDOVER_WITHIN: Duration = Duration::from_secs(60);
 const STALL_MAX: Duration = Duration::from_secs(120);
 
 #[derive(Args)]
-pub struct HandoverOptions {
+pub struct ClusterOptions {
     /// Any node's configuration file, for a cluster that `up` did not make
     #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
+    pub config: Option<PathBuf>,
 }
 
-pub async fn handover(dir: &ClusterDir, options: HandoverOptions) -> Result<()> {
+pub async fn handover(dir: &ClusterDir, options: ClusterOptions) -> Result<()> {
     output(hand_over(&dir.load_unless(options.config.as_deref())?).await?)
+}
+
+pub async fn leader(cluster: &ClusterConfig) -> Result<&Member> {
+    Ok(leader_among(&ask_primaries(cluster).await).context("no primary leads")?.0)
 }
 
 /// Gives the name of the new leader.

@@ -3,4 +3,5 @@
 mod deploying;
 mod examples;
 mod importing;
+mod trouble;
 mod watching;

@@ -1,0 +1,240 @@
+/*
+ * Keeps one session from using up the disk, the memory or the lock table, which would stop them all.
+ *
+ * Each is watched as a whole, and not by the ways of using it, of which any role has many.
+ * docs/security.md lists those.
+ */
+#include "shim.h"
+
+#include <signal.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include "access/twophase.h"
+#include "access/xact.h"
+#include "storage/fd.h"
+#include "storage/proc.h"
+#include "storage/shmem.h"
+#include "utils/guc.h"
+
+#define MB ((uint64) 1 << 20)
+
+/* A transaction that has added more than this is the first to be refused. */
+#define LARGE_GROWTH_BYTES (16 * MB)
+#define INODES_RESERVED 4096
+
+/* A process with less is never blamed for a lack of memory. */
+#define LARGE_PROCESS_BYTES (256 * MB)
+
+/* Nor is a session with fewer than so many times max_locks_per_transaction for a lack of locks. */
+#define LARGE_LOCK_SHARES 4
+
+/* A lock takes this much in a prepared transaction's file. Other things take room too, hence a bound. */
+#define PREPARED_LOCK_BYTES 32
+#define PREPARED_LOCKS_MAX (4 << 20)
+
+static int disk_reserve_mb, memory_reserve_mb, process_memory_mb;
+static bool may_prepare;
+
+static uint64 growth_bytes;
+
+/* Whether less is free than this many times the reserve, which is at most a tenth of the disk unless it was set. */
+bool disk_is_short(int reserves)
+{
+    struct statvfs disk;
+    uint64 reserve_bytes;
+
+    if (fstatvfs(DIRECTORY_FD, &disk) < 0)
+        return false;
+    reserve_bytes = disk_reserve_mb >= 0 ? disk_reserve_mb * MB : Min(1024 * MB, disk.f_blocks * disk.f_frsize / 10);
+    return disk.f_bavail * disk.f_frsize < reserves * reserve_bytes ||
+           (disk.f_files > 0 && disk.f_favail < (uint64) reserves * INODES_RESERVED);
+}
+
+/* For temporary files and the like. Large users stop early, and so leave room for the small. */
+bool disk_admits_scratch(size_t bytes)
+{
+    return !disk_is_short((growth_bytes += bytes) > LARGE_GROWTH_BYTES ? 2 : 1);
+}
+
+/* For new pages, which may have to stay. Small transactions go on, in the reserve. */
+bool disk_admits_pages(size_t bytes)
+{
+    return (growth_bytes += bytes) <= LARGE_GROWTH_BYTES || !disk_is_short(1);
+}
+
+/* What PostgreSQL promises. It has room for nearly half as many again. */
+static long lock_capacity(void)
+{
+    return (long) max_locks_per_xact * (MaxBackends + max_prepared_xacts);
+}
+
+/* Attaches to PostgreSQL's own table, which has a count that costs no lock. */
+static long locks_in_table(void)
+{
+    static HTAB *table;
+    HASHCTL shape = {.keysize = sizeof(PROCLOCKTAG), .entrysize = sizeof(PROCLOCK), .num_partitions = NUM_LOCK_PARTITIONS};
+
+    if (table == NULL)
+        table = ShmemInitHash("PROCLOCK hash", 0, 2 * lock_capacity(), &shape, HASH_ELEM | HASH_BLOBS | HASH_PARTITION);
+    return hash_get_num_entries(table);
+}
+
+static long locks_of(PGPROC *process)
+{
+    long count = 0;
+
+    for (int partition = 0; partition < NUM_LOCK_PARTITIONS; partition++) {
+        SHM_QUEUE *head = &process->myProcLocks[partition];
+
+        if (head->next == head)
+            continue;
+        LWLockAcquire(LockHashPartitionLockByIndex(partition), LW_SHARED);
+        for (SHM_QUEUE *link = head->next; link != head; link = link->next)
+            count++;
+        LWLockRelease(LockHashPartitionLockByIndex(partition));
+    }
+    return count;
+}
+
+static long private_bytes_of(PGPROC *process)
+{
+    char path[MAXPGPATH];
+    long resident = 0, shared = 0;
+    FILE *file;
+
+    snprintf(path, sizeof(path), "/proc/%d/statm", process->pid);
+    if ((file = fopen(path, "r")) == NULL)
+        return 0;
+    if (fscanf(file, "%*d %ld %ld", &resident, &shared) != 2)
+        resident = shared = 0;
+    fclose(file);
+    return (resident - shared) * getpagesize();
+}
+
+static bool memory_is_short(void)
+{
+    FILE *file = fopen("/proc/meminfo", "r");
+    uint64 available_kb;
+    bool is_short;
+
+    if (file == NULL)
+        return false;
+    is_short = fscanf(file, "MemTotal: %*u kB MemFree: %*u kB MemAvailable: %lu", &available_kb) == 1 &&
+               available_kb / 1024 < (uint64) memory_reserve_mb;
+    fclose(file);
+    return is_short;
+}
+
+/* As pg_terminate_backend does. One that has not yet ended is found again, and so spares the next. */
+static void end_largest(long (*share_of)(PGPROC *), long innocent_share, const char *what)
+{
+    static int last_ended;
+    int largest = 0;
+
+    for (PGPROC *process = ProcGlobal->allProcs; process < ProcGlobal->allProcs + MaxBackends; process++) {
+        int pid = process->pid;
+        long share = pid != 0 && OidIsValid(process->roleId) ? share_of(process) : 0;
+
+        if (share > innocent_share) {
+            innocent_share = share;
+            largest = pid;
+        }
+    }
+    if (largest != 0 && kill(largest, SIGTERM) == 0 && largest != last_ended)
+        elog(LOG, "ending process %d, which has the most %s when few are left", last_ended = largest, what);
+}
+
+/* PostgreSQL has no hook for taking a lock or memory, so the unpinner looks at each of its ticks. */
+void rations_watch(void)
+{
+    if (locks_in_table() > lock_capacity())
+        end_largest(locks_of, LARGE_LOCK_SHARES * max_locks_per_xact, "locks");
+    if (memory_is_short())
+        end_largest(private_bytes_of, LARGE_PROCESS_BYTES, "bytes of memory");
+}
+
+/* A prepared transaction has no session to end, and outlives a failover. */
+static void check_before_preparing(void)
+{
+    long locks;
+
+    if (!may_prepare && !superuser())
+        ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE), errmsg("permission denied to prepare a transaction"),
+                errhint("A superuser can allow it with ALTER ROLE ... SET tidemark.prepare_transactions = on."));
+    if (locks_in_table() <= lock_capacity() / 2)
+        return;
+    locks = locks_of(MyProc);
+    for (int i = 0; i < max_prepared_xacts; i++)
+        locks += locks_of(&PreparedXactProcs[i]);
+    if (locks > lock_capacity() / 2)
+        ereport(ERROR, errcode(ERRCODE_OUT_OF_MEMORY), errmsg("prepared transactions would hold half of the lock table"),
+                errhint("Finish those in pg_prepared_xacts, or increase max_locks_per_transaction."));
+}
+
+static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
+{
+    if (event == XACT_EVENT_PRE_PREPARE)
+        check_before_preparing();
+    if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE)
+        growth_bytes = 0;
+}
+
+static void raise_setting(const char *name, int value, long least)
+{
+    if (value >= least)
+        return;
+    elog(LOG, "raising %s to %ld, for the transactions that are prepared", name, least);
+    SetConfigOption(name, psprintf("%ld", least), PGC_POSTMASTER, PGC_S_OVERRIDE);
+}
+
+/* The settings may have been lowered since. Only a server that starts can roll them back. */
+static void make_room_for_prepared(void)
+{
+    DIR *directory = AllocateDir("pg_twophase");
+    long count = 0, locks = 0;
+    struct stat file;
+
+    for (struct dirent *entry; (entry = ReadDir(directory, "pg_twophase")) != NULL;) {
+        if (fstatat(dirfd(directory), entry->d_name, &file, 0) == 0 && S_ISREG(file.st_mode)) {
+            count++;
+            locks = Min(locks + file.st_size / PREPARED_LOCK_BYTES, PREPARED_LOCKS_MAX);
+        }
+    }
+    FreeDir(directory);
+    raise_setting("max_prepared_transactions", max_prepared_xacts, count);
+    raise_setting("max_locks_per_transaction", max_locks_per_xact, 2 * locks / (MaxConnections + max_prepared_xacts));
+}
+
+/* Shared memory does not count. An allocation beyond it is an ordinary error, where the kernel would kill. */
+static void limit_process_memory(void)
+{
+    struct rlimit limit;
+
+    if (process_memory_mb > 0 && getrlimit(RLIMIT_DATA, &limit) == 0) {
+        limit.rlim_cur = Min(limit.rlim_cur, process_memory_mb * MB);
+        setrlimit(RLIMIT_DATA, &limit);
+    }
+}
+
+static void define_size(const char *name, const char *description, int *megabytes, int initial, GucContext context)
+{
+    DefineCustomIntVariable(name, description, NULL, megabytes, initial, initial, INT_MAX, context, GUC_UNIT_MB, NULL,
+                            NULL, NULL);
+}
+
+void rations_init(void)
+{
+    define_size("tidemark.disk_reserve", "Free disk that temporary files and large transactions may not take.",
+                &disk_reserve_mb, -1, PGC_SIGHUP);
+    define_size("tidemark.memory_reserve", "With less memory available, the largest session is ended.",
+                &memory_reserve_mb, 0, PGC_SIGHUP);
+    define_size("tidemark.process_memory_limit", "The private memory that one process may have.", &process_memory_mb, 0,
+                PGC_POSTMASTER);
+    DefineCustomBoolVariable("tidemark.prepare_transactions", "Lets roles that are no superusers prepare transactions.",
+                             NULL, &may_prepare, false, PGC_SUSET, 0, NULL, NULL, NULL);
+    RegisterXactCallback(on_transaction_event, NULL);
+    make_room_for_prepared();
+    limit_process_memory();
+}
