@@ -73,7 +73,11 @@ PooledSession control_ask(int32 id, char verb)
 {
     PooledSession found = {InvalidOid, 0};
 
-    LWLockAcquire(&shared->asking, LW_EXCLUSIVE);
+    /* Waiting for the lock itself could not be cancelled. */
+    while (!LWLockConditionalAcquire(&shared->asking, LW_EXCLUSIVE)) {
+        CHECK_FOR_INTERRUPTS();
+        pg_usleep(1000);
+    }
     shared->asker = MyLatch;
     shared->question = (uint64) id << 32 | verb;
     for (int i = 0; i < CONNECTIONS_MAX && !OidIsValid(found.role); i++) {

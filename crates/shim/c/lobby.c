@@ -30,8 +30,8 @@ typedef struct {
 static Place *places;
 static int place_count;
 
-/* The place of the next connection, and of the one that this process serves. */
-static Place *next_place, *own_place;
+/* Of the connection that this process serves. */
+static Place *own_place;
 static TimestampTz own_since;
 static bool has_accepted;
 
@@ -88,13 +88,14 @@ int select(int count, fd_set *readable, fd_set *writable, fd_set *failed, struct
 {
     int ready = REAL(select)(count, readable, writable, failed, timeout);
     sigset_t mask;
+    bool has_room;
 
     if (ready <= 0 || !is_postmaster())
         return ready;
     sigprocmask(SIG_SETMASK, &BlockSig, &mask);
-    next_place = make_room();
+    has_room = make_room() != NULL;
     sigprocmask(SIG_SETMASK, &mask, NULL);
-    if (next_place != NULL)
+    if (has_room)
         return ready;
     pg_usleep(LOOK_EVERY_US);
     return 0;
@@ -110,13 +111,12 @@ int accept(int listener, __SOCKADDR_ARG address, socklen_t *restrict address_byt
 
 pid_t fork(void)
 {
-    Place *place = has_accepted ? next_place : NULL;
+    Place *place = has_accepted ? make_room() : NULL;
     pid_t child;
 
     has_accepted = false;
     if (place == NULL)
         return REAL(fork)();
-    next_place = NULL;
     place->since = own_since = GetCurrentTimestamp();
     place->is_taken = true;
     child = REAL(fork)();

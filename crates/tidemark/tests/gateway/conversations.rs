@@ -9,6 +9,7 @@ use testkit::Cluster;
 use crate::stage::{Company, differences, start, transcript};
 
 const CONVERSATIONS: &str = include_str!("conversations.txt");
+const TENANTS: &str = include_str!("tenants.txt");
 
 const FRESH_START: &str = "
     DROP SCHEMA public CASCADE; CREATE SCHEMA public; GRANT ALL ON SCHEMA public TO PUBLIC;
@@ -16,9 +17,14 @@ const FRESH_START: &str = "
     CREATE TABLE t (id serial, n int); CREATE TABLE u (id int GENERATED ALWAYS AS IDENTITY (START 100));
     CREATE SEQUENCE noise; GRANT ALL ON t, u, t_id_seq, noise TO PUBLIC";
 
-async fn compare(cluster: &Cluster, primary: &str, lines: &[&str]) -> Vec<String> {
+async fn compare(
+    cluster: &Cluster,
+    primary: &str,
+    company: Company,
+    lines: &[&str],
+) -> Vec<String> {
     let direct = transcript(cluster, primary, FRESH_START, Company::None, lines).await;
-    let pooled = transcript(cluster, "gateway-1", FRESH_START, Company::Noisy, lines).await;
+    let pooled = transcript(cluster, "gateway-1", FRESH_START, company, lines).await;
     differences(lines, &direct, &pooled)
 }
 
@@ -26,9 +32,12 @@ async fn compare(cluster: &Cluster, primary: &str, lines: &[&str]) -> Vec<String
 async fn written_conversations_get_the_same_answers() {
     let (cluster, primary) = start().await;
     let mut differences = Vec::new();
-    for conversation in CONVERSATIONS.split("\n\n") {
-        let lines: Vec<_> = conversation.lines().filter(|line| !line.starts_with('#')).collect();
-        differences.extend(compare(&cluster, &primary, &lines).await);
+    for (file, company) in [(CONVERSATIONS, Company::Noisy), (TENANTS, Company::None)] {
+        for conversation in file.split("\n\n") {
+            let lines: Vec<_> =
+                conversation.lines().filter(|line| !line.starts_with('#')).collect();
+            differences.extend(compare(&cluster, &primary, company, &lines).await);
+        }
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }
@@ -85,6 +94,6 @@ async fn random_conversations_get_the_same_answers() {
         |_| format!("{} {}", rng.random_range('a'..='c'), MOVES.choose(&mut rng).unwrap());
     let lines: Vec<_> = (0..number("TIDEMARK_LINES", 600)).map(&mut draw).collect();
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
-    let differences = compare(&cluster, &primary, &lines).await;
+    let differences = compare(&cluster, &primary, Company::Noisy, &lines).await;
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }

@@ -157,6 +157,22 @@ async fn a_session_between_transactions_survives_a_failover_and_one_inside_does_
 }
 
 #[tokio::test]
+async fn what_was_compiled_before_a_reload_does_not_serve_a_session_from_after_it() {
+    let cluster = start().await;
+    let (old, other) = (cluster.connect().await, cluster.connect().await);
+    let create = "CREATE FUNCTION setting() RETURNS text IMMUTABLE RETURN current_setting('log_checkpoints');
+        CREATE FUNCTION compiled() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN setting(); END'";
+    other.batch_execute(create).await.unwrap();
+    let ask =
+        async |client: &Client, sql| client.query_one(sql, &[]).await.unwrap().get::<_, String>(0);
+    assert_eq!(ask(&old, "SELECT compiled()").await, "off");
+    old.batch_execute("ALTER SYSTEM SET log_checkpoints = on").await.unwrap();
+    old.batch_execute("SELECT pg_reload_conf()").await.unwrap();
+    wait_until("the reload", async || ask(&old, "SHOW log_checkpoints").await == "on").await;
+    assert_eq!(ask(&cluster.connect().await, "SELECT compiled()").await, "on");
+}
+
+#[tokio::test]
 async fn large_messages_pass_in_both_directions_at_once() {
     let cluster = start().await;
     let clients = connect_many(&cluster, 2).await;
