@@ -5,14 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow_schema::ArrowError;
 use bytes::Bytes;
 use pageclient::protocol::Refusal;
 use pageclient::{Error, ReadAt};
 use pgformat::relation::Oid;
 use rows::catalog::Roles;
-use rows::diff::{Outline, Piece, Place, Progress};
-use rows::{Catalog, Changes, Cursor, Database, HeapAddress, Scope};
+use rows::diff::{Outline, Place, Progress};
+use rows::{Batch, Catalog, Changes, Cursor, Database, HeapAddress, Scope};
 use serde::{Deserialize, Serialize};
 
 use crate::born;
@@ -85,20 +84,17 @@ impl CatalogUpdate {
 pub struct EncodedPiece {
     pub progress: Progress,
     ended: Vec<HeapAddress>,
-    /// As [`born`] encodes them. Empty if no row began or ended.
+    /// As [`born`] encodes them. Empty if no row began.
     born: Bytes,
 }
 
 impl EncodedPiece {
-    pub fn new(Piece { changes, progress }: Piece) -> Result<EncodedPiece, ArrowError> {
-        let Some(Changes { ended, born, .. }) = changes else {
-            return Ok(EncodedPiece { progress, ended: Vec::new(), born: Bytes::new() });
-        };
-        Ok(EncodedPiece { progress, ended, born: born::encode(&born)? })
+    pub fn new(progress: Progress, ended: Vec<HeapAddress>, born: Bytes) -> EncodedPiece {
+        EncodedPiece { progress, ended, born }
     }
 
     pub(crate) fn changes(&self, catalog: &Catalog) -> Result<Option<Changes>, Error> {
-        if self.born.is_empty() {
+        if self.born.is_empty() && self.ended.is_empty() {
             return Ok(None);
         }
         let table = self.progress.next.table;
@@ -106,8 +102,10 @@ impl EncodedPiece {
             |why| Error::Failed(format!("a piece of table {table} is malformed: {why}"));
         let columns =
             &catalog.table(table).ok_or_else(|| malformed("no such table".into()))?.columns;
-        let born =
-            born::decode(&self.born, columns).map_err(|error| malformed(error.to_string()))?;
+        let born = match self.born.is_empty() {
+            true => Batch::empty(columns.clone()),
+            false => born::decode(&self.born, columns).map_err(|it| malformed(it.to_string()))?,
+        };
         Ok(Some(Changes { table, ended: self.ended.clone(), born }))
     }
 }

@@ -1,5 +1,6 @@
 //! Requests for the lake's unchanging objects, to a store that may be slow, failing or stalled.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,20 +21,25 @@ const FETCH_ATTEMPTS: usize = 3;
 
 /// Bounds the bytes and the number of requests in flight. Each is slow, so many go at once.
 #[derive(Clone)]
-pub struct InFlight(Arc<Semaphore>);
+pub struct InFlight {
+    room: Arc<Semaphore>,
+    bytes_max: u32,
+}
 
 impl InFlight {
-    const BYTES_MAX: u32 = 256 << 20;
+    const BYTES: RangeInclusive<u64> = 32 << 20..=256 << 20;
     const REQUESTS_MAX: u32 = 256;
 
-    pub fn new() -> InFlight {
-        InFlight(Arc::new(Semaphore::new(InFlight::BYTES_MAX as usize)))
+    /// With about so many bytes.
+    pub fn new(bytes: u64) -> InFlight {
+        let bytes_max = bytes.clamp(*InFlight::BYTES.start(), *InFlight::BYTES.end()) as u32;
+        InFlight { room: Arc::new(Semaphore::new(bytes_max as usize)), bytes_max }
     }
 
     pub async fn admit(&self, bytes: u64) -> OwnedSemaphorePermit {
-        let least = InFlight::BYTES_MAX / InFlight::REQUESTS_MAX;
-        let weight = bytes.clamp(least.into(), InFlight::BYTES_MAX.into()) as u32;
-        self.0.clone().acquire_many_owned(weight).await.expect("it is never closed")
+        let least = self.bytes_max / InFlight::REQUESTS_MAX;
+        let weight = bytes.clamp(least.into(), self.bytes_max.into()) as u32;
+        self.room.clone().acquire_many_owned(weight).await.expect("it is never closed")
     }
 }
 
@@ -74,7 +80,7 @@ pub struct Uploads {
 
 impl Uploads {
     pub fn new(store: Arc<dyn ObjectStore>) -> Uploads {
-        Uploads { store, in_flight: InFlight::new(), tasks: JoinSet::new(), started: 0 }
+        Uploads { store, in_flight: InFlight::new(u64::MAX), tasks: JoinSet::new(), started: 0 }
     }
 
     /// Waits only for room. No key is ever used for other bytes, so a request whose fate is unknown

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use crate::bucket::{self, InFlight, Lost};
 use crate::extent::{Blob, Extent};
 use crate::metrics::METRICS;
+use crate::reader::CacheLimits;
 
 const BLOCK_BYTES: u64 = 16 << 10;
 
@@ -57,12 +58,16 @@ struct CachedFile {
 }
 
 impl Cache {
-    pub fn open(store: Arc<dyn ObjectStore>, dir: &Path, bytes_max: u64) -> Result<Arc<Cache>> {
+    pub fn open(
+        store: Arc<dyn ObjectStore>,
+        dir: &Path,
+        limits: CacheLimits,
+    ) -> Result<Arc<Cache>> {
         let cache = Cache {
             store,
             dir: dir.to_owned(),
-            bytes_max,
-            in_flight: InFlight::new(),
+            bytes_max: limits.disk_bytes,
+            in_flight: InFlight::new(limits.memory_bytes),
             files: Mutex::default(),
             loads: Mutex::default(),
             lost: Mutex::default(),
@@ -305,6 +310,10 @@ mod tests {
 
     use super::*;
 
+    fn of(disk_bytes: u64) -> CacheLimits {
+        CacheLimits { disk_bytes, memory_bytes: 0 }
+    }
+
     async fn stored(store: &InMemory, key: &str) -> (Extent, Vec<u8>) {
         let contents: Vec<u8> = (0..3 * BLOCK_BYTES + 100).map(|_| rand::random()).collect();
         store.put(&key.into(), contents.clone().into()).await.unwrap();
@@ -321,10 +330,10 @@ mod tests {
     async fn a_cached_extent_needs_no_store_even_after_a_restart() {
         let (store, dir) = (Arc::new(InMemory::new()), tempfile::tempdir().unwrap());
         let (extent, contents) = stored(&store, "a/b").await;
-        let cache = Cache::open(store.clone(), dir.path(), 1 << 20).unwrap();
+        let cache = Cache::open(store.clone(), dir.path(), of(1 << 20)).unwrap();
         cache.fetch(&extent).await.unwrap();
         store.delete(&"a/b".into()).await.unwrap();
-        for cache in [cache, Cache::open(store, dir.path(), 1 << 20).unwrap()] {
+        for cache in [cache, Cache::open(store, dir.path(), of(1 << 20)).unwrap()] {
             for range in [0..0, 5..20_000, 40_000..contents.len(), contents.len()..contents.len()] {
                 let read = cache.read(&extent, range.start as u64..range.end as u64).await;
                 assert_eq!(read.unwrap(), contents[range]);
@@ -336,14 +345,14 @@ mod tests {
     async fn damage_on_disk_is_repaired_and_damage_in_the_bucket_is_named() {
         let (store, dir) = (Arc::new(InMemory::new()), tempfile::tempdir().unwrap());
         let (extent, contents) = stored(&store, "a/b").await;
-        let cache = Cache::open(store.clone(), dir.path(), 1 << 20).unwrap();
+        let cache = Cache::open(store.clone(), dir.path(), of(1 << 20)).unwrap();
         cache.fetch(&extent).await.unwrap();
         flip_a_bit(dir.path().join(file_name(&extent)));
         assert_eq!(cache.read(&extent, 19_000..21_000).await.unwrap(), contents[19_000..21_000]);
 
         flip_a_bit(dir.path().join(file_name(&extent)));
         stored(&store, "a/b").await;
-        let restarted = Cache::open(store, dir.path(), 1 << 20).unwrap();
+        let restarted = Cache::open(store, dir.path(), of(1 << 20)).unwrap();
         let error = restarted.read(&extent, 0..1).await.unwrap_err().to_string();
         assert!(error.contains("a/b in the bucket is damaged"), "{error}");
     }
@@ -351,7 +360,7 @@ mod tests {
     #[tokio::test]
     async fn the_least_recently_used_extent_makes_room() {
         let (store, dir) = (Arc::new(InMemory::new()), tempfile::tempdir().unwrap());
-        let cache = Cache::open(store.clone(), dir.path(), 8 * BLOCK_BYTES).unwrap();
+        let cache = Cache::open(store.clone(), dir.path(), of(8 * BLOCK_BYTES)).unwrap();
         let (a, b) = (stored(&store, "a").await.0, stored(&store, "b").await.0);
         let (c, contents) = stored(&store, "c").await;
         for extent in [&a, &b, &a, &c] {
@@ -360,7 +369,7 @@ mod tests {
         assert_eq!([&a, &b, &c].map(|extent| cache.contains(extent)), [true, false, true]);
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
 
-        let too_small = Cache::open(store, dir.path(), 1).unwrap();
+        let too_small = Cache::open(store, dir.path(), of(1)).unwrap();
         assert_eq!(too_small.read(&c, 3..9).await.unwrap(), contents[3..9]);
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
     }

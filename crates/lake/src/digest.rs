@@ -1,49 +1,104 @@
 //! Tells whether two sets of data files have the same rows of a stripe, holding neither in memory.
+//!
+//! Finding a stripe's rows decodes no value, so the digest itself can be left to another process.
 
 use std::hash::{DefaultHasher, Hasher};
+use std::ops::Add;
 use std::sync::Arc;
 
 use anyhow::Result;
-use arrow_array::ArrayRef;
+use arrow_array::{ArrayRef, UInt32Array};
 use arrow_row::{RowConverter, SortField};
-use rows::{Batch, Column};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use rows::Column;
+use serde::{Deserialize, Serialize};
 
 use crate::cut::DataFile;
+use crate::data_file::{ChunkBytes, FileReader};
 use crate::reader::Lake;
 
+const OPENS_AT_ONCE: usize = 64;
+
+/// Rows that share bytes in memory each get a copy to be hashed, so not many are taken at a time.
+const BATCH_ROWS: usize = 4096;
+
 /// Of every address and value, whatever their order. It is never stored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub rows: u64,
     sum: u64,
 }
 
-impl Digest {
-    fn add(&mut self, batch: &Batch) -> Result<()> {
-        // A column at a time, since rows that share bytes in memory each get a copy here.
-        let mut hashers = vec![DefaultHasher::new(); batch.len()];
-        let addresses: ArrayRef = Arc::new(batch.addresses.clone());
-        for array in batch.values.columns().iter().chain([&addresses]) {
-            let converter = RowConverter::new(vec![SortField::new(array.data_type().clone())])?;
-            let values = converter.convert_columns(std::slice::from_ref(array))?;
-            hashers.iter_mut().zip(&values).for_each(|(hasher, value)| hasher.write(value.data()));
+impl Add for Digest {
+    type Output = Digest;
+
+    fn add(self, other: Digest) -> Digest {
+        Digest { rows: self.rows + other.rows, sum: self.sum.wrapping_add(other.sum) }
+    }
+}
+
+/// Some rows of one row group, still as Parquet.
+#[derive(Serialize, Deserialize)]
+pub struct StoredRows {
+    /// As they were when the file was written.
+    columns: Arc<[Column]>,
+    chunks: Vec<ChunkBytes>,
+    /// Each one's place in the row group, and its address.
+    rows: Vec<(u32, u64)>,
+}
+
+impl StoredRows {
+    pub fn bytes(&self) -> usize {
+        self.chunks.iter().map(ChunkBytes::len).sum()
+    }
+
+    /// Of the rows as they read with these columns.
+    pub fn digest(&self, columns: &[Column]) -> Result<Digest> {
+        let mut hashers = vec![DefaultHasher::new(); self.rows.len()];
+        hashers.iter_mut().zip(&self.rows).for_each(|(hasher, row)| hasher.write_u64(row.1));
+        for wanted in columns {
+            let own = self.columns.iter().zip(&self.chunks).find(|it| it.0.number == wanted.number);
+            let own = own.map(|(own, chunk)| anyhow::Ok((own, chunk.decode(own)?))).transpose()?;
+            let converter = RowConverter::new(vec![SortField::new(wanted.pg_type.arrow())])?;
+            for (rows, hashers) in self.rows.chunks(BATCH_ROWS).zip(hashers.chunks_mut(BATCH_ROWS))
+            {
+                let places = UInt32Array::from_iter_values(rows.iter().map(|row| row.0));
+                let take = |(_, all): &(_, ArrayRef)| arrow_select::take::take(all, &places, None);
+                let values = own.as_ref().map(take).transpose()?;
+                let own = own.as_ref().map(|(column, _)| *column).zip(values.as_ref());
+                let values =
+                    converter.convert_columns(&[rows::conform(own, wanted, rows.len())?])?;
+                hashers.iter_mut().zip(&values).for_each(|(hasher, it)| hasher.write(it.data()));
+            }
         }
-        self.rows += batch.len() as u64;
-        self.sum = hashers.iter().map(Hasher::finish).fold(self.sum, u64::wrapping_add);
-        Ok(())
+        let sum = hashers.iter().map(Hasher::finish).fold(0, u64::wrapping_add);
+        Ok(Digest { rows: self.rows.len() as u64, sum })
     }
 }
 
 impl Lake {
-    /// Of the files' live rows in one stripe, as a query would read them. It decodes on this thread.
-    pub async fn digest(
-        self: &Arc<Self>,
-        files: &[DataFile],
+    /// The files' live rows in one stripe, a row group at a time.
+    pub fn rows_of_stripe(
+        self: Arc<Self>,
+        files: Vec<DataFile>,
         stripe: u32,
-        columns: &Arc<[Column]>,
-    ) -> Result<Digest> {
-        let mut digest = Digest::default();
-        self.read_batches(files, Some(stripe), columns, |batch, _| digest.add(&batch)).await?;
-        Ok(digest)
+    ) -> impl Stream<Item = Result<StoredRows>> + Send {
+        let open = move |file: DataFile| {
+            let lake = self.clone();
+            async move { lake.open_file(&file).await.map(Arc::new) }
+        };
+        let row_groups = |file: Arc<FileReader>| {
+            stream::iter(0..file.row_groups().len()).map(move |it| anyhow::Ok((file.clone(), it)))
+        };
+        let read = move |(file, row_group): (Arc<FileReader>, usize)| async move {
+            let rows = file.live_in_stripe(row_group, stripe);
+            if rows.is_empty() {
+                return Ok(None);
+            }
+            let chunks = file.chunks(row_group).await?;
+            Ok(Some(StoredRows { columns: file.columns().clone(), chunks, rows }))
+        };
+        let opened = stream::iter(files).map(open).buffer_unordered(OPENS_AT_ONCE);
+        opened.map_ok(row_groups).try_flatten().try_filter_map(read)
     }
 }

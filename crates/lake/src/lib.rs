@@ -28,7 +28,7 @@ mod statistics;
 pub use bucket::{Lost, Uploads};
 pub use cut::{Cut, DataFile, Stamp, StoredFile, Table};
 pub use data_file::{ColumnChunk, FileReader, FileWriter, LiveRows, ROW_GROUP_ROWS, Values};
-pub use digest::Digest;
+pub use digest::{Digest, StoredRows};
 pub use extent::Extent;
 pub use garbage::{DIRECTORY, Kept};
 pub use head::Deposed;

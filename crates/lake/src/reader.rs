@@ -29,7 +29,8 @@ const TYPICAL_PARSED_BYTES: u64 = 32 << 10;
 #[derive(Clone, Copy, Debug)]
 pub struct CacheLimits {
     pub disk_bytes: u64,
-    /// For what is parsed from the files: listings, footers, indexes and deletion vectors.
+    /// For what is parsed from the files: listings, footers, indexes and deletion vectors. Files on
+    /// their way from the bucket take up to as much again.
     pub memory_bytes: u64,
 }
 
@@ -66,7 +67,7 @@ impl Lake {
         cache_dir: &Path,
         limits: CacheLimits,
     ) -> Result<Arc<Lake>> {
-        let cache = Cache::open(store.clone(), cache_dir, limits.disk_bytes)?;
+        let cache = Cache::open(store.clone(), cache_dir, limits)?;
         // Few shards, so that one large value is not too heavy for its own.
         let options = quick_cache::OptionsBuilder::new()
             .shards(4)

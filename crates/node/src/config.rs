@@ -73,6 +73,8 @@ pub struct PostgresConfig {
 pub struct PageserverConfig {
     /// The bound on a pageserver's layers on local disk.
     pub disk_bytes: u64,
+    /// The one limit on a pageserver's memory, with its workers and its publisher.
+    pub memory_bytes: u64,
     /// How much a pageserver gathers in memory before it writes a layer.
     pub memory_table_bytes: u64,
     /// The usual time from one cut of the columnar tables to the next.
@@ -80,10 +82,21 @@ pub struct PageserverConfig {
     pub cut_interval: Duration,
 }
 
+impl PageserverConfig {
+    /// With less, a stripe's pages or a layer would not fit their shares.
+    pub const MEMORY_BYTES_MIN: u64 = 2_000_000_000;
+
+    /// The part of [`Self::memory_bytes`] that is left for writing cuts.
+    pub fn publisher_bytes(&self) -> u64 {
+        self.memory_bytes / 4
+    }
+}
+
 impl Default for PageserverConfig {
     fn default() -> PageserverConfig {
         PageserverConfig {
             disk_bytes: 16 << 30,
+            memory_bytes: 16 << 30,
             memory_table_bytes: 64 << 20,
             cut_interval: Duration::from_secs(10),
         }

@@ -12,6 +12,7 @@ pub mod postgres;
 pub mod processes;
 pub mod sql;
 pub mod vitals;
+pub mod worker;
 
 pub use admin::{State, Status};
 pub use config::{ClusterConfig, Member, NodeConfig, Role};

@@ -31,7 +31,7 @@ pub struct Process {
 
 impl Process {
     /// `None` once it has ended, whether or not its parent has collected it.
-    fn read(pid: u32) -> Option<Process> {
+    pub fn read(pid: u32) -> Option<Process> {
         let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
         let stat = String::from_utf8_lossy(&stat);
         let (head, tail) = stat.rsplit_once(") ")?;
@@ -71,6 +71,13 @@ impl Process {
     fn working_dir(&self) -> Option<PathBuf> {
         fs::read_link(format!("/proc/{}/cwd", self.pid)).ok()
     }
+}
+
+/// One of the sizes in a process's `status` file, such as `VmRSS`. `None` once it has ended.
+pub fn status_bytes(pid: u32, name: &str) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let size = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))?;
+    Some(size.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
 }
 
 /// All the machine's processes at about one moment, each with the path that says whose it is.

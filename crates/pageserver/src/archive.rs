@@ -29,7 +29,6 @@ const SUFFIX: &str = ".v1.zst";
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// A run is held in memory while it is sent or read, so these bound the memory.
-const RUN_BYTES_MAX: u64 = 128 << 20;
 const UPLOADS_MAX: usize = 4;
 const DOWNLOADS_MAX: usize = 8;
 
@@ -96,10 +95,11 @@ pub(crate) async fn upload_with<F: Future<Output = Result<()>>>(
     range: Range<Lsn>,
     put: impl Fn(Path, Vec<u8>) -> F,
 ) -> Result<()> {
+    let run_bytes_max = crate::memory::Shares::of(&config.cluster).archived_run;
     let next_run = |(mut reader, start): (LogReader, Lsn)| async move {
         let mut log = Vec::new();
         let left = range.end.bytes_since(start);
-        while (log.len() as u64) < left.min(RUN_BYTES_MAX) {
+        while (log.len() as u64) < left.min(run_bytes_max) {
             log.extend(&reader.next().await?.bytes[..]);
         }
         log.truncate(left as usize);

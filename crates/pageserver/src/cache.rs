@@ -15,17 +15,16 @@ use tokio::sync::Semaphore;
 use crate::layer::{Layer, LayerId, LayerKind, LayerReader, TablePart};
 use crate::layer_map::LayerMap;
 use crate::manifest::Published;
+use crate::memory::Shares;
 use crate::metrics::{Counted, METRICS};
 use crate::read_ahead::ReadAhead;
 use crate::shard::Shard;
 
 /// A layer is held in memory while it is fetched, and a table's pages while they are rebuilt.
-const FETCHING_BYTES_MAX: u32 = 1536 << 20;
 const FETCH_BYTES_MIN: u32 = 16 << 20;
 
 /// Warming up leaves some fetches to reads, and some disk to new layers.
-const WARMING_BYTES_MAX: u32 = 1 << 30;
-const WARMING_FETCHES_MAX: usize = (WARMING_BYTES_MAX / FETCH_BYTES_MIN) as usize;
+const WARM_PERCENT_OF_FETCHES: u32 = 66;
 const WARM_PERCENT_OF_DISK: u64 = 75;
 
 /// A scan asks the same layers for page after page. If they do not all fit, each would evict the
@@ -43,16 +42,13 @@ pub struct Fetches {
     turns: Mutex<HashMap<LayerId, Weak<tokio::sync::Mutex<()>>>>,
 }
 
-impl Default for Fetches {
-    fn default() -> Fetches {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4);
-        let room = Semaphore::new(FETCHING_BYTES_MAX as usize);
-        let (read_ahead, turns) = Default::default();
-        Fetches { room, cores: Semaphore::new(cores), read_ahead, turns }
-    }
-}
-
 impl Fetches {
+    pub fn new(shares: &Shares) -> Fetches {
+        let (room, (read_ahead, turns)) =
+            (Semaphore::new(shares.transfers as usize), Default::default());
+        Fetches { room, cores: Semaphore::new(shares.large_tasks), read_ahead, turns }
+    }
+
     fn turn(&self, id: LayerId) -> Arc<tokio::sync::Mutex<()>> {
         let mut turns = self.turns.lock();
         turns.retain(|_, turn| turn.strong_count() > 0);
@@ -107,15 +103,16 @@ pub async fn warm_up(shard: &Arc<Shard>, map: &LayerMap, chosen: impl Fn(&Layer)
     absent.retain(|layer| chosen(layer));
     let count = |layer| Some((map.published(layer)?, Counted::new(&METRICS.warming_layers)));
     let wanted: Vec<_> = absent.into_iter().filter_map(count).collect();
-    let room = &Semaphore::new(WARMING_BYTES_MAX as usize);
+    let room = &Semaphore::new(warming_bytes(shard) as usize);
     let warm = |(published, counted): (Published, Counted)| async move {
         let _counted = counted;
-        let _room = room.acquire_many(weight(&published.layer)).await;
+        let _room = room.acquire_many(weight(shard, &published.layer)).await;
         if let Err(refusal) = fetch(shard, published).await {
             tracing::warn!("cannot warm up: {refusal}");
         }
     };
-    futures::stream::iter(wanted).for_each_concurrent(WARMING_FETCHES_MAX, warm).await;
+    let fetches_max = (warming_bytes(shard) / FETCH_BYTES_MIN) as usize;
+    futures::stream::iter(wanted).for_each_concurrent(fetches_max, warm).await;
 }
 
 async fn fetch(
@@ -124,7 +121,7 @@ async fn fetch(
 ) -> Result<Option<Arc<LayerReader>>, Refusal> {
     let turn = shard.fetches.turn(published.layer.id);
     let _turn = turn.lock().await;
-    let _room = shard.fetches.room.acquire_many(weight(&published.layer)).await;
+    let _room = shard.fetches.room.acquire_many(weight(shard, &published.layer)).await;
     let layer = published.layer.clone();
     if !shard.disk.has(&layer) {
         match layer.table_part() {
@@ -142,12 +139,16 @@ async fn fetch(
     Ok(shard.blocking(open).await)
 }
 
-fn weight(layer: &Layer) -> u32 {
+fn warming_bytes(shard: &Shard) -> u32 {
+    shard.shares.transfers / 100 * WARM_PERCENT_OF_FETCHES
+}
+
+fn weight(shard: &Shard, layer: &Layer) -> u32 {
     let extents = layer.table_part().into_iter().flat_map(|part| &part.extents);
     layer
         .bytes
         .max(extents.map(|it| it.bytes).sum())
-        .clamp(FETCH_BYTES_MIN.into(), WARMING_BYTES_MAX.into()) as u32
+        .clamp(FETCH_BYTES_MIN.into(), warming_bytes(shard).into()) as u32
 }
 
 async fn rebuild(

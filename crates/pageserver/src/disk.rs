@@ -21,7 +21,6 @@ use crate::sealed::{seal, unseal};
 
 /// An open layer costs a descriptor, and memory for its index.
 const OPEN_LAYERS_MAX: usize = 4096;
-const OPEN_INDEX_BYTES_MAX: usize = 256 << 20;
 
 /// Whose directory this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +34,7 @@ pub struct Disk {
     owner: Owner,
     catalog_path: PathBuf,
     layers_dir: PathBuf,
+    index_bytes_max: u64,
     files: Mutex<HashMap<LayerId, LocalFile>>,
 }
 
@@ -60,11 +60,18 @@ pub struct Residence {
 }
 
 impl Disk {
-    pub fn open(dir: &Path, owner: Owner) -> Result<Disk> {
+    /// `index_bytes_max` is for the indexes of the layers that are kept open.
+    pub fn open(dir: &Path, owner: Owner, index_bytes_max: u64) -> Result<Disk> {
         let layers_dir = dir.join("layers");
         fs::create_dir_all(&layers_dir)
             .with_context(|| format!("cannot create {}", layers_dir.display()))?;
-        Ok(Disk { owner, catalog_path: dir.join("catalog"), layers_dir, files: Mutex::default() })
+        Ok(Disk {
+            owner,
+            index_bytes_max,
+            catalog_path: dir.join("catalog"),
+            layers_dir,
+            files: Mutex::default(),
+        })
     }
 
     /// `None` if there is no usable catalog: everything here can be rebuilt, so damage is no error.
@@ -186,7 +193,7 @@ impl Disk {
         if let Some(file) = files.get_mut(&layer.id) {
             file.reader = Some(reader.clone());
         }
-        close_idle(&mut files);
+        close_idle(&mut files, self.index_bytes_max);
         Ok(Some(reader))
     }
 
@@ -241,13 +248,13 @@ pub fn persist(file: NamedTempFile, path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn close_idle(files: &mut HashMap<LayerId, LocalFile>) {
+fn close_idle(files: &mut HashMap<LayerId, LocalFile>, index_bytes_max: u64) {
     let mut open: Vec<_> = files.values_mut().filter(|file| file.reader.is_some()).collect();
     open.sort_unstable_by_key(|file| std::cmp::Reverse(file.used));
     let mut kept_bytes = 0;
     for (kept, file) in open.into_iter().enumerate() {
         let bytes = file.reader.as_ref().map_or(0, |reader| reader.memory_bytes());
-        let fits = kept < OPEN_LAYERS_MAX && kept_bytes + bytes <= OPEN_INDEX_BYTES_MAX;
+        let fits = kept < OPEN_LAYERS_MAX && (kept_bytes + bytes) as u64 <= index_bytes_max;
         if fits || file.is_in_use() {
             kept_bytes += bytes;
         } else {

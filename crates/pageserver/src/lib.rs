@@ -17,6 +17,7 @@ mod layer;
 mod layer_map;
 mod ledger;
 mod manifest;
+mod memory;
 mod memtable;
 mod metrics;
 mod read;
@@ -32,6 +33,7 @@ mod service;
 mod shard;
 mod transcoder;
 pub mod usage;
+mod workers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,13 +46,14 @@ use pageclient::protocol::PROTOCOL;
 use health::Health;
 use remote::Bucket;
 use replica::{Serving, Source};
-pub use {read::Reader, replica::Replica};
+pub use {read::Reader, replica::Replica, workers::jobs};
 
 /// Between two rebuilds, should the first not have helped.
 const REBUILD_PAUSE: Duration = Duration::from_millis(500);
 
 pub async fn run(config: NodeConfig) -> Result<()> {
     let me = config.me()?;
+    memory::Shares::of(&config.cluster).enforce()?;
     let health = Arc::new(Health::new());
     let bucket = Bucket::new(node::bucket::open(&config.cluster.store)?, me.shard, health.clone());
     // Listening first keeps a second process for this node away from its directory.

@@ -40,6 +40,8 @@ pub struct Metrics {
     pub damaged_layers: IntCounter,
     pub rebuilds: IntCounter,
 
+    pub memory_refusals: IntCounter,
+
     pub transcoder_held: IntGauge,
 
     pub generation: IntGauge,
@@ -89,6 +91,8 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     fetches: counter("fetches_total", "Layers fetched from the bucket"),
     damaged_layers: counter("damaged_layers_total", "Local layers found damaged"),
     rebuilds: counter("rebuilds_total", "Fresh starts from the bucket"),
+
+    memory_refusals: counter("memory_refusals_total", "Times that work gave up for want of memory"),
 
     transcoder_held: gauge("transcoder_held", "1 while its hold file stops the transcoder"),
 

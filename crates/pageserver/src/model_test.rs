@@ -116,7 +116,8 @@ struct World {
 
 impl World {
     fn new(dir: &std::path::Path) -> World {
-        let disk = Disk::open(dir, Owner { cluster: ClusterId(1), shard: 0, shards: 1 }).unwrap();
+        let disk = Disk::open(dir, Owner { cluster: ClusterId(1), shard: 0, shards: 1 }, u64::MAX)
+            .unwrap();
         let genesis =
             snapshot(&disk, Span { start: Lsn(0), end: Lsn(0), ended_by: SystemTime::now() });
         let layers = vec![Published { generation: Generation(1), layer: genesis }];

@@ -18,6 +18,7 @@ use crate::health::{Concern, Health};
 use crate::imaging::Imager;
 use crate::ingest::Ingest;
 use crate::layer_map::{Catalog, LayerMap};
+use crate::memory::Shares;
 use crate::metrics::METRICS;
 use crate::remote::{self, Bucket, Remote, Unreadable};
 use crate::shard::Shard;
@@ -30,7 +31,7 @@ const TICK: Duration = Duration::from_millis(200);
 const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// For deletion vectors, files' indexes, and the files that compaction reads back.
-const LAKE_CACHE: CacheLimits = CacheLimits { disk_bytes: 2 << 30, memory_bytes: 256 << 20 };
+const LAKE_DISK_BYTES: u64 = 2 << 30;
 
 /// The parts that requests are answered with.
 pub struct Replica {
@@ -77,7 +78,8 @@ pub async fn live(
     });
     let number = config.me()?.shard;
     let owner = Owner { cluster: config.cluster.id, shard: number, shards: config.cluster.shards };
-    let disk = Disk::open(&config.dir, owner)?;
+    let cache_bytes = Shares::of(&config.cluster).cache;
+    let disk = Disk::open(&config.dir, owner, cache_bytes)?;
     // Layers from before a restore may hold changes that the cluster has given up.
     let catalog = disk.load_catalog()?.filter(|it| it.manifest.epoch == config.cluster.epoch);
     let (layers, source) = match catalog.map(LayerMap::new) {
@@ -93,7 +95,8 @@ pub async fn live(
     disk.take_stock(&layers).context("cannot list the local layers")?;
     let is_whole = layers.catalog.own.iter().all(|layer| disk.has(layer));
     let store = node::bucket::open(&config.cluster.store)?;
-    let lake = Lake::open(store, config.cluster.epoch, &config.dir.join("lake"), LAKE_CACHE)?;
+    let limits = CacheLimits { disk_bytes: LAKE_DISK_BYTES, memory_bytes: cache_bytes };
+    let lake = Lake::open(store, config.cluster.epoch, &config.dir.join("lake"), limits)?;
     health.watch(&lake);
     let (bucket, health) = (bucket.clone(), health.clone());
     let shard = Arc::new(Shard::new(config.clone(), number, disk, bucket, lake, health, layers));

@@ -18,12 +18,14 @@ use crate::disk::Disk;
 use crate::health::Health;
 use crate::layer::{Damage, Layer, LayerKind};
 use crate::layer_map::{Catalog, LayerMap};
+use crate::memory::Shares;
 use crate::memtable::MemTable;
 use crate::metrics::METRICS;
 use crate::read::{ReadError, Reader, View};
 use crate::relations::Lifetimes;
 use crate::remote::Bucket;
 use crate::retention::Retention;
+use crate::workers::Workers;
 
 /// A layer that is damaged again as soon as it is fetched points to the disk, or to a bug.
 const DAMAGE_PER_READ_MAX: usize = 64;
@@ -36,6 +38,8 @@ pub struct Shard {
     pub lake: Arc<Lake>,
     pub health: Arc<Health>,
     pub fetches: Fetches,
+    pub shares: Shares,
+    pub workers: Workers,
     /// Cancelled when this copy is given up, to be built again from the bucket.
     pub closing: CancellationToken,
     /// All work on the directory, which must end before the next copy begins.
@@ -72,6 +76,7 @@ impl Shard {
         let retention = Retention::new(config.cluster.retention, layers.oldest());
         let holder = Holder::on_shards(&config.cluster, number..number + 1);
         let imaging_holder = Holder::start(&config.cluster);
+        let shares = Shares::of(&config.cluster);
         let shard = Shard {
             config,
             number,
@@ -79,7 +84,9 @@ impl Shard {
             bucket,
             lake,
             health,
-            fetches: Fetches::default(),
+            fetches: Fetches::new(&shares),
+            workers: Workers::new(&shares),
+            shares,
             closing: CancellationToken::new(),
             work: TaskTracker::new(),
             retention,

@@ -3,18 +3,12 @@
 use std::sync::Arc;
 
 use arrow_array::{RecordBatch, RecordBatchOptions, UInt64Array};
-use base::Lsn;
-use pgformat::heap::{HeapAddress, Layout, Tuple};
-use pgformat::state::ClusterState;
+use pgformat::heap::{Layout, Malformed};
 use pgformat::toast::Datum;
-use types::disk::{Budget, Decoder};
+use types::disk::{Budget, Decoder, TOO_LARGE};
 
 use crate::catalog::arrow_schema;
-use crate::toast::ToastReader;
-use crate::{Column, Error, Pages, Table, Unconvertible, conform};
-
-/// Half of what a frame between nodes can hold.
-const ROW_BYTES_MAX: usize = 2 << 30;
+use crate::{Column, Error, Row, Unconvertible, conform};
 
 /// Rows of one table, in the order of their addresses.
 #[derive(Clone, Debug)]
@@ -23,11 +17,16 @@ pub struct Batch {
     pub columns: Arc<[Column]>,
     /// An array for each of `columns`.
     pub values: RecordBatch,
-    /// See [`HeapAddress::to_bits`].
+    /// See [`crate::HeapAddress::to_bits`].
     pub addresses: UInt64Array,
 }
 
 impl Batch {
+    pub fn empty(columns: Arc<[Column]>) -> Batch {
+        let values = RecordBatch::new_empty(arrow_schema(&columns));
+        Batch { columns, values, addresses: UInt64Array::new_null(0) }
+    }
+
     pub fn len(&self) -> usize {
         self.addresses.len()
     }
@@ -72,54 +71,55 @@ pub struct BatchBuilder<'a> {
     columns: &'a Arc<[Column]>,
     /// One for each attribute. Those of dropped columns are only stepped over.
     attributes: Vec<(Layout, Option<(&'a Column, Decoder<'a>)>)>,
-    toast: ToastReader<'a>,
+    row_bytes_max: usize,
     addresses: Vec<u64>,
     bytes: usize,
 }
 
 impl<'a> BatchBuilder<'a> {
-    /// For tuples that are visible at `at`, of a table that has rows of its own.
-    pub fn new(table: &'a Table, at: Lsn, state: &'a ClusterState) -> BatchBuilder<'a> {
-        let toast = ToastReader::new(table.storage.as_ref().and_then(|it| it.toast), at, state);
-        let mut columns = table.columns.iter().peekable();
+    /// `layouts` are those of every attribute. A row that would make more than `row_bytes_max` fails.
+    pub fn new(columns: &'a Arc<[Column]>, layouts: &[Layout], row_bytes_max: usize) -> Self {
+        let mut live = columns.iter().peekable();
         let attribute = |(number, &layout)| {
-            let column = columns.next_if(|column| column.number == number);
+            let column = live.next_if(|column| column.number == number);
             (layout, column.map(|column| (column, column.decoder())))
         };
-        let attributes = (1..).zip(table.layouts()).map(attribute).collect();
-        BatchBuilder { columns: &table.columns, attributes, toast, addresses: Vec::new(), bytes: 0 }
+        let attributes = (1..).zip(layouts).map(attribute).collect();
+        BatchBuilder { columns, attributes, row_bytes_max, addresses: Vec::new(), bytes: 0 }
     }
 
-    /// About how much memory the rows take.
+    /// About how much has been made, which is at least what the rows take in memory.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
     /// After an error the builder is of no more use.
-    pub fn push(
-        &mut self,
-        address: HeapAddress,
-        tuple: Tuple,
-        pages: &mut dyn Pages,
-    ) -> Result<(), Error> {
+    #[inline]
+    pub fn push(&mut self, row: Row) -> Result<(), Error> {
+        let Row { address, tuple, mut out_of_line } = row;
         let (mut datums, stored_count) = (tuple.attributes(), tuple.attribute_count());
-        let mut budget = Budget::new(ROW_BYTES_MAX);
+        let mut budget = Budget::new(self.row_bytes_max);
         for (index, (layout, wanted)) in self.attributes.iter_mut().enumerate() {
             let datum = if index < stored_count { Some(datums.read(*layout)?) } else { None };
             let Some((column, decoder)) = wanted else { continue };
             let pushed = match datum {
                 None => decoder.push_missing(column.missing.as_deref(), &mut budget),
                 Some(Some(Datum::External(pointer))) => {
-                    let mut chunks = Vec::new();
-                    self.toast.append_chunks(pointer, pages, &mut chunks)?;
-                    decoder.push(Some(pointer.datum(&chunks)?), &mut budget)
+                    let chunks = out_of_line.split_off(..pointer.stored_bytes);
+                    let chunks = chunks.ok_or(Malformed("a tuple has a pointer that it denies"))?;
+                    decoder.push(Some(pointer.datum(chunks)?), &mut budget)
                 }
                 Some(datum) => decoder.push(datum, &mut budget),
             };
-            pushed
-                .map_err(|why| Error::from(why).within(format_args!("column {}", column.name)))?;
+            if let Err(why) = pushed {
+                let error = match why == TOO_LARGE {
+                    true => too_large("decodes to", self.row_bytes_max),
+                    false => Error::from(why).within(format_args!("column {}", column.name)),
+                };
+                return Err(error.within(format_args!("block {}", address.block)));
+            }
         }
-        self.bytes += ROW_BYTES_MAX - budget.left();
+        self.bytes += self.row_bytes_max - budget.left();
         self.addresses.push(address.to_bits());
         Ok(())
     }
@@ -130,4 +130,11 @@ impl<'a> BatchBuilder<'a> {
         Batch::new(self.columns.clone(), arrays, self.addresses.into())
             .expect("each decoder makes its column's type, with a value for each row")
     }
+}
+
+pub(crate) fn too_large(verb: &str, bytes_max: usize) -> Error {
+    Error::Unreadable(format!(
+        "a row {verb} more than {} MB; delete it, or raise --pageserver-memory",
+        bytes_max >> 20
+    ))
 }

@@ -10,6 +10,7 @@ mod cursor;
 pub mod diff;
 mod source;
 mod toast;
+mod tuples;
 
 pub use batch::{Batch, BatchBuilder};
 pub use catalog::{Catalog, Column, Database, Table, TableId, TableKind};
@@ -18,3 +19,4 @@ pub use cursor::Cursor;
 pub use diff::{Changes, Scope};
 pub use pgformat::heap::HeapAddress;
 pub use source::{Error, Ledger, Pages, Snapshot};
+pub use tuples::{Gatherer, Portion, Row, Tuples};

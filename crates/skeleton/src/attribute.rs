@@ -4,13 +4,16 @@
 //! was read back from the finished file. If none does, the bytes are kept.
 
 use arrow_array::ArrayRef;
+use lake::ColumnChunk;
 use pgformat::PAGE_BYTES;
 use pgformat::heap::Layout;
 use pgformat::record::Reader;
 use pgformat::toast::{Compression, Datum, Pointer};
-use types::disk::{Encoder, Stored};
+use rows::Column;
+use types::disk::Encoder;
 
 use crate::SECTION_PAGES_MAX;
+use crate::index::Failure;
 use crate::stream::{
     BonesReader, BonesWriter, IMPOSSIBLE, Result, Stream, read_bytes, write_bytes,
 };
@@ -89,28 +92,37 @@ impl Manner {
     }
 }
 
+type Decode<'a> = dyn Fn(&ColumnChunk, &Column) -> std::result::Result<ArrayRef, Failure> + 'a;
+
 /// A column's values in the row groups of a section, to be asked for in the order of their rows.
+/// One page can point to gigabytes, so only one chunk is decoded at a time, and only if it is needed.
 pub struct Values<'a> {
-    stored: Option<&'a Stored>,
-    later: &'a [ArrayRef],
+    column: Option<&'a Column>,
+    later: &'a [ColumnChunk],
+    decode: &'a Decode<'a>,
     current: Option<Encoder<'a>>,
     rows: std::ops::Range<usize>,
 }
 
 impl<'a> Values<'a> {
-    /// A dropped column has no type and no arrays.
-    pub fn new(stored: Option<&'a Stored>, arrays: &'a [ArrayRef]) -> Values<'a> {
-        Values { stored, later: arrays, current: None, rows: 0..0 }
+    /// A dropped attribute has no column.
+    pub fn new(column: Option<&'a Column>, chunks: &'a [ColumnChunk], decode: &'a Decode) -> Self {
+        Values { column, later: chunks, decode, current: None, rows: 0..0 }
     }
 
     #[inline]
-    fn contents(&mut self, row: usize) -> Option<&[u8]> {
+    fn contents(&mut self, row: usize) -> std::result::Result<Option<&[u8]>, Failure> {
         while row >= self.rows.end {
-            let array = self.later.split_off_first()?;
-            self.current = Some(Encoder::new(self.stored?, array));
-            self.rows = self.rows.end..self.rows.end + array.len();
+            let Some((chunk, column)) = self.later.split_off_first().zip(self.column) else {
+                return Ok(None);
+            };
+            self.rows = self.rows.end..self.rows.end + chunk.rows as usize;
+            self.current = None;
+            if row < self.rows.end {
+                self.current = Some(Encoder::new(column.stored(), &(self.decode)(chunk, column)?));
+            }
         }
-        self.current.as_mut()?.contents(row - self.rows.start)
+        Ok(self.current.as_mut().and_then(|values| values.contents(row - self.rows.start)))
     }
 }
 
@@ -127,7 +139,7 @@ pub fn write(
     cells: &Cells,
     mut values: Values,
     bones: &mut BonesWriter,
-) -> Result<Findings> {
+) -> std::result::Result<Findings, Failure> {
     let [mut manners, mut pointers, mut kept]: [Vec<u8>; 3] = Default::default();
     let (mut findings, mut last_pointer, mut made) =
         (Findings::default(), Pointer::default(), vec![]);
@@ -139,7 +151,7 @@ pub fn write(
             Datum::External(pointer).write(&mut made);
             Manner::OutOfLine
         } else {
-            let contents = values.contents(row);
+            let contents = values.contents(row)?;
             let manner = match datum {
                 _ if cell.is_empty() && contents.is_some() => Manner::Absent,
                 Some(Datum::Compressed(it)) => {
@@ -173,7 +185,7 @@ pub fn read(
     mut values: Values,
     room: &mut Room,
     bones: &mut BonesReader,
-) -> Result<Cells> {
+) -> std::result::Result<Cells, Failure> {
     let [mut manners, mut pointers, mut kept] = bones.take()?;
     let (mut cells, mut last_pointer) = (Cells::default(), Pointer::default());
     cells.ends.reserve(manners.remaining());
@@ -189,12 +201,12 @@ pub fn read(
             }
             Manner::Absent => cells.push(|_| {}),
             manner => {
-                let contents = values.contents(cells.rows());
+                let contents = values.contents(cells.rows())?;
                 cells.push(|out| manner.write(layout, contents, out));
             }
         }
         if cells.bytes.len() > room.0 {
-            return Err(IMPOSSIBLE);
+            return Err(IMPOSSIBLE.into());
         }
     }
     room.0 -= cells.bytes.len();

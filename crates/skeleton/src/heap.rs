@@ -14,16 +14,16 @@ use pgformat::page::PageBytes;
 use pgformat::relation::BlockNumber;
 use pgformat::state::ClusterState;
 use pgformat::toast::Pointer;
-use rows::{BatchBuilder, Column, Error, Pages, Table};
+use rows::{BatchBuilder, Column, Error, Gatherer, Pages, Portion, Table, Tuples};
 use serde::{Deserialize, Serialize};
 
 use crate::attribute::{self, Cells, Room, Values};
 use crate::index::{self, Descriptor, Failure, Fetched, NewSection, Relation, SkeletonWriter};
 use crate::stream::{self, BonesReader, BonesWriter, IMPOSSIBLE};
-use crate::{Image, SECTION_PAGES_MAX, frame};
+use crate::{Damaged, Image, SECTION_PAGES_MAX, frame};
 
-/// A file is written in memory. Only values that are out of line take a stripe's past this.
-const FILE_BYTES_MAX: usize = 128 << 20;
+/// So much work ends a file too, however well its values compress.
+const MADE_BYTES_PER_FILE_BYTE: usize = 4;
 /// Of the values in a section or a batch, before compression.
 const VALUE_BYTES_MAX: usize = 24 << 20;
 /// Less, because a page of the TOAST relation is rebuilt from whole column chunks.
@@ -32,30 +32,86 @@ const OUT_OF_LINE_BYTES_MAX: usize = 4 << 20;
 const SECTION_CELLS_MAX: usize = 8 << 20;
 const PAGE_ROWS_MAX: usize = PAGE_BYTES / 28;
 
-/// Consecutive pages of a table's main fork. The table, the state and the pages are all as at `at`.
+/// Consecutive pages of a table's main fork. The table and the pages are as at `at`.
 #[derive(Clone, Copy)]
 pub struct Stripe<'a> {
     pub table: &'a Table,
     pub at: Lsn,
-    pub state: &'a ClusterState,
     pub first_block: BlockNumber,
     pub pages: &'a [PageBytes],
 }
 
+impl Stripe<'_> {
+    /// A portion of the visible rows from `first` on. `toast` is asked for what they have out of line.
+    pub fn rows(
+        &self,
+        first: HeapAddress,
+        state: &ClusterState,
+        toast: &mut dyn Pages,
+        portion: Portion,
+    ) -> Result<Tuples, Error> {
+        let mut rows = Gatherer::new(self.table, self.at, state, portion);
+        for (block, page) in
+            (self.first_block..).zip(self.pages).skip_while(|it| it.0 < first.block)
+        {
+            let mut gather = || {
+                let page = HeapPage::new(page)?;
+                for slot in 1..=page.slots() {
+                    let address = HeapAddress { block, slot };
+                    if address >= first
+                        && !rows.is_full()
+                        && let Some(tuple) = page.tuple(slot)?
+                        && tuple.visibility(state)?.is_visible
+                    {
+                        rows.push(address, tuple, toast)?;
+                    }
+                }
+                Ok::<_, Error>(())
+            };
+            gather().map_err(|error| error.within(format_args!("block {block}")))?;
+            if rows.is_full() {
+                break;
+            }
+        }
+        Ok(rows.finish())
+    }
+}
+
+/// Gives what [`Stripe::rows`] does.
+pub type Rows<'a> = dyn FnMut(HeapAddress) -> Result<Tuples, Error> + 'a;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Limits {
+    /// A file is written in memory, and ends with the section that takes it past this.
+    pub file_bytes: usize,
+    /// Of a row once it is decoded.
+    pub row_bytes_max: usize,
+}
+
 /// Where in the bucket an image will be.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Keys {
     pub data_file: String,
     pub skeleton: String,
 }
 
 /// Makes an image of the first of the pages: of all, unless their rows are too large for one file.
-/// `toast` is asked for the pages of the values that are out of line.
-pub fn take_apart(stripe: Stripe, toast: &mut dyn Pages, keys: Keys) -> Result<Image, Error> {
-    let Stripe { table, at, .. } = stripe;
+pub fn take_apart(
+    stripe: Stripe,
+    rows: &mut Rows,
+    keys: Keys,
+    limits: Limits,
+) -> Result<Image, Error> {
+    let Stripe { table, at, first_block, .. } = stripe;
     let mut file = FileWriter::new(table.columns.clone()).map_err(unreadable)?;
-    let (mut drafts, mut rest) = (Vec::new(), stripe);
-    while !rest.pages.is_empty() && file.bytes() < FILE_BYTES_MAX {
-        let draft = write_rows(rest, toast, &mut file)?;
+    let mut rows =
+        RowStream { portion: rows(HeapAddress { block: first_block, slot: 0 })?, more: rows };
+    let (mut drafts, mut rest, mut made_bytes) = (Vec::new(), stripe, 0);
+    while !rest.pages.is_empty()
+        && file.bytes().max(made_bytes / MADE_BYTES_PER_FILE_BYTE) < limits.file_bytes
+    {
+        let draft = write_rows(rest, &mut rows, limits, &mut file)?;
+        made_bytes += draft.made_bytes;
         rest.first_block += draft.pages.len() as BlockNumber;
         rest.pages = &rest.pages[draft.pages.len()..];
         drafts.push(draft);
@@ -96,40 +152,60 @@ struct Draft<'a> {
     rows: Vec<HeapAddress>,
     /// One, but for a page that points to very large values.
     row_groups: Range<usize>,
+    made_bytes: usize,
+}
+
+struct RowStream<'a, 'b> {
+    /// Empty only after the last row.
+    portion: Tuples,
+    more: &'a mut Rows<'b>,
+}
+
+impl RowStream<'_, '_> {
+    fn has_row_on(&self, block: BlockNumber) -> Result<bool, Error> {
+        Ok(self.portion.first()?.is_some_and(|row| row.address.block == block))
+    }
+
+    /// Gives the row's address, and whether it has values out of line.
+    fn move_row(&mut self, batch: &mut BatchBuilder) -> Result<(HeapAddress, bool), Error> {
+        let moved = self.portion.pop_with(|row| {
+            let known = (row.address, !row.out_of_line.is_empty());
+            batch.push(row).map(|()| known)
+        });
+        let moved @ (address, _) = moved?.ok_or(IMPOSSIBLE)?;
+        if self.portion.is_empty() {
+            self.portion = (self.more)(HeapAddress { slot: address.slot + 1, ..address })?;
+        }
+        Ok(moved)
+    }
 }
 
 /// Writes the visible rows of as many pages as make a section.
 fn write_rows<'a>(
     stripe: Stripe<'a>,
-    toast: &mut dyn Pages,
+    stream: &mut RowStream,
+    limits: Limits,
     file: &mut FileWriter,
 ) -> Result<Draft<'a>, Error> {
-    let Stripe { table, at, state, first_block, pages } = stripe;
+    let Stripe { table, first_block, pages, .. } = stripe;
     let rows_max =
         (ROW_GROUP_ROWS - PAGE_ROWS_MAX).min(SECTION_CELLS_MAX / table.layouts().len().max(1));
     let (first_row_group, mut rows) = (file.row_groups(), Vec::new());
-    let mut batch = BatchBuilder::new(table, at, state);
+    let new_batch = || BatchBuilder::new(&table.columns, table.layouts(), limits.row_bytes_max);
+    let mut batch = new_batch();
     let (mut page_count, mut value_bytes, mut out_of_line_bytes) = (0, 0, 0);
-    for (block, page) in (first_block..).zip(pages).take(SECTION_PAGES_MAX) {
-        let mut write_page = || {
-            let page = HeapPage::new(page)?;
-            for slot in 1..=page.slots() {
-                let Some(tuple) = page.tuple(slot)? else { continue };
-                if !tuple.visibility(state)?.is_visible {
-                    continue;
-                }
-                if batch.bytes() > VALUE_BYTES_MAX {
-                    let full = std::mem::replace(&mut batch, BatchBuilder::new(table, at, state));
-                    file.write(&full.finish()).map_err(unreadable)?;
-                }
-                let before = batch.bytes();
-                batch.push(*rows.push_mut(HeapAddress { block, slot }), tuple, toast)?;
-                value_bytes += batch.bytes() - before;
-                out_of_line_bytes += if tuple.has_pointers() { batch.bytes() - before } else { 0 };
+    for block in (first_block..).take(pages.len().min(SECTION_PAGES_MAX)) {
+        while stream.has_row_on(block)? {
+            if batch.bytes() > VALUE_BYTES_MAX {
+                let full = std::mem::replace(&mut batch, new_batch());
+                file.write(&full.finish()).map_err(unreadable)?;
             }
-            Ok::<_, Error>(())
-        };
-        write_page().map_err(|error| error.within(format_args!("block {block}")))?;
+            let before = batch.bytes();
+            let (address, has_pointers) = stream.move_row(&mut batch)?;
+            rows.push(address);
+            value_bytes += batch.bytes() - before;
+            out_of_line_bytes += if has_pointers { batch.bytes() - before } else { 0 };
+        }
         page_count += 1;
         if rows.len() >= rows_max
             || value_bytes >= VALUE_BYTES_MAX
@@ -140,7 +216,13 @@ fn write_rows<'a>(
     }
     file.write(&batch.finish()).and_then(|()| file.end_row_group()).map_err(unreadable)?;
     let row_groups = first_row_group..file.row_groups();
-    Ok(Draft { first_block, pages: &pages[..page_count], rows, row_groups })
+    Ok(Draft {
+        first_block,
+        pages: &pages[..page_count],
+        rows,
+        row_groups,
+        made_bytes: value_bytes,
+    })
 }
 
 /// Where an attribute's values are. It comes before the attribute's streams.
@@ -162,15 +244,19 @@ impl<'a> Draft<'a> {
         let mut bones = BonesWriter::default();
         let (mut sources, mut values_out_of_line) = (Vec::new(), Vec::new());
         for ((layout, cells), (_, column)) in attributes.iter().zip(descriptor.attributes()) {
-            let (mut chunks, mut arrays) = (Vec::new(), Vec::new());
-            if let Some((index, column)) = column {
-                for chunk in row_groups.iter().map(|chunks| &chunks[index]) {
-                    let Range { start, end } = chunk.extent.range();
-                    arrays.push(chunk.decode(column, file.slice(start as usize..end as usize))?);
-                    chunks.push(chunk.clone());
-                }
-            }
-            let values = Values::new(column.map(|(_, column)| column.stored()), &arrays);
+            let of_column = |(index, _): (usize, _)| {
+                row_groups
+                    .iter()
+                    .map(move |chunks: &Vec<ColumnChunk>| chunks[index].clone())
+                    .collect()
+            };
+            let mut chunks: Vec<_> = column.map(of_column).unwrap_or_default();
+            let decode = |chunk: &ColumnChunk, column: &Column| {
+                let Range { start, end } = chunk.extent.range();
+                let values = chunk.decode(column, file.slice(start as usize..end as usize));
+                Ok(values.map_err(|error| Damaged::at(&chunk.extent, error))?)
+            };
+            let values = Values::new(column.map(|(_, column)| column), &chunks, &decode);
             let mut streams = BonesWriter::default();
             let findings = attribute::write(*layout, cells, values, &mut streams)?;
             if !findings.needs_values && findings.pointers.is_empty() {
@@ -236,13 +322,9 @@ pub(crate) fn rebuild(
     let (mut attributes, mut room) = (Vec::new(), Room::default());
     for (layout, column) in descriptor.attributes() {
         let (source, column) = (bones.take_value::<Source>()?, column.map(|(_, column)| column));
-        let mut arrays = Vec::new();
-        if let Some(column) = column.filter(|_| source.is_needed_in_line) {
-            for chunk in &source.chunks {
-                arrays.push(fetched.decode(chunk, column)?);
-            }
-        }
-        let values = Values::new(column.map(Column::stored), &arrays);
+        let chunks = if source.is_needed_in_line { &source.chunks[..] } else { &[] };
+        let decode = |chunk: &ColumnChunk, column: &Column| fetched.decode(chunk, column);
+        let values = Values::new(column, chunks, &decode);
         attributes.push((layout, attribute::read(layout, values, &mut room, bones)?));
     }
     Ok(frame::read(blocks, &attributes, bones)?)

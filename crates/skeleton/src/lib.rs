@@ -20,8 +20,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lake::{DataFile, Extent};
 use pgformat::relation::BlockNumber;
+use serde::{Deserialize, Serialize};
 
-pub use heap::{Keys, Stripe, take_apart};
+pub use heap::{Keys, Limits, Rows, Stripe, take_apart};
 pub use index::{Section, Skeleton};
 pub use planes::{pack_pages, unpack_pages};
 pub use toast::{Fetch, take_apart_toast, values_on};
@@ -30,6 +31,7 @@ pub use toast::{Fetch, take_apart_toast, values_on};
 pub const SECTION_PAGES_MAX: usize = 2048;
 
 /// The objects that stand for some consecutive pages. Every page has been rebuilt from them once.
+#[derive(Serialize, Deserialize)]
 pub struct Image {
     pub blocks: Range<BlockNumber>,
     /// `None` if no row is visible, or the pages are a TOAST relation's.

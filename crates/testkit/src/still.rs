@@ -12,8 +12,8 @@ use pgformat::page::PageBytes;
 use pgformat::relation::{BlockNumber, Fork, PageId, RelFile};
 use pgformat::state::ClusterState;
 use rows::catalog::CatalogCache;
-use rows::{Catalog, Ledger, Pages, Table};
-use skeleton::{Damaged, Image, Keys, Skeleton, Stripe};
+use rows::{Catalog, Ledger, Pages, Portion, Table};
+use skeleton::{Damaged, Image, Keys, Limits, Skeleton, Stripe};
 
 use crate::Cluster;
 
@@ -54,10 +54,13 @@ impl Still {
         while (first_block as usize) < all.len() {
             let end = ((first_block + 1).next_multiple_of(STRIPE_BLOCKS) as usize).min(all.len());
             let pages = &all[first_block as usize..end];
-            let stripe = Stripe { table, at: self.at, state: &self.state, first_block, pages };
+            let stripe = Stripe { table, at: self.at, first_block, pages };
             let [data_file, skeleton] =
                 ["parquet", "skeleton"].map(|it| format!("{first_block}.{it}"));
-            let image = skeleton::take_apart(stripe, &mut &*self, Keys { data_file, skeleton });
+            let portion = Portion { bytes: 1 << 20, ..Portion::ALL };
+            let rows = &mut |first| stripe.rows(first, &self.state, &mut &*self, portion);
+            let limits = Limits { file_bytes: 128 << 20, row_bytes_max: 1 << 30 };
+            let image = skeleton::take_apart(stripe, rows, Keys { data_file, skeleton }, limits);
             let image = image.unwrap_or_else(|error| panic!("{}: {error}", table.name));
             first_block = image.blocks.end;
             let skeleton = images.put(image);

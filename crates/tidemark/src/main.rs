@@ -132,6 +132,9 @@ enum Command {
     Gateway(RoleOptions),
     /// Run the local object store in the foreground
     Store(RoleOptions),
+    /// Do the jobs of the node that has started this process
+    #[command(hide = true, name = node::worker::SUBCOMMAND)]
+    Worker,
 }
 
 #[derive(Subcommand)]
@@ -162,6 +165,9 @@ struct FaultOptions {
 fn main() -> ExitCode {
     abort_on_panic();
     let outcome = parse_arguments().and_then(|arguments| {
+        if let Command::Worker = arguments.command {
+            return node::worker::serve(&Vec::from_iter(pageserver::jobs()));
+        }
         let runtime = tokio::runtime::Runtime::new().context("cannot start threads")?;
         let outcome = runtime.block_on(run(arguments));
         // A role that has failed must not linger for a thread that is stuck on its disk.
@@ -224,6 +230,7 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Query(options) => role::run(Role::Query, options).await,
         Command::Gateway(options) => role::run(Role::Gateway, options).await,
         Command::Store(options) => role::run(Role::Store, options).await,
+        Command::Worker => unreachable!("a worker starts no runtime"),
     }
 }
 

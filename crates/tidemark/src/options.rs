@@ -63,6 +63,9 @@ pub struct UpOptions {
     /// The bound on each pageserver's layers on disk [default: 16GiB]
     #[arg(long, value_name = "SIZE")]
     pageserver_disk: Option<ByteSize>,
+    /// The limit on each pageserver's memory, with all its processes; at least 2GB [default: 16GiB]
+    #[arg(long, value_name = "SIZE")]
+    pageserver_memory: Option<ByteSize>,
     /// The bound on the memory of each query node's running queries [default: 8GiB]
     #[arg(long, value_name = "SIZE")]
     query_memory: Option<ByteSize>,
@@ -285,12 +288,17 @@ impl UpOptions {
         for (asked, bytes) in [
             (self.primary_cache, &mut cluster.postgres.cache_bytes),
             (self.pageserver_disk, &mut cluster.pageserver.disk_bytes),
+            (self.pageserver_memory, &mut cluster.pageserver.memory_bytes),
             (self.memory_table, &mut cluster.pageserver.memory_table_bytes),
             (self.query_memory, &mut cluster.query.memory_bytes),
             (self.tail_memory, &mut cluster.query.tail_memory_bytes),
         ] {
             *bytes = asked.map_or(*bytes, |size| size.as_u64());
         }
+        ensure!(
+            cluster.pageserver.memory_bytes >= PageserverConfig::MEMORY_BYTES_MIN,
+            "--pageserver-memory must be at least 2GB"
+        );
         cluster.postgres.settings.extend(self.set.iter().cloned());
         cluster.use_tls(self.adjusted_tls(&cluster.tls)?);
         Ok(())

@@ -16,12 +16,11 @@ const BATCH_ROWS: usize = 8192;
 const OPENS_AT_ONCE: usize = 64;
 
 impl Lake {
-    /// Gives the files' live rows, of one stripe or of all, in no order, each with the position at
+    /// Gives the files' live rows, in no order, each with the position at
     /// which it was read from the pages. It decodes on this thread.
     pub(crate) async fn read_batches(
         self: &Arc<Self>,
         files: &[DataFile],
-        stripe: Option<u32>,
         columns: &Arc<[Column]>,
         mut take: impl FnMut(Batch, &[Lsn]) -> Result<()>,
     ) -> Result<()> {
@@ -35,13 +34,11 @@ impl Lake {
         let mut opened =
             futures::stream::iter(files.to_vec()).map(open).buffer_unordered(OPENS_AT_ONCE);
         while let Some((reader, index, deleted, latest)) = opened.try_next().await? {
-            let wanted = stripe.map_or(0..u32::MAX, |stripe| index.addresses.rows_of(stripe));
             let mut end = 0;
             for (row_group, statistics) in index.row_groups.iter().enumerate() {
                 let start = end;
                 end += statistics.rows as u32;
-                let rows = wanted.start.max(start)..wanted.end.min(end);
-                let live = index.addresses.of_rows(rows.clone());
+                let live = index.addresses.of_rows(start..end);
                 let live = live.filter(|(row, _)| !deleted.contains(*row));
                 let (addresses, positions): (Vec<_>, Vec<_>) =
                     live.map(|(row, it)| (it.to_bits(), index.position_of(row, latest))).unzip();
@@ -49,9 +46,8 @@ impl Lake {
                 if addresses.is_empty() {
                     continue;
                 }
-                let before = index.addresses.of_rows(start..rows.start);
-                let before: Vec<HeapAddress> = before.map(|(_, address)| address).collect();
-                for values in reader.read(row_group, columns, &[before], BATCH_ROWS).await? {
+                let none_ended: &[[HeapAddress; 0]] = &[];
+                for values in reader.read(row_group, columns, none_ended, BATCH_ROWS).await? {
                     let values = values?;
                     let count = values.rows.min(addresses.len());
                     let arrays = values.arrays.iter().map(|array| array.slice(0, count)).collect();

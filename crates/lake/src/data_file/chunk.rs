@@ -51,7 +51,25 @@ impl ColumnChunk {
 
     /// The values as they were given to the writer. `bytes` are the extent's.
     pub fn decode(&self, column: &Column, bytes: Bytes) -> Result<ArrayRef> {
-        let (rows, all_bytes) = (self.rows as usize, bytes.len() as u64);
+        ChunkBytes { rows: self.rows, value_bytes: self.value_bytes, bytes }.decode(column)
+    }
+}
+
+/// What a [`ColumnChunk`] refers to.
+#[derive(Serialize, Deserialize)]
+pub struct ChunkBytes {
+    pub(super) rows: u32,
+    pub(super) value_bytes: u64,
+    pub(super) bytes: Bytes,
+}
+
+impl ChunkBytes {
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn decode(&self, column: &Column) -> Result<ArrayRef> {
+        let (rows, all_bytes) = (self.rows as usize, self.bytes.len() as u64);
         ensure!(rows <= ROW_GROUP_ROWS && self.value_bytes <= all_bytes, "it is not a column");
         let layout = Layout::new(slice::from_ref(column));
         let Place { value, overflow } = layout.places[0];
@@ -77,10 +95,14 @@ impl ColumnChunk {
         let options = ArrowReaderOptions::new().with_schema(layout.arrow);
         let footer = ArrowReaderMetadata::try_new(footer, options)?;
 
-        let mut batches = ParquetRecordBatchReaderBuilder::new_with_metadata(bytes, footer)
-            .with_projection(ProjectionMask::roots(&schema, [value].into_iter().chain(overflow)))
-            .with_batch_size(rows)
-            .build()?;
+        let mut batches =
+            ParquetRecordBatchReaderBuilder::new_with_metadata(self.bytes.clone(), footer)
+                .with_projection(ProjectionMask::roots(
+                    &schema,
+                    [value].into_iter().chain(overflow),
+                ))
+                .with_batch_size(rows)
+                .build()?;
         let stored = batches.next().context("a column has no rows")??;
         ensure!(stored.num_rows() == rows, "a column has too few rows");
         overflow::restore(stored.column(0), stored.columns().get(1), column.stored())

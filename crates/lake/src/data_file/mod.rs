@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::addresses::AddressMap;
 use crate::cut::LiveInStripe;
 use crate::statistics::{ColumnStatistics, Statistics};
-pub use chunk::ColumnChunk;
+pub use chunk::{ChunkBytes, ColumnChunk};
 pub use reader::{FileReader, LiveRows, Values};
 pub use writer::{FileWriter, ROW_GROUP_ROWS, value_bytes};
 

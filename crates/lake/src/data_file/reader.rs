@@ -19,11 +19,11 @@ use roaring::RoaringBitmap;
 use rows::{Column, HeapAddress};
 
 use super::layout::{Layout, Place};
-use super::{FileIndex, overflow};
+use super::{ChunkBytes, FileIndex, overflow};
 use crate::cut::DataFile;
 use crate::extent::{Blob, Extent};
 use crate::reader::Lake;
-use crate::statistics::Statistics;
+use crate::statistics::{ColumnStatistics, Statistics};
 
 pub struct FileReader {
     lake: Arc<Lake>,
@@ -132,16 +132,50 @@ impl FileReader {
         row_group: usize,
         ended: &[impl AsRef<[HeapAddress]>],
     ) -> BooleanBuffer {
-        let start = self.row_groups()[..row_group].iter().map(|it| it.rows as u32).sum();
-        let rows = start..start + self.row_groups()[row_group].rows as u32;
+        let rows @ Range { start, .. } = &self.rows_of(row_group);
         let mut live = BooleanBufferBuilder::new(rows.len());
         live.append_n(rows.len(), true);
-        let mut clear = |row: u32| live.set_bit((row - start) as usize, false);
+        let mut clear = |row: u32| live.set_bit((row - *start) as usize, false);
         self.deleted.range(rows.clone()).for_each(&mut clear);
         for addresses in ended {
             self.index.addresses.find(rows.clone(), addresses.as_ref(), &mut clear);
         }
         live.finish()
+    }
+
+    /// Those of a row group's live rows that are in this stripe: the place and address of each.
+    pub(crate) fn live_in_stripe(&self, row_group: usize, stripe: u32) -> Vec<(u32, u64)> {
+        let (own, wanted) = (self.rows_of(row_group), self.index.addresses.rows_of(stripe));
+        let rows =
+            self.index.addresses.of_rows(wanted.start.max(own.start)..wanted.end.min(own.end));
+        let live = rows.filter(|(row, _)| !self.deleted.contains(*row));
+        live.map(|(row, address)| (row - own.start, address.to_bits())).collect()
+    }
+
+    /// Each column of a row group, not decoded.
+    pub(crate) async fn chunks(&self, row_group: usize) -> Result<Vec<ChunkBytes>> {
+        let group = self.footer.metadata.metadata().row_group(row_group);
+        let statistics = &self.row_groups()[row_group];
+        let size = |field| group.column(field).byte_range().1;
+        let range = |(place, known): (&Place, &ColumnStatistics)| {
+            let (start, value_bytes) = group.column(place.value).byte_range();
+            let overflow = place.overflow.filter(|_| known.overflowed > 0);
+            start..start + value_bytes + overflow.map_or(0, size)
+        };
+        let ranges: Vec<_> =
+            self.footer.places.iter().zip(&statistics.columns).map(range).collect();
+        let all = self.lake.cache.read_ranges(&self.contents, &ranges).await?;
+        let chunk = |(place, bytes): (&Place, Bytes)| ChunkBytes {
+            rows: statistics.rows as u32,
+            value_bytes: size(place.value),
+            bytes,
+        };
+        Ok(self.footer.places.iter().zip(all).map(chunk).collect())
+    }
+
+    fn rows_of(&self, row_group: usize) -> Range<u32> {
+        let start = self.row_groups()[..row_group].iter().map(|it| it.rows as u32).sum();
+        start..start + self.row_groups()[row_group].rows as u32
     }
 
     /// Where the file has a column, if it is not older than the column. Notes the fields to read.

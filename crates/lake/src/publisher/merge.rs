@@ -93,7 +93,7 @@ pub async fn rewrite(
         batches.push(batch);
         Ok(())
     };
-    lake.read_batches(files, None, columns, keep).await?;
+    lake.read_batches(files, columns, keep).await?;
     order.sort_unstable();
     if order.is_empty() {
         return Ok(None);

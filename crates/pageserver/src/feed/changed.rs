@@ -49,7 +49,7 @@ pub fn blocks(
         }
         Ok(changed)
     };
-    let shares = layers.chunks(layers.len().div_ceil(super::large_tasks_max()).max(1));
+    let shares = layers.chunks(layers.len().div_ceil(shard.shares.large_tasks).max(1));
     std::thread::scope(|scope| {
         let searches: Vec<_> = shares.map(|share| scope.spawn(|| search(share))).collect();
         for search in searches {

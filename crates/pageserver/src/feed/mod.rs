@@ -6,6 +6,7 @@
 mod changed;
 mod ledgers;
 mod pages;
+mod piece;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,21 +24,20 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::Ledger;
+use crate::memory::Shares;
 use crate::metrics::{Counted, METRICS};
 use crate::read::{ReadError, Reader};
 use crate::replica::Replica;
 use crate::shard::Shard;
 use ledgers::Ledgers;
 use pages::PageSource;
+pub use piece::Decode;
 
 /// How far one difference works ahead of its reader.
 const TASKS_AHEAD_MAX: usize = 8;
 
 /// A difference of more blocks than this waits for its turn on a core.
 const SMALL_BLOCKS_MAX: u64 = 8192;
-
-/// Large differences together get one core in this many.
-const CORES_PER_LARGE_TASK: usize = 4;
 
 /// A reader that takes nothing for this long is dropped, to free its memory. It asks again.
 const STALL_MAX: Duration = Duration::from_secs(30);
@@ -55,7 +55,7 @@ impl Feed {
             ledgers: Ledgers::default(),
             catalogs: CatalogCache::default(),
             pages: PageSource::new(cluster),
-            large_tasks: Semaphore::new(large_tasks_max()),
+            large_tasks: Semaphore::new(Shares::of(cluster).large_tasks),
         }
     }
 
@@ -104,10 +104,6 @@ impl Feed {
         });
         Ok((plan, opening))
     }
-}
-
-fn large_tasks_max() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from).div_ceil(CORES_PER_LARGE_TASK)
 }
 
 pub async fn converse(
@@ -198,20 +194,7 @@ async fn run(
     task: Task,
     is_large: bool,
 ) -> Result<(EncodedPiece, Option<Task>), Refusal> {
-    let runner = replica.clone();
-    let compare = move |shard: &Shard, reader: &mut Reader| {
-        let mut pages = runner.feed.pages.open(shard, reader);
-        let (piece, rest) = task.run(&mut pages).map_err(pages::unwrap_error)?;
-        let compared = task.blocks() - rest.as_ref().map_or(0, Task::blocks);
-        METRICS.compared_pages.inc_by(compared as u64);
-        Ok((EncodedPiece::new(piece).map_err(anyhow::Error::from)?, rest))
-    };
-    if is_large {
-        // A task that must wait for the bucket gives up its turn, or a slow store could take them all.
-        let (_turn, compare) = (replica.feed.large_tasks.acquire().await, compare.clone());
-        if let Ok(outcome) = replica.shard.blocking(|shard| shard.read_local(compare)).await {
-            return Ok(outcome);
-        }
-    }
-    replica.shard.read(compare).await
+    let piece = piece::make(replica, task.clone(), is_large).await?;
+    let rest = task.rest(&piece.progress);
+    Ok((piece, rest))
 }

@@ -13,12 +13,10 @@ use quick_cache::sync::Cache;
 use rows::Error;
 use tokio::runtime::Handle;
 
+use crate::memory::Shares;
 use crate::metrics::METRICS;
 use crate::read::{Page, ReadError, Reader};
 use crate::shard::Shard;
-
-/// 256 MB.
-const RECENT_PAGES_MAX: usize = 32_768;
 
 /// Reading another shard's pages in order doubles the request, up to this.
 const READ_AHEAD_MAX: u32 = 64;
@@ -37,7 +35,7 @@ pub struct PageSource {
 impl PageSource {
     pub fn new(cluster: &ClusterConfig) -> PageSource {
         PageSource {
-            recent: Cache::new(RECENT_PAGES_MAX),
+            recent: Cache::new(Shares::of(cluster).cache as usize / size_of::<Page>()),
             other_shards: PageClient::new(cluster),
             runtime: Handle::current(),
         }

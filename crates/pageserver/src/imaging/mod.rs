@@ -4,6 +4,7 @@
 //! also replaces the stripe's rows in the lake, which is how the lake is compacted.
 
 mod choice;
+mod jobs;
 mod losses;
 mod pages;
 mod stripe;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use base::Lsn;
 use pageclient::protocol::Refusal;
 
+pub use jobs::all as jobs;
 #[cfg(test)]
 pub use {choice::candidates, pages::batches, pages::write_images};
 
@@ -24,6 +26,7 @@ use crate::feed::Feed;
 use crate::health::Concern;
 use crate::ingest::Ingest;
 use crate::layer::{Layer, Source, Span};
+use crate::memory::until_room;
 use crate::metrics::METRICS;
 use crate::read::Reader;
 use crate::shard::Shard;
@@ -134,6 +137,7 @@ impl Imager {
         let mut outcome = Ok(());
         for batch in pages::batches(chosen) {
             self.shard.until_layers(|layers| !self.shard.is_backlog_full(layers)).await;
+            until_room(2 * batch.iter().map(Candidate::cost_bytes).sum::<u64>() as usize).await?;
             let write = move |shard: &Shard, reader: &mut Reader| {
                 let mut layers: Vec<Layer> =
                     pages::write_images(&shard.disk, reader, &batch, span)?;

@@ -7,26 +7,37 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use bytes::Bytes;
+use futures::TryStreamExt;
 use futures::future::try_join_all;
-use lake::{Cut, DataFile, Extent, Lost};
+use lake::{Cut, DataFile, Digest, Extent, Lost};
+use node::worker::Failure;
 use pageclient::protocol::Refusal;
 use pageclient::{Error, PAGE_BYTES, PageClient, ReadAt, Stripe};
 use pgformat::relation::BlockNumber;
-use rows::Table;
-use skeleton::{Image, Keys, Skeleton};
-use tokio::runtime::Handle;
+use rows::{Portion, Table};
+use skeleton::{Image, Keys, Limits};
 
+use super::jobs::{DigestRows, Halt, TakeApart, TakeToastApart};
 use super::pages;
 use super::toast::Holders;
 use crate::feed::Feed;
 use crate::layer::{Layer, LayerKind, Source, Span, TablePart};
+use crate::memory::until_room;
 use crate::metrics::METRICS;
 use crate::read::{Page, Reader};
 use crate::shard::Shard;
 use crate::transcoder::{Hold, Step};
+use crate::workers;
 
 const OTHER_REPLICA_WAIT_MAX: Duration = Duration::from_secs(120);
+
+/// Of stored rows, for each of a worker's questions.
+const PORTION_BYTES: usize = 4 << 20;
+
+/// What a worker is expected to need for a row group's values in all their forms. If a job needs
+/// more, it is run again with all that there is.
+const ROW_GROUP_MEMORY_BYTES: usize = 128 << 20;
 
 #[derive(Clone)]
 pub struct Job {
@@ -60,9 +71,9 @@ impl Job {
     pub async fn run(&self) -> Result<Outcome, Refusal> {
         let _timer = METRICS.image_seconds.start_timer();
         let hold = Hold::new(&self.shard.config.dir);
-        let pages = Arc::new(self.read_pages().await?);
+        let pages = Bytes::from(self.read_pages().await?.into_flattened());
         let (mut uploaded, mut refusal) = (Uploaded::default(), None);
-        while uploaded.blocks < pages.len() && refusal.is_none() {
+        while uploaded.blocks * PAGE_BYTES < pages.len() && refusal.is_none() {
             let image = match self.is_toast() {
                 true => self.take_toast_apart(&pages).await?,
                 false => self.take_apart(&pages, uploaded.blocks).await?,
@@ -82,7 +93,10 @@ impl Job {
 
         let parts = if refusal.is_none() { uploaded.parts } else { Vec::new() };
         let job = self.clone();
-        self.shard.blocking(move |_| job.add_layers(&pages, parts)).await.map_err(failed)?;
+        self.shard
+            .blocking(move |_| job.add_layers(pages.as_chunks().0, parts))
+            .await
+            .map_err(failed)?;
         Ok(refusal.map_or(Outcome::Rows, Outcome::Pages))
     }
 
@@ -123,62 +137,67 @@ impl Job {
         let found = tokio::time::timeout(OTHER_REPLICA_WAIT_MAX, found).await;
         let found =
             found.map_err(|_| Refusal::Unavailable(format!("no replica gives {stripe}")))??;
-        let page = |bytes: &bytes::Bytes| <[u8; PAGE_BYTES]>::try_from(&bytes[..]).map_err(failed);
+        let page = |bytes: &Bytes| <[u8; PAGE_BYTES]>::try_from(&bytes[..]).map_err(failed);
         found.iter().map(page).collect()
     }
 
     /// Of the pages after the first `done`, as many as one file takes. Or else why it cannot be done.
     async fn take_apart(
         &self,
-        pages: &Arc<Vec<Page>>,
+        pages: &Bytes,
         done: usize,
     ) -> Result<Result<Image, String>, Refusal> {
-        let (job, pages, at) = (self.clone(), pages.clone(), self.cut.position);
-        let take_apart = move |shard: &Shard, reader: &mut Reader| {
-            let (ledger, keys) = (job.feed.ledger(at, reader)?, job.keys());
-            let stripe = skeleton::Stripe {
-                table: &job.table,
-                at,
-                state: &ledger.state,
-                first_block: job.stripe.first_block() + done as u32,
-                pages: &pages[done..],
+        let shares = &self.shard.shares;
+        let job = Arc::new(TakeApart {
+            table: self.table.clone(),
+            at: self.cut.position,
+            first_block: self.stripe.first_block() + done as u32,
+            pages: pages.slice(done * PAGE_BYTES..),
+            keys: self.keys(),
+            limits: Limits { file_bytes: shares.image_file, row_bytes_max: 2 * shares.row },
+        });
+        let portion = Portion { bytes: PORTION_BYTES, rows: usize::MAX, row_bytes_max: shares.row };
+        let rows = |first| {
+            let (job, feed) = (job.clone(), self.feed.clone());
+            let gather = move |shard: &Shard, reader: &mut Reader| {
+                let ledger = feed.ledger(job.at, reader)?;
+                feed.with_pages(shard, reader, |toast| {
+                    job.stripe().rows(first, &ledger.state, toast, portion)
+                })
             };
-            job.feed.with_pages(shard, reader, |toast| skeleton::take_apart(stripe, toast, keys))
+            async move {
+                let gathered = self.shard.read(gather).await;
+                gathered
+                    .map_err(|why| Halt::Unavailable(why.to_string()))?
+                    .map_err(Halt::Unreadable)
+            }
         };
-        self.shard.read(take_apart).await
+        // A file that grows by doubling, and its copy in the report.
+        let file_bytes = if self.table.toast_file().is_some() { shares.image_file } else { 0 };
+        let memory_bytes =
+            ROW_GROUP_MEMORY_BYTES + job.pages.len() + 3 * file_bytes.max(job.pages.len());
+        image_of(self.shard.workers.imaging.converse(&*job, memory_bytes as u64, rows).await)
     }
 
     /// It reads the table's images from the bucket, and so proves that the chunks come back from there.
-    async fn take_toast_apart(
-        &self,
-        pages: &Arc<Vec<Page>>,
-    ) -> Result<Result<Image, String>, Refusal> {
-        let (job, pages, runtime) = (self.clone(), pages.clone(), Handle::current());
-        let take_apart = move |shard: &Shard| {
-            let fetch = &mut |extents: &[Extent]| {
-                let all = try_join_all(extents.iter().map(|it| shard.lake.fetch_uncached(it)));
-                Ok(runtime
-                    .block_on(shard.closing.run_until_cancelled(all))
-                    .context("it is rebuilding")??)
-            };
-            let indexes = job.holders.of(job.table.id, skeleton::values_on(&pages).as_ref());
-            let parse = || -> anyhow::Result<Vec<_>> {
-                let bytes: Vec<_> = fetch(&indexes)?;
-                indexes
-                    .iter()
-                    .zip(bytes)
-                    .map(|(index, it)| Ok(Skeleton::parse(index, &it)?))
-                    .collect()
-            };
-            let heaps = parse().map_err(rows::Error::Source)?;
-            let (first_block, key) = (job.stripe.first_block(), job.keys().skeleton);
-            skeleton::take_apart_toast(first_block, &pages, &Vec::from_iter(&heaps), fetch, key)
+    async fn take_toast_apart(&self, pages: &Bytes) -> Result<Result<Image, String>, Refusal> {
+        let searched = pages.clone();
+        let values =
+            self.shard.blocking(move |_| skeleton::values_on(searched.as_chunks().0)).await;
+        let job = TakeToastApart {
+            first_block: self.stripe.first_block(),
+            pages: pages.clone(),
+            indexes: self.holders.of(self.table.id, values.as_ref()),
+            key: self.keys().skeleton,
         };
-        match self.shard.blocking(take_apart).await {
-            Ok(image) => Ok(Ok(image)),
-            Err(rows::Error::Unreadable(why)) => Ok(Err(why)),
-            Err(unavailable) => Err(Refusal::Unavailable(unavailable.to_string())),
-        }
+        let fetch = |extents: Vec<Extent>| async move {
+            let bytes: u64 = extents.iter().map(|extent| extent.bytes).sum();
+            until_room(2 * bytes as usize).await.map_err(|why| why.to_string())?;
+            let all = try_join_all(extents.iter().map(|it| self.shard.lake.fetch_uncached(it)));
+            all.await.map_err(|lost| lost.to_string())
+        };
+        let memory_bytes = ROW_GROUP_MEMORY_BYTES + 4 * pages.len();
+        image_of(self.shard.workers.imaging.converse(&job, memory_bytes as u64, fetch).await)
     }
 
     async fn upload(&self, image: Image, uploaded: &mut Uploaded) -> anyhow::Result<()> {
@@ -197,20 +216,14 @@ impl Job {
 
     /// How the image's rows differ from those that it would replace, if they do.
     async fn difference(&self, image: Vec<DataFile>) -> Result<Option<String>, Refusal> {
-        let (number, columns) = (self.stripe.number, self.table.columns.clone());
+        let number = self.stripe.number;
         let files = self.cut.tables[&self.table.id].files();
         let replaced: Vec<_> = files.filter(|it| it.live_in(number).is_some()).cloned().collect();
         // Then the pages are all there is to go by.
         if replaced.iter().flat_map(DataFile::keys).any(|key| self.lost.contains(key)) {
             return Ok(None);
         }
-        let runtime = Handle::current();
-        let digests = self.shard.blocking(move |shard| {
-            let digest = |files| shard.lake.digest(files, number, &columns);
-            let both = async { tokio::try_join!(digest(&replaced), digest(&image)) };
-            runtime.block_on(shard.closing.run_until_cancelled(both))
-        });
-        match digests.await.ok_or_else(|| Refusal::Unavailable("it is rebuilding".into()))? {
+        match tokio::try_join!(self.digest(replaced), self.digest(image)) {
             Ok((in_lake, on_pages)) if in_lake != on_pages => {
                 METRICS.image_mismatches.inc();
                 let (on_pages, in_lake) = (on_pages.rows, in_lake.rows);
@@ -218,8 +231,29 @@ impl Job {
             }
             Ok(_) => Ok(None),
             Err(error) if error.is::<Lost>() => Ok(None),
-            Err(error) => Err(Refusal::Unavailable(format!("{error:#}"))),
+            Err(error) => match error.downcast() {
+                Ok(Failure::Job(why)) => Ok(Some(format!("its rows cannot be compared: {why}"))),
+                Ok(failure) => Err(Refusal::Unavailable(failure.to_string())),
+                Err(error) => Err(Refusal::Unavailable(format!("{error:#}"))),
+            },
         }
+    }
+
+    async fn digest(&self, files: Vec<DataFile>) -> anyhow::Result<Digest> {
+        let add = |sum: Digest, rows: lake::StoredRows| async move {
+            let memory_bytes = (ROW_GROUP_MEMORY_BYTES + 2 * rows.bytes()) as u64;
+            let job = DigestRows { rows, columns: self.table.columns.clone() };
+            Ok(sum
+                + self
+                    .shard
+                    .workers
+                    .imaging
+                    .run(&job, memory_bytes)
+                    .await?
+                    .map_err(Failure::Job)?)
+        };
+        let all = self.shard.lake.clone().rows_of_stripe(files, self.stripe.number);
+        all.try_fold(Digest::default(), add).await
     }
 
     /// As these parts, or with none as compressed pages.
@@ -247,6 +281,17 @@ impl Job {
         METRICS.table_images.inc();
         Ok(())
     }
+}
+
+fn image_of(
+    outcome: Result<Result<Image, Halt>, Failure>,
+) -> Result<Result<Image, String>, Refusal> {
+    workers::outcome(match outcome {
+        Ok(Ok(image)) => Ok(Ok(image)),
+        Ok(Err(Halt::Unreadable(why))) => Ok(Err(why)),
+        Ok(Err(Halt::Unavailable(why))) => return Err(Refusal::Unavailable(why)),
+        Err(failure) => Err(failure),
+    })
 }
 
 fn failed(error: impl Into<anyhow::Error>) -> Refusal {

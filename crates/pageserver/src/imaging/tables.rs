@@ -24,6 +24,7 @@ use super::{IDLE_PASS_INTERVAL, PASS_PAUSE, has_room, losses, tidiness};
 use crate::feed::Feed;
 use crate::health::Concern;
 use crate::ingest::Ingest;
+use crate::memory::until_room;
 use crate::metrics::METRICS;
 use crate::remote::all_manifests;
 use crate::shard::Shard;
@@ -31,8 +32,6 @@ use crate::shard::Shard;
 /// On all shards together. They count towards the files by which cuts are paced.
 const IMAGES_PER_CUT: usize = 6;
 
-/// Of the pages in memory. Their rows and the two files take about as much again.
-const IMAGING_BYTES_MAX: u32 = 256 << 20;
 const IMAGES_AT_ONCE_MAX: u32 = 32;
 
 /// A stripe that was kept as pages is not tried again sooner, unless someone asks.
@@ -87,7 +86,7 @@ impl TableImager {
         TableImager {
             replicas: PageClient::new(&shard.config.cluster),
             credit: Credit::new(shard.layers().position()).into(),
-            room: Semaphore::new(IMAGING_BYTES_MAX as usize),
+            room: Semaphore::new(shard.shares.imaged_pages as usize),
             cut: Mutex::default(),
             refused: Mutex::default(),
             shard,
@@ -240,9 +239,12 @@ impl TableImager {
         holders: &Arc<Holders>,
     ) -> Result<(), Refusal> {
         let (shard, stripe) = (&self.shard, candidate.stripe);
-        let weight = (candidate.cost_bytes() as u32).max(IMAGING_BYTES_MAX / IMAGES_AT_ONCE_MAX);
+        let room = shard.shares.imaged_pages;
+        let weight = (candidate.cost_bytes() as u32).clamp(room / IMAGES_AT_ONCE_MAX, room);
         let _room = self.room.acquire_many(weight).await;
         shard.until_layers(|layers| !shard.is_backlog_full(layers)).await;
+        // The pages, and a copy of them or the image on its way between the processes.
+        until_room(3 * weight as usize).await?;
         let job = Job {
             shard: shard.clone(),
             feed: self.feed.clone(),

@@ -93,9 +93,7 @@ impl Applier {
             let tables = self.shard.view().tables;
             let sizes = tables.iter().map(|table| table.read().memory_bytes() as i64);
             METRICS.table_bytes.set(sizes.sum());
-            if self.batch.table.read().memory_bytes()
-                >= self.shard.config.cluster.pageserver.memory_table_bytes
-            {
+            if self.batch.table.read().memory_bytes() >= self.shard.shares.memory_table {
                 self.change_table()?;
             }
         }

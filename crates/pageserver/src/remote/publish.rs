@@ -29,9 +29,6 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// A long backlog is published in steps, so that a failure does not cost all of the work.
 const ROUND_CHANGE_BYTES_MAX: u64 = 2 << 30;
 
-/// An object is held in memory while it is sent, so these bound a round's memory.
-const MERGED_BYTES_MAX: u64 = 128 << 20;
-const UPLOADING_BYTES_MAX: u64 = 1 << 30;
 const LAYER_UPLOADS_MAX: usize = 64;
 
 /// A snapshot is due once the change layers since the last are this many times its size...
@@ -113,7 +110,7 @@ async fn merge_backlog(shard: &Arc<Shard>) -> Result<Span> {
     let mut round_bytes = 0;
     for layer in layers.own_changes() {
         match groups.last_mut() {
-            Some(group) if bytes_of(group) + layer.bytes <= MERGED_BYTES_MAX => {
+            Some(group) if bytes_of(group) + layer.bytes <= shard.shares.layer => {
                 group.push(layer.clone())
             }
             _ => groups.push(vec![layer.clone()]),
@@ -209,9 +206,11 @@ fn next_manifest(
 }
 
 async fn upload_layers(shard: &Arc<Shard>, layers: Vec<Published>) -> Result<()> {
-    let room = &Semaphore::new(UPLOADING_BYTES_MAX as usize);
+    // An object is held in memory while it is sent.
+    let bytes_max = shard.shares.transfers;
+    let room = &Semaphore::new(bytes_max as usize);
     let upload = |published: Published| async move {
-        let _room = room.acquire_many(published.layer.bytes.min(UPLOADING_BYTES_MAX) as u32).await;
+        let _room = room.acquire_many(published.layer.bytes.min(bytes_max.into()) as u32).await;
         let path = shard.bucket.layer_path(&published);
         let read = shard.blocking(move |shard| shard.disk.object(&published.layer));
         let bytes = read.await.inspect_err(|error| {

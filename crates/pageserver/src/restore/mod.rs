@@ -132,7 +132,7 @@ impl Survey {
     ) -> Result<T> {
         let (bucket, scratch) = (&self.shards[shard].0, tempfile::tempdir()?);
         let (cluster, shards) = (self.cluster.id, self.cluster.shards);
-        let disk = Disk::open(scratch.path(), Owner { cluster, shard: shard as u32, shards })?;
+        let disk = Disk::open(scratch.path(), Owner { cluster, shard: shard as u32, shards }, 0)?;
         let layers = LayerMap::new(Catalog { manifest: manifest.clone().into(), own: Vec::new() });
         let view = View { applied: manifest.position, layers: layers.into(), ..View::default() };
         let fetch = async |layer| {

@@ -18,7 +18,7 @@ pub use plan::{ChangedBlocks, Plan};
 pub use task::Task;
 
 use crate::cursor::Unsettled;
-use crate::{Batch, TableId};
+use crate::{Batch, TableId, Tuples};
 
 /// Which tables a reader wants. The default is all of them, each with as few rows as possible.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,8 +52,9 @@ pub struct Changes {
 }
 
 pub struct Piece {
-    /// `None` if no row began or ended.
-    pub changes: Option<Changes>,
+    /// As in [`Changes`], but not yet decoded.
+    pub ended: Vec<HeapAddress>,
+    pub born: Tuples,
     pub progress: Progress,
 }
 

@@ -8,13 +8,9 @@ use pgformat::page::PageBytes;
 use pgformat::relation::{BlockNumber, Fork};
 
 use super::plan::Comparison;
-use super::{Changes, Piece, Place, Progress};
-use crate::batch::BatchBuilder;
+use super::{Piece, Place, Progress};
 use crate::cursor::Unsettled;
-use crate::{Error, Pages, TableId};
-
-/// A piece ends with the row that takes it past this. One page can point to gigabytes.
-const PIECE_BYTES_MAX: usize = 16 << 20;
+use crate::{Error, Gatherer, Pages, Portion, TableId};
 
 const PAST_EVERY_ROW: HeapAddress = HeapAddress { block: BlockNumber::MAX, slot: u16::MAX };
 
@@ -29,7 +25,7 @@ pub struct Task {
 
 struct Findings<'a> {
     ended: Vec<HeapAddress>,
-    born: BatchBuilder<'a>,
+    born: Gatherer<'a>,
     unsettled: Unsettled,
 }
 
@@ -42,29 +38,43 @@ impl Task {
         self.blocks.len()
     }
 
-    /// Returns a piece, and what is left of the task if that did not hold it all. An error is the
-    /// source's: a table that cannot be read gives a piece that says so.
-    pub fn run(&self, pages: &mut dyn Pages) -> anyhow::Result<(Piece, Option<Task>)> {
-        match self.compare(pages) {
-            Ok(outcome) => Ok(outcome),
+    /// What is left of the task after its piece.
+    pub fn rest(&self, progress: &Progress) -> Option<Task> {
+        let first = progress.next.address;
+        let blocks = self.blocks[self.blocks.partition_point(|it| *it < first.block)..].to_vec();
+        (!blocks.is_empty()).then(|| Task { comparison: self.comparison.clone(), blocks, first })
+    }
+
+    /// An error is the source's: a table that cannot be read gives a piece that says so.
+    pub fn run(&self, pages: &mut dyn Pages, portion: Portion) -> anyhow::Result<Piece> {
+        match self.compare(pages, portion) {
+            Ok(piece) => Ok(piece),
             Err(Error::Source(error)) => Err(error),
             Err(Error::Unreadable(why)) => {
-                let next = Place { table: self.table(), address: PAST_EVERY_ROW };
-                let progress =
-                    Progress { next, unsettled: Unsettled::default(), failure: Some(why) };
-                Ok((Piece { changes: None, progress }, None))
+                let born = self.gatherer(portion).finish();
+                Ok(Piece { ended: Vec::new(), born, progress: self.failure(why) })
             }
         }
     }
 
-    fn compare(&self, pages: &mut dyn Pages) -> Result<(Piece, Option<Task>), Error> {
-        let Comparison { table, storage, before, after } = &*self.comparison;
-        let born = BatchBuilder::new(table, after.position, after.ledger.state());
+    pub fn failure(&self, why: String) -> Progress {
+        let next = Place { table: self.table(), address: PAST_EVERY_ROW };
+        Progress { next, unsettled: Unsettled::default(), failure: Some(why) }
+    }
+
+    fn gatherer(&self, portion: Portion) -> Gatherer<'_> {
+        let Comparison { table, after, .. } = &*self.comparison;
+        Gatherer::new(table, after.position, after.ledger.state(), portion)
+    }
+
+    fn compare(&self, pages: &mut dyn Pages, portion: Portion) -> Result<Piece, Error> {
+        let Comparison { storage, before, after, .. } = &*self.comparison;
+        let born = self.gatherer(portion);
         let mut findings = Findings { ended: Vec::new(), born, unsettled: Unsettled::default() };
         let (mut old, mut new) = ([0; PAGE_BYTES], [0; PAGE_BYTES]);
         let mut next = self.first;
 
-        for (index, &block) in self.blocks.iter().enumerate() {
+        for &block in &self.blocks {
             let page = storage.file.fork(Fork::Main).page(block);
             if let Some(before) = before {
                 pages.read(page, before.position, &mut old)?;
@@ -77,12 +87,11 @@ impl Task {
             if let Some(first) =
                 stop.map_err(|error| error.within(format_args!("block {block}")))?
             {
-                let (comparison, blocks) = (self.comparison.clone(), self.blocks[index..].to_vec());
-                return Ok((self.piece(findings, first), Some(Task { comparison, blocks, first })));
+                return Ok(self.piece(findings, first));
             }
             next = HeapAddress { block: block + 1, slot: 0 };
         }
-        Ok((self.piece(findings, next), None))
+        Ok(self.piece(findings, next))
     }
 
     /// Returns the address to go on from, if the piece is full before the page's end.
@@ -105,7 +114,7 @@ impl Task {
             if address < self.first {
                 continue;
             }
-            if findings.born.bytes() > PIECE_BYTES_MAX {
+            if findings.born.is_full() {
                 return Ok(Some(address));
             }
             let mut was = None;
@@ -137,9 +146,9 @@ impl Task {
 
     fn piece(&self, Findings { ended, born, unsettled }: Findings, next: HeapAddress) -> Piece {
         let (table, born) = (self.table(), born.finish());
-        let is_empty = ended.is_empty() && born.is_empty();
         Piece {
-            changes: (!is_empty).then_some(Changes { table, ended, born }),
+            ended,
+            born,
             progress: Progress { next: Place { table, address: next }, unsettled, failure: None },
         }
     }

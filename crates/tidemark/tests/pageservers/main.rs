@@ -5,3 +5,4 @@ mod damage;
 mod replicas;
 mod support;
 mod uploads;
+mod values;

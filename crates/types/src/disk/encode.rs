@@ -17,32 +17,39 @@ pub(super) const LENGTH_WORD_BYTES: usize = 4;
 /// The inverse of [`super::Decoder`].
 pub struct Encoder<'a> {
     stored: &'a Stored,
-    column: &'a ArrayRef,
-    way: Way<'a>,
+    column: ArrayRef,
+    way: Way,
     scratch: Vec<u8>,
 }
 
 /// The common types come straight out, and long values are not copied on the way.
-enum Way<'a> {
+enum Way {
     Numbers { bytes: Buffer, width: usize },
-    Texts(&'a arrow_array::StringViewArray),
-    Bytes(&'a arrow_array::BinaryViewArray),
+    Texts(arrow_array::StringViewArray),
+    Bytes(arrow_array::BinaryViewArray),
     Values,
 }
 
 impl<'a> Encoder<'a> {
-    pub fn new(stored: &'a Stored, column: &'a ArrayRef) -> Encoder<'a> {
+    pub fn new(stored: &'a Stored, column: &ArrayRef) -> Encoder<'a> {
         use PgType::{Bpchar, Bytea, Json, Numeric, Opaque, Text, Varchar};
         let way = match &stored.ty {
-            Text | Varchar(_) | Bpchar(_) | Json => column.as_string_view_opt().map(Way::Texts),
-            Bytea | Opaque(_) => column.as_binary_view_opt().map(Way::Bytes),
+            Text | Varchar(_) | Bpchar(_) | Json => {
+                column.as_string_view_opt().cloned().map(Way::Texts)
+            }
+            Bytea | Opaque(_) => column.as_binary_view_opt().cloned().map(Way::Bytes),
             Numeric(_) => None,
             _ => column.data_type().primitive_width().map(|width| {
                 let data = column.to_data();
                 Way::Numbers { bytes: data.buffers()[0].slice(data.offset() * width), width }
             }),
         };
-        Encoder { stored, column, way: way.unwrap_or(Way::Values), scratch: Vec::new() }
+        Encoder {
+            stored,
+            column: column.clone(),
+            way: way.unwrap_or(Way::Values),
+            scratch: Vec::new(),
+        }
     }
 
     /// A row's contents, with no length word. `None` for a null, a value that is withheld, or if
@@ -53,7 +60,7 @@ impl<'a> Encoder<'a> {
             return None;
         }
         // Making its contents would take all that withholding it has saved.
-        if !matches!(self.way, Way::Numbers { .. }) && Withheld::at(self.column, row).is_some() {
+        if !matches!(self.way, Way::Numbers { .. }) && Withheld::at(&self.column, row).is_some() {
             return None;
         }
         Some(match &self.way {
@@ -62,7 +69,7 @@ impl<'a> Encoder<'a> {
             Way::Bytes(bytes) => bytes.value(row),
             Way::Values => {
                 self.scratch.clear();
-                let value = Value::at(self.column, row, &self.stored.ty).ok()?;
+                let value = Value::at(&self.column, row, &self.stored.ty).ok()?;
                 self.stored.write(&value, &mut self.scratch)?;
                 &self.scratch
             }
