@@ -1,5 +1,5 @@
 -- A cursor must not see what its own transaction writes later. That rests on command ids, which the
--- log lacks, so it fails if a page is evicted while its writer still runs.
+-- log lacks, so it fails if a page comes back without them while its writer still runs.
 CREATE TABLE drafts (id int, version int, pad char(200));
 CREATE TABLE ballast AS SELECT i, ''::char(500) pad FROM generate_series(1, 600) i;
 ALTER TABLE ballast SET (fillfactor = 10);

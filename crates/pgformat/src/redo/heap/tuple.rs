@@ -91,7 +91,7 @@ impl<'a> Tuple<'a> {
     }
 
     /// The log has no command ids. They matter only to the writing transaction, and the primary
-    /// keeps its own copy of the page until that has ended.
+    /// keeps its own copy of the page until that has ended, or puts them back.
     pub fn forget_command(&mut self) {
         page::put_u32(self.0, COMMAND, 0);
         self.set_flags(INFOMASK, COMBO_COMMAND, false);
