@@ -108,7 +108,7 @@ test-regress:
 	cargo build --locked --workspace --bin tidemark --example regress
 	target/debug/examples/regress $(or $(SOURCE),$(error say where PostgreSQL's source is: make test-regress SOURCE=...))
 
-# Generated conversations, pooled and not: 240 instead of 8, which is each setting five times. About ten minutes.
+# Generated conversations, pooled and not: 240 instead of 8, which is each setting five times. About a quarter of an hour.
 .PHONY: test-pool
 CONVERSATIONS ?= 240
 test-pool:

@@ -36,7 +36,7 @@ slow, timing, proxy or mypy), with every session pooled:
 | Before, with backends of their own | 65 | |
 | Before, pooled | 100 | 33 tests |
 | With signals | 65 | 3 |
-| With a session's own notifications bearing its id | AFTER1 | AFTER2 |
+| With a session's own notifications bearing its id | 62 | 0 |
 
 Three of the first 65 were ours as well: libpq 18 sends a cancel under TLS, and we closed the socket without TLS's `close_notify`.
 Our tests had cancelled only in the clear. The gateway and the query node now announce the end. The other 62 fail with and without the pool;
