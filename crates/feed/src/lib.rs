@@ -8,7 +8,7 @@ pub mod born;
 pub mod protocol;
 mod replicas;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ use base::Lsn;
 use futures::future::try_join_all;
 use node::ClusterConfig;
 pub use pageclient::{Error, ReadAt};
-use parking_lot::Mutex;
-use rows::{Catalog, Changes, Cursor, Scope, TableId};
+use rows::diff::{Outline, Place};
+use rows::{Catalog, Changes, Cursor, HeapAddress, Scope, TableId, Xid};
 
 use protocol::{EncodedPiece, Opening, Question, Reply};
 use replicas::{Link, Replicas};
@@ -27,70 +27,102 @@ const OPENING_HEAD_START: Duration = Duration::from_millis(100);
 /// Longer, because the other replica must first find again what has changed.
 const PIECE_HEAD_START: Duration = Duration::from_millis(500);
 
-/// One for each reader that shares the client and follows the log.
-const CATALOGS_MAX: usize = 8;
-
 #[derive(Clone, Debug)]
 pub struct Request {
     pub from: Cursor,
     /// The difference ends at the newest position in this range that a pageserver has applied. To
     /// wait for news, begin the range just after the cursor.
     pub to: ReadAt,
+    /// It may end before that range, if another reader's step has just ended there. Readers that
+    /// follow the log then take the same steps, and each is computed once.
+    pub is_step: bool,
     pub scope: Scope,
+    pub known: Known,
+}
+
+/// A catalog that the reader has, so that it need not be sent.
+#[derive(Clone, Debug)]
+pub enum Known {
+    Nothing,
+    AtStart(Arc<Catalog>),
+    /// For a difference to exactly its position.
+    AtEnd(Arc<Catalog>),
 }
 
 impl Request {
-    /// For all tables.
+    /// For all tables that are not behind.
     pub fn new(from: Cursor, to: ReadAt) -> Request {
-        Request { from, to, scope: Scope::default() }
+        Request { from, to, is_step: false, scope: Scope::default(), known: Known::Nothing }
+    }
+
+    /// For some tables, to a position whose catalog the reader has.
+    pub fn only(tables: BTreeSet<TableId>, from: Cursor, to: &Target) -> Request {
+        let scope = Scope { only: Some(tables), ..Scope::default() };
+        let known = Known::AtEnd(to.catalog.clone());
+        Request { scope, known, ..Request::new(from, ReadAt::exactly(to.position)) }
     }
 }
 
-type CatalogAt = (Lsn, Arc<Catalog>);
+/// A position and its catalog.
+#[derive(Clone)]
+pub struct Target {
+    pub position: Lsn,
+    pub catalog: Arc<Catalog>,
+}
 
 #[derive(Clone)]
 pub struct FeedClient {
     shards: Arc<[Arc<Replicas>]>,
-    /// At the ends of the latest differences, newest first, so that only changes need to be sent.
-    catalogs: Arc<Mutex<VecDeque<CatalogAt>>>,
 }
 
 impl FeedClient {
     pub fn new(cluster: &ClusterConfig) -> FeedClient {
         let shards = (0..cluster.shards.max(1)).map(|shard| Replicas::new(cluster, shard).into());
-        FeedClient { shards: shards.collect(), catalogs: Arc::default() }
+        FeedClient { shards: shards.collect() }
     }
 
     /// The catalog alone, and its position.
     pub async fn catalog(&self, at: ReadAt) -> Result<(Lsn, Arc<Catalog>), Error> {
         let scope = Scope { only: Some([].into()), ..Scope::default() };
-        let mut diff = self.diff(Request { from: Cursor::default(), to: at, scope }).await?;
+        let mut diff = self.diff(Request { scope, ..Request::new(Cursor::default(), at) }).await?;
         while diff.next().await?.is_some() {}
         Ok((diff.position, diff.catalog))
     }
 
-    pub async fn diff(&self, Request { from, mut to, scope }: Request) -> Result<Diff, Error> {
-        let start = from.position().unwrap_or(Lsn::ZERO);
-        to.not_before = to.not_before.max(start);
+    /// Sends the tables whole if where they stand is no longer retained.
+    pub async fn diff_or_whole(&self, request: Request) -> Result<Diff, Error> {
+        match self.diff(request.clone()).await {
+            Err(Error::OutsideRetention { at, .. }) if Some(at) == request.from.position() => {
+                self.diff(Request { from: Cursor::default(), ..request }).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    pub async fn diff(&self, request: Request) -> Result<Diff, Error> {
+        let Request { from, mut to, is_step, scope, known } = request;
+        to.not_before = to.not_before.max(from.position().unwrap_or(Lsn::ZERO));
         if to.not_after < to.not_before {
             let problem =
                 format!("a difference cannot go from {} back to {}", to.not_before, to.not_after);
             return Err(Error::Failed(problem));
         }
-        let known = self.catalogs.lock().iter().find(|(at, _)| *at == start).map(|it| it.1.clone());
-        let mut question = Question {
-            from: from.into(),
-            to,
-            scope: scope.into(),
-            opening: if known.is_some() { Opening::CatalogChanges } else { Opening::WholeCatalog },
-            first: Default::default(),
+        let (opening, known) = match known {
+            Known::AtStart(catalog) if from.position().is_some() => {
+                (Opening::CatalogChanges, Some(catalog))
+            }
+            Known::AtEnd(catalog) => (Opening::NoCatalog, Some(catalog)),
+            _ => (Opening::WholeCatalog, None),
         };
+        let (from, scope, first) = (from.into(), scope.into(), Default::default());
+        let mut question = Question { from, to, is_step, scope, opening, first };
 
         // The first shard chooses the position, and the others must follow.
         let (link, reply) = self.shards[0].ask(None, &question, OPENING_HEAD_START).await?;
-        let Reply::Opening { outline, catalog } = reply else { return Err(out_of_turn()) };
-        let catalog = self.remember(outline.position, catalog.apply(known)?);
-        (question.to, question.opening) = (ReadAt::exactly(outline.position), Opening::None);
+        let Reply::Opening { outline, catalog, age } = reply else { return Err(out_of_turn()) };
+        let catalog = catalog.apply(known)?;
+        question.to = ReadAt::exactly(outline.position);
+        (question.is_step, question.opening) = (false, Opening::None);
 
         let mut link = Some(link);
         let stream = |replicas: &Arc<Replicas>| ShardStream {
@@ -102,60 +134,104 @@ impl FeedClient {
         };
         let streams = self.shards.iter().map(stream).collect();
         let mut cursor = Cursor::clone(&question.from);
-        cursor.begin(&outline);
-        Ok(Diff { position: outline.position, catalog, reset: outline.reset, cursor, streams })
-    }
-
-    fn remember(&self, position: Lsn, mut catalog: Arc<Catalog>) -> Arc<Catalog> {
-        let mut catalogs = self.catalogs.lock();
-        if let Some((_, newest)) = catalogs.front() {
-            if catalog != *newest {
-                Arc::make_mut(&mut catalog).share_with(newest);
-            } else {
-                catalog = newest.clone();
-            }
-        }
-        catalogs.push_front((position, catalog.clone()));
-        catalogs.truncate(CATALOGS_MAX);
-        catalog
+        cursor.begin(&outline, &catalog);
+        let Outline { position, reset, fulfilled, .. } = outline;
+        Ok(Diff { position, age, catalog, reset, fulfilled, start: question.from, cursor, streams })
     }
 }
 
 /// A difference that is being read.
+///
+/// A table can be left behind at any point in it. So whatever this says of a table counts only if
+/// the cursor at the end does not have that table behind.
 pub struct Diff {
     /// Where it ends.
     pub position: Lsn,
+    /// How long ago another reader's step ended there. Zero if none did.
+    pub age: Duration,
     /// At that position. A table that it lacks has been dropped.
     pub catalog: Arc<Catalog>,
     /// The reader must forget all that it has of these tables. All their rows follow, if any.
     pub reset: BTreeSet<TableId>,
+    /// See [`Outline::fulfilled`].
+    pub fulfilled: Vec<(TableId, Xid)>,
+    start: Arc<Cursor>,
     cursor: Cursor,
     streams: Vec<ShardStream>,
 }
 
+/// One piece of a difference.
+pub enum News {
+    Committed(Changes),
+    /// Of what an open transaction's commit would do. `changes` are to the rows that it would add.
+    Foreseen { table: TableId, xid: Xid, doomed: Vec<HeapAddress>, changes: Option<Changes> },
+}
+
+impl News {
+    pub fn table(&self) -> TableId {
+        match self {
+            News::Committed(Changes { table, .. }) | News::Foreseen { table, .. } => *table,
+        }
+    }
+}
+
 impl Diff {
+    pub fn target(&self) -> Target {
+        Target { position: self.position, catalog: self.catalog.clone() }
+    }
+
+    /// For a reader that has asked for nothing to be foreseen.
+    pub async fn next(&mut self) -> Result<Option<Changes>, Error> {
+        match self.news().await? {
+            Some(News::Committed(changes)) => Ok(Some(changes)),
+            Some(News::Foreseen { .. }) => Err(out_of_turn()),
+            None => Ok(None),
+        }
+    }
+
     /// Tables come one after another in the order of their ids. Within a table, each shard's
     /// changes come together, in the order of their addresses. Cancelling this loses nothing.
-    pub async fn next(&mut self) -> Result<Option<Changes>, Error> {
+    pub async fn news(&mut self) -> Result<Option<News>, Error> {
         loop {
             try_join_all(self.streams.iter_mut().map(ShardStream::fill)).await?;
             let heads = self.streams.iter_mut().map(|stream| &mut stream.head);
             let first = heads.filter(|head| head.is_some()).min_by_key(|head| table_of(head));
-            let Some(head) = first else { return Ok(None) };
+            let Some(mut piece) = first.and_then(Option::take) else { return Ok(None) };
 
-            let changes = head.as_ref().map(|piece| piece.changes(&self.catalog)).transpose()?;
-            head.take().into_iter().for_each(|piece| self.cursor.record(piece.progress));
-            let is_readable = |it: &Changes| !self.cursor.failures().contains_key(&it.table);
-            if let Some(changes) = changes.flatten().filter(is_readable) {
-                return Ok(Some(changes));
+            let (Place { table, foreseen, .. }, changes) =
+                (piece.progress.next, piece.changes(&self.catalog));
+            let doomed = std::mem::take(&mut piece.progress.doomed);
+            self.cursor.record(piece.progress, &self.start);
+            match (changes, foreseen) {
+                _ if self.is_behind(table) => {}
+                (Err(error), _) => self.leave(table, Some(error.to_string())),
+                (Ok(Some(changes)), None) => return Ok(Some(News::Committed(changes))),
+                (Ok(changes), Some(xid)) if self.cursor.foresees(table, xid) => {
+                    return Ok(Some(News::Foreseen { table, xid, doomed, changes }));
+                }
+                _ => {}
             }
         }
     }
 
-    /// Where to go on from. Its failures name the tables whose changes were incomplete.
+    /// As far as it has been read.
+    pub fn is_behind(&self, table: TableId) -> bool {
+        self.cursor.behind().contains_key(&table)
+    }
+
+    /// For a table whose changes the reader cannot take. No more of them are given.
+    pub fn leave(&mut self, table: TableId, failure: Option<String>) {
+        self.cursor.leave(table, &self.start, failure);
+    }
+
+    pub fn stop_foreseeing(&mut self, table: TableId, xid: Xid) {
+        self.cursor.stop_foreseeing(table, xid);
+    }
+
+    /// Where to go on from.
     ///
     /// # Panics
-    /// Unless [`Diff::next`] has returned `None`.
+    /// Unless all has been read.
     pub fn into_cursor(self) -> Cursor {
         assert!(self.streams.iter().all(|stream| stream.is_done), "the difference is not all read");
         self.cursor

@@ -27,6 +27,8 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Question {
     pub from: Arc<Cursor>,
     pub to: ReadAt,
+    /// See [`crate::Request::is_step`].
+    pub is_step: bool,
     pub scope: Arc<Scope>,
     pub opening: Opening,
     /// All before this is left out.
@@ -39,12 +41,15 @@ pub enum Opening {
     WholeCatalog,
     /// The reader has the catalog at its cursor.
     CatalogChanges,
+    /// The reader has the catalog at the far end.
+    NoCatalog,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Heartbeat,
-    Opening { outline: Outline, catalog: CatalogUpdate },
+    /// `age` is how long ago the position was chosen, for another reader.
+    Opening { outline: Outline, catalog: CatalogUpdate, age: Duration },
     Piece(EncodedPiece),
     End,
     Refused(Refusal),
@@ -76,11 +81,14 @@ impl CatalogUpdate {
             Ok((oid, database.ok_or(Error::Failed("a pageserver left out a database".into()))?))
         };
         let databases = self.databases.into_iter().map(database).collect::<Result<_, Error>>()?;
-        Ok(Catalog { databases, roles: self.roles.unwrap_or_else(|| known.roles.clone()) }.into())
+        let mut catalog =
+            Catalog { databases, roles: self.roles.unwrap_or_else(|| known.roles.clone()) };
+        catalog.share_with(&known);
+        Ok(if catalog == *known { known } else { catalog.into() })
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct EncodedPiece {
     pub progress: Progress,
     ended: Vec<HeapAddress>,
@@ -91,6 +99,14 @@ pub struct EncodedPiece {
 impl EncodedPiece {
     pub fn new(progress: Progress, ended: Vec<HeapAddress>, born: Bytes) -> EncodedPiece {
         EncodedPiece { progress, ended, born }
+    }
+
+    pub fn without_rows(progress: Progress) -> EncodedPiece {
+        EncodedPiece { progress, ended: Vec::new(), born: Bytes::new() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.born.len() + size_of_val(&*self.ended) + size_of_val(&*self.progress.doomed)
     }
 
     pub(crate) fn changes(&self, catalog: &Catalog) -> Result<Option<Changes>, Error> {

@@ -51,6 +51,11 @@ pub struct Lost {
     problem: &'static str,
 }
 
+/// The store did not answer this time. Nothing is known to be wrong with the object.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub(crate) String);
+
 pub async fn fetch(store: &dyn ObjectStore, extent: &Extent) -> Result<Bytes> {
     let (path, lost) =
         (Path::from(&*extent.key), |problem| Lost { key: extent.key.clone(), problem });
@@ -80,7 +85,11 @@ pub struct Uploads {
 
 impl Uploads {
     pub fn new(store: Arc<dyn ObjectStore>) -> Uploads {
-        Uploads { store, in_flight: InFlight::new(u64::MAX), tasks: JoinSet::new(), started: 0 }
+        Uploads::within(InFlight::new(u64::MAX), store)
+    }
+
+    pub(crate) fn within(in_flight: InFlight, store: Arc<dyn ObjectStore>) -> Uploads {
+        Uploads { store, in_flight, tasks: JoinSet::new(), started: 0 }
     }
 
     /// Waits only for room. No key is ever used for other bytes, so a request whose fate is unknown

@@ -12,7 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -188,7 +188,7 @@ impl Cache {
         let load = self.loads.lock().entry(extent.clone()).or_insert_with(start).clone();
         load.await.map_err(|error| match error.downcast_ref::<Lost>() {
             Some(lost) => lost.clone().into(),
-            None => anyhow!("{error:#}"),
+            None => bucket::Unavailable(format!("{error:#}")).into(),
         })
     }
 

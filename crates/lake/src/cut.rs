@@ -1,7 +1,7 @@
 //! A cut: every table of every database at one position, as data files less deletion vectors.
 //!
-//! A cut's object holds the listings of the file groups that changed, then the cut itself. The
-//! listings of all other groups stay in the objects of earlier cuts.
+//! A table that could not be written in time is *held back*: the cut has it as it was at an earlier
+//! position, and its cursor says at which and why. `cut_object` says how a cut is stored.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,10 +15,10 @@ use roaring::RoaringBitmap;
 use rows::{Catalog, Column, Cursor, TableId, TableKind};
 use serde::{Deserialize, Serialize};
 
+use crate::cut_object::Parts;
 use crate::data_file::FileIndex;
 use crate::extent::{Blob, Extent};
 use crate::iceberg::{Manifest, Snapshot};
-use crate::sealed::{seal, unseal};
 use crate::statistics::Statistics;
 
 /// Names a cut: when it was begun, in milliseconds since 1970, but always later than the cut before.
@@ -41,16 +41,35 @@ impl Stamp {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Cut {
     pub position: Lsn,
     pub stamp: Stamp,
+    /// All that was committed by here is in it, but for the tables that cannot be written.
+    pub complete_through: Lsn,
     /// Where a difference from this cut starts.
     pub cursor: Cursor,
     pub catalog: Arc<Catalog>,
-    /// Every table that has rows of its own and can be read.
+    /// Every table that has rows of its own, at the position that the cursor has for it.
     pub tables: BTreeMap<TableId, Arc<Table>>,
     pub(crate) families: BTreeMap<TableId, Family>,
+    pub(crate) unfinished: Option<Unfinished>,
+    pub(crate) parts: Parts,
+}
+
+/// What the tables that were still being written when a cut was published may bring to later ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unfinished {
+    /// The least of their objects' stamps.
+    pub(crate) stamp: Stamp,
+    pub(crate) oldest_image: Lsn,
+}
+
+impl Unfinished {
+    pub fn and(self, other: Unfinished) -> Unfinished {
+        let oldest_image = self.oldest_image.min(other.oldest_image);
+        Unfinished { stamp: self.stamp.min(other.stamp), oldest_image }
+    }
 }
 
 impl Cut {
@@ -58,10 +77,27 @@ impl Cut {
         self.tables.values().flat_map(|table| table.files())
     }
 
+    pub fn is_held_back(&self, table: TableId) -> bool {
+        self.cursor.behind().contains_key(&table)
+    }
+
+    /// Those that are at the cut's own position.
+    pub fn current_tables(&self) -> impl Iterator<Item = (&TableId, &Arc<Table>)> {
+        self.tables.iter().filter(|(id, _)| !self.is_held_back(**id))
+    }
+
+    /// An object that a later cut has and this one lacks has a greater stamp, or is an image.
+    pub(crate) fn settled_stamp(&self) -> Stamp {
+        self.unfinished.map_or(self.stamp, |it| Stamp(it.stamp.0.saturating_sub(1)))
+    }
+
     /// What other engines read under a table's name: the rows that a query on it returns.
     pub(crate) fn snapshot(&self, table: &rows::Table) -> Option<(&Snapshot, Vec<&Group>)> {
         let (snapshot, members) = match Family::is_headed_by(table) {
-            true => self.families.get(&table.id).map(|it| (&it.snapshot, &it.members[..]))?,
+            true => {
+                let family = self.families.get(&table.id).filter(|it| it.whole_at.is_none())?;
+                (&family.snapshot, &family.members[..])
+            }
             false => (&self.tables.get(&table.id)?.snapshot, std::slice::from_ref(&table.id)),
         };
         let members = members.iter().filter_map(|id| self.tables.get(id));
@@ -75,6 +111,8 @@ pub struct Family {
     /// Those that have rows of their own.
     pub members: Vec<TableId>,
     pub snapshot: Snapshot,
+    /// While a member is held back: the last cut that had them all. Only there is the snapshot good.
+    pub whole_at: Option<Lsn>,
 }
 
 impl Family {
@@ -125,6 +163,8 @@ pub struct Group {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Listing {
+    /// The cut that takes the group in will write it.
+    Unwritten,
     InThisCut(Range<u64>),
     At(Blob),
 }
@@ -229,31 +269,4 @@ pub struct DeletionVector {
     pub rows: u64,
     /// The cut that wrote it.
     pub added: Stamp,
-}
-
-/// A cut's object while it is being put together.
-#[derive(Default)]
-pub struct CutObject(Vec<u8>);
-
-impl CutObject {
-    pub fn add_listing(&mut self, files: &[DataFile]) -> Listing {
-        let start = self.0.len() as u64;
-        self.0.extend(seal(files));
-        Listing::InThisCut(start..self.0.len() as u64)
-    }
-
-    pub fn finish(mut self, cut: &Cut) -> Vec<u8> {
-        let start = self.0.len() as u64;
-        self.0.extend(seal(cut));
-        self.0.extend(start.to_le_bytes());
-        self.0
-    }
-
-    /// The cut, without its groups' files.
-    pub fn parse(object: &[u8]) -> Result<Cut> {
-        let sealed = object.split_last_chunk().and_then(|(rest, start)| {
-            rest.get(usize::try_from(u64::from_le_bytes(*start)).ok()?..)
-        });
-        unseal(sealed.context("it is cut short")?)
-    }
 }

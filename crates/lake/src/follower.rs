@@ -43,15 +43,16 @@ impl Lake {
         let head = self.refreshed_head().await?.head;
         let (published, stamp) =
             head.newest().map(|entry| (entry.position, entry.stamp)).unwrap_or_default();
-        let current = newest.borrow().as_ref().map(|cut| cut.stamp);
-        if current >= Some(stamp) {
+        let current = newest.borrow().clone();
+        if current.as_ref().is_some_and(|current| current.stamp >= stamp) {
             return Ok(());
         }
         let cut = self.cut_at_or_before(published).await?;
         if current.is_none() {
             newest.send_replace(Some(cut.clone()));
         }
-        let wanted = self.worth_fetching(&cut, current.unwrap_or_default());
+        let fetched = current.as_ref().map(|current| current.settled_stamp());
+        let wanted = self.worth_fetching(&cut, fetched.unwrap_or_default());
         for _ in 0..PREFETCH_ATTEMPTS {
             match self.prefetch(&wanted).await {
                 Ok(()) => break,

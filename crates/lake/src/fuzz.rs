@@ -2,14 +2,17 @@
 
 use rows::HeapAddress;
 
-use crate::cut::{Cut, CutObject, DataFile};
+use crate::cut::DataFile;
+use crate::cut_object::{self, Root, Section};
 use crate::data_file::FileIndex;
 use crate::head::{Entry, Head};
 use crate::iceberg::puffin;
 
 /// `plain` is tried as each kind of record, as it is before it is sealed.
 pub fn record(plain: &[u8]) -> Option<()> {
-    let _ = CutObject::parse(plain);
+    let _ = cut_object::parse_root(plain);
+    let _ = postcard::from_bytes::<Section>(plain);
+    let _ = postcard::from_bytes::<rows::Catalog>(plain);
     let checksum = crc32fast::hash(plain).to_be_bytes();
     let _ = puffin::read_vector(&[&[0; 4], plain, &checksum].concat());
     let _ = postcard::from_bytes::<Head>(plain);
@@ -19,5 +22,5 @@ pub fn record(plain: &[u8]) -> Option<()> {
         let _ = (addresses.first(), addresses.last(), addresses.rows_of(0));
         addresses.find(0..addresses.rows(), &[HeapAddress { block: 0, slot: 1 }], drop);
     }
-    postcard::from_bytes::<Cut>(plain).ok().map(drop)
+    postcard::from_bytes::<Root>(plain).ok().map(drop)
 }

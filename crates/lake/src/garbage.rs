@@ -1,7 +1,7 @@
 //! Tells which of the lake's objects no retained cut needs, and no later cut ever will.
 //!
-//! A cut refers only to what its predecessor did, to objects with its own stamp, and to the images
-//! that enter it. So it is enough to read the oldest retained cut: whatever is older and not in it is
+//! A cut refers only to what its predecessor did or left unfinished, to objects with its own stamp, and to
+//! the images that enter it. So it is enough to read the oldest retained cut: whatever is older and not in it is
 //! in none of the others either. That finds the leavings of a publisher that died, too.
 
 use std::collections::HashSet;
@@ -23,7 +23,7 @@ pub struct Kept {
 }
 
 impl Lake {
-    /// Gives up the cuts before `position`. `None` if there is no cut to keep yet.
+    /// What the cuts from `position` on need. `None` if there is no cut to keep yet.
     ///
     /// Images from before `position` that have not entered a cut by now are the caller's concern.
     /// An earlier publisher may have some in a draft, so this fails until `generation` has fenced it.
@@ -44,9 +44,10 @@ impl Lake {
         let cut = self.cut(&oldest.extent).await?;
         let records = head.pages.iter().chain([oldest]).map(|entry| &*entry.extent.key);
         let named = keys(&cut).chain(records).map(str::to_owned).collect();
-        let images_from = newer.iter().map(|entry| entry.oldest_image).fold(position, Lsn::min);
-        *self.expired_before.lock() = position;
-        Ok(Some(Kept { named, newer_than: oldest.stamp, images_from }))
+        let images = newer.iter().map(|entry| entry.oldest_image);
+        let images = images.chain(cut.unfinished.map(|unfinished| unfinished.oldest_image));
+        let images_from = images.fold(position, Lsn::min);
+        Ok(Some(Kept { named, newer_than: cut.settled_stamp(), images_from }))
     }
 }
 
@@ -69,12 +70,13 @@ fn keys(cut: &Cut) -> impl Iterator<Item = &str> {
     let groups = || cut.tables.values().flat_map(|table| &table.groups);
     let listings = groups().filter_map(|group| match &group.listing {
         Listing::At(blob) => Some(&*blob.extent.key),
-        Listing::InThisCut(_) => None,
+        Listing::InThisCut(_) | Listing::Unwritten => None,
     });
     let manifests = groups().flat_map(|it| it.delete_manifest.iter().chain([&it.data_manifest]));
     let snapshots = cut.tables.values().map(|table| &table.snapshot);
     let snapshots = snapshots.chain(cut.families.values().map(|family| &family.snapshot));
     let metadata = snapshots.flat_map(|it| [&*it.manifest_list_key, &*it.metadata_key]);
     let files = cut.files().flat_map(|file| file.keys());
+    let listings = listings.chain(cut.parts.keys());
     files.chain(listings).chain(manifests.map(|manifest| &*manifest.key)).chain(metadata)
 }

@@ -25,6 +25,8 @@ pub struct Head {
     pub epoch: Epoch,
     /// The publisher's turn as uploader. A greater generation fences every lesser one.
     pub generation: u64,
+    /// Counts the publishers, so that one fences its predecessor in the same generation too.
+    pub claims: u64,
     /// Each holds the entries of its cuts, and is listed as the first of them. Oldest first.
     pub pages: Vec<Entry>,
     /// The cuts since the last page. Oldest first, and empty only if there is no cut at all.
@@ -35,6 +37,7 @@ pub struct Head {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub position: Lsn,
+    pub complete_through: Lsn,
     /// Also a time by which the position had been committed.
     pub stamp: Stamp,
     pub extent: Extent,

@@ -8,6 +8,7 @@ mod addresses;
 mod bucket;
 mod cache;
 mod cut;
+mod cut_object;
 mod data_file;
 mod digest;
 mod extent;
@@ -17,7 +18,7 @@ pub mod fuzz;
 mod garbage;
 mod head;
 mod iceberg;
-mod metrics;
+pub mod metrics;
 mod publisher;
 mod reader;
 pub mod rest;
@@ -25,8 +26,8 @@ mod rewind;
 pub mod sealed;
 mod statistics;
 
-pub use bucket::{Lost, Uploads};
-pub use cut::{Cut, DataFile, Stamp, StoredFile, Table};
+pub use bucket::{Lost, Unavailable, Uploads};
+pub use cut::{Cut, DataFile, Stamp, StoredFile, Table, Unfinished};
 pub use data_file::{ColumnChunk, FileReader, FileWriter, LiveRows, ROW_GROUP_ROWS, Values};
 pub use digest::{Digest, StoredRows};
 pub use extent::Extent;
@@ -34,7 +35,7 @@ pub use garbage::{DIRECTORY, Kept};
 pub use head::Deposed;
 pub use iceberg::Warehouse;
 pub use publisher::{
-    Draft, Mismatch, Publisher, StripeImage, Uploaded, image_name, table_directory,
+    Draft, Lane, Mismatch, Publisher, StripeImage, TableWriter, Uploaded, Written, image_name, table_directory,
 };
 pub use reader::{CacheLimits, Lake};
 pub use rewind::rewind;

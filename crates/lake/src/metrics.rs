@@ -1,9 +1,11 @@
 //! A metric for every bound, and for the work that is done.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use prometheus::core::Collector;
-use prometheus::{Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, Opts};
+use prometheus::{Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts};
+use serde::{Deserialize, Serialize};
 
 pub struct Metrics {
     pub cuts: IntCounter,
@@ -12,6 +14,7 @@ pub struct Metrics {
     pub bytes_written: IntCounterVec,
     pub live_files: IntGauge,
     pub deleted_rows: IntGauge,
+    pub held_back_tables: IntGaugeVec,
     pub rewritten_tables: IntCounter,
     pub mismatches: IntCounter,
     pub entered_images: IntCounter,
@@ -34,6 +37,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     bytes_written: by_kind("bytes_written_total", "Bytes uploaded"),
     live_files: gauge("live_files", "Data files in the newest cut"),
     deleted_rows: gauge("deleted_rows", "Rows masked by the newest cut's deletion vectors"),
+    held_back_tables: register(IntGaugeVec::new(
+        options("held_back_tables", "Tables that the newest cut has at an earlier position"),
+        &["why"],
+    )),
     rewritten_tables: counter("rewritten_tables_total", "Tables whose files were all replaced"),
     mismatches: counter("mismatches_total", "Times that an ended row was not in the lake once"),
     entered_images: counter("entered_images_total", "Stripe images that entered a cut"),
@@ -45,6 +52,51 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     cache_damaged: counter("cache_damaged_total", "Cached files that had to be fetched again"),
     memory_bytes: gauge("memory_bytes", "Parsed listings, footers, indexes and deletion vectors"),
 });
+
+/// What the publisher's process has counted, for the pageserver that shows its metrics.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counts {
+    counters: Vec<u64>,
+    /// Files and bytes, by kind.
+    written: BTreeMap<String, (u64, u64)>,
+    gauges: [i64; 2],
+}
+
+impl Metrics {
+    fn counters(&self) -> [&IntCounter; 7] {
+        let Metrics { cuts, rewritten_tables, mismatches, entered_images, merged_files, .. } = self;
+        [cuts, rewritten_tables, mismatches, entered_images, merged_files, &self.fetches, &self.lost_files]
+    }
+
+    pub fn counts(&self) -> Counts {
+        let families = self.files_written.collect();
+        let series = families.iter().flat_map(|family| family.get_metric());
+        let kinds = series.flat_map(|series| series.get_label()).map(|label| label.value());
+        let count = |of: &IntCounterVec, kind: &str| of.with_label_values(&[kind]).get();
+        let written = |kind: &str| {
+            (kind.to_owned(), (count(&self.files_written, kind), count(&self.bytes_written, kind)))
+        };
+        Counts {
+            counters: self.counters().map(IntCounter::get).into(),
+            written: kinds.map(written).collect(),
+            gauges: [self.live_files.get(), self.deleted_rows.get()],
+        }
+    }
+
+    /// Adds what another process has counted since `earlier`.
+    pub fn add(&self, counts: &Counts, earlier: &Counts) {
+        for (index, (own, count)) in self.counters().iter().zip(&counts.counters).enumerate() {
+            own.inc_by(count - earlier.counters.get(index).unwrap_or(&0));
+        }
+        for (kind, (files, bytes)) in &counts.written {
+            let (files_before, bytes_before) = earlier.written.get(kind).unwrap_or(&(0, 0));
+            self.files_written.with_label_values(&[kind]).inc_by(files - files_before);
+            self.bytes_written.with_label_values(&[kind]).inc_by(bytes - bytes_before);
+        }
+        self.live_files.set(counts.gauges[0]);
+        self.deleted_rows.set(counts.gauges[1]);
+    }
+}
 
 fn options(name: &str, help: &str) -> Opts {
     Opts::new(name, help).namespace("tidemark").subsystem("lake")

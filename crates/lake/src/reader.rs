@@ -7,14 +7,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use base::{Epoch, Lsn};
 use bytes::Bytes;
-use futures::future::try_join_all;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
 use crate::bucket::{Lost, RETRY_PAUSE, Uploads};
 use crate::cache::Cache;
-use crate::cut::{Cut, CutObject, DataFile, Group, Listing, Stamp, Table};
+use crate::cut::{Cut, DataFile, Stamp};
 use crate::data_file::FileIndex;
 use crate::extent::{Blob, Extent};
 use crate::head::{Entry, StoredHead};
@@ -23,7 +22,7 @@ use crate::metrics::METRICS;
 use crate::sealed::unseal;
 
 /// Roughly how much larger a record is in memory than compressed.
-const EXPANSION: usize = 16;
+pub(crate) const EXPANSION: usize = 16;
 const TYPICAL_PARSED_BYTES: u64 = 32 << 10;
 
 #[derive(Clone, Copy, Debug)]
@@ -40,8 +39,8 @@ pub struct Lake {
     epoch: Epoch,
     parsed: quick_cache::sync::Cache<Blob, Parsed, ByMemory>,
     head: Mutex<Option<StoredHead>>,
-    /// Earlier cuts have been given up for deletion here, and need not be listed any more.
-    pub(crate) expired_before: Mutex<Lsn>,
+    /// A cut that is known to have been published.
+    expected: Mutex<Option<Stamp>>,
 }
 
 #[derive(Clone)]
@@ -80,13 +79,22 @@ impl Lake {
             Default::default(),
             Default::default(),
         );
-        let (head, expired_before) = Default::default();
-        Ok(Arc::new(Lake { store, cache, epoch, parsed, head, expired_before }))
+        Ok(Arc::new(Lake { store, cache, epoch, parsed, head: Mutex::default(), expected: Mutex::default() }))
     }
 
     /// Reads the head again, and gives the newest cut's position.
     pub async fn refresh(&self) -> Result<Option<Lsn>> {
         Ok(self.refreshed_head().await?.head.newest().map(|newest| newest.position))
+    }
+
+    /// Has the head read again before it is next used, unless it lists this cut.
+    pub fn expect(&self, stamp: Stamp) {
+        *self.expected.lock() = Some(stamp);
+    }
+
+    /// Of the newest cut in the head that was last read. See [`Cut::complete_through`].
+    pub fn complete_through(&self) -> Option<Lsn> {
+        Some(self.head.lock().as_ref()?.head.newest()?.complete_through)
     }
 
     pub(crate) async fn refreshed_head(&self) -> Result<StoredHead> {
@@ -97,7 +105,7 @@ impl Lake {
     /// Answers may overtake each other, so the later of the two heads is kept, and given.
     pub(crate) fn note_head(&self, found: StoredHead) -> Result<StoredHead> {
         self.epoch.require("the lake", found.head.epoch)?;
-        let age = |it: &StoredHead| (it.head.generation, it.head.newest().map(|cut| cut.stamp));
+        let age = |it: &StoredHead| (it.head.generation, it.head.claims, it.head.newest().map(|cut| cut.stamp));
         let mut known = self.head.lock();
         let later = known.take().filter(|known| age(known) > age(&found)).unwrap_or(found);
         Ok(known.insert(later).clone())
@@ -130,8 +138,8 @@ impl Lake {
     async fn find(&self, is_early: impl Fn(&Entry) -> bool) -> Result<Option<Entry>> {
         let last =
             |entries: &[Entry]| entries[..entries.partition_point(&is_early)].last().cloned();
-        let known = self.head.lock().clone();
-        let head = match known {
+        let (known, expected) = (self.head.lock().clone(), *self.expected.lock());
+        let head = match known.filter(|it| it.head.newest().map(|cut| cut.stamp) >= expected) {
             Some(known) => known.head,
             None => self.refreshed_head().await?.head,
         };
@@ -139,28 +147,6 @@ impl Lake {
             return Ok(last(&head.recent));
         };
         Ok(last(&self.record::<Vec<Entry>>(&page.extent.as_blob()).await?))
-    }
-
-    pub(crate) async fn cut(&self, extent: &Extent) -> Result<Arc<Cut>> {
-        let parse = |object: Bytes| Ok((CutObject::parse(&object)?, object.len() * EXPANSION));
-        let mut cut = Cut::clone(&*self.parse(&extent.as_blob(), parse).await?);
-        let groups = cut.tables.values_mut().flat_map(|table| {
-            let Table { groups, .. } = Arc::make_mut(table);
-            groups
-        });
-        let loads: Vec<_> = groups.map(|group| self.load_listing(group, extent)).collect();
-        try_join_all(loads).await?;
-        Ok(Arc::new(cut))
-    }
-
-    async fn load_listing(&self, group: &mut Group, cut: &Extent) -> Result<()> {
-        let blob = match &group.listing {
-            Listing::InThisCut(range) => Blob { extent: cut.clone(), range: range.clone() },
-            Listing::At(blob) => blob.clone(),
-        };
-        group.files = Arc::unwrap_or_clone(self.record::<Arc<[DataFile]>>(&blob).await?);
-        group.listing = Listing::At(blob);
-        Ok(())
     }
 
     /// For bytes that the caller keeps in another form. Tries until the store gives an answer.
@@ -227,8 +213,18 @@ impl Lake {
     ) -> Result<Arc<T>> {
         let load = async {
             let contents = self.cache.read_blob(blob).await?;
-            let (value, bytes) =
-                parse(contents).with_context(|| format!("cannot use {}", blob.extent))?;
+            parse(contents).with_context(|| format!("cannot use {}", blob.extent))
+        };
+        self.remember(blob, load).await
+    }
+
+    pub(crate) async fn remember<T: Send + Sync + 'static>(
+        &self,
+        blob: &Blob,
+        load: impl Future<Output = Result<(T, usize)>>,
+    ) -> Result<Arc<T>> {
+        let load = async {
+            let (value, bytes) = load.await?;
             METRICS.memory_bytes.set(self.parsed.weight() as i64);
             anyhow::Ok(Parsed { value: Arc::new(value), bytes })
         };

@@ -29,6 +29,9 @@ const TABLE: &str = "/v1/{prefix}/namespaces/{namespace}/tables/{table}";
 
 const DEFAULT_WAREHOUSE: &str = "postgres";
 
+/// Marks a table that is older than the others, with their position.
+const HELD_BACK: &str = "tidemark.held-back-from";
+
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
 
 struct Catalog {
@@ -133,7 +136,10 @@ async fn namespace(State(catalog): Shared, Path((prefix, name)): Path<(String, S
 async fn tables(State(catalog): Shared, Path((prefix, schema)): Path<(String, String)>) -> Answer {
     let cut = catalog.newest_cut().await?;
     let all = database_with_schema(&cut, &prefix, &schema)?.tables.values();
-    let has_rows = |table: &rows::Table| !table.columns.is_empty() && cut.snapshot(table).is_some();
+    let has_rows = |table: &rows::Table| {
+        let is_published = cut.snapshot(table).is_some() || cut.families.contains_key(&table.id);
+        is_published && !table.columns.is_empty() && cut.cursor.failure(table.id).is_none()
+    };
     let listed = all.filter(|table| table.schema == schema && has_rows(table));
     let identifiers = listed.map(|table| json!({"namespace": [schema], "name": table.name}));
     Ok(Json(json!({"identifiers": identifiers.collect::<Vec<_>>()})))
@@ -150,17 +156,32 @@ async fn table(
     if found.columns.is_empty() {
         return Err(missing("it has no columns, and other engines cannot read such a table"));
     }
-    let (snapshot, groups) = cut.snapshot(found).ok_or_else(|| match &found.kind {
+    let members = cut.catalog.databases[&found.id.database].family(found);
+    if let Some(why) = members.iter().find_map(|member| cut.cursor.failure(member.id)) {
+        return Err(missing(&format!("it cannot be published at present: {why}")));
+    }
+    let is_held_back = members.iter().any(|member| cut.is_held_back(member.id));
+    // A family's members are at one position only in the last cut that held none of them back.
+    let source = match cut.families.get(&found.id).and_then(|family| family.whole_at) {
+        Some(position) => catalog.lake.cut_at_or_before(position).await.map_err(unavailable)?,
+        None => cut.clone(),
+    };
+    let snapshot = source.catalog.table(found.id).and_then(|table| source.snapshot(table));
+    let (snapshot, groups) = snapshot.ok_or_else(|| match &found.kind {
         TableKind::View(_) => missing("a view has no rows of its own"),
         TableKind::Unavailable(why) => missing(why),
-        _ => missing(cut.cursor.failures().get(&found.id).map_or(MISFIT, |why| why)),
+        _ if is_held_back => missing("its first snapshot is still being written"),
+        _ => missing(MISFIT),
     })?;
-    (catalog.hold)(cut.position);
-    Ok(Json(json!({
-        "metadata-location": catalog.warehouse.url(&snapshot.metadata_key),
-        "metadata": snapshot.metadata(&groups, &catalog.warehouse, cut.position),
-        "config": {},
-    })))
+    (catalog.hold)(source.position);
+    let position = source.cursor.position_of(found.id).unwrap_or_default();
+    let mut metadata = snapshot.metadata(&groups, &catalog.warehouse, position);
+    if is_held_back {
+        metadata["snapshots"][0]["summary"][HELD_BACK] = cut.position.to_string().into();
+        metadata["properties"][HELD_BACK] = cut.position.to_string().into();
+    }
+    let location = catalog.warehouse.url(&snapshot.metadata_key);
+    Ok(Json(json!({"metadata-location": location, "metadata": metadata, "config": {}})))
 }
 
 impl Catalog {
@@ -170,11 +191,12 @@ impl Catalog {
             let position = self.lake.refresh().await?.unwrap_or_default();
             self.lake.cut_at_or_before(position).await
         };
-        find.await.map_err(|error| {
-            let message = format!("{error:#}");
-            Refusal(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailableException", message)
-        })
+        find.await.map_err(unavailable)
     }
+}
+
+fn unavailable(error: anyhow::Error) -> Refusal {
+    Refusal(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailableException", format!("{error:#}"))
 }
 
 fn database<'a>(cut: &'a Cut, prefix: &str) -> Result<&'a Database, Refusal> {

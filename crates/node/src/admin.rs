@@ -66,7 +66,7 @@ pub struct Status {
     pub consumed: Option<Lsn>,
     /// How much of the log the node knows to be in the object store.
     pub archived: Option<Lsn>,
-    /// The position of the newest cut that the node knows of.
+    /// How far the newest cut that the node knows of has every table that can be written.
     pub columnar: Option<Lsn>,
     /// A primary's postmaster.
     pub postmaster_pid: Option<u32>,
@@ -75,6 +75,9 @@ pub struct Status {
     /// Keys of the lake that the node has lately found missing or damaged, for their writers to mend.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_objects: Vec<String>,
+    /// From the publisher: a sentence for each table that the newest cut has at an earlier position.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub held_back: Vec<String>,
     pub disk: Option<Disk>,
     /// A safekeeper's, by which a lag in bytes can be told in seconds.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -35,8 +35,9 @@ impl Health {
 
     pub fn status(&self) -> Status {
         let problem = self.problems.lock().values().next().cloned();
-        let lost_objects = self.lake.lock().upgrade().map(|lake| lake.lost()).unwrap_or_default();
-        Status { problem, lost_objects, ..self.status.lock().clone() }
+        let mut status = Status { problem, ..self.status.lock().clone() };
+        status.lost_objects.extend(self.lake.lock().upgrade().iter().flat_map(|lake| lake.lost()));
+        status
     }
 
     /// The status names what this lake finds lost.

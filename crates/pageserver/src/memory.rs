@@ -35,7 +35,7 @@ pub struct Shares {
     pub layer: u64,
     /// Of each of the few runs of log that are being archived.
     pub archived_run: u64,
-    /// Of each cache: layers' indexes, recent pages, and what is parsed of the lake's files.
+    /// Of each cache: layers' indexes, recent pages, shared steps, and what is parsed of the lake's files.
     pub cache: u64,
     /// The pages of the stripes that are being imaged.
     pub imaged_pages: u32,
@@ -66,8 +66,7 @@ impl Shares {
             image_file: (part(1) / 2).min(128 << 20) as usize,
             row: part(1).min(1 << 30) as usize,
             large_tasks: cores.div_ceil(4).min((config.memory_bytes >> 30).max(1) as usize),
-            // The publisher runs in this process.
-            own: part(13) + config.publisher_bytes(),
+            own: part(13),
         }
     }
 

@@ -24,6 +24,7 @@ mod spill;
 mod system_catalogs;
 mod tables;
 mod tail;
+mod task;
 
 use std::sync::Arc;
 
@@ -67,7 +68,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let listed = positions.clone();
     let list_tables = async move || {
         axum::Json(
-            listed.available().map(|it| it.largest_tables(TABLES_LISTED)).unwrap_or_default(),
+            listed.available().map(|it| it.start.largest_tables(TABLES_LISTED)).unwrap_or_default(),
         )
     };
     let (holding, grace) = (positions.clone(), limits.lake_grace);
@@ -98,7 +99,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let serving = threads.small.spawn(server.clone().serve(listener));
     tokio::select! {
         outcome = serving => outcome,
-        outcome = tokio::spawn(follower::follow(positions.clone(), cluster.clone())) => outcome,
+        outcome = tokio::spawn(follower::follow(positions.clone())) => outcome,
         outcome = watch => outcome,
     }?
 }

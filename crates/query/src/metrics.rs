@@ -16,6 +16,8 @@ pub struct Metrics {
     pub wait_seconds: Histogram,
     pub step_seconds: Histogram,
     pub tail_rows: IntGauge,
+    pub foreseen_rows: IntGauge,
+    pub tables_behind: IntGauge,
     pub memory_bytes: IntGauge,
     pub waiting: IntGaugeVec,
     pub running: IntGaugeVec,
@@ -46,6 +48,14 @@ fn register() -> prometheus::Result<Metrics> {
             seconds()?
         )?,
         tail_rows: register_int_gauge!(name("tail_rows"), "Live rows newer than the cut")?,
+        foreseen_rows: register_int_gauge!(
+            name("foreseen_rows"),
+            "Rows of large open transactions that are ready for their commits"
+        )?,
+        tables_behind: register_int_gauge!(
+            name("tables_behind"),
+            "Tables that have not reached the node's position"
+        )?,
         memory_bytes: register_int_gauge!(name("memory_bytes"), "Held by running queries")?,
         waiting: register_int_gauge_vec!(
             name("waiting"),

@@ -1,6 +1,6 @@
 //! Chooses the position that a statement reads at, and says why when there is none.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -12,13 +12,14 @@ use node::{ClusterConfig, State, Status};
 use pageclient::{Holder, PageClient};
 use parking_lot::Mutex;
 use pgformat::state::Timestamp;
+use rows::TableId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use types::{Error, Result, SqlState};
 
 use crate::choice::Choice;
 use crate::metrics::METRICS;
-use crate::reading::{Past, Reading};
+use crate::reading::{Reading, View};
 use crate::snapshot::Snapshot;
 use crate::tail::Space;
 
@@ -54,11 +55,11 @@ pub struct Positions {
     pages: PageClient,
     rounds: CommitRounds,
     /// It never goes back. `None` until the node has a catalog.
-    newest: watch::Sender<Option<Arc<Snapshot>>>,
+    newest: watch::Sender<Option<Arc<View>>>,
     /// The greatest committed position that anything has waited for.
     wanted: watch::Sender<Lsn>,
-    landmarks: Mutex<VecDeque<(Instant, Arc<Snapshot>)>>,
-    pasts: Mutex<VecDeque<(Instant, Arc<Past>)>>,
+    landmarks: Mutex<VecDeque<(Instant, Arc<View>)>>,
+    pasts: Mutex<VecDeque<(Instant, Arc<View>)>>,
     /// The last that were asked for. Finding one takes as long as opening a past position.
     times: Mutex<VecDeque<(Timestamp, Lsn)>>,
     health: Mutex<Health>,
@@ -93,25 +94,108 @@ impl Positions {
     }
 
     pub async fn read(&self, choice: Choice, deadline: Instant) -> Result<Reading> {
-        match choice {
-            Choice::Latest => {
-                self.latest(deadline).await.map(|it| Reading::whole(it, &self.holder))
-            }
-            Choice::Available => self.available().map(|it| Reading::whole(it, &self.holder)),
+        let view = match choice {
+            Choice::Latest => self.latest(deadline).await?,
+            Choice::Available => self.available()?,
             Choice::AtTime(time) => {
-                self.exactly(self.position_at(time, deadline).await?, deadline).await
+                self.exactly(self.position_at(time, deadline).await?, deadline).await?
             }
-            Choice::Exactly(position) => self.exactly(position, deadline).await,
-        }
+            Choice::Exactly(position) => self.exactly(position, deadline).await?,
+        };
+        Ok(Reading::new(view, &self.holder))
     }
 
-    pub fn available(&self) -> Result<Arc<Snapshot>> {
+    /// For a statement that has found some of its tables behind, and is not yet bound to `first`.
+    pub async fn read_again(
+        &self,
+        choice: Choice,
+        first: &Reading,
+        tables: &BTreeSet<TableId>,
+        deadline: Instant,
+    ) -> Result<Reading> {
+        let view = match choice {
+            // All that wait for the same leap then read at one position, and share the way there.
+            Choice::Latest => {
+                let is_near = |view: &View| {
+                    let mut leaps = tables.iter().filter_map(|it| view.laggards.get(it)?.heading());
+                    leaps.all(|to| to >= first.position())
+                };
+                let mut newest = self.newest.subscribe();
+                let near = newest.wait_for(|view| view.as_deref().is_some_and(is_near));
+                let near = timeout_at(deadline, near).await.ok().and_then(|it| it.ok()?.clone());
+                near.ok_or_else(|| self.tables_behind(&first.view, tables, None))?
+            }
+            Choice::Available => self.newest_with(&first.view, tables, deadline).await,
+            Choice::AtTime(_) | Choice::Exactly(_) => first.view.clone(),
+        };
+        Ok(Reading::new(view, &self.holder))
+    }
+
+    /// The newest position at which these tables need not be waited for, or else `newest` itself.
+    async fn newest_with(
+        &self,
+        newest: &Arc<View>,
+        tables: &BTreeSet<TableId>,
+        deadline: Instant,
+    ) -> Arc<View> {
+        let has_them = |view: &Arc<View>| {
+            let has_it = |id| view.catalog.table(id).is_none() || view.snapshot_for(id).is_some();
+            view.position > Lsn::ZERO && tables.iter().copied().all(has_it)
+        };
+        let mut at_hand = Vec::from_iter(self.landmarks.lock().iter().map(|it| it.1.clone()));
+        at_hand.push(self.view_of(newest.start.cut.clone()));
+        if let Some(view) = at_hand.into_iter().find(has_them) {
+            return view;
+        }
+        let reached = tables.iter().filter_map(|table| newest.laggards.get(table));
+        let reached = reached.map(|laggard| laggard.rows.position).min().unwrap_or(newest.position);
+        let past = timeout_at(deadline, self.exactly(reached, deadline)).await;
+        past.ok().and_then(Result::ok).unwrap_or_else(|| newest.clone())
+    }
+
+    /// Brings tables to the reading's position. At the present that may take until the deadline.
+    pub async fn load(
+        &self,
+        choice: Choice,
+        reading: &Reading,
+        tables: &BTreeSet<TableId>,
+        deadline: Instant,
+    ) -> Result<()> {
+        let load = reading.view.load(tables, &self.feed, &self.space);
+        if !matches!(choice, Choice::Latest | Choice::Available) {
+            return load.await.map_err(|error| self.explain(reading.position(), error));
+        }
+        let outcome = timeout_at(deadline, load).await.map_err(|_| None);
+        let outcome = outcome.and_then(|it| it.map_err(Some));
+        outcome.map_err(|error| self.tables_behind(&reading.view, tables, error))
+    }
+
+    fn tables_behind(
+        &self,
+        view: &View,
+        tables: &BTreeSet<TableId>,
+        error: Option<anyhow::Error>,
+    ) -> Error {
+        let late = tables.iter().find(|table| view.snapshot_for(**table).is_none());
+        let name = late.or(tables.first()).map(|id| view.catalog.name_of(*id)).unwrap_or_default();
+        let why = error.map_or("it is still taking in a large change".into(), |it| format!("{it:#}"));
+        not_now(format!(
+            "cannot read {name} at {} yet: {why}; other tables are not affected",
+            view.position
+        ))
+    }
+
+    fn view_of(&self, cut: Arc<Cut>) -> Arc<View> {
+        View::new(Snapshot::of(cut).into(), BTreeMap::new(), &self.holder).into()
+    }
+
+    pub fn available(&self) -> Result<Arc<View>> {
         let starting = || not_now("this query node is starting, and has no position yet".into());
         self.newest.borrow().clone().ok_or_else(starting)
     }
 
     /// A snapshot that includes every commit that was acknowledged before this call.
-    pub async fn latest(&self, deadline: Instant) -> Result<Arc<Snapshot>> {
+    pub async fn latest(&self, deadline: Instant) -> Result<Arc<View>> {
         let asked_at = Instant::now();
         let Ok(committed) = timeout_at(deadline, self.rounds.committed_position()).await else {
             return Err(self.behind(None));
@@ -127,7 +211,7 @@ impl Positions {
     }
 
     /// For roles and privileges. It comes with the reason if it is not known to be the latest.
-    pub async fn latest_if_possible(&self) -> Result<(Arc<Snapshot>, Option<Error>)> {
+    pub async fn latest_if_possible(&self) -> Result<(Arc<View>, Option<Error>)> {
         let wait = match self.available() {
             Err(_) => FIRST_ROLES_WAIT,
             Ok(_) if self.health.lock().staleness.is_some() => ROLES_WAIT_IN_OUTAGE,
@@ -149,7 +233,7 @@ impl Positions {
         }
     }
 
-    async fn reach(&self, position: Lsn, deadline: Instant) -> Option<Arc<Snapshot>> {
+    async fn reach(&self, position: Lsn, deadline: Instant) -> Option<Arc<View>> {
         let mut newest = self.newest.subscribe();
         let reached = newest.wait_for(|it| it.as_ref().is_some_and(|it| it.position >= position));
         timeout_at(deadline, reached).await.ok()?.ok()?.clone()
@@ -202,17 +286,17 @@ impl Positions {
         Ok(position)
     }
 
-    async fn exactly(&self, position: Lsn, deadline: Instant) -> Result<Reading> {
+    async fn exactly(&self, position: Lsn, deadline: Instant) -> Result<Arc<View>> {
         let Some(newest) = self.reach(position, deadline).await else {
             let range = self.range(self.oldest().await);
             let problem = "is not committed, or has not reached this node";
             return Err(not_now(format!("position {position} {problem}; {range}")));
         };
         if newest.position == position {
-            return Ok(Reading::whole(newest, &self.holder));
+            return Ok(newest);
         }
         if let Some((_, past)) = self.pasts.lock().iter().find(|(_, it)| it.position == position) {
-            return Ok(Reading::past(past.clone(), &self.holder));
+            return Ok(past.clone());
         }
         let deadline = deadline.max(Instant::now() + PAST_WAIT_MIN);
         let silent = |_| not_now(format!("the store or the pageservers do not give {position}"));
@@ -221,27 +305,27 @@ impl Positions {
         let mut pasts = self.pasts.lock();
         pasts.push_front((Instant::now(), past.clone()));
         pasts.truncate(PASTS_MAX);
-        Ok(Reading::past(past, &self.holder))
+        Ok(past)
     }
 
-    async fn open_past(&self, position: Lsn, newest: Arc<Snapshot>) -> anyhow::Result<Past> {
+    async fn open_past(&self, position: Lsn, newest: Arc<View>) -> anyhow::Result<View> {
         let _hold = self.holder.lasting(position);
         let landmarks = self.landmarks.lock().clone();
         let start = match landmarks.into_iter().find(|(_, it)| it.position <= position) {
             Some((_, landmark)) => Ok(landmark),
-            None if newest.cut.position <= position => Ok(Snapshot::of(newest.cut.clone()).into()),
+            None if newest.start.cut.position <= position => Ok(self.view_of(newest.start.cut.clone())),
             None => {
                 let oldest = self.holder.confirm().await;
                 anyhow::ensure!(
                     position >= oldest,
                     feed::Error::OutsideRetention { at: position, oldest }
                 );
-                self.retained_cut(position, oldest).await.map(|cut| Snapshot::of(cut).into())
+                self.retained_cut(position, oldest).await.map(|cut| self.view_of(cut))
             }
         };
-        match async { Past::open(self, start?, position).await }.await {
+        match async { start?.later(position, self).await }.await {
             // The pages alone can say whether the position is retained, and give its rows if it is.
-            Err(_) => Past::open(self, Snapshot::of(Arc::default()).into(), position).await,
+            Err(_) => self.view_of(Arc::default()).later(position, self).await,
             past => past,
         }
     }
@@ -253,7 +337,7 @@ impl Positions {
     }
 
     /// What a client is told when a position in the past cannot be read.
-    pub fn explain(&self, position: Lsn, error: anyhow::Error) -> Error {
+    fn explain(&self, position: Lsn, error: anyhow::Error) -> Error {
         match error.downcast_ref() {
             Some(feed::Error::OutsideRetention { oldest, .. }) => SqlState::SNAPSHOT_TOO_OLD.error(
                 format!("position {position} is not retained; {}", self.range(Some(*oldest))),
@@ -285,23 +369,32 @@ impl Positions {
         self.wanted.subscribe()
     }
 
-    pub fn publish(&self, snapshot: Arc<Snapshot>) {
+    pub fn publish(&self, view: Arc<View>) {
         // Before the first cut comes one at 0, which has not even the roles.
         let least = self.available().map_or(Lsn(1), |newest| newest.position);
-        if snapshot.position < least {
+        if view.position < least {
             return;
         }
-        let before = self.newest.send_replace(Some(snapshot.clone()));
-        METRICS.tail_rows.set(snapshot.tail_rows() as i64);
+        let before = self.newest.send_replace(Some(view.clone()));
+        let laggards = view.laggards.values().map(|laggard| laggard.furthest());
+        let snapshots = Vec::from_iter(laggards.chain([view.start.clone()]));
+        METRICS.tail_rows.set(snapshots.iter().map(|it| it.tail_rows() as i64).sum());
+        METRICS.foreseen_rows.set(snapshots.iter().map(|it| it.foreseen_rows() as i64).sum());
+        METRICS.tables_behind.set(view.laggards.len() as i64);
 
         let mut landmarks = self.landmarks.lock();
-        if before.is_some_and(|before| before.cut.stamp != snapshot.cut.stamp) {
-            landmarks.clear();
+        match before {
+            Some(before) if before.start.cut.stamp != view.start.cut.stamp => landmarks.clear(),
+            // `available` goes back to it for the tables that are now behind.
+            Some(before) if before.laggards.len() < view.laggards.len() => {
+                landmarks.push_front((Instant::now(), before))
+            }
+            _ => {}
         }
         if landmarks.front().is_none_or(|(at, _)| at.elapsed() >= LANDMARK_INTERVAL) {
-            landmarks.push_front((Instant::now(), snapshot));
-            landmarks.truncate(LANDMARKS_MAX);
+            landmarks.push_front((Instant::now(), view));
         }
+        landmarks.truncate(LANDMARKS_MAX);
     }
 
     pub fn forget_landmarks(&self) {
@@ -330,12 +423,17 @@ impl Positions {
 
     pub fn status(&self) -> Status {
         let (newest, health) = (self.available().ok(), self.health.lock());
+        let failing = newest.as_ref().and_then(|view| {
+            let mut laggards = view.laggards.iter();
+            let (table, why) = laggards.find_map(|(id, it)| Some((*id, it.failure()?)))?;
+            Some(format!("{} cannot be read fresh: {why}", view.catalog.name_of(table)))
+        });
         Status {
             state: if health.current_at.is_some() { State::Up } else { State::CatchingUp },
             consumed: newest.as_ref().map(|snapshot| snapshot.position),
-            columnar: newest.map(|snapshot| snapshot.cut.position).filter(|it| *it > Lsn::ZERO),
+            columnar: newest.map(|view| view.start.cut.complete_through).filter(|it| *it > Lsn::ZERO),
             lost_objects: self.lake.lost(),
-            problem: health.staleness.clone().or(health.problem.clone()),
+            problem: health.staleness.clone().or(health.problem.clone()).or(failing),
             ..Status::default()
         }
     }

@@ -1,56 +1,140 @@
-//! What a statement or a transaction holds on to: all tables at its position.
+//! What a statement or a transaction holds on to: a position, and the way to every table there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
-use feed::ReadAt;
-use futures::{Stream, TryStreamExt};
+use feed::{FeedClient, Known, ReadAt, Request, Target};
+use futures::{Stream, StreamExt, TryStreamExt};
 use pageclient::{Hold, Holder};
 use parking_lot::Mutex;
 use rows::{Catalog, TableId};
+use tokio::sync::OnceCell;
 use types::{Error, SqlState};
 
+use crate::follower::Laggard;
 use crate::positions::Positions;
 use crate::snapshot::Snapshot;
+use crate::tail::Space;
 
-/// With a hold on the cut and the pages that it reads.
-#[derive(Clone)]
-pub enum Reading {
-    /// One of the node's own steps.
-    Whole(Arc<Snapshot>, Hold),
-    Past(Arc<Past>, Hold),
-}
+const LOADS_AT_ONCE: usize = 8;
 
-/// Any other position. A table is brought there by a difference of its own when it is first read.
-pub struct Past {
+/// All tables at one position. For one of the node's own steps, most are at hand. Any other is
+/// brought there when it is first read.
+pub struct View {
     pub position: Lsn,
-    catalog: Arc<Catalog>,
-    start: Arc<Snapshot>,
+    pub catalog: Arc<Catalog>,
+    /// At the position or before it.
+    pub start: Arc<Snapshot>,
+    /// Those that `start` has behind. If one is not here, it is as the cut has it.
+    pub laggards: BTreeMap<TableId, Laggard>,
+    loaded: Mutex<BTreeMap<TableId, Arc<OnceCell<Arc<Snapshot>>>>>,
     /// For as long as it is kept for the next statement.
     hold: Hold,
-    loaded: Mutex<BTreeMap<TableId, Arc<Snapshot>>>,
 }
 
-impl Past {
-    pub async fn open(positions: &Positions, start: Arc<Snapshot>, position: Lsn) -> Result<Past> {
-        let hold = positions.holder.passing(start.needed_for(position));
-        let mut diff = positions.feed.diff(request(&start, position, BTreeSet::new())).await?;
+/// With a hold on the cuts and the pages that it reads.
+#[derive(Clone)]
+pub struct Reading {
+    pub view: Arc<View>,
+    hold: Hold,
+}
+
+impl View {
+    pub fn new(start: Arc<Snapshot>, laggards: BTreeMap<TableId, Laggard>, holder: &Holder) -> View {
+        View::at(start.target(), start, laggards, holder)
+    }
+
+    fn at(
+        Target { position, catalog }: Target,
+        start: Arc<Snapshot>,
+        laggards: BTreeMap<TableId, Laggard>,
+        holder: &Holder,
+    ) -> View {
+        let snapshots = laggards.values().map(|laggard| &laggard.rows).chain([&start]);
+        let oldest = snapshots.filter_map(|snapshot| snapshot.oldest_cut()).min();
+        let hold = holder.passing(oldest.unwrap_or(position));
+        View { position, catalog, start, laggards, loaded: Mutex::default(), hold }
+    }
+
+    /// A later position, reached from where this one's tables are.
+    pub async fn later(&self, position: Lsn, positions: &Positions) -> Result<View> {
+        let start = &self.start;
+        let mut request = Request::new(start.cursor.clone(), ReadAt::exactly(position));
+        (request.scope.only, request.known) = (Some([].into()), Known::AtStart(start.catalog.clone()));
+        let mut diff = positions.feed.diff(request).await?;
         while diff.next().await?.is_some() {}
-        Ok(Past { position, catalog: diff.catalog, start, hold, loaded: Mutex::default() })
+        Ok(View::at(diff.target(), start.clone(), self.laggards.clone(), &positions.holder))
+    }
+
+    /// The oldest position that must be retained to read from here.
+    pub fn needed(&self) -> Lsn {
+        self.hold.position()
+    }
+
+    /// A snapshot that is good for this table, unless it has yet to be loaded.
+    pub fn snapshot_for(&self, table: TableId) -> Option<Arc<Snapshot>> {
+        let nearest = match self.laggards.get(&table) {
+            Some(laggard) => Some(laggard.furthest()),
+            None => (!self.start.is_behind(table)).then(|| self.start.clone()),
+        };
+        let loaded = || self.loaded.lock().get(&table)?.get().cloned();
+        nearest.filter(|nearest| nearest.position == self.position).or_else(loaded)
+    }
+
+    /// Brings the tables to the position, each once however many statements ask.
+    pub async fn load(&self, tables: &BTreeSet<TableId>, feed: &FeedClient, space: &Space) -> Result<()> {
+        let missing = tables.iter().copied().filter(|table| self.snapshot_for(*table).is_none());
+        let (behind, level): (BTreeSet<_>, BTreeSet<_>) =
+            missing.partition(|table| self.start.is_behind(*table));
+        let together = async {
+            if !level.is_empty() {
+                let snapshot = self.bring(&self.start, level.clone(), feed, space).await?;
+                for table in level {
+                    let _ = self.cell(table).set(snapshot.clone());
+                }
+            }
+            Ok(())
+        };
+        let alone = |table| self.load_laggard(table, feed, space);
+        let apart = futures::stream::iter(behind).map(alone).buffer_unordered(LOADS_AT_ONCE);
+        tokio::try_join!(together, apart.try_collect::<()>()).map(drop)
+    }
+
+    async fn load_laggard(&self, table: TableId, feed: &FeedClient, space: &Space) -> Result<()> {
+        let bring = async {
+            let nearest = match self.laggards.get(&table) {
+                Some(laggard) => laggard.after_its_leap().await,
+                None => Snapshot::of_one(self.start.cut.clone(), table).into(),
+            };
+            self.bring(&nearest, [table].into(), feed, space).await
+        };
+        self.cell(table).get_or_try_init(|| bring).await.map(drop)
+    }
+
+    async fn bring(
+        &self,
+        from: &Arc<Snapshot>,
+        tables: BTreeSet<TableId>,
+        feed: &FeedClient,
+        space: &Space,
+    ) -> Result<Arc<Snapshot>> {
+        if from.position == self.position {
+            return Ok(from.clone());
+        }
+        let target = Target { position: self.position, catalog: self.catalog.clone() };
+        Ok(from.leap(tables, &target, false, feed, space).await?.into())
+    }
+
+    fn cell(&self, table: TableId) -> Arc<OnceCell<Arc<Snapshot>>> {
+        self.loaded.lock().entry(table).or_default().clone()
     }
 }
 
 impl Reading {
-    pub fn whole(snapshot: Arc<Snapshot>, holder: &Holder) -> Reading {
-        let hold = holder.lasting(snapshot.needed_for(snapshot.position));
-        Reading::Whole(snapshot, hold)
-    }
-
-    pub fn past(past: Arc<Past>, holder: &Holder) -> Reading {
-        let hold = holder.lasting(past.hold.position());
-        Reading::Past(past, hold)
+    pub fn new(view: Arc<View>, holder: &Holder) -> Reading {
+        Reading { hold: holder.lasting(view.needed()), view }
     }
 
     /// Keeps the position readable, and its tails counted, until the stream is dropped.
@@ -67,8 +151,7 @@ impl Reading {
 
     /// Says why a file could not be read, if that is because the hold has lapsed.
     async fn explain(&self, error: Error, holder: &Holder) -> Error {
-        let (Reading::Whole(_, hold) | Reading::Past(_, hold)) = self;
-        if error.code != SqlState::IO_ERROR || holder.confirm().await <= hold.position() {
+        if error.code != SqlState::IO_ERROR || holder.confirm().await <= self.hold.position() {
             return error;
         }
         SqlState::SNAPSHOT_TOO_OLD.error(format!(
@@ -79,41 +162,14 @@ impl Reading {
     }
 
     pub fn position(&self) -> Lsn {
-        match self {
-            Reading::Whole(snapshot, _) => snapshot.position,
-            Reading::Past(past, _) => past.position,
-        }
+        self.view.position
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
-        match self {
-            Reading::Whole(snapshot, _) => &snapshot.catalog,
-            Reading::Past(past, _) => &past.catalog,
-        }
+        &self.view.catalog
     }
 
-    /// A snapshot that is good for this table, unless it has yet to be loaded.
     pub fn snapshot_for(&self, table: TableId) -> Option<Arc<Snapshot>> {
-        match self {
-            Reading::Whole(snapshot, _) => Some(snapshot.clone()),
-            Reading::Past(past, _) => past.loaded.lock().get(&table).cloned(),
-        }
+        self.view.snapshot_for(table)
     }
-
-    pub async fn load(&self, tables: BTreeSet<TableId>, positions: &Positions) -> Result<()> {
-        let Reading::Past(past, _) = self else { return Ok(()) };
-        let diff = positions.feed.diff(request(&past.start, past.position, tables.clone())).await?;
-        let snapshot = Arc::new(past.start.advanced(diff, &positions.space).await?);
-        let mut loaded = past.loaded.lock();
-        for table in tables {
-            loaded.entry(table).or_insert_with(|| snapshot.clone());
-        }
-        Ok(())
-    }
-}
-
-fn request(start: &Snapshot, position: Lsn, tables: BTreeSet<TableId>) -> feed::Request {
-    let mut request = start.request(ReadAt::exactly(position));
-    request.scope.only = Some(tables);
-    request
 }

@@ -13,6 +13,7 @@ use types::{Error, Result, SqlState};
 use crate::engine::Engine;
 use crate::metrics::METRICS;
 use crate::positions::Positions;
+use crate::reading::View;
 use crate::protocol::arrival::{Arrival, Request};
 use crate::protocol::backend::{Authentication, Output, Severity};
 use crate::protocol::frontend::{Body, Input, LOGIN_BYTES_MAX, violation};
@@ -20,7 +21,6 @@ use crate::protocol::scram::{self, Exchange, Verifier};
 use crate::scan::Files;
 use crate::session::{Session, Settings};
 use crate::sessions::Sessions;
-use crate::snapshot::Snapshot;
 use crate::system_catalogs::SystemCatalogs;
 use crate::tables::Identity;
 
@@ -151,7 +151,7 @@ impl Server {
     }
 
     /// It comes with the reason if it is not known to be the latest, which only the founder accepts.
-    async fn roles_for(&self, user: &str) -> Result<(Arc<Snapshot>, Option<Error>)> {
+    async fn roles_for(&self, user: &str) -> Result<(Arc<View>, Option<Error>)> {
         let (snapshot, staleness) = self.positions.latest_if_possible().await?;
         if staleness.is_none()
             || snapshot.catalog.roles.named(user).is_some_and(Identity::is_founder)

@@ -1,31 +1,52 @@
-//! Every table at one position: a cut, and each table's tail since that cut.
+//! Tables at one position: a cut, and each table's tail since that cut.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use base::Lsn;
-use feed::{Diff, ReadAt, Request};
+use feed::{Diff, FeedClient, News, Request, Target};
 use lake::{Cut, DataFile};
-use pageclient::Hold;
-use rows::{Catalog, Cursor, Table, TableId};
+use rows::{Catalog, Cursor, Table, TableId, Xid};
 use types::{Error, SqlState};
 
 use crate::scan::TableScan;
 use crate::tail::{Space, Tail};
 
+/// Beyond this many, the oldest two become one. That only makes a bridge longer.
+const LEAPS_MAX: usize = 256;
+
 /// It never changes. Whoever holds one keeps all the rows of its tails.
+///
+/// It has no rows of the tables that its cursor has behind. One that was made for some tables is
+/// good for those alone.
 #[derive(Clone)]
 pub struct Snapshot {
     pub position: Lsn,
     pub catalog: Arc<Catalog>,
     pub cut: Arc<Cut>,
-    /// On the cut, for one that the node has published.
-    pub hold: Option<Hold>,
-    cursor: Cursor,
-    /// Of the tables that have changed since the cut.
-    tails: BTreeMap<TableId, Arc<Tail>>,
+    pub cursor: Cursor,
+    /// Of the tables that are not just as the cut has them.
+    changed: BTreeMap<TableId, Arc<Changed>>,
+}
+
+#[derive(Clone, Default)]
+struct Changed {
+    /// The cut that the tail is since, while that is an older one than the snapshot's.
+    older_cut: Option<Arc<Cut>>,
+    tail: Tail,
+    /// What the commits of large open transactions would add to the tail.
+    foreseen: BTreeMap<Xid, Tail>,
+    /// Where it moved by itself, and so has no steps but the two ends.
+    leaps: Vec<Range<Lsn>>,
+}
+
+/// A difference's outcome, and the tables that this node could not take. They are left behind.
+pub struct Advanced {
+    pub snapshot: Snapshot,
+    pub refused: BTreeMap<TableId, anyhow::Error>,
 }
 
 /// All but the tail is as of the cut.
@@ -42,66 +63,216 @@ pub struct TableSize {
 impl Snapshot {
     pub fn of(cut: Arc<Cut>) -> Snapshot {
         let (position, catalog, cursor) = (cut.position, cut.catalog.clone(), cut.cursor.clone());
-        Snapshot { position, catalog, cut, hold: None, cursor, tails: BTreeMap::new() }
+        Snapshot { position, catalog, cut, cursor, changed: BTreeMap::new() }
     }
 
-    /// Asks for a difference that [`Snapshot::advanced`] can take.
-    pub fn request(&self, to: ReadAt) -> Request {
-        Request::new(self.cursor.clone(), to)
+    /// One table of a cut, wherever the cut has it.
+    pub fn of_one(cut: Arc<Cut>, table: TableId) -> Snapshot {
+        let (catalog, cursor) = (cut.catalog.clone(), cut.cursor.of(table));
+        let position = cursor.position().unwrap_or_default();
+        Snapshot { position, catalog, cut, cursor, changed: BTreeMap::new() }
     }
 
-    /// If the difference is of some tables only, the result is good for those alone.
-    pub async fn advanced(&self, mut diff: Diff, space: &Space) -> Result<Snapshot> {
-        let (position, catalog, mut tails) =
-            (diff.position, diff.catalog.clone(), self.tails.clone());
-        tails.retain(|table, _| catalog.table(*table).is_some());
-        tails.extend(diff.reset.iter().map(|table| (*table, Tail::reset(position).into())));
-        while let Some(changes) = diff.next().await? {
-            let tail = Arc::make_mut(tails.entry(changes.table).or_default());
-            tail.apply(position, changes.ended, changes.born, space)?;
+    pub fn target(&self) -> Target {
+        Target { position: self.position, catalog: self.catalog.clone() }
+    }
+
+    pub fn is_behind(&self, table: TableId) -> bool {
+        self.cursor.behind().contains_key(&table)
+    }
+
+    /// One table that is not behind.
+    pub fn alone(&self, table: TableId) -> Snapshot {
+        let (cut, changed) = (self.cut_of(table).clone(), self.changed.get(&table));
+        let changed = changed.map(|it| (table, Changed { older_cut: None, ..(**it).clone() }.into()));
+        let (catalog, cursor) = (self.catalog.clone(), self.cursor.of(table));
+        Snapshot { position: self.position, catalog, cut, cursor, changed: changed.into_iter().collect() }
+    }
+
+    /// Takes in a table that has come to this position by itself.
+    pub fn adopt(&mut self, table: TableId, alone: &Snapshot) {
+        assert_eq!(alone.position, self.position, "table {table} is at another position");
+        self.cursor.adopt(table, &alone.cursor);
+        self.keep(table, alone);
+    }
+
+    /// Takes the table's rows from `other`, on whichever cut they are there.
+    fn keep(&mut self, table: TableId, other: &Snapshot) {
+        let mut changed = other.changed.get(&table).map(|it| Changed::clone(it)).unwrap_or_default();
+        let cut = other.cut_of(table);
+        changed.older_cut = (cut.stamp != self.cut.stamp).then(|| cut.clone());
+        self.set(table, changed);
+    }
+
+    fn set(&mut self, table: TableId, changed: Changed) {
+        let Changed { older_cut, tail, foreseen, leaps } = &changed;
+        match older_cut.is_none() && tail.is_empty() && foreseen.is_empty() && leaps.is_empty() {
+            true => self.changed.remove(&table),
+            false => self.changed.insert(table, changed.into()),
+        };
+    }
+
+    fn tail(&self, table: TableId) -> Option<&Tail> {
+        self.changed.get(&table).map(|changed| &changed.tail)
+    }
+
+    pub fn cut_of(&self, table: TableId) -> &Arc<Cut> {
+        self.changed.get(&table).and_then(|it| it.older_cut.as_ref()).unwrap_or(&self.cut)
+    }
+
+    /// The tables whose tails are since an older cut.
+    pub fn on_older_cuts(&self) -> impl Iterator<Item = TableId> {
+        self.changed.iter().filter(|(_, it)| it.older_cut.is_some()).map(|(table, _)| *table)
+    }
+
+    /// The position of the oldest cut that it reads from. `None` before the first cut.
+    pub fn oldest_cut(&self) -> Option<Lsn> {
+        let older = self.changed.values().filter_map(|changed| changed.older_cut.as_ref());
+        older.chain([&self.cut]).map(|cut| cut.position).filter(|it| *it > Lsn::ZERO).min()
+    }
+
+    /// Moves some tables, none of them behind, to a later position, however long that takes.
+    pub async fn leap(
+        &self,
+        tables: BTreeSet<TableId>,
+        to: &Target,
+        foresees: bool,
+        feed: &FeedClient,
+        space: &Space,
+    ) -> Result<Snapshot> {
+        let mut request = Request::only(tables.clone(), self.cursor.clone(), to);
+        request.scope.foresees = foresees;
+        let diff = feed.diff_or_whole(request).await?;
+        let Advanced { mut snapshot, mut refused } = self.advanced(diff, &space.for_leaps()).await?;
+        refused.pop_first().map_or(Ok(()), |(_, error)| Err(error))?;
+        for table in tables {
+            let leaps = &mut Arc::make_mut(snapshot.changed.entry(table).or_default()).leaps;
+            leaps.push(self.position..to.position);
+            if leaps.len() > LEAPS_MAX {
+                leaps[0].start = leaps.remove(0).start;
+            }
         }
-        let (cut, cursor) = (self.cut.clone(), diff.into_cursor());
-        Ok(Snapshot { position, catalog, cut, hold: None, cursor, tails })
+        Ok(snapshot)
+    }
+
+    pub async fn advanced(&self, mut diff: Diff, space: &Space) -> Result<Advanced> {
+        let (position, catalog, mut all) =
+            (diff.position, diff.catalog.clone(), self.changed.clone());
+        if !Arc::ptr_eq(&catalog, &self.catalog) {
+            all.retain(|table, _| catalog.table(*table).is_some());
+        }
+        let reset = Arc::new(Changed { tail: Tail::reset(position), ..Changed::default() });
+        all.extend(diff.reset.iter().map(|table| (*table, reset.clone())));
+
+        let mut refused = BTreeMap::new();
+        let mut refuse = |diff: &mut Diff, table, error: anyhow::Error| {
+            diff.leave(table, Some(format!("{error:#}")));
+            refused.insert(table, error);
+        };
+        let mut fulfilled = std::mem::take(&mut diff.fulfilled);
+        loop {
+            let news = diff.news().await?;
+            // Not sooner, since a table that is left behind is not worth the time.
+            let next = news.as_ref().map(News::table);
+            for (table, xid) in fulfilled.extract_if(.., |it| next.is_none_or(|next| it.0 <= next)) {
+                if !diff.is_behind(table) {
+                    let Changed { tail, foreseen, .. } = Arc::make_mut(all.entry(table).or_default());
+                    let rows = foreseen.remove(&xid).context("foreseen rows are missing");
+                    let appended = rows.and_then(|rows| tail.append(rows, position, space));
+                    appended.unwrap_or_else(|error| refuse(&mut diff, table, error));
+                }
+            }
+            let Some(news) = news else { break };
+            let Changed { tail, foreseen, .. } = Arc::make_mut(all.entry(news.table()).or_default());
+            match news {
+                News::Committed(it) => {
+                    let applied = tail.apply(position, it.ended, it.born, space);
+                    applied.unwrap_or_else(|error| refuse(&mut diff, it.table, error));
+                }
+                News::Foreseen { table, xid, doomed, changes } => {
+                    let tail = foreseen.entry(xid).or_default();
+                    if let Err(error) = tail.foresee(doomed, changes, &space.for_leaps()) {
+                        tracing::warn!("{table} is read again when {xid} commits: {error:#}");
+                        diff.stop_foreseeing(table, xid);
+                    }
+                }
+            }
+        }
+
+        let cursor = diff.into_cursor();
+        all.retain(|table, changed| {
+            if changed.foreseen.keys().any(|xid| !cursor.foresees(*table, *xid)) {
+                Arc::make_mut(changed).foreseen.retain(|xid, _| cursor.foresees(*table, *xid));
+            }
+            !cursor.behind().contains_key(table)
+        });
+        let snapshot = Snapshot { position, catalog, cut: self.cut.clone(), cursor, changed: all };
+        Ok(Advanced { snapshot, refused })
+    }
+
+    /// The first position from `step` on at which the table's tail was exact. `step` is one of the
+    /// node's steps.
+    pub fn step_of(&self, table: TableId, step: Lsn) -> Lsn {
+        let mut leaps = self.changed.get(&table).into_iter().flat_map(|it| &it.leaps);
+        leaps.find(|leap| leap.start < step && step < leap.end).map_or(step, |leap| leap.end)
     }
 
     /// The same tables on the newer cut of `bridge`, whose position is one of this snapshot's steps.
-    /// `None` if a table that can be read here cannot be read there.
-    pub fn rebased(&self, bridge: &Snapshot, space: &Space) -> Result<Option<Snapshot>> {
-        if bridge.cursor.failures().keys().any(|it| !self.cursor.failures().contains_key(it)) {
-            return Ok(None);
+    /// Those that cannot cross there stay on the cut that they have.
+    pub fn rebased(&self, bridge: &Snapshot, space: &Space) -> Snapshot {
+        let mut rebased = Snapshot { cut: bridge.cut.clone(), ..self.clone() };
+        let tables = self.changed.keys().chain(bridge.changed.keys());
+        for table in BTreeSet::from_iter(tables.chain(bridge.cursor.behind().keys()).copied()) {
+            if self.catalog.table(table).is_some() && !self.is_behind(table) {
+                match self.crossed(table, bridge, space) {
+                    Some(changed) => rebased.set(table, changed),
+                    None => rebased.keep(table, self),
+                }
+            }
         }
-        let tables: BTreeSet<_> = self.tails.keys().chain(bridge.tails.keys()).copied().collect();
-        let mut tails = BTreeMap::new();
-        for table in tables.into_iter().filter(|table| self.catalog.table(*table).is_some()) {
-            let tail_of = |it: &Snapshot| it.tails.get(&table).cloned().unwrap_or_default();
-            let start = Arc::unwrap_or_clone(tail_of(bridge));
-            let tail = tail_of(self).rebased(start, bridge.position, space)?;
-            tails.extend((!tail.is_empty()).then(|| (table, tail.into())));
-        }
-        Ok(Some(Snapshot { cut: bridge.cut.clone(), tails, ..self.clone() }))
+        rebased
     }
 
-    /// The oldest position that must be retained to read `position` from here.
-    pub fn needed_for(&self, position: Lsn) -> Lsn {
-        if self.cut.position > Lsn::ZERO { self.cut.position } else { position }
+    /// Moves one table to the cut of `bridge`, if it can.
+    pub fn cross(&mut self, table: TableId, bridge: &Snapshot, space: &Space) -> bool {
+        let Some(mut changed) = self.crossed(table, bridge, space) else { return false };
+        changed.older_cut = (bridge.cut.stamp != self.cut.stamp).then(|| bridge.cut.clone());
+        self.set(table, changed);
+        true
+    }
+
+    fn crossed(&self, table: TableId, bridge: &Snapshot, space: &Space) -> Option<Changed> {
+        let step = bridge.position;
+        let mut own = self.changed.get(&table).map(|it| Changed::clone(it)).unwrap_or_default();
+        if !own.tail.is_reset_after(step) {
+            let since = self.cut_of(table).cursor.position_of(table);
+            if bridge.is_behind(table) || self.step_of(table, step) != step || since > Some(step) {
+                return None;
+            }
+            let start = bridge.tail(table).cloned().unwrap_or_default();
+            let warn = |error: &_| tracing::warn!("{table} cannot move to a newer cut: {error:#}");
+            own.tail = own.tail.rebased(start, step, space).inspect_err(warn).ok()?;
+        }
+        own.leaps.retain(|leap| leap.end > step);
+        Some(Changed { older_cut: None, ..own })
     }
 
     pub fn tail_rows(&self) -> usize {
-        self.tails.values().map(|tail| tail.rows()).sum()
+        self.changed.values().map(|changed| changed.tail.rows()).sum()
+    }
+
+    /// Those that open transactions would add.
+    pub fn foreseen_rows(&self) -> usize {
+        self.changed.values().flat_map(|changed| changed.foreseen.values()).map(Tail::rows).sum()
     }
 
     /// The tables with the most rows, for an operator's eyes.
     pub fn largest_tables(&self, count: usize) -> Vec<TableSize> {
-        let tables = self
-            .catalog
-            .databases
-            .values()
-            .flat_map(|database| database.tables.values().map(|table| (&database.name, table)));
-        let size = |(database, table): (&String, &Arc<Table>)| {
-            let (stored, tail) = (self.cut.tables.get(&table.id), self.tails.get(&table.id));
+        let size = |table: &Arc<Table>| {
+            let (stored, tail) = (self.cut_of(table.id).tables.get(&table.id), self.tail(table.id));
             let files = || stored.iter().flat_map(|stored| stored.files());
             (stored.is_some() || tail.is_some()).then(|| TableSize {
-                name: format!("{database}.{}.{}", table.schema, table.name),
+                name: self.catalog.name_of(table.id),
                 rows: files().map(DataFile::live_rows).sum(),
                 bytes: files().map(|file| file.contents.bytes).sum(),
                 files: files().count(),
@@ -109,7 +280,7 @@ impl Snapshot {
                 tail_rows: tail.map_or(0, |tail| tail.rows()),
             })
         };
-        let mut sizes: Vec<_> = tables.filter_map(size).collect();
+        let mut sizes: Vec<_> = self.catalog.tables_with_rows().filter_map(size).collect();
         sizes.sort_by_key(|size| Reverse(size.rows + size.tail_rows as u64));
         sizes.truncate(count);
         sizes
@@ -118,15 +289,16 @@ impl Snapshot {
     /// Fills in where the table's own rows are.
     pub fn scan(&self, table: &Table, empty: TableScan) -> types::Result<TableScan> {
         let name = || format!("table \"{}\" at position {}", table.name, self.position);
-        if let Some(why) = self.cursor.failures().get(&table.id) {
+        if let Some(why) = self.cursor.failure(table.id) {
             return Err(SqlState::DATA_CORRUPTED.error(format!("cannot read {}: {why}", name())));
         }
-        let tail = self.tails.get(&table.id).cloned().unwrap_or_default();
+        assert!(!self.is_behind(table.id), "{} is read before it is there", name());
+        let tail = self.tail(table.id).cloned().unwrap_or_default();
         if tail.is_reset() {
             return Ok(TableScan { tail: tail.parts(), ..empty });
         }
         let lost = || Error::internal(format!("{} is in neither the cut nor the tail", name()));
-        let files = Some(self.cut.tables.get(&table.id).ok_or_else(lost)?.clone());
+        let files = Some(self.cut_of(table.id).tables.get(&table.id).ok_or_else(lost)?.clone());
         Ok(TableScan { files, ended: tail.ended(), tail: tail.parts(), ..empty })
     }
 }

@@ -35,6 +35,11 @@ impl Batch {
         self.addresses.is_empty()
     }
 
+    /// By length, since the arrays of one message share an allocation, and each has all its capacity.
+    pub fn bytes(&self) -> usize {
+        self.values.columns().iter().map(bytes_of).sum::<usize>() + size_of::<u64>() * self.len()
+    }
+
     pub fn slice(&self, first: usize, rows: usize) -> Batch {
         let (values, addresses) =
             (self.values.slice(first, rows), self.addresses.slice(first, rows));
@@ -65,6 +70,13 @@ impl Batch {
         let values = RecordBatch::try_new_with_options(arrow_schema(&columns), arrays, &options)?;
         Ok(Batch { columns, values, addresses })
     }
+}
+
+/// See [`Batch::bytes`].
+pub fn bytes_of(array: &arrow_array::ArrayRef) -> usize {
+    let data = array.to_data();
+    let nulls = data.nulls().map(|nulls| nulls.buffer());
+    data.buffers().iter().chain(nulls).map(|buffer| buffer.len()).sum()
 }
 
 pub struct BatchBuilder<'a> {

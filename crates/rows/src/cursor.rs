@@ -1,32 +1,34 @@
 //! A reader's place in the log, with all that the next difference needs to know of the past.
+//!
+//! Most tables are at the cursor's position. One that was too slow or could not be read is *behind*:
+//! it stays where it was, and differences from this cursor pass it over. It is moved with a cursor of
+//! its own, from [`Cursor::of`], and brought back with [`Cursor::adopt`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::Lsn;
-use pgformat::relation::BlockNumber;
 use pgformat::state::Xid;
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::TableId;
-use crate::diff::{Outline, Progress};
+use crate::diff::{Outline, Progress, Stop};
+use crate::unsettled::{Foreseen, Unsettled, Xids};
+use crate::{Catalog, TableId};
 
 /// The default lies before everything: the difference from it is every row of every table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cursor {
     position: Option<Lsn>,
-    pub(crate) unsettled: Unsettled,
-    failures: BTreeMap<TableId, String>,
+    pub(crate) unsettled: BTreeMap<TableId, Unsettled>,
+    behind: BTreeMap<TableId, Lag>,
 }
 
-/// For each open transaction, the blocks whose visible rows its commit would change.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Unsettled(pub(crate) BTreeMap<(Xid, TableId), RoaringBitmap>);
-
-impl Unsettled {
-    pub(crate) fn add(&mut self, xid: Xid, table: TableId, block: BlockNumber) {
-        self.0.entry((xid, table)).or_default().insert(block);
-    }
+/// Where a table was left, and why.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lag {
+    /// `None` if none of its rows are known.
+    pub position: Option<Lsn>,
+    /// `None` if it only takes longer than the others.
+    pub failure: Option<String>,
 }
 
 impl Cursor {
@@ -35,32 +37,107 @@ impl Cursor {
         self.position
     }
 
-    /// The tables whose rows are not known at this position, and why. Whatever a reader has of
-    /// them is incomplete. They stay so until a difference resets them.
-    pub fn failures(&self) -> &BTreeMap<TableId, String> {
-        &self.failures
+    pub fn position_of(&self, table: TableId) -> Option<Lsn> {
+        self.behind.get(&table).map_or(self.position, |lag| lag.position)
     }
 
-    /// How many pairs of an open transaction and a table it remembers.
+    pub fn behind(&self) -> &BTreeMap<TableId, Lag> {
+        &self.behind
+    }
+
+    /// Why the table could not be moved to this position, if that is why it is behind.
+    pub fn failure(&self, table: TableId) -> Option<&str> {
+        self.behind.get(&table)?.failure.as_deref()
+    }
+
+    /// How many entries it has for open transactions.
     pub fn unsettled_count(&self) -> usize {
-        self.unsettled.0.len()
+        self.unsettled.values().map(|unsettled| unsettled.blocks.len()).sum()
+    }
+
+    /// Whether the reader should go on holding what it was sent of this transaction's rows.
+    pub fn foresees(&self, table: TableId, xid: Xid) -> bool {
+        let foreseen = self.unsettled.get(&table).and_then(|it| it.foreseen.get(&xid));
+        matches!(foreseen, Some(Foreseen::Blocks(_)))
+    }
+
+    /// Whether a difference would send more of a large transaction's rows, even with no new log.
+    pub fn has_more_to_foresee(&self) -> bool {
+        let mut tables = self.unsettled.iter().filter(|(id, _)| !self.behind.contains_key(id));
+        tables.any(|(_, unsettled)| {
+            unsettled.worth_foreseeing().iter().any(|prospect| !prospect.backlog.is_empty())
+        })
+    }
+
+    /// For differences of this table alone, from wherever it is.
+    pub fn of(&self, table: TableId) -> Cursor {
+        let unsettled = self.unsettled.get(&table).map(|unsettled| (table, unsettled.clone()));
+        let (position, unsettled) = (self.position_of(table), unsettled.into_iter().collect());
+        Cursor { position, unsettled, behind: BTreeMap::new() }
+    }
+
+    /// Takes the table from wherever it is in `other`, which must not be past this position.
+    pub fn adopt(&mut self, table: TableId, other: &Cursor) {
+        let position = other.position_of(table);
+        assert!(position <= self.position, "table {table} would be ahead of its cursor");
+        let failure = other.failure(table).map(str::to_owned);
+        match position == self.position && failure.is_none() {
+            true => self.behind.remove(&table),
+            false => self.behind.insert(table, Lag { position, failure }),
+        };
+        match other.unsettled.get(&table) {
+            Some(unsettled) => self.unsettled.insert(table, unsettled.clone()),
+            None => self.unsettled.remove(&table),
+        };
+    }
+
+    /// Has differences pass the table over, and says why. It stays where it is.
+    pub fn hold_back(&mut self, table: TableId, failure: Option<String>) {
+        self.behind.insert(table, Lag { position: self.position_of(table), failure });
     }
 
     /// Begins to move to the far end of a difference. It is there once every piece is recorded.
-    pub fn begin(&mut self, outline: &Outline) {
+    pub fn begin(&mut self, outline: &Outline, catalog: &Catalog) {
         self.position = Some(outline.position);
-        let is_kept =
-            |table: &TableId| !outline.reset.contains(table) && !outline.gone.contains(table);
-        self.failures.retain(|table, _| is_kept(table));
-        self.unsettled.0.retain(|(xid, table), _| !outline.settled.contains(xid) && is_kept(table));
+        let exists = |id: &TableId| catalog.table(*id).is_some_and(|it| it.file().is_some());
+        self.behind.retain(|table, _| exists(table));
+        self.unsettled.retain(|table, unsettled| {
+            if let Some(settled) = outline.settled.get(table) {
+                settled.xids.iter().for_each(|xids| drop(unsettled.blocks.remove(xids)));
+                settled.foreseen.iter().for_each(|xid| drop(unsettled.foreseen.remove(xid)));
+            }
+            exists(table) && !outline.reset.contains(table) && !unsettled.is_empty()
+        });
     }
 
-    pub fn record(&mut self, progress: Progress) {
-        for (key, blocks) in progress.unsettled.0 {
-            *self.unsettled.0.entry(key).or_default() |= blocks;
-        }
-        if let Some(why) = progress.failure {
-            self.failures.entry(progress.next.table).or_insert(why);
+    /// `start` is the cursor that the difference began at.
+    pub fn record(&mut self, progress: Progress, start: &Cursor) {
+        let table = progress.next.table;
+        match (progress.stop, progress.next.foreseen) {
+            (Some(Stop::Late), _) => self.leave(table, start, None),
+            (Some(Stop::Failed(why)), None) => self.leave(table, start, Some(why)),
+            _ if self.behind.contains_key(&table) => {}
+            (Some(Stop::Failed(_)), Some(xid)) => self.stop_foreseeing(table, xid),
+            (None, _) if progress.unsettled.is_empty() => {}
+            (None, _) => self.unsettled.entry(table).or_default().extend(progress.unsettled),
         }
     }
+
+    /// Puts the table back to where it was at `start`. The first failure is the one that is kept.
+    pub fn leave(&mut self, table: TableId, start: &Cursor, failure: Option<String>) {
+        let failure = self.failure(table).map(str::to_owned).or(failure);
+        self.adopt(table, start);
+        self.hold_back(table, failure);
+    }
+
+    pub fn stop_foreseeing(&mut self, table: TableId, xid: Xid) {
+        self.unsettled.entry(table).or_default().foreseen.insert(xid, Foreseen::Never);
+    }
+}
+
+/// The entries of one table that a difference makes needless.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Settled {
+    pub xids: Vec<Xids>,
+    pub foreseen: BTreeSet<Xid>,
 }

@@ -11,12 +11,14 @@ pub mod diff;
 mod source;
 mod toast;
 mod tuples;
+mod unsettled;
 
-pub use batch::{Batch, BatchBuilder};
+pub use batch::{Batch, BatchBuilder, bytes_of};
 pub use catalog::{Catalog, Column, Database, Table, TableId, TableKind};
 pub use conform::{Unconvertible, conform};
-pub use cursor::Cursor;
-pub use diff::{Changes, Scope};
+pub use cursor::{Cursor, Lag};
+pub use diff::{Changes, Patience, Scope};
 pub use pgformat::heap::HeapAddress;
+pub use pgformat::state::Xid;
 pub use source::{Error, Ledger, Pages, Snapshot};
 pub use tuples::{Gatherer, Portion, Row, Tuples};

@@ -17,6 +17,7 @@ mod analytic;
 mod cluster;
 pub mod differential;
 mod faults;
+mod forgery;
 pub mod oracle;
 mod ports;
 mod room;

@@ -135,6 +135,9 @@ enum Command {
     /// Do the jobs of the node that has started this process
     #[command(hide = true, name = node::worker::SUBCOMMAND)]
     Worker,
+    /// What a pageserver starts to write the lake
+    #[command(name = publisher::COMMAND, hide = true)]
+    Publisher,
 }
 
 #[derive(Subcommand)]
@@ -229,6 +232,10 @@ async fn run(arguments: Arguments) -> Result<()> {
         Command::Primary(options) => role::run(Role::Primary, options).await,
         Command::Query(options) => role::run(Role::Query, options).await,
         Command::Gateway(options) => role::run(Role::Gateway, options).await,
+        Command::Publisher => {
+            start_logging("info");
+            publisher::run().await
+        }
         Command::Store(options) => role::run(Role::Store, options).await,
         Command::Worker => unreachable!("a worker starts no runtime"),
     }
@@ -258,13 +265,13 @@ async fn store_faults(dir: &ClusterDir, options: FaultOptions) -> Result<()> {
     store::change_faults(&cluster.store, &change).await
 }
 
-/// A node that has broken an invariant in one thread must not carry on in the others. The one
-/// exception is an analyst's statement, which must not take the other analysts' with it.
+/// A node that has broken an invariant in one thread must not carry on in the others. The
+/// exceptions are an analyst's statement and the writing of one table, which must not take others with them.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if std::thread::current().name() != Some(query::SQL_THREAD) {
+        if !matches!(std::thread::current().name(), Some(query::SQL_THREAD | publisher::THREAD)) {
             std::process::abort();
         }
     }));

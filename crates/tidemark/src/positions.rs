@@ -30,6 +30,9 @@ pub async fn checkpoint(dir: &ClusterDir, compact: bool) -> Result<()> {
         outcome = checkpoint => outcome?,
         error = lasting_outage(&cluster) => return Err(error),
     }
+    for table in status::ask_all(&cluster).await.iter().flat_map(|status| &status.held_back) {
+        progress(format_args!("Note: {table}."));
+    }
     output(position)
 }
 

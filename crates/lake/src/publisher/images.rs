@@ -8,6 +8,7 @@ use anyhow::Result;
 use base::Lsn;
 use futures::future::try_join_all;
 use rows::TableId;
+use serde::{Deserialize, Serialize};
 
 use super::files::OlderFiles;
 use crate::cut::{DataFile, StoredFile};
@@ -15,7 +16,7 @@ use crate::metrics::METRICS;
 use crate::reader::Lake;
 
 /// The rows of one stripe of a table at the position of a cut.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StripeImage {
     pub table: TableId,
     pub stripe: u32,

@@ -47,6 +47,19 @@ impl Merging {
         files: impl Iterator<Item = &'a DataFile>,
         columns: &[Column],
     ) -> Vec<DataFile> {
+        let due = due(files);
+        let fits = |file: &&DataFile| {
+            let left = self.bytes_left.checked_sub(bytes_made(file, columns));
+            left.inspect(|left| self.bytes_left = *left).is_some()
+        };
+        let chosen: Vec<_> = due.into_iter().filter(fits).take(FILES_MAX).cloned().collect();
+        let gains = chosen.len() > 1 || chosen.iter().any(|file| file.deleted.is_some());
+        if gains { chosen } else { Vec::new() }
+    }
+}
+
+/// The files of the first tier that is worth merging, if one is.
+pub fn due<'a>(files: impl Iterator<Item = &'a DataFile>) -> Vec<&'a DataFile> {
         let mut tiers = TIER_BYTES.map(|_| Vec::new());
         for file in files.filter(|file| !file.is_image) {
             let tier = TIER_BYTES.iter().position(|bytes| live_bytes(file) < *bytes);
@@ -57,15 +70,7 @@ impl Merging {
             let live = total(DataFile::live_rows);
             tier.len() >= FILES_MIN || total(DataFile::rows) - live > DEAD_ROWS_MIN.max(2 * live)
         };
-        let due = tiers.into_iter().find(is_due).unwrap_or_default();
-        let fits = |file: &&DataFile| {
-            let left = self.bytes_left.checked_sub(bytes_made(file, columns));
-            left.inspect(|left| self.bytes_left = *left).is_some()
-        };
-        let chosen: Vec<_> = due.into_iter().filter(fits).take(FILES_MAX).cloned().collect();
-        let gains = chosen.len() > 1 || chosen.iter().any(|file| file.deleted.is_some());
-        if gains { chosen } else { Vec::new() }
-    }
+        tiers.into_iter().find(is_due).unwrap_or_default()
 }
 
 fn live_bytes(file: &DataFile) -> u64 {

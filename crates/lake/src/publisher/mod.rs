@@ -1,4 +1,6 @@
-//! Makes the next cut from the newest one and a difference, and publishes it.
+//! Makes the next cut from the newest one, and publishes it.
+//!
+//! Each table is written by itself, by a [`TableWriter`]. A cut takes those that are done.
 
 mod family;
 mod files;
@@ -11,12 +13,13 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use base::Lsn;
 use rows::{Catalog, Changes, Cursor, TableId};
 
-use crate::bucket::Uploads;
-use crate::cut::{Cut, CutObject, DataFile, Family, Stamp, Table};
+use crate::bucket::{InFlight, Uploads};
+use crate::cut::{Cut, DataFile, Family, Stamp, Table, Unfinished};
+use crate::cut_object;
 use crate::extent::Extent;
 use crate::head::{CUTS_PER_PAGE, Deposed, Entry, Head, StoredHead};
 use crate::iceberg::{Schema, Warehouse};
@@ -35,6 +38,19 @@ pub struct Publisher {
     warehouse: Warehouse,
     head: StoredHead,
     newest: Arc<Cut>,
+    /// For each [`Lane`].
+    lanes: [InFlight; 2],
+}
+
+/// Each has its own room for uploads, so that small tables never wait behind large ones.
+#[derive(Clone, Copy)]
+pub enum Lane {
+    Small,
+    Large,
+}
+
+fn lanes(bytes: u64) -> [InFlight; 2] {
+    [InFlight::new(bytes), InFlight::new(bytes)]
 }
 
 impl Publisher {
@@ -45,65 +61,35 @@ impl Publisher {
         generation: u64,
     ) -> Result<Publisher> {
         let mut head = lake.refreshed_head().await?;
-        while head.head.generation < generation {
-            let claim = Head { generation, ..Head::clone(&head.head) };
-            head = lake.note_head(head.replace(&*lake.store, claim).await)?;
+        loop {
+            ensure!(head.head.generation <= generation, Deposed(head.head.generation));
+            let claim = Head { generation, claims: head.head.claims + 1, ..Head::clone(&head.head) };
+            head = lake.note_head(head.replace(&*lake.store, claim.clone()).await)?;
+            if *head.head == claim {
+                break;
+            }
         }
-        ensure!(head.head.generation == generation, Deposed(head.head.generation));
         let newest = match head.head.newest() {
             Some(entry) => lake.cut(&entry.extent).await?,
             None => Arc::default(),
         };
-        Ok(Publisher { lake, warehouse, head, newest })
+        Ok(Publisher { lake, warehouse, head, newest, lanes: lanes(u64::MAX) })
+    }
+
+    /// Bounds what each lane has on its way to the bucket.
+    pub fn limit_uploads(&mut self, bytes: u64) {
+        self.lanes = lanes(bytes);
     }
 
     pub fn newest(&self) -> &Arc<Cut> {
         &self.newest
     }
 
-    /// The tables of the newest cut that have a file or deletion vectors in this object.
-    pub fn tables_using(&self, key: &str) -> impl Iterator<Item = TableId> {
-        let uses = move |file: &DataFile| file.keys().any(|own| own == key);
-        self.newest.tables.iter().filter(move |(_, it)| it.files().any(uses)).map(|(id, _)| *id)
-    }
-
-    /// The tables whose files other engines would misread under `catalog`. A difference that leads
-    /// there must reset them.
-    pub fn outdated_tables(&self, catalog: &Catalog) -> BTreeSet<TableId> {
-        let is_outdated = |id: &TableId, table: &Table| {
-            let now = catalog.table(*id).filter(|now| now.file().is_some());
-            now.is_some_and(|now| !Schema::can_evolve(&table.columns, &now.columns))
-        };
-        let tables = self.newest.tables.iter();
-        tables.filter(|(id, table)| is_outdated(id, table)).map(|(id, _)| *id).collect()
-    }
-
-    /// Begins the cut at the far end of a difference from the newest cut.
-    pub fn draft(
-        &self,
-        position: Lsn,
-        catalog: Arc<Catalog>,
-        reset: BTreeSet<TableId>,
-    ) -> Result<Draft> {
+    /// Begins the cut at a position, with the catalog there.
+    pub fn draft(&self, position: Lsn, catalog: Arc<Catalog>) -> Result<Draft<'_>> {
         ensure!(position >= self.newest.position, "a cut at {position} would not be the newest");
-        ensure!(
-            self.outdated_tables(&catalog).is_subset(&reset),
-            "a table whose files are outdated at {position} was not reset"
-        );
-        let output = Output {
-            lake: self.lake.clone(),
-            warehouse: self.warehouse.clone(),
-            position,
-            stamp: self.newest.stamp.successor(),
-            attempt: rand::random(),
-            keys: 0,
-            entered_files: 0,
-            uploads: Uploads::new(self.lake.store.clone()),
-            object: CutObject::default(),
-        };
-        let (head, base) = (self.head.clone(), self.newest.clone());
-        let ((images, finished), merging) = (Default::default(), Merging::new());
-        Ok(Draft { output, head, base, catalog, reset, images, merging, current: None, finished })
+        let (stamp, merging) = (self.newest.stamp.successor(), Merging::new());
+        Ok(Draft { publisher: self, position, stamp, catalog, merging })
     }
 
     /// The one write that makes a cut visible. It waits for as long as the store does not answer.
@@ -112,7 +98,6 @@ impl Publisher {
         let found = self.lake.note_head(previous.replace(&*self.lake.store, next.clone()).await)?;
         ensure!(*found.head == next, Deposed(found.head.generation));
         METRICS.cuts.inc();
-        METRICS.cut_seconds.observe(cut.stamp.time().elapsed().unwrap_or_default().as_secs_f64());
         METRICS.live_files.set(cut.files().count() as i64);
         METRICS.deleted_rows.set(cut.files().map(|it| (it.rows() - it.live_rows()) as i64).sum());
         (self.head, self.newest) = (found, cut);
@@ -121,16 +106,29 @@ impl Publisher {
 }
 
 /// A cut in the making. Dropping it leaves only objects that nothing refers to.
-pub struct Draft {
-    output: Output,
-    head: StoredHead,
-    base: Arc<Cut>,
+pub struct Draft<'a> {
+    publisher: &'a Publisher,
+    position: Lsn,
+    stamp: Stamp,
     catalog: Arc<Catalog>,
-    reset: BTreeSet<TableId>,
-    images: BTreeMap<TableId, Vec<StripeImage>>,
     merging: Merging,
-    current: Option<TableDraft>,
-    finished: BTreeMap<TableId, Arc<Table>>,
+}
+
+/// Brings one table to the position of a draft. It may outlast the draft, and be for a later cut.
+pub struct TableWriter {
+    table: Arc<rows::Table>,
+    base: Option<Arc<Table>>,
+    images: Vec<StripeImage>,
+    small_files: Vec<DataFile>,
+    draft: Option<TableDraft>,
+    output: Output,
+}
+
+/// A table whose objects are on their way to the bucket.
+pub struct Written {
+    pub id: TableId,
+    pub table: Arc<Table>,
+    output: Output,
 }
 
 /// A cut that is wholly in the bucket, and that no reader can find yet.
@@ -142,90 +140,141 @@ pub struct Uploaded {
     pub objects: u32,
 }
 
-impl Draft {
-    /// Lets these images enter the cut, if they replace any rows. Comes before any changes.
-    pub fn offer(&mut self, images: Vec<StripeImage>) {
-        images.into_iter().for_each(|it| self.images.entry(it.table).or_default().push(it));
+impl Draft<'_> {
+    /// The tables of the last cut that need writing even if none of their rows has changed.
+    pub fn untidy_tables(&self) -> BTreeSet<TableId> {
+        let is_untidy = |id: &TableId, table: &Table| {
+            self.catalog.table(*id).is_some_and(|now| now.columns != table.columns)
+                || !merge::due(table.files()).is_empty()
+        };
+        let tables = self.publisher.newest.tables.iter();
+        tables.filter(|(id, table)| is_untidy(id, table)).map(|(id, _)| *id).collect()
     }
 
-    /// The changes of one table must come together.
-    pub async fn apply(&mut self, changes: Changes) -> Result<()> {
-        if let Some(done) = self.current.take_if(|draft| draft.id != changes.table) {
-            self.finish_table(done).await?;
+    /// `base` is the table as it was last written. The images enter it if they replace any rows.
+    pub fn writer(
+        &mut self,
+        id: TableId,
+        base: Option<Arc<Table>>,
+        images: Vec<StripeImage>,
+        lane: Lane,
+    ) -> Result<TableWriter> {
+        let table = self.catalog.table(id).with_context(|| format!("{id} is not in the catalog"))?;
+        let small_files = self.merging.choose(base.iter().flat_map(|base| base.files()), &table.columns);
+        let (table, output) = (table.clone(), self.output(lane));
+        Ok(TableWriter { table, base, images, small_files, draft: None, output })
+    }
+
+    fn output(&self, lane: Lane) -> Output {
+        let Publisher { lake, warehouse, lanes, .. } = self.publisher;
+        Output {
+            lake: lake.clone(),
+            warehouse: warehouse.clone(),
+            position: self.position,
+            stamp: self.stamp,
+            attempt: rand::random(),
+            keys: 0,
+            entered_files: 0,
+            oldest_image: Lsn::MAX,
+            uploads: Uploads::within(lanes[lane as usize].clone(), lake.store.clone()),
         }
-        let draft = match self.current.take() {
-            Some(draft) => draft,
-            None => self.start_table(changes.table).await?,
-        };
-        self.current.insert(draft).apply(changes, &mut self.output).await
-    }
-
-    async fn start_table(&mut self, id: TableId) -> Result<TableDraft> {
-        ensure!(!self.finished.contains_key(&id), "the changes of {id} came in two parts");
-        let Some(table) = self.catalog.table(id) else {
-            anyhow::bail!("{id} has changes and is not in the catalog");
-        };
-        let (base, is_reset) = (self.base.tables.get(&id).cloned(), self.reset.contains(&id));
-        ensure!(base.is_some() || is_reset, "{id} is not in the last cut and was not reset");
-        let mut draft = TableDraft::new(id, table.columns.clone(), base, is_reset);
-        let images = self.images.remove(&id).unwrap_or_default();
-        draft.compact(images, &mut self.merging, &mut self.output).await?;
-        Ok(draft)
-    }
-
-    async fn finish_table(&mut self, draft: TableDraft) -> Result<()> {
-        self.finished.insert(draft.id, draft.finish(&mut self.output).await?);
-        Ok(())
     }
 
     /// Writes the metadata, and waits until everything is in the bucket.
-    pub async fn finish(mut self, cursor: Cursor) -> Result<Uploaded> {
-        if let Some(done) = self.current.take() {
-            self.finish_table(done).await?;
-        }
-        // Tables without changed rows may still be new, emptied or altered.
-        let catalog = self.catalog.clone();
-        for table in catalog.tables_with_rows() {
-            if cursor.failures().contains_key(&table.id) {
-                self.finished.remove(&table.id);
-            } else if !self.finished.contains_key(&table.id) {
-                let unchanged = self.start_table(table.id).await?;
-                self.finish_table(unchanged).await?;
-            }
+    ///
+    /// `written` has all that was written since the last cut, oldest first, and `cursor` says where
+    /// that has left each table. `unfinished` is of the writers that are still at work. The list
+    /// of cuts forgets those before `expired`.
+    pub async fn finish(
+        self,
+        cursor: Cursor,
+        written: &mut [Written],
+        unfinished: Option<Unfinished>,
+        expired: Lsn,
+    ) -> Result<Uploaded> {
+        let mut output = self.output(Lane::Small);
+        let Draft { publisher, position, stamp, catalog, .. } = self;
+        let (previous, base) = (publisher.head.clone(), &publisher.newest);
+        let mut tables = base.tables.clone();
+        tables.extend(written.iter().map(|it| (it.id, it.table.clone())));
+        tables.retain(|id, _| {
+            cursor.position_of(*id).is_some() && catalog.table(*id).is_some_and(|it| it.file().is_some())
+        });
+        for id in catalog.tables_with_rows().map(|table| table.id) {
+            let is_accounted_for = tables.contains_key(&id) || cursor.behind().contains_key(&id);
+            ensure!(is_accounted_for, "{id} is neither written nor held back");
         }
 
-        let Draft { mut output, head: previous, base, finished: tables, .. } = self;
         let mut families = BTreeMap::new();
         for database in catalog.databases.values() {
             for parent in database.tables.values().filter(|table| Family::is_headed_by(table)) {
-                let family = family::write(database, parent, &tables, &base, &mut output).await?;
-                families.extend(family.map(|family| (parent.id, family)));
+                let family = family::write(database, parent, &tables, &cursor, base, &mut output);
+                families.extend(family.await?.map(|family| (parent.id, family)));
             }
         }
 
-        let (position, stamp) = (output.position, output.stamp);
         let mut next = Head::clone(&previous.head);
-        next.forget_before(*output.lake.expired_before.lock());
+        next.forget_before(expired);
         if next.recent.len() >= CUTS_PER_PAGE {
             let page = std::mem::take(&mut next.recent);
             let extent = output.upload_and_keep("lake/history", "page", seal(&page)).await;
             let oldest_image = page.iter().map(|it| it.oldest_image).fold(Lsn::MAX, Lsn::min);
             next.pages.push(Entry { extent, oldest_image, ..page[0].clone() });
         }
-        let object = std::mem::take(&mut output.object);
-        let object = object.finish(&Cut { position, stamp, cursor, catalog, tables, families });
-        let extent = output.upload_and_keep("lake/cuts", "cut", object).await;
-        let objects = output.uploads.finish().await? + output.entered_files;
+        let slow = cursor.behind().values().filter(|lag| lag.failure.is_none());
+        let slowest = slow.map(|lag| lag.position.unwrap_or_default()).min();
+        let complete_through = slowest.unwrap_or(position).max(base.complete_through);
+        let parts = Default::default();
+        let cut =
+            Cut { position, stamp, complete_through, cursor, catalog, tables, families, unfinished, parts };
+        let extent = output.upload_and_keep("lake/cuts", "cut", cut_object::write(cut, base)).await;
+
+        let (mut objects, mut oldest_image) = (0, unfinished.map_or(Lsn::MAX, |it| it.oldest_image));
+        for output in written.iter_mut().map(|it| &mut it.output).chain([&mut output]) {
+            objects += output.uploads.finish().await? + output.entered_files;
+            oldest_image = oldest_image.min(output.oldest_image);
+        }
         // The publisher goes on from what any reader would find.
-        let cut = output.lake.cut(&extent).await?;
-        let entered = cut.files().filter(|file| file.is_image && file.added == stamp);
-        let oldest_image = entered.map(|file| file.position).fold(Lsn::MAX, Lsn::min);
-        next.recent.push(Entry { position, stamp, extent, oldest_image });
+        let cut = publisher.lake.cut(&extent).await?;
+        next.recent.push(Entry { position, complete_through, stamp, extent, oldest_image });
         Ok(Uploaded { previous, next, cut, objects })
     }
 }
 
-/// Where the parts of one cut go.
+impl TableWriter {
+    /// Whether other engines would misread its files under its new columns. It must then be reset.
+    pub fn is_outdated(&self) -> bool {
+        let base = self.base.as_ref();
+        base.is_some_and(|base| !Schema::can_evolve(&base.columns, &self.table.columns))
+    }
+
+    /// What the cuts that are published before it is done must say of it.
+    pub fn unfinished(&self) -> Unfinished {
+        let oldest_image = self.images.iter().map(|it| it.position).fold(Lsn::MAX, Lsn::min);
+        Unfinished { stamp: self.output.stamp, oldest_image }
+    }
+
+    /// Comes first. After a reset all the table's rows follow, and otherwise its changes since `base`.
+    pub async fn begin(&mut self, is_reset: bool) -> Result<()> {
+        let (id, columns) = (self.table.id, self.table.columns.clone());
+        ensure!(is_reset || self.base.is_some(), "{id} is not in the last cut and was not reset");
+        ensure!(is_reset || !self.is_outdated(), "the files of {id} are outdated");
+        let draft = self.draft.insert(TableDraft::new(id, columns, self.base.clone(), is_reset));
+        let (images, small) = (self.images.clone(), std::mem::take(&mut self.small_files));
+        if is_reset { Ok(()) } else { draft.compact(images, small, &mut self.output).await }
+    }
+
+    pub async fn apply(&mut self, changes: Changes) -> Result<()> {
+        self.draft.as_mut().context("it has not begun")?.apply(changes, &mut self.output).await
+    }
+
+    pub async fn finish(mut self) -> Result<Written> {
+        let table = self.draft.context("it has not begun")?.finish(&mut self.output).await?;
+        Ok(Written { id: self.table.id, table, output: self.output })
+    }
+}
+
+/// Where the objects of one table go, or a cut's own.
 struct Output {
     lake: Arc<Lake>,
     warehouse: Warehouse,
@@ -236,8 +285,8 @@ struct Output {
     keys: u32,
     /// Of images, which others have uploaded.
     entered_files: u32,
+    oldest_image: Lsn,
     uploads: Uploads,
-    object: CutObject,
 }
 
 impl Output {

@@ -8,9 +8,8 @@ use pageclient::STRIPE_BLOCKS;
 use rows::{Batch, Changes, Column, HeapAddress, TableId};
 
 use super::files::{OlderFiles, Remains};
-use super::merge::Merging;
 use super::{Output, StripeImage, images, merge};
-use crate::cut::{DataFile, DeletionVector, Group, Table};
+use crate::cut::{DataFile, DeletionVector, Group, Listing, Table};
 use crate::data_file::FileWriter;
 use crate::extent::{Blob, Extent};
 use crate::iceberg::puffin::PuffinWriter;
@@ -30,7 +29,6 @@ const FILES_PER_GROUP: usize = 1024;
 const ENDED_PER_ROUND: usize = 1 << 20;
 
 pub struct TableDraft {
-    pub id: TableId,
     columns: Arc<[Column]>,
     directory: String,
     base: Option<Arc<Table>>,
@@ -51,7 +49,6 @@ impl TableDraft {
     ) -> TableDraft {
         let kept = base.as_ref().filter(|_| !is_reset).map(|base| base.groups.clone());
         TableDraft {
-            id,
             columns,
             directory: directory(id),
             next_row_id: base.as_ref().map_or(0, |base| base.snapshot.next_row_id),
@@ -79,10 +76,9 @@ impl TableDraft {
     pub async fn compact(
         &mut self,
         images: Vec<StripeImage>,
-        merging: &mut Merging,
+        small: Vec<DataFile>,
         output: &mut Output,
     ) -> Result<()> {
-        let small = merging.choose(self.older.all(), &self.columns);
         if let Some(writer) = merge::rewrite(&output.lake, &small, &self.columns).await? {
             let latest = small.iter().map(|file| file.position).max().unwrap_or_default();
             let merged = self.upload(writer, latest, output).await?;
@@ -91,6 +87,9 @@ impl TableDraft {
         for image in images {
             let entered = images::enter(&image, &mut self.older, &output.lake).await?;
             output.entered_files += entered as u32;
+            if entered > 0 {
+                output.oldest_image = output.oldest_image.min(image.position);
+            }
         }
         Ok(())
     }
@@ -129,7 +128,7 @@ impl TableDraft {
     }
 
     async fn upload(
-        &self,
+        &mut self,
         writer: FileWriter,
         position: Lsn,
         output: &mut Output,
@@ -218,7 +217,7 @@ impl TableDraft {
         } else {
             None
         };
-        let listing = output.object.add_listing(&files);
+        let listing = Listing::Unwritten;
         Ok(Some(Group { files: files.into(), listing, data_manifest, delete_manifest }))
     }
 
@@ -255,7 +254,7 @@ impl TableDraft {
     }
 
     async fn write_manifest(
-        &self,
+        &mut self,
         content: Content,
         files: &[DataFile],
         schema: &Schema,

@@ -42,8 +42,42 @@ impl Bucket {
 }
 
 async fn upload(publisher: &Publisher, position: u64) -> Uploaded {
-    let draft = publisher.draft(Lsn(position), Arc::default(), BTreeSet::new()).unwrap();
-    draft.finish(Cursor::default()).await.unwrap()
+    upload_with(publisher, position, None, Lsn::ZERO).await
+}
+
+async fn upload_with(
+    publisher: &Publisher,
+    position: u64,
+    unfinished: Option<Unfinished>,
+    expired: Lsn,
+) -> Uploaded {
+    let draft = publisher.draft(Lsn(position), Arc::default()).unwrap();
+    draft.finish(Cursor::default(), &mut [], unfinished, expired).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_publisher_that_starts_again_fences_its_own_last_write() {
+    let bucket = Bucket::new();
+    let mut first = bucket.claim(1).await.unwrap();
+    let late = upload(&first, 10).await;
+    let mut second = bucket.claim(1).await.unwrap();
+    assert!(first.publish(late).await.is_err());
+    second.publish(upload(&second, 20).await).await.unwrap();
+}
+
+#[tokio::test]
+async fn what_a_table_is_still_being_written_to_is_no_garbage() {
+    let bucket = Bucket::new();
+    let mut publisher = bucket.claim(1).await.unwrap();
+    let mut slow = publisher.draft(Lsn(10), Arc::default()).unwrap().output(Lane::Large);
+    let (own, image) = (slow.new_key("lake/tables", "parquet"), image_name(Lsn(5)));
+    let unfinished = Unfinished { stamp: slow.stamp, oldest_image: Lsn(5) };
+    for (position, unfinished) in [(10, Some(unfinished)), (20, Some(unfinished)), (30, None)] {
+        let uploaded = upload_with(&publisher, position, unfinished, Lsn::ZERO).await;
+        publisher.publish(uploaded).await.unwrap();
+        let kept = publisher.lake.keep_from(Lsn(position), 1).await.unwrap().unwrap();
+        assert_eq!([kept.includes(&own), kept.includes(&image)], [unfinished.is_some(); 2]);
+    }
 }
 
 #[tokio::test]
@@ -106,7 +140,8 @@ async fn the_cuts_that_are_kept_can_be_found_after_all_else_is_deleted() {
                 bucket.store.delete(key).await.unwrap();
             }
             newest += 1;
-            publisher.publish(upload(&publisher, newest).await).await.unwrap();
+            let uploaded = upload_with(&publisher, newest, None, Lsn(oldest)).await;
+            publisher.publish(uploaded).await.unwrap();
         }
         let reader = bucket.fresh_node();
         for position in (oldest..=newest).map(Lsn) {

@@ -11,21 +11,22 @@ use crate::layer::{Cursor, Layer};
 use crate::read::{self, ReadError, View};
 use crate::shard::Shard;
 
-/// The blocks of these files' main forks that a record in (after, up_to] changed. Both positions
+/// The blocks, of the main forks of the files that matter, that a record in (after, up_to] changed. Both positions
 /// must be readable in the view.
 pub fn blocks(
     shard: &Shard,
     view: &View,
-    files: &BTreeSet<RelFile>,
+    matters: &(dyn Fn(RelFile) -> bool + Sync),
     after: Lsn,
     up_to: Lsn,
 ) -> Result<ChangedBlocks, ReadError> {
     let is_wanted =
-        |page: &PageId| page.relation.fork == Fork::Main && files.contains(&page.relation.file);
+        |page: &PageId| page.relation.fork == Fork::Main && matters(page.relation.file);
     let mut changed = ChangedBlocks::new();
     for table in view.tables.iter() {
         // They are copied out, so that ingest does not wait while they are sorted in.
-        let pages: Vec<_> = table.read().changed_pages(after, up_to).collect();
+        let mut pages: Vec<_> = table.read().changed_pages(after, up_to).collect();
+        pages.dedup();
         pages.into_iter().filter(is_wanted).for_each(|page| add(&mut changed, page));
     }
 

@@ -7,20 +7,23 @@ mod changed;
 mod ledgers;
 mod pages;
 mod piece;
+mod shared;
+mod work;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use base::Lsn;
 use feed::protocol::{CatalogUpdate, EncodedPiece, HEARTBEAT_INTERVAL, Opening, Question, Reply};
+use itertools::Either;
 use node::ClusterConfig;
 use pageclient::Stripe;
 use pageclient::protocol::Refusal;
 use rows::Snapshot;
 use rows::catalog::CatalogCache;
-use rows::diff::{Plan, Task};
+use rows::diff::Plan;
 use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::Ledger;
@@ -32,9 +35,8 @@ use crate::shard::Shard;
 use ledgers::Ledgers;
 use pages::PageSource;
 pub use piece::Decode;
-
-/// How far one difference works ahead of its reader.
-const TASKS_AHEAD_MAX: usize = 8;
+use shared::Shared;
+use work::{Job, Work};
 
 /// A difference of more blocks than this waits for its turn on a core.
 const SMALL_BLOCKS_MAX: u64 = 8192;
@@ -46,6 +48,7 @@ pub struct Feed {
     ledgers: Ledgers,
     catalogs: CatalogCache,
     pages: PageSource,
+    shared: Shared,
     large_tasks: Semaphore,
 }
 
@@ -55,6 +58,7 @@ impl Feed {
             ledgers: Ledgers::default(),
             catalogs: CatalogCache::default(),
             pages: PageSource::new(cluster),
+            shared: Shared::new(Shares::of(cluster).cache / 2),
             large_tasks: Semaphore::new(Shares::of(cluster).large_tasks),
         }
     }
@@ -90,19 +94,20 @@ impl Feed {
         position: Lsn,
         shard: &Shard,
         reader: &mut Reader,
-    ) -> Result<(Plan, Option<Reply>), ReadError> {
+    ) -> Result<(Plan, Option<CatalogUpdate>), ReadError> {
         let from = question.from.position();
         let before = from.map(|from| self.snapshot(from, shard, reader)).transpose()?;
         let after = self.snapshot(position, shard, reader)?;
         let plan = Plan::new(&question.from, before.as_ref(), &after, &question.scope, |files| {
             changed::blocks(shard, reader.view, files, from.unwrap_or(position), position)
         })?;
-        let opening = (question.opening != Opening::None).then(|| {
-            let known = before.as_ref().filter(|_| question.opening == Opening::CatalogChanges);
-            let catalog = CatalogUpdate::new(&after.catalog, known.map(|known| &*known.catalog));
-            Reply::Opening { outline: plan.outline().clone(), catalog }
-        });
-        Ok((plan, opening))
+        let known = match question.opening {
+            Opening::None => return Ok((plan, None)),
+            Opening::WholeCatalog => None,
+            Opening::CatalogChanges => before.as_ref().map(|before| &*before.catalog),
+            Opening::NoCatalog => Some(&*after.catalog),
+        };
+        Ok((plan, Some(CatalogUpdate::new(&after.catalog, known))))
     }
 }
 
@@ -156,45 +161,29 @@ async fn stream(
     let shard = &replica.shard;
     shard.until_applied(question.to.not_before).await;
     let _timer = METRICS.difference_seconds.start_timer();
-    let (position, first) = (shard.applied().min(question.to.not_after), question.first);
-    let planner = replica.clone();
+    let (newest, first) = (shard.applied().min(question.to.not_after), question.first);
+    let (position, age) = match question.from.position().filter(|_| question.is_step) {
+        Some(from) => replica.feed.shared.next_step(from, question.to.not_before..=newest),
+        None => (newest, Duration::ZERO),
+    };
+    let (planner, scope) = (replica.clone(), question.scope.clone());
     let plan =
         shard.read(move |shard, reader| planner.feed.plan(&question, position, shard, reader));
-    let (plan, opening) = plan.await?;
+    let (mut plan, catalog) = plan.await?;
 
-    let is_large = plan.blocks() > SMALL_BLOCKS_MAX;
-    let start = |task| AbortOnDropHandle::new(tokio::spawn(run(replica.clone(), task, is_large)));
-    let mut tasks = plan.into_tasks(first, |page| shard.holds(Stripe::of(page)));
-    let mut running = VecDeque::new();
-    let mut failed_table = None;
-    let mut reply = opening;
-    loop {
-        let room = TASKS_AHEAD_MAX.saturating_sub(running.len());
-        let is_wanted = |task: &Task| Some(task.table()) != failed_table;
-        running.extend(tasks.by_ref().filter(is_wanted).take(room).map(start));
-        if let Some(reply) = reply {
-            let _ = replies.send(reply).await;
+    plan.tables.retain(|it| it.table >= first.table);
+    let too_large = scope.patience.map(|it| plan.tables_beyond(it.blocks)).unwrap_or_default();
+    let deadline = scope.patience.map(|patience| Instant::now() + patience.time);
+    let wanted = plan.tables.iter().filter(|it| !too_large.contains(&it.table));
+    let is_large = wanted.map(|it| it.cost).sum::<u64>() > SMALL_BLOCKS_MAX;
+    let jobs = plan.tables.into_iter().flat_map(|table| match too_large.contains(&table.table) {
+        true => Either::Left(std::iter::once(Job::Leave(table.table))),
+        false => {
+            let tasks = table.into_tasks(first, |page| shard.holds(Stripe::of(page)));
+            Either::Right(tasks.map(Job::Compare))
         }
-        let Some(oldest) = running.pop_front() else { return Ok(()) };
-        let (piece, rest) =
-            oldest.await.map_err(|error| Refusal::Unavailable(error.to_string()))??;
-        rest.into_iter().for_each(|rest| running.push_front(start(rest)));
-        if let Some(why) = piece.progress.failure() {
-            let table = piece.progress.next.table;
-            tracing::error!("table {table} cannot be read at {position}: {why}");
-            METRICS.unreadable_tables.inc();
-            failed_table = Some(table);
-        }
-        reply = Some(Reply::Piece(piece));
-    }
-}
-
-async fn run(
-    replica: Arc<Replica>,
-    task: Task,
-    is_large: bool,
-) -> Result<(EncodedPiece, Option<Task>), Refusal> {
-    let piece = piece::make(replica, task.clone(), is_large).await?;
-    let rest = task.rest(&piece.progress);
-    Ok((piece, rest))
+    });
+    let opening = catalog.map(|catalog| Reply::Opening { outline: plan.outline, catalog, age });
+    let work = Work { replica, is_large, is_shared: scope.foresees, deadline };
+    work.send(opening, jobs, first, replies).await
 }

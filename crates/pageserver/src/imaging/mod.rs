@@ -117,9 +117,13 @@ impl Imager {
         let uncut =
             cut.as_ref().map_or(0, |it| layers.changes_between(it.position, Lsn::MAX).count());
         let is_stalled = is_store_stalled || uncut > UNCUT_LAYERS_MAX;
-        stopgaps.retain(|it| is_stalled && it.depth > BACKLOG_LAYERS as u64);
+        let is_stuck = |stripe| {
+            let table = tables.as_ref().and_then(|all| all.get(stripe));
+            is_stalled || cut.as_ref().zip(table).is_some_and(|(cut, it)| cut.is_held_back(it.id))
+        };
+        stopgaps.retain(|it| is_stuck(it.stripe) && it.depth > BACKLOG_LAYERS as u64);
 
-        credit.earn(&layers, |stripe| is_stalled || !is_table(stripe));
+        credit.earn(&layers, |stripe| is_stuck(stripe) || !is_table(stripe));
         let stopgaps = choice::choose(stopgaps, Urgency::None, &mut credit, usize::MAX);
         let others = choice::choose(others, urgency, &mut credit, usize::MAX);
         self.write(others, span, false)

@@ -15,6 +15,7 @@ use node::worker::Failure;
 use pageclient::protocol::Refusal;
 use pageclient::{Error, PAGE_BYTES, PageClient, ReadAt, Stripe};
 use pgformat::relation::BlockNumber;
+use publisher::{Hold, Step};
 use rows::{Portion, Table};
 use skeleton::{Image, Keys, Limits};
 
@@ -27,7 +28,6 @@ use crate::memory::until_room;
 use crate::metrics::METRICS;
 use crate::read::{Page, Reader};
 use crate::shard::Shard;
-use crate::transcoder::{Hold, Step};
 use crate::workers;
 
 const OTHER_REPLICA_WAIT_MAX: Duration = Duration::from_secs(120);
@@ -70,7 +70,7 @@ struct Uploaded {
 impl Job {
     pub async fn run(&self) -> Result<Outcome, Refusal> {
         let _timer = METRICS.image_seconds.start_timer();
-        let hold = Hold::new(&self.shard.config.dir);
+        let hold = Hold::new(&self.shard.config.dir, &METRICS.transcoder_held);
         let pages = Bytes::from(self.read_pages().await?.into_flattened());
         let (mut uploaded, mut refusal) = (Uploaded::default(), None);
         while uploaded.blocks * PAGE_BYTES < pages.len() && refusal.is_none() {

@@ -49,7 +49,8 @@ pub enum Relations {
 pub struct TablesByFile<'a>(HashMap<RelFile, &'a Arc<Table>>);
 
 pub fn tables_by_file(cut: &Cut) -> TablesByFile<'_> {
-    let tables = cut.tables.keys().filter_map(|id| cut.catalog.table(*id));
+    let tables = cut.tables.keys().filter(|id| cut.cursor.failure(**id).is_none());
+    let tables = tables.filter_map(|id| cut.catalog.table(*id));
     let files = |table: &Table| table.file().into_iter().chain(table.toast_file());
     TablesByFile(tables.flat_map(|table| files(table).map(move |file| (file, table))).collect())
 }
@@ -201,6 +202,8 @@ impl TableImager {
         let mut candidates = shard.blocking(find).await;
         let left_out = |it| if tables.is_toast(it) { Relations::Heaps } else { Relations::Toast };
         candidates.retain(|it| relations != left_out(it.stripe));
+        // An image is compared with the cut's rows, and those of such a table are of another position.
+        candidates.retain(|it| tables.get(it.stripe).is_some_and(|it| !cut.is_held_back(it.id)));
         self.refused.lock().retain(|stripe, _| tables.has(*stripe));
         let is_resting = |it: &Candidate| {
             self.refused.lock().get(&it.stripe).is_some_and(|it| it.0.elapsed() < REFUSAL_PAUSE)

@@ -36,7 +36,7 @@ pub fn candidates(
     };
     let is_lost = |image: Image| image.keys().any(|key| lost.contains(key));
 
-    for (id, table) in &cut.tables {
+    for (id, table) in cut.current_tables() {
         let Some(file) = cut.catalog.table(*id).and_then(|table| table.file()) else { continue };
         for (number, files) in table.files_by_stripe() {
             let stripe = Stripe { relation: file.fork(Fork::Main), number };

@@ -9,13 +9,13 @@ use std::time::Duration;
 use anyhow::Result;
 use base::Lsn;
 use object_store::path::Path;
+use publisher::{Hold, Step};
 use tokio::time::{Instant, sleep};
 
 use super::Deposed;
 use crate::manifest::Generation;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
-use crate::transcoder::{Hold, Step};
 
 const INTERVAL_MIN: Duration = Duration::from_secs(5);
 const INTERVAL_MAX: Duration = Duration::from_secs(60);
@@ -71,7 +71,7 @@ pub async fn delete(shard: &Shard, ours: Generation, garbage: &[Path]) -> Result
     if shard.bucket.manifest(shard.number).await?.manifest.generation != ours {
         return Err(Deposed.into());
     }
-    let hold = Hold::new(&shard.config.dir);
+    let hold = Hold::new(&shard.config.dir, &METRICS.transcoder_held);
     for batch in garbage.chunks(DELETED_AT_ONCE) {
         hold.at(Step::GarbageFound).await;
         shard.bucket.delete(batch).await;

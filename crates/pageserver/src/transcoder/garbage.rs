@@ -3,15 +3,15 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use base::Lsn;
 use object_store::path::Path;
 use tokio::time::sleep;
 
-use super::{POLL_INTERVAL, Transcoder};
+use super::{POLL_INTERVAL, Survey, Transcoder};
 use crate::archive;
 use crate::manifest::{Generation, Manifest};
-use crate::remote::sweep;
+use crate::remote::{Deposed, sweep};
 
 impl Transcoder {
     pub(super) async fn keep_sweeping(&self, ours: Generation) {
@@ -27,10 +27,10 @@ impl Transcoder {
         if self.shard.number != 0 {
             return Ok(Vec::new());
         }
-        let manifests = &self.survey().await?.manifests;
-        let oldest = least_oldest(manifests);
+        let survey = self.survey().await?;
+        let oldest = least_oldest(&survey.manifests);
         let (lake, log) =
-            tokio::try_join!(self.in_lake(ours, manifests, oldest), self.in_log(oldest))?;
+            tokio::try_join!(self.in_lake(ours, &survey, oldest), self.in_log(oldest))?;
         Ok([lake, log].concat())
     }
 
@@ -39,16 +39,21 @@ impl Transcoder {
     async fn in_lake(
         &self,
         ours: Generation,
-        manifests: &[Arc<Manifest>],
+        Survey { manifests, offer }: &Survey,
         oldest: Lsn,
     ) -> Result<Vec<Path>> {
         // The cut under way may have images from older manifests. The cuts after it will not.
-        drop(self.drafting.lock().await);
+        let (mut in_use, mut tenure) = (self.offer_in_use.subscribe(), self.tenure.clone());
+        tokio::select! {
+            _ = in_use.wait_for(|serial| *serial >= Some(offer.serial)) => {}
+            _ = tenure.wait_for(|it| it.as_ref().is_none_or(|it| it.generation != ours)) => bail!(Deposed),
+        }
         let (kept, mut objects) = tokio::join!(
             self.shard.lake.keep_from(oldest, ours.0),
             self.shard.bucket.list(lake::DIRECTORY)
         );
         let Some(kept) = kept? else { return Ok(Vec::new()) };
+        self.order(|orders| orders.expired = oldest);
         let layers = manifests.iter().flat_map(|manifest| &manifest.layers);
         let under_pages: HashSet<&str> = layers.flat_map(|it| it.layer.lake_keys()).collect();
         objects

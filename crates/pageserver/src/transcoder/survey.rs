@@ -5,8 +5,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use base::Lsn;
 use futures::future::join_all;
-use lake::{Cut, Stamp, StripeImage};
+use lake::{Cut, StripeImage};
 use pgformat::relation::Fork;
+use publisher::Offer;
 
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::Manifest;
@@ -18,16 +19,7 @@ use crate::shard::Shard;
 pub struct Survey {
     /// Of all shards, or of none before the first survey.
     pub manifests: Vec<Arc<Manifest>>,
-    /// The cut that they were compared with.
-    pub cut: Stamp,
-    /// Of those manifests. A cut needs nothing more of them from the store.
-    pub images: Vec<StripeImage>,
-}
-
-impl Survey {
-    pub fn has_images_for(&self, cut: Stamp) -> bool {
-        self.cut == cut && !self.images.is_empty()
-    }
+    pub offer: Arc<Offer>,
 }
 
 #[derive(Default)]
@@ -40,7 +32,7 @@ impl Surveyor {
         let manifests = all_manifests(shard).await?;
         let known = self.last.manifests.iter().map(|it| it.revision);
         let is_known = manifests.iter().map(|it| it.revision).eq(known);
-        let Some(cut) = shard.lake.cut_after(is_known.then_some(self.last.cut)).await? else {
+        let Some(cut) = shard.lake.cut_after(is_known.then_some(self.last.offer.cut)).await? else {
             return Ok(self.last.clone());
         };
         let (searched, stamp) = (manifests.clone(), cut.stamp);
@@ -57,7 +49,8 @@ impl Surveyor {
                 Err(error) => return Err(error),
             }
         }
-        self.last = Arc::new(Survey { manifests, cut: stamp, images });
+        let offer = Offer { serial: self.last.offer.serial + 1, cut: stamp, images }.into();
+        self.last = Arc::new(Survey { manifests, offer });
         Ok(self.last.clone())
     }
 }
@@ -66,7 +59,7 @@ impl Surveyor {
 fn wanted(manifest: &Arc<Manifest>, cut: &Cut) -> Vec<StripeImage> {
     let layers = LayerMap::new(Catalog { manifest: manifest.clone(), own: Vec::new() });
     let mut wanted = Vec::new();
-    for (&table, files) in &cut.tables {
+    for (&table, files) in cut.current_tables() {
         let Some(file) = cut.catalog.table(table).and_then(|it| it.file()) else { continue };
         for (number, files) in files.files_by_stripe() {
             let stripe = pageclient::Stripe { relation: file.fork(Fork::Main), number };

@@ -15,6 +15,7 @@ mod timestamp;
 mod transactions;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use base::{ClusterId, Lsn};
 use bytes::Bytes;
@@ -183,6 +184,23 @@ impl ClusterState {
     /// Whether a transaction, if it is undecided, is known to have been lost with its primary.
     pub fn is_abandoned(&self, xid: Xid) -> bool {
         xid < self.transactions.abandoned_before
+    }
+
+    /// Whether it may still commit.
+    pub fn is_open(&self, xid: Xid) -> bool {
+        self.status(xid) == XidStatus::Undecided && !self.is_abandoned(xid)
+    }
+
+    /// Whether any of these may have committed since an earlier position.
+    pub fn has_commit_since(&self, earlier: &ClusterState, xids: RangeInclusive<Xid>) -> bool {
+        self.transactions.has_commit_since(&earlier.transactions, xids)
+    }
+
+    /// As it would be if this transaction, and none of its subtransactions, had committed.
+    pub fn assuming_commit_of(&self, xid: Xid) -> ClusterState {
+        let mut assumed = self.clone();
+        assumed.transactions.end(xid, Outcome::Committed);
+        assumed
     }
 
     /// `None` if no such multixact has been logged, or vacuum has removed all uses of it.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -100,6 +101,28 @@ impl Transactions {
             ABORTED => XidStatus::Ended(Outcome::Aborted),
             _ => XidStatus::Undecided,
         }
+    }
+
+    /// Whole pages are compared first, so millions of subtransactions that stay open cost microseconds.
+    pub fn has_commit_since(&self, earlier: &Transactions, xids: RangeInclusive<Xid>) -> bool {
+        let (mut first, last) = (xids.start().0, xids.end().0);
+        if first < self.oldest.0 {
+            return true;
+        }
+        let is_committed = |at: &Transactions, xid| {
+            at.status(Xid(xid)) == XidStatus::Ended(Outcome::Committed)
+        };
+        while first <= last {
+            let (page, index) = self.statuses.page(first);
+            let end = (last + 1).min(first + (PAGE_BYTES * STATUSES_PER_BYTE - index) as u64);
+            if (end == first + 1 || page != earlier.statuses.page(first).0)
+                && (first..end).any(|xid| is_committed(self, xid) && !is_committed(earlier, xid))
+            {
+                return true;
+            }
+            first = end;
+        }
+        false
     }
 
     pub fn end(&mut self, xid: Xid, outcome: Outcome) {

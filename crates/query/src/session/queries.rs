@@ -61,8 +61,8 @@ impl Session {
         query: &Query,
         parameters: &[(PgType, Value)],
     ) -> Result<Rows> {
-        let (context, _) = self.begin_reading().await?;
-        let refusal = match self.server.plan(query, parameters, &context).await {
+        let (context, planned, _) = self.plan(query, parameters).await?;
+        let refusal = match planned {
             Ok(planned) => return Ok(self.stream(planned, context.tables.reading, drop)),
             Err(refusal) => refusal,
         };
@@ -82,8 +82,8 @@ impl Session {
         parameters: &[(PgType, Value)],
         analyze: bool,
     ) -> Result<Rows> {
-        let (context, wait) = self.begin_reading().await?;
-        let planned = self.server.plan(query, parameters, &context).await?;
+        let (context, planned, wait) = self.plan(query, parameters).await?;
+        let planned = planned?;
         let (plan, tally, reading) = (planned.plan.clone(), planned.tally, context.tables.reading);
         let mut lines = vec![
             format!("Position: {}", reading.position()),
@@ -120,15 +120,43 @@ impl Session {
         Rows::new(columns, reading.hold_during(batches, self.server.positions.clone()).boxed())
     }
 
-    /// Chooses a query's position, which in a block is then fixed. Also gives how long that took.
-    async fn begin_reading(&mut self) -> Result<(Context, Duration)> {
+    /// Chooses a query's position, which in a block is then fixed, and plans it there. It waits for
+    /// the tables that it reads, and no others. Also gives how long it waited.
+    async fn plan(
+        &mut self,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+    ) -> Result<(Context, Result<Planned>, Duration)> {
         let is_fixed = self.transaction.as_ref().is_some_and(|it| it.reading.is_some());
-        let began = Instant::now();
-        let (reading, wait) = (self.reading().await, began.elapsed());
-        if !is_fixed && self.settings.read_at() == Choice::Latest {
+        let (server, choice, began) = (self.server.clone(), self.settings.read_at(), Instant::now());
+        let (deadline, mut may_move) = (began + self.settings.max_wait(), !is_fixed);
+        let (mut reading, mut wait) = (self.reading().await, began.elapsed());
+        let outcome = loop {
+            let context = match reading.and_then(|reading| self.begin_reading(reading, wait)) {
+                Ok(context) => context,
+                Err(error) => break Err(error),
+            };
+            if let Some(planned) = server.plan(query, parameters, &context).await.transpose() {
+                break Ok((context, planned, wait));
+            }
+            let (missing, first) = (context.tables.take_missing(), context.tables.reading);
+            let (positions, since) = (&server.positions, Instant::now());
+            self.seat.occupant.activity.lock().wait = Some("Position");
+            reading = match std::mem::take(&mut may_move) {
+                true => positions.read_again(choice, &first, &missing, deadline).await,
+                false => positions.load(choice, &first, &missing, deadline).await.map(|()| first),
+            };
+            self.seat.occupant.activity.lock().wait = None;
+            wait += since.elapsed();
+        };
+        if !is_fixed && choice == Choice::Latest {
             METRICS.wait_seconds.observe(wait.as_secs_f64());
         }
-        let reading = reading?;
+        METRICS.queries.inc_by(outcome.is_ok().into());
+        outcome
+    }
+
+    fn begin_reading(&mut self, reading: Reading, wait: Duration) -> Result<Context> {
         if let Some(block) =
             self.transaction.as_mut().filter(|it| it.status == TransactionStatus::InBlock)
         {
@@ -136,8 +164,7 @@ impl Session {
         }
         let context = self.context(reading)?;
         self.last_read = Some((context.tables.reading.position(), wait));
-        METRICS.queries.inc();
-        Ok((context, wait))
+        Ok(context)
     }
 
     /// It also brings the node's roles up to date, since those of now apply at any position.
@@ -222,19 +249,11 @@ impl Server {
         query: &Query,
         parameters: &[(PgType, Value)],
         context: &Context,
-    ) -> Result<Planned> {
-        loop {
-            // It can take long and never yields, so on the session's thread it would hold up
-            // other sessions, and could not be timed out.
-            let work = (self.clone(), query.clone(), parameters.to_vec(), context.clone());
-            let planning = spawn_blocking(move || work.0.try_plan(&work.1, &work.2, &work.3));
-            if let Some(planned) = planning.await.map_err(|_| fault())?? {
-                return Ok(planned);
-            }
-            let reading = &context.tables.reading;
-            let loaded = reading.load(context.tables.take_missing(), &self.positions).await;
-            loaded.map_err(|error| self.positions.explain(reading.position(), error))?;
-        }
+    ) -> Result<Option<Planned>> {
+        // It can take long and never yields, so on the session's thread it would hold up other
+        // sessions, and could not be timed out.
+        let work = (self.clone(), query.clone(), parameters.to_vec(), context.clone());
+        spawn_blocking(move || work.0.try_plan(&work.1, &work.2, &work.3)).await.map_err(|_| fault())?
     }
 
     /// `None` if some tables have yet to be loaded.

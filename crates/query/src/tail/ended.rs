@@ -33,6 +33,10 @@ impl Ended {
         Ok(Ended { addresses: addresses.into(), steps, _charge: charge })
     }
 
+    pub fn in_step(&self, step: Lsn, space: &Space) -> Result<Ended, Full> {
+        Ended::of(self.addresses.iter().map(|address| (*address, step)), space)
+    }
+
     fn entries(&self) -> impl Iterator<Item = (HeapAddress, Lsn)> {
         self.addresses.iter().copied().zip(self.steps.iter().copied())
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
-use rows::{Batch, HeapAddress};
+use rows::{Batch, Changes, HeapAddress};
 
 use ended::Ended;
 pub use part::Part;
@@ -53,10 +53,35 @@ impl Tail {
         Ok(())
     }
 
+    /// Takes in one piece of what an open transaction's commit would do. A row that it adds and then
+    /// takes back leaves no trace, since another's row may come to have that address.
+    pub fn foresee(
+        &mut self,
+        doomed: Vec<HeapAddress>,
+        changes: Option<Changes>,
+        space: &Space,
+    ) -> Result<()> {
+        if !doomed.is_empty() {
+            self.add_ended(Ended::new(doomed, Lsn::MAX, space)?.into(), space)?;
+        }
+        let Some(Changes { ended, born, .. }) = changes else { return Ok(()) };
+        self.end_rows(&ended, space)?;
+        self.apply(Lsn::MAX, Vec::new(), born, space)
+    }
+
+    /// Lets what was foreseen happen, in the step that ends at `step`. No value is copied.
+    pub fn append(&mut self, foreseen: Tail, step: Lsn, space: &Space) -> Result<()> {
+        for doomed in &foreseen.ended {
+            self.end_rows(&doomed.addresses, space)?;
+            self.add_ended(doomed.in_step(step, space)?.into(), space)?;
+        }
+        foreseen.parts.into_iter().try_for_each(|part| self.add_part(part.born_in(step), space))
+    }
+
     /// The same table on a newer cut. `bridge` leads from that cut to `step`, which is one of this
     /// tail's own steps.
     pub fn rebased(&self, mut bridge: Tail, step: Lsn, space: &Space) -> Result<Tail> {
-        if self.reset_at > Some(step) {
+        if self.is_reset_after(step) {
             return Ok(self.clone());
         }
         for ended in &self.ended {
@@ -75,6 +100,10 @@ impl Tail {
 
     pub fn is_reset(&self) -> bool {
         self.reset_at.is_some()
+    }
+
+    pub fn is_reset_after(&self, step: Lsn) -> bool {
+        self.reset_at > Some(step)
     }
 
     pub fn is_empty(&self) -> bool {

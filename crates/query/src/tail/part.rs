@@ -26,6 +26,8 @@ pub struct Part {
     /// `None` while all live. It is copied to be changed, since queries read the old one.
     live: Option<BooleanBuffer>,
     live_rows: usize,
+    /// Overrides the rows' own steps, which were not known when they were foreseen.
+    born_in: Option<Lsn>,
 }
 
 struct Rows {
@@ -69,7 +71,11 @@ impl Part {
             first_step: Lsn(first),
             last_step: Lsn(last),
         };
-        Ok(Part { rows: rows.into(), live: None, live_rows })
+        Ok(Part { rows: rows.into(), live: None, live_rows, born_in: None })
+    }
+
+    pub fn born_in(self, step: Lsn) -> Part {
+        Part { born_in: Some(step), ..self }
     }
 
     pub fn live_rows(&self) -> usize {
@@ -87,7 +93,10 @@ impl Part {
 
     /// One of its columns, dead rows included. They count in the statistics too.
     pub fn array(&self, column: usize) -> Result<ArrayRef> {
-        self.rows.values.array(column)
+        match self.born_in.filter(|_| column == self.columns().len()) {
+            Some(step) => Ok(Arc::new(UInt64Array::from_value(step.0, self.addresses().len()))),
+            None => self.rows.values.array(column),
+        }
     }
 
     pub fn statistics(&self) -> &Statistics {
@@ -111,11 +120,11 @@ impl Part {
 
     /// The live rows that were born after `step`, if there are any.
     pub fn born_after(&self, step: Lsn, space: &Space) -> Result<Option<Part>> {
-        if self.rows.last_step <= step {
+        if self.born_in.unwrap_or(self.rows.last_step) <= step {
             return Ok(None);
         }
         let mut later = self.clone();
-        if self.rows.first_step <= step {
+        if self.born_in.unwrap_or(self.rows.first_step) <= step {
             let steps = self.array(self.columns().len())?;
             let steps = steps.as_primitive::<UInt64Type>();
             let earlier = self.live_indices().filter(|row| steps.value(*row) <= step.0);

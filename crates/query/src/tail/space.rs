@@ -18,6 +18,7 @@ const SPILLED_BYTES_MIN: usize = 64 << 10;
 /// Rows' addresses stay in memory. This is room for 90 million updates.
 const ADDRESS_BYTES_MAX: u64 = 2 << 30;
 
+#[derive(Clone)]
 pub struct Space {
     pub(super) memory: Account,
     pub(super) disk: Spill,
@@ -53,6 +54,15 @@ impl Space {
         }
     }
 
+    /// For large changes to single tables. They leave a quarter of it to the steps of all others.
+    pub fn for_leaps(&self) -> Space {
+        let mut less = self.clone();
+        for account in [&mut less.memory, &mut less.disk.account, &mut less.addresses] {
+            account.bytes_max -= account.bytes_max / 4;
+        }
+        less
+    }
+
     pub fn register_metrics(&self) -> prometheus::Result<()> {
         let accounts = [&self.memory, &self.disk.account, &self.addresses];
         accounts.into_iter().try_for_each(Account::register_metric)
@@ -68,7 +78,7 @@ impl Space {
     }
 
     pub(super) fn keep(&self, arrays: Vec<ArrayRef>) -> Result<Kept> {
-        let bytes = arrays.iter().map(bytes_of).sum();
+        let bytes = arrays.iter().map(rows::bytes_of).sum();
         let anyway = || (bytes < SPILLED_BYTES_MIN).then(|| self.memory.charge(bytes));
         if let Some(_charge) = self.memory.try_charge(bytes).or_else(anyway) {
             return Ok(Kept { place: Place::Memory { arrays, _charge }, bytes });
@@ -94,11 +104,4 @@ impl Kept {
             }
         }
     }
-}
-
-/// By length, since the arrays of one message share an allocation, and each has all its capacity.
-fn bytes_of(array: &ArrayRef) -> usize {
-    let data = array.to_data();
-    let nulls = data.nulls().map(|nulls| nulls.buffer());
-    data.buffers().iter().chain(nulls).map(|buffer| buffer.len()).sum()
 }

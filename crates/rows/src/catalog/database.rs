@@ -39,11 +39,14 @@ pub fn read_database(
         failure: None,
         schemas: BTreeMap::new(),
         tables: BTreeMap::new(),
+        by_file: BTreeMap::new(),
         definitions: Arc::default(),
     };
     match Rows::read(row, at, ledger, pages) {
         Ok(rows) => {
             database.tables = rows.tables();
+            let file = |table: &Arc<Table>| Some((table.file()?.number, table.id.oid));
+            database.by_file = database.tables.values().filter_map(file).collect();
             database.definitions = rows.definitions().into();
             database.schemas = rows.schemas;
         }

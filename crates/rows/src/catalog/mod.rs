@@ -49,6 +49,8 @@ pub struct Database {
     pub schemas: BTreeMap<Oid, Schema>,
     /// What users have made. Temporary tables are left out.
     pub tables: BTreeMap<Oid, Arc<Table>>,
+    /// The tables that have rows of their own, by their files' numbers.
+    pub(crate) by_file: BTreeMap<Oid, Oid>,
     pub definitions: Arc<Definitions>,
 }
 
@@ -152,14 +154,47 @@ impl Catalog {
         self.databases.get(&id.database)?.tables.get(&id.oid)
     }
 
-    /// Those that differences tell of, in the order of their ids.
-    pub fn tables_with_rows(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.stored_tables().map(|(table, _)| table)
+    /// For people: with its database and schema.
+    pub fn name_of(&self, id: TableId) -> String {
+        match self.databases.get(&id.database).zip(self.table(id)) {
+            Some((database, table)) => format!("{}.{}.{}", database.name, table.schema, table.name),
+            None => format!("table {id}"),
+        }
     }
 
-    pub(crate) fn stored_tables(&self) -> impl Iterator<Item = (&Arc<Table>, &Arc<Storage>)> {
-        let tables = self.databases.values().flat_map(|database| database.tables.values());
-        tables.filter_map(|table| Some((table, table.storage.as_ref()?)))
+    /// The table whose rows are in this file.
+    pub fn table_in(&self, file: RelFile) -> Option<&Arc<Table>> {
+        let database = self.databases.get(&file.database)?;
+        database.tables.get(database.by_file.get(&file.number)?)
+    }
+
+    /// Those that differences tell of, in the order of their ids.
+    pub fn tables_with_rows(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.all_tables().filter(|table| table.storage.is_some())
+    }
+
+    /// Views and the like too.
+    pub fn all_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.databases.values().flat_map(|database| database.tables.values())
+    }
+
+    /// With [`Catalog::with_tables`], it lets a catalog be stored in parts.
+    pub fn without_tables(&self) -> Catalog {
+        let mut bare = self.clone();
+        for database in bare.databases.values_mut().map(Arc::make_mut) {
+            (database.tables, database.by_file) = Default::default();
+        }
+        bare
+    }
+
+    pub fn with_tables(mut self, tables: impl IntoIterator<Item = Arc<Table>>) -> Catalog {
+        for table in tables {
+            if let Some(database) = self.databases.get_mut(&table.id.database).map(Arc::make_mut) {
+                database.by_file.extend(table.file().map(|file| (file.number, table.id.oid)));
+                database.tables.insert(table.id.oid, table);
+            }
+        }
+        self
     }
 
     /// Takes from `older` whatever is equal there, so that pointers tell what has changed.
@@ -198,6 +233,15 @@ impl Database {
 
     pub fn table(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {
         self.tables.values().find(|table| table.name == name && table.schema == schema)
+    }
+
+    /// At least the tables that are new or altered since `older`.
+    pub fn tables_since<'a>(&'a self, older: Option<&'a Arc<Database>>) -> Vec<&'a Arc<Table>> {
+        if older.is_some_and(|older| std::ptr::eq(self, &**older)) {
+            return Vec::new();
+        }
+        let old = |table: &Table| older.and_then(|older| older.tables.get(&table.id.oid));
+        self.tables.values().filter(|new| old(new).is_none_or(|it| !Arc::ptr_eq(it, new))).collect()
     }
 
     /// The table and all that descend from it, each once: whose rows a query on it reads.

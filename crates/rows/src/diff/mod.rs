@@ -7,26 +7,40 @@
 mod plan;
 mod task;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use base::Lsn;
 use pgformat::heap::HeapAddress;
+use pgformat::relation::BlockNumber;
 use pgformat::state::Xid;
 use serde::{Deserialize, Serialize};
 
-pub use plan::{ChangedBlocks, Plan};
-pub use task::Task;
+pub use plan::{ChangedBlocks, Plan, TablePlan};
+pub use task::{Task, TaskKey};
 
-use crate::cursor::Unsettled;
+use crate::cursor::Settled;
+use crate::unsettled::Unsettled;
 use crate::{Batch, TableId, Tuples};
 
-/// Which tables a reader wants. The default is all of them, each with as few rows as possible.
+/// What a reader wants. The default is every table that is not behind, however long that takes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Scope {
     /// The cursor that results is good for these tables alone.
     pub only: Option<BTreeSet<TableId>>,
-    /// Tables to be sent whole, whether or not they need to be.
-    pub reset: BTreeSet<TableId>,
+    /// Tables that would take longer are left behind.
+    pub patience: Option<Patience>,
+    /// Whether to send large transactions' rows while they run, and not again when they commit.
+    pub foresees: bool,
+}
+
+/// For each shard's part of a difference.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Patience {
+    /// The tables with the most blocks to compare are left, until the rest have no more than this.
+    pub blocks: u64,
+    /// Then so is every table that has not been sent in this time.
+    pub time: Duration,
 }
 
 /// What is known of a difference before any table's page is read. It is the same on every shard.
@@ -35,10 +49,10 @@ pub struct Outline {
     pub position: Lsn,
     /// For these the reader must forget all that it has. All their rows follow, if there are any.
     pub reset: BTreeSet<TableId>,
-    /// Tables that the cursor knew of and that no longer hold rows.
-    pub(crate) gone: BTreeSet<TableId>,
-    /// Transactions that the cursor waited for and that have ended.
-    pub(crate) settled: BTreeSet<Xid>,
+    /// Foreseen transactions that have committed. What the reader holds of them takes effect first,
+    /// and the pieces go on from there.
+    pub fulfilled: Vec<(TableId, Xid)>,
+    pub(crate) settled: BTreeMap<TableId, Settled>,
 }
 
 /// What happened to a range of one table's addresses.
@@ -52,7 +66,8 @@ pub struct Changes {
 }
 
 pub struct Piece {
-    /// As in [`Changes`], but not yet decoded.
+    /// As in [`Changes`], but not yet decoded. For a foreseen transaction, they are of the rows that
+    /// its commit would add.
     pub ended: Vec<HeapAddress>,
     pub born: Tuples,
     pub progress: Progress,
@@ -63,19 +78,36 @@ pub struct Piece {
 pub struct Progress {
     /// In the piece's table. This and the earlier pieces have covered all before it.
     pub next: Place,
+    /// Visible rows that a foreseen transaction's commit would end, in order.
+    pub doomed: Vec<HeapAddress>,
+    pub stop: Option<Stop>,
     pub(crate) unsettled: Unsettled,
-    pub(crate) failure: Option<String>,
+}
+
+/// Why nothing more comes of a table, or of a foreseen transaction. What has come is of no use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Stop {
+    /// See [`Patience`].
+    Late,
+    Failed(String),
 }
 
 impl Progress {
-    /// Why the piece's table cannot be read. Its further pieces are of no use.
-    pub fn failure(&self) -> Option<&str> {
-        self.failure.as_deref()
+    pub fn late(table: TableId) -> Progress {
+        Progress::stopped(table, Some(Xid(u64::MAX)), Stop::Late)
+    }
+
+    fn stopped(table: TableId, foreseen: Option<Xid>, stop: Stop) -> Progress {
+        let address = HeapAddress { block: BlockNumber::MAX, slot: u16::MAX };
+        let (doomed, unsettled) = Default::default();
+        Progress { next: Place { table, foreseen, address }, doomed, stop: Some(stop), unsettled }
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
     pub table: TableId,
+    /// A table's own changes come first, and then those of each foreseen transaction.
+    pub foreseen: Option<Xid>,
     pub address: HeapAddress,
 }

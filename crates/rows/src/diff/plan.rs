@@ -1,4 +1,6 @@
 //! Decides which tables are reset, and which blocks of the others can differ.
+//!
+//! Its cost follows what has changed, and not how many tables there are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,17 +12,33 @@ use roaring::RoaringBitmap;
 use super::{Outline, Place, Scope, Task};
 use crate::catalog::Storage;
 use crate::conform::is_convertible;
+use crate::cursor::Settled;
+use crate::unsettled::{Foreseen, Prospect, Unsettled, Xids};
 use crate::{Cursor, Snapshot, Table, TableId};
 
 /// 4 MB of pages.
 const BLOCKS_PER_TASK_MAX: usize = 512;
 
+/// What a transaction wrote before it was found to be large is sent at this many blocks a step.
+const BACKLOG_BLOCKS_PER_STEP: usize = 1024;
+
+/// For its reader, a foreseen commit of this many blocks is about as much work as one block sent.
+const FULFILLED_BLOCKS_PER_BLOCK: u64 = 8;
+
 /// The blocks of main forks that a record between two positions changed.
 pub type ChangedBlocks = BTreeMap<RelFile, RoaringBitmap>;
 
 pub struct Plan {
-    outline: Outline,
-    tables: Vec<(Arc<Comparison>, RoaringBitmap)>,
+    pub outline: Outline,
+    /// Those that have something to compare, in the order of their ids.
+    pub tables: Vec<TablePlan>,
+}
+
+pub struct TablePlan {
+    pub table: TableId,
+    /// In blocks. It counts some that are other shards'.
+    pub cost: u64,
+    parts: Vec<(Arc<Comparison>, RoaringBitmap)>,
 }
 
 /// One table at two positions.
@@ -30,82 +48,148 @@ pub(super) struct Comparison {
     /// `None` for a reset.
     pub before: Option<Snapshot>,
     pub after: Snapshot,
+    pub subject: Subject,
+}
+
+pub(super) enum Subject {
+    /// The visible rows, of which the reader has those at `before` as changed by these commits.
+    Visible { fulfilled: Vec<Foresight> },
+    /// What the commit of an open transaction would do. `assumed` has it committed at `after`.
+    Foreseen { known: Foresight, assumed: Box<ClusterState> },
+}
+
+/// What a reader holds of a transaction that was open at `before`.
+pub(super) struct Foresight {
+    pub xid: Xid,
+    pub blocks: RoaringBitmap,
+    /// As at `before`, but with the transaction committed.
+    pub assumed: ClusterState,
 }
 
 impl Plan {
-    /// `before` is at the cursor's position. `changed_blocks` is asked about the files that need it.
+    /// `before` is at the cursor's position. `changed_blocks` is told which files matter.
     pub fn new<E>(
         cursor: &Cursor,
         before: Option<&Snapshot>,
         after: &Snapshot,
         scope: &Scope,
-        changed_blocks: impl FnOnce(&BTreeSet<RelFile>) -> Result<ChangedBlocks, E>,
+        changed_blocks: impl FnOnce(&(dyn Fn(RelFile) -> bool + Sync)) -> Result<ChangedBlocks, E>,
     ) -> Result<Plan, E> {
-        let mut reset = BTreeSet::new();
-        let mut comparisons = Vec::new();
-        for (table, storage) in after.catalog.stored_tables() {
-            if scope.only.as_ref().is_some_and(|only| !only.contains(&table.id)) {
-                continue;
-            }
-            let has_failed = cursor.failures().contains_key(&table.id);
-            let before = before.filter(|before| {
-                !scope.reset.contains(&table.id) && carries_on(table, has_failed, before, after)
+        let is_wanted = |id: &TableId| {
+            !cursor.behind().contains_key(id) && scope.only.as_ref().is_none_or(|it| it.contains(id))
+        };
+        let stored = |id: &TableId| {
+            let table = after.catalog.table(*id).filter(|_| is_wanted(id))?;
+            Some((table, table.storage.as_ref()?))
+        };
+        let altered = match &scope.only {
+            Some(only) => only.clone(),
+            None => altered_tables(before, after),
+        };
+        let is_reset = |id: &TableId| {
+            stored(id).is_some_and(|(it, _)| !before.is_some_and(|at| carries_on(it, at, after)))
+        };
+        let reset: BTreeSet<_> = altered.into_iter().filter(is_reset).collect();
+
+        let owner = |file| {
+            let table = after.catalog.table_in(file)?.id;
+            (is_wanted(&table) && !reset.contains(&table)).then_some(table)
+        };
+        let mut changed = BTreeMap::new();
+        if before.is_some() && scope.only.as_ref().is_none_or(|only| *only != reset) {
+            let found = changed_blocks(&|file| owner(file).is_some())?.into_iter();
+            changed.extend(found.filter_map(|(file, blocks)| Some((owner(file)?, blocks))));
+        }
+
+        let mut candidates: BTreeSet<_> = changed.keys().chain(&reset).copied().collect();
+        candidates.extend(cursor.unsettled.keys());
+        let (fulfilled, settled, tables) = Default::default();
+        let outline = Outline { position: after.position, reset, fulfilled, settled };
+        let mut plan = Plan { outline, tables };
+        for id in candidates {
+            let Some((table, storage)) = stored(&id) else { continue };
+            let before = before.filter(|_| !plan.outline.reset.contains(&id));
+            let ends = Ends { table, storage, before, after };
+            let changed = changed.remove(&id).unwrap_or_default();
+            plan.add(ends, changed, cursor.unsettled.get(&id), scope);
+        }
+        Ok(plan)
+    }
+
+    fn add(
+        &mut self,
+        ends: Ends,
+        mut blocks: RoaringBitmap,
+        unsettled: Option<&Unsettled>,
+        scope: &Scope,
+    ) {
+        let (id, after) = (ends.table.id, ends.after);
+        // A table whose file is lost must fail when its first block is read, and not seem empty.
+        let size = |at: &Snapshot| at.ledger.blocks(ends.storage.file).unwrap_or(1);
+        match ends.before {
+            None => blocks.insert_range(0..size(after)),
+            Some(before) => blocks.insert_range(size(after)..size(before)),
+        };
+
+        let (mut fulfilled, mut foreseen) = (Vec::new(), Vec::new());
+        if let Some((before, unsettled)) = ends.before.zip(unsettled) {
+            // Rows that were sent ahead were read with the columns of that time.
+            let is_unaltered = before.catalog.table(id).is_some_and(|old| {
+                old.columns == ends.table.columns && old.storage == ends.table.storage
             });
-            if before.is_none() {
-                reset.insert(table.id);
-            } else if has_failed {
-                continue;
-            }
-            let (table, storage) = (table.clone(), storage.clone());
-            comparisons.push((table, storage, before));
-        }
+            let (old, new) = (before.ledger.state(), after.ledger.state());
+            let settlement = settle(unsettled, old, new, scope.foresees && is_unaltered);
+            blocks |= settlement.blocks;
+            fulfilled = settlement.fulfilled;
+            self.outline.fulfilled.extend(fulfilled.iter().map(|it| (id, it.xid)));
+            self.outline.settled.insert(id, settlement.settled);
 
-        let continued = comparisons.iter().filter(|(_, _, before)| before.is_some());
-        let files: BTreeSet<_> = continued.map(|(_, storage, _)| storage.file).collect();
-        let mut changed = if files.is_empty() { BTreeMap::new() } else { changed_blocks(&files)? };
-        let (settled, mut committed) = settle(cursor, after.ledger.state());
-
-        let mut tables = Vec::new();
-        for (table, storage, before) in comparisons {
-            // A table whose file is lost must fail when its first block is read, and not seem empty.
-            let size = |at: &Snapshot| at.ledger.blocks(storage.file).unwrap_or(1);
-            let mut blocks = RoaringBitmap::new();
-            match before {
-                None => drop(blocks.insert_range(0..size(after))),
-                Some(before) => {
-                    blocks |= changed.remove(&storage.file).unwrap_or_default();
-                    blocks |= committed.remove(&table.id).unwrap_or_default();
-                    blocks.insert_range(size(after)..size(before));
-                }
-            }
-            if !blocks.is_empty() {
-                let (before, after) = (before.cloned(), after.clone());
-                tables.push((Arc::new(Comparison { table, storage, before, after }), blocks));
+            let is_wanted = |it: &Prospect| scope.foresees && is_unaltered && new.is_open(it.xid);
+            for prospect in unsettled.worth_foreseeing().into_iter().filter(is_wanted) {
+                let (Prospect { xid, known, backlog }, mut wanted) = (prospect, blocks.clone());
+                wanted.extend(backlog.iter().take(BACKLOG_BLOCKS_PER_STEP));
+                let known = Foresight { xid, blocks: known, assumed: old.assuming_commit_of(xid) };
+                foreseen.push((known, wanted));
             }
         }
-        let gone = gone(cursor, after);
-        Ok(Plan { outline: Outline { position: after.position, reset, gone, settled }, tables })
+
+        let fulfilled_blocks: u64 = fulfilled.iter().map(|it| it.blocks.len()).sum();
+        let mut parts = vec![(ends.compare(Subject::Visible { fulfilled }), blocks)];
+        parts.extend(foreseen.into_iter().map(|(known, blocks)| {
+            let assumed = after.ledger.state().assuming_commit_of(known.xid).into();
+            (ends.compare(Subject::Foreseen { known, assumed }), blocks)
+        }));
+        let compared: u64 = parts.iter().map(|(_, blocks)| blocks.len()).sum();
+        let cost = compared + fulfilled_blocks / FULFILLED_BLOCKS_PER_BLOCK;
+        self.tables.extend((cost > 0).then_some(TablePlan { table: id, cost, parts }));
     }
 
-    pub fn outline(&self) -> &Outline {
-        &self.outline
+    /// The fewest tables without which the rest cost no more than this.
+    pub fn tables_beyond(&self, cost_max: u64) -> BTreeSet<TableId> {
+        let mut by_cost: Vec<_> = self.tables.iter().map(|it| (it.cost, it.table)).collect();
+        by_cost.sort_unstable();
+        let mut total = 0;
+        let fits = |(cost, _): &(u64, TableId)| {
+            total += cost;
+            total <= cost_max
+        };
+        by_cost.into_iter().skip_while(fits).map(|(_, table)| table).collect()
     }
+}
 
-    /// How many blocks are to be compared, on all shards together at most.
-    pub fn blocks(&self) -> u64 {
-        self.tables.iter().map(|(_, blocks)| blocks.len()).sum()
-    }
-
+impl TablePlan {
     /// The work from `first` on, in order, for the pages that `is_own` accepts.
     pub fn into_tasks(
         self,
         first: Place,
         is_own: impl Fn(PageId) -> bool + Copy,
     ) -> impl Iterator<Item = Task> {
-        let tables = self.tables.into_iter().filter(move |(it, _)| it.table.id >= first.table);
-        tables.flat_map(move |(comparison, mut blocks)| {
-            let is_resumed = comparison.table.id == first.table;
-            let first = if is_resumed { first.address } else { Default::default() };
+        self.parts.into_iter().flat_map(move |(comparison, mut blocks)| {
+            let start = comparison.place(Default::default());
+            if (start.table, start.foreseen) < (first.table, first.foreseen) {
+                blocks.clear();
+            }
+            let first = start.max(first).address;
             blocks.remove_range(..first.block);
             let relation = comparison.storage.file.fork(Fork::Main);
             let mut blocks = blocks.into_iter().filter(move |&block| is_own(relation.page(block)));
@@ -117,51 +201,89 @@ impl Plan {
     }
 }
 
-/// Whether what a reader has of the table at `before` is of use at `after`. One that has failed is
-/// tried again when its columns or its file change.
-fn carries_on(table: &Arc<Table>, has_failed: bool, before: &Snapshot, after: &Snapshot) -> bool {
+#[derive(Clone, Copy)]
+struct Ends<'a> {
+    table: &'a Arc<Table>,
+    storage: &'a Arc<Storage>,
+    before: Option<&'a Snapshot>,
+    after: &'a Snapshot,
+}
+
+impl Ends<'_> {
+    fn compare(self, subject: Subject) -> Arc<Comparison> {
+        let (table, storage) = (self.table.clone(), self.storage.clone());
+        let (before, after) = (self.before.cloned(), self.after.clone());
+        Arc::new(Comparison { table, storage, before, after, subject })
+    }
+}
+
+/// All the tables that may not carry on.
+fn altered_tables(before: Option<&Snapshot>, after: &Snapshot) -> BTreeSet<TableId> {
+    let altered = after.catalog.databases.values().flat_map(|database| {
+        let before = before.filter(|before| is_same_database(database.oid, before, after));
+        database.tables_since(before.and_then(|it| it.catalog.databases.get(&database.oid)))
+    });
+    altered.map(|table| table.id).collect()
+}
+
+/// `CREATE DATABASE … OID` can bring back the same tables in the same files, with other rows.
+fn is_same_database(oid: u32, before: &Snapshot, after: &Snapshot) -> bool {
+    let created = |at: &Snapshot| at.ledger.state().catalog_version(oid).created;
+    created(before) == created(after)
+}
+
+/// Whether what a reader has of the table at `before` is of use at `after`.
+fn carries_on(table: &Arc<Table>, before: &Snapshot, after: &Snapshot) -> bool {
     let Some(old) = before.catalog.table(table.id) else { return false };
-    let created = |at: &Snapshot| at.ledger.state().catalog_version(table.id.database).created;
-    if created(before) != created(after) {
-        return false;
-    }
-    if Arc::ptr_eq(old, table) {
-        return true;
-    }
     let converts = |new: &crate::Column| {
         let old = old.columns.iter().find(|old| old.number == new.number);
         old.is_none_or(|old| is_convertible(old, new))
     };
-    old.file() == table.file()
-        && if has_failed {
-            old.columns == table.columns
-        } else {
-            table.columns.iter().all(converts)
-        }
+    is_same_database(table.id.database, before, after)
+        && (Arc::ptr_eq(old, table)
+            || old.file() == table.file() && table.columns.iter().all(converts))
 }
 
-/// The cursor's transactions that have ended, and the blocks of those that may have committed.
+#[derive(Default)]
+struct Settlement {
+    settled: Settled,
+    fulfilled: Vec<Foresight>,
+    /// Those that commits may have changed in a way that the reader does not know.
+    blocks: RoaringBitmap,
+}
+
 fn settle(
-    cursor: &Cursor,
-    state: &ClusterState,
-) -> (BTreeSet<Xid>, BTreeMap<TableId, RoaringBitmap>) {
-    let mut settled = BTreeSet::new();
-    let mut committed = BTreeMap::<_, RoaringBitmap>::new();
-    for (&(xid, table), blocks) in &cursor.unsettled.0 {
-        match state.status(xid) {
-            XidStatus::Undecided if !state.is_abandoned(xid) => continue,
-            XidStatus::Undecided | XidStatus::Ended(Outcome::Aborted) => {}
-            XidStatus::Ended(Outcome::Committed) | XidStatus::Forgotten => {
-                *committed.entry(table).or_default() |= blocks
-            }
+    unsettled: &Unsettled,
+    before: &ClusterState,
+    after: &ClusterState,
+    trusts_foresight: bool,
+) -> Settlement {
+    let mut settlement = Settlement::default();
+    for (&xid, foreseen) in &unsettled.foreseen {
+        if !after.is_open(xid) || !trusts_foresight {
+            settlement.settled.foreseen.insert(xid);
         }
-        settled.insert(xid);
+        if let Foreseen::Blocks(blocks) = foreseen
+            && trusts_foresight
+            && after.status(xid) == XidStatus::Ended(Outcome::Committed)
+        {
+            let (blocks, assumed) = (blocks.clone(), before.assuming_commit_of(xid));
+            settlement.fulfilled.push(Foresight { xid, blocks, assumed });
+        }
     }
-    (settled, committed)
-}
-
-fn gone(cursor: &Cursor, after: &Snapshot) -> BTreeSet<TableId> {
-    let unsettled = cursor.unsettled.0.keys().map(|(_, table)| table);
-    let is_gone = |id: &TableId| after.catalog.table(*id).is_none_or(|it| it.file().is_none());
-    cursor.failures().keys().chain(unsettled).copied().filter(is_gone).collect()
+    for (&xids, blocks) in &unsettled.blocks {
+        // The blocks are then read, which notes anew whatever they still wait for.
+        if after.has_commit_since(before, xids.first..=xids.last) {
+            let (own, others): (Vec<_>, Vec<_>) =
+                settlement.fulfilled.iter().partition(|it| Xids::one(it.xid) == xids);
+            // Two subtransactions were each foreseen without the other, which may end its rows.
+            let mut known = own.first().map(|it| it.blocks.clone()).unwrap_or_default();
+            others.iter().for_each(|other| known -= &other.blocks);
+            settlement.blocks |= blocks - known;
+        } else if xids.is_any_open(after) {
+            continue;
+        }
+        settlement.settled.xids.push(xids);
+    }
+    settlement
 }

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
+use base::Lsn;
 use pgformat::PAGE_BYTES;
-use pgformat::heap::{HeapAddress, HeapPage};
+use pgformat::heap::{HeapAddress, HeapPage, Malformed, Tuple};
 use pgformat::page::PageBytes;
 use pgformat::relation::{BlockNumber, Fork};
+use pgformat::state::{ClusterState, Xid};
 
-use super::plan::Comparison;
-use super::{Piece, Place, Progress};
-use crate::cursor::Unsettled;
+use super::plan::{Comparison, Foresight, Subject};
+use super::{Piece, Place, Progress, Stop};
+use crate::unsettled::{Foreseen, Unsettled};
 use crate::{Error, Gatherer, Pages, Portion, TableId};
-
-const PAST_EVERY_ROW: HeapAddress = HeapAddress { block: BlockNumber::MAX, slot: u16::MAX };
 
 #[derive(Clone)]
 pub struct Task {
@@ -23,10 +23,33 @@ pub struct Task {
     pub(super) first: HeapAddress,
 }
 
+/// All that a task's piece depends on.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct TaskKey {
+    table: TableId,
+    positions: (Option<Lsn>, Lsn),
+    foreseen: Option<Xid>,
+    first: u64,
+    blocks: Vec<BlockNumber>,
+    /// For each transaction that the reader holds rows of, on which of the blocks.
+    known: Vec<(Xid, Vec<bool>)>,
+}
+
 struct Findings<'a> {
     ended: Vec<HeapAddress>,
     born: Gatherer<'a>,
+    doomed: Vec<HeapAddress>,
     unsettled: Unsettled,
+}
+
+/// What a tuple is to a comparison.
+#[derive(Clone, Copy, Default)]
+struct Verdict<'p> {
+    /// Set if it is among the rows that are compared.
+    row: Option<Tuple<'p>>,
+    /// It is visible, and the foreseen commit would end it.
+    is_doomed: bool,
+    awaits: Option<Xid>,
 }
 
 impl Task {
@@ -34,8 +57,33 @@ impl Task {
         self.comparison.table.id
     }
 
+    fn place(&self) -> Place {
+        self.comparison.place(self.first)
+    }
+
+    /// No row of the task lies past this.
+    pub fn place_of_last(&self) -> Place {
+        let block = self.blocks[self.blocks.len() - 1];
+        self.comparison.place(HeapAddress { block, slot: u16::MAX - 1 })
+    }
+
     pub fn blocks(&self) -> usize {
         self.blocks.len()
+    }
+
+    pub fn key(&self) -> TaskKey {
+        let Comparison { before, after, .. } = &*self.comparison;
+        let known = |it: &Foresight| {
+            (it.xid, self.blocks.iter().map(|block| it.blocks.contains(*block)).collect())
+        };
+        TaskKey {
+            table: self.table(),
+            positions: (before.as_ref().map(|before| before.position), after.position),
+            foreseen: self.place().foreseen,
+            first: self.first.to_bits(),
+            blocks: self.blocks.clone(),
+            known: self.comparison.known().iter().map(known).collect(),
+        }
     }
 
     /// What is left of the task after its piece.
@@ -58,19 +106,19 @@ impl Task {
     }
 
     pub fn failure(&self, why: String) -> Progress {
-        let next = Place { table: self.table(), address: PAST_EVERY_ROW };
-        Progress { next, unsettled: Unsettled::default(), failure: Some(why) }
+        Progress::stopped(self.table(), self.place().foreseen, Stop::Failed(why))
     }
 
     fn gatherer(&self, portion: Portion) -> Gatherer<'_> {
         let Comparison { table, after, .. } = &*self.comparison;
-        Gatherer::new(table, after.position, after.ledger.state(), portion)
+        Gatherer::new(table, after.position, self.comparison.state_of_new_rows(), portion)
     }
 
     fn compare(&self, pages: &mut dyn Pages, portion: Portion) -> Result<Piece, Error> {
         let Comparison { storage, before, after, .. } = &*self.comparison;
         let born = self.gatherer(portion);
-        let mut findings = Findings { ended: Vec::new(), born, unsettled: Unsettled::default() };
+        let (ended, doomed, unsettled) = Default::default();
+        let mut findings = Findings { ended, born, doomed, unsettled };
         let (mut old, mut new) = ([0; PAGE_BYTES], [0; PAGE_BYTES]);
         let mut next = self.first;
 
@@ -103,10 +151,9 @@ impl Task {
         findings: &mut Findings,
         pages: &mut dyn Pages,
     ) -> Result<Option<HeapAddress>, Error> {
-        let Comparison { table, before, after, .. } = &*self.comparison;
-        let old_state = before.as_ref().map(|before| before.ledger.state());
-        let new_state = after.ledger.state();
+        let comparison = &*self.comparison;
         let (old, new) = (HeapPage::new(old)?, HeapPage::new(new)?);
+        let known: Vec<_> = comparison.known().iter().filter(|it| it.blocks.contains(block)).collect();
         let mut last_awaited = None;
 
         for slot in 1..=old.slots().max(new.slots()) {
@@ -117,39 +164,110 @@ impl Task {
             if findings.born.is_full() {
                 return Ok(Some(address));
             }
-            let mut was = None;
-            if let Some((tuple, state)) = old.tuple(slot)?.zip(old_state) {
-                was = tuple.visibility(state)?.is_visible.then_some(tuple);
+            let was = old.tuple(slot)?.map(|tuple| comparison.as_held(tuple, &known));
+            let is = new.tuple(slot)?.map(|tuple| comparison.as_it_is(tuple));
+            let (was, is) = (was.transpose()?.unwrap_or_default(), is.transpose()?.unwrap_or_default());
+            if let Some(xid) = is.awaits
+                && last_awaited.replace(xid) != Some(xid)
+            {
+                findings.unsettled.add(xid, block);
             }
-            let mut is = None;
-            if let Some(tuple) = new.tuple(slot)? {
-                let visibility = tuple.visibility(new_state)?;
-                is = visibility.is_visible.then_some(tuple);
-                if let Some(xid) = visibility.awaits
-                    && last_awaited.replace(xid) != Some(xid)
-                {
-                    findings.unsettled.add(xid, table.id, block);
-                }
+            match (was.is_doomed, is.is_doomed) {
+                (false, true) => findings.doomed.push(address),
+                (true, false) => return Err(Malformed("a deletion was taken back").into()),
+                _ => {}
             }
-            if was.zip(is).is_some_and(|(was, is)| was.is_same_version_as(is)) {
+            if was.row.zip(is.row).is_some_and(|(was, is)| was.is_same_version_as(is)) {
                 continue;
             }
-            if was.is_some() {
+            if was.row.is_some() {
                 findings.ended.push(address);
             }
-            if let Some(tuple) = is {
+            if let Some(tuple) = is.row {
                 findings.born.push(address, tuple, pages)?;
             }
         }
         Ok(None)
     }
 
-    fn piece(&self, Findings { ended, born, unsettled }: Findings, next: HeapAddress) -> Piece {
-        let (table, born) = (self.table(), born.finish());
+    fn piece(&self, findings: Findings, next: HeapAddress) -> Piece {
+        let Findings { ended, born, doomed, mut unsettled } = findings;
+        let (born, next) = (born.finish(), self.comparison.place(next));
+        if let Some(xid) = next.foreseen {
+            let done = self.blocks.iter().take_while(|block| **block < next.address.block);
+            unsettled.foreseen.insert(xid, Foreseen::Blocks(done.collect()));
+        }
+        unsettled.bound();
         Piece {
             ended,
             born,
-            progress: Progress { next: Place { table, address: next }, unsettled, failure: None },
+            progress: Progress { next, doomed, stop: None, unsettled },
         }
+    }
+}
+
+impl Comparison {
+    pub(super) fn place(&self, address: HeapAddress) -> Place {
+        let foreseen = match &self.subject {
+            Subject::Visible { .. } => None,
+            Subject::Foreseen { known, .. } => Some(known.xid),
+        };
+        Place { table: self.table.id, foreseen, address }
+    }
+
+    fn known(&self) -> &[Foresight] {
+        match &self.subject {
+            Subject::Visible { fulfilled } => fulfilled,
+            Subject::Foreseen { known, .. } => std::slice::from_ref(known),
+        }
+    }
+
+    /// In which the new rows, and so their TOAST chunks, are visible.
+    fn state_of_new_rows(&self) -> &ClusterState {
+        match &self.subject {
+            Subject::Visible { .. } => self.after.ledger.state(),
+            Subject::Foreseen { assumed, .. } => assumed,
+        }
+    }
+
+    /// A tuple of the earlier position. `known` are the transactions foreseen on its block.
+    #[inline]
+    fn as_held<'p>(&self, tuple: Tuple<'p>, known: &[&Foresight]) -> Result<Verdict<'p>, Malformed> {
+        let Some(before) = &self.before else { return Ok(Verdict::default()) };
+        let was_visible = tuple.visibility(before.ledger.state())?.is_visible;
+        // Each was foreseen by itself, so a row that one adds and another ends is held.
+        let mut is_flipped = false;
+        for foresight in known {
+            is_flipped |= tuple.visibility(&foresight.assumed)?.is_visible != was_visible;
+        }
+        Ok(self.verdict(tuple, was_visible, was_visible != is_flipped, None))
+    }
+
+    /// A tuple of the later position.
+    #[inline]
+    fn as_it_is<'p>(&self, tuple: Tuple<'p>) -> Result<Verdict<'p>, Malformed> {
+        let real = tuple.visibility(self.after.ledger.state())?;
+        let assumed = match &self.subject {
+            Subject::Visible { .. } => real,
+            Subject::Foreseen { assumed, .. } => tuple.visibility(assumed)?,
+        };
+        Ok(self.verdict(tuple, real.is_visible, assumed.is_visible, assumed.awaits))
+    }
+
+    #[inline]
+    fn verdict<'p>(
+        &self,
+        tuple: Tuple<'p>,
+        is_visible: bool,
+        is_visible_after_commit: bool,
+        awaits: Option<Xid>,
+    ) -> Verdict<'p> {
+        let (is_row, is_doomed) = match self.subject {
+            Subject::Visible { .. } => (is_visible_after_commit, false),
+            Subject::Foreseen { .. } => {
+                (is_visible_after_commit && !is_visible, is_visible && !is_visible_after_commit)
+            }
+        };
+        Verdict { row: is_row.then_some(tuple), is_doomed, awaits }
     }
 }

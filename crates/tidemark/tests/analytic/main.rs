@@ -3,6 +3,8 @@
 mod access;
 mod bench;
 mod freshness;
+mod isolation;
+mod large_transactions;
 mod load;
 mod outages;
 mod past_privileges;

@@ -2,42 +2,21 @@
 
 use std::process::Stdio;
 
-use feed::{FeedClient, ReadAt, Request};
-use lake::{CacheLimits, Lake, Publisher, Warehouse};
-use rows::{Batch, Cursor};
+use rows::{Changes, Table};
 use testkit::workload::Workload;
 use testkit::{Cluster, patiently, wait_until};
 
 /// Takes the publisher's place for good, and publishes a cut that lacks this table's first row.
 pub async fn drop_a_row(cluster: &Cluster, table: &str) {
-    let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
-    let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 1 << 26 };
-    let lake =
-        Lake::open(node::bucket::open(&config.store).unwrap(), config.epoch, cache.path(), limits)
-            .unwrap();
-    let mut publisher =
-        Publisher::claim(lake, Warehouse::new(&config.store), u64::MAX).await.unwrap();
-
     cluster.psql("SELECT txid_current()").await;
-    let everything = Request::new(Cursor::default(), ReadAt::at_least(cluster.position().await));
-    let mut diff = FeedClient::new(&config).diff(everything).await.unwrap();
-    let (position, catalog) = (diff.position, diff.catalog.clone());
-    let mut draft = publisher.draft(position, catalog.clone(), diff.reset.clone()).unwrap();
     let mut is_dropped = false;
-    while let Some(mut changes) = diff.next().await.unwrap() {
-        if catalog.table(changes.table).unwrap().name == table && !is_dropped {
-            let Batch { columns, values, addresses } = changes.born;
-            let rest = addresses.len() - 1;
-            changes.born = Batch {
-                columns,
-                values: values.slice(1, rest),
-                addresses: addresses.slice(1, rest),
-            };
-            is_dropped = true;
+    let falsify = |of: &Table, mut changes: Changes| {
+        if of.name == table && !std::mem::replace(&mut is_dropped, true) {
+            changes.born = changes.born.slice(1, changes.born.len() - 1);
         }
-        draft.apply(changes).await.unwrap();
-    }
-    publisher.publish(draft.finish(diff.into_cursor()).await.unwrap()).await.unwrap();
+        vec![changes]
+    };
+    let position = cluster.forge_cut(u64::MAX, falsify).await;
     let is_followed = async || cluster.status_of("query-1").await.columnar == Some(position);
     wait_until("the query node to take the cut", is_followed).await;
 }

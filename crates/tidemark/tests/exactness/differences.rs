@@ -195,9 +195,10 @@ async fn what_cannot_be_read_stops_nothing_else() {
     let failure =
         "block 0: column amount: a numeric does not have its column's precision and scale"
             .to_owned();
-    assert_eq!(mirror.cursor.failures(), &[(table("bad").id, failure)].into());
+    let lag = rows::Lag { position: None, failure: Some(failure) };
+    assert_eq!(mirror.cursor.behind(), &[(table("bad").id, lag)].into());
 
-    cluster.psql("DELETE FROM bad WHERE amount <> 1; VACUUM FULL bad; DROP TABLE good").await;
+    cluster.psql("DELETE FROM bad WHERE amount <> 1; DROP TABLE good").await;
     catch_up(&mut mirror, &cluster).await;
     mirror.assert_same_as_row_store(&cluster).await;
 }
@@ -234,7 +235,7 @@ async fn a_stream_goes_on_with_the_other_replica() {
     let mut diff = mirror.begin(&feed, ReadAt::exactly(cluster.position().await)).await;
     let mut take = async |pieces| {
         for _ in 0..pieces {
-            mirror.apply(diff.next().await.unwrap().expect("the stream is longer"));
+            mirror.taken.push(diff.next().await.unwrap().expect("the stream is longer"));
         }
     };
     take(1).await;

@@ -16,6 +16,8 @@ use crate::contents::{Contents, Rows, TableName};
 pub struct Mirror {
     pub cursor: Cursor,
     pub catalog: Arc<Catalog>,
+    /// Of the difference that is being read.
+    pub taken: Vec<Changes>,
     tables: BTreeMap<TableId, BTreeMap<HeapAddress, (Arc<Batch>, usize)>>,
 }
 
@@ -27,7 +29,16 @@ impl Mirror {
     /// Returns how many rows came.
     pub async fn advance(&mut self, feed: &FeedClient, to: ReadAt) -> usize {
         let diff = self.begin(feed, to).await;
-        self.finish(diff).await
+        let (target, behind) = (diff.target(), self.cursor.behind().clone());
+        let mut born = self.finish(diff).await;
+        for table in behind.into_keys().filter(|table| target.catalog.table(*table).is_some()) {
+            let request = Request::only([table].into(), self.cursor.of(table), &target);
+            let diff = patiently("a difference", feed.diff(request)).await.unwrap();
+            let (own, rows) = self.take(diff).await;
+            self.cursor.adopt(table, &own);
+            born += rows;
+        }
+        born
     }
 
     pub async fn begin(&mut self, feed: &FeedClient, to: ReadAt) -> Diff {
@@ -35,21 +46,31 @@ impl Mirror {
         let diff = diff.await.unwrap();
         self.catalog = diff.catalog.clone();
         self.tables.retain(|id, _| diff.catalog.table(*id).is_some_and(|it| it.file().is_some()));
-        self.tables.extend(diff.reset.iter().map(|id| (*id, BTreeMap::new())));
         diff
     }
 
-    pub async fn finish(&mut self, mut diff: Diff) -> usize {
-        let mut born = 0;
-        while let Some(changes) = patiently("a piece", diff.next()).await.unwrap() {
-            born += changes.born.len();
-            self.apply(changes);
-        }
-        self.cursor = diff.into_cursor();
+    pub async fn finish(&mut self, diff: Diff) -> usize {
+        let (cursor, born) = self.take(diff).await;
+        self.cursor = cursor;
         born
     }
 
-    pub fn apply(&mut self, Changes { table, ended, born }: Changes) {
+    /// Tables that are left behind keep the rows that they had.
+    async fn take(&mut self, mut diff: Diff) -> (Cursor, usize) {
+        let (mut all, reset) = (std::mem::take(&mut self.taken), diff.reset.clone());
+        while let Some(changes) = patiently("a piece", diff.next()).await.unwrap() {
+            all.push(changes);
+        }
+        let cursor = diff.into_cursor();
+        let has_moved = |table: &TableId| !cursor.behind().contains_key(table);
+        self.tables.extend(reset.into_iter().filter(has_moved).map(|id| (id, BTreeMap::new())));
+        all.retain(|changes| has_moved(&changes.table));
+        let born = all.iter().map(|changes| changes.born.len()).sum();
+        all.into_iter().for_each(|changes| self.apply(changes));
+        (cursor, born)
+    }
+
+    fn apply(&mut self, Changes { table, ended, born }: Changes) {
         let rows = self.tables.get_mut(&table).expect("a table begins with a reset");
         for address in ended {
             assert!(rows.remove(&address).is_some(), "{address} of {table} ended twice");
@@ -63,7 +84,7 @@ impl Mirror {
     }
 
     pub async fn assert_same_as_row_store(&self, cluster: &Cluster) {
-        assert_eq!(self.cursor.failures(), &BTreeMap::new());
+        assert_eq!(self.cursor.behind(), &BTreeMap::new());
         let row_store = cluster.rows_at(self.position()).await;
         let expected = Contents::with_addresses(&row_store.url).await;
         self.contents().assert_same_as(&expected, self.position());

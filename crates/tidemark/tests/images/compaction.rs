@@ -1,8 +1,7 @@
 //! Images enter cuts and small files are merged, and no row is lost, doubled or changed by it.
 
-use feed::{FeedClient, ReadAt, Request};
-use lake::{CacheLimits, DataFile, Lake, Publisher, Warehouse};
-use rows::{Batch, Cursor};
+use lake::DataFile;
+use rows::{Batch, Changes, Table};
 use testkit::{Cluster, wait_until};
 
 use crate::support::*;
@@ -131,28 +130,15 @@ async fn an_image_that_differs_from_the_lake_is_not_published() {
 
 /// Publishes, in the name of `publisher`, a cut in which every row has the first one's value.
 async fn publish_wrong_values(cluster: &Cluster, publisher: &str) {
-    let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
-    let limits = CacheLimits { disk_bytes: 1 << 26, memory_bytes: 1 << 26 };
-    let lake =
-        Lake::open(node::bucket::open(&config.store).unwrap(), config.epoch, cache.path(), limits)
-            .unwrap();
     let generation = cluster.metric(publisher, "tidemark_pageserver_generation").await as u64;
-    let mut forger =
-        Publisher::claim(lake, Warehouse::new(&config.store), generation).await.unwrap();
-
-    let everything = Request::new(Cursor::default(), ReadAt::at_least(cluster.position().await));
-    let mut diff = FeedClient::new(&config).diff(everything).await.unwrap();
-    let mut draft = forger.draft(diff.position, diff.catalog.clone(), diff.reset.clone()).unwrap();
-    while let Some(changes) = diff.next().await.unwrap() {
-        for row in 0..changes.born.len() {
-            let born = Batch {
-                addresses: changes.born.addresses.slice(row, 1),
-                ..changes.born.slice(0, 1)
-            };
-            draft.apply(rows::Changes { born, ..changes.clone() }).await.unwrap();
-        }
-    }
-    forger.publish(draft.finish(diff.into_cursor()).await.unwrap()).await.unwrap();
+    let falsify = |_: &Table, changes: Changes| {
+        let with_first_value = |row| {
+            let addresses = changes.born.addresses.slice(row, 1);
+            Changes { born: Batch { addresses, ..changes.born.slice(0, 1) }, ..changes.clone() }
+        };
+        (0..changes.born.len()).map(with_first_value).collect()
+    };
+    cluster.forge_cut(generation, falsify).await;
     // It goes on from that cut in its next life.
     cluster.kill(publisher).await;
     cluster.start_node(publisher).await;

@@ -1,9 +1,10 @@
 //! What the feed costs: all rows at once, small steps under load, and a backlog in one step.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use feed::{FeedClient, ReadAt, Request};
+use feed::{FeedClient, Known, ReadAt, Request};
 use rows::Cursor;
 use testkit::Cluster;
 
@@ -16,6 +17,7 @@ const STEP: Duration = Duration::from_millis(20);
 #[derive(Clone, Default)]
 struct Tally {
     cursor: Cursor,
+    catalog: Option<Arc<rows::Catalog>>,
     born: usize,
     ended: usize,
 }
@@ -24,7 +26,9 @@ impl Tally {
     /// Returns the seconds that it took.
     async fn advance(&mut self, feed: &FeedClient, to: ReadAt) -> Result<f64> {
         let started = Instant::now();
-        let mut diff = feed.diff(Request::new(self.cursor.clone(), to)).await?;
+        let known = self.catalog.clone().map_or(Known::Nothing, Known::AtStart);
+        let mut diff = feed.diff(Request { known, ..Request::new(self.cursor.clone(), to) }).await?;
+        self.catalog = Some(diff.catalog.clone());
         while let Some(changes) = diff.next().await? {
             self.born += changes.born.len();
             self.ended += changes.ended.len();

@@ -4,8 +4,9 @@
 
 use std::path::{Path, PathBuf};
 
-use super::TICK;
-use crate::metrics::{Counted, METRICS};
+use prometheus::IntGauge;
+
+use crate::TICK;
 
 #[derive(Clone, Copy)]
 pub enum Step {
@@ -26,11 +27,24 @@ pub enum Step {
     GarbageDeleted,
 }
 
-pub struct Hold(PathBuf);
+pub struct Hold {
+    file: PathBuf,
+    held: IntGauge,
+}
+
+/// Counts for as long as it lives.
+struct Held<'a>(&'a IntGauge);
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
 
 impl Hold {
-    pub fn new(node_dir: &Path) -> Hold {
-        Hold(node_dir.join("hold-transcoder"))
+    /// `held` counts the steps that are being held.
+    pub fn new(node_dir: &Path, held: &IntGauge) -> Hold {
+        Hold { file: node_dir.join("hold-transcoder"), held: held.clone() }
     }
 
     pub async fn at(&self, step: Step) {
@@ -45,8 +59,11 @@ impl Hold {
             Step::GarbageDeleted => "garbage-deleted",
         };
         let mut held = None;
-        while std::fs::read_to_string(&self.0).is_ok_and(|text| text.trim() == name) {
-            held.get_or_insert_with(|| Counted::new(&METRICS.transcoder_held));
+        while std::fs::read_to_string(&self.file).is_ok_and(|text| text.trim() == name) {
+            held.get_or_insert_with(|| {
+                self.held.inc();
+                Held(&self.held)
+            });
             tokio::time::sleep(TICK).await;
         }
     }

@@ -31,6 +31,10 @@ impl Pace {
         self.last = Some((started, objects));
     }
 
+    pub fn has_long_rested(&self, now: Instant) -> bool {
+        self.last.is_none_or(|(started, _)| now >= started + self.interval * INTERVALS_MAX)
+    }
+
     pub fn is_due(&self, now: Instant, new_log_bytes: u64, is_awaited: bool) -> bool {
         let Some((started, objects)) = self.last.filter(|_| !is_awaited) else {
             return new_log_bytes > 0;

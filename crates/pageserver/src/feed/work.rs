@@ -1,0 +1,100 @@
+//! Runs one difference's tasks side by side, and sends their pieces in order and in time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use feed::protocol::{EncodedPiece, Reply};
+use pageclient::protocol::Refusal;
+use rows::TableId;
+use rows::diff::{Place, Progress, Stop, Task};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::metrics::METRICS;
+use crate::replica::Replica;
+
+/// How far one difference works ahead of its reader.
+const TASKS_AHEAD_MAX: usize = 8;
+
+pub enum Job {
+    Compare(Task),
+    /// Tells the reader that the table is left behind.
+    Leave(TableId),
+}
+
+pub struct Work<'a> {
+    pub replica: &'a Arc<Replica>,
+    pub is_large: bool,
+    /// Other query nodes are likely to ask for the same pieces.
+    pub is_shared: bool,
+    /// Tables that are not done by then are left behind.
+    pub deadline: Option<Instant>,
+}
+
+type Running = AbortOnDropHandle<Result<EncodedPiece, Refusal>>;
+
+impl Work<'_> {
+    /// `reply` goes first. `sent` is how far the reader has got.
+    pub async fn send(
+        &self,
+        mut reply: Option<Reply>,
+        mut jobs: impl Iterator<Item = Job>,
+        mut sent: Place,
+        replies: &mpsc::Sender<Reply>,
+    ) -> Result<(), Refusal> {
+        let mut running = VecDeque::new();
+        loop {
+            // A piece that stops a table reaches past all its other tasks.
+            let is_wanted = move |job: &Job| match job {
+                Job::Compare(task) => task.place_of_last() >= sent,
+                Job::Leave(table) => Progress::late(*table).next > sent,
+            };
+            running.retain(|(job, _)| is_wanted(job));
+            let room = TASKS_AHEAD_MAX.saturating_sub(running.len());
+            running.extend(jobs.by_ref().filter(is_wanted).take(room).map(|job| self.start(job)));
+            if let Some(reply) = reply {
+                let _ = replies.send(reply).await;
+            }
+            let Some((job, work)) = running.pop_front() else { return Ok(()) };
+            let piece = match (job, self.finish(work).await?) {
+                (Job::Compare(task), Some(piece)) => {
+                    let rest = task.rest(&piece.progress).map(Job::Compare);
+                    rest.into_iter().for_each(|rest| running.push_front(self.start(rest)));
+                    piece
+                }
+                (Job::Compare(task), None) => late(task.table()),
+                (Job::Leave(table), _) => late(table),
+            };
+            sent = piece.progress.next;
+            if let Some(Stop::Failed(why)) = &piece.progress.stop {
+                tracing::error!("table {} cannot be read: {why}", sent.table);
+                METRICS.unreadable_tables.inc();
+            }
+            reply = Some(Reply::Piece(piece));
+        }
+    }
+
+    fn start(&self, job: Job) -> (Job, Option<Running>) {
+        let is_in_time = self.deadline.is_none_or(|deadline| Instant::now() < deadline);
+        let (Job::Compare(task), true) = (&job, is_in_time) else { return (job, None) };
+        let (replica, key) = (self.replica.clone(), self.is_shared.then(|| task.key()));
+        let piece = super::piece::make(replica.clone(), task.clone(), self.is_large);
+        let work = tokio::spawn(async move { replica.feed.shared.piece(key, piece).await });
+        (job, Some(AbortOnDropHandle::new(work)))
+    }
+
+    /// `None` if it is too late.
+    async fn finish(&self, work: Option<Running>) -> Result<Option<EncodedPiece>, Refusal> {
+        let outcome = match (work, self.deadline) {
+            (Some(work), Some(deadline)) => timeout_at(deadline, work).await.ok(),
+            (Some(work), None) => Some(work.await),
+            (None, _) => None,
+        };
+        outcome.map(|it| it.map_err(|error| Refusal::Unavailable(error.to_string()))?).transpose()
+    }
+}
+
+fn late(table: TableId) -> EncodedPiece {
+    EncodedPiece::without_rows(Progress::late(table))
+}

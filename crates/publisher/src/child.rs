@@ -1,0 +1,90 @@
+//! The publisher's process: takes its orders, and ends as soon as its pageserver does.
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures::future::join_all;
+use lake::metrics::METRICS;
+use lake::{CacheLimits, Lake};
+use node::NodeConfig;
+use prometheus::IntGauge;
+use tokio::sync::watch;
+
+use crate::cuts::{Cuts, Surroundings};
+use crate::messages::{Link, Offer, Orders, Report, Start};
+use crate::{Hold, Shares, blame};
+
+/// The threads that write tables. They change nothing that others share, so a panic on one need cost
+/// no more than its table's place in a cut.
+pub const THREAD: &str = "tables";
+
+/// Beyond those of large tables, so that small ones always find one.
+const SPARE_THREADS: usize = 4;
+
+/// For deletion vectors, files' indexes, and the files that are read back to be merged.
+const CACHE_DISK_BYTES: u64 = 1 << 30;
+
+/// Standard input is the socket to the pageserver.
+pub async fn run() -> Result<()> {
+    let mut link = Link::new(std::io::stdin().as_fd().try_clone_to_owned()?.into())?;
+    let Start { config, generation, suspects } = link.receive().await?;
+    let config: NodeConfig = toml::from_str(&config)?;
+    let shares = Shares::of(&config.cluster);
+    node::memory::limit(config.cluster.pageserver.publisher_bytes())?;
+    blame::start(&config.dir);
+
+    let (store, cache) = (node::bucket::open(&config.cluster.store)?, config.dir.join("publisher/cache"));
+    let lake = Lake::open(store, config.cluster.epoch, &cache, CacheLimits { disk_bytes: CACHE_DISK_BYTES, memory_bytes: shares.buffer_bytes })?;
+    let mut threads = tokio::runtime::Builder::new_multi_thread();
+    // It is never shut down: the process ends with its work half done.
+    let threads = Box::leak(Box::new(threads.worker_threads(shares.streams + SPARE_THREADS).thread_name(THREAD).enable_all().build()?));
+
+    let (orders, offer, report) = (watch::Sender::default(), watch::Sender::default(), watch::Sender::default());
+    let held = IntGauge::new("held", "held")?;
+    let surroundings = Surroundings {
+        hold: Hold::new(&config.dir, &held),
+        config: config.cluster,
+        lake: lake.clone(),
+        threads: threads.handle().clone(),
+        orders: orders.subscribe(),
+        offer: offer.subscribe(),
+        report: report.clone(),
+    };
+    tokio::spawn(prepare_offers(lake.clone(), orders.subscribe(), offer));
+    let publishing = tokio::spawn(Cuts::publish_until_deposed(surroundings, generation, suspects));
+
+    while let Ok(new) = link.receive::<Orders>().await {
+        orders.send_replace(new);
+        let now = Report {
+            lost_objects: lake.lost(),
+            is_held: held.get() > 0,
+            is_deposed: publishing.is_finished(),
+            counts: METRICS.counts(),
+            ..Report::clone(&report.borrow())
+        };
+        if link.send(&now).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Fetches what a cut needs of the images beforehand, so that none waits for it.
+async fn prepare_offers(
+    lake: Arc<Lake>,
+    mut orders: watch::Receiver<Orders>,
+    prepared: watch::Sender<Arc<Offer>>,
+) -> Result<()> {
+    let mut last = 0;
+    loop {
+        let offer = orders.wait_for(|it| it.offer.serial != last).await?.offer.clone();
+        let loaded = join_all(offer.images.iter().map(|image| image.load(&lake))).await;
+        // One that is lost is imaged again by its shard. Any other is tried again by its table.
+        let is_lost = |loaded: &Result<_>| loaded.as_ref().is_err_and(|it| it.is::<lake::Lost>());
+        let images = offer.images.iter().zip(loaded).filter(|(_, loaded)| !is_lost(loaded));
+        let images = images.map(|(image, _)| image.clone()).collect();
+        last = offer.serial;
+        prepared.send_replace(Offer { images, ..*offer }.into());
+    }
+}

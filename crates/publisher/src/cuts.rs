@@ -1,0 +1,271 @@
+//! Decides when a cut is due, hands out its tables, and publishes it with those that are done.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use base::Lsn;
+use feed::{Diff, FeedClient, Known, ReadAt, Request};
+use lake::{Cut, Deposed, Lake, Lane, Publisher, StripeImage, Warehouse, Written};
+use node::ClusterConfig;
+use pageclient::Holder;
+use rows::{Changes, Cursor, Lag, Patience, TableId};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::jobs::{Done, Jobs, Source};
+use crate::messages::{Offer, Orders, Published, Report};
+use crate::pace::Pace;
+use crate::{Hold, Shares, Step, TICK};
+
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(500);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
+
+/// For the difference that all tables share. A table that it leaves reads one of its own.
+const PATIENCE: Patience = Patience { blocks: 8192, time: Duration::from_secs(2) };
+
+/// In the status, of each kind.
+const TABLES_NAMED_MAX: usize = 100;
+
+pub struct Surroundings {
+    pub config: ClusterConfig,
+    pub lake: Arc<Lake>,
+    pub hold: Hold,
+    pub threads: Handle,
+    pub orders: watch::Receiver<Orders>,
+    /// The last one whose images have been fetched.
+    pub offer: watch::Receiver<Arc<Offer>>,
+    pub report: watch::Sender<Report>,
+}
+
+pub struct Cuts {
+    around: Surroundings,
+    feed: FeedClient,
+    pace: Pace,
+    jobs: Jobs,
+    /// The newest cut's, with each table that has been written since where that has left it.
+    cursor: Cursor,
+    /// Since the newest cut, oldest first.
+    written: Vec<Written>,
+    holder: Holder,
+    /// Retention goes by the cuts' positions, and slow tables are read from earlier ones.
+    _hold: Option<pageclient::Hold>,
+}
+
+impl Cuts {
+    pub async fn publish_until_deposed(
+        around: Surroundings,
+        generation: u64,
+        suspects: BTreeMap<TableId, Duration>,
+    ) {
+        let (mut pause, report) = (RETRY_PAUSE_MIN, around.report.clone());
+        let goes_on_after = async |error: anyhow::Error, pause: &mut Duration| {
+            if error.is::<Deposed>() {
+                tracing::info!("{error}");
+                return false;
+            }
+            report.send_modify(|it| it.problem = Some(format!("cannot publish a cut: {error:#}")));
+            sleep(std::mem::replace(pause, RETRY_PAUSE_MAX.min(*pause * 2))).await;
+            true
+        };
+        let mut publisher = loop {
+            let warehouse = Warehouse::new(&around.config.store);
+            match Publisher::claim(around.lake.clone(), warehouse, generation).await {
+                Ok(publisher) => break publisher,
+                Err(error) => {
+                    if !goes_on_after(error, &mut pause).await {
+                        return;
+                    }
+                }
+            }
+        };
+        publisher.limit_uploads(Shares::of(&around.config).buffer_bytes);
+        let mut cuts = Cuts::new(around, publisher.newest(), &suspects);
+        loop {
+            cuts.until_due(publisher.newest()).await;
+            let Err(error) = cuts.cut(&mut publisher).await else {
+                pause = RETRY_PAUSE_MIN;
+                continue;
+            };
+            // No cut would say that these are still at work.
+            let newest = publisher.newest();
+            cuts.jobs.retain(|_, _| false);
+            (cuts.cursor, cuts.written) = (newest.cursor.clone(), Vec::new());
+            if !goes_on_after(error, &mut pause).await {
+                return;
+            }
+        }
+    }
+
+    fn new(around: Surroundings, newest: &Cut, suspects: &BTreeMap<TableId, Duration>) -> Cuts {
+        let (feed, mut cursor) = (FeedClient::new(&around.config), newest.cursor.clone());
+        for &table in suspects.keys() {
+            cursor.hold_back(table, Some("the publisher died while it was writing it".into()));
+        }
+        let cuts = Cuts {
+            pace: Pace::new(around.config.pageserver.cut_interval),
+            jobs: Jobs::new(feed.clone(), around.threads.clone(), Shares::of(&around.config).streams, suspects),
+            holder: Holder::start(&around.config),
+            written: Vec::new(),
+            _hold: None,
+            around,
+            feed,
+            cursor,
+        };
+        cuts.announce(newest, None);
+        cuts
+    }
+
+    async fn until_due(&mut self, newest: &Cut) {
+        loop {
+            let (orders, offer) = (self.around.orders.borrow().clone(), self.around.offer.borrow().clone());
+            self.around.report.send_modify(|report| report.offer = Some(offer.serial));
+            // Images and tables that were held back are news too, though they need no log.
+            let has_images = offer.cut == newest.stamp && !offer.images.is_empty();
+            let is_worth_trying = |(table, lag): (&TableId, &Lag)| {
+                self.jobs.may_start(*table) && lag.failure.is_none()
+            };
+            let has_tables = self.jobs.is_any_done() || self.cursor.behind().iter().any(is_worth_trying);
+            // One that fails is tried now and then, in case the cause was not in the log.
+            let is_retry_due = self.pace.has_long_rested(Instant::now())
+                && self.cursor.behind().keys().any(|table| self.jobs.may_start(*table));
+            let other_news = has_images || has_tables || is_retry_due;
+            let news = orders.applied.bytes_since(newest.position).max(other_news.into());
+            let is_awaited = orders.wanted > newest.position
+                || orders.wanted > newest.complete_through && has_tables
+                || orders.outdated >= Some(newest.stamp);
+            if self.pace.is_due(Instant::now(), news, is_awaited) {
+                return self.around.hold.at(Step::Start).await;
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    async fn cut(&mut self, publisher: &mut Publisher) -> Result<()> {
+        let (started, newest) = (Instant::now(), publisher.newest().clone());
+        self.take_ended_jobs();
+        let mut diff = self.open_diff(&newest).await?;
+        let (target, reset, offer) = (diff.target(), diff.reset.clone(), self.around.offer.borrow().clone());
+        let mut changes = gather(&mut diff, Shares::of(&self.around.config).buffer_bytes as usize).await?;
+        let start = std::mem::replace(&mut self.cursor, diff.into_cursor());
+        self.jobs.retain(|table, _| self.cursor.behind().contains_key(&table));
+
+        let mut draft = publisher.draft(target.position, target.catalog.clone())?;
+        let mut images = BTreeMap::<_, Vec<StripeImage>>::new();
+        offer.images.iter().for_each(|it| images.entry(it.table).or_default().push(it.clone()));
+        let bases = BTreeMap::from_iter(self.written.iter().map(|it| (it.id, it.table.clone())));
+        let mut tables: BTreeSet<_> = draft.untidy_tables();
+        tables.extend(changes.keys().chain(&reset).chain(images.keys()).chain(bases.keys()));
+        tables.extend(self.cursor.behind().keys());
+        tables.retain(|id| target.catalog.table(*id).is_some_and(|table| table.file().is_some()));
+        for table in tables {
+            let (cursor, changes) = (self.cursor.of(table), changes.remove(&table));
+            let (source, lane) = if self.cursor.behind().contains_key(&table) {
+                (Source::Stream(cursor), Lane::Large)
+            } else {
+                // Until it is written, the lake has it as it was.
+                self.cursor.leave(table, &start, None);
+                let (is_reset, changes) = (reset.contains(&table), changes.unwrap_or_default());
+                (Source::AtHand { is_reset, changes, cursor }, Lane::Small)
+            };
+            if self.jobs.may_start(table) {
+                let base = bases.get(&table).or(newest.tables.get(&table)).cloned();
+                let writer = draft.writer(table, base, images.remove(&table).unwrap_or_default(), lane)?;
+                self.jobs.start(table, writer, source, &target);
+            }
+        }
+        self.jobs.wait(started).await;
+        self.take_ended_jobs();
+        self.hold_what_is_needed();
+
+        self.around.hold.at(Step::Drafted).await;
+        let (unfinished, expired) = (self.jobs.unfinished(), self.around.orders.borrow().expired);
+        let uploaded = draft.finish(self.cursor.clone(), &mut self.written, unfinished, expired).await?;
+        self.around.hold.at(Step::Uploaded).await;
+        if !offer.images.is_empty() {
+            self.around.hold.at(Step::ImageEntering).await;
+        }
+        self.pace.note_cut(started, uploaded.objects);
+        publisher.publish(uploaded).await?;
+        self.written.clear();
+        self.around.hold.at(Step::Published).await;
+        self.announce(publisher.newest(), Some(started.elapsed()));
+        Ok(())
+    }
+
+    async fn open_diff(&mut self, newest: &Cut) -> Result<Diff> {
+        let to = ReadAt::at_least(self.around.orders.borrow().applied.max(newest.position));
+        let mut request = Request::new(self.cursor.clone(), to);
+        (request.scope.patience, request.known) = (Some(PATIENCE), Known::AtStart(newest.catalog.clone()));
+        match self.feed.diff(request.clone()).await {
+            Err(error @ feed::Error::OutsideRetention { .. }) => {
+                tracing::warn!("writing every table anew, because of the last cut: {error}");
+                self.jobs.retain(|_, _| false);
+                (self.cursor, request.from) = Default::default();
+                Ok(self.feed.diff(request).await?)
+            }
+            diff => Ok(diff?),
+        }
+    }
+
+    fn take_ended_jobs(&mut self) {
+        for (table, outcome) in self.jobs.take_ended() {
+            match outcome {
+                Ok(Done { written, cursor }) => {
+                    self.cursor.adopt(table, &cursor);
+                    self.written.push(written);
+                }
+                Err(failure) => self.cursor.hold_back(table, failure),
+            }
+        }
+    }
+
+    fn hold_what_is_needed(&mut self) {
+        let slow = self.cursor.behind().values().filter(|lag| lag.failure.is_none());
+        let oldest = slow.filter_map(|lag| lag.position).chain(self.jobs.oldest_target()).min();
+        self._hold = oldest.map(|position| self.holder.passing(position));
+    }
+
+    fn announce(&self, cut: &Cut, took: Option<Duration>) {
+        let (mut slow, mut failing) = (Vec::new(), Vec::new());
+        for (&table, Lag { position, failure }) in cut.cursor.behind() {
+            let name = cut.catalog.name_of(table);
+            let state = match position {
+                Some(position) => format!("{name} is published only as of {position}"),
+                None => format!("{name} is not published"),
+            };
+            match failure {
+                None if slow.len() < TABLES_NAMED_MAX => slow.push(format!("{state}: it is being written")),
+                Some(why) if failing.len() < TABLES_NAMED_MAX => failing.push(format!(
+                    "{state}: {why}; it is tried again by itself, so delete or mend the rows that are \
+                     meant, or else VACUUM FULL it"
+                )),
+                _ => {}
+            }
+        }
+        let &Cut { stamp, position, complete_through, .. } = cut;
+        self.around.report.send_modify(|report| {
+            let published = Published { stamp, position, complete_through, took };
+            report.published = Some(published).filter(|_| position > Lsn::ZERO);
+            (report.slow, report.failing, report.problem) = (slow, failing, None);
+        });
+    }
+}
+
+/// Reads all of the difference into memory. A table for which there is no room is left behind.
+async fn gather(diff: &mut Diff, bytes_max: usize) -> Result<BTreeMap<TableId, Vec<Changes>>> {
+    let bytes_of = |it: &Changes| it.born.bytes() + size_of_val(&*it.ended);
+    let (mut all, mut bytes) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    while let Some(changes) = diff.next().await? {
+        let table = changes.table;
+        bytes += bytes_of(&changes);
+        all.entry(table).or_default().push(changes);
+        if bytes > bytes_max {
+            bytes -= all.remove(&table).iter().flatten().map(bytes_of).sum::<usize>();
+            diff.leave(table, None);
+        }
+    }
+    Ok(all)
+}

@@ -1,0 +1,227 @@
+//! Writes each table by itself, and remembers which have failed and when to try them again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use base::Lsn;
+use feed::{FeedClient, Request, Target};
+use futures::FutureExt;
+use lake::{Lost, Mismatch, TableWriter, Unavailable, Unfinished, Written};
+use node::memory::{Holder, Work};
+use rows::{Changes, Cursor, TableId};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::JoinError;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::blame;
+
+/// How long a cut waits for its tables. One that took longer the last time is not waited for.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// After a failure a table rests four times as long as that took, and twice as long as the last time.
+const REST_MIN: Duration = Duration::from_millis(500);
+const REST_MAX: Duration = Duration::from_secs(30);
+
+/// Where a table's changes come from.
+pub enum Source {
+    /// The cut's own difference had them. `cursor` is the table's at its end.
+    AtHand { is_reset: bool, changes: Vec<Changes>, cursor: Cursor },
+    /// A difference of its own, from here.
+    Stream(Cursor),
+}
+
+pub struct Jobs {
+    feed: FeedClient,
+    threads: Handle,
+    streams: Arc<Semaphore>,
+    /// Is charged with the memory of jobs beyond the number that can be told apart.
+    overflow: Arc<Holder>,
+    running: BTreeMap<TableId, Job>,
+    /// Of the tables whose last job failed or was slow.
+    troubles: BTreeMap<TableId, Trouble>,
+}
+
+struct Job {
+    target: Lsn,
+    began: Instant,
+    unfinished: Unfinished,
+    work: AbortOnDropHandle<(Result<Done>, Instant)>,
+    outcome: Option<Result<(Result<Done>, Instant), JoinError>>,
+}
+
+pub struct Done {
+    pub written: Written,
+    pub cursor: Cursor,
+}
+
+#[derive(Clone, Default)]
+struct Trouble {
+    is_slow: bool,
+    rest: Duration,
+    until: Option<Instant>,
+    /// Failures in a row that writing the table anew from its pages might get round.
+    own_failures: u32,
+}
+
+/// The pages cannot be read. Writing the table anew would only read more of them.
+#[derive(Debug)]
+struct Unreadable(String);
+
+impl std::fmt::Display for Unreadable {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl Jobs {
+    pub fn new(feed: FeedClient, threads: Handle, streams: usize, suspects: &BTreeMap<TableId, Duration>) -> Jobs {
+        let resting = |(table, rest): (&TableId, &Duration)| {
+            (*table, Trouble { until: Some(Instant::now() + *rest), ..Trouble::default() })
+        };
+        let (streams, troubles) = (Semaphore::new(streams).into(), suspects.iter().map(resting).collect());
+        let overflow = Holder::new().expect("it is the first");
+        Jobs { feed, threads, streams, overflow, running: BTreeMap::new(), troubles }
+    }
+
+    /// Whether it has no job, and does not rest.
+    pub fn may_start(&self, table: TableId) -> bool {
+        let until = self.troubles.get(&table).and_then(|trouble| trouble.until);
+        !self.running.contains_key(&table) && until.is_none_or(|until| until <= Instant::now())
+    }
+
+    pub fn is_any_done(&self) -> bool {
+        self.running.values().any(|job| job.outcome.is_some() || job.work.is_finished())
+    }
+
+    pub fn unfinished(&self) -> Option<Unfinished> {
+        self.running.values().map(|job| job.unfinished).reduce(Unfinished::and)
+    }
+
+    /// Ends the jobs that `keep` refuses, given their table and the position that they are for.
+    pub fn retain(&mut self, keep: impl Fn(TableId, Lsn) -> bool) {
+        self.running.retain(|table, job| keep(*table, job.target));
+    }
+
+    /// The earliest position that a job reads up to.
+    pub fn oldest_target(&self) -> Option<Lsn> {
+        self.running.values().map(|job| job.target).min()
+    }
+
+    pub fn start(&mut self, table: TableId, writer: TableWriter, source: Source, to: &Target) {
+        // That is dear, so most errors must happen twice. The pages are right whatever the lake holds.
+        let own_failures = self.troubles.get(&table).map_or(0, |trouble| trouble.own_failures);
+        let source = match source {
+            Source::AtHand { is_reset: true, .. } => source,
+            _ if own_failures >= 2 || writer.is_outdated() => Source::Stream(Cursor::default()),
+            _ => source,
+        };
+        let (feed, streams, target) = (self.feed.clone(), self.streams.clone(), to.clone());
+        let unfinished = writer.unfinished();
+        let work = async move {
+            let done = match source {
+                Source::AtHand { is_reset, changes, cursor } => {
+                    write(writer, is_reset, changes).await.map(|written| Done { written, cursor })
+                }
+                Source::Stream(from) => {
+                    let _turn = streams.acquire().await;
+                    stream(writer, table, Request::only([table].into(), from, &target), &feed).await
+                }
+            };
+            (done, Instant::now())
+        };
+        let holder = Holder::new().unwrap_or_else(|| self.overflow.clone());
+        let work = blame::on(table, Work::careful(holder).drive(work));
+        let work = AbortOnDropHandle::new(self.threads.spawn(work));
+        let job = Job { target: to.position, began: Instant::now(), unfinished, work, outcome: None };
+        self.running.insert(table, job);
+    }
+
+    /// Waits a while for the jobs that have begun since then.
+    pub async fn wait(&mut self, since: Instant) {
+        let deadline = Instant::now() + PATIENCE;
+        for (table, job) in &mut self.running {
+            let is_slow = self.troubles.get(table).is_some_and(|trouble| trouble.is_slow);
+            if job.began >= since && !is_slow && job.outcome.is_none() {
+                job.outcome = timeout_at(deadline, &mut job.work).await.ok();
+            }
+        }
+    }
+
+    /// The jobs that have ended. An error is why the table fails, or `None` if only the store did.
+    pub fn take_ended(&mut self) -> Vec<(TableId, Result<Done, Option<String>>)> {
+        let has_ended = |_: &TableId, job: &mut Job| {
+            if job.outcome.is_none() && job.work.is_finished() {
+                job.outcome = tokio::task::unconstrained(&mut job.work).now_or_never();
+            }
+            job.outcome.is_some()
+        };
+        let ended = Vec::from_iter(self.running.extract_if(.., has_ended));
+        let judge = |(table, job): (TableId, Job)| {
+            let (done, at) = job.outcome?.unwrap_or_else(|error| (Err(explain(error)), Instant::now()));
+            Some((table, self.judge(table, done, at - job.began)))
+        };
+        ended.into_iter().filter_map(judge).collect()
+    }
+
+    fn judge(&mut self, table: TableId, done: Result<Done>, took: Duration) -> Result<Done, Option<String>> {
+        let (last, is_slow) = (self.troubles.remove(&table).unwrap_or_default(), took > PATIENCE);
+        let error = match done {
+            Ok(done) => {
+                self.troubles.extend(is_slow.then(|| (table, Trouble { is_slow, ..Trouble::default() })));
+                return Ok(done);
+            }
+            Err(error) => error,
+        };
+        tracing::warn!("table {table} is held back: {error:#}");
+        let is_elsewhere = error.is::<Unavailable>() || error.is::<Unreadable>() || error.is::<feed::Error>();
+        let own_failures = match is_elsewhere {
+            true => last.own_failures,
+            false if error.is::<Mismatch>() => 2,
+            false => last.own_failures + 1,
+        };
+        // What writing it anew will mend is no failure of the table's, and a checkpoint waits for that.
+        let is_passing = error.is::<Unavailable>()
+            || (error.is::<Mismatch>() || error.is::<Lost>()) && last.own_failures < 2;
+        let rest = (last.rest * 2).clamp(REST_MIN, REST_MAX).max(took * 4 * u32::from(!is_passing));
+        let until = Some(Instant::now() + rest);
+        self.troubles.insert(table, Trouble { is_slow, rest, until, own_failures });
+        Err((!is_passing).then(|| format!("{error:#}")))
+    }
+}
+
+fn explain(error: JoinError) -> anyhow::Error {
+    match error.try_into_panic() {
+        Ok(stop) if stop.is::<node::memory::Stop>() => anyhow!("writing it takes too much memory"),
+        _ => anyhow!("writing it has met a defect, which the pageserver's log shows"),
+    }
+}
+
+async fn write(mut writer: TableWriter, is_reset: bool, all: Vec<Changes>) -> Result<Written> {
+    writer.begin(is_reset).await?;
+    for changes in all {
+        writer.apply(changes).await?;
+    }
+    writer.finish().await
+}
+
+async fn stream(
+    mut writer: TableWriter,
+    table: TableId,
+    request: Request,
+    feed: &FeedClient,
+) -> Result<Done> {
+    let mut diff = feed.diff_or_whole(request).await?;
+    writer.begin(diff.reset.contains(&table)).await?;
+    while let Some(changes) = diff.next().await? {
+        writer.apply(changes).await?;
+    }
+    let cursor = diff.into_cursor();
+    if let Some(why) = cursor.failure(table) {
+        return Err(anyhow::Error::msg(Unreadable(why.into())));
+    }
+    Ok(Done { written: writer.finish().await?, cursor })
+}

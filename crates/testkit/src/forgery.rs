@@ -1,0 +1,50 @@
+//! Cuts that are wrong on purpose, for the checks that must find them.
+
+use std::collections::BTreeMap;
+
+use base::Lsn;
+use feed::{FeedClient, ReadAt, Request};
+use lake::{CacheLimits, Lake, Lane, Publisher, Warehouse};
+use rows::{Changes, Cursor, Table};
+
+use crate::Cluster;
+
+impl Cluster {
+    /// Publishes, in this generation, every table anew with what `falsify` makes of its rows.
+    pub async fn forge_cut(
+        &self,
+        generation: u64,
+        mut falsify: impl FnMut(&Table, Changes) -> Vec<Changes>,
+    ) -> Lsn {
+        let (config, cache) = (self.config(), tempfile::tempdir().unwrap());
+        let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 1 << 26 };
+        let store = node::bucket::open(&config.store).unwrap();
+        let lake = Lake::open(store, config.epoch, cache.path(), limits).unwrap();
+        let mut forger = Publisher::claim(lake, Warehouse::new(&config.store), generation).await.unwrap();
+
+        let everything = Request::new(Cursor::default(), ReadAt::at_least(self.position().await));
+        let mut diff = FeedClient::new(&config).diff(everything).await.unwrap();
+        let (position, catalog) = (diff.position, diff.catalog.clone());
+        let mut draft = forger.draft(position, catalog.clone()).unwrap();
+        let mut writers = BTreeMap::new();
+        for &table in &diff.reset {
+            let base = forger.newest().tables.get(&table).cloned();
+            let mut writer = draft.writer(table, base, Vec::new(), Lane::Small).unwrap();
+            writer.begin(true).await.unwrap();
+            writers.insert(table, writer);
+        }
+        while let Some(changes) = diff.next().await.unwrap() {
+            let writer = writers.get_mut(&changes.table).unwrap();
+            for changes in falsify(catalog.table(changes.table).unwrap(), changes) {
+                writer.apply(changes).await.unwrap();
+            }
+        }
+        let mut written = Vec::new();
+        for writer in writers.into_values() {
+            written.push(writer.finish().await.unwrap());
+        }
+        let uploaded = draft.finish(diff.into_cursor(), &mut written, None, Lsn::ZERO).await.unwrap();
+        forger.publish(uploaded).await.unwrap();
+        position
+    }
+}

@@ -1,0 +1,165 @@
+//! One table's trouble stays that table's: the others stay fresh, and are published.
+
+use nix::sys::signal::Signal;
+use node::Role;
+use serde_json::Value;
+use testkit::{Cluster, wait_for, wait_until};
+
+use crate::{answer, attempt, position, query_metric, refusal};
+
+/// PostgreSQL stores it, and it is not a `numeric(5, 2)`.
+const UNREADABLE_ROW: &str = "SELECT * FROM unnest(ARRAY[ROW(1.234)]) AS (amount numeric(5, 2))";
+
+/// The table's snapshot summary in the Iceberg catalog, or why there is none.
+async fn summary(cluster: &Cluster, table: &str) -> Result<Value, String> {
+    let status: Value = serde_json::from_str(&cluster.tidemark(&["status", "--json"]).await).unwrap();
+    let url = format!("{}/v1/5/namespaces/public/tables/{table}", status["catalog_url"].as_str().unwrap());
+    let request = reqwest::Client::new().get(url).bearer_auth(status["catalog_token"].as_str().unwrap());
+    let body: Value = request.send().await.unwrap().json().await.unwrap();
+    match body["error"]["message"].as_str() {
+        Some(message) => Err(message.to_owned()),
+        None => Ok(body["metadata"]["snapshots"][0]["summary"].clone()),
+    }
+}
+
+async fn uploader(cluster: &Cluster) -> String {
+    let find = async || {
+        for member in cluster.config().with_role(Role::Pageserver) {
+            if cluster.metric(&member.name, "tidemark_pageserver_generation").await > 0.0 {
+                return Some(member.name.clone());
+            }
+        }
+        None
+    };
+    wait_for("an uploader", find).await
+}
+
+#[tokio::test]
+async fn a_table_that_cannot_be_read_is_named_and_comes_back_by_itself() {
+    let cluster = Cluster::start_with(&["--cut-interval", "200ms", "--shards", "2"]).await;
+    let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    let setup = "
+        CREATE TABLE family (amount numeric(5, 2)) PARTITION BY RANGE (amount);
+        CREATE TABLE bad PARTITION OF family DEFAULT; INSERT INTO bad VALUES (1);
+        CREATE TABLE good AS SELECT 1 AS n";
+    answer(&writer, setup).await;
+    cluster.checkpoint().await;
+    let before = cluster.position().await;
+    answer(&writer, &format!("INSERT INTO bad {UNREADABLE_ROW}; INSERT INTO good VALUES (2)")).await;
+
+    assert_eq!(answer(&reader, "SELECT sum(n) FROM good").await, "3");
+    assert_eq!(refusal(&reader, "TABLE bad").await, "XX001");
+    assert_eq!(cluster.olap_at(before, "TABLE bad").await, "1.00");
+    cluster.checkpoint().await;
+    assert_eq!(summary(&cluster, "good").await.unwrap()["total-records"], "2");
+    for table in ["bad", "family"] {
+        assert!(summary(&cluster, table).await.unwrap_err().contains("precision and scale"));
+    }
+    let problem = cluster.status_of(&uploader(&cluster).await).await.problem.unwrap();
+    assert!(problem.contains("postgres.public.bad") && problem.contains("VACUUM FULL"), "{problem}");
+
+    // A node that starts from such a cut has the table no sooner, and the others no later.
+    cluster.wipe("query-1").await;
+    cluster.start_node("query-1").await;
+    let reader = cluster.connect_olap().await;
+    assert_eq!(answer(&reader, "SELECT sum(n) FROM good").await, "3");
+    assert_eq!(refusal(&reader, "TABLE family").await, "XX001");
+
+    answer(&writer, "DELETE FROM bad WHERE amount <> 1; INSERT INTO bad VALUES (2)").await;
+    assert_eq!(answer(&reader, "SELECT sum(amount) FROM family").await, "3.00");
+    let is_back = async || summary(&cluster, "family").await.is_ok_and(|it| it["total-records"] == "2");
+    wait_until("the table to be published again", is_back).await;
+    wait_until("no laggard", async || query_metric(&cluster, "tables_behind").await == 0.0).await;
+    cluster.compact().await;
+    cluster.verify().await;
+}
+
+#[tokio::test]
+async fn a_table_whose_tail_does_not_fit_waits_alone() {
+    let cluster = Cluster::start_with(&["--cut-interval", "200ms", "--tail-memory", "1MB"]).await;
+    let mut config = cluster.config();
+    config.query.spill_bytes = 4 << 20;
+    std::fs::write(cluster.dir().join("cluster.toml"), toml::to_string(&config).unwrap()).unwrap();
+    cluster.stop_node("query-1").await;
+    cluster.start_node("query-1").await;
+
+    let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    answer(&writer, "CREATE TABLE large (n integer, note text); CREATE TABLE small (n integer)").await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    answer(&writer, "INSERT INTO small VALUES (0)").await;
+    cluster.held_transcoder().await;
+    let load = "INSERT INTO large SELECT n, repeat('x', 1000) || n FROM generate_series(1, 40000) n";
+    answer(&writer, &format!("{load}; INSERT INTO small VALUES (1)")).await;
+
+    // Neither a login, nor the catalog, nor another table waits.
+    answer(&writer, "CREATE TABLE later AS SELECT 2 AS n").await;
+    let block = cluster.connect_olap().await;
+    assert_eq!(answer(&block, "BEGIN; SELECT sum(n) FROM (TABLE small UNION TABLE later) t").await, "3");
+    answer(&reader, "SET tidemark.max_wait = '2s'").await;
+    let (code, message) = attempt(&reader, "SELECT count(*) FROM large").await.unwrap_err();
+    assert!(code == "57P03" && message.contains("postgres.public.large"), "{message}");
+
+    // What is available has each commit whole or not at all.
+    let both = "SELECT (SELECT count(*) FROM large), (SELECT max(n) FROM small)";
+    answer(&reader, "SET tidemark.read_at = 'available'").await;
+    assert!(["0|0", "0|"].contains(&&*answer(&reader, both).await));
+    assert!(position(&reader, "SHOW tidemark.last_position").await < cluster.position().await);
+    answer(&block, "COMMIT").await;
+
+    cluster.release_transcoder();
+    answer(&reader, "RESET tidemark.read_at").await;
+    let is_back = async || attempt(&reader, both).await.is_ok_and(|it| it == "40000|1");
+    wait_until("a cut to bring the table", is_back).await;
+}
+
+#[tokio::test]
+async fn a_publisher_that_dies_takes_nothing_with_it() {
+    let cluster = Cluster::start_with(&["--cut-interval", "200ms"]).await;
+    let (writer, node) = (cluster.connect().await, uploader(&cluster).await);
+    answer(&writer, "CREATE TABLE t (n integer)").await;
+    let pageserver = cluster.status().await.node(&node).pids.clone();
+    for (n, step) in ["drafted", "uploaded", "published"].into_iter().enumerate() {
+        cluster.checkpoint().await;
+        cluster.hold_transcoder_of(&node, step);
+        answer(&writer, &format!("INSERT INTO t VALUES ({n})")).await;
+        cluster.held_transcoder().await;
+        let is_publisher = |pid: u32| {
+            std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.ends_with(b"publisher\0"))
+        };
+        let processes = cluster.processes(&node);
+        let publisher = processes.iter().find(|process| is_publisher(process.pid)).unwrap();
+        publisher.signal(Signal::SIGABRT);
+        wait_until("its end", async || !publisher.is_alive()).await;
+        cluster.release_transcoder();
+    }
+    cluster.checkpoint().await;
+    assert_eq!(summary(&cluster, "t").await.unwrap()["total-records"], "3");
+    assert_eq!(cluster.status().await.node(&node).pids, pageserver);
+    cluster.verify().await;
+}
+
+#[tokio::test]
+async fn a_step_is_computed_once_for_all_query_nodes() {
+    let cluster = Cluster::start_with(&["--query-nodes", "4", "--replicas", "1"]).await;
+    let writer = cluster.connect().await;
+    let setup = "CREATE TABLE t WITH (fillfactor = 10, autovacuum_enabled = off) AS
+        SELECT 0 AS n, repeat('x', 500) FROM generate_series(1, 400)";
+    answer(&writer, setup).await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    let mut readers = Vec::new();
+    for node in 1..=4 {
+        readers.push(testkit::connect(&cluster.url_of(&format!("query-{node}"))).await);
+    }
+    let compared = async || cluster.metric("pageserver-1", "tidemark_pageserver_compared_pages_total").await;
+    let before = compared().await;
+    for round in 1..=20 {
+        answer(&writer, "UPDATE t SET n = n + 1").await;
+        let asked = readers.iter().map(|reader| answer(reader, "SELECT min(n) FROM t"));
+        assert_eq!(futures::future::join_all(asked).await, vec![round.to_string(); 4]);
+    }
+    // One node alone compares each page once or twice in a round.
+    let pages = (compared().await - before) / 20.0 / 400.0;
+    assert!((1.0..3.0).contains(&pages), "each page was compared {pages} times a round");
+}

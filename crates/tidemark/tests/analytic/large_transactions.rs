@@ -1,0 +1,155 @@
+//! Large transactions are made ready while they run, and every position stays exact around them.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use testkit::{Cluster, wait_until};
+use tokio_postgres::Client;
+
+use crate::{answer, query_metric};
+
+/// Two rows fill a page, so a few thousand make a transaction large.
+const TABLE: &str = "(id integer, n integer, pad text, far text) WITH (fillfactor = 10)";
+
+fn insert(table: &str, first: u32, rows: u32) -> String {
+    format!(
+        "INSERT INTO {table} (id, n, pad) SELECT id, 0, repeat('x', 300) || id
+         FROM generate_series({first}, {first} + {rows} - 1) id"
+    )
+}
+
+fn digest(table: &str) -> String {
+    format!("SELECT count(*), sum(length(t::text)), sum(id::bigint * (n + 1)), sum(length(far)) FROM {table} t")
+}
+
+async fn assert_exact(reader: &Client, observer: &Client, story: &str) {
+    let sql = digest("t");
+    assert_eq!(answer(reader, &sql).await, answer(observer, &sql).await, "after {story}");
+}
+
+#[tokio::test]
+async fn a_large_commit_has_few_pages_read_again() {
+    let cluster = Cluster::start_with(&["--replicas", "1"]).await;
+    let (large, small, reader) = (cluster.connect().await, cluster.connect().await, cluster.connect_olap().await);
+    answer(&small, &format!("CREATE TABLE t {TABLE}; {}", insert("t", 0, 10_000))).await;
+    answer(&small, "ALTER TABLE t SET (autovacuum_enabled = off)").await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    answer(&large, &format!("BEGIN; UPDATE t SET n = 1; {}", insert("t", 10_000, 10_000))).await;
+    answer(&small, &insert("t", 50_000, 1)).await;
+    let is_ready = async || query_metric(&cluster, "foreseen_rows").await == 20_000.0;
+    wait_until("its rows to be ready", is_ready).await;
+    assert_exact(&reader, &small, "the changes").await;
+
+    let compared = async || cluster.metric("pageserver-1", "tidemark_pageserver_compared_pages_total").await;
+    let before = compared().await;
+    answer(&large, "COMMIT").await;
+    assert_eq!(answer(&reader, "SELECT count(*), sum(n) FROM t").await, "20001|10000");
+    assert!(compared().await - before < 100.0);
+    assert_exact(&reader, &small, "the commit").await;
+}
+
+#[tokio::test]
+async fn whatever_large_transactions_do_each_position_is_exact() {
+    let options = ["--cut-interval", "300ms", "--tail-memory", "2MB", "--shards", "2"];
+    let cluster = Cluster::start_with(&options).await;
+    let (small, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    let writers = [cluster.connect().await, cluster.connect().await];
+    let seed = std::env::var("TIDEMARK_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
+    let rounds = std::env::var("TIDEMARK_SCALE").map_or(1, |it| it.parse().unwrap()) * 6;
+    let (mut random, mut story) = (StdRng::seed_from_u64(seed), format!("TIDEMARK_SEED={seed}"));
+    answer(&small, &format!("CREATE TABLE t {TABLE}")).await;
+
+    for round in 0..rounds {
+        // Each writer keeps to its own ids, so none waits for another.
+        let fill = [0, 1, 2].map(|writer| insert("t", writer * 100_000, 3000)).join(";");
+        answer(&small, &format!("TRUNCATE t; {fill}")).await;
+        let count = random.random_range(1..=writers.len());
+        for writer in &writers[..count] {
+            answer(writer, "BEGIN; SAVEPOINT s; RELEASE s").await;
+        }
+        let (mut savepoints, mut next_id) = ([0; 2], 10_000);
+        for _ in 0..8 {
+            let (index, divisor) = (random.random_range(0..count), [1, 1, 2, 50].choose(&mut random).unwrap());
+            let own = format!("id / 100000 = {index} AND id % {divisor} = 0");
+            next_id += 3000;
+            let statement = match random.random_range(0..12) {
+                0..3 => insert("t", index as u32 * 100_000 + next_id, 3000),
+                3..6 => format!("UPDATE t SET n = n + 1 WHERE {own}"),
+                6 => format!("DELETE FROM t WHERE {own} AND n % 2 = 1"),
+                7 => format!(
+                    "UPDATE t SET far = (SELECT string_agg(md5(id::text || g), '') FROM generate_series(1, 200) g)
+                     WHERE {own} AND id % 400 = 0"
+                ),
+                8 if savepoints[index] > 0 => "ROLLBACK TO s".into(),
+                9 if count == 1 && round % 3 == 2 => format!(
+                    "ALTER TABLE t ADD COLUMN c{round}_{next_id} integer DEFAULT 5; UPDATE t SET c{round}_{next_id} = id"
+                ),
+                _ => {
+                    savepoints[index] += 1;
+                    format!("SAVEPOINT s; UPDATE t SET n = n + 3 WHERE {own}")
+                }
+            };
+            story += &format!(";\n{index}: {statement}");
+            answer(&writers[index], &statement).await;
+            if statement.starts_with("ALTER") {
+                // Its lock keeps everyone else from the row store.
+                answer(&small, "SELECT pg_current_xact_id()").await;
+                answer(&reader, &digest("t")).await;
+                break;
+            }
+            let beside = format!(
+                "UPDATE t SET n = n + 1 WHERE id / 100000 = 2 AND id % 97 = {}; {}",
+                random.random_range(0..97),
+                insert("t", 200_000 + next_id, 3)
+            );
+            answer(&small, &beside).await;
+            if random.random_bool(0.2) {
+                answer(&small, "VACUUM t").await;
+            }
+            if random.random_bool(0.8) {
+                assert_exact(&reader, &small, &story).await;
+            }
+        }
+        for writer in &writers[..count] {
+            let end = *["COMMIT", "COMMIT", "COMMIT", "ROLLBACK"].choose(&mut random).unwrap();
+            story += &format!(";\n{end}");
+            answer(writer, end).await;
+            if random.random_bool(0.5) {
+                assert_exact(&reader, &small, &story).await;
+            }
+        }
+        assert_exact(&reader, &small, &story).await;
+        cluster.checkpoint().await;
+        answer(&small, "UPDATE t SET n = n + 1 WHERE id % 31 = 0").await;
+        assert_exact(&reader, &small, &story).await;
+        story.truncate(story.find(';').unwrap());
+    }
+    cluster.compact().await;
+    cluster.assert_no_image_was_refused();
+    cluster.verify().await;
+}
+
+#[tokio::test]
+async fn many_subtransactions_take_few_entries() {
+    let cluster = Cluster::start().await;
+    let (job, small, reader) = (cluster.connect().await, cluster.connect().await, cluster.connect_olap().await);
+    answer(&small, &format!("CREATE TABLE t {TABLE}; ALTER TABLE t RESET (fillfactor)")).await;
+    let rows = "DO $$ BEGIN FOR n IN 1..100000 LOOP
+        BEGIN INSERT INTO t VALUES (n, 0); PERFORM 1 / (n % 7); EXCEPTION WHEN others THEN END; END LOOP; END $$";
+    answer(&job, &format!("BEGIN; {rows}")).await;
+    answer(&small, &insert("t", 0, 1)).await;
+    assert_exact(&reader, &small, "the job").await;
+
+    let request = feed::Request::new(Default::default(), feed::ReadAt::at_least(cluster.position().await));
+    let mut diff = feed::FeedClient::new(&cluster.config()).diff(request).await.unwrap();
+    while diff.next().await.unwrap().is_some() {}
+    assert!((1..=1024).contains(&diff.into_cursor().unsettled_count()));
+    cluster.checkpoint().await;
+
+    answer(&job, "COMMIT").await;
+    assert_exact(&reader, &small, "its commit").await;
+    cluster.compact().await;
+    cluster.assert_no_image_was_refused();
+    assert_exact(&reader, &small, "a cut").await;
+}
