@@ -70,6 +70,11 @@ groups:
         expr: increase(tidemark_lake_mismatches_total[15m]) > 0 or tidemark_pageserver_refused_images > 0
         labels: {severity: page}
         annotations: {summary: The lake and the pages disagreed, runbook: The two views differ}
+      - alert: TidemarkTableHeldBack
+        expr: tidemark_lake_held_back_tables{why="failing"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: A table cannot be written to the lake, runbook: A table is held back}
       - alert: TidemarkObjectLost
         expr: increase(tidemark_lake_lost_files_total[15m]) > 0
         labels: {severity: page}

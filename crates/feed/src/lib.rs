@@ -8,7 +8,7 @@ pub mod born;
 pub mod protocol;
 mod replicas;
 
-use std::collections::{BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -164,7 +164,12 @@ pub struct Diff {
 pub enum News {
     Committed(Changes),
     /// Of what an open transaction's commit would do. `changes` are to the rows that it would add.
-    Foreseen { table: TableId, xid: Xid, doomed: Vec<HeapAddress>, changes: Option<Changes> },
+    Foreseen {
+        table: TableId,
+        xid: Xid,
+        doomed: Vec<HeapAddress>,
+        changes: Option<Changes>,
+    },
 }
 
 impl News {

@@ -49,7 +49,11 @@ pub enum Opening {
 pub enum Reply {
     Heartbeat,
     /// `age` is how long ago the position was chosen, for another reader.
-    Opening { outline: Outline, catalog: CatalogUpdate, age: Duration },
+    Opening {
+        outline: Outline,
+        catalog: CatalogUpdate,
+        age: Duration,
+    },
     Piece(EncodedPiece),
     End,
     Refused(Refusal),

@@ -121,9 +121,9 @@ fn scatter(table: TableId) -> usize {
 }
 
 pub fn parse_root(object: &[u8]) -> Result<Root> {
-    let sealed = object.split_last_chunk().and_then(|(rest, start)| {
-        rest.get(usize::try_from(u64::from_le_bytes(*start)).ok()?..)
-    });
+    let sealed = object
+        .split_last_chunk()
+        .and_then(|(rest, start)| rest.get(usize::try_from(u64::from_le_bytes(*start)).ok()?..));
     unseal(sealed.context("it is cut short")?)
 }
 
@@ -188,7 +188,8 @@ impl Lake {
                 loads.push(async move {
                     let files = self.record::<Arc<[DataFile]>>(&listing).await?;
                     let bytes = (listing.range.end - listing.range.start) as usize;
-                    (group.files, group.listing) = (Arc::unwrap_or_clone(files), Listing::At(listing));
+                    (group.files, group.listing) =
+                        (Arc::unwrap_or_clone(files), Listing::At(listing));
                     anyhow::Ok(bytes)
                 });
             }

@@ -35,7 +35,8 @@ pub use garbage::{DIRECTORY, Kept};
 pub use head::Deposed;
 pub use iceberg::Warehouse;
 pub use publisher::{
-    Draft, Lane, Mismatch, Publisher, StripeImage, TableWriter, Uploaded, Written, image_name, table_directory,
+    Draft, Lane, Mismatch, Publisher, StripeImage, TableWriter, Uploaded, Written, image_name,
+    table_directory,
 };
 pub use reader::{CacheLimits, Lake};
 pub use rewind::rewind;

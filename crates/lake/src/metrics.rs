@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use prometheus::core::Collector;
-use prometheus::{Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts};
+use prometheus::{
+    Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts,
+};
 use serde::{Deserialize, Serialize};
 
 pub struct Metrics {
@@ -65,7 +67,15 @@ pub struct Counts {
 impl Metrics {
     fn counters(&self) -> [&IntCounter; 7] {
         let Metrics { cuts, rewritten_tables, mismatches, entered_images, merged_files, .. } = self;
-        [cuts, rewritten_tables, mismatches, entered_images, merged_files, &self.fetches, &self.lost_files]
+        [
+            cuts,
+            rewritten_tables,
+            mismatches,
+            entered_images,
+            merged_files,
+            &self.fetches,
+            &self.lost_files,
+        ]
     }
 
     pub fn counts(&self) -> Counts {

@@ -79,7 +79,14 @@ impl Lake {
             Default::default(),
             Default::default(),
         );
-        Ok(Arc::new(Lake { store, cache, epoch, parsed, head: Mutex::default(), expected: Mutex::default() }))
+        Ok(Arc::new(Lake {
+            store,
+            cache,
+            epoch,
+            parsed,
+            head: Mutex::default(),
+            expected: Mutex::default(),
+        }))
     }
 
     /// Reads the head again, and gives the newest cut's position.
@@ -105,7 +112,9 @@ impl Lake {
     /// Answers may overtake each other, so the later of the two heads is kept, and given.
     pub(crate) fn note_head(&self, found: StoredHead) -> Result<StoredHead> {
         self.epoch.require("the lake", found.head.epoch)?;
-        let age = |it: &StoredHead| (it.head.generation, it.head.claims, it.head.newest().map(|cut| cut.stamp));
+        let age = |it: &StoredHead| {
+            (it.head.generation, it.head.claims, it.head.newest().map(|cut| cut.stamp))
+        };
         let mut known = self.head.lock();
         let later = known.take().filter(|known| age(known) > age(&found)).unwrap_or(found);
         Ok(known.insert(later).clone())

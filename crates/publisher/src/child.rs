@@ -34,13 +34,26 @@ pub async fn run() -> Result<()> {
     node::memory::limit(config.cluster.pageserver.publisher_bytes())?;
     blame::start(&config.dir);
 
-    let (store, cache) = (node::bucket::open(&config.cluster.store)?, config.dir.join("publisher/cache"));
-    let lake = Lake::open(store, config.cluster.epoch, &cache, CacheLimits { disk_bytes: CACHE_DISK_BYTES, memory_bytes: shares.buffer_bytes })?;
+    let (store, cache) =
+        (node::bucket::open(&config.cluster.store)?, config.dir.join("publisher/cache"));
+    let lake = Lake::open(
+        store,
+        config.cluster.epoch,
+        &cache,
+        CacheLimits { disk_bytes: CACHE_DISK_BYTES, memory_bytes: shares.buffer_bytes },
+    )?;
     let mut threads = tokio::runtime::Builder::new_multi_thread();
     // It is never shut down: the process ends with its work half done.
-    let threads = Box::leak(Box::new(threads.worker_threads(shares.streams + SPARE_THREADS).thread_name(THREAD).enable_all().build()?));
+    let threads = Box::leak(Box::new(
+        threads
+            .worker_threads(shares.streams + SPARE_THREADS)
+            .thread_name(THREAD)
+            .enable_all()
+            .build()?,
+    ));
 
-    let (orders, offer, report) = (watch::Sender::default(), watch::Sender::default(), watch::Sender::default());
+    let (orders, offer, report) =
+        (watch::Sender::default(), watch::Sender::default(), watch::Sender::default());
     let held = IntGauge::new("held", "held")?;
     let surroundings = Surroundings {
         hold: Hold::new(&config.dir, &held),

@@ -106,7 +106,12 @@ impl Cuts {
         }
         let cuts = Cuts {
             pace: Pace::new(around.config.pageserver.cut_interval),
-            jobs: Jobs::new(feed.clone(), around.threads.clone(), Shares::of(&around.config).streams, suspects),
+            jobs: Jobs::new(
+                feed.clone(),
+                around.threads.clone(),
+                Shares::of(&around.config).streams,
+                suspects,
+            ),
             holder: Holder::start(&around.config),
             written: Vec::new(),
             _hold: None,
@@ -120,14 +125,16 @@ impl Cuts {
 
     async fn until_due(&mut self, newest: &Cut) {
         loop {
-            let (orders, offer) = (self.around.orders.borrow().clone(), self.around.offer.borrow().clone());
+            let (orders, offer) =
+                (self.around.orders.borrow().clone(), self.around.offer.borrow().clone());
             self.around.report.send_modify(|report| report.offer = Some(offer.serial));
             // Images and tables that were held back are news too, though they need no log.
             let has_images = offer.cut == newest.stamp && !offer.images.is_empty();
             let is_worth_trying = |(table, lag): (&TableId, &Lag)| {
                 self.jobs.may_start(*table) && lag.failure.is_none()
             };
-            let has_tables = self.jobs.is_any_done() || self.cursor.behind().iter().any(is_worth_trying);
+            let has_tables =
+                self.jobs.is_any_done() || self.cursor.behind().iter().any(is_worth_trying);
             // One that fails is tried now and then, in case the cause was not in the log.
             let is_retry_due = self.pace.has_long_rested(Instant::now())
                 && self.cursor.behind().keys().any(|table| self.jobs.may_start(*table));
@@ -147,8 +154,10 @@ impl Cuts {
         let (started, newest) = (Instant::now(), publisher.newest().clone());
         self.take_ended_jobs();
         let mut diff = self.open_diff(&newest).await?;
-        let (target, reset, offer) = (diff.target(), diff.reset.clone(), self.around.offer.borrow().clone());
-        let mut changes = gather(&mut diff, Shares::of(&self.around.config).buffer_bytes as usize).await?;
+        let (target, reset, offer) =
+            (diff.target(), diff.reset.clone(), self.around.offer.borrow().clone());
+        let mut changes =
+            gather(&mut diff, Shares::of(&self.around.config).buffer_bytes as usize).await?;
         let start = std::mem::replace(&mut self.cursor, diff.into_cursor());
         self.jobs.retain(|table, _| self.cursor.behind().contains_key(&table));
 
@@ -172,7 +181,8 @@ impl Cuts {
             };
             if self.jobs.may_start(table) {
                 let base = bases.get(&table).or(newest.tables.get(&table)).cloned();
-                let writer = draft.writer(table, base, images.remove(&table).unwrap_or_default(), lane)?;
+                let writer =
+                    draft.writer(table, base, images.remove(&table).unwrap_or_default(), lane)?;
                 self.jobs.start(table, writer, source, &target);
             }
         }
@@ -182,7 +192,8 @@ impl Cuts {
 
         self.around.hold.at(Step::Drafted).await;
         let (unfinished, expired) = (self.jobs.unfinished(), self.around.orders.borrow().expired);
-        let uploaded = draft.finish(self.cursor.clone(), &mut self.written, unfinished, expired).await?;
+        let uploaded =
+            draft.finish(self.cursor.clone(), &mut self.written, unfinished, expired).await?;
         self.around.hold.at(Step::Uploaded).await;
         if !offer.images.is_empty() {
             self.around.hold.at(Step::ImageEntering).await;
@@ -198,7 +209,8 @@ impl Cuts {
     async fn open_diff(&mut self, newest: &Cut) -> Result<Diff> {
         let to = ReadAt::at_least(self.around.orders.borrow().applied.max(newest.position));
         let mut request = Request::new(self.cursor.clone(), to);
-        (request.scope.patience, request.known) = (Some(PATIENCE), Known::AtStart(newest.catalog.clone()));
+        (request.scope.patience, request.known) =
+            (Some(PATIENCE), Known::AtStart(newest.catalog.clone()));
         match self.feed.diff(request.clone()).await {
             Err(error @ feed::Error::OutsideRetention { .. }) => {
                 tracing::warn!("writing every table anew, because of the last cut: {error}");

@@ -78,11 +78,17 @@ impl std::fmt::Display for Unreadable {
 }
 
 impl Jobs {
-    pub fn new(feed: FeedClient, threads: Handle, streams: usize, suspects: &BTreeMap<TableId, Duration>) -> Jobs {
+    pub fn new(
+        feed: FeedClient,
+        threads: Handle,
+        streams: usize,
+        suspects: &BTreeMap<TableId, Duration>,
+    ) -> Jobs {
         let resting = |(table, rest): (&TableId, &Duration)| {
             (*table, Trouble { until: Some(Instant::now() + *rest), ..Trouble::default() })
         };
-        let (streams, troubles) = (Semaphore::new(streams).into(), suspects.iter().map(resting).collect());
+        let (streams, troubles) =
+            (Semaphore::new(streams).into(), suspects.iter().map(resting).collect());
         let overflow = Holder::new().expect("it is the first");
         Jobs { feed, threads, streams, overflow, running: BTreeMap::new(), troubles }
     }
@@ -136,7 +142,8 @@ impl Jobs {
         let holder = Holder::new().unwrap_or_else(|| self.overflow.clone());
         let work = blame::on(table, Work::careful(holder).drive(work));
         let work = AbortOnDropHandle::new(self.threads.spawn(work));
-        let job = Job { target: to.position, began: Instant::now(), unfinished, work, outcome: None };
+        let job =
+            Job { target: to.position, began: Instant::now(), unfinished, work, outcome: None };
         self.running.insert(table, job);
     }
 
@@ -161,23 +168,31 @@ impl Jobs {
         };
         let ended = Vec::from_iter(self.running.extract_if(.., has_ended));
         let judge = |(table, job): (TableId, Job)| {
-            let (done, at) = job.outcome?.unwrap_or_else(|error| (Err(explain(error)), Instant::now()));
+            let (done, at) =
+                job.outcome?.unwrap_or_else(|error| (Err(explain(error)), Instant::now()));
             Some((table, self.judge(table, done, at - job.began)))
         };
         ended.into_iter().filter_map(judge).collect()
     }
 
-    fn judge(&mut self, table: TableId, done: Result<Done>, took: Duration) -> Result<Done, Option<String>> {
+    fn judge(
+        &mut self,
+        table: TableId,
+        done: Result<Done>,
+        took: Duration,
+    ) -> Result<Done, Option<String>> {
         let (last, is_slow) = (self.troubles.remove(&table).unwrap_or_default(), took > PATIENCE);
         let error = match done {
             Ok(done) => {
-                self.troubles.extend(is_slow.then(|| (table, Trouble { is_slow, ..Trouble::default() })));
+                self.troubles
+                    .extend(is_slow.then(|| (table, Trouble { is_slow, ..Trouble::default() })));
                 return Ok(done);
             }
             Err(error) => error,
         };
         tracing::warn!("table {table} is held back: {error:#}");
-        let is_elsewhere = error.is::<Unavailable>() || error.is::<Unreadable>() || error.is::<feed::Error>();
+        let is_elsewhere =
+            error.is::<Unavailable>() || error.is::<Unreadable>() || error.is::<feed::Error>();
         let own_failures = match is_elsewhere {
             true => last.own_failures,
             false if error.is::<Mismatch>() => 2,

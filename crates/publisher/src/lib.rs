@@ -35,6 +35,9 @@ struct Shares {
 impl Shares {
     fn of(cluster: &node::ClusterConfig) -> Shares {
         let bytes = cluster.pageserver.publisher_bytes();
-        Shares { streams: (bytes >> 29).clamp(2, 8) as usize, buffer_bytes: (bytes / 16).min(256 << 20) }
+        Shares {
+            streams: (bytes >> 29).clamp(2, 8) as usize,
+            buffer_bytes: (bytes / 16).min(256 << 20),
+        }
     }
 }

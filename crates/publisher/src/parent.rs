@@ -36,7 +36,9 @@ pub async fn supervise(
     loop {
         let rests = suspects.iter().map(|(table, (_, until))| (*table, *until - Instant::now()));
         let rests = rests.filter(|(_, rest)| !rest.is_zero()).collect();
-        let Err(error) = attend(config, generation, rests, &orders, &mut hear).await else { return };
+        let Err(error) = attend(config, generation, rests, &orders, &mut hear).await else {
+            return;
+        };
         hear(Report { problem: Some(format!("{error:#}")), ..Report::default() });
         for table in blame::take(&config.dir) {
             let last = suspects.get(&table).map_or(Duration::ZERO, |(rest, _)| *rest);
@@ -80,7 +82,9 @@ async fn attend(
     };
     let Err(error) = converse.await else { return Ok(()) };
     match timeout(RESTART_PAUSE, child.wait()).await {
-        Ok(Ok(status)) => Err(anyhow::anyhow!("the publisher has ended ({status}), and is started again")),
+        Ok(Ok(status)) => {
+            Err(anyhow::anyhow!("the publisher has ended ({status}), and is started again"))
+        }
         _ => Err(error.context("the publisher is started again")),
     }
 }

@@ -178,7 +178,8 @@ impl Positions {
     ) -> Error {
         let late = tables.iter().find(|table| view.snapshot_for(**table).is_none());
         let name = late.or(tables.first()).map(|id| view.catalog.name_of(*id)).unwrap_or_default();
-        let why = error.map_or("it is still taking in a large change".into(), |it| format!("{it:#}"));
+        let why =
+            error.map_or("it is still taking in a large change".into(), |it| format!("{it:#}"));
         not_now(format!(
             "cannot read {name} at {} yet: {why}; other tables are not affected",
             view.position
@@ -313,7 +314,9 @@ impl Positions {
         let landmarks = self.landmarks.lock().clone();
         let start = match landmarks.into_iter().find(|(_, it)| it.position <= position) {
             Some((_, landmark)) => Ok(landmark),
-            None if newest.start.cut.position <= position => Ok(self.view_of(newest.start.cut.clone())),
+            None if newest.start.cut.position <= position => {
+                Ok(self.view_of(newest.start.cut.clone()))
+            }
             None => {
                 let oldest = self.holder.confirm().await;
                 anyhow::ensure!(
@@ -431,7 +434,9 @@ impl Positions {
         Status {
             state: if health.current_at.is_some() { State::Up } else { State::CatchingUp },
             consumed: newest.as_ref().map(|snapshot| snapshot.position),
-            columnar: newest.map(|view| view.start.cut.complete_through).filter(|it| *it > Lsn::ZERO),
+            columnar: newest
+                .map(|view| view.start.cut.complete_through)
+                .filter(|it| *it > Lsn::ZERO),
             lost_objects: self.lake.lost(),
             problem: health.staleness.clone().or(health.problem.clone()).or(failing),
             ..Status::default()

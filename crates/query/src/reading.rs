@@ -42,7 +42,11 @@ pub struct Reading {
 }
 
 impl View {
-    pub fn new(start: Arc<Snapshot>, laggards: BTreeMap<TableId, Laggard>, holder: &Holder) -> View {
+    pub fn new(
+        start: Arc<Snapshot>,
+        laggards: BTreeMap<TableId, Laggard>,
+        holder: &Holder,
+    ) -> View {
         View::at(start.target(), start, laggards, holder)
     }
 
@@ -62,7 +66,8 @@ impl View {
     pub async fn later(&self, position: Lsn, positions: &Positions) -> Result<View> {
         let start = &self.start;
         let mut request = Request::new(start.cursor.clone(), ReadAt::exactly(position));
-        (request.scope.only, request.known) = (Some([].into()), Known::AtStart(start.catalog.clone()));
+        (request.scope.only, request.known) =
+            (Some([].into()), Known::AtStart(start.catalog.clone()));
         let mut diff = positions.feed.diff(request).await?;
         while diff.next().await?.is_some() {}
         Ok(View::at(diff.target(), start.clone(), self.laggards.clone(), &positions.holder))
@@ -84,7 +89,12 @@ impl View {
     }
 
     /// Brings the tables to the position, each once however many statements ask.
-    pub async fn load(&self, tables: &BTreeSet<TableId>, feed: &FeedClient, space: &Space) -> Result<()> {
+    pub async fn load(
+        &self,
+        tables: &BTreeSet<TableId>,
+        feed: &FeedClient,
+        space: &Space,
+    ) -> Result<()> {
         let missing = tables.iter().copied().filter(|table| self.snapshot_for(*table).is_none());
         let (behind, level): (BTreeSet<_>, BTreeSet<_>) =
             missing.partition(|table| self.start.is_behind(*table));

@@ -84,9 +84,16 @@ impl Snapshot {
     /// One table that is not behind.
     pub fn alone(&self, table: TableId) -> Snapshot {
         let (cut, changed) = (self.cut_of(table).clone(), self.changed.get(&table));
-        let changed = changed.map(|it| (table, Changed { older_cut: None, ..(**it).clone() }.into()));
+        let changed =
+            changed.map(|it| (table, Changed { older_cut: None, ..(**it).clone() }.into()));
         let (catalog, cursor) = (self.catalog.clone(), self.cursor.of(table));
-        Snapshot { position: self.position, catalog, cut, cursor, changed: changed.into_iter().collect() }
+        Snapshot {
+            position: self.position,
+            catalog,
+            cut,
+            cursor,
+            changed: changed.into_iter().collect(),
+        }
     }
 
     /// Takes in a table that has come to this position by itself.
@@ -98,7 +105,8 @@ impl Snapshot {
 
     /// Takes the table's rows from `other`, on whichever cut they are there.
     fn keep(&mut self, table: TableId, other: &Snapshot) {
-        let mut changed = other.changed.get(&table).map(|it| Changed::clone(it)).unwrap_or_default();
+        let mut changed =
+            other.changed.get(&table).map(|it| Changed::clone(it)).unwrap_or_default();
         let cut = other.cut_of(table);
         changed.older_cut = (cut.stamp != self.cut.stamp).then(|| cut.clone());
         self.set(table, changed);
@@ -143,7 +151,8 @@ impl Snapshot {
         let mut request = Request::only(tables.clone(), self.cursor.clone(), to);
         request.scope.foresees = foresees;
         let diff = feed.diff_or_whole(request).await?;
-        let Advanced { mut snapshot, mut refused } = self.advanced(diff, &space.for_leaps()).await?;
+        let Advanced { mut snapshot, mut refused } =
+            self.advanced(diff, &space.for_leaps()).await?;
         refused.pop_first().map_or(Ok(()), |(_, error)| Err(error))?;
         for table in tables {
             let leaps = &mut Arc::make_mut(snapshot.changed.entry(table).or_default()).leaps;
@@ -174,16 +183,19 @@ impl Snapshot {
             let news = diff.news().await?;
             // Not sooner, since a table that is left behind is not worth the time.
             let next = news.as_ref().map(News::table);
-            for (table, xid) in fulfilled.extract_if(.., |it| next.is_none_or(|next| it.0 <= next)) {
+            for (table, xid) in fulfilled.extract_if(.., |it| next.is_none_or(|next| it.0 <= next))
+            {
                 if !diff.is_behind(table) {
-                    let Changed { tail, foreseen, .. } = Arc::make_mut(all.entry(table).or_default());
+                    let Changed { tail, foreseen, .. } =
+                        Arc::make_mut(all.entry(table).or_default());
                     let rows = foreseen.remove(&xid).context("foreseen rows are missing");
                     let appended = rows.and_then(|rows| tail.append(rows, position, space));
                     appended.unwrap_or_else(|error| refuse(&mut diff, table, error));
                 }
             }
             let Some(news) = news else { break };
-            let Changed { tail, foreseen, .. } = Arc::make_mut(all.entry(news.table()).or_default());
+            let Changed { tail, foreseen, .. } =
+                Arc::make_mut(all.entry(news.table()).or_default());
             match news {
                 News::Committed(it) => {
                     let applied = tail.apply(position, it.ended, it.born, space);

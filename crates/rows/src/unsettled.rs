@@ -86,7 +86,8 @@ impl Unsettled {
                 && blocks.len() >= FORESEEN_BLOCKS_MIN
                 && !self.foreseen.contains_key(&xids.first)
         };
-        let new = self.blocks.iter().filter(is_new).take(FORESEEN_MAX.saturating_sub(prospects.len()));
+        let new =
+            self.blocks.iter().filter(is_new).take(FORESEEN_MAX.saturating_sub(prospects.len()));
         prospects.extend(new.map(|(xids, _)| prospect(xids.first, &none)));
         prospects.sort_by_key(|prospect| prospect.xid);
         prospects

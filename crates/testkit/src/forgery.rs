@@ -20,7 +20,8 @@ impl Cluster {
         let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 1 << 26 };
         let store = node::bucket::open(&config.store).unwrap();
         let lake = Lake::open(store, config.epoch, cache.path(), limits).unwrap();
-        let mut forger = Publisher::claim(lake, Warehouse::new(&config.store), generation).await.unwrap();
+        let mut forger =
+            Publisher::claim(lake, Warehouse::new(&config.store), generation).await.unwrap();
 
         let everything = Request::new(Cursor::default(), ReadAt::at_least(self.position().await));
         let mut diff = FeedClient::new(&config).diff(everything).await.unwrap();
@@ -43,7 +44,8 @@ impl Cluster {
         for writer in writers.into_values() {
             written.push(writer.finish().await.unwrap());
         }
-        let uploaded = draft.finish(diff.into_cursor(), &mut written, None, Lsn::ZERO).await.unwrap();
+        let uploaded =
+            draft.finish(diff.into_cursor(), &mut written, None, Lsn::ZERO).await.unwrap();
         forger.publish(uploaded).await.unwrap();
         position
     }

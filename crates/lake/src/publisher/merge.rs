@@ -60,17 +60,17 @@ impl Merging {
 
 /// The files of the first tier that is worth merging, if one is.
 pub fn due<'a>(files: impl Iterator<Item = &'a DataFile>) -> Vec<&'a DataFile> {
-        let mut tiers = TIER_BYTES.map(|_| Vec::new());
-        for file in files.filter(|file| !file.is_image) {
-            let tier = TIER_BYTES.iter().position(|bytes| live_bytes(file) < *bytes);
-            tier.into_iter().for_each(|tier| tiers[tier].push(file));
-        }
-        let is_due = |tier: &Vec<&DataFile>| {
-            let total = |of: fn(&DataFile) -> u64| tier.iter().map(|it| of(it)).sum::<u64>();
-            let live = total(DataFile::live_rows);
-            tier.len() >= FILES_MIN || total(DataFile::rows) - live > DEAD_ROWS_MIN.max(2 * live)
-        };
-        tiers.into_iter().find(is_due).unwrap_or_default()
+    let mut tiers = TIER_BYTES.map(|_| Vec::new());
+    for file in files.filter(|file| !file.is_image) {
+        let tier = TIER_BYTES.iter().position(|bytes| live_bytes(file) < *bytes);
+        tier.into_iter().for_each(|tier| tiers[tier].push(file));
+    }
+    let is_due = |tier: &Vec<&DataFile>| {
+        let total = |of: fn(&DataFile) -> u64| tier.iter().map(|it| of(it)).sum::<u64>();
+        let live = total(DataFile::live_rows);
+        tier.len() >= FILES_MIN || total(DataFile::rows) - live > DEAD_ROWS_MIN.max(2 * live)
+    };
+    tiers.into_iter().find(is_due).unwrap_or_default()
 }
 
 fn live_bytes(file: &DataFile) -> u64 {

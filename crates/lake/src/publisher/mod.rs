@@ -63,7 +63,8 @@ impl Publisher {
         let mut head = lake.refreshed_head().await?;
         loop {
             ensure!(head.head.generation <= generation, Deposed(head.head.generation));
-            let claim = Head { generation, claims: head.head.claims + 1, ..Head::clone(&head.head) };
+            let claim =
+                Head { generation, claims: head.head.claims + 1, ..Head::clone(&head.head) };
             head = lake.note_head(head.replace(&*lake.store, claim.clone()).await)?;
             if *head.head == claim {
                 break;
@@ -159,8 +160,10 @@ impl Draft<'_> {
         images: Vec<StripeImage>,
         lane: Lane,
     ) -> Result<TableWriter> {
-        let table = self.catalog.table(id).with_context(|| format!("{id} is not in the catalog"))?;
-        let small_files = self.merging.choose(base.iter().flat_map(|base| base.files()), &table.columns);
+        let table =
+            self.catalog.table(id).with_context(|| format!("{id} is not in the catalog"))?;
+        let small_files =
+            self.merging.choose(base.iter().flat_map(|base| base.files()), &table.columns);
         let (table, output) = (table.clone(), self.output(lane));
         Ok(TableWriter { table, base, images, small_files, draft: None, output })
     }
@@ -198,7 +201,8 @@ impl Draft<'_> {
         let mut tables = base.tables.clone();
         tables.extend(written.iter().map(|it| (it.id, it.table.clone())));
         tables.retain(|id, _| {
-            cursor.position_of(*id).is_some() && catalog.table(*id).is_some_and(|it| it.file().is_some())
+            cursor.position_of(*id).is_some()
+                && catalog.table(*id).is_some_and(|it| it.file().is_some())
         });
         for id in catalog.tables_with_rows().map(|table| table.id) {
             let is_accounted_for = tables.contains_key(&id) || cursor.behind().contains_key(&id);
@@ -225,11 +229,21 @@ impl Draft<'_> {
         let slowest = slow.map(|lag| lag.position.unwrap_or_default()).min();
         let complete_through = slowest.unwrap_or(position).max(base.complete_through);
         let parts = Default::default();
-        let cut =
-            Cut { position, stamp, complete_through, cursor, catalog, tables, families, unfinished, parts };
+        let cut = Cut {
+            position,
+            stamp,
+            complete_through,
+            cursor,
+            catalog,
+            tables,
+            families,
+            unfinished,
+            parts,
+        };
         let extent = output.upload_and_keep("lake/cuts", "cut", cut_object::write(cut, base)).await;
 
-        let (mut objects, mut oldest_image) = (0, unfinished.map_or(Lsn::MAX, |it| it.oldest_image));
+        let (mut objects, mut oldest_image) =
+            (0, unfinished.map_or(Lsn::MAX, |it| it.oldest_image));
         for output in written.iter_mut().map(|it| &mut it.output).chain([&mut output]) {
             objects += output.uploads.finish().await? + output.entered_files;
             oldest_image = oldest_image.min(output.oldest_image);

@@ -20,8 +20,7 @@ pub fn blocks(
     after: Lsn,
     up_to: Lsn,
 ) -> Result<ChangedBlocks, ReadError> {
-    let is_wanted =
-        |page: &PageId| page.relation.fork == Fork::Main && matters(page.relation.file);
+    let is_wanted = |page: &PageId| page.relation.fork == Fork::Main && matters(page.relation.file);
     let mut changed = ChangedBlocks::new();
     for table in view.tables.iter() {
         // They are copied out, so that ingest does not wait while they are sorted in.

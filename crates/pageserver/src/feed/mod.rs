@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::Lsn;
-use feed::protocol::{CatalogUpdate, EncodedPiece, HEARTBEAT_INTERVAL, Opening, Question, Reply};
+use feed::protocol::{CatalogUpdate, HEARTBEAT_INTERVAL, Opening, Question, Reply};
 use itertools::Either;
 use node::ClusterConfig;
 use pageclient::Stripe;

@@ -92,9 +92,13 @@ mod tests {
     #[test]
     fn readers_that_start_anywhere_come_to_take_the_same_steps() {
         let shared = Shared::new(1 << 20);
-        let step = |from: u64, applied| shared.next_step(Lsn(from), Lsn(from + 1)..=Lsn(applied)).0.0;
+        let step =
+            |from: u64, applied| shared.next_step(Lsn(from), Lsn(from + 1)..=Lsn(applied)).0.0;
         // None of these steps can expire before the next is asked for.
-        shared.ends.lock().extend([10, 20].map(|end| (Lsn(end), Instant::now() + STEP_KEPT * 1000)));
+        shared
+            .ends
+            .lock()
+            .extend([10, 20].map(|end| (Lsn(end), Instant::now() + STEP_KEPT * 1000)));
         assert_eq!(step(3, 25), 20);
         assert_eq!(step(10, 25), 20);
         assert_eq!(step(20, 30), 30);

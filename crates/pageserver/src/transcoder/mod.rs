@@ -112,7 +112,9 @@ impl Transcoder {
     async fn follow_cuts(&self) {
         loop {
             match self.shard.lake.refresh().await {
-                Ok(_) => self.shard.lake.complete_through().into_iter().for_each(|it| self.note_cut(it)),
+                Ok(_) => {
+                    self.shard.lake.complete_through().into_iter().for_each(|it| self.note_cut(it))
+                }
                 Err(error) => tracing::warn!("cannot follow the cuts: {error:#}"),
             }
             sleep(POLL_INTERVAL).await;
@@ -129,8 +131,11 @@ impl Transcoder {
     }
 
     async fn publish_in_turn(&self) {
+        if self.shard.number != 0 {
+            return;
+        }
         let mut tenure = self.tenure.clone();
-        while self.shard.number == 0 {
+        loop {
             let generation = tenure.borrow_and_update().as_ref().map(|it| it.generation);
             let publish = async {
                 if let Some(generation) = generation {
@@ -165,7 +170,9 @@ impl Transcoder {
                 held = report.is_held.then(|| Counted::new(&METRICS.transcoder_held));
             }
             if let Some(cut) = report.published.filter(|cut| last.replace(*cut) != Some(*cut)) {
-                cut.took.iter().for_each(|took| lake::metrics::METRICS.cut_seconds.observe(took.as_secs_f64()));
+                cut.took.iter().for_each(|took| {
+                    lake::metrics::METRICS.cut_seconds.observe(took.as_secs_f64())
+                });
                 self.shard.lake.expect(cut.stamp);
                 self.note_cut(cut.complete_through);
             }

@@ -109,9 +109,8 @@ impl Transactions {
         if first < self.oldest.0 {
             return true;
         }
-        let is_committed = |at: &Transactions, xid| {
-            at.status(Xid(xid)) == XidStatus::Ended(Outcome::Committed)
-        };
+        let is_committed =
+            |at: &Transactions, xid| at.status(Xid(xid)) == XidStatus::Ended(Outcome::Committed);
         while first <= last {
             let (page, index) = self.statuses.page(first);
             let end = (last + 1).min(first + (PAGE_BYTES * STATUSES_PER_BYTE - index) as u64);

@@ -100,7 +100,12 @@ impl Bridges {
     }
 
     /// The table's bridge to `cut` or to one before it, once that is ready.
-    fn own_bridge(&mut self, table: TableId, rows: &Snapshot, cut: &Arc<Cut>) -> Option<Arc<Snapshot>> {
+    fn own_bridge(
+        &mut self,
+        table: TableId,
+        rows: &Snapshot,
+        cut: &Arc<Cut>,
+    ) -> Option<Arc<Snapshot>> {
         if let Some(bridge) = self.own.get(&table) {
             let outcome = bridge.outcome()?;
             self.own.remove(&table);
@@ -131,7 +136,12 @@ impl Bridges {
     }
 }
 
-async fn read_bridge(cut: Arc<Cut>, only: Option<TableId>, to: Lsn, positions: &Positions) -> Result<Snapshot> {
+async fn read_bridge(
+    cut: Arc<Cut>,
+    only: Option<TableId>,
+    to: Lsn,
+    positions: &Positions,
+) -> Result<Snapshot> {
     let start = match only {
         Some(table) => Snapshot::of_one(cut, table),
         None => Snapshot::of(cut),
@@ -147,7 +157,8 @@ async fn read_bridge(cut: Arc<Cut>, only: Option<TableId>, to: Lsn, positions: &
     if start.position == start.cut.position {
         request.known = Known::AtStart(start.catalog.clone());
     }
-    let bridge = start.advanced(positions.feed.diff(request).await?, &positions.space).await?.snapshot;
+    let bridge =
+        start.advanced(positions.feed.diff(request).await?, &positions.space).await?.snapshot;
     match only.and_then(|table| bridge.cursor.failure(table)) {
         Some(why) => anyhow::bail!("{why}"),
         None => Ok(bridge),

@@ -72,7 +72,13 @@ impl Laggard {
     }
 
     /// Begins a leap, unless one is under way or needless, or it rests. Says whether it did.
-    pub fn leap(&mut self, table: TableId, to: &Target, positions: &Arc<Positions>, done: &Arc<Notify>) -> bool {
+    pub fn leap(
+        &mut self,
+        table: TableId,
+        to: &Target,
+        positions: &Arc<Positions>,
+        done: &Arc<Notify>,
+    ) -> bool {
         let rests = self.setback.as_ref().is_some_and(|it| Instant::now() < it.until);
         if self.leap.is_some() || rests || self.rows.position >= to.position {
             return false;
@@ -80,7 +86,8 @@ impl Laggard {
         let (from, target, positions) = (self.rows.clone(), to.clone(), positions.clone());
         let task = Task::spawn(done.clone(), async move {
             let _turn = LEAPS.acquire().await;
-            let landed = from.leap([table].into(), &target, true, &positions.feed, &positions.space);
+            let landed =
+                from.leap([table].into(), &target, true, &positions.feed, &positions.space);
             let landed = landed.await.map_err(|error| format!("{error:#}"))?;
             match landed.cursor.failure(table) {
                 Some(why) => Err(why.to_owned()),
@@ -105,7 +112,8 @@ impl Laggard {
 
     /// Takes the outcome of its leap, if there is one by now. Says whether there was.
     pub fn land(&mut self) -> bool {
-        let outcome = self.leap.as_ref().and_then(|leap| Some((leap.task.outcome()?, leap.began.elapsed())));
+        let outcome =
+            self.leap.as_ref().and_then(|leap| Some((leap.task.outcome()?, leap.began.elapsed())));
         let Some((outcome, took)) = outcome else { return false };
         (self.leap, self.pace) = (None, outcome.is_ok().then_some(took));
         match outcome {

@@ -210,7 +210,8 @@ impl Follower {
             });
             let in_cut = Laggard::new(Snapshot::of_one(cut.clone(), table));
             let is_of_use = |own: &Laggard| {
-                (in_cut.rows.position..cut.position).contains(&own.heading().unwrap_or(own.rows.position))
+                (in_cut.rows.position..cut.position)
+                    .contains(&own.heading().unwrap_or(own.rows.position))
             };
             (table, own.filter(is_of_use).unwrap_or(in_cut))
         };

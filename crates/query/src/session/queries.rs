@@ -128,7 +128,8 @@ impl Session {
         parameters: &[(PgType, Value)],
     ) -> Result<(Context, Result<Planned>, Duration)> {
         let is_fixed = self.transaction.as_ref().is_some_and(|it| it.reading.is_some());
-        let (server, choice, began) = (self.server.clone(), self.settings.read_at(), Instant::now());
+        let (server, choice, began) =
+            (self.server.clone(), self.settings.read_at(), Instant::now());
         let (deadline, mut may_move) = (began + self.settings.max_wait(), !is_fixed);
         let (mut reading, mut wait) = (self.reading().await, began.elapsed());
         let outcome = loop {
@@ -253,7 +254,9 @@ impl Server {
         // It can take long and never yields, so on the session's thread it would hold up other
         // sessions, and could not be timed out.
         let work = (self.clone(), query.clone(), parameters.to_vec(), context.clone());
-        spawn_blocking(move || work.0.try_plan(&work.1, &work.2, &work.3)).await.map_err(|_| fault())?
+        spawn_blocking(move || work.0.try_plan(&work.1, &work.2, &work.3))
+            .await
+            .map_err(|_| fault())?
     }
 
     /// `None` if some tables have yet to be loaded.

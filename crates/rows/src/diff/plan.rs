@@ -63,7 +63,7 @@ pub(super) struct Foresight {
     pub xid: Xid,
     pub blocks: RoaringBitmap,
     /// As at `before`, but with the transaction committed.
-    pub assumed: ClusterState,
+    pub assumed: Box<ClusterState>,
 }
 
 impl Plan {
@@ -76,7 +76,8 @@ impl Plan {
         changed_blocks: impl FnOnce(&(dyn Fn(RelFile) -> bool + Sync)) -> Result<ChangedBlocks, E>,
     ) -> Result<Plan, E> {
         let is_wanted = |id: &TableId| {
-            !cursor.behind().contains_key(id) && scope.only.as_ref().is_none_or(|it| it.contains(id))
+            !cursor.behind().contains_key(id)
+                && scope.only.as_ref().is_none_or(|it| it.contains(id))
         };
         let stored = |id: &TableId| {
             let table = after.catalog.table(*id).filter(|_| is_wanted(id))?;
@@ -148,7 +149,8 @@ impl Plan {
             for prospect in unsettled.worth_foreseeing().into_iter().filter(is_wanted) {
                 let (Prospect { xid, known, backlog }, mut wanted) = (prospect, blocks.clone());
                 wanted.extend(backlog.iter().take(BACKLOG_BLOCKS_PER_STEP));
-                let known = Foresight { xid, blocks: known, assumed: old.assuming_commit_of(xid) };
+                let known =
+                    Foresight { xid, blocks: known, assumed: old.assuming_commit_of(xid).into() };
                 foreseen.push((known, wanted));
             }
         }
@@ -267,7 +269,7 @@ fn settle(
             && trusts_foresight
             && after.status(xid) == XidStatus::Ended(Outcome::Committed)
         {
-            let (blocks, assumed) = (blocks.clone(), before.assuming_commit_of(xid));
+            let (blocks, assumed) = (blocks.clone(), before.assuming_commit_of(xid).into());
             settlement.fulfilled.push(Foresight { xid, blocks, assumed });
         }
     }

@@ -153,7 +153,8 @@ impl Task {
     ) -> Result<Option<HeapAddress>, Error> {
         let comparison = &*self.comparison;
         let (old, new) = (HeapPage::new(old)?, HeapPage::new(new)?);
-        let known: Vec<_> = comparison.known().iter().filter(|it| it.blocks.contains(block)).collect();
+        let known: Vec<_> =
+            comparison.known().iter().filter(|it| it.blocks.contains(block)).collect();
         let mut last_awaited = None;
 
         for slot in 1..=old.slots().max(new.slots()) {
@@ -166,7 +167,8 @@ impl Task {
             }
             let was = old.tuple(slot)?.map(|tuple| comparison.as_held(tuple, &known));
             let is = new.tuple(slot)?.map(|tuple| comparison.as_it_is(tuple));
-            let (was, is) = (was.transpose()?.unwrap_or_default(), is.transpose()?.unwrap_or_default());
+            let (was, is) =
+                (was.transpose()?.unwrap_or_default(), is.transpose()?.unwrap_or_default());
             if let Some(xid) = is.awaits
                 && last_awaited.replace(xid) != Some(xid)
             {
@@ -198,11 +200,7 @@ impl Task {
             unsettled.foreseen.insert(xid, Foreseen::Blocks(done.collect()));
         }
         unsettled.bound();
-        Piece {
-            ended,
-            born,
-            progress: Progress { next, doomed, stop: None, unsettled },
-        }
+        Piece { ended, born, progress: Progress { next, doomed, stop: None, unsettled } }
     }
 }
 
@@ -232,7 +230,11 @@ impl Comparison {
 
     /// A tuple of the earlier position. `known` are the transactions foreseen on its block.
     #[inline]
-    fn as_held<'p>(&self, tuple: Tuple<'p>, known: &[&Foresight]) -> Result<Verdict<'p>, Malformed> {
+    fn as_held<'p>(
+        &self,
+        tuple: Tuple<'p>,
+        known: &[&Foresight],
+    ) -> Result<Verdict<'p>, Malformed> {
         let Some(before) = &self.before else { return Ok(Verdict::default()) };
         let was_visible = tuple.visibility(before.ledger.state())?.is_visible;
         // Each was foreseen by itself, so a row that one adds and another ends is held.

@@ -12,9 +12,14 @@ const UNREADABLE_ROW: &str = "SELECT * FROM unnest(ARRAY[ROW(1.234)]) AS (amount
 
 /// The table's snapshot summary in the Iceberg catalog, or why there is none.
 async fn summary(cluster: &Cluster, table: &str) -> Result<Value, String> {
-    let status: Value = serde_json::from_str(&cluster.tidemark(&["status", "--json"]).await).unwrap();
-    let url = format!("{}/v1/5/namespaces/public/tables/{table}", status["catalog_url"].as_str().unwrap());
-    let request = reqwest::Client::new().get(url).bearer_auth(status["catalog_token"].as_str().unwrap());
+    let status: Value =
+        serde_json::from_str(&cluster.tidemark(&["status", "--json"]).await).unwrap();
+    let url = format!(
+        "{}/v1/5/namespaces/public/tables/{table}",
+        status["catalog_url"].as_str().unwrap()
+    );
+    let request =
+        reqwest::Client::new().get(url).bearer_auth(status["catalog_token"].as_str().unwrap());
     let body: Value = request.send().await.unwrap().json().await.unwrap();
     match body["error"]["message"].as_str() {
         Some(message) => Err(message.to_owned()),
@@ -45,7 +50,8 @@ async fn a_table_that_cannot_be_read_is_named_and_comes_back_by_itself() {
     answer(&writer, setup).await;
     cluster.checkpoint().await;
     let before = cluster.position().await;
-    answer(&writer, &format!("INSERT INTO bad {UNREADABLE_ROW}; INSERT INTO good VALUES (2)")).await;
+    answer(&writer, &format!("INSERT INTO bad {UNREADABLE_ROW}; INSERT INTO good VALUES (2)"))
+        .await;
 
     assert_eq!(answer(&reader, "SELECT sum(n) FROM good").await, "3");
     assert_eq!(refusal(&reader, "TABLE bad").await, "XX001");
@@ -56,7 +62,10 @@ async fn a_table_that_cannot_be_read_is_named_and_comes_back_by_itself() {
         assert!(summary(&cluster, table).await.unwrap_err().contains("precision and scale"));
     }
     let problem = cluster.status_of(&uploader(&cluster).await).await.problem.unwrap();
-    assert!(problem.contains("postgres.public.bad") && problem.contains("VACUUM FULL"), "{problem}");
+    assert!(
+        problem.contains("postgres.public.bad") && problem.contains("VACUUM FULL"),
+        "{problem}"
+    );
 
     // A node that starts from such a cut has the table no sooner, and the others no later.
     cluster.wipe("query-1").await;
@@ -67,7 +76,8 @@ async fn a_table_that_cannot_be_read_is_named_and_comes_back_by_itself() {
 
     answer(&writer, "DELETE FROM bad WHERE amount <> 1; INSERT INTO bad VALUES (2)").await;
     assert_eq!(answer(&reader, "SELECT sum(amount) FROM family").await, "3.00");
-    let is_back = async || summary(&cluster, "family").await.is_ok_and(|it| it["total-records"] == "2");
+    let is_back =
+        async || summary(&cluster, "family").await.is_ok_and(|it| it["total-records"] == "2");
     wait_until("the table to be published again", is_back).await;
     wait_until("no laggard", async || query_metric(&cluster, "tables_behind").await == 0.0).await;
     cluster.compact().await;
@@ -84,18 +94,23 @@ async fn a_table_whose_tail_does_not_fit_waits_alone() {
     cluster.start_node("query-1").await;
 
     let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
-    answer(&writer, "CREATE TABLE large (n integer, note text); CREATE TABLE small (n integer)").await;
+    answer(&writer, "CREATE TABLE large (n integer, note text); CREATE TABLE small (n integer)")
+        .await;
     cluster.checkpoint().await;
     cluster.hold_transcoder();
     answer(&writer, "INSERT INTO small VALUES (0)").await;
     cluster.held_transcoder().await;
-    let load = "INSERT INTO large SELECT n, repeat('x', 1000) || n FROM generate_series(1, 40000) n";
+    let load =
+        "INSERT INTO large SELECT n, repeat('x', 1000) || n FROM generate_series(1, 40000) n";
     answer(&writer, &format!("{load}; INSERT INTO small VALUES (1)")).await;
 
     // Neither a login, nor the catalog, nor another table waits.
     answer(&writer, "CREATE TABLE later AS SELECT 2 AS n").await;
     let block = cluster.connect_olap().await;
-    assert_eq!(answer(&block, "BEGIN; SELECT sum(n) FROM (TABLE small UNION TABLE later) t").await, "3");
+    assert_eq!(
+        answer(&block, "BEGIN; SELECT sum(n) FROM (TABLE small UNION TABLE later) t").await,
+        "3"
+    );
     answer(&reader, "SET tidemark.max_wait = '2s'").await;
     let (code, message) = attempt(&reader, "SELECT count(*) FROM large").await.unwrap_err();
     assert!(code == "57P03" && message.contains("postgres.public.large"), "{message}");
@@ -125,7 +140,8 @@ async fn a_publisher_that_dies_takes_nothing_with_it() {
         answer(&writer, &format!("INSERT INTO t VALUES ({n})")).await;
         cluster.held_transcoder().await;
         let is_publisher = |pid: u32| {
-            std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.ends_with(b"publisher\0"))
+            std::fs::read(format!("/proc/{pid}/cmdline"))
+                .is_ok_and(|it| it.ends_with(b"publisher\0"))
         };
         let processes = cluster.processes(&node);
         let publisher = processes.iter().find(|process| is_publisher(process.pid)).unwrap();
@@ -152,7 +168,8 @@ async fn a_step_is_computed_once_for_all_query_nodes() {
     for node in 1..=4 {
         readers.push(testkit::connect(&cluster.url_of(&format!("query-{node}"))).await);
     }
-    let compared = async || cluster.metric("pageserver-1", "tidemark_pageserver_compared_pages_total").await;
+    let compared =
+        async || cluster.metric("pageserver-1", "tidemark_pageserver_compared_pages_total").await;
     let before = compared().await;
     for round in 1..=20 {
         answer(&writer, "UPDATE t SET n = n + 1").await;

@@ -19,7 +19,9 @@ fn insert(table: &str, first: u32, rows: u32) -> String {
 }
 
 fn digest(table: &str) -> String {
-    format!("SELECT count(*), sum(length(t::text)), sum(id::bigint * (n + 1)), sum(length(far)) FROM {table} t")
+    format!(
+        "SELECT count(*), sum(length(t::text)), sum(id::bigint * (n + 1)), sum(length(far)) FROM {table} t"
+    )
 }
 
 async fn assert_exact(reader: &Client, observer: &Client, story: &str) {
@@ -30,7 +32,8 @@ async fn assert_exact(reader: &Client, observer: &Client, story: &str) {
 #[tokio::test]
 async fn a_large_commit_has_few_pages_read_again() {
     let cluster = Cluster::start_with(&["--replicas", "1"]).await;
-    let (large, small, reader) = (cluster.connect().await, cluster.connect().await, cluster.connect_olap().await);
+    let (large, small, reader) =
+        (cluster.connect().await, cluster.connect().await, cluster.connect_olap().await);
     answer(&small, &format!("CREATE TABLE t {TABLE}; {}", insert("t", 0, 10_000))).await;
     answer(&small, "ALTER TABLE t SET (autovacuum_enabled = off)").await;
     cluster.checkpoint().await;
@@ -41,7 +44,8 @@ async fn a_large_commit_has_few_pages_read_again() {
     wait_until("its rows to be ready", is_ready).await;
     assert_exact(&reader, &small, "the changes").await;
 
-    let compared = async || cluster.metric("pageserver-1", "tidemark_pageserver_compared_pages_total").await;
+    let compared =
+        async || cluster.metric("pageserver-1", "tidemark_pageserver_compared_pages_total").await;
     let before = compared().await;
     answer(&large, "COMMIT").await;
     assert_eq!(answer(&reader, "SELECT count(*), sum(n) FROM t").await, "20001|10000");
@@ -55,7 +59,8 @@ async fn whatever_large_transactions_do_each_position_is_exact() {
     let cluster = Cluster::start_with(&options).await;
     let (small, reader) = (cluster.connect().await, cluster.connect_olap().await);
     let writers = [cluster.connect().await, cluster.connect().await];
-    let seed = std::env::var("TIDEMARK_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
+    let seed =
+        std::env::var("TIDEMARK_SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
     let rounds = std::env::var("TIDEMARK_SCALE").map_or(1, |it| it.parse().unwrap()) * 6;
     let (mut random, mut story) = (StdRng::seed_from_u64(seed), format!("TIDEMARK_SEED={seed}"));
     answer(&small, &format!("CREATE TABLE t {TABLE}")).await;
@@ -70,7 +75,8 @@ async fn whatever_large_transactions_do_each_position_is_exact() {
         }
         let (mut savepoints, mut next_id) = ([0; 2], 10_000);
         for _ in 0..8 {
-            let (index, divisor) = (random.random_range(0..count), [1, 1, 2, 50].choose(&mut random).unwrap());
+            let (index, divisor) =
+                (random.random_range(0..count), [1, 1, 2, 50].choose(&mut random).unwrap());
             let own = format!("id / 100000 = {index} AND id % {divisor} = 0");
             next_id += 3000;
             let statement = match random.random_range(0..12) {
@@ -133,7 +139,8 @@ async fn whatever_large_transactions_do_each_position_is_exact() {
 #[tokio::test]
 async fn many_subtransactions_take_few_entries() {
     let cluster = Cluster::start().await;
-    let (job, small, reader) = (cluster.connect().await, cluster.connect().await, cluster.connect_olap().await);
+    let (job, small, reader) =
+        (cluster.connect().await, cluster.connect().await, cluster.connect_olap().await);
     answer(&small, &format!("CREATE TABLE t {TABLE}; ALTER TABLE t RESET (fillfactor)")).await;
     let rows = "DO $$ BEGIN FOR n IN 1..100000 LOOP
         BEGIN INSERT INTO t VALUES (n, 0); PERFORM 1 / (n % 7); EXCEPTION WHEN others THEN END; END LOOP; END $$";
@@ -141,7 +148,8 @@ async fn many_subtransactions_take_few_entries() {
     answer(&small, &insert("t", 0, 1)).await;
     assert_exact(&reader, &small, "the job").await;
 
-    let request = feed::Request::new(Default::default(), feed::ReadAt::at_least(cluster.position().await));
+    let request =
+        feed::Request::new(Default::default(), feed::ReadAt::at_least(cluster.position().await));
     let mut diff = feed::FeedClient::new(&cluster.config()).diff(request).await.unwrap();
     while diff.next().await.unwrap().is_some() {}
     assert!((1..=1024).contains(&diff.into_cursor().unsettled_count()));

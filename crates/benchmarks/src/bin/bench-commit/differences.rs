@@ -27,7 +27,8 @@ impl Tally {
     async fn advance(&mut self, feed: &FeedClient, to: ReadAt) -> Result<f64> {
         let started = Instant::now();
         let known = self.catalog.clone().map_or(Known::Nothing, Known::AtStart);
-        let mut diff = feed.diff(Request { known, ..Request::new(self.cursor.clone(), to) }).await?;
+        let mut diff =
+            feed.diff(Request { known, ..Request::new(self.cursor.clone(), to) }).await?;
         self.catalog = Some(diff.catalog.clone());
         while let Some(changes) = diff.next().await? {
             self.born += changes.born.len();

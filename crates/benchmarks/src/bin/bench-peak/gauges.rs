@@ -12,7 +12,7 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 /// A gauge's name here, and the metric whose greatest value among a role's nodes it is.
-const METRICS: [(&str, Role, &str); 9] = [
+const METRICS: [(&str, Role, &str); 12] = [
     ("data_files", Role::Pageserver, "tidemark_lake_live_files"),
     ("delete_markers", Role::Pageserver, "tidemark_lake_deleted_rows"),
     ("lake_objects_written", Role::Pageserver, "tidemark_lake_files_written_total"),
@@ -20,6 +20,9 @@ const METRICS: [(&str, Role, &str); 9] = [
     ("pageserver_memory_bytes", Role::Pageserver, "process_resident_memory_bytes"),
     ("query_memory_bytes", Role::Query, "process_resident_memory_bytes"),
     ("tail_rows", Role::Query, "tidemark_query_tail_rows"),
+    ("tail_disk_bytes", Role::Query, "tidemark_query_tail_disk_bytes"),
+    ("foreseen_rows", Role::Query, "tidemark_query_foreseen_rows"),
+    ("pinned_bytes", Role::Primary, "tidemark_primary_cache_pinned_bytes"),
     ("safekeeper_bytes", Role::Safekeeper, "tidemark_safekeeper_retained_bytes"),
     ("fetched_pages", Role::Primary, "tidemark_primary_fetched_pages_total"),
 ];

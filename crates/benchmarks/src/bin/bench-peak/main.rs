@@ -2,6 +2,7 @@
 //!
 //! Every run leaves its report, each second's figures and the cluster's gauges in one JSON file.
 
+mod batch;
 mod gauges;
 mod trouble;
 
@@ -51,6 +52,7 @@ async fn main() -> Result<()> {
             .await;
     let load = ["bench", "--time", "0", "--bookings", &options.bookings.to_string()];
     ensure!(cluster.command(&load).stdout(Stdio::null()).status().await?.success(), "cannot load");
+    cluster.psql(batch::SETUP).await;
 
     for (number, trouble) in (1..).zip(&options.troubles) {
         // No run pays for the arrears of the one before.
@@ -84,16 +86,27 @@ async fn run(cluster: &Cluster, options: &Options, trouble: Trouble) -> Result<V
 
     has_begun.await.context("the job did not begin")?;
     let (length, mut samples) = (Duration::from_secs(options.seconds), Vec::new());
-    let meanwhile =
-        async { tokio::join!(trouble.make(cluster, length), gauges::watch(cluster, &mut samples)) };
-    let (_, output) =
-        tokio::join!(tokio::time::timeout(length, meanwhile), bench.wait_with_output());
+    let mut waits_ms = Vec::new();
+    let meanwhile = async {
+        let (gauges, probe) =
+            (gauges::watch(cluster, &mut samples), batch::probe(cluster, &mut waits_ms));
+        tokio::join!(trouble.make(cluster, length), gauges, probe)
+    };
+    let job = async {
+        let batch = trouble.batch()?;
+        tokio::time::sleep(length / 10).await;
+        Some(batch.run(cluster).await)
+    };
+    let (_, job, output) =
+        tokio::join!(tokio::time::timeout(length, meanwhile), job, bench.wait_with_output());
+    let findings = batch::Findings::new(waits_ms, job);
     let output = output?;
     let printed = String::from_utf8(output.stdout)?;
     let (summary, json) = printed.trim().rsplit_once('\n').context("there is no report")?;
-    println!("{summary}");
+    println!("{summary}\n{}", findings.summary());
     ensure!(output.status.success(), "an answer was wrong");
     let mut report: Value = serde_json::from_str(json)?;
     report["gauges"] = samples.into();
+    report["beside"] = serde_json::to_value(findings)?;
     Ok(report)
 }

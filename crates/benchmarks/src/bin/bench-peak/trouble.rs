@@ -8,6 +8,8 @@ use node::Role;
 use testkit::Cluster;
 use tokio::time::{interval, sleep};
 
+use crate::batch::{self, Batch};
+
 const PAUSE: Duration = Duration::from_millis(800);
 const PAUSE_EVERY: Duration = Duration::from_secs(5);
 const RESTART_AFTER: Duration = Duration::from_secs(10);
@@ -28,11 +30,42 @@ pub enum Trouble {
     KilledPrimary,
     KilledPageserver,
     KilledQueryNode,
+    /// 20 million rows go into another table in one transaction. The next three need them
+    Load,
+    /// 5 million of them are updated
+    Update,
+    /// CREATE INDEX CONCURRENTLY on them
+    Index,
+    VacuumFull,
+    /// 20 million rows go into a table that the same transaction makes
+    LoadNew,
+    /// 5 million bookings are updated
+    UpdateBookings,
+    /// One transaction has 3 million
+    Subtransactions,
+    /// A pg_dump stays open for the whole run. Give `up` a --primary-cache of a tenth of the data
+    Dump,
+    /// 100 a second
+    TemporaryTables,
 }
 
 impl Trouble {
     pub fn bench_options(self) -> &'static [&'static str] {
         if matches!(self, Trouble::NoAnalysts) { &["--analysts", "0"] } else { &[] }
+    }
+
+    /// It begins after a tenth of the run, and is finished even if the run ends first.
+    pub fn batch(self) -> Option<Batch> {
+        match self {
+            Trouble::Load => Some(batch::LOAD),
+            Trouble::Update => Some(batch::UPDATE),
+            Trouble::Index => Some(batch::INDEX),
+            Trouble::VacuumFull => Some(batch::VACUUM_FULL),
+            Trouble::LoadNew => Some(batch::LOAD_NEW),
+            Trouble::UpdateBookings => Some(batch::UPDATE_BOOKINGS),
+            Trouble::Subtransactions => Some(batch::SUBTRANSACTIONS),
+            _ => None,
+        }
     }
 
     pub async fn make(self, cluster: &Cluster, length: Duration) {
@@ -43,7 +76,6 @@ impl Trouble {
             cluster.start_node(name).await;
         };
         match self {
-            Trouble::None | Trouble::NoAnalysts => {}
             Trouble::Pauses => {
                 let mut ticks = interval(PAUSE_EVERY);
                 for name in safekeepers(cluster).iter().cycle() {
@@ -67,6 +99,9 @@ impl Trouble {
             Trouble::KilledPrimary => kill(&cluster.leader().await.name).await,
             Trouble::KilledPageserver => kill(&uploader(cluster).await).await,
             Trouble::KilledQueryNode => kill("query-1").await,
+            Trouble::Dump => batch::hold_a_dump(cluster).await,
+            Trouble::TemporaryTables => batch::make_temporary_tables(cluster).await,
+            _ => {}
         }
     }
 
