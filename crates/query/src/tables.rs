@@ -262,6 +262,10 @@ impl sql::Catalog for Tables {
         &self.database.definitions
     }
 
+    fn row_type(&self, schema: &str, name: &str) -> Option<[u32; 2]> {
+        self.database.table(schema, name).map(|table| table.row_type)
+    }
+
     fn relation_names(&self) -> Vec<(u32, &str, &str)> {
         self.database.tables.iter().map(|(oid, it)| (*oid, &*it.schema, &*it.name)).collect()
     }

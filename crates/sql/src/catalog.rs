@@ -17,6 +17,11 @@ pub trait Catalog: Send + Sync {
         vec![]
     }
 
+    /// The oids of a relation's row type, and of arrays of it.
+    fn row_type(&self, _schema: &str, _name: &str) -> Option<[u32; 2]> {
+        None
+    }
+
     /// Where to look up what a view reads, if that is done with other privileges.
     fn inside_view(&self, _schema: &str, _name: &str) -> Option<Box<dyn Catalog>> {
         None

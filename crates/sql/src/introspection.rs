@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 
-use pg_query::NodeEnum as Ast;
 use serde_json::Value as Json;
 
 use crate::Query;
@@ -44,9 +43,7 @@ impl Query {
         if !search.names_catalogs || search.names_other_schemas || !is_closed {
             return None;
         }
-        let sql =
-            Ast::SelectStmt(Box::new(self.tree().clone())).deparse(Default::default()).ok()?;
-        Some(Introspection { sql, ..search.found })
+        Some(Introspection { sql: self.text()?, ..search.found })
     }
 }
 

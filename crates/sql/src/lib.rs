@@ -14,6 +14,7 @@ mod error;
 mod functions;
 mod introspection;
 mod lower;
+mod parser;
 mod plan;
 mod query;
 mod session;
@@ -28,6 +29,17 @@ pub use introspection::Introspection;
 pub use query::{Description, Field, Plan, Query, configure};
 pub use session::{Backends, Session};
 pub use statement::{Statement, parse};
+
+/// Makes now what would be made at its first use, by a statement that may be stopped halfway.
+pub fn initialize() {
+    std::sync::LazyLock::force(&functions::TABLE);
+}
+
+/// Gives back what statements have left on this thread. For a thread that is about to be idle.
+pub fn release_thread() {
+    functions::forget_compiled();
+    quota::release_stack(STACK_BYTES);
+}
 
 /// Enough for the most deeply nested statement that is accepted.
 pub const STACK_BYTES: usize = 16 << 20;

@@ -7,13 +7,18 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
+use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::SelectStmt;
 use types::{Error, PgType, Result, SqlState, Value};
 
 use crate::bind::{Binder, Bound};
+use crate::error::from_planning;
 use crate::lower::Lowering;
-use crate::plan::Named;
-use crate::{Catalog, Session, from_datafusion};
+use crate::plan::{Named, bounds};
+use crate::{Catalog, Session};
+
+/// What C needs to turn a tree into text, for each byte of the encoded tree.
+const DEPARSING_BYTES_PER_BYTE: usize = 40;
 
 #[derive(Clone, Debug)]
 pub struct Query(Arc<SelectStmt>);
@@ -60,7 +65,7 @@ impl Query {
                 .ok_or_else(|| Error::unsupported(format!("a parameter of type {oid}"))),
         });
         let mut binder = Binder::new(catalog, session, types.collect::<Result<_>>()?, None);
-        let columns = fields(&binder.subquery(&self.0)?);
+        let columns = fields(&bounds::enforced(|| self.bind(&mut binder))?);
         if let Some(index) = binder.parameter_types.iter().position(|ty| *ty == PgType::Unknown) {
             let message = format!("could not determine data type of parameter ${}", index + 1);
             return Err(SqlState::INDETERMINATE_DATATYPE.error(message));
@@ -75,12 +80,29 @@ impl Query {
         parameters: &[(PgType, Value)],
     ) -> Result<Plan> {
         let (types, values): (Vec<_>, Vec<_>) = parameters.iter().cloned().unzip();
-        let bound = Binder::new(catalog, session, types, Some(&values)).subquery(&self.0)?;
-        let columns = fields(&bound);
-        let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
-        let rel = bound.rel.sort(bound.order).project(outputs).optimize(session)?;
-        let logical = Lowering::new(session.clone()).rel(&rel).map_err(from_datafusion)?;
-        Ok(Plan { columns, logical })
+        bounds::enforced(|| {
+            let bound = self.bind(&mut Binder::new(catalog, session, types, Some(&values)))?;
+            let columns = fields(&bound);
+            let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
+            let rel = bound.rel.sort(bound.order).project(outputs).optimize(session)?;
+            let logical = Lowering::new(session.clone()).rel(&rel).map_err(from_planning)?;
+            Ok(Plan { columns, logical })
+        })
+    }
+
+    fn bind(&self, binder: &mut Binder) -> Result<Bound> {
+        let mut bound = binder.subquery(&self.0)?;
+        for field in &mut bound.fields {
+            field.value = binder.with_row_type(field.value.clone())?;
+        }
+        Ok(bound)
+    }
+
+    /// As SQL that PostgreSQL reads the same way.
+    pub fn text(&self) -> Option<String> {
+        let statement = Ast::SelectStmt(Box::new(self.tree().clone()));
+        let bytes = prost::Message::encoded_len(self.tree()) * DEPARSING_BYTES_PER_BYTE;
+        quota::foreign(bytes, || statement.deparse(Default::default()).ok())
     }
 }
 
@@ -95,7 +117,7 @@ fn fields(bound: &Bound) -> Vec<Field> {
 impl Plan {
     /// `state` must have a configuration from [`configure`].
     pub async fn physical(&self, state: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
-        physical(&self.logical, state).await.map_err(from_datafusion)
+        physical(&self.logical, state).await.map_err(from_planning)
     }
 }
 

@@ -2,12 +2,12 @@
 
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
-use types::{Error, PgType, Result, SqlState};
+use types::{Error, PgType, Result};
 
 use crate::bind::{
     ast, builtin_name, child, incomplete, node_name, read_only, select_statement, type_name,
 };
-use crate::{CopyFormat, Field, Query};
+use crate::{CopyFormat, Field, Query, parser};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -73,61 +73,22 @@ const CURSOR_BINARY: i32 = 0x1;
 const CURSOR_HOLD: i32 = 0x20;
 
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
-    check_depth(text)?;
-    let parsed = pg_query::parse(text, pg_query::ParserOptions::DEFAULT).map_err(syntax_error)?;
-    parsed.protobuf.stmts.iter().map(|raw| statement(child(&raw.stmt)?)).collect()
-}
-
-fn syntax_error(error: pg_query::Error) -> Error {
-    match error {
-        pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => {
-            SqlState::SYNTAX_ERROR.error(message)
-        }
-        other => SqlState::SYNTAX_ERROR.error(other.to_string()),
-    }
-}
-
-/// The parser hands over its tree recursively, so one that is too deep must never be made.
-/// A tree is no deeper than the operators and keywords between commas, summed over open brackets.
-fn check_depth(text: &str) -> Result<()> {
-    use pb::Token::*;
-    const DEPTH_MAX: usize = 1500;
-    if text.len() <= DEPTH_MAX {
-        return Ok(());
-    }
-    // For each open bracket: the depth at its start, and after its last set operation or join.
-    let (mut depth, mut floor, mut open) = (0, 0, vec![]);
-    for token in pg_query::scan(text).map_err(syntax_error)?.tokens {
-        match token.token() {
-            Ascii40 | Ascii91 | Case => {
-                depth += 1;
-                open.push((depth, floor));
-                floor = depth;
-            }
-            Ascii41 | Ascii93 | EndP => (depth, floor) = open.pop().unwrap_or_default(),
-            Ascii59 => (depth, floor) = (0, 0),
-            Ascii44 | And | Or | When => depth = floor,
-            Union | Intersect | Except | Join => (depth, floor) = (floor + 1, floor + 1),
-            Ident | Iconst | Fconst | Sconst | Param | Ascii46 => {}
-            _ => depth += 1,
-        }
-        if depth > DEPTH_MAX {
-            return Err(SqlState::STATEMENT_TOO_COMPLEX.error("the statement is nested too deeply"));
-        }
-    }
-    Ok(())
+    parser::parse(text)?
+        .into_iter()
+        .map(|raw| statement(*raw.stmt.ok_or_else(incomplete)?))
+        .collect()
 }
 
 fn query(node: &Option<Box<AstNode>>) -> Result<Query> {
     Ok(Query::new(select_statement(child(node)?)?.clone()))
 }
 
-fn statement(node: &AstNode) -> Result<Statement> {
+fn statement(node: AstNode) -> Result<Statement> {
     let named = |name: &String| Some(name.clone()).filter(|name| !name.is_empty());
-    Ok(match ast(node)? {
-        Ast::SelectStmt(select) => {
-            set_config(select).unwrap_or_else(|| Statement::Query(Query::new((**select).clone())))
-        }
+    if let Some(Ast::SelectStmt(select)) = node.node {
+        return Ok(set_config(&select).unwrap_or_else(|| Statement::Query(Query::new(*select))));
+    }
+    Ok(match ast(&node)? {
         Ast::VariableSetStmt(set) => set_statement(set)?,
         Ast::VariableShowStmt(show) => Statement::Show(show.name.clone()),
         Ast::TransactionStmt(transaction) => transaction_statement(transaction)?,

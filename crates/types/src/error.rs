@@ -65,6 +65,7 @@ impl SqlState {
     pub const UNDEFINED_PARAMETER: Self = Self("42P02");
     pub const DUPLICATE_CURSOR: Self = Self("42P03");
     pub const DUPLICATE_STATEMENT: Self = Self("42P05");
+    pub const AMBIGUOUS_ALIAS: Self = Self("42P09");
     pub const INVALID_COLUMN_REFERENCE: Self = Self("42P10");
     pub const INDETERMINATE_DATATYPE: Self = Self("42P18");
     pub const INVALID_RECURSION: Self = Self("42P19");
@@ -76,6 +77,7 @@ impl SqlState {
     pub const TOO_MANY_CONNECTIONS: Self = Self("53300");
     pub const PROGRAM_LIMIT_EXCEEDED: Self = Self("54000");
     pub const STATEMENT_TOO_COMPLEX: Self = Self("54001");
+    pub const TOO_MANY_COLUMNS: Self = Self("54011");
     pub const NOT_IN_PREREQUISITE_STATE: Self = Self("55000");
     pub const CANNOT_CHANGE_PARAMETER: Self = Self("55P02");
     pub const QUERY_CANCELED: Self = Self("57014");

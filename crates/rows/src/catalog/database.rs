@@ -152,6 +152,7 @@ impl<'a> Rows<'a> {
             columns: live().map(|attribute| self.column(attribute)).collect(),
             children: group(&self.children, class.oid).iter().map(|link| link.child).collect(),
             is_partition: class.is_partition,
+            row_type: [class.row_type, self.types.row(class.row_type).map_or(0, |it| it.array)],
             indexes: group(&self.indexes, class.oid)
                 .iter()
                 .filter_map(|it| self.index(it))

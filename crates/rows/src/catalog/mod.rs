@@ -83,6 +83,8 @@ pub struct Table {
     /// Its partitions, or the tables that inherit from it. Their columns match its own by name.
     pub children: Vec<Oid>,
     pub is_partition: bool,
+    /// The type of its rows, and that of arrays of them.
+    pub row_type: [Oid; 2],
     pub indexes: Vec<Index>,
     pub access: Access,
     pub(crate) storage: Option<Arc<Storage>>,

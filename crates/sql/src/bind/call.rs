@@ -2,7 +2,7 @@
 
 use super::resolve::{Resolved, Syntax, concrete};
 use super::*;
-use crate::functions::aggregate::{Aggregator, Definition, Input};
+use crate::functions::aggregate::{Aggregator, Definition, Input, is_row};
 use crate::functions::{Body, TABLE, cast, compare, statistics};
 use crate::plan::{Direction, SortKey};
 
@@ -50,6 +50,10 @@ impl Binder<'_> {
         if let (None, Some(ty), [_], true) =
             (TABLE.named(name), PgType::builtin_named(name), &arguments[..], is_only_builtin)
         {
+            if is_row(&arguments[0].ty) {
+                let message = format!("function {name}({}) does not exist", arguments[0].ty);
+                return Err(SqlState::UNDEFINED_FUNCTION.error(message));
+            }
             return self.cast(arguments.remove(0), &ty);
         }
         let mut order = vec![];
@@ -57,6 +61,14 @@ impl Binder<'_> {
             let (key, direction) = query::sort_by(node)?;
             let key = self.expr(key)?;
             order.push((self.settle(key)?, direction));
+        }
+        let is_argument = |key: &Scalar| {
+            arguments.iter().any(|it| it == key || it.ty == PgType::Unknown && it.op == key.op)
+        };
+        if call.agg_distinct && !order.iter().all(|(key, _)| is_argument(key)) {
+            return Err(SqlState::INVALID_COLUMN_REFERENCE.error(
+                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list",
+            ));
         }
         if is_hypothetical {
             return self.hypothetical(name, call, arguments, order);

@@ -11,6 +11,7 @@ use crate::plan::{Collated, Comparison};
 
 /// The most that the wire protocol can carry.
 const PARAMETERS_MAX: usize = 65_535;
+const DIMENSIONS_MAX: usize = 6;
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &AstNode) -> Result<Scalar> {
@@ -86,6 +87,7 @@ impl Binder<'_> {
                 None => values.push(self.expr(node)?),
             }
         }
+        check_width(values.len(), "ROW expressions")?;
         Ok(values)
     }
 
@@ -213,6 +215,12 @@ impl Binder<'_> {
 
     fn indirection(&mut self, access: &pb::AIndirection) -> Result<Scalar> {
         let mut value = self.expr(child(&access.arg)?)?;
+        // Straight from a table's row, fields are taken by their aliases.
+        if let (Ast::ColumnRef(_), Op::Relabel, PgType::Record(_)) =
+            (ast(child(&access.arg)?)?, &value.op, &value.ty)
+        {
+            value = value.args.remove(0);
+        }
         let is_subscript = |node: &AstNode| matches!(node.node, Some(Ast::AIndices(_)));
         for steps in access.indirection.chunk_by(|a, b| is_subscript(a) && is_subscript(b)) {
             value = to_record(value);
@@ -244,6 +252,10 @@ impl Binder<'_> {
         steps.iter().try_fold(json, |json, step| match ast(step)? {
             Ast::AIndices(index) if !index.is_slice => {
                 let key = self.expr(child(&index.uidx)?)?;
+                if ![PgType::Int4, PgType::Text].iter().any(|to| cast::is_implicit(&key.ty, to)) {
+                    let message = format!("subscript type {} is not supported", key.ty);
+                    return Err(SqlState::DATATYPE_MISMATCH.error(message));
+                }
                 let key = self.cast(key, &PgType::Text)?;
                 let path = |call: &Call| call.each_row(|keys| Ok(Value::Array(Array::list(keys))));
                 self.operator(
@@ -262,6 +274,13 @@ impl Binder<'_> {
         let indices = steps.iter().filter_map(|step| {
             if let Some(Ast::AIndices(index)) = &step.node { Some(index) } else { None }
         });
+        if steps.len() > DIMENSIONS_MAX {
+            let message = format!(
+                "number of array dimensions ({}) exceeds the maximum allowed ({DIMENSIONS_MAX})",
+                steps.len()
+            );
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
+        }
         let is_slice = indices.clone().any(|index| index.is_slice);
         let ty = array.ty.element().filter(|_| !is_slice).unwrap_or(&array.ty).clone();
         let mut arguments = vec![array];

@@ -76,7 +76,10 @@ impl Binder<'_> {
             _ => Exclusion::Nothing,
         };
         let is_backward = matches!(edges, [Edge::Steps(start), Edge::Steps(end)] if start > end);
-        if by_distance || is_backward || exclusion != Exclusion::Nothing {
+        // DataFusion tells peers by all the keys that it sorts by, the inherited ones too.
+        let has_more_keys =
+            units != Units::Rows && !order.is_empty() && !self.scope().order.is_empty();
+        if by_distance || is_backward || has_more_keys || exclusion != Exclusion::Nothing {
             let frame =
                 OwnFrame { counts_rows: units == Units::Rows, edges, exclusion, keys: keys.len() };
             return Ok((Frame::Own(frame), keys));
@@ -98,7 +101,13 @@ impl Binder<'_> {
     /// `None` while a statement is only described.
     fn offset(&mut self, node: &AstNode, ty: &PgType) -> Result<Option<Value>> {
         let offset = self.expr(node)?;
-        let offset = self.coerce(offset, ty, "a window's frame")?;
+        if !cast::is_implicit(&offset.ty, ty) {
+            return Err(Error::unsupported(format!(
+                "an offset of type {} in this frame",
+                offset.ty
+            )));
+        }
+        let offset = self.cast(offset, ty)?;
         match self.evaluate(offset, "a frame's offset")? {
             Some(Value::Null) => {
                 Err(SqlState::NULL_NOT_ALLOWED.error("frame offset must not be null"))

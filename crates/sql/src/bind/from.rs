@@ -1,6 +1,8 @@
 //! The `FROM` clause: tables, views, subqueries and joins.
 
 use datafusion::common::Constraint;
+use types::NamedType;
+use types::named::Kind;
 
 use super::scope::{Field, Source, find, visible_fields};
 use super::*;
@@ -100,6 +102,9 @@ impl Binder<'_> {
             Ast::JoinExpr(join) => binder.join(join),
             Ast::RangeFunction(function) => binder.table_function(function),
             Ast::RangeTableSample(sample) => binder.sample(sample),
+            Ast::RangeSubselect(subquery) if subquery.alias.is_none() => {
+                Err(SqlState::SYNTAX_ERROR.error("subquery in FROM must have an alias"))
+            }
             Ast::RangeSubselect(subquery) => {
                 let visible =
                     if subquery.lateral { binder.scope().sources.clone() } else { vec![] };
@@ -119,7 +124,12 @@ impl Binder<'_> {
         let mut source = Source { name: Some(name.clone()), ..Source::default() };
         let common = self.common_tables.iter().rev().find(|common| common.name == *name);
         if let Some(common) = common.filter(|_| table.schemaname.is_empty()) {
-            return Item::new(common.bound.clone().projected(), source, table.alias.as_ref());
+            let Some(bound) = &common.bound else {
+                return Err(Error::unsupported(format!(
+                    "this reference to \"{name}\" in WITH RECURSIVE"
+                )));
+            };
+            return Item::new(bound.clone().projected(), source, table.alias.as_ref());
         }
         if !table.catalogname.is_empty() && table.catalogname != self.session.database {
             return Err(Error::unsupported("a reference to another database"));
@@ -172,6 +182,12 @@ impl Binder<'_> {
                 bound
             }
         };
+        source.row_type = self.catalog.row_type(&schema, name).map(|[oid, array_oid]| {
+            let fields =
+                bound.fields.iter().map(|it| (it.name.clone(), it.value.ty.clone())).collect();
+            let kind = Kind::Composite { fields, is_collated: false, has_domains: false };
+            NamedType { oid, array_oid, name: name.clone(), kind }
+        });
         Item::new(bound, source, table.alias.as_ref())
     }
 

@@ -1,5 +1,7 @@
 //! Functions in the `FROM` clause.
 
+use std::sync::Arc;
+
 use types::Array;
 
 use super::from::Item;
@@ -8,7 +10,8 @@ use super::*;
 use crate::functions::aggregate::{field_of, is_row};
 use crate::functions::named_cast::to_record;
 use crate::functions::{Call, TABLE, cast, json};
-use crate::plan::{Column, Named, Node, Rel};
+use crate::lower::Series;
+use crate::plan::{Column, Named, Node, Rel, Scan};
 
 impl Binder<'_> {
     pub(super) fn table_function(&mut self, item: &pb::RangeFunction) -> Result<Item> {
@@ -19,8 +22,9 @@ impl Binder<'_> {
                 return Err(Error::unsupported("a column definition list in ROWS FROM"));
             }
             match ast(node)? {
-                _ if !item.coldeflist.is_empty() => calls
-                    .push((naming::column_name(node), self.with_columns(node, &item.coldeflist)?)),
+                _ if !item.coldeflist.is_empty() => {
+                    calls.push((self.column_name(node), self.with_columns(node, &item.coldeflist)?))
+                }
                 Ast::FuncCall(call)
                     if call.args.len() > 1 && builtin_name(&call.funcname)? == "unnest" =>
                 {
@@ -34,7 +38,7 @@ impl Binder<'_> {
                         ));
                     }
                 }
-                _ => calls.push((naming::column_name(node), self.expr(node)?)),
+                _ => calls.push((self.column_name(node), self.expr(node)?)),
             }
         }
         let source = Source {
@@ -81,21 +85,52 @@ impl Binder<'_> {
             elements.push(Named { value: arrays[arrays.len() - 1].reference(), ..element });
         }
         if item.ordinality {
-            let numbers = Scalar::total(
-                "ordinality",
-                ordinality,
-                arrays.iter().map(Named::reference).collect(),
-                cast::internal_array(&PgType::Int8),
-            );
-            let column = Column::fresh(PgType::Int8);
-            fields.push(Field { name: "ordinality".to_owned(), value: column.scalar() });
-            elements.push(Named { column, value: numbers });
+            let number = elements.push_mut(ordinality(&arrays));
+            fields.push(Field { name: "ordinality".to_owned(), value: number.column.scalar() });
         }
-        let input = Rel::unit()
-            .subqueries(arrays.iter_mut().map(|array| &mut array.value))?
-            .project(arrays);
-        let bound = Bound { rel: Node::Unnest(elements).over([input]), fields, order: vec![] };
+        let rel = match self.series(&arrays, &elements)? {
+            Some(series) => series,
+            None => {
+                let input =
+                    Rel::unit().subqueries(arrays.iter_mut().map(|array| &mut array.value))?;
+                Node::Unnest(elements).over([input.project(arrays)])
+            }
+        };
+        let bound = Bound { rel, fields, order: vec![] };
         Item::new(bound.projected(), source, item.alias.as_ref())
+    }
+
+    /// The commonest function here needs no array, and so no memory for all its rows.
+    fn series(&self, arrays: &[Named], elements: &[Named]) -> Result<Option<Rel>> {
+        let ([Named { value: call, .. }], [Named { column, .. }]) = (arrays, elements) else {
+            return Ok(None);
+        };
+        if !matches!(&call.op, Op::Call(callee) if callee.name == "generate_series")
+            || !matches!(column.ty, PgType::Int4 | PgType::Int8)
+        {
+            return Ok(None);
+        }
+        let mut numbers = [1; 3];
+        for (number, argument) in numbers.iter_mut().zip(&call.args) {
+            let argument = cast::convert(argument.clone(), &PgType::Int8)?;
+            let Ok(Some(Value::Int8(given))) = self.evaluate(argument, "an end") else {
+                return Ok(None);
+            };
+            *number = given;
+        }
+        Ok(Series::new(numbers, &column.ty).map(|series| {
+            let (name, source, columns) =
+                ("series".to_owned(), Arc::new(series), vec![(0, column.clone())]);
+            Node::Scan(Scan {
+                name,
+                source,
+                columns,
+                hints: vec![],
+                applies_hints: false,
+                unread: vec![],
+            })
+            .over([])
+        }))
     }
 
     /// A call with a column definition list.
@@ -120,7 +155,14 @@ impl Binder<'_> {
     }
 }
 
-fn ordinality(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
+/// What numbers the rows when these arrays are unnested side by side.
+pub fn ordinality(arrays: &[Named]) -> Named {
+    let (arrays, ty) = (arrays.iter().map(Named::reference), cast::internal_array(&PgType::Int8));
+    let value = Scalar::total("ordinality", count_elements, arrays.collect(), ty);
+    Named { column: Column::fresh(PgType::Int8), value }
+}
+
+fn count_elements(call: &Call) -> Result<datafusion::arrow::array::ArrayRef> {
     call.each_row(|arrays| {
         let length = |value: &Value| {
             if let Value::Array(array) = value { array.elements.len() as i64 } else { 0 }

@@ -4,7 +4,7 @@ use super::scope::{Field, Source};
 use super::*;
 use crate::functions::aggregate::Input;
 use crate::functions::compare;
-use crate::plan::{Column, Comparison, Named, Over, Rel};
+use crate::plan::{Column, Comparison, Named, Over, Rel, SortKey};
 
 /// Each set reads the input once more.
 const SETS_MAX: usize = 256;
@@ -139,6 +139,8 @@ impl Grouping {
         let originals: Vec<Scalar> = keys.iter().map(|key| key.value.clone()).collect();
         let mut input = input
             .subqueries(keys.iter_mut().chain(&mut aggregates).map(|named| &mut named.value))?;
+        input =
+            input.draw_once(keys.iter_mut().chain(&mut aggregates).map(|named| &mut named.value));
         if self.sets.len() > 1 {
             input = input.repeatable();
         }
@@ -161,7 +163,7 @@ impl Grouping {
             let results = aggregates.iter().map(|aggregate| Named::kept(&aggregate.column));
             let outputs =
                 (0..keys.len()).map(key).chain(results).chain(groupings.iter().map(bits)).collect();
-            Ok(group(input.clone(), used, aggregates.clone())?.project(outputs))
+            Ok(group(input.clone(), used, aggregates.clone(), &[])?.project(outputs))
         };
         let columns: Vec<Column> = [&keys, &aggregates, &groupings]
             .into_iter()
@@ -196,17 +198,23 @@ impl Grouping {
 fn drop_inherited_order(scalar: &mut Scalar) {
     scalar.args.iter_mut().for_each(drop_inherited_order);
     if let Op::Window(call) = &mut scalar.op
-        && call.inherits_order
+        && call.inherited_keys > 0
     {
-        scalar.args.truncate(scalar.args.len() - call.order.len());
+        scalar.args.truncate(scalar.args.len() - call.inherited_keys);
         let call = std::sync::Arc::make_mut(call);
-        call.order.clear();
-        call.inherits_order = false;
+        call.order.truncate(call.order.len() - std::mem::take(&mut call.inherited_keys));
     }
 }
 
-/// Groups by PostgreSQL's equality. Where that is not Arrow's, a group shows its first value.
-pub fn group(mut input: Rel, values: Vec<Named>, mut aggregates: Vec<Named>) -> Result<Rel> {
+/// Groups by PostgreSQL's equality. Where that is not Arrow's, a group shows its first value, in
+/// `order` if there is one.
+pub fn group(
+    mut input: Rel,
+    values: Vec<Named>,
+    mut aggregates: Vec<Named>,
+    order: &[SortKey],
+) -> Result<Rel> {
+    let first = Input { order: order.to_vec(), ..Input::default() };
     let mut keys = vec![];
     for Named { column, value } in values {
         let key = compare::equality_key(value.clone())?;
@@ -215,7 +223,7 @@ pub fn group(mut input: Rel, values: Vec<Named>, mut aggregates: Vec<Named>) -> 
         } else {
             let value = repeatable(value, "GROUP BY")?;
             keys.push(Named::fresh(key));
-            aggregates.push(Named { column, value: Input::default().first(value) });
+            aggregates.push(Named { column, value: first.first(value) });
         }
     }
     for aggregate in &mut aggregates {
@@ -232,10 +240,10 @@ pub fn group(mut input: Rel, values: Vec<Named>, mut aggregates: Vec<Named>) -> 
 }
 
 /// One row for each combination of `values`, which are rewritten to read it.
-pub fn distinct(input: Rel, values: Vec<&mut Scalar>) -> Result<Rel> {
+pub fn distinct(input: Rel, values: Vec<&mut Scalar>, order: &[SortKey]) -> Result<Rel> {
     let mut keys = vec![];
     for value in values {
         *value = Named::intern(&mut keys, value);
     }
-    group(input, keys, vec![])
+    group(input, keys, vec![], order)
 }

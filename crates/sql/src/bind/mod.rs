@@ -48,6 +48,9 @@ pub struct Binder<'a> {
     common_tables: Vec<with::CommonTable>,
     /// Tables' columns and casts to domains, each with its domain, for `pg_typeof`.
     declared_types: Vec<(Scalar, Option<u32>)>,
+    /// The types of the whole rows that were named, each with the type that its table gives it.
+    row_types: Vec<(PgType, PgType)>,
+    subquery_names: naming::SubqueryNames,
     /// The SQL is a view's or a domain's, whose names PostgreSQL has already resolved.
     is_in_view: bool,
     /// It has met `COLLATE "default"`, which leaves no trace in a query's result columns.
@@ -72,6 +75,8 @@ impl<'a> Binder<'a> {
             common_tables,
             definitions: catalog.definitions(),
             declared_types: vec![],
+            row_types: vec![],
+            subquery_names: Default::default(),
             is_in_view: false,
             names_default_collation: false,
             depth: 0,
@@ -175,6 +180,15 @@ pub fn node_name(node: &Ast) -> String {
         words.push(letter.to_ascii_uppercase());
     }
     words
+}
+
+/// PostgreSQL's bound on the columns of a row.
+fn check_width(entries: usize, what: &str) -> Result<()> {
+    const ENTRIES_MAX: usize = 1664;
+    let message = || format!("{what} can have at most {ENTRIES_MAX} entries");
+    (entries <= ENTRIES_MAX)
+        .then_some(())
+        .ok_or_else(|| SqlState::TOO_MANY_COLUMNS.error(message()))
 }
 
 /// Refuses aggregates, windows and sets where they cannot be computed.

@@ -1,17 +1,26 @@
 //! The name that a result column gets when the query gives it none.
 
-use super::{Ast, AstNode, names, pb};
+use std::collections::HashMap;
 
-pub fn column_name(node: &AstNode) -> String {
-    name_of(Some(node)).map_or("?column?".to_owned(), |(name, _)| name)
+use super::{Ast, AstNode, Binder, names, pb};
+
+/// The names of the columns of scalar subqueries, by where each begins in the statement.
+pub type SubqueryNames = HashMap<i32, String>;
+
+impl Binder<'_> {
+    /// Of an expression that has been bound.
+    pub(super) fn column_name(&self, node: &AstNode) -> String {
+        name_of(Some(node), &self.subquery_names).map_or("?column?".to_owned(), |(name, _)| name)
+    }
 }
 
 /// The name, and whether it is good enough to outlive an enclosing cast or `CASE`.
-fn name_of(node: Option<&AstNode>) -> Option<(String, bool)> {
+fn name_of(node: Option<&AstNode>, subqueries: &SubqueryNames) -> Option<(String, bool)> {
+    let name_of = |inner| name_of(inner, subqueries);
     let strong = |name: &str| Some((name.to_owned(), true));
     let last = |parts: &[AstNode]| names(parts).pop().and_then(strong);
-    let inner_or = |inner: &Option<Box<AstNode>>, fallback: &str| {
-        name_of(inner.as_deref())
+    let inner_or = |inner, fallback: &str| {
+        name_of(Option::as_deref(inner))
             .filter(|(_, strong)| *strong)
             .or(Some((fallback.to_owned(), false)))
     };
@@ -33,29 +42,13 @@ fn name_of(node: Option<&AstNode>) -> Option<(String, bool)> {
             strong(if pick.op() == pb::MinMaxOp::IsGreatest { "greatest" } else { "least" })
         }
         Ast::SqlvalueFunction(function) => strong(&keyword(function.op())),
-        Ast::SubLink(link) => match (link.sub_link_type(), link.subselect.as_ref()?.node.as_ref()?)
-        {
-            (pb::SubLinkType::ExistsSublink, _) => strong("exists"),
-            (pb::SubLinkType::ArraySublink, _) => strong("array"),
-            (pb::SubLinkType::ExprSublink, Ast::SelectStmt(select)) => {
-                strong(&first_column(select)?)
-            }
+        Ast::SubLink(link) => match link.sub_link_type() {
+            pb::SubLinkType::ExistsSublink => strong("exists"),
+            pb::SubLinkType::ArraySublink => strong("array"),
+            pb::SubLinkType::ExprSublink => strong(subqueries.get(&link.location)?),
             _ => None,
         },
         _ => None,
-    }
-}
-
-fn first_column(select: &pb::SelectStmt) -> Option<String> {
-    if let Some(left) = &select.larg {
-        return first_column(left);
-    }
-    match select.target_list.first().and_then(|target| target.node.as_ref()) {
-        Some(Ast::ResTarget(target)) if target.name.is_empty() => {
-            target.val.as_deref().map(column_name)
-        }
-        Some(Ast::ResTarget(target)) => Some(target.name.clone()),
-        _ => Some("column1".to_owned()),
     }
 }
 

@@ -14,6 +14,9 @@ pub type Operand = Vec<Scalar>;
 impl Binder<'_> {
     pub(super) fn operand(&mut self, node: &AstNode) -> Result<Operand> {
         match ast(node)? {
+            Ast::RowExpr(row) if row.args.is_empty() => {
+                Err(Error::unsupported("an operator on a row of no fields"))
+            }
             Ast::RowExpr(row) if row.args.len() > 1 => self.row_fields(&row.args),
             _ => Ok(vec![self.expr(node)?]),
         }
@@ -62,10 +65,16 @@ impl Binder<'_> {
             }
             "<" | "<=" | ">" | ">=" => {
                 let last = self.operator(name, pairs.pop().ok_or_else(incomplete)?)?;
-                pairs.into_iter().rev().try_fold(last, |rest, pair| {
+                // The first pair that is not equal decides.
+                let mut parts = vec![];
+                for pair in pairs {
                     let equal = repeatable(self.operator("=", pair.clone())?, "a row comparison")?;
-                    Ok(equal.choose(rest, self.operator(name, pair)?))
-                })
+                    parts
+                        .push(equal.compare(Comparison::NotDistinct, Scalar::bool(true)).negated());
+                    parts.push(self.operator(name, pair)?);
+                }
+                parts.push(last);
+                Ok(Scalar::new(Op::Case, parts, PgType::Bool))
             }
             _ => Err(Error::unsupported(format!("operator {name} of rows"))),
         }
@@ -152,6 +161,10 @@ impl Binder<'_> {
         };
         let mut resolved =
             self.resolve(name, vec![subject, Scalar::null(element)], resolve::Syntax::Operator)?;
+        if resolved.result != PgType::Bool {
+            return Err(SqlState::WRONG_OBJECT_TYPE
+                .error("op ANY/ALL (array) requires operator to yield boolean"));
+        }
         let (name, element) = (resolved.name, resolved.arguments[1].ty.plain());
         let subject = repeatable(resolved.arguments.remove(0), "ANY or ALL")?;
         let both = [subject.clone(), array.clone()];

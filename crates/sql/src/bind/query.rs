@@ -105,14 +105,17 @@ impl Binder<'_> {
     }
 
     fn values(&mut self, lists: &[AstNode]) -> Result<Bound> {
-        let mut columns: Vec<Vec<Scalar>> = vec![vec![]; list(&lists[0])?.len()];
-        for row in lists {
-            if list(row)?.len() != columns.len() {
+        let mut columns: Vec<Vec<Scalar>> = vec![];
+        for (index, row) in lists.iter().enumerate() {
+            let row = self.row_fields(list(row)?)?;
+            if index == 0 {
+                columns.resize(row.len(), vec![]);
+            } else if row.len() != columns.len() {
                 return Err(
                     SqlState::SYNTAX_ERROR.error("VALUES lists must all be the same length")
                 );
             }
-            for (column, value) in columns.iter_mut().zip(self.exprs(list(row)?)?) {
+            for (column, value) in columns.iter_mut().zip(row) {
                 column.push(only_plain(value, "VALUES")?);
             }
         }
@@ -172,7 +175,9 @@ impl Binder<'_> {
         });
         let (skip, mut fetch) = (skip?.unwrap_or(0), fetch?);
         if let (pb::LimitOption::WithTies, Some(rows @ 1..)) = (select.limit_option(), fetch) {
-            let over = Over::whole(vec![], bound.order.clone());
+            // The keys after the clause's own only keep an order that the rows already had.
+            let keys = bound.order.iter().take(select.sort_clause.len()).cloned();
+            let over = Over::whole(vec![], keys.collect());
             let rank = over.apply(WindowFunction::Rank, vec![], PgType::Int8);
             bound.rel = bound
                 .rel

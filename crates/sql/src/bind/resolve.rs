@@ -200,7 +200,7 @@ impl Resolved {
         let Resolved { name, function, arguments, result, .. } = self;
         match function.body {
             Body::Kernel(kernel) => Ok(Scalar::new(
-                Op::Call(Callee { name, kernel, traits: function.traits }),
+                Op::Call(Callee::new(name, kernel, function.traits)),
                 arguments,
                 result,
             )),

@@ -1,9 +1,13 @@
 //! What the names in an expression refer to.
 
-use types::{Error, PgType, Result, SqlState};
+use std::sync::Arc;
+
+use types::named::Kind;
+use types::{Error, NamedType, PgType, Result, SqlState};
 
 use super::{Binder, pb};
 use crate::functions::aggregate::record;
+use crate::functions::named_cast;
 use crate::plan::{Scalar, SortKey};
 
 #[derive(Clone, Debug)]
@@ -27,6 +31,8 @@ pub struct Source {
     pub primary_key: Vec<Scalar>,
     /// `tableoid`, if it is a table.
     pub table_oid: Option<Scalar>,
+    /// If it is a table or a view, the type of its rows. Aliases do not rename their fields.
+    pub row_type: Option<NamedType>,
     /// On the optional side of an outer join, a column that is null where it has no row.
     pub presence: Option<Scalar>,
 }
@@ -89,7 +95,7 @@ impl Binder<'_> {
         &mut self.scopes[innermost]
     }
 
-    pub(super) fn column(&self, path: &[&str]) -> Result<Scalar> {
+    pub(super) fn column(&mut self, path: &[&str]) -> Result<Scalar> {
         let undefined = || {
             SqlState::UNDEFINED_COLUMN
                 .error(format!("column \"{}\" does not exist", path.join(".")))
@@ -122,21 +128,53 @@ impl Binder<'_> {
         Some(source.where_present(source.table_oid.clone()?))
     }
 
-    pub(super) fn whole_row(&self, path: &[&str]) -> Result<Scalar> {
+    pub(super) fn whole_row(&mut self, path: &[&str]) -> Result<Scalar> {
         let source = self.source(path)?;
         if let (true, [only]) = (source.is_scalar, &source.fields[..]) {
             return only.read();
         }
         let fields = source.fields.iter().map(|field| Ok((field.name.clone(), field.read()?)));
-        Ok(source.where_present(record(fields.collect::<Result<_>>()?)))
+        let mut row = source.where_present(record(fields.collect::<Result<_>>()?));
+        let row_type = source.row_type.clone();
+        if let Some(NamedType { kind: Kind::Composite { fields, .. }, .. }) = &row_type {
+            let declared = PgType::Record(fields.clone());
+            if declared != row.ty {
+                row = row.relabel(declared);
+            }
+        }
+        self.row_types.extend(row_type.map(|it| (row.ty.clone(), PgType::Printed(it.into()))));
+        Ok(row)
+    }
+
+    /// A result column as the client gets it. A table's whole row is computed on as a record, and takes
+    /// the table's type only here. It is known by its list of fields, which all copies of its type share.
+    pub fn with_row_type(&self, value: Scalar) -> Result<Scalar> {
+        let is_its_type = |(record, _): &&(PgType, PgType)| match (
+            record,
+            value.ty.element().unwrap_or(&value.ty),
+        ) {
+            (PgType::Record(one), PgType::Record(other)) => Arc::ptr_eq(one, other),
+            _ => false,
+        };
+        match self.row_types.iter().find(is_its_type) {
+            Some((_, ty)) => named_cast::to_row_type(value, ty),
+            None => Ok(value),
+        }
     }
 
     pub(super) fn source(&self, path: &[&str]) -> Result<&Source> {
         let (name, schema) = (path.last().copied(), path.iter().rev().nth(1).copied());
-        let mut sources = self.scopes.iter().rev().flat_map(|scope| &scope.sources);
-        let found = sources.find(|s| {
+        let is_meant = |s: &&Source| {
             s.name.as_deref() == name && (schema.is_none() || s.schema.as_deref() == schema)
-        });
+        };
+        let mut scopes =
+            self.scopes.iter().rev().map(|scope| scope.sources.iter().filter(is_meant));
+        let (found, is_ambiguous) =
+            scopes.find_map(|mut all| Some((all.next()?, all.next().is_some()))).unzip();
+        if is_ambiguous == Some(true) {
+            let message = format!("table reference \"{}\" is ambiguous", path.join("."));
+            return Err(SqlState::AMBIGUOUS_ALIAS.error(message));
+        }
         found.ok_or_else(|| {
             SqlState::UNDEFINED_TABLE
                 .error(format!("missing FROM-clause entry for table \"{}\"", path.join(".")))

@@ -13,11 +13,16 @@ impl Binder<'_> {
         let mut rel = self.from(&select.from_clause)?;
         for node in &select.window_clause {
             let Ast::WindowDef(window) = ast(node)? else { return Err(incomplete()) };
+            if self.scope().windows.iter().any(|known| known.name == window.name) {
+                return Err(SqlState::WINDOWING_ERROR
+                    .error(format!("window \"{}\" is already defined", window.name)));
+            }
             let window = self.inherit((**window).clone())?;
             self.scope().windows.push(window);
         }
         let is_grouped = !select.group_clause.is_empty() || select.having_clause.is_some();
         let mut fields = self.targets(&select.target_list)?;
+        check_width(fields.len(), "target lists")?;
         if let Some(condition) = &select.where_clause {
             rel = rel.restrict(only_plain(self.condition(condition, "WHERE")?, "WHERE")?)?;
         }
@@ -68,35 +73,50 @@ impl Binder<'_> {
             rel = rel.restrict(having.unwrap_or(Scalar::bool(true)))?;
         }
         rel = rel.subqueries(values(&mut outputs))?.windows(values(&mut outputs));
-        let has_sets = outputs.iter().any(|output| output.value.has(|op| *op == Op::Unnest));
-        if is_grouped || is_distinct || has_sets || !sorted.is_empty() || !distinct_on.is_empty() {
+        if is_grouped || is_distinct {
             inherited.clear();
         }
         for sort in &mut inherited {
             sort.key = Named::intern(&mut outputs, &sort.key);
         }
-        rel = unnest(rel, &mut outputs).project(outputs);
+
+        // As in PostgreSQL, sets are made after `ORDER BY` and `DISTINCT ON`, unless those need them.
+        let is_set = |output: &Named| output.value.has(|op| *op == Op::Unnest);
+        let is_key = |output: &Named| {
+            sorted
+                .iter()
+                .chain(&distinct_on)
+                .any(|key| key.reads_any(std::slice::from_ref(&output.column)))
+        };
+        let makes_sets_last = !is_distinct
+            && (!sorted.is_empty() || distinct_on.is_empty() && !inherited.is_empty())
+            && !outputs.iter().any(|output| is_set(output) && is_key(output));
+        let mut sets: Vec<Named> =
+            outputs.extract_if(.., |it| makes_sets_last && is_set(it)).collect();
+        (rel, _) = unnest(rel, &mut outputs, false);
+        rel = if sets.is_empty() { rel.project(outputs) } else { rel.extend(outputs) };
 
         if is_distinct {
             rel = distinct(
                 rel,
                 fields.iter_mut().map(|field| &mut field.value).chain(&mut sorted).collect(),
+                &[],
             )?;
         }
         let key = |(key, direction)| Ok(SortKey { key: compare::order_key(key)?, direction });
         let mut order = sorted.into_iter().zip(directions).map(key).collect::<Result<Vec<_>>>()?;
-        if !distinct_on.is_empty() {
-            let keys =
-                distinct_on.into_iter().map(compare::order_key).collect::<Result<Vec<_>>>()?;
-            rel = rel.qualify(
-                Over::row_number(keys.clone(), order.clone())
-                    .compare(Comparison::Equal, Scalar::int8(1)),
-            );
-            order.extend(
-                keys.into_iter().map(|key| SortKey { key, direction: Direction::default() }),
-            );
+        let keys = distinct_on.into_iter().map(compare::order_key).collect::<Result<Vec<_>>>()?;
+        if !keys.is_empty() {
+            let number = Over::row_number(keys.clone(), [&order[..], &inherited].concat());
+            rel = rel.qualify(number.compare(Comparison::Equal, Scalar::int8(1)));
         }
-        order.extend(inherited);
+        order.extend(keys.into_iter().map(SortKey::ascending).chain(inherited));
+        if !sets.is_empty() {
+            let places;
+            (rel, places) = unnest(rel, &mut sets, true);
+            rel = rel.extend(sets);
+            order.extend(places.into_iter().map(SortKey::ascending));
+        }
         Ok(Bound { rel, fields, order }.projected())
     }
 
@@ -109,12 +129,10 @@ impl Binder<'_> {
                 fields.extend(all);
                 continue;
             }
-            let name = if target.name.is_empty() {
-                naming::column_name(node)
-            } else {
-                target.name.clone()
-            };
-            fields.push(Field { name, value: self.expr(node)? });
+            let value = self.expr(node)?;
+            let name =
+                if target.name.is_empty() { self.column_name(node) } else { target.name.clone() };
+            fields.push(Field { name, value });
         }
         Ok(fields)
     }
@@ -238,24 +256,32 @@ fn check_distinct(
     Err(SqlState::INVALID_COLUMN_REFERENCE.error(problem))
 }
 
-/// Runs the set-returning functions of a select list side by side, innermost first.
-fn unnest(mut rel: Rel, outputs: &mut [Named]) -> Rel {
+/// Runs the set-returning functions of a select list side by side, innermost first. If asked, it
+/// also gives keys that keep the rows that one row has made together, and in their order.
+fn unnest(mut rel: Rel, outputs: &mut [Named], gives_keys: bool) -> (Rel, Vec<Scalar>) {
     let is_set = |op: &Op| *op == Op::Unnest;
+    let mut keys = Vec::from_iter(gives_keys.then(|| Over::row_number(vec![], vec![])));
+    rel = rel.windows(&mut keys);
     loop {
-        let mut arrays = vec![];
+        let (mut arrays, mut elements) = (vec![], vec![]);
         for value in values(outputs) {
             value.replace(&mut |part| {
                 (is_set(&part.op) && !part.args[0].has(is_set)).then(|| {
-                    let element = Named::fresh(part.clone());
+                    let (array, element) =
+                        (Named::fresh(part.args[0].clone()), Named::fresh(part.clone()));
                     let reference = element.reference();
-                    arrays.push(Named { value: part.args[0].clone(), ..element });
+                    elements.push(Named { value: array.reference(), ..element });
+                    arrays.push(array);
                     reference
                 })
             });
         }
         if arrays.is_empty() {
-            return rel;
+            return (rel, keys);
         }
-        rel = Node::Unnest(arrays).over([rel]);
+        if gives_keys {
+            keys.push(elements.push_mut(from_function::ordinality(&arrays)).column.scalar());
+        }
+        rel = Node::Unnest(elements).over([rel.extend(arrays)]);
     }
 }

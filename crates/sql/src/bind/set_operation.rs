@@ -7,7 +7,7 @@ use super::scope::Field;
 use super::*;
 use crate::functions::aggregate::Input;
 use crate::functions::compare;
-use crate::plan::{Collated, Column, Comparison, Named, Over, Rel};
+use crate::plan::{Collated, Column, Comparison, Named, Over, Rel, SortKey};
 
 /// Both sides of a set operation with the same types, and the fields that read the result.
 pub struct Aligned {
@@ -55,12 +55,12 @@ impl Binder<'_> {
         if fields.is_empty() {
             return Err(Error::unsupported(format!("{construct} of no columns")));
         }
-        if operation == SetOperation::SetopUnion {
-            let mut rel = Rel::union(columns, vec![left, right]);
-            if !all {
-                rel = distinct(rel, fields.iter_mut().map(|field| &mut field.value).collect())?;
-            }
-            return Ok(Bound { rel, fields, order: vec![] });
+        if operation == SetOperation::SetopUnion && all {
+            return Ok(Bound {
+                rel: Rel::union(columns, vec![left, right]),
+                fields,
+                order: vec![],
+            });
         }
 
         // With ALL, the nth copy of a row on one side is matched with the nth on the other.
@@ -83,6 +83,12 @@ impl Binder<'_> {
         let (copy, is_left) = (Column::fresh(PgType::Int8), Column::fresh(PgType::Bool));
         columns.extend([copy.clone(), is_left.clone()]);
         let both = Rel::union(columns, vec![tag(left, true)?, tag(right, false)?]);
+        // Of equal values that look different, such as 1.0 and 1.00, the left side's is shown.
+        let left_first = [SortKey::ascending(is_left.scalar().negated())];
+        if operation == SetOperation::SetopUnion {
+            let values = fields.iter_mut().map(|field| &mut field.value).collect();
+            return Ok(Bound { rel: distinct(both, values, &left_first)?, fields, order: vec![] });
+        }
         let mut keys = vec![Named::kept(&copy)];
         for field in &mut fields {
             field.value = Named::intern(&mut keys, &field.value);
@@ -96,6 +102,10 @@ impl Binder<'_> {
             in_left,
             if operation == SetOperation::SetopIntersect { in_right } else { in_right.negated() },
         ];
-        Ok(Bound { rel: group(both, keys, counts.to_vec())?.filter(wanted), fields, order: vec![] })
+        Ok(Bound {
+            rel: group(both, keys, counts.to_vec(), &left_first)?.filter(wanted),
+            fields,
+            order: vec![],
+        })
     }
 }

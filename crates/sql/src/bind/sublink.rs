@@ -28,7 +28,8 @@ impl Binder<'_> {
         if inner.fields.len() != 1 {
             return Err(SqlState::SYNTAX_ERROR.error("subquery must return only one column"));
         }
-        let value = inner.fields.remove(0).value;
+        let scope::Field { name, value } = inner.fields.remove(0);
+        self.subquery_names.insert(link.location, name);
         if link.sub_link_type() == Kind::ArraySublink {
             let array = array_agg(&Input { order: inner.order, ..Input::of(value) })?;
             let empty = Scalar::constant(Value::Array(Array::default()), array.ty.clone());
@@ -69,6 +70,11 @@ impl Binder<'_> {
             });
         }
         let test = self.apply(name, inside.clone(), values.clone())?;
+        if test.ty != PgType::Bool {
+            let message =
+                format!("row comparison operator must yield type boolean, not type {}", test.ty);
+            return Err(SqlState::DATATYPE_MISMATCH.error(message));
+        }
         let test = if inverted { test.negated() } else { test };
         let rel = inner.rel.repeatable();
         let found = Subquery::exists(rel.clone().filter(vec![test.clone()]));

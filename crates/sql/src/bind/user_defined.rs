@@ -152,7 +152,7 @@ impl<'a> Binder<'a> {
                     "pg_catalog" => PgType::builtin_named(&own.name).is_some(),
                     _ => self.definitions.user_type(schema, &own.name).is_some(),
                 };
-                let is_array = value.ty.element().is_some() && own.ty.element().is_none();
+                let is_array = value.ty.element().is_some() && !cast::same_type(&value.ty, &own.ty);
                 self.display_name(&own.schema, &own.name, is_taken)
                     + if is_array { "[]" } else { "" }
             }

@@ -129,12 +129,8 @@ impl Binder<'_> {
         let order = order
             .into_iter()
             .map(|(key, direction)| Ok(SortKey { key: compare::order_key(key)?, direction }));
-        let mut order: Vec<SortKey> = order.collect::<Result<_>>()?;
-        let inherits_order = order.is_empty() && partition.is_empty();
-        if inherits_order {
-            order = self.scope().order.clone();
-        }
-        Ok(Over { partition, order, inherits_order, frame, frame_keys })
+        let (order, inherited) = (order.collect::<Result<_>>()?, self.scope().order.clone());
+        Ok(Over { partition, order, inherited, frame, frame_keys })
     }
 
     fn window_key(&mut self, node: &AstNode) -> Result<Scalar> {

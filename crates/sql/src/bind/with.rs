@@ -1,18 +1,26 @@
 //! `WITH`, recursive or not.
 
+use types::named::Kind;
+
 use super::from::rename;
 use super::scope::Field;
 use super::*;
+use crate::functions::aggregate::Input;
 use crate::functions::{cast, compare};
-use crate::plan::{Column, Id, Named, Node, Rel};
+use crate::plan::{Collated, Column, Id, JoinKind, Named, Node, Rel};
 
 pub struct CommonTable {
     pub name: String,
-    pub bound: Bound,
+    /// `None` while `WITH RECURSIVE` has made the name visible, and it cannot be read.
+    pub bound: Option<Bound>,
 }
 
 impl Binder<'_> {
     pub(super) fn with(&mut self, with: &pb::WithClause) -> Result<()> {
+        for node in with.ctes.iter().filter(|_| with.recursive) {
+            let Ast::CommonTableExpr(table) = ast(node)? else { return Err(incomplete()) };
+            self.common_tables.push(CommonTable { name: table.ctename.clone(), bound: None });
+        }
         let first = self.common_tables.len();
         for node in &with.ctes {
             let Ast::CommonTableExpr(table) = ast(node)? else { return Err(incomplete()) };
@@ -26,11 +34,14 @@ impl Binder<'_> {
                 )));
             }
             let select = select_statement(child(&table.ctequery)?)?;
+            let visible = self.common_tables.len();
             let recursive = if with.recursive { self.recursive(table, select)? } else { None };
+            self.common_tables.truncate(visible);
             let mut bound = recursive.map_or_else(|| self.subquery(select), Ok)?;
             rename(&mut bound.fields, &table.aliascolnames, &table.ctename)?;
             bound.rel = bound.rel.copyable();
-            self.common_tables.push(CommonTable { name: table.ctename.clone(), bound });
+            self.common_tables
+                .push(CommonTable { name: table.ctename.clone(), bound: Some(bound) });
         }
         Ok(())
     }
@@ -41,11 +52,12 @@ impl Binder<'_> {
         table: &pb::CommonTableExpr,
         select: &pb::SelectStmt,
     ) -> Result<Option<Bound>> {
-        let (pb::SetOperation::SetopUnion, Some(first), Some(step), None) =
-            (select.op(), &select.larg, &select.rarg, &select.with_clause)
+        let (pb::SetOperation::SetopUnion, Some(first), Some(step)) =
+            (select.op(), &select.larg, &select.rarg)
         else {
             return Ok(None);
         };
+        select.with_clause.iter().try_for_each(|with| self.with(with))?;
         let first = self.subquery(first)?;
         // Later rows may be of any length or scale.
         let columns: Vec<Column> =
@@ -62,20 +74,20 @@ impl Binder<'_> {
             order: vec![],
         };
         rename(&mut work.fields, &table.aliascolnames, &table.ctename)?;
-        self.common_tables.push(CommonTable { name: table.ctename.clone(), bound: work });
-        let step = self.query(step);
-        self.common_tables.pop();
-        let step = step?;
+        self.common_tables.push(CommonTable { name: table.ctename.clone(), bound: Some(work) });
+        let step = self.query(step)?;
         if !step.rel.any(&|node| matches!(node, Node::WorkTable { id: own, .. } if *own == id)) {
             return Ok(None);
         }
 
         let is_own_key = |field: &Field| {
             compare::equality_key(field.value.clone()).is_ok_and(|key| key == field.value)
+                && *field.value.ty.kind() != Kind::Money
         };
         let is_plain = select.sort_clause.is_empty()
             && select.limit_count.is_none()
-            && select.limit_offset.is_none();
+            && select.limit_offset.is_none()
+            && select.locking_clause.is_empty();
         if !is_plain || !reads_work_once(&step.rel) || !select.all && !fields.iter().all(is_own_key)
         {
             return Err(Error::unsupported("this form of recursive query"));
@@ -85,6 +97,10 @@ impl Binder<'_> {
                 .error("each UNION query must have the same number of columns"));
         }
         for (old, new) in first.fields.iter().zip(&step.fields) {
+            let pair = [old.value.clone(), new.value.clone()];
+            if Collated::of(&pair) != Collated::of(&pair[..1]) {
+                return Err(SqlState::COLLATION_MISMATCH.error(format!("recursive query \"{}\" has a column whose collation overall is not that in its non-recursive term", table.ctename)));
+            }
             let (old, new) = (&old.value.ty, &new.value.ty);
             let overall = coerce::common_type([old, new], "UNION")?;
             if !cast::same_type(old, &overall) || old.modifier() != -1 && old != new {
@@ -111,16 +127,27 @@ impl Binder<'_> {
     }
 }
 
-/// DataFusion hands each round's rows to one reader, and a shared plan would not be run again.
+/// Whether each round's rows go to one reader, as DataFusion needs, and only through operators that
+/// PostgreSQL allows there: not a subquery, an aggregate or the optional side of a join.
 fn reads_work_once(step: &Rel) -> bool {
     fn readers(rel: &Rel) -> usize {
-        match rel.node {
-            Node::WorkTable { .. } => 1,
-            Node::Shared(_) | Node::Recursive { .. } => {
-                2 * rel.inputs.iter().map(readers).sum::<usize>()
+        let allowed_inputs = match &rel.node {
+            Node::WorkTable { .. } => return 1,
+            Node::Shared(_) | Node::Recursive { .. } | Node::Join { kind: JoinKind::Full, .. } => 0,
+            Node::Join { kind, .. } if *kind != JoinKind::Inner => 1,
+            Node::Aggregate { keys, aggregates }
+                if keys.is_empty() || !aggregates.iter().all(only_shows_key) =>
+            {
+                0
             }
-            _ => rel.inputs.iter().map(readers).sum(),
-        }
+            _ => rel.inputs.len(),
+        };
+        let weighed = |(place, input)| readers(input) * if place < allowed_inputs { 1 } else { 2 };
+        rel.inputs.iter().enumerate().map(weighed).sum::<usize>().min(2)
     }
     readers(step) == 1
+}
+
+fn only_shows_key(aggregate: &Named) -> bool {
+    aggregate.value.op == Input::default().first(Scalar::bool(true)).op
 }

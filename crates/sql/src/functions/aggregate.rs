@@ -83,7 +83,10 @@ impl Input {
 
     pub fn first(&self, value: Scalar) -> Scalar {
         let ty = value.ty.clone();
-        self.fold::<folds::First>(vec![value], ty)
+        match &self.order[..] {
+            [] => self.fold::<folds::First>(vec![value], ty),
+            order => self.fold::<folds::Least>(vec![compare::combined_key(order), value], ty),
+        }
     }
 
     /// An array of `value` in every row, nulls too, in the call's order. Null if there is no row.
@@ -270,6 +273,7 @@ pub fn record(fields: Vec<(String, Scalar)>) -> Scalar {
     let ty = PgType::Record(
         fields.iter().map(|(name, value)| (name.clone(), value.ty.clone())).collect(),
     );
+    crate::plan::bounds::check_type(&ty);
     let kernel = |call: &Call| call.each_row(|values| Ok(Value::Record(values)));
     Scalar::total("row", kernel, fields.into_iter().map(|(_, value)| value).collect(), ty)
 }

@@ -25,6 +25,20 @@ pub struct Call<'a> {
 }
 
 impl<'a> Call<'a> {
+    pub fn run(&self, kernel: Kernel) -> Result<ArrayRef> {
+        struct OnUnwinding;
+        impl Drop for OnUnwinding {
+            fn drop(&mut self) {
+                if std::thread::panicking() {
+                    super::forget_compiled()
+                }
+            }
+        }
+        let _guard = OnUnwinding;
+        quota::checkpoint();
+        kernel(self)
+    }
+
     pub fn argument<F: Form>(&self, index: usize) -> Argument<'a, F> {
         let column = &self.arguments[index];
         let row_mask = if column.len() == self.rows { usize::MAX } else { 0 };
@@ -69,6 +83,10 @@ pub struct Argument<'a, F: Form> {
 impl<'a, F: Form> Argument<'a, F> {
     #[inline]
     pub fn get(&self, row: usize) -> Result<F::Item<'a>> {
+        // What takes more than a word may be long, and a function of it slow.
+        if size_of::<F::Item<'a>>() > size_of::<u64>() {
+            quota::checkpoint();
+        }
         F::get(&self.column, row & self.row_mask)
     }
 }

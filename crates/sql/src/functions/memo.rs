@@ -16,6 +16,10 @@ impl<T, Options: PartialEq> Memo<T, Options> {
         Memo(RefCell::new(Vec::new()))
     }
 
+    pub fn clear(&self) {
+        self.0.take();
+    }
+
     pub fn get(
         &self,
         text: &str,

@@ -40,6 +40,7 @@ use types::{PgType, Result};
 
 pub use kernel::{Call, Declared, Form, Kernel, Output, decimals, form};
 pub(crate) use kernel::{functions, kernel};
+pub use pattern::forget_compiled;
 
 use crate::plan::Scalar;
 

@@ -1,10 +1,10 @@
 //! Conversions from and to the types that are held as their text.
 
 use types::named::{Kind, Money, composite_fields};
-use types::{Error, PgType, Result, SqlState, Value, Zone, text};
+use types::{Array, Error, PgType, Result, SqlState, Value, Zone, text};
 
 use super::aggregate::{field_of, record};
-use super::cast::convert;
+use super::cast::{array_of, convert};
 use super::{Kernel, decimal, kernel};
 use crate::plan::{Collated, Scalar};
 
@@ -59,6 +59,23 @@ fn composite(row: Scalar, fields: &[(String, PgType)], to: &PgType) -> Result<Sc
     let kernel = kernel!(|call| (row: Any) text::to_string(&row, &call.types[0], &Zone::utc())?);
     let held = Scalar::call("cast", kernel, vec![converted], to.clone());
     Ok(row.null_test().negated().only(held))
+}
+
+/// A record, or an array of records, as the composite type that has the same fields.
+pub fn to_row_type(value: Scalar, ty: &PgType) -> Result<Scalar> {
+    fn held(value: Value, record: &PgType) -> Result<Value> {
+        Ok(match value {
+            Value::Null => Value::Null,
+            Value::Array(Array { dimensions, elements }) => {
+                let elements = elements.into_iter().map(|element| held(element, record));
+                Value::Array(Array { dimensions, elements: elements.collect::<Result<_>>()? })
+            }
+            row => Value::Text(text::to_string(&row, record, &Zone::utc())?),
+        })
+    }
+    let ty = if value.ty.element().is_some() { array_of(ty)? } else { ty.clone() };
+    let kernel = kernel!(|call| (value: Any) held(value, call.types[0].element().unwrap_or(&call.types[0]))?);
+    Ok(Scalar::call("row_type", kernel, vec![value], ty))
 }
 
 /// A composite as a record. Any other value stays as it is.

@@ -82,7 +82,9 @@ fn moments(
     while next.cmp(&to) != past {
         values.push(Value::Int8(next));
         check_length(call, values.len())?;
-        next = datetime::add(next, step, zone)?;
+        // PostgreSQL makes only as much of a series as is read, and may never come to such an end.
+        let endless = |_| Error::unsupported("a series that runs out of the range of its type");
+        next = datetime::add(next, step, zone).map_err(endless)?;
     }
     Ok(Array::list(values))
 }

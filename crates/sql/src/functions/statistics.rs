@@ -170,6 +170,15 @@ fn exact_spread(input: &Input, name: &'static str, finish: Kernel) -> Result<Sca
     if value.is_volatile() {
         return Err(types::Error::unsupported(format!("a volatile argument of {name}")));
     }
+    let value = match value.ty.decimal() {
+        Some(_) => value,
+        None => Scalar::call(
+            "squarable",
+            kernel!(|call| (n: Numeric) squarable(n)?),
+            vec![value],
+            PgType::NUMERIC,
+        ),
+    };
     let squares = input.sum(decimal::multiply(vec![value.clone(), value.clone()]))?;
     Ok(Scalar::call(
         name,
@@ -177,6 +186,17 @@ fn exact_spread(input: &Input, name: &'static str, finish: Kernel) -> Result<Sca
         vec![input.count(value.clone()), input.sum(value)?, squares],
         PgType::NUMERIC,
     ))
+}
+
+/// PostgreSQL's sums of squares may pass the bounds of `numeric`. Ours must be exact within them.
+fn squarable(number: Numeric) -> Result<Numeric> {
+    /// Leaves room for a sum of squares times a count.
+    const EXPONENT_MAX: i64 = 65_000;
+    let is_long = matches!(number, Numeric::Big { .. }) && number.exponent() > Some(EXPONENT_MAX);
+    if is_long || number.scale() > Some(Numeric::SCALE_MAX / 2) {
+        return Err(types::Error::unsupported("the variance of numbers with so many digits"));
+    }
+    Ok(number)
 }
 
 fn variance(

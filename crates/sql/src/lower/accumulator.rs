@@ -146,6 +146,7 @@ impl<F: Fold> GroupsAccumulator for Groups<F> {
         filter: Option<&BooleanArray>,
         total: usize,
     ) -> Result<()> {
+        quota::checkpoint();
         if filter.is_some() {
             return internal_err!("an aggregate's filter belongs in its arguments");
         }

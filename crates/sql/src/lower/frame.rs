@@ -125,6 +125,7 @@ fn frames(frame: &OwnFrame, keys: &[ArrayRef]) -> impl Iterator<Item = Pieces> {
     let group_starts: Vec<usize> = (0..rows).filter(is_first).chain([rows]).collect();
     let (mut group, mut bounds) = (0, [0, 0]);
     (0..rows).map(move |row| {
+        quota::checkpoint();
         group += usize::from(row == group_starts[group + 1]);
         for (side, (edge, bound)) in frame.edges.iter().zip(&mut bounds).enumerate() {
             let stepped =

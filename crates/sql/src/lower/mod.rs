@@ -3,6 +3,7 @@
 mod accumulator;
 mod frame;
 mod scalar;
+mod series;
 mod shared;
 
 use std::collections::HashMap;
@@ -22,6 +23,7 @@ use datafusion::logical_expr::{
 use types::{ColumnBuilder, Value};
 
 pub use accumulator::fold_function;
+pub use series::Series;
 
 use crate::Session;
 use crate::error::external;

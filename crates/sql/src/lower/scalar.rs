@@ -137,7 +137,7 @@ impl Lowering {
 
     /// An array as one of Arrow's lists, which is what DataFusion can unnest.
     pub(super) fn list(&mut self, array: &Scalar, element: &PgType) -> Result<Expr> {
-        let callee = Callee { name: "list", kernel: to_list, traits: Traits::default() };
+        let callee = Callee::new("list", to_list, Traits::default());
         self.call(
             callee,
             std::slice::from_ref(array),
@@ -208,11 +208,8 @@ impl Lowering {
 /// of another `place`.
 pub(super) fn unknowable(column: Scalar, place: i64) -> Scalar {
     let kernel = |call: &Call| Ok(new_null_array(&DataType::Boolean, call.rows));
-    let varying = Callee {
-        name: "varying",
-        kernel,
-        traits: Traits { total: true, volatile: true, strict: false },
-    };
+    let varying =
+        Callee::new("varying", kernel, Traits { total: true, volatile: true, strict: false });
     let ty = column.ty.clone();
     let arguments =
         vec![column, Scalar::int8(place), Scalar::new(Op::Call(varying), vec![], PgType::Bool)];
@@ -298,6 +295,6 @@ impl ScalarUDFImpl for KernelFunction {
         let arguments = &given.args.into_iter().map(column).collect::<Result<Vec<_>>>()?;
         let (types, result, session) = (&self.types[..], &self.result, &*self.session);
         let call = Call { arguments, types, result, rows: given.number_rows, session };
-        (self.callee.kernel)(&call).map(ColumnarValue::Array).map_err(external)
+        call.run(self.callee.kernel).map(ColumnarValue::Array).map_err(external)
     }
 }

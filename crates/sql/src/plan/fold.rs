@@ -29,7 +29,7 @@ pub fn fold(scalar: &mut Scalar, session: &Session) -> Result<()> {
             let columns = values.iter().zip(&types).map(|(v, ty)| ColumnBuilder::collect(ty, [*v]));
             let arguments = &columns.collect::<Result<Vec<_>>>()?;
             let call = Call { arguments, types: &types, result: &scalar.ty, rows: 1, session };
-            Value::at(&(callee.kernel)(&call)?, 0, &scalar.ty)?
+            Value::at(&call.run(callee.kernel)?, 0, &scalar.ty)?
         }
         (Op::Relabel, Some([value])) => (*value).clone(),
         (Op::IsNull, Some([value])) => Value::Bool(value.is_null()),

@@ -3,13 +3,16 @@
 //! There are few operators, and they compare values only as Arrow does. PostgreSQL's meaning is
 //! all in the expressions, so no rewrite here needs to know about types.
 
+pub mod bounds;
 mod collation;
 mod filters;
 pub mod fold;
+mod guard;
 mod joins;
 mod prune;
 mod scalar;
 pub mod subquery;
+mod volatile;
 mod window;
 
 use std::collections::HashMap;
@@ -167,7 +170,9 @@ impl Node {
     }
 
     pub fn over(self, inputs: impl Into<Vec<Rel>>) -> Rel {
-        Rel { node: self, inputs: inputs.into() }
+        let rel = Rel { node: self, inputs: inputs.into() };
+        bounds::check_rel(&rel);
+        rel
     }
 }
 
@@ -230,6 +235,7 @@ impl Rel {
                 matches!(part.op, Op::Window(_)).then(|| Named::intern(&mut calls, part))
             });
         }
+        self = self.draw_once(calls.iter_mut().map(|call| &mut call.value));
         let keys = |named: &Named| match &named.value {
             Scalar { op: Op::Window(call), args, .. } => {
                 let keys = &args[args.len() - call.keys()..];
@@ -295,6 +301,7 @@ impl Rel {
     }
 
     pub fn any(&self, test: &impl Fn(&Node) -> bool) -> bool {
+        quota::checkpoint();
         test(&self.node) || self.inputs.iter().any(|input| input.any(test))
     }
 
@@ -329,6 +336,7 @@ impl Rel {
     }
 
     pub fn optimize(mut self, session: &Session) -> Result<Rel> {
+        self.check_drawn_once()?;
         let mut uses = HashMap::new();
         self.count_shared(&mut uses);
         self.simplify(&uses, session)?;

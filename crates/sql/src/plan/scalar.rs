@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use types::{PgType, Value};
 
 use super::subquery::Subquery;
-use super::{Collated, WindowCall};
+use super::{Collated, WindowCall, bounds};
 use crate::functions::aggregate::Aggregator;
 use crate::functions::{Kernel, Traits};
 
@@ -37,11 +37,18 @@ impl Column {
     }
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub struct Scalar {
     pub op: Op,
     pub args: Vec<Scalar>,
     pub ty: PgType,
+}
+
+impl PartialEq for Scalar {
+    fn eq(&self, other: &Scalar) -> bool {
+        quota::checkpoint();
+        self.op == other.op && self.args == other.args && self.ty == other.ty
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -88,6 +95,14 @@ pub struct Callee {
     pub name: &'static str,
     pub kernel: Kernel,
     pub traits: Traits,
+    /// Of a volatile call, the same in all copies that are made of it.
+    pub site: Option<Id>,
+}
+
+impl Callee {
+    pub fn new(name: &'static str, kernel: Kernel, traits: Traits) -> Callee {
+        Callee { name, kernel, traits, site: traits.volatile.then(Id::fresh) }
+    }
 }
 
 impl PartialEq for Callee {
@@ -120,11 +135,19 @@ pub struct SortKey {
     pub direction: Direction,
 }
 
+impl SortKey {
+    pub fn ascending(key: Scalar) -> SortKey {
+        SortKey { key, direction: Direction::default() }
+    }
+}
+
 pub type Substitution = HashMap<Id, Scalar>;
 
 impl Scalar {
     pub fn new(op: Op, args: Vec<Scalar>, ty: PgType) -> Scalar {
-        Scalar { op, args, ty }
+        let scalar = Scalar { op, args, ty };
+        bounds::check_scalar(&scalar);
+        scalar
     }
 
     pub fn constant(value: Value, ty: PgType) -> Scalar {
@@ -144,13 +167,13 @@ impl Scalar {
     }
 
     pub fn call(name: &'static str, kernel: Kernel, args: Vec<Scalar>, ty: PgType) -> Scalar {
-        Scalar::new(Op::Call(Callee { name, kernel, traits: Traits::default() }), args, ty)
+        Scalar::new(Op::Call(Callee::new(name, kernel, Traits::default())), args, ty)
     }
 
     /// A call that cannot fail.
     pub fn total(name: &'static str, kernel: Kernel, args: Vec<Scalar>, ty: PgType) -> Scalar {
         let traits = Traits { total: true, ..Traits::default() };
-        Scalar::new(Op::Call(Callee { name, kernel, traits }), args, ty)
+        Scalar::new(Op::Call(Callee::new(name, kernel, traits)), args, ty)
     }
 
     pub fn relabel(self, ty: PgType) -> Scalar {
@@ -201,6 +224,7 @@ impl Scalar {
     }
 
     pub fn any(&self, test: &mut impl FnMut(&Scalar) -> bool) -> bool {
+        quota::checkpoint();
         test(self) || self.args.iter().any(|arg| arg.any(test))
     }
 
@@ -257,7 +281,8 @@ impl Scalar {
         self.replace(&mut |part| match &part.op {
             Op::Column(id) => substitution.get(id).cloned(),
             _ => None,
-        })
+        });
+        bounds::check_scalar(self);
     }
 
     /// The conditions that must all be true for it to be.

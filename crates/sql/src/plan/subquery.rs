@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use types::{Error, PgType, Result, SqlState};
 
+use super::guard::{self, Guarded};
 use super::*;
 use crate::functions::aggregate::Aggregator;
 use crate::functions::{Kernel, kernel};
@@ -38,7 +39,18 @@ impl Subquery {
     }
 
     /// An expression over a plan that gives exactly one row.
-    pub fn value(rel: Rel, result: Scalar) -> Scalar {
+    pub fn value(mut rel: Rel, mut result: Scalar) -> Scalar {
+        // What is computed last is left to the result, so that it fails only if it is needed.
+        while let Node::Project(outputs) = &rel.node
+            && let own = rel.inputs[0].columns()
+            && outputs.iter().all(|it| it.value.reads_only(&own) && !it.value.is_volatile())
+            && result.columns().len() == 1
+        {
+            let collated = [result.clone()];
+            result.substitute(&Named::substitution(outputs));
+            result = result.collated_as(&collated);
+            rel = rel.inputs.remove(0);
+        }
         Subquery::enclose(rel, result, false)
     }
 
@@ -102,27 +114,23 @@ impl Rel {
     ) -> Result<Rel> {
         let mut scalars: Vec<&mut Scalar> = scalars.into_iter().collect();
         // One subquery may be another's argument, as in `(SELECT ...) IN (SELECT ...)`.
-        while scalars.iter().any(|scalar| has_subquery(scalar)) {
-            self = self.innermost_subqueries(&mut scalars)?;
+        for round in 0.. {
+            if !scalars.iter().any(|scalar| has_subquery(scalar)) {
+                break;
+            }
+            self = self.join_subqueries(guard::take_innermost(&mut scalars, round))?;
         }
         Ok(self)
     }
 
-    fn innermost_subqueries(self, scalars: &mut [&mut Scalar]) -> Result<Rel> {
-        let mut calls: Vec<Named> = vec![];
-        for scalar in scalars {
-            scalar.replace(&mut |part| {
-                if !matches!(part.op, Op::Subquery(_)) || part.args.iter().any(has_subquery) {
-                    return None;
-                }
-                let known = calls.iter().find(|call| call.value == *part).map(Named::reference);
-                known.or_else(|| Some(Named::intern(&mut calls, part)))
-            });
-        }
-        let correlated = calls.iter().any(|call| !call.value.args.is_empty());
+    fn join_subqueries(self, calls: Vec<Guarded>) -> Result<Rel> {
+        let correlated = calls.iter().any(|it| !it.call.value.args.is_empty());
         let outer = if correlated { self.copyable() } else { self };
         let (mut joined, mut results) = (outer.clone(), vec![]);
-        for Named { column, value } in calls {
+        for Guarded { call: Named { column, value }, guard } in calls {
+            // Only the rows that need it ask for it. The others stay, without an answer.
+            let is_narrowed = !guard.is_empty() && !value.args.is_empty();
+            let asking = is_narrowed.then(|| outer.clone().filter(guard.clone()));
             let Op::Subquery(subquery) = &value.op else { continue };
             // The same subquery may be joined in again further up, so its columns are renamed.
             let result = Named::fresh(subquery.result.clone());
@@ -135,10 +143,16 @@ impl Rel {
                 // It is finished after the join, so that it fails only if an outer row uses it.
                 let mut value = result.value;
                 value.substitute(&renaming(&rel.columns(), &Named::columns(&raw)));
+                let value = guard.into_iter().rfold(value, |value, holds| holds.only(value));
                 results.push(Named { column, value });
-                (JoinKind::Inner, rel.project(raw))
+                (if is_narrowed { JoinKind::Left } else { JoinKind::Inner }, rel.project(raw))
             };
-            let (inner, on) = correlate(&outer, inner, &subquery.parameters, value.args, &kind)?;
+            let (inner, on) = match asking {
+                Some(asking) => {
+                    through_domain(&asking, inner, &subquery.parameters, value.args, &kind)?
+                }
+                None => correlate(&outer, inner, &subquery.parameters, value.args, &kind)?,
+            };
             joined = joined.join(kind, inner, on);
         }
         Ok(joined.extend(results))
@@ -215,13 +229,14 @@ fn without_nulls(mut condition: Scalar) -> Scalar {
 /// `inner` without its parameters, and the conditions on which to join it to `outer`.
 fn correlate(
     outer: &Rel,
-    mut inner: Rel,
+    inner: Rel,
     parameters: &[Column],
     arguments: Vec<Scalar>,
     kind: &JoinKind,
 ) -> Result<(Rel, Vec<Scalar>)> {
-    let tests_existence = matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_));
-    if tests_existence && let Some((rel, mut on)) = lift_conditions(inner.clone(), parameters) {
+    if tests_existence(kind)
+        && let Some((rel, mut on)) = lift_conditions(inner.clone(), parameters)
+    {
         let values = parameters.iter().map(|p| p.id).zip(arguments).collect();
         let renamed: Vec<Named> = rel.columns().iter().map(|c| Named::fresh(c.scalar())).collect();
         let names = renaming(&rel.columns(), &Named::columns(&renamed));
@@ -234,6 +249,21 @@ fn correlate(
     if parameters.is_empty() {
         return Ok((inner, vec![]));
     }
+    through_domain(outer, inner, parameters, arguments, kind)
+}
+
+fn tests_existence(kind: &JoinKind) -> bool {
+    matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
+}
+
+/// The general way to [`correlate`], in which `inner` sees only the values that `outer` has.
+fn through_domain(
+    outer: &Rel,
+    mut inner: Rel,
+    parameters: &[Column],
+    arguments: Vec<Scalar>,
+    kind: &JoinKind,
+) -> Result<(Rel, Vec<Scalar>)> {
     if inner.any_scalar(&Scalar::is_volatile) {
         return Err(Error::unsupported("a volatile function in a correlated subquery"));
     }
@@ -248,7 +278,7 @@ fn correlate(
     };
     let mut carried;
     (inner, carried) = domain.carry(inner)?;
-    if tests_existence {
+    if tests_existence(kind) {
         let renamed: Vec<Named> = carried.iter().map(|c| Named::fresh(c.scalar())).collect();
         carried = Named::columns(&renamed);
         inner = inner.project(renamed);

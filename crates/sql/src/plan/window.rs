@@ -13,8 +13,8 @@ pub struct WindowCall {
     pub function: WindowFunction,
     pub partition_keys: usize,
     pub order: Vec<Direction>,
-    /// The order is not its own but that of a sorted subquery.
-    pub inherits_order: bool,
+    /// So many of its last keys are not its own, but keep the order of a sorted subquery.
+    pub inherited_keys: usize,
     pub frame: Frame,
 }
 
@@ -78,7 +78,8 @@ pub enum Exclusion {
 pub struct Over {
     pub partition: Vec<Scalar>,
     pub order: Vec<SortKey>,
-    pub inherits_order: bool,
+    /// Breaks the ties of `order`, but leaves them peers.
+    pub inherited: Vec<SortKey>,
     pub frame: Frame,
     pub frame_keys: Vec<Scalar>,
 }
@@ -92,15 +93,15 @@ impl Over {
         } else {
             Frame::Native(WindowFrame::new(None))
         };
-        // An inherited order does not stop all rows from being peers.
         let counts_peers = matches!(function, Rank | DenseRank | PercentRank | CumeDist);
-        let order = if self.inherits_order && counts_peers { &[] } else { &self.order[..] };
+        let inherited = if counts_peers { &[] } else { &self.inherited[..] };
+        let order = [&self.order, inherited].concat();
         args.extend(self.partition.iter().chain(order.iter().map(|sort| &sort.key)).cloned());
         let call = WindowCall {
             function,
             partition_keys: self.partition.len(),
             order: order.iter().map(|sort| sort.direction).collect(),
-            inherits_order: self.inherits_order,
+            inherited_keys: inherited.len(),
             frame,
         };
         Scalar::new(Op::Window(Arc::new(call)), args, ty)
@@ -108,7 +109,7 @@ impl Over {
 
     pub fn whole(partition: Vec<Scalar>, order: Vec<SortKey>) -> Over {
         let frame = Frame::Native(WindowFrame::new(None));
-        Over { partition, order, inherits_order: false, frame, frame_keys: vec![] }
+        Over { partition, order, inherited: vec![], frame, frame_keys: vec![] }
     }
 
     pub fn row_number(partition: Vec<Scalar>, order: Vec<SortKey>) -> Scalar {

@@ -98,6 +98,7 @@ fn contains_at_top(whole: &Json, part: &Json) -> bool {
 }
 
 fn contains(whole: &Json, part: &Json) -> bool {
+    quota::checkpoint();
     match (whole, part) {
         (Json::Object(all), Json::Object(some)) => some
             .iter()
@@ -112,6 +113,7 @@ fn contains(whole: &Json, part: &Json) -> bool {
 
 /// Whether a string is a key, an element, or the whole value.
 fn has(json: &str, sought: &str) -> bool {
+    quota::checkpoint();
     let is_sought =
         |node: Node| node.kind() == Kind::String && node.text().is_some_and(|text| text == sought);
     let whole = Node::new(json);
@@ -128,6 +130,7 @@ fn concatenate(a: Json, b: Json) -> Json {
 
 fn without(json: &str, keys: &[&str]) -> Result<String> {
     let mut json = json.parse()?;
+    let keys = std::collections::HashSet::<&str>::from_iter(keys.iter().copied());
     match &mut json {
         Json::Object(members) => members.retain(|(key, _)| !keys.contains(&key.as_str())),
         Json::Array(elements) => elements.retain(

@@ -211,6 +211,7 @@ impl Search<'_> {
                 let operands = self.operand(left, current)?.zip(self.operand(right, current)?);
                 let Some((left, right)) = operands else { return Ok(None) };
                 for a in self.unwrapped(&left) {
+                    quota::checkpoint();
                     outcomes.extend(self.unwrapped(&right).map(|b| holds(predicate, a, b)));
                 }
                 if !self.is_lax && outcomes.contains(&None) {
@@ -235,6 +236,7 @@ impl Search<'_> {
 }
 
 fn member<'a>(members: &'a [(String, Json)], name: &str) -> Option<&'a Json> {
+    quota::checkpoint();
     members.iter().find(|(key, _)| key == name).map(|(_, value)| value)
 }
 

@@ -86,6 +86,7 @@ fn matches(text: &str, pattern: &str) -> Result<bool> {
             wanted => text.next() == wanted,
         };
         if !agrees {
+            quota::checkpoint();
             let Some((from, after)) = &mut retry else { return Ok(false) };
             if from.next().is_none() {
                 return Ok(false);

@@ -14,8 +14,14 @@ use types::{Error, Result};
 use super::syntax::{self, Alphabet, Options};
 use crate::functions::text::letters;
 
+/// With many more, PostgreSQL may find the expression too complex.
+const QUANTIFIERS_MAX: usize = 500;
+/// Of the bytes of an automaton and those of a text.
+const QUICK_PRODUCT_MAX: usize = 1 << 30;
+
 pub struct Regex {
     finder: meta::Regex,
+    quick_bytes_max: usize,
     root: Part,
     groups: usize,
     alphabet: Alphabet,
@@ -56,12 +62,12 @@ fn too_complex<E>(_: E) -> Error {
 impl Regex {
     pub fn new(pattern: &str, options: Options) -> Result<Regex> {
         let (root, groups, alphabet) = syntax::parse(pattern, options)?;
-        Ok(Regex {
-            finder: meta::Regex::new(&root.source).map_err(too_complex)?,
-            root,
-            groups,
-            alphabet,
-        })
+        if pattern.matches(['*', '+', '?', '{']).count() > QUANTIFIERS_MAX {
+            return Err(too_complex(()));
+        }
+        let finder = meta::Regex::new(&root.source).map_err(too_complex)?;
+        let quick_bytes_max = QUICK_PRODUCT_MAX / finder.memory_usage().max(1);
+        Ok(Regex { finder, quick_bytes_max, root, groups, alphabet })
     }
 
     fn check_alphabet(&self, text: &str) -> Result<()> {
@@ -76,7 +82,34 @@ impl Regex {
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
-        self.check_alphabet(text).map(|()| self.finder.is_match(text))
+        self.check_alphabet(text)?;
+        match self.is_quick_on(text) {
+            true => Ok(self.finder.is_match(text)),
+            false => self.occurs(text, 0),
+        }
+    }
+
+    /// The library's search cannot be stopped, and at worst it tries each of its states on each byte.
+    fn is_quick_on(&self, text: &str) -> bool {
+        text.len() <= self.quick_bytes_max
+    }
+
+    fn occurs(&self, text: &str, from: usize) -> Result<bool> {
+        Ok(!self.root.search(text, from..text.len(), Anchored::No)?.is_empty())
+    }
+
+    /// The first match by the library's rules, which begins where PostgreSQL's does.
+    fn find(&self, text: &str, from: usize) -> Result<Option<Range<usize>>> {
+        if self.is_quick_on(&text[from..]) {
+            return Ok(self.finder.find(Input::new(text).range(from..)).map(|found| found.range()));
+        }
+        let starts = if self.occurs(text, from)? { from..text.len() + 1 } else { 0..0 };
+        for start in starts.filter(|at| text.is_char_boundary(*at)) {
+            if let Some(end) = self.root.ends(text, start..text.len())?.first() {
+                return Ok(Some(start..*end));
+            }
+        }
+        Ok(None)
     }
 
     /// Up to `limit` matches that do not overlap.
@@ -85,16 +118,16 @@ impl Regex {
         let mut spans = vec![];
         while spans.len() < limit
             && from <= text.len()
-            && let Some(found) = self.finder.find(Input::new(text).range(from..))
+            && let Some(found) = self.find(text, from)?
         {
             // The shortest match ends no later than the library's.
             let is_shortest = self.root.preference == Some(Preference::Shortest);
-            let limit = if is_shortest { found.end() } else { text.len() };
-            let ends = self.root.ends(text, found.start()..limit)?;
-            let end = ends.first().copied().unwrap_or(found.end());
+            let limit = if is_shortest { found.end } else { text.len() };
+            let ends = self.root.ends(text, found.start..limit)?;
+            let end = ends.first().copied().unwrap_or(found.end);
             let next_character = text[end..].chars().next().map_or(1, char::len_utf8);
-            from = if end == found.start() { end + next_character } else { end };
-            spans.push(found.start()..end);
+            from = if end == found.start { end + next_character } else { end };
+            spans.push(found.start..end);
         }
         Ok(spans)
     }
@@ -115,6 +148,11 @@ impl Part {
 
     /// Where in `span` a match from its start can end, the preferred places first.
     fn ends(&self, text: &str, span: Range<usize>) -> Result<Vec<usize>> {
+        self.search(text, span, Anchored::Yes)
+    }
+
+    /// Unless it is anchored, only where the first match ends.
+    fn search(&self, text: &str, span: Range<usize>, anchored: Anchored) -> Result<Vec<usize>> {
         let automaton = self.automaton.get_or_init(|| {
             let config = DFA::config().match_kind(MatchKind::All);
             let automaton =
@@ -123,10 +161,11 @@ impl Part {
             Ok(RefCell::new(Box::new((automaton, cache))))
         });
         let (automaton, cache) = &mut **automaton.as_ref().map_err(Clone::clone)?.borrow_mut();
-        let input = Input::new(text).range(span.start..).anchored(Anchored::Yes);
+        let input = Input::new(text).range(span.start..).anchored(anchored);
         let mut state = automaton.start_state_forward(cache, &input).map_err(too_complex)?;
         let mut ends = vec![];
         for at in span.start..=span.end {
+            quota::checkpoint();
             // The automaton reports a match one byte after its end.
             let next = match text.as_bytes().get(at) {
                 Some(byte) => automaton.next_state(cache, state, *byte),
@@ -134,7 +173,7 @@ impl Part {
             };
             state = next.map_err(too_complex)?;
             ends.extend(state.is_match().then_some(at));
-            if state.is_dead() {
+            if state.is_dead() || state.is_match() && anchored == Anchored::No {
                 break;
             }
         }

@@ -108,8 +108,14 @@ fn invalid_parameter(message: impl Into<String>) -> Error {
     SqlState::INVALID_PARAMETER_VALUE.error(message)
 }
 
+thread_local!(static COMPILED: Memo<Regex, Options> = const { Memo::new() });
+
+/// Automata grow as they search, so they may be large, and one that was stopped may be half changed.
+pub fn forget_compiled() {
+    COMPILED.with(Memo::clear)
+}
+
 fn compile(pattern: &str, flags: &str) -> Result<Rc<Regex>> {
-    thread_local!(static COMPILED: Memo<Regex, Options> = const { Memo::new() });
     let options = Options::default().with(flags)?;
     COMPILED.with(|compiled| compiled.get(pattern, options, || Regex::new(pattern, options)))
 }

@@ -68,11 +68,11 @@ fn overlay(bytes: &[u8], new: &[u8], start: i32, count: i32) -> Result<Vec<u8>> 
 }
 
 fn trim_start<'a>(bytes: &'a [u8], set: &[u8]) -> &'a [u8] {
-    &bytes[bytes.iter().take_while(|byte| set.contains(byte)).count()..]
+    &bytes[bytes.iter().take_while(|byte| is_among(byte, set)).count()..]
 }
 
 fn trim_end<'a>(bytes: &'a [u8], set: &[u8]) -> &'a [u8] {
-    &bytes[..bytes.iter().rposition(|byte| !set.contains(byte)).map_or(0, |last| last + 1)]
+    &bytes[..bytes.iter().rposition(|byte| !is_among(byte, set)).map_or(0, |last| last + 1)]
 }
 
 fn hex(bytes: &[u8]) -> String {
@@ -124,4 +124,9 @@ fn decode(encoded: &str, format: &str) -> Result<Value> {
         }
         _ => Err(unknown_format(format)),
     }
+}
+
+fn is_among(byte: &u8, set: &[u8]) -> bool {
+    quota::checkpoint();
+    set.contains(byte)
 }

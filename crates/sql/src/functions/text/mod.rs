@@ -48,11 +48,11 @@ pub fn register(table: &mut Table) {
         #[total] "btrim"(text: Text) -> Text = text.trim_matches(' ');
         #[total] "ltrim"(text: Text) -> Text = text.trim_start_matches(' ');
         #[total] "rtrim"(text: Text) -> Text = text.trim_end_matches(' ');
-        #[total] "btrim"(text: Text, set: Text) -> Text = text.trim_matches(|c| set.contains(c));
+        #[total] "btrim"(text: Text, set: Text) -> Text = text.trim_matches(|c| is_among(c, set));
         #[total] "ltrim"(text: Text, set: Text) -> Text =
-            text.trim_start_matches(|c| set.contains(c));
+            text.trim_start_matches(|c| is_among(c, set));
         #[total] "rtrim"(text: Text, set: Text) -> Text =
-            text.trim_end_matches(|c| set.contains(c));
+            text.trim_end_matches(|c| is_among(c, set));
         "lpad"(text: Text, width: Int4) -> Text = pad(call, text, width, " ", Side::Left)?;
         "rpad"(text: Text, width: Int4) -> Text = pad(call, text, width, " ", Side::Right)?;
         "lpad"(text: Text, width: Int4, fill: Text) -> Text =
@@ -203,10 +203,11 @@ fn replace(call: &Call, text: &str, old: &str, new: &str) -> Result<String> {
 }
 
 fn translate(text: &str, old: &str, new: &str) -> String {
-    let translated = |c| match old.chars().position(|listed| listed == c) {
-        Some(place) => new.chars().nth(place),
-        None => Some(c),
-    };
+    let translated =
+        |c| match old.chars().inspect(|_| quota::checkpoint()).position(|listed| listed == c) {
+            Some(place) => new.chars().nth(place),
+            None => Some(c),
+        };
     text.chars().filter_map(translated).collect()
 }
 
@@ -243,4 +244,9 @@ fn split(arguments: &[Value]) -> Value {
     let value =
         |field: &str| if Some(field) == null { Value::Null } else { Value::Text(field.into()) };
     Value::Array(Array::list(fields.into_iter().map(value).collect()))
+}
+
+fn is_among(character: char, set: &str) -> bool {
+    quota::checkpoint();
+    set.contains(character)
 }

@@ -33,7 +33,8 @@ pub fn ties_broken(sql: &str, columns: &[usize], is_descending: bool) -> Option<
     Ast::SelectStmt(select.into()).deparse(Default::default()).ok()
 }
 
-/// The query with each table that it names giving its rows in a random order.
+/// The query with each table that it names, and each subquery in its own `FROM` that has no order,
+/// giving its rows in a random order.
 pub fn shuffled(sql: &str) -> Option<String> {
     let (mut tables, mut common) = (vec![], vec![]);
     find_tables(&serde_json::to_value(tree(sql)?).ok()?, &mut tables, &mut common);
@@ -49,7 +50,21 @@ pub fn shuffled(sql: &str) -> Option<String> {
         let subquery = format!("(SELECT * FROM {} ORDER BY random()) {alias}", &sql[whole..end]);
         shuffled.replace_range(whole..end, &subquery);
     }
-    (shuffled != sql).then_some(shuffled)
+    let (mut select, around) =
+        (tree(&shuffled)?, tree("SELECT * FROM (SELECT) s ORDER BY random()")?);
+    for query in select.from_clause.iter_mut().filter_map(subquery_of) {
+        if query.sort_clause.is_empty() {
+            let inner = std::mem::replace(query, around.clone());
+            *subquery_of(&mut query.from_clause[0])? = inner;
+        }
+    }
+    Ast::SelectStmt(select.into()).deparse(Default::default()).ok()
+}
+
+fn subquery_of(item: &mut Node) -> Option<&mut pb::SelectStmt> {
+    let Some(Ast::RangeSubselect(item)) = &mut item.node else { return None };
+    let Some(Ast::SelectStmt(query)) = &mut item.subquery.as_mut()?.node else { return None };
+    Some(query)
 }
 
 fn find_tables(node: &Json, tables: &mut Vec<Json>, common: &mut Vec<Json>) {

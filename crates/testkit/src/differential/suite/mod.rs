@@ -87,8 +87,10 @@ async fn run_script(cluster: &Cluster, suite: &Path, name: &str) -> Verdicts {
         .stderr(Stdio::null());
 
     let endpoints = [connect(&url(gateway)).await, cluster.connect_olap_to(DATABASE).await];
-    let mut witness =
-        Witness { script: name, endpoints, verdicts: Verdicts::default(), lent: vec![] };
+    // PostgreSQL refuses to prepare a transaction that has a temporary table, and scripts rely on that.
+    let lent = (!String::from_utf8_lossy(&text).to_lowercase().contains("prepare transaction"))
+        .then(Vec::new);
+    let mut witness = Witness { script: name, endpoints, verdicts: Verdicts::default(), lent };
     witness.begin().await;
     let mut psql = psql.spawn().expect("psql runs");
     relay::serve(&listener, gateway, psql.wait(), async |sql| witness.observe(sql).await).await;
@@ -96,7 +98,7 @@ async fn run_script(cluster: &Cluster, suite: &Path, name: &str) -> Verdicts {
     rows.batch_execute("SET default_transaction_read_only = off; RESET lock_timeout")
         .await
         .unwrap();
-    for table in &witness.lent {
+    for table in witness.lent.iter().flatten() {
         let _ = rows.batch_execute(&format!("DROP TABLE IF EXISTS \"{table}\" CASCADE")).await;
     }
     println!("{name}: {}", witness.verdicts.summary());
@@ -109,8 +111,8 @@ struct Witness<'a> {
     /// The transaction endpoint's session, and the analytic one's.
     endpoints: [Client; 2],
     verdicts: Verdicts,
-    /// Tables that the script meant to be temporary.
-    lent: Vec<String>,
+    /// Tables that the script meant to be temporary. `None` if they must stay so.
+    lent: Option<Vec<String>>,
 }
 
 impl Witness<'_> {
@@ -164,7 +166,7 @@ impl Witness<'_> {
             return None;
         }
         table.relpersistence = "p".to_owned();
-        self.lent.push(table.relname.clone());
+        self.lent.as_mut()?.push(table.relname.clone());
         create.deparse(Default::default()).ok()
     }
 }

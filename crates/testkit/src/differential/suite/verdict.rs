@@ -11,16 +11,8 @@ use crate::differential::{Answer, Endpoint, Row, difference_in};
 const SHUFFLES: usize = 16;
 
 /// A query is about the server itself if it has one of these in it.
-const OF_THE_SERVER: [&str; 8] = [
-    "version()",
-    "pg_backend_pid",
-    "pg_stat_activity",
-    "pg_settings",
-    "current_setting",
-    "pg_lock",
-    "txid_current",
-    "pg_current_xact_id",
-];
+const OF_THE_SERVER: [&str; 5] =
+    ["version()", "pg_backend_pid", "pg_stat_activity", "pg_settings", "pg_temp"];
 
 /// Each is a rule. Only the last is a failure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +21,8 @@ enum Verdict {
     SameError,
     /// With 0A000.
     Refused,
+    /// With 25006, as a standby would: it locks rows, takes a number from a sequence, or the like.
+    RefusedAsAWrite,
     /// The script held a lock on what the query reads, so PostgreSQL gave no answer to compare with.
     ExcusedAsLocked,
     /// The two endpoints are two servers.
@@ -44,7 +38,6 @@ enum Verdict {
 #[derive(Default)]
 pub struct Verdicts {
     counts: BTreeMap<Verdict, usize>,
-    differences: Vec<String>,
 }
 
 impl Verdicts {
@@ -52,13 +45,15 @@ impl Verdicts {
         let ours = ask(columns, sql).await;
         let verdict = if ours.code() == Some("0A000") {
             Verdict::Refused
+        } else if ours.code() == Some("25006") {
+            Verdict::RefusedAsAWrite
         } else {
             let theirs = ask(rows, sql).await;
             match disagreement(sql, &theirs, &ours, rows).await {
                 None if ours.code().is_none() => Verdict::SameRows,
                 None => Verdict::SameError,
                 Some(found) => excuse(sql, [&theirs, &ours], rows).await.unwrap_or_else(|| {
-                    self.differences.push(format!("{script}: {found}"));
+                    println!("{script}: {found}");
                     Verdict::Different
                 }),
             }
@@ -71,7 +66,6 @@ impl Verdicts {
             .counts
             .into_iter()
             .for_each(|(it, count)| *self.counts.entry(it).or_default() += count);
-        other.differences.iter().for_each(|found| println!("{found}"));
     }
 
     pub(super) fn summary(&self) -> String {

@@ -247,7 +247,10 @@ impl Sum {
             Unit::Second => self.add_time(whole, fraction, MICROS_PER_SECOND),
             Unit::Minute => self.add_time(whole, fraction, MICROS_PER_MINUTE),
             Unit::Hour => self.add_time(whole, fraction, MICROS_PER_HOUR),
-            Unit::Day => self.add_days(whole, fraction),
+            Unit::Day => {
+                self.days += whole;
+                self.add_time(0, fraction, MICROS_PER_DAY);
+            }
             Unit::Week => self.add_days(whole * 7, fraction * 7.0),
             Unit::Month => {
                 self.months += whole;

@@ -243,7 +243,13 @@ impl Clock {
 
 /// For a date, time or interval in a spelling that is not read here. Letters and spaces can be none.
 fn unknown_spelling(text: &str, ty: &PgType) -> Error {
-    if text.contains(|it: char| !it.is_alphabetic() && !is_space(it)) {
+    // These may come with a zone, or with one another.
+    let words = ["now", "today", "tomorrow", "yesterday", "epoch", "infinity", "allballs"];
+    let has_word =
+        text.split(is_space).any(|it| words.iter().any(|word| word.eq_ignore_ascii_case(it)));
+    if has_word && !matches!(ty, PgType::Interval(_)) && text.trim().contains(is_space)
+        || text.contains(|it: char| !it.is_alphabetic() && !is_space(it))
+    {
         return Error::unsupported(format!("the spelling \"{text}\" for type {ty}"));
     }
     invalid_datetime(text, ty)

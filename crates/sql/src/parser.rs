@@ -1,0 +1,140 @@
+//! PostgreSQL's own parser, called only on text that it is known to survive.
+//!
+//! It is C, so it cannot be stopped, allocates where nobody counts, and recurses without a limit.
+//! It is also of a later PostgreSQL than ours, and knows some spellings that ours rejects.
+
+use pg_query::protobuf::{RawStmt, ScanToken, Token};
+use types::{Error, Result, SqlState};
+
+/// So many are parsed in well under a second.
+const TOKENS_MAX: usize = 500_000;
+/// The same for finding the tokens, before it is known which marks are inside strings.
+const MARKS_MAX: usize = 2_000_000;
+const DEPTH_MAX: usize = 1500;
+
+/// What finding the tokens and parsing them need at most.
+const BYTES_PER_BYTE: usize = 8;
+const BYTES_PER_MARK: usize = 200;
+/// A node of the tree is 600 bytes, and a list has room for four, even that of a name's parts.
+const BYTES_PER_CONSTANT: usize = 1500;
+const BYTES_PER_TOKEN: usize = 4000;
+
+pub fn parse(text: &str) -> Result<Vec<RawStmt>> {
+    let too_long = || {
+        SqlState::PROGRAM_LIMIT_EXCEEDED
+            .error("the statement is too long: pass long lists as parameters")
+    };
+    // Between two tokens there is nearly always a space or a sign.
+    let marks =
+        text.bytes().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count();
+    if marks > MARKS_MAX {
+        return Err(too_long());
+    }
+    let text_bytes = text.len() * BYTES_PER_BYTE;
+    let tokens = quota::foreign(text_bytes + marks * BYTES_PER_MARK, || pg_query::scan(text));
+    let tokens = tokens.map_err(|error| syntax_error(error, true))?.tokens;
+    if tokens.len() > TOKENS_MAX {
+        return Err(too_long());
+    }
+    check_numbers(text, &tokens)?;
+    if depth(&tokens) > DEPTH_MAX {
+        return Err(SqlState::STATEMENT_TOO_COMPLEX.error("the statement is nested too deeply"));
+    }
+    let parse = || pg_query::parse(text, pg_query::ParserOptions::DEFAULT);
+    let tree_bytes = tokens.into_iter().map(|token| match token.token() {
+        Token::Ascii41 | Token::Ascii44 | Token::Ascii93 => 0,
+        Token::Iconst | Token::Fconst | Token::Sconst | Token::Param => BYTES_PER_CONSTANT,
+        _ => BYTES_PER_TOKEN,
+    });
+    let parsed = quota::foreign(text_bytes + tree_bytes.sum::<usize>(), parse);
+    Ok(parsed.map_err(|error| syntax_error(error, false))?.protobuf.stmts)
+}
+
+fn syntax_error(error: pg_query::Error, is_scanning: bool) -> Error {
+    let message = match error {
+        pg_query::Error::Parse(message) | pg_query::Error::Scan(message) => message,
+        other => other.to_string(),
+    };
+    // The library does not pass on the code.
+    match &message[..] {
+        "invalid Unicode escape" if is_scanning => SqlState::INVALID_ESCAPE_SEQUENCE.error(message),
+        it if it.starts_with("invalid byte sequence") => SqlState::NOT_IN_REPERTOIRE.error(message),
+        _ => SqlState::SYNTAX_ERROR.error(message),
+    }
+}
+
+/// Rejects `1_000` and `0x10`.
+fn check_numbers(text: &str, tokens: &[ScanToken]) -> Result<()> {
+    let numbers = tokens.iter().filter(|it| matches!(it.token(), Token::Iconst | Token::Fconst));
+    let mut numbers = numbers.filter_map(|it| text.get(it.start as usize..it.end as usize));
+    match numbers.find(|it| it.contains(['_', 'x', 'X', 'o', 'O', 'b', 'B'])) {
+        Some(number) => Err(SqlState::SYNTAX_ERROR
+            .error(format!("trailing junk after numeric literal at or near \"{number}\""))),
+        None => Ok(()),
+    }
+}
+
+/// What is between two brackets: a list of items, which the parser does not nest.
+#[derive(Default)]
+struct Level {
+    is_case: bool,
+    /// Set operations and joins, each of which nests all that came before it.
+    chained: usize,
+    deepest_item: usize,
+    /// Of the item that is being read.
+    operators: usize,
+    deepest_bracket: usize,
+    /// `BETWEEN`s that wait for their `AND`, which then ends no item.
+    betweens: usize,
+}
+
+impl Level {
+    fn end_item(&mut self) {
+        self.deepest_item = self.depth() - self.chained;
+        (self.operators, self.deepest_bracket, self.betweens) = (0, 0, 0);
+    }
+
+    fn depth(&self) -> usize {
+        self.chained + self.deepest_item.max(self.operators + self.deepest_bracket)
+    }
+}
+
+/// The parse tree is no deeper than a small multiple of this.
+fn depth(tokens: &[ScanToken]) -> usize {
+    use Token as T;
+    let (mut level, mut outer) = (Level::default(), vec![]);
+    let close = |level: &mut Level, outer: &mut Vec<Level>| {
+        let inside = std::mem::replace(level, outer.pop().unwrap_or_default());
+        level.deepest_bracket = level.deepest_bracket.max(inside.depth() + 1);
+        inside.is_case
+    };
+    let mut is_name = false;
+    for token in
+        tokens.iter().map(ScanToken::token).filter(|it| !matches!(it, T::SqlComment | T::CComment))
+    {
+        match token {
+            _ if is_name && token != T::Ascii40 => {}
+            T::Ascii40 | T::Ascii91 | T::Case => outer.push(std::mem::replace(
+                &mut level,
+                Level { is_case: token == T::Case, ..Level::default() },
+            )),
+            // `CASE` and `END` can name a result column too, and then match nothing.
+            T::Ascii41 | T::Ascii93 => while close(&mut level, &mut outer) {},
+            T::EndP if level.is_case => _ = close(&mut level, &mut outer),
+            T::Between => {
+                (level.operators, level.betweens) = (level.operators + 1, level.betweens + 1)
+            }
+            T::And if level.betweens > 0 => level.betweens -= 1,
+            T::Ascii44 | T::And | T::Or | T::When => level.end_item(),
+            T::Ascii59 => level = Level { deepest_item: level.depth(), ..Level::default() },
+            T::Union | T::Intersect | T::Except | T::Join => {
+                level.end_item();
+                level.chained += 1;
+            }
+            T::Ident | T::Iconst | T::Fconst | T::Sconst | T::Param | T::Ascii46 => {}
+            _ => level.operators += 1,
+        }
+        is_name = token == T::Ascii46;
+    }
+    outer.iter().chain([&level]).map(|level| level.depth() + 1).sum()
+}

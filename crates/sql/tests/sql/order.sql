@@ -1,0 +1,44 @@
+-- What follows from the order of rows, and from how often an expression is computed.
+create table o (c int, ts int, items text[])
+insert into o values (1, 1, '{a}'), (1, 2, '{b,c,d}'), (2, 3, '{e,f}'), (2, 0, null)
+
+-- Sets are made after the sort, unless it needs them.
+SELECT DISTINCT ON (c) c, unnest(items) FROM o ORDER BY c, ts DESC
+SELECT DISTINCT ON (c) c, unnest(items) u FROM o ORDER BY c, u DESC
+select distinct on (c) c, generate_series(1, 1 + c) * 0 from o
+SELECT c, generate_series(1, 10) FROM o ORDER BY ts DESC LIMIT 3 OFFSET 2
+SELECT ts, generate_series(3, 1, -1), unnest(items) FROM o ORDER BY ts DESC
+SELECT ts, generate_series(generate_series(2, 1, -1), 0, -1) FROM o ORDER BY ts
+SELECT c, generate_series(2, 1, -1) FROM o GROUP BY c ORDER BY sum(ts), c DESC FETCH FIRST 1 ROW WITH TIES
+SELECT unnest(items) FROM (SELECT * FROM o ORDER BY ts DESC) t LIMIT 4
+SELECT array_agg(u) FROM (SELECT unnest(items) u FROM o ORDER BY ts DESC) t
+SELECT ts, (SELECT generate_series(9, 1, -1) + b.ts FROM o b WHERE b.c = o.c ORDER BY b.ts DESC LIMIT 1 OFFSET 1) FROM o ORDER BY 1
+
+-- A sorted subquery breaks the ties of whatever sorts it again.
+select c, ts, row_number() over (partition by c) from (select * from o order by c, ts desc) t
+select c, ts, lag(ts) over w, rank() over w, sum(ts) over w, array_agg(ts) over w, last_value(ts) over w
+    from (select * from o order by c, ts desc) t window w as (order by c)
+select c, first_value(ts) over (partition by c), count(*) over (partition by c) from (select * from o order by c, ts desc) t
+select distinct on (c) c, ts from (select * from o order by c, ts desc) t
+SELECT c, ts FROM (SELECT * FROM o ORDER BY c, ts DESC) t ORDER BY c
+select c, ts from (select * from o order by c, ts desc) t order by c fetch first 1 row with ties
+select c, row_number() over (order by c) from (select * from o order by ts desc) t group by c
+select 1.0 union select 1.00 union select 1.000
+select 1.00 intersect select 1.0
+
+-- A volatile call has one value for each row.
+select abs(sum(s * (1 - 2 * g))) < 1e-9 from (select grouping(c) g, sum(random()) s from o group by rollup (c)) t
+select count(distinct n) from (select sum(n) n from (select grouping(c) g, count(case when random() < 0.5 then 1 end) n
+    from generate_series(1, 1000) c group by rollup (c)) t group by g) t
+select avg(case when random() < 0.5 then 1 end)::int from generate_series(1, 1000)
+select bool_and(a = 1) from (select avg(case when random() < 0.5 then 1 end) over (partition by n % 7) a from generate_series(1, 1000) n) t
+
+-- A subquery does not fail for a row that never reaches its branch.
+select coalesce(nullif(ts, 1), (select max(b.c / (o.ts - 2)) from o b)) from o
+select case when ts > 0 then (select sum(b.c / o.ts) from o b) else -1 end from o
+select case when ts = 0 then false else exists (select from o b group by c having sum(b.c) / o.ts > 0) end from o
+select case when (select count(*) from o where c > 9) > 0 then (select 100 / count(*) from o where c > 9) end
+select case when c > 9 then (select ts from o) end from o
+select case when c > 1 then (select ts from o) end from o
+select sum(case when ts <> 0 then (select min(b.c / o.ts) from o b) end) from o
+select case when c = 1 then 5 between symmetric ts and (select sum(b.c / o.c) from o b) end from o

@@ -1,0 +1,37 @@
+-- What PostgreSQL rejects is not answered, and what it accepts is not called wrong.
+create table o (c int, ts int)
+insert into o values (1, 1), (1, 2), (2, 1)
+create table y as select 7 n
+select (select * from (select 1 as a) t), (select t.* from (select 1 as b) t)::text, (values (1))
+select v.* from o, lateral (values (o.*)) v
+select v.* from o, lateral (values (o.*, 1), (1, o.*)) v
+select interval '1.999999999999999999 days', interval '-0.999999999999999999 days', interval '1.999999999999999999 weeks'
+select trim_scale(variance(a) * 1e1000) from unnest(array[0, 3e-500, -3e-500, 4e-500 - 1e-16383, -4e-500 + 1e-16383]) a -- refused
+select variance(a) from unnest(array[9e131071, 9e131071 + 1]) a -- refused
+select 1 where 2 + all (select 2)
+select 1 where 2 + any (array[2])
+select string_agg(distinct c::text, ',' order by c) from o
+select ('{}'::int[])[1][2][3][4][5][6][7]
+select ('[1]'::jsonb)[1.0]
+select count(*) over w from o window w as (), w as ()
+select row() = row()
+select text(row(1, 2))
+select * from (select 1)
+select 1_000
+select 0x10
+select E'\u061'
+select * from o x cross join (y x cross join lateral (select x.n) s)
+select 'tomorrow EST'::timestamptz -- refused
+select generate_series('2022-01-01'::timestamp, 'infinity', '1000 years') limit 1 -- refused
+select count(*), min(n), max(n) from generate_series(9223372036854775807, -9223372036854775807, -4000000000000000000) n
+select * from generate_series(5, 1), generate_series(1, 2, -1) b
+select * from generate_series(2, 1, 3)
+select * from generate_series(1, 2, 0)
+
+with recursive x as (select * from y), y as (select 1) select * from x -- refused
+with recursive t (j) as (with s as (select 1 i) select i from s union all select j + 1 from t where j < 3) select * from t
+with recursive x (n) as (select 1 union all select x.n + 1 from y left join x on true where x.n < 3) select * from x -- refused
+with recursive x (n) as (select 1 union all select max(n) + 1 from x having max(n) < 3) select * from x -- refused
+with recursive x (n) as (select 1 union all select 2 from y where 1 in (select n from x)) select * from x -- refused
+with recursive x (n) as (select 1 union all select n + 1 from x for update) select * from x -- refused
+with recursive x (t) as (select 'a' collate "C" union all select (t || 'c') collate "POSIX" from x where length(t) < 3) select * from x
