@@ -110,11 +110,11 @@ pub struct QueryConfig {
     /// retention is shorter.
     #[serde(with = "humantime_serde")]
     pub lake_grace: Duration,
-    /// The bound on what a node's running queries hold in memory together.
+    /// The limit on a node's resident memory. Statements may use all that the tails and caches do not.
     pub memory_bytes: u64,
-    /// How much of its tails a node keeps in memory. The rest is spilled.
+    /// How much of its tails a node keeps in memory, if that is less than an eighth. The rest is spilled.
     pub tail_memory_bytes: u64,
-    /// The bound on the columns of the lake's files that are kept decoded in memory.
+    /// The bound on the columns of the lake's files that are kept decoded, if that is less than a fifth.
     pub decoded_bytes: u64,
     /// The bound on spilled tails on local disk, and again on what queries spill.
     pub spill_bytes: u64,
@@ -126,11 +126,41 @@ pub struct QueryConfig {
     pub roles_age_max: Duration,
 }
 
+impl QueryConfig {
+    /// With less, the program's own code and threads leave statements nothing.
+    pub const MEMORY_BYTES_MIN: u64 = 200_000_000;
+
+    /// The same, with the tails and the cache held to their shares of the memory.
+    pub fn within_memory(&self) -> QueryConfig {
+        QueryConfig {
+            tail_memory_bytes: self.tail_memory_bytes.min(self.memory_bytes / 8),
+            decoded_bytes: self.decoded_bytes.min(self.memory_bytes / 5),
+            ..self.clone()
+        }
+    }
+
+    /// The share of the addresses of changed rows, which are never spilled. An update takes 24 bytes.
+    pub fn address_bytes(&self) -> u64 {
+        self.memory_bytes / 8
+    }
+
+    /// The limit on a PostgreSQL backend that answers a query on the system catalogs. It is a process
+    /// of its own, and so beside the node's limit.
+    pub fn catalog_query_bytes(&self) -> u64 {
+        (self.memory_bytes / 32).max(64 << 20)
+    }
+
+    /// The share of the footers and indexes of the lake's files.
+    pub fn index_bytes(&self) -> u64 {
+        self.memory_bytes / 32
+    }
+}
+
 impl Default for QueryConfig {
     fn default() -> QueryConfig {
         QueryConfig {
             lake_grace: Duration::from_secs(60),
-            memory_bytes: 8 << 30,
+            memory_bytes: 16 << 30,
             tail_memory_bytes: 1 << 30,
             roles_age_max: Duration::from_secs(60),
             decoded_bytes: 4 << 30,

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use prometheus::PullingGauge;
 
-pub use quota::{Allocator, Holder, Stop, Work, allocated_bytes, free_bytes};
+pub use quota::{Allocator, Holder, Stop, Work, allocated_bytes, free_bytes, limit_child};
 
 /// For a process whose global allocator is [`Allocator`].
 pub fn limit(bytes: u64) -> Result<()> {

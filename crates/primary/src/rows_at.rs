@@ -85,7 +85,8 @@ impl PrivateRows {
         position: Lsn,
     ) -> Result<PrivateRows> {
         let standby = Standby::at(cluster, position).await?;
-        let settings = Settings::for_private_standby(&cluster.postgres)?;
+        let mut settings = Settings::for_private_standby(&cluster.postgres)?;
+        settings.memory_bytes_max = Some(cluster.query.catalog_query_bytes());
         let directory = standby.directory(scratch_dir, &settings).await?;
         let opened = File::open(directory.path())?;
         let mut server = standby.spawn(directory, &settings, PRIVATE_CACHE_BYTES)?;

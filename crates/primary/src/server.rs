@@ -70,6 +70,9 @@ impl Server {
         // In a group of its own, it is not told of a Ctrl-C before the gate has been shut.
         command.stdin(Stdio::null()).stdout(Stdio::null()).process_group(0);
         command.stderr(node::logs::for_postgres()?);
+        if let Some(bytes) = settings.memory_bytes_max {
+            node::memory::limit_child(&mut command, bytes);
+        }
         shim.launch(&mut command, channel, &settings.pinned);
         let postmaster =
             Command::from(command).kill_on_drop(true).spawn().context("cannot run PostgreSQL")?;

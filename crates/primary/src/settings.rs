@@ -104,6 +104,8 @@ pub struct Settings {
     adjustable: Vec<(String, String)>,
     /// Leave out what ALTER SYSTEM has stored.
     pub ignore_stored: bool,
+    /// The limit on each process's private memory.
+    pub memory_bytes_max: Option<u64>,
     /// Who may connect, as the leading fields of the lines of `pg_hba.conf`.
     admission: &'static [&'static str],
     tls: Tls,
@@ -148,6 +150,7 @@ impl Settings {
             pinned,
             adjustable: Vec::new(),
             ignore_stored: false,
+            memory_bytes_max: None,
             admission: ANYONE,
             tls: Tls::default(),
             gateway_key: None,

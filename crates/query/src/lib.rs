@@ -46,18 +46,18 @@ pub const SQL_THREAD: &str = "sql";
 
 const CATALOG_PATH: &str = "/catalog";
 const TABLES_LISTED: usize = 200;
-const LAKE_MEMORY_BYTES: u64 = 512 << 20;
 
 /// Runs the query role.
 pub async fn run(config: NodeConfig) -> Result<()> {
-    let (cluster, limits) = (&config.cluster, &config.cluster.query);
+    let (cluster, limits) = (&config.cluster, &config.cluster.query.within_memory());
+    node::memory::limit(limits.memory_bytes)?;
     let listener = node::config::listen(&config.me()?.address).await?.into_std()?;
     let spill = config.dir.join("spill");
     let _ = std::fs::remove_dir_all(&spill);
     std::fs::create_dir_all(&spill)
         .with_context(|| format!("cannot create {}", spill.display()))?;
 
-    let cache = CacheLimits { disk_bytes: limits.cache_bytes, memory_bytes: LAKE_MEMORY_BYTES };
+    let cache = CacheLimits { disk_bytes: limits.cache_bytes, memory_bytes: limits.index_bytes() };
     let store = node::bucket::open(&cluster.store)?;
     let lake = Lake::open(store, cluster.epoch, &config.dir.join("cache"), cache)?;
     let space = Space::new(spill.clone(), limits);
@@ -91,12 +91,12 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         loop {
             positions.probe().await;
             server.catalogs.stop_idle_servers();
-            METRICS.memory_bytes.set(server.engine.memory_bytes() as i64);
+
             METRICS.decoded_bytes.set(server.files.decoded.bytes() as i64);
         }
     };
 
-    let serving = threads.small.spawn(server.clone().serve(listener));
+    let serving = threads.sessions.spawn(server.clone().serve(listener));
     tokio::select! {
         outcome = serving => outcome,
         outcome = tokio::spawn(follower::follow(positions.clone())) => outcome,

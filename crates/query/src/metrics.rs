@@ -56,7 +56,10 @@ fn register() -> prometheus::Result<Metrics> {
             name("tables_behind"),
             "Tables that have not reached the node's position"
         )?,
-        memory_bytes: register_int_gauge!(name("memory_bytes"), "Held by running queries")?,
+        memory_bytes: register_int_gauge!(
+            name("memory_bytes"),
+            "Declared by the operators of running queries"
+        )?,
         waiting: register_int_gauge_vec!(
             name("waiting"),
             "Queries that wait for a turn",

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::datasource::MemTable;
 use parking_lot::Mutex;
+use quota::Holder;
 use rows::Catalog;
 use sql::Relation;
 use subtle::ConstantTimeEq;
@@ -37,6 +38,8 @@ pub struct Occupant {
     pub cancel: Notify,
     pub terminate: CancellationToken,
     pub activity: Mutex<Activity>,
+    /// What its statements, cursors and buffers are charged to.
+    pub memory: Arc<Holder>,
     client: SocketAddr,
     start: i64,
 }
@@ -71,9 +74,9 @@ pub struct Neighbours {
 impl Sessions {
     pub fn take_seat(self: &Arc<Self>, identity: Identity, client: SocketAddr) -> Result<Seat> {
         let mut all = self.0.lock();
-        if all.len() >= SESSIONS_MAX {
+        let Some(memory) = Holder::new().filter(|_| all.len() < SESSIONS_MAX) else {
             return Err(SqlState::TOO_MANY_CONNECTIONS.error("sorry, too many clients already"));
-        }
+        };
         let mut processes = std::iter::repeat_with(|| rand::random_range(1..1 << 22));
         let process = processes.find(|it| !all.contains_key(it)).expect("it is endless");
         let occupant = Arc::new(Occupant {
@@ -82,6 +85,7 @@ impl Sessions {
             cancel: Notify::new(),
             terminate: CancellationToken::new(),
             activity: Mutex::default(),
+            memory,
             client,
             start: now(),
         });

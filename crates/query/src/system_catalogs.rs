@@ -2,12 +2,12 @@
 //!
 //! They go to a small read-only PostgreSQL that this node starts on the pageservers' pages at the
 //! statement's position, and reaches as the session's own role. So the answer is PostgreSQL's, and the
-//! primary does no work for it.
+//! primary does no work for it. The same PostgreSQL is asked before a user is told that a query is wrong.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use base::Lsn;
@@ -17,8 +17,10 @@ use futures::TryStreamExt;
 use node::ClusterConfig;
 use parking_lot::Mutex;
 use primary::PrivateRows;
+use rows::Catalog;
 use sql::{Description, Field, Introspection};
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage, Statement};
 use tokio_util::task::AbortOnDropHandle;
@@ -32,6 +34,8 @@ use crate::tables::Tables;
 const QUERIES_MAX: usize = 8;
 const SERVERS_KEPT_MAX: usize = 2;
 const SERVER_KEPT: Duration = Duration::from_secs(10);
+/// After this an error goes to the client as the binder made it.
+const REVIEW_TIME_MAX: Duration = Duration::from_secs(5);
 const RESULT_BYTES_MAX: usize = 64 << 20;
 
 /// How the names begin of catalogs that hold secrets or tables' values, or that would describe the
@@ -47,7 +51,7 @@ const CLOSED_RELATIONS: [&str; 21] = [
     "pg_ident_",
     "pg_largeobject",
     "pg_locks",
-    "pg_prepared_statements",
+    "pg_prepared_",
     "pg_replication_",
     "pg_shadow",
     "pg_shmem_",
@@ -84,13 +88,20 @@ pub struct SystemCatalogs {
     cluster: ClusterConfig,
     dir: PathBuf,
     turns: Semaphore,
-    /// With when each was last asked for, the most recent first.
-    servers: Mutex<VecDeque<(Lsn, Instant, Server)>>,
+    /// The most recently asked for first.
+    servers: Mutex<VecDeque<Kept>>,
+}
+
+struct Kept {
+    position: Lsn,
+    catalog: Weak<Catalog>,
+    used_at: Instant,
+    server: Server,
 }
 
 /// One query's use of a server. Dropping it stops the query.
 pub struct Visit<'a> {
-    query: &'a Introspection,
+    sql: &'a str,
     zone: Zone,
     client: Client,
     _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
@@ -109,7 +120,7 @@ impl SystemCatalogs {
     }
 
     pub fn stop_idle_servers(&self) {
-        self.servers.lock().retain(|(_, used_at, _)| used_at.elapsed() < SERVER_KEPT);
+        self.servers.lock().retain(|kept| kept.used_at.elapsed() < SERVER_KEPT);
     }
 
     /// Fails unless the query is one that may be asked.
@@ -127,9 +138,66 @@ impl SystemCatalogs {
             return Err(Error::unsupported(format!("system catalog \"{name}\"")));
         }
 
+        let visit = self.connect(&query.sql, self.server_at(tables), tables, session).await?;
+        let (called, attributes) =
+            (Vec::from_iter(&query.functions), Vec::from_iter(&query.attributes));
+        let names = [(&called as _, Type::NAME_ARRAY), (&attributes as _, Type::NAME_ARRAY)];
+        if let Some(row) =
+            visit.client.query_typed(CLOSED_FUNCTION, &names).await.map_err(relayed)?.first()
+        {
+            let name: &str = row.try_get(0).map_err(relayed)?;
+            return Err(Error::unsupported(format!(
+                "function {name} in a query on the system catalogs"
+            )));
+        }
+        Ok(visit)
+    }
+
+    /// What to tell the client of a query that our binder takes to be wrong. The binder knows only a part
+    /// of SQL, so it is wrong only if PostgreSQL cannot prepare it either.
+    pub async fn review(
+        &self,
+        sql: &str,
+        types: &[u32],
+        ours: Error,
+        tables: &Tables,
+        session: &sql::Session,
+    ) -> Error {
+        // No row is read, so a server at any position will do that has the same definitions.
+        let is_alike = |kept: &&Kept| {
+            kept.server.initialized()
+                && kept.catalog.as_ptr() == Arc::as_ptr(tables.reading.catalog())
+        };
+        let alike = self.servers.lock().iter().find(is_alike).map(|kept| kept.server.clone());
+        let prepare = async {
+            let server = alike.unwrap_or_else(|| self.server_at(tables));
+            let visit = self.connect(sql, server, tables, session).await.ok()?;
+            Some(visit.prepare(types.iter().copied()).await)
+        };
+        match timeout(REVIEW_TIME_MAX, prepare).await {
+            Ok(Some(Ok(_))) => {
+                Error::unsupported(format!("this query, which PostgreSQL accepts (here: {ours}),"))
+            }
+            Ok(Some(Err(theirs)))
+                if theirs.code != ours.code
+                    && (blames_query(&theirs)
+                        || theirs.code == SqlState::FEATURE_NOT_SUPPORTED) =>
+            {
+                theirs
+            }
+            _ => ours,
+        }
+    }
+
+    async fn connect<'a>(
+        &'a self,
+        sql: &'a str,
+        server: Server,
+        tables: &Tables,
+        session: &sql::Session,
+    ) -> Result<Visit<'a>> {
         let ((user, database), position) = (tables.login_at_position()?, tables.reading.position());
         let turn = self.turns.acquire().await.map_err(Error::internal)?;
-        let server = self.server_at(position);
         let start = || PrivateRows::start(&self.cluster, &self.dir, position);
         let rows = server.get_or_try_init(start).await.map_err(|error| {
             SqlState::IO_ERROR
@@ -137,36 +205,34 @@ impl SystemCatalogs {
         })?;
         let mut config = tokio_postgres::Config::new();
         config.host_path(rows.socket_dir()).user(user).dbname(database).options(
-            "-c search_path=pg_catalog -c standard_conforming_strings=on -c client_connection_check_interval=1s",
+            "-c search_path=pg_catalog -c standard_conforming_strings=on -c client_connection_check_interval=200ms",
         );
         let (client, connection) = config.connect(NoTls).await.map_err(relayed)?;
         let connection = AbortOnDropHandle::new(tokio::spawn(connection));
 
-        let (called, attributes) =
-            (Vec::from_iter(&query.functions), Vec::from_iter(&query.attributes));
-        let names = [(&called as _, Type::NAME_ARRAY), (&attributes as _, Type::NAME_ARRAY)];
-        if let Some(row) =
-            client.query_typed(CLOSED_FUNCTION, &names).await.map_err(relayed)?.first()
-        {
-            let name: &str = row.try_get(0).map_err(relayed)?;
-            return Err(Error::unsupported(format!(
-                "function {name} in a query on the system catalogs"
-            )));
-        }
         let set =
             |name| format!("set_config('{name}', {}, false)", literal(&session.settings[name]));
         let settings = format!("SELECT {}", PASSED_SETTINGS.map(set).join(", "));
         client.batch_execute(&settings).await.map_err(relayed)?;
         let zone = session.zone.clone();
-        Ok(Visit { query, zone, client, _connection: connection, _server: server, _turn: turn })
+        Ok(Visit { sql, zone, client, _connection: connection, _server: server, _turn: turn })
     }
 
-    fn server_at(&self, position: Lsn) -> Server {
+    fn server_at(&self, tables: &Tables) -> Server {
+        let (position, catalog) =
+            (tables.reading.position(), Arc::downgrade(tables.reading.catalog()));
         let mut servers = self.servers.lock();
-        let known = servers.iter().position(|(at, _, _)| *at == position);
-        let server =
-            known.and_then(|index| servers.remove(index)).map(|(_, _, it)| it).unwrap_or_default();
-        servers.push_front((position, Instant::now(), server.clone()));
+        let known = servers.iter().position(|kept| kept.position == position);
+        let server = known
+            .and_then(|index| servers.remove(index))
+            .map(|kept| kept.server)
+            .unwrap_or_default();
+        servers.push_front(Kept {
+            position,
+            catalog,
+            used_at: Instant::now(),
+            server: server.clone(),
+        });
         servers.truncate(SERVERS_KEPT_MAX);
         server
     }
@@ -219,12 +285,12 @@ impl Visit<'_> {
 
     async fn prepare(&self, oids: impl Iterator<Item = u32>) -> Result<Statement> {
         let types: Vec<_> = oids.map(|oid| Type::from_oid(oid).unwrap_or(Type::UNKNOWN)).collect();
-        self.client.prepare_typed(&self.query.sql, &types).await.map_err(relayed)
+        self.client.prepare_typed(self.sql, &types).await.map_err(relayed)
     }
 
     fn script(&self, parameters: &[(PgType, Value)]) -> Result<String> {
         if parameters.is_empty() {
-            return Ok(self.query.sql.clone());
+            return Ok(self.sql.to_owned());
         }
         let (mut types, mut values) = (Vec::new(), Vec::new());
         for (ty, value) in parameters {
@@ -237,10 +303,15 @@ impl Visit<'_> {
         Ok(format!(
             "PREPARE q ({}) AS {}; EXECUTE q ({})",
             types.join(", "),
-            self.query.sql,
+            self.sql,
             values.join(", ")
         ))
     }
+}
+
+/// Whether an error says that a query breaks SQL's rules, or names what does not exist.
+pub fn blames_query(error: &Error) -> bool {
+    error.code.0.starts_with("42") && error.code != SqlState::INSUFFICIENT_PRIVILEGE
 }
 
 fn columns_of(statement: &Statement, zone: &Zone) -> Vec<Field> {

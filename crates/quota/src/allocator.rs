@@ -56,12 +56,31 @@ pub(crate) fn charge_to(tag: Tag) {
     COUNTS.with(|counts| counts.tag.replace(tag).charge(counts.own_bytes.take()));
 }
 
-/// Counts memory that this allocator does not hand out.
-pub(crate) fn charge_foreign(bytes: isize) {
-    COUNTS.with(|counts| {
-        counts.add(counts.tag.get(), bytes);
-        counts.settle();
-    })
+/// Stands for all that its thread allocates while it lives, here or in C.
+pub(crate) struct Estimate(Tag, isize);
+
+impl Estimate {
+    pub fn charge_if(bytes: usize, has_room: impl FnOnce() -> bool) -> Option<Estimate> {
+        let _alone = ADMITTING.lock();
+        has_room().then(|| {
+            COUNTS.with(|counts| {
+                counts.add(counts.tag.get(), bytes.cast_signed());
+                counts.settle();
+                counts.until_step.set(usize::MAX);
+                Estimate(counts.tag.get(), bytes.cast_signed())
+            })
+        })
+    }
+}
+
+impl Drop for Estimate {
+    fn drop(&mut self) {
+        COUNTS.with(|counts| {
+            counts.add(self.0, -self.1);
+            counts.settle();
+            counts.until_step.set(STEP_BYTES);
+        })
+    }
 }
 
 impl Counts {

@@ -7,6 +7,8 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::Instant;
@@ -15,6 +17,8 @@ use crate::allocator::allocated_bytes;
 
 /// This part of the limit is left for what is never refused, and for stopped work on its way out.
 const MARGIN: usize = 8;
+/// A holder of no more than this part of the limit may use half of the margin.
+const SMALL_HOLDING: usize = 128;
 /// The kernel is asked again whenever this part of the limit has been allocated.
 const MEASURING_STEP: usize = 64;
 /// Giving memory back to the kernel takes locks that allocations wait for. Unless a step more has been
@@ -58,6 +62,18 @@ pub fn limit_memory(bytes: usize) -> std::io::Result<()> {
     Ok(())
 }
 
+/// Limits the private memory of the program, and of each process that it starts.
+pub fn limit_child(command: &mut Command, bytes: u64) {
+    let limit = libc::rlimit { rlim_cur: bytes, rlim_max: bytes };
+    // SAFETY: the closure makes one system call, which is allowed between fork and exec.
+    unsafe {
+        command.pre_exec(move || match libc::setrlimit(libc::RLIMIT_DATA, &limit) {
+            0 => Ok(()),
+            _ => Err(std::io::Error::last_os_error()),
+        })
+    };
+}
+
 /// How much work could still take. It is exact only where it is less than `wanted_bytes`.
 pub fn free_bytes(wanted_bytes: usize) -> usize {
     let Some(limit) = LIMIT.get() else { return usize::MAX };
@@ -70,6 +86,14 @@ pub fn free_bytes(wanted_bytes: usize) -> usize {
         limit.trim();
     }
     free()
+}
+
+/// Whether a holder that is refused its share is small enough to go on in the margin.
+pub(crate) fn has_margin_for(held_bytes: usize) -> bool {
+    LIMIT.get().is_some_and(|Limit { bytes, .. }| {
+        held_bytes <= bytes / SMALL_HOLDING
+            && used_bytes() + held_bytes <= bytes - bytes / MARGIN / 2
+    })
 }
 
 fn used_bytes() -> usize {

@@ -6,7 +6,7 @@ use std::panic::resume_unwind;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
-use crate::allocator::{self, STEP_BYTES};
+use crate::allocator::{self, Estimate, STEP_BYTES};
 use crate::holder::Tag;
 use crate::{Holder, process};
 
@@ -128,7 +128,9 @@ impl Work {
         let needed =
             if manner == Manner::Shared { asked_bytes } else { holder.needs_free(asked_bytes) };
         let free_bytes = process::free_bytes(needed);
-        if free_bytes < needed {
+        if free_bytes < needed
+            && !process::has_margin_for(holder.bytes().saturating_add(asked_bytes))
+        {
             self.stop(Stop::OutOfMemory { held_bytes: holder.bytes(), asked_bytes, free_bytes });
         }
     }
@@ -167,21 +169,16 @@ pub async fn shared<T>(part: impl Future<Output = T>) -> T {
 /// For a call into C that needs at most so much memory. It is made only if there is room for that,
 /// and then runs to its end.
 pub fn foreign<T>(bytes: usize, call: impl FnOnce() -> T) -> T {
-    struct Charge(isize);
-    impl Drop for Charge {
-        fn drop(&mut self) {
-            allocator::charge_foreign(-self.0);
-        }
-    }
     let Some(work) = Work::current().filter(|_| bytes >= STEP_BYTES) else {
         let _before = Before::entering(Work::current(), Manner::Foreign);
         return call();
     };
-    work.check_room(bytes, Manner::Own);
+    let estimate = Estimate::charge_if(bytes, || {
+        work.check_room(bytes, Manner::Own);
+        work.stopped().is_none()
+    });
     checkpoint();
-    let _before = Before::entering(Some(work), Manner::Foreign);
-    allocator::charge_foreign(bytes.cast_signed());
-    let _charge = Charge(bytes.cast_signed());
+    let _scope = (estimate, Before::entering(Some(work), Manner::Foreign));
     call()
 }
 

@@ -43,7 +43,9 @@ fn work_is_stopped_within_the_limit_however_it_allocates() {
 
     // What one holder keeps stays its own, whichever thread frees it, and leaves room for another.
     let (hoarder, mut hoard) = (Holder::new().unwrap(), vec![]);
-    end_of(&Work::new(hoarder.clone()), || (0..).for_each(|_| hoard.push(vec![1u8; 1 << 20])));
+    end_of(&Work::new(hoarder.clone()), || {
+        (0..u64::MAX).for_each(|_| hoard.push(vec![1u8; 1 << 20]))
+    });
     assert!(hoarder.bytes() > LIMIT_BYTES / 2, "it got only {}", hoarder.bytes());
     Work::new(Holder::new().unwrap()).run(|| black_box(vec![1u8; LIMIT_BYTES / 16]));
     std::thread::spawn(move || drop(hoard)).join().unwrap();
@@ -52,7 +54,7 @@ fn work_is_stopped_within_the_limit_however_it_allocates() {
     let endless = Work::new(hoarder);
     let reason = end_of(&endless, || {
         endless.stop(Stop::Abandoned);
-        (0..).for_each(|n: u64| drop(black_box(n.to_string())));
+        (0..u64::MAX).for_each(|n| drop(black_box(n.to_string())));
     });
     assert_eq!(reason, Stop::Abandoned);
 }

@@ -66,7 +66,7 @@ pub struct UpOptions {
     /// The limit on each pageserver's memory, with all its processes; at least 2GB [default: 16GiB]
     #[arg(long, value_name = "SIZE")]
     pageserver_memory: Option<ByteSize>,
-    /// The bound on the memory of each query node's running queries [default: 8GiB]
+    /// The limit on each query node's memory, for queries, caches and all else [default: 16GiB]
     #[arg(long, value_name = "SIZE")]
     query_memory: Option<ByteSize>,
     /// How many sessions at a time get a backend of their own; those beyond share [default: 32]
@@ -298,6 +298,10 @@ impl UpOptions {
         ensure!(
             cluster.pageserver.memory_bytes >= PageserverConfig::MEMORY_BYTES_MIN,
             "--pageserver-memory must be at least 2GB"
+        );
+        ensure!(
+            cluster.query.memory_bytes >= QueryConfig::MEMORY_BYTES_MIN,
+            "--query-memory must be at least 200MB"
         );
         cluster.postgres.settings.extend(self.set.iter().cloned());
         cluster.use_tls(self.adjusted_tls(&cluster.tls)?);

@@ -1,34 +1,24 @@
-//! Shares the node's memory among queries, so that no few of them can take it all.
+//! Tells sorts and aggregates when to spill.
 //!
-//! A query may hold a few times what it leaves free. One alone gets most of it, several large ones
-//! tend to equal shares, and there is always some left for a small one that comes later.
+//! The bound on a query's memory is the allocator's, which counts what no operator declares. This
+//! only makes those that can spill do so well before they come to it.
 
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytesize::ByteSize;
 use datafusion::common::{Result, resources_err};
-use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
+use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 
-const HELD_FOR_EACH_FREE_BYTE: usize = 3;
+use crate::metrics::METRICS;
 
-#[derive(Debug)]
-pub struct NodeMemory {
-    pub held: AtomicUsize,
-    pub bytes_max: usize,
-}
+/// Spilling sorts and copies what it is about to write, so it needs room of its own.
+const FREE_FOR_EACH_SPILLABLE_BYTE: usize = 2;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct QueryMemory {
-    node: Arc<NodeMemory>,
-    held: AtomicUsize,
-}
-
-impl QueryMemory {
-    pub fn new(node: Arc<NodeMemory>) -> QueryMemory {
-        QueryMemory { node, held: AtomicUsize::new(0) }
-    }
+    declared: AtomicUsize,
+    spillable: AtomicUsize,
 }
 
 impl MemoryPool for QueryMemory {
@@ -36,68 +26,49 @@ impl MemoryPool for QueryMemory {
         "a query's share"
     }
 
-    fn grow(&self, _: &MemoryReservation, bytes: usize) {
-        self.held.fetch_add(bytes, Relaxed);
-        self.node.held.fetch_add(bytes, Relaxed);
-    }
-
-    fn shrink(&self, _: &MemoryReservation, bytes: usize) {
-        self.held.fetch_sub(bytes, Relaxed);
-        self.node.held.fetch_sub(bytes, Relaxed);
-    }
-
-    fn try_grow(&self, _: &MemoryReservation, bytes: usize) -> Result<()> {
-        let wanted = self.reserved().saturating_add(bytes);
-        let granted = self.node.held.fetch_update(Relaxed, Relaxed, |by_all| {
-            let free = self.node.bytes_max.checked_sub(by_all.checked_add(bytes)?)?;
-            (wanted / HELD_FOR_EACH_FREE_BYTE <= free).then_some(by_all + bytes)
-        });
-        if let Err(by_all) = granted {
-            let [wanted, by_all, most] =
-                [wanted, by_all, self.node.bytes_max].map(|it| ByteSize(it as u64));
-            return resources_err!(
-                "this query needs {wanted}, which is more than its share: the node's queries hold {by_all} of {most}"
-            );
+    fn grow(&self, reservation: &MemoryReservation, bytes: usize) {
+        self.declared.fetch_add(bytes, Relaxed);
+        METRICS.memory_bytes.add(bytes as i64);
+        if reservation.consumer().can_spill() {
+            self.spillable.fetch_add(bytes, Relaxed);
         }
-        self.held.fetch_add(bytes, Relaxed);
-        Ok(())
+    }
+
+    fn shrink(&self, reservation: &MemoryReservation, bytes: usize) {
+        self.declared.fetch_sub(bytes, Relaxed);
+        METRICS.memory_bytes.sub(bytes as i64);
+        if reservation.consumer().can_spill() {
+            self.spillable.fetch_sub(bytes, Relaxed);
+        }
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
+        // A merge asks for buffers until it is refused, and then merges fewer files at a time.
+        let is_merge = reservation.consumer().name().contains("Merge");
+        let held = match reservation.consumer().can_spill() {
+            true => self.spillable.load(Relaxed),
+            false if is_merge => reservation.size(),
+            false => return Ok(self.grow(reservation, bytes)),
+        };
+        let needed = held.saturating_add(bytes).saturating_mul(FREE_FOR_EACH_SPILLABLE_BYTE);
+        match quota::free_bytes(needed) {
+            free if free < needed => {
+                let [needed, free] = [needed, free].map(|it| ByteSize(it as u64));
+                resources_err!(
+                    "out of memory: this query needs {needed} to sort, and the node has {free} free"
+                )
+            }
+            _ => Ok(self.grow(reservation, bytes)),
+        }
     }
 
     fn reserved(&self) -> usize {
-        self.held.load(Relaxed)
-    }
-
-    fn memory_limit(&self) -> MemoryLimit {
-        MemoryLimit::Finite(self.node.bytes_max)
+        self.declared.load(Relaxed)
     }
 }
 
 impl fmt::Display for QueryMemory {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(self.name())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use datafusion::execution::memory_pool::MemoryConsumer;
-
-    use super::*;
-
-    #[test]
-    fn greedy_queries_leave_room_for_a_small_one() {
-        let node = Arc::new(NodeMemory { held: AtomicUsize::new(0), bytes_max: 100_000 });
-        let query = || {
-            let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(node.clone()));
-            MemoryConsumer::new("test").register(&pool)
-        };
-        let greedy: Vec<_> = (0..8).map(|_| query()).collect();
-        while greedy.iter().filter(|it| it.try_grow(100).is_ok()).count() > 0 {}
-        assert!(greedy.iter().all(|it| (11_000..13_000).contains(&it.size())));
-        query().try_grow(2000).unwrap();
-        drop(greedy);
-        query().try_grow(75_000).unwrap();
-        query().try_grow(76_000).unwrap_err();
-        assert_eq!(node.held.load(Relaxed), 0);
     }
 }

@@ -8,14 +8,16 @@ mod lane;
 mod memory;
 mod pace;
 mod temporary;
+pub mod work;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::DataFusionError;
+use datafusion::common::runtime::set_join_set_tracer;
 use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder};
@@ -24,22 +26,26 @@ use datafusion::prelude::SessionConfig;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use node::config::QueryConfig;
+use quota::{Holder, Work};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use types::{Error, Result, SqlState};
+use types::{Result, SqlState};
 
 use crate::account::Account;
 use crate::metrics::METRICS;
 use crate::spill::{Full, Spill};
 use joins::YieldAfterJoins;
 use lane::{Lane, Turn};
-use memory::{NodeMemory, QueryMemory};
+use memory::QueryMemory;
+use work::{Awaited, Inheritance, fault, out_of_memory};
 
 /// Fewer are not worth another thread's hash tables and queues.
 const ROWS_PER_THREAD: usize = 256 << 10;
 
+/// Each of a query's threads has buffers of its own, so a node with little memory uses fewer.
+const MEMORY_BYTES_PER_THREAD: u64 = 64 << 20;
 /// A query is large if it reads more rows, or has proved to take longer.
 const SMALL_ROWS_MAX: usize = 4 << 20;
 const SMALL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -55,15 +61,16 @@ pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 pub struct Engine {
     /// For plans that use one thread, two, and so on.
     planners: Vec<SessionState>,
-    memory: Arc<NodeMemory>,
+
     small: Arc<Lane>,
     large: Arc<Lane>,
 }
 
 /// The threads that run SQL, apart from the rest so that no scan keeps the tail from moving.
 pub struct Threads {
-    /// Sessions run here too.
-    pub small: Handle,
+    /// No query runs here, so a timeout or a cancel is noticed however busy the lanes are.
+    pub sessions: Handle,
+    small: Handle,
     large: Handle,
 }
 
@@ -74,12 +81,13 @@ impl Threads {
                 .thread_name(crate::SQL_THREAD)
                 .thread_stack_size(sql::STACK_BYTES)
                 .on_thread_start(move || be_nice(niceness))
+                .on_thread_park(sql::release_thread)
                 .enable_all()
                 .build()
                 // They last as long as the process.
                 .map(|runtime| Box::leak(Box::new(runtime)).handle().clone())
         };
-        Ok(Threads { small: start(0)?, large: start(LARGE_NICENESS)? })
+        Ok(Threads { sessions: start(0)?, small: start(0)?, large: start(LARGE_NICENESS)? })
     }
 }
 
@@ -105,17 +113,15 @@ impl Engine {
                 .build()
         };
         let cores = threads.large.metrics().num_workers();
-        let (held, bytes_max) = (AtomicUsize::new(0), limits.memory_bytes as usize);
+        let threads_max =
+            cores.min((limits.memory_bytes / MEMORY_BYTES_PER_THREAD).max(1) as usize);
+        set_join_set_tracer(&Inheritance)?;
+        sql::initialize();
         Ok(Engine {
-            planners: (1..=cores).map(planner).collect(),
-            memory: Arc::new(NodeMemory { held, bytes_max }),
+            planners: (1..=threads_max).map(planner).collect(),
             small: Lane::new("small", threads.small.clone(), (4 * cores).max(16)).into(),
             large: Lane::new("large", threads.large.clone(), (cores / 2).max(4)).into(),
         })
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        self.memory.held.load(Relaxed)
     }
 
     /// How many threads a query gets that reads so many rows.
@@ -134,10 +140,11 @@ impl Engine {
         plan: Arc<dyn ExecutionPlan>,
         rows: usize,
         role: u32,
+        holder: Arc<Holder>,
         on_turn: impl FnOnce(Duration) + Send + 'static,
     ) -> Batches {
         let planner = self.planner(self.threads_for(rows));
-        let memory_pool = Arc::new(QueryMemory::new(self.memory.clone()));
+        let memory_pool = Arc::new(QueryMemory::default());
         let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(planner.runtime_env()) };
         let context =
             datafusion::execution::TaskContext::from(planner).with_runtime(runtime.into());
@@ -146,7 +153,8 @@ impl Engine {
         let batches = start.try_flatten().map_err(sql::from_datafusion).boxed();
 
         let (output, mut results) = mpsc::channel(1);
-        let job = Job { batches, output, role };
+        let awaited = Awaited(Work::new(holder));
+        let job = Job { batches, output, role, work: awaited.0.clone() };
         let (small, large) = (self.small.clone(), self.large.clone());
         let started = async move {
             let (is_small, arrival) = (rows <= SMALL_ROWS_MAX, Instant::now());
@@ -159,9 +167,12 @@ impl Engine {
                 false => large.threads.clone().spawn(job.run(large, Some(turn))),
             });
             // A task that panics closes the channel too, which must not look like the last row.
-            let end =
-                stream::once(task).filter_map(async |ended| ended.err().map(|_| Err(fault())));
-            Result::Ok(stream::poll_fn(move |context| results.poll_recv(context)).chain(end))
+            let end = stream::once(task).map(|ended| ended.map(|()| None).map_err(|_| fault()));
+            let all =
+                stream::poll_fn(move |context| results.poll_recv(context)).map_ok(Some).chain(end);
+            // Nor must the end of work that was stopped, whatever an operator has made of that.
+            let checked = all.map(move |batch| out_of_memory(&awaited.0).map_or(batch, Err));
+            Result::Ok(checked.try_filter_map(async |batch| Ok(batch)))
         };
         started.try_flatten_stream().boxed()
     }
@@ -171,6 +182,7 @@ impl Engine {
 struct Job {
     batches: Batches,
     output: mpsc::Sender<Result<RecordBatch>>,
+    work: Work,
     role: u32,
 }
 
@@ -202,7 +214,11 @@ impl Job {
                     room
                 }
             };
-            let (Ok(room), Some(batch)) = (room, self.batches.next().await) else { return };
+            let (Ok(room), Some(batch)) =
+                (room, self.work.clone().drive(self.batches.next()).await)
+            else {
+                return;
+            };
             let is_last = batch.is_err();
             room.send(batch);
             if is_last {
@@ -210,10 +226,6 @@ impl Job {
             }
         }
     }
-}
-
-pub fn fault() -> Error {
-    Error::internal("the statement ran into a fault of this node")
 }
 
 /// Usually the store is away, or a file will be made again, so the error is worth a retry.

@@ -215,17 +215,25 @@ impl Output {
         tag: u8,
         write: impl FnOnce(&mut Vec<u8>) -> Result<()>,
     ) -> Result<()> {
-        let start = self.buffer.len();
-        self.buffer.extend([tag, 0, 0, 0, 0]);
-        let length = write(&mut self.buffer).and_then(|()| {
-            let too_long = |_| SqlState::PROGRAM_LIMIT_EXCEEDED.error("a row is too long to send");
-            i32::try_from(self.buffer.len() - start - 1).map_err(too_long)
-        });
-        match length {
-            Ok(length) => self.buffer[start + 1..][..4].copy_from_slice(&length.to_be_bytes()),
-            Err(_) => self.buffer.truncate(start),
+        /// Takes back what has been written of a message, also if the writer unwinds.
+        struct Draft<'a> {
+            buffer: &'a mut Vec<u8>,
+            kept: usize,
         }
-        length.map(drop)
+        impl Drop for Draft<'_> {
+            fn drop(&mut self) {
+                self.buffer.truncate(self.kept);
+            }
+        }
+        let start = self.buffer.len();
+        let mut draft = Draft { buffer: &mut self.buffer, kept: start };
+        draft.buffer.extend([tag, 0, 0, 0, 0]);
+        write(draft.buffer)?;
+        let too_long = |_| SqlState::PROGRAM_LIMIT_EXCEEDED.error("a row is too long to send");
+        let length = i32::try_from(draft.buffer.len() - start - 1).map_err(too_long)?;
+        draft.buffer[start + 1..][..4].copy_from_slice(&length.to_be_bytes());
+        draft.kept = draft.buffer.len();
+        Ok(())
     }
 }
 

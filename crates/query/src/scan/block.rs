@@ -66,7 +66,13 @@ impl Block {
             _ if selected.count_set_bits() == 0 => Box::new(std::iter::empty()),
             Block::RowGroup(file, row_group) if table.columns.len() > WHOLE_COLUMNS_MAX => {
                 Box::new(
-                    file.read_selected(*row_group, &table.columns, selected, BATCH_ROWS).await?,
+                    quota::shared(file.read_selected(
+                        *row_group,
+                        &table.columns,
+                        selected,
+                        BATCH_ROWS,
+                    ))
+                    .await?,
                 )
             }
             _ => {

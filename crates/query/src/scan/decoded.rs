@@ -56,6 +56,7 @@ impl Decoded {
             let batches = file.read_selected(row_group, &column, all, BATCH_ROWS).await?;
             batches.map(|values| Ok(values?.arrays.remove(0))).collect::<Result<Batches>>()
         };
-        self.0.get_or_insert_async(&(file.key().clone(), row_group, own), decode).await
+        quota::shared(self.0.get_or_insert_async(&(file.key().clone(), row_group, own), decode))
+            .await
     }
 }

@@ -174,7 +174,8 @@ impl ShareReader {
     async fn open(self: Arc<Self>, share: Share) -> anyhow::Result<Vec<Block>> {
         Ok(match share {
             Share::File(file, share) => {
-                let file = Arc::new(self.table.files_from.lake.open_file(&file).await?);
+                let file =
+                    Arc::new(quota::shared(self.table.files_from.lake.open_file(&file)).await?);
                 let own = candidates(file.row_groups(), &self.condition);
                 let own = own.filter(|(_, rows)| share.contains(&rows.start));
                 own.map(|(number, _)| Block::RowGroup(file.clone(), number)).collect()

@@ -27,7 +27,7 @@ impl Session {
     pub(super) async fn parse(&mut self, name: String, text: &str, types: Vec<u32>) -> Result<()> {
         self.statements.remove("");
         self.show_active(shortened(text));
-        let mut statements = sql::parse(text)?;
+        let mut statements = self.statements_in(text).await?;
         if statements.len() > 1 {
             let problem = "cannot insert multiple commands into a prepared statement";
             return Err(SqlState::SYNTAX_ERROR.error(problem));

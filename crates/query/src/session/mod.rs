@@ -8,7 +8,7 @@ mod settings;
 mod transaction;
 
 use std::collections::{BTreeMap, HashMap};
-use std::panic::AssertUnwindSafe;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use types::time::UNIX_EPOCH_MICROS;
 use types::{Error, Result, SqlState};
 
+use crate::engine::work::{apart, in_place};
 use crate::metrics::METRICS;
 use crate::protocol::backend::{Output, Severity, Signal, TransactionStatus};
 use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX, Message, violation};
@@ -33,6 +34,8 @@ use transaction::Transaction;
 
 /// Of a session's prepared statements, of its portals, and of its savepoints.
 const NAMED_MAX: usize = 10_000;
+/// Parsing this much takes a millisecond or so.
+const QUICK_TEXT_BYTES_MAX: usize = 4096;
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub struct Session {
@@ -91,21 +94,27 @@ impl Session {
     /// An error from this ends the session.
     async fn converse(&mut self, input: &mut Input) -> Result<()> {
         let occupant = self.seat.occupant.clone();
-        let cancel = &occupant.cancel;
+        let (cancel, memory) = (&occupant.cancel, &occupant.memory);
         // Only what is cancelled from here on counts: one that came while all was idle is too late.
         let mut cancelled = pin!(cancel.notified());
         loop {
-            let frame = match input.frame(MESSAGE_BYTES_MAX).now_or_never() {
+            let frame = match in_place(memory, input.frame(MESSAGE_BYTES_MAX)).now_or_never() {
                 Some(frame) if !self.output.is_full() => frame,
                 frame => {
                     self.output.flush().await?;
                     match frame {
                         Some(frame) => frame,
-                        None => self.unless_idle_too_long(input.frame(MESSAGE_BYTES_MAX)).await?,
+                        None => {
+                            self.unless_idle_too_long(in_place(
+                                memory,
+                                input.frame(MESSAGE_BYTES_MAX),
+                            ))
+                            .await?
+                        }
                     }
                 }
             };
-            let (tag, body) = frame.map_err(|error| violation(error.to_string()))?;
+            let (tag, body) = frame?.map_err(|error| violation(error.to_string()))?;
             if tag == b'X' {
                 return self.output.flush().await;
             }
@@ -117,13 +126,14 @@ impl Session {
             }
 
             let outcome = tokio::select! {
-                biased;
-                () = &mut cancelled => Err(canceled("user request")),
-                outcome = AssertUnwindSafe(self.handle(tag, body)).catch_unwind() => {
-                    outcome.map_err(|_| crate::engine::fault())??
-                }
-                () = input.closed() => return Ok(()),
-            };
+                            biased;
+                            () = &mut cancelled => Err(canceled("user request")),
+                            outcome = in_place(memory, self.handle(tag, body)) => match outcome {
+            Err(error) if error.code == SqlState::OUT_OF_MEMORY => Err(error),
+            outcome => outcome??,
+            },
+                            () = input.closed() => return Ok(()),
+                        };
             if let Err(error) = &outcome {
                 METRICS.errors.with_label_values(&[error.code.0]).inc();
                 self.output.report(Severity::Error, error);
@@ -171,7 +181,7 @@ impl Session {
         self.statements.remove("");
         self.portals.remove("");
         self.show_active(shortened(text));
-        let statements = sql::parse(text)?;
+        let statements = self.statements_in(text).await?;
         if statements.is_empty() {
             self.output.signal(Signal::EmptyQuery);
         }
@@ -180,6 +190,16 @@ impl Session {
             self.statement_start = None;
         }
         Ok(())
+    }
+
+    fn statements_in(&self, text: &str) -> impl Future<Output = Result<Vec<Statement>>> + use<> {
+        let (memory, text) = (self.seat.occupant.memory.clone(), text.to_owned());
+        async move {
+            match text.len() <= QUICK_TEXT_BYTES_MAX {
+                true => sql::parse(&text),
+                false => apart(&memory, move || sql::parse(&text)).await,
+            }
+        }
     }
 
     async fn simple_statement(&mut self, statement: Statement) -> Result<()> {

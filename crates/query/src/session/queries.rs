@@ -6,23 +6,25 @@ use std::time::Duration;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use futures::StreamExt;
+use quota::Holder;
 use sql::{Description, Field, Introspection, Query};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
+
 use tokio::time::Instant;
 use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Session;
 use super::portal::{Rows, text_column};
 use crate::choice::Choice;
-use crate::engine::fault;
+use crate::engine::work::apart;
 use crate::metrics::METRICS;
 use crate::protocol::backend::TransactionStatus;
 use crate::reading::Reading;
 use crate::scan::Tally;
 use crate::server::Server;
 use crate::sessions::Neighbours;
+use crate::system_catalogs::blames_query;
 use crate::tables::{Identity, Tables};
 
 /// All that a query's answer depends on.
@@ -30,6 +32,7 @@ use crate::tables::{Identity, Tables};
 struct Context {
     tables: Tables,
     session: Arc<sql::Session>,
+    memory: Arc<Holder>,
 }
 
 struct Planned {
@@ -47,11 +50,13 @@ impl Session {
     ) -> Result<Description> {
         let reading = self.reading().await?;
         let context = self.context(reading)?;
-        let refusal = match query.describe(&context.tables, &context.session, types) {
+        let work = (query.clone(), context.clone(), types.to_vec());
+        let describe = move || work.0.describe(&work.1.tables, &work.1.session, &work.2);
+        let refusal = match apart(&context.memory, describe).await {
             Ok(description) => return Ok(description),
             Err(refusal) => refusal,
         };
-        let query = context.introspection(query, refusal)?;
+        let query = self.server.reconsider(query, types, refusal, &context).await?;
         let catalogs = &self.server.catalogs;
         catalogs.visit(&query, &context.tables, &context.session).await?.describe(types).await
     }
@@ -66,7 +71,7 @@ impl Session {
             Ok(planned) => return Ok(self.stream(planned, context.tables.reading, drop)),
             Err(refusal) => refusal,
         };
-        let query = context.introspection(query, refusal)?;
+        let query = self.server.reconsider(query, &oids(parameters), refusal, &context).await?;
         let catalogs = &self.server.catalogs;
         let (columns, batch) = catalogs
             .visit(&query, &context.tables, &context.session)
@@ -113,10 +118,16 @@ impl Session {
     ) -> Rows {
         let (occupant, role) = (self.seat.occupant.clone(), self.seat.occupant.identity.role);
         occupant.activity.lock().wait = Some("Queue");
-        let batches = self.server.engine.run(plan, tally.rows(), role, move |wait| {
-            occupant.activity.lock().wait = None;
-            on_turn(wait)
-        });
+        let batches = self.server.engine.run(
+            plan,
+            tally.rows(),
+            role,
+            occupant.memory.clone(),
+            move |wait| {
+                occupant.activity.lock().wait = None;
+                on_turn(wait)
+            },
+        );
         Rows::new(columns, reading.hold_during(batches, self.server.positions.clone()).boxed())
     }
 
@@ -224,13 +235,13 @@ impl Session {
             position: tables.reading.position().to_string(),
             settings: self.all_settings(),
         };
-        Ok(Context { tables, session: session.into() })
+        Ok(Context { tables, session: session.into(), memory: self.seat.occupant.memory.clone() })
     }
 }
 
 impl Context {
-    /// A query that was refused, if it is one for the system catalogs. Otherwise the refusal stands.
-    fn introspection(&self, query: &Query, refusal: Error) -> Result<Introspection> {
+    /// A query that was refused, if it is one for the system catalogs.
+    fn introspection(&self, query: &Query, refusal: &Error) -> Option<Introspection> {
         let unknown = [
             SqlState::FEATURE_NOT_SUPPORTED,
             SqlState::UNDEFINED_FUNCTION,
@@ -239,24 +250,44 @@ impl Context {
         let is_table = |name: &String| {
             self.session.search_path.iter().any(|it| self.tables.has_table(it, name))
         };
-        let query = unknown.contains(&refusal.code).then(|| query.as_introspection()).flatten();
-        query.filter(|query| !query.unqualified.iter().any(is_table)).ok_or(refusal)
+        let query = unknown.contains(&refusal.code).then(|| query.as_introspection())??;
+        (!query.unqualified.iter().any(is_table)).then_some(query)
     }
 }
 
 impl Server {
+    /// A query that could not be planned may be one for the system catalogs. If it is not, and the
+    /// error says that the query is wrong, PostgreSQL has the last word on that.
+    async fn reconsider(
+        &self,
+        query: &Query,
+        types: &[u32],
+        refusal: Error,
+        context: &Context,
+    ) -> Result<Introspection> {
+        let work = (query.clone(), context.clone(), refusal.clone());
+        let examine = move || {
+            let introspection = work.1.introspection(&work.0, &work.2);
+            Ok(introspection.ok_or_else(|| blames_query(&work.2).then(|| work.0.text()).flatten()))
+        };
+        match apart(&context.memory, examine).await? {
+            Ok(introspection) => Ok(introspection),
+            Err(None) => Err(refusal),
+            Err(Some(sql)) => Err(self
+                .catalogs
+                .review(&sql, types, refusal, &context.tables, &context.session)
+                .await),
+        }
+    }
+
     async fn plan(
         self: &Arc<Self>,
         query: &Query,
         parameters: &[(PgType, Value)],
         context: &Context,
     ) -> Result<Option<Planned>> {
-        // It can take long and never yields, so on the session's thread it would hold up other
-        // sessions, and could not be timed out.
         let work = (self.clone(), query.clone(), parameters.to_vec(), context.clone());
-        spawn_blocking(move || work.0.try_plan(&work.1, &work.2, &work.3))
-            .await
-            .map_err(|_| fault())?
+        apart(&context.memory, move || work.0.try_plan(&work.1, &work.2, &work.3)).await
     }
 
     /// `None` if some tables have yet to be loaded.
@@ -264,7 +295,7 @@ impl Server {
         &self,
         query: &Query,
         parameters: &[(PgType, Value)],
-        Context { tables, session }: &Context,
+        Context { tables, session, .. }: &Context,
     ) -> Result<Option<Planned>> {
         // Only a plan tells how many rows are to be read, and so how many threads to plan for.
         let mut threads = 1;
@@ -282,6 +313,10 @@ impl Server {
             }
         }
     }
+}
+
+fn oids(parameters: &[(PgType, Value)]) -> Vec<u32> {
+    parameters.iter().map(|(ty, _)| ty.oid()).collect()
 }
 
 pub fn explain_columns() -> Vec<Field> {

@@ -15,9 +15,6 @@ use crate::spill::{Full, Spill, SpillFile};
 /// A smaller piece is not worth a file. It is soon merged into one that is.
 const SPILLED_BYTES_MIN: usize = 64 << 10;
 
-/// Rows' addresses stay in memory. This is room for 90 million updates.
-const ADDRESS_BYTES_MAX: u64 = 2 << 30;
-
 #[derive(Clone)]
 pub struct Space {
     pub(super) memory: Account,
@@ -50,7 +47,11 @@ impl Space {
                 config.tail_memory_bytes,
             ),
             disk: Spill::new(dir, disk),
-            addresses: Account::new("tail_address", "Addresses of tails' rows", ADDRESS_BYTES_MAX),
+            addresses: Account::new(
+                "tail_address",
+                "Addresses of tails' rows",
+                config.address_bytes(),
+            ),
         }
     }
 

@@ -24,7 +24,7 @@ fn damage_spills(cluster: &Cluster) {
 
 #[tokio::test]
 async fn damaged_spills_fail_a_query_and_are_made_again() {
-    let cluster = Cluster::start_with(&["--tail-memory", "1MB", "--query-memory", "64MB"]).await;
+    let cluster = Cluster::start_with(&["--tail-memory", "1MB", "--query-memory", "256MB"]).await;
     let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
     cluster.checkpoint().await;
     cluster.tidemark(&["store-faults", "--stall"]).await;

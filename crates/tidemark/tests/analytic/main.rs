@@ -3,6 +3,7 @@
 mod access;
 mod bench;
 mod freshness;
+mod hostile;
 mod isolation;
 mod large_transactions;
 mod load;

@@ -179,7 +179,7 @@ async fn what_cannot_be_read_fails_only_the_queries_that_touch_it() {
 
 #[tokio::test]
 async fn a_statement_can_be_stopped_and_is_bounded() {
-    let (cluster, reader) = start(&["--query-memory", "64MB"]).await;
+    let (cluster, reader) = start(&["--query-memory", "256MB"]).await;
     assert_eq!(
         refusal(&reader, &format!("SET statement_timeout = 200; {ENDLESS_SUM}")).await,
         "57014"

@@ -1,0 +1,85 @@
+//! A statement's work, on whichever threads: charged to its session, and stopped once nobody waits for it.
+
+use std::any::Any;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use bytesize::ByteSize;
+use datafusion::common::runtime::JoinSetTracer;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use quota::{Holder, Stop, Work};
+use types::{Error, Result, SqlState};
+
+/// Stops the work when it is dropped, as it is by a timeout, a cancel or a client that leaves.
+pub struct Awaited(pub Work);
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        self.0.stop(Stop::Abandoned);
+    }
+}
+
+/// For what can take long and never yields. On a session's thread it would hold up other sessions,
+/// and could not be timed out.
+pub async fn apart<T: Send + 'static>(
+    holder: &Arc<Holder>,
+    part: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let awaited = Awaited(Work::new(holder.clone()));
+    let work = awaited.0.clone();
+    let outcome = tokio::task::spawn_blocking(move || {
+        let outcome = std::panic::catch_unwind(AssertUnwindSafe(|| work.run(part)));
+        sql::release_thread();
+        outcome.ok()
+    });
+    let outcome = outcome.await.ok().flatten().unwrap_or_else(|| Err(fault()));
+    outcome.map_err(|error| out_of_memory(&awaited.0).unwrap_or(error))
+}
+
+/// For what a session does on its own thread. It is an error if it unwinds.
+pub async fn in_place<T>(holder: &Arc<Holder>, part: impl Future<Output = T>) -> Result<T> {
+    let work = Work::careful(holder.clone());
+    let outcome = AssertUnwindSafe(work.clone().drive(part)).catch_unwind().await;
+    outcome.map_err(|_| out_of_memory(&work).unwrap_or_else(fault))
+}
+
+/// If that is why the work was stopped. Whatever else it then failed with only followed from this.
+pub fn out_of_memory(work: &Work) -> Option<Error> {
+    let Stop::OutOfMemory { held_bytes, asked_bytes, free_bytes } = work.stopped()? else {
+        return None;
+    };
+    let [held, asked, free] = [held_bytes, asked_bytes, free_bytes].map(|it| ByteSize(it as u64));
+    Some(SqlState::OUT_OF_MEMORY.error(format!(
+        "out of memory: this session holds {held} and asked for {asked} more, which passes its share \
+         when {free} of the node's --query-memory is free"
+    )))
+}
+
+pub fn fault() -> Error {
+    Error::internal("the statement ran into a fault of this node")
+}
+
+/// Makes each task that DataFusion starts a part of the work that started it.
+pub struct Inheritance;
+
+type Erased = Box<dyn Any + Send>;
+
+impl JoinSetTracer for Inheritance {
+    fn trace_future(&self, task: BoxFuture<'static, Erased>) -> BoxFuture<'static, Erased> {
+        match Work::current() {
+            Some(work) => work.drive(task).boxed(),
+            None => task,
+        }
+    }
+
+    fn trace_block(
+        &self,
+        task: Box<dyn FnOnce() -> Erased + Send>,
+    ) -> Box<dyn FnOnce() -> Erased + Send> {
+        match Work::current() {
+            Some(work) => Box::new(move || work.run(task)),
+            None => task,
+        }
+    }
+}
