@@ -134,9 +134,8 @@ impl Witness<'_> {
         let statements = parsed.iter().flat_map(|it| &it.protobuf.stmts);
         match &statements.filter_map(|it| it.stmt.as_ref()?.node.as_ref()).collect::<Vec<_>>()[..] {
             [Ast::VariableSetStmt(set)] if is_followed(&set.name) => {
-                if columns.batch_execute(sql).await.is_ok() {
-                    let _ = rows.batch_execute(sql).await;
-                }
+                columns.batch_execute(sql).await.ok()?;
+                rows.batch_execute(sql).await.ok()?;
             }
             [create @ (Ast::CreateStmt(_) | Ast::CreateTableAsStmt(_))] => {
                 return self.lend(create).await;
