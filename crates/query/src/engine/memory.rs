@@ -46,20 +46,20 @@ impl MemoryPool for QueryMemory {
         // A merge asks for buffers until it is refused, and then merges fewer files at a time.
         let is_merge = reservation.consumer().name().contains("Merge");
         let held = match reservation.consumer().can_spill() {
-            true => self.spillable.load(Relaxed),
-            false if is_merge => reservation.size(),
-            false => return Ok(self.grow(reservation, bytes)),
+            true => Some(self.spillable.load(Relaxed)),
+            false => is_merge.then(|| reservation.size()),
         };
-        let needed = held.saturating_add(bytes).saturating_mul(FREE_FOR_EACH_SPILLABLE_BYTE);
-        match quota::free_bytes(needed) {
-            free if free < needed => {
-                let [needed, free] = [needed, free].map(|it| ByteSize(it as u64));
-                resources_err!(
-                    "out of memory: this query needs {needed} to sort, and the node has {free} free"
-                )
-            }
-            _ => Ok(self.grow(reservation, bytes)),
+        let needed =
+            held.map_or(0, |held| (held + bytes).saturating_mul(FREE_FOR_EACH_SPILLABLE_BYTE));
+        let free = quota::free_bytes(needed);
+        if free < needed {
+            let [needed, free] = [needed, free].map(|it| ByteSize(it as u64));
+            return resources_err!(
+                "out of memory: this query needs {needed} to sort or group, and the node has {free} free"
+            );
         }
+        self.grow(reservation, bytes);
+        Ok(())
     }
 
     fn reserved(&self) -> usize {
