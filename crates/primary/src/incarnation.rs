@@ -168,6 +168,8 @@ impl Supervisor {
             self.throttle.clone(),
         );
         let pump = AbortOnDropHandle::new(self.commit_thread.spawn(pump));
+        let pacing = self.throttle.clone().pace_bulk_writers(channel.clone());
+        let _pacing = AbortOnDropHandle::new(tokio::spawn(pacing));
 
         let mut settings = Settings::for_primary(&cluster.postgres, &self.config.me()?.address)?
             .with_tls(&cluster.tls)

@@ -31,6 +31,10 @@ metric!(PAGESERVER_LAG_BYTES: IntGauge = register_int_gauge(
     "tidemark_primary_pageserver_lag_bytes",
     "Committed log that the pageservers had not applied at the last write"
 ));
+metric!(PACED_SECONDS: Counter = register_counter(
+    "tidemark_primary_paced_seconds_total",
+    "Time that bulk writers have waited for the pageservers"
+));
 metric!(THROTTLED_SECONDS: Counter = register_counter(
     "tidemark_primary_throttled_seconds_total",
     "Delay put on the log because the pageservers were behind"

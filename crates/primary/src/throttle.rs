@@ -2,17 +2,25 @@
 //!
 //! A successor cannot boot, and an evicted page cannot be read, until a pageserver has caught up. So
 //! their lag is what a failover will cost. Pageservers that do not answer at all are not waited for.
+//!
+//! Long before that, the shim slows just the transactions that write in bulk, by what it is told here.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use base::Lsn;
 use pageclient::PageClient;
+use shim::Channel;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::metrics;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// While the log moves this fast, bulk writers must soon know that they may go on.
+const BUSY_BYTES_PER_POLL: u64 = 256 << 10;
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const BUSY_POLLS: u32 = 50;
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// The price of a byte of log rises in a straight line between these two lags.
@@ -35,14 +43,26 @@ impl Throttle {
         metrics::THROTTLED_SECONDS.inc_by(0.0);
         let (sender, applied) = watch::channel(None);
         tokio::spawn(async move {
-            while sender
-                .send(timeout(ANSWER_WAIT_MAX, pages.applied()).await.ok().and_then(Result::ok))
-                .is_ok()
-            {
-                sleep(POLL_INTERVAL).await;
+            let mut busy_polls = 0;
+            while !sender.is_closed() {
+                let now = timeout(ANSWER_WAIT_MAX, pages.applied()).await.ok().and_then(Result::ok);
+                let moved = now
+                    .zip(sender.send_replace(now))
+                    .map_or(0, |(now, last)| now.bytes_since(last));
+                let is_busy = moved >= BUSY_BYTES_PER_POLL;
+                busy_polls = if is_busy { BUSY_POLLS } else { busy_polls.saturating_sub(1) };
+                sleep(if busy_polls > 0 { BUSY_POLL_INTERVAL } else { POLL_INTERVAL }).await;
             }
         });
         Throttle { applied, paid_at: None }
+    }
+
+    /// Keeps the shim informed, for as long as this is polled.
+    pub async fn pace_bulk_writers(mut self, channel: Arc<Channel>) {
+        while self.applied.changed().await.is_ok() {
+            channel.set_applied(*self.applied.borrow_and_update());
+            metrics::PACED_SECONDS.inc_by(channel.take_paced().as_secs_f64());
+        }
     }
 
     pub fn charge(&mut self, bytes: usize, commit: Lsn) {

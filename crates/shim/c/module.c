@@ -67,6 +67,7 @@ void _PG_init(void)
     newfiles_init();
     hooks_init();
     rations_init();
+    pacing_init();
     admit_init();
     confinement_init();
     for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)

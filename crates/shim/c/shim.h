@@ -132,6 +132,10 @@ ssize_t insist(FileKind kind, ssize_t result);
 void placeholders_init(void);
 int make_if_listed(const char *path);
 
+/* pacing.c */
+void pacing_init(void);
+void pacing_watch(void);
+
 /* rations.c */
 void rations_init(void);
 void rations_watch(void);

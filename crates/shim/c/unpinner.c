@@ -1,4 +1,4 @@
-/* The background worker that decides when written pages may be evicted, trims the cache, and watches the rations. */
+/* The background worker that decides when written pages may be evicted, trims the cache, and watches the rations and the lag. */
 #include "shim.h"
 
 #include "access/transam.h"
@@ -19,6 +19,7 @@ static void tick(void)
         /* Log that no reply waits for, such as autovacuum's, still has to reach the pageservers. */
         ring_publish();
         rations_watch();
+        pacing_watch();
     }
     WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, cache_trim() ? 0 : TICK_MS, PG_WAIT_EXTENSION);
     ResetLatch(MyLatch);

@@ -117,6 +117,16 @@ impl Channel {
         });
     }
 
+    /// Bulk writers wait while the pageservers are far behind what has been written.
+    pub fn set_applied(&self, applied: Option<Lsn>) {
+        self.words().applied.set(applied.map_or(0, |applied| applied.0));
+    }
+
+    /// For how long they have waited since the last call.
+    pub fn take_paced(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(self.words().paced_ms.0.swap(0, SeqCst))
+    }
+
     /// Shuts the gate for good. Whoever reaches it tells its client so, and exits.
     pub fn fence(&self) {
         self.words().fenced.set(1);

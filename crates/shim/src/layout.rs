@@ -123,6 +123,10 @@ channel_words! {
     written,
     /// The supervisor has copied the ring out up to here. A futex.
     consumed,
+    /// How far the pageservers have applied the log. Zero while they do not say.
+    applied,
+    /// How long bulk writers have waited for them, in all.
+    paced_ms,
     /// 1 while a writer waits for room in the ring.
     ring_full,
     /// 1 while the supervisor wants the doorbell rung when `written` moves.

@@ -84,14 +84,26 @@ impl Space {
         if let Some(_charge) = self.memory.try_charge(bytes).or_else(anyway) {
             return Ok(Kept { place: Place::Memory { arrays, _charge }, bytes });
         }
+        match self.spill(&arrays) {
+            Ok(file) => Ok(Kept { place: Place::Disk(file), bytes }),
+            // A disk that is full or failing costs no freshness, while there is other room.
+            Err(error) if !error.is::<Full>() => {
+                let _charge = self.addresses.try_charge(bytes).ok_or(error)?;
+                Ok(Kept { place: Place::Memory { arrays, _charge }, bytes })
+            }
+            Err(full) => Err(full),
+        }
+    }
+
+    fn spill(&self, arrays: &[ArrayRef]) -> Result<SpillFile> {
         let file = self.disk.create()?;
         for array in arrays {
-            let batch = RecordBatch::try_from_iter([("", array)])?;
+            let batch = RecordBatch::try_from_iter([("", array.clone())])?;
             let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
             writer.write(&batch)?;
             file.append(&writer.into_inner()?)?;
         }
-        Ok(Kept { place: Place::Disk(file), bytes })
+        Ok(file)
     }
 }
 

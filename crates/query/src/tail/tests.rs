@@ -152,3 +152,12 @@ fn a_large_tail_goes_to_disk_until_that_is_full_too() {
     assert!(memory <= 1 << 20 && (2 << 20..=8 << 20).contains(&disk), "{memory} and {disk}");
     assert!(read(&Model::new(), &tail) == model);
 }
+
+#[test]
+fn a_tail_that_cannot_be_spilled_stays_in_memory() {
+    let config = QueryConfig { tail_memory_bytes: 0, ..QueryConfig::default() };
+    let (space, mut tail) = (Space::new("/nonexistent".into(), &config), Tail::default());
+    let model = Model::from_iter((0..2000).map(|row| (row, format!("{row:0>200}"))));
+    step(&mut tail, &Model::new(), &model, 1, &space).unwrap();
+    assert!(read(&Model::new(), &tail) == model);
+}

@@ -99,3 +99,37 @@ async fn retention_clears_what_no_readable_position_needs() {
         cluster.start_node(name).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn while_ingest_lags_a_bulk_writer_waits_and_no_other() {
+    let options = ["--replicas", "1", "--pageserver-disk", "16MB", "--memory-table", "1MB"];
+    let cluster = Cluster::start_with(&options).await;
+    let (bulk, small) = (cluster.connect().await, cluster.connect().await);
+    let create = "CREATE TABLE t (n integer, noise text) WITH (autovacuum_enabled = off)";
+    small.batch_execute(create).await.unwrap();
+    cluster.checkpoint().await;
+    let leader = cluster.leader().await.name;
+    let paced = async || cluster.metric(&leader, "tidemark_primary_paced_seconds_total").await;
+
+    let long_and_small = "BEGIN; INSERT INTO t VALUES (0); SELECT count(md5(n::text)) FROM generate_series(1, 500000) n; COMMIT";
+    let load =
+        "INSERT INTO t SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(1, 50000) n";
+    // The catalogs' pages that these need are fetched while the store still answers.
+    small.batch_execute(long_and_small).await.unwrap();
+    bulk.batch_execute(load).await.unwrap();
+
+    // Ingest stops once the layers that cannot be uploaded have filled the disk.
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    let is_paced = async || {
+        bulk.batch_execute(load).await.unwrap();
+        paced().await > 0.5
+    };
+    wait_until("the load to be slowed", is_paced).await;
+
+    small.batch_execute(long_and_small).await.unwrap();
+    let before = paced().await;
+    small.batch_execute(long_and_small).await.unwrap();
+    assert_eq!(paced().await, before);
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    cluster.verify().await;
+}

@@ -1,0 +1,130 @@
+/*
+ * Slows a transaction that writes WAL faster than the pageservers take it in, and no other.
+ *
+ * Every fresh query waits until a pageserver has applied all WAL before it, whoever wrote that. So
+ * while they lag, the unpinner interrupts the transactions that have been running for a while, and
+ * those that have written much wait for the lag to pass.
+ *
+ * They must wait where they hold no lightweight lock, which is where PostgreSQL processes interrupts.
+ * It has no hook there. But when it is told of a parallel worker's message it resets a memory context
+ * there, even if there is no such message, and a context can have callbacks.
+ */
+#include "shim.h"
+
+#include "access/parallel.h"
+#include "access/xact.h"
+#include "executor/instrument.h"
+#include "storage/proc.h"
+#include "storage/procsignal.h"
+#include "utils/memutils.h"
+#include "utils/wait_event.h"
+
+/* A pageserver applies this in a few hundredths of a second. */
+#define LAG_BYTES_MAX (4 * 1024 * 1024)
+
+/* A transaction waits only after it has written so much since it began, or last waited. */
+#define BULK_BYTES (256 * 1024)
+
+/* It then gets to run until the next interrupt, so it finishes even if others keep the lag up. */
+#define WAIT_MS_MAX 200
+#define POLL_MS 2
+
+#define HOST_NAME "HandleParallelMessages"
+#define WAIT_CLASS_MASK 0xFF000000
+
+static MemoryContext host;
+static uint64 wal_bytes_at_mark;
+
+static bool is_lagging(void)
+{
+    uint64 applied = channel->applied;
+
+    return applied != 0 && channel->written > applied + LAG_BYTES_MAX;
+}
+
+static void wait_if_bulk(void)
+{
+    if (pgWalUsage.wal_bytes - wal_bytes_at_mark < BULK_BYTES)
+        return;
+    wal_bytes_at_mark = pgWalUsage.wal_bytes;
+    pgstat_report_wait_start(PG_WAIT_EXTENSION);
+    for (int ms = 0; ms < WAIT_MS_MAX && is_lagging() && !QueryCancelPending && !ProcDiePending; ms += POLL_MS) {
+        pg_usleep(POLL_MS * 1000);
+        channel->paced_ms += POLL_MS;
+    }
+    pgstat_report_wait_end();
+}
+
+/*
+ * A callback runs once, and one that registered itself again would run for ever. A reset first deletes the
+ * host's children and then calls its own callbacks, so each of these two sets up the other.
+ */
+static void add_child(void);
+
+static void on_host_reset(void *unused pg_attribute_unused())
+{
+    add_child();
+    wait_if_bulk();
+}
+
+static void on_child_deleted(void *unused pg_attribute_unused())
+{
+    static MemoryContextCallback callback = {.func = on_host_reset};
+
+    MemoryContextRegisterResetCallback(host, &callback);
+}
+
+static void add_child(void)
+{
+    static MemoryContextCallback callback = {.func = on_child_deleted};
+
+    MemoryContextRegisterResetCallback(AllocSetContextCreate(host, "tidemark pacing", ALLOCSET_SMALL_SIZES), &callback);
+}
+
+/* If the host is not found, nobody is slowed here, and the supervisor slows all writers when it must. */
+static void install(void)
+{
+    HandleParallelMessages();
+    for (host = TopMemoryContext->firstchild; host != NULL && strcmp(host->name, HOST_NAME) != 0;)
+        host = host->nextchild;
+    if (host != NULL)
+        add_child();
+}
+
+static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
+{
+    static bool is_installed;
+
+    wal_bytes_at_mark = pgWalUsage.wal_bytes;
+    if (!is_installed && event == XACT_EVENT_PRE_COMMIT) {
+        is_installed = true;
+        install();
+    }
+}
+
+/* For the unpinner, at each of its ticks. */
+void pacing_watch(void)
+{
+    static LocalTransactionId *last_seen;
+
+    if (!is_lagging())
+        return;
+    if (last_seen == NULL)
+        last_seen = MemoryContextAllocZero(TopMemoryContext, MaxBackends * sizeof(*last_seen));
+    for (int i = 0; i < MaxBackends; i++) {
+        volatile PGPROC *process = &ProcGlobal->allProcs[i];
+        LocalTransactionId running = process->lxid;
+        uint32 waits_for = process->wait_event_info & WAIT_CLASS_MASK;
+        int pid = process->pid;
+
+        if (pid != 0 && running != InvalidLocalTransactionId && running == last_seen[i] &&
+            (waits_for == 0 || waits_for == PG_WAIT_IO || waits_for == PG_WAIT_LWLOCK))
+            SendProcSignal(pid, PROCSIG_PARALLEL_MESSAGE, process->backendId);
+        last_seen[i] = running;
+    }
+}
+
+void pacing_init(void)
+{
+    RegisterXactCallback(on_transaction_event, NULL);
+}
