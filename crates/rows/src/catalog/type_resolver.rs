@@ -17,6 +17,8 @@ use super::definitions::{CITEXT, has_own_collation};
 /// composites grow exponentially.
 const PARTS_MAX: u32 = 4096;
 const DEPTH_MAX: u32 = 16;
+/// Each use of a row type has a copy of its missing values, so they count as parts.
+const MISSING_BYTES_PER_PART: usize = 256;
 
 type AttributesByRelation = BTreeMap<Oid, Vec<PgAttribute>>;
 
@@ -110,12 +112,13 @@ struct Walk<'a> {
 impl Walk<'_> {
     fn interpret(&mut self, oid: Oid, modifier: i32, depth: u32) -> Option<Stored> {
         let (resolver, attributes) = (self.resolver, self.attributes);
-        self.parts += 1;
+        let row = resolver.types.get(&oid)?;
+        let missing = group(attributes, row.relation).iter().filter_map(|it| it.missing.as_ref());
+        self.parts += 1 + (missing.map(Vec::len).sum::<usize>() / MISSING_BYTES_PER_PART) as u32;
         if self.parts > PARTS_MAX || depth > DEPTH_MAX {
             return None;
         }
         let mut inner = |oid, modifier| self.interpret(oid, modifier, depth + 1);
-        let row = resolver.types.get(&oid)?;
         let printed = |form: Form, kind: Kind| {
             let (array_oid, name) = (row.array, row.name.clone());
             let own = || PgType::Printed(Arc::new(NamedType { oid, array_oid, name, kind }));
