@@ -86,6 +86,11 @@ bench-differences: build
 test-exactness:
 	TIDEMARK_SCALE=6 cargo test --locked -p tidemark --test exactness -- --nocapture
 
+# A pageserver's memory, watched from outside, under loads of more than its limit.
+.PHONY: test-memory
+test-memory:
+	TIDEMARK_SCALE=10 cargo test --locked -p tidemark --test pageservers values::hostile -- --nocapture
+
 # Commit, then query at once on the analytic endpoint, 100,000 times instead of 6,000, through faults.
 .PHONY: test-freshness
 test-freshness:

@@ -42,7 +42,10 @@ impl Workers {
         Workers {
             quick: Pool::new("quick", quick),
             large: Pool::new("large", background(shares.large_tasks, shares.large_workers)),
-            imaging: Pool::new("imaging", background(shares.large_tasks, shares.imaging_workers)),
+            imaging: Pool::new(
+                "imaging",
+                background(2 * shares.large_tasks + 2, shares.imaging_workers),
+            ),
         }
     }
 }

@@ -26,6 +26,7 @@ pub struct Tuples {
     pub layouts: Vec<Layout>,
     rows: usize,
     bytes: Bytes,
+    longest_value_bytes: usize,
 }
 
 pub struct Row<'a> {
@@ -46,6 +47,11 @@ impl Tuples {
 
     pub fn bytes(&self) -> usize {
         self.bytes.len()
+    }
+
+    /// Of the values that are out of line, once it is decompressed.
+    pub fn longest_value_bytes(&self) -> usize {
+        self.longest_value_bytes
     }
 
     #[inline]
@@ -96,13 +102,14 @@ pub struct Gatherer<'a> {
     portion: Portion,
     rows: usize,
     bytes: Vec<u8>,
+    longest_value_bytes: usize,
 }
 
 impl<'a> Gatherer<'a> {
     /// For tuples that are visible at `at`, of a table that has rows of its own.
     pub fn new(table: &'a Table, at: Lsn, state: &'a ClusterState, portion: Portion) -> Self {
         let toast = ToastReader::new(table.storage.as_ref().and_then(|it| it.toast), at, state);
-        Gatherer { table, toast, portion, rows: 0, bytes: Vec::new() }
+        Gatherer { table, toast, portion, rows: 0, bytes: Vec::new(), longest_value_bytes: 0 }
     }
 
     pub fn is_full(&self) -> bool {
@@ -128,6 +135,7 @@ impl<'a> Gatherer<'a> {
         self.bytes.extend((other_bytes as u64).to_le_bytes());
         self.bytes.extend_from_slice(tuple.bytes());
         for pointer in pointers {
+            self.longest_value_bytes = self.longest_value_bytes.max(pointer.plain_bytes);
             self.toast.append_chunks(pointer, pages, &mut self.bytes)?;
         }
         self.rows += 1;
@@ -149,6 +157,12 @@ impl<'a> Gatherer<'a> {
 
     pub fn finish(self) -> Tuples {
         let (columns, layouts) = (self.table.columns.clone(), self.table.layouts().to_vec());
-        Tuples { columns, layouts, rows: self.rows, bytes: self.bytes.into() }
+        Tuples {
+            columns,
+            layouts,
+            rows: self.rows,
+            bytes: self.bytes.into(),
+            longest_value_bytes: self.longest_value_bytes,
+        }
     }
 }

@@ -16,9 +16,6 @@ use crate::cluster_dir::{ClusterDir, PASSABLE, PRIVATE, ensure_dir, remove_dir, 
 use crate::restore::clean_stop;
 use crate::{ERROR_PREFIX, progress, status};
 
-/// Otherwise glibc keeps the buffers of imaging and rebuilding, once for each thread that had them.
-pub const RETURN_LARGE_BUFFERS: (&str, &str) = ("MALLOC_MMAP_THRESHOLD_", "1048576");
-
 pub const POLL_EVERY: Duration = Duration::from_millis(20);
 const ANSWER_WITHIN: Duration = Duration::from_secs(60);
 /// A process that was killed a moment ago may still hold its ports.
@@ -63,7 +60,6 @@ impl Started {
             .args([&member.role.to_string(), "--config"])
             .arg(config_file)
             .arg("--own-session")
-            .envs((member.role == Role::Pageserver).then_some(RETURN_LARGE_BUFFERS))
             .current_dir("/")
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)

@@ -10,6 +10,9 @@ use crate::{Error, Protocol};
 
 const HEADER_BYTES: usize = 8;
 const READ_BYTES_MIN: usize = 16 << 10;
+
+/// A connection does not keep the room that a larger frame needed. It may be idle for hours.
+const KEPT_BYTES_MAX: usize = 2 << 20;
 const TRUSTED_BYTES_MAX: usize = 4 << 20;
 
 pub struct Sender {
@@ -68,6 +71,7 @@ impl Sender {
         self.stream.flush().await?;
         self.is_unflushed = false;
         self.queued.clear();
+        self.queued.shrink_to(KEPT_BYTES_MAX);
         self.written = 0;
         Ok(())
     }
@@ -99,7 +103,12 @@ impl Receiver {
 
     /// The next message, if it has already been read from the socket.
     pub fn buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
-        take_frame(&mut self.buffer, self.frame_bytes_max)
+        let bytes_before = self.buffer.len();
+        let message = take_frame(&mut self.buffer, self.frame_bytes_max)?;
+        if bytes_before - self.buffer.len() > KEPT_BYTES_MAX {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok(message)
     }
 }
 

@@ -19,7 +19,7 @@ use crate::shard::Shard;
 use crate::workers;
 
 /// Of stored rows, for one piece of a small difference and of a large one.
-const SMALL_PORTION_BYTES: usize = 1 << 20;
+const SMALL_PORTION: Portion = Portion { bytes: 1 << 20, rows: usize::MAX, row_bytes_max: 1 << 20 };
 const LARGE_PORTION_BYTES: usize = 8 << 20;
 
 /// A piece ends with the row that takes its decoded values past this.
@@ -42,7 +42,7 @@ pub struct Decode {
     row_bytes_max: usize,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Decoded {
     rows: usize,
     /// As [`feed::born`] encodes them.
@@ -73,44 +73,79 @@ pub async fn make(
     task: Task,
     is_large: bool,
 ) -> Result<EncodedPiece, Refusal> {
-    let (shard, turns) = (&replica.shard, &replica.feed.large_tasks);
-    let bytes = if is_large { LARGE_PORTION_BYTES } else { SMALL_PORTION_BYTES };
-    let portion = Portion { bytes, rows: usize::MAX, row_bytes_max: shard.shares.row };
-    let (mut piece, mut turn) = (None, None);
-    if is_large {
-        // A task that must wait for the bucket gives up its turn, or a slow store could take them all.
-        let (own, compare) = (turns.acquire().await, comparison(&replica, &task, portion));
-        until_room(COPIES * PIECE_BYTES_MAX).await?;
-        piece = shard.blocking(|shard| shard.read_local(compare)).await.ok();
-        turn = piece.is_some().then_some(own);
-    }
-    let mut piece = match piece {
-        Some(piece) => piece,
-        None => shard.read(comparison(&replica, &task, portion)).await?,
+    let quick = if is_large { None } else { make_quickly(&replica, &task).await? };
+    let (piece, born) = match quick {
+        Some(made) => made,
+        None => match make_in_turn(&replica, &task).await? {
+            Ok(made) => made,
+            Err(why) => return Ok(EncodedPiece::without_rows(task.failure(why))),
+        },
     };
-
-    let quick = if is_large { None } else { decode_quickly(shard, &piece.born).await };
-    let decoded = match quick {
-        Some(decoded) => Ok(decoded),
-        None => decode(shard, &piece.born).await?,
-    };
-    drop(turn);
-    let Decoded { rows, born } = match decoded {
-        Ok(decoded) => decoded,
-        Err(why) => return Ok(EncodedPiece::new(task.failure(why), Vec::new(), Bytes::new())),
-    };
-    if rows < piece.born.len() {
-        // The same rows are found again, and all else of the piece then ends where they do.
-        drop(piece);
-        piece = shard.read(comparison(&replica, &task, Portion { rows, ..portion })).await?;
-    }
     let left = task.rest(&piece.progress).as_ref().map_or(0, Task::blocks);
     METRICS.compared_pages.inc_by((task.blocks() - left) as u64);
     Ok(EncodedPiece::new(piece.progress, piece.ended, born))
 }
 
+/// `None` if the rows are not as small as they look, or anything is wrong with them.
+async fn make_quickly(replica: &Replica, task: &Task) -> Result<Option<(Piece, Bytes)>, Refusal> {
+    let piece = replica.shard.read(comparison(replica, task, SMALL_PORTION)).await?;
+    if piece.born.is_empty() {
+        return Ok(piece.progress.stop.is_none().then(|| (piece, Bytes::new())));
+    }
+    let bytes = QUICK_BYTES + QUICK_GROWTH_MAX * piece.born.bytes();
+    let job = Decode { tuples: piece.born.clone(), bytes, row_bytes_max: bytes };
+    Ok(match replica.shard.workers.quick.run(&job, (2 * COPIES * bytes) as u64).await {
+        Ok(Ok(Decoded { rows, born })) if rows == piece.born.len() => Some((piece, born)),
+        _ => None,
+    })
+}
+
+/// The inner error says why the table cannot be read.
+async fn make_in_turn(
+    replica: &Replica,
+    task: &Task,
+) -> Result<Result<(Piece, Bytes), String>, Refusal> {
+    let (shard, turns) = (&replica.shard, &replica.feed.large_tasks);
+    let portion =
+        Portion { bytes: LARGE_PORTION_BYTES, rows: usize::MAX, row_bytes_max: shard.shares.row };
+    let (mut turn, compare) = (turns.acquire().await, comparison(replica, task, portion));
+    until_room(2 * shard.shares.row).await?;
+    let piece = match shard.blocking(|shard| shard.read_local(compare)).await {
+        Ok(piece) => piece,
+        Err(_) => {
+            // A task that must wait for the bucket gives up its turn, or a slow store could take them all.
+            drop(turn);
+            let piece = shard.read(comparison(replica, task, portion)).await?;
+            turn = turns.acquire().await;
+            piece
+        }
+    };
+    if piece.born.is_empty() {
+        return Ok(Ok((piece, Bytes::new())));
+    }
+
+    let longest = piece.born.longest_value_bytes().min(shard.shares.row);
+    let expected = PIECE_BYTES_MAX + piece.born.bytes() + longest;
+    let job = Decode {
+        tuples: piece.born.clone(),
+        bytes: PIECE_BYTES_MAX,
+        row_bytes_max: 2 * shard.shares.row,
+    };
+    let decoded = shard.workers.large.run(&job, (COPIES * expected) as u64).await;
+    drop(turn);
+    Ok(match workers::outcome(decoded)? {
+        Ok(Decoded { rows, born }) if rows == piece.born.len() => Ok((piece, born)),
+        Ok(Decoded { rows, born }) => {
+            // The same rows are found again, and all else of the piece then ends where they do.
+            drop((piece, job));
+            Ok((shard.read(comparison(replica, task, Portion { rows, ..portion })).await?, born))
+        }
+        Err(why) => Err(why),
+    })
+}
+
 fn comparison(
-    replica: &Arc<Replica>,
+    replica: &Replica,
     task: &Task,
     portion: Portion,
 ) -> impl Fn(&Shard, &mut Reader) -> Result<Piece, crate::read::ReadError> + use<> {
@@ -118,25 +153,4 @@ fn comparison(
     move |shard, reader| {
         task.run(&mut feed.pages.open(shard, reader), portion).map_err(pages::unwrap_error)
     }
-}
-
-/// All the rows, or `None` if they are not as small as they look.
-async fn decode_quickly(shard: &Shard, tuples: &Tuples) -> Option<Decoded> {
-    if tuples.is_empty() || tuples.bytes() > 2 * SMALL_PORTION_BYTES {
-        return None;
-    }
-    let bytes = QUICK_BYTES + QUICK_GROWTH_MAX * tuples.bytes();
-    let job = Decode { tuples: tuples.clone(), bytes, row_bytes_max: bytes };
-    let decoded = shard.workers.quick.run(&job, (2 * COPIES * bytes) as u64).await;
-    decoded.ok()?.ok().filter(|decoded| decoded.rows == tuples.len())
-}
-
-async fn decode(shard: &Shard, tuples: &Tuples) -> Result<Result<Decoded, String>, Refusal> {
-    if tuples.is_empty() {
-        return Ok(Ok(Decoded::default()));
-    }
-    let row_bytes_max = 2 * shard.shares.row;
-    let job = Decode { tuples: tuples.clone(), bytes: PIECE_BYTES_MAX, row_bytes_max };
-    let memory_bytes = COPIES * (PIECE_BYTES_MAX + tuples.bytes());
-    workers::outcome(shard.workers.large.run(&job, memory_bytes as u64).await)
 }

@@ -10,7 +10,6 @@ use serde_json::json;
 
 use super::layout::Layout;
 use crate::cluster_dir::{ClusterDir, PRIVATE, ensure_dir, remove_dir, write_private};
-use crate::nodes::RETURN_LARGE_BUFFERS;
 
 const UNIT: &str = include_str!("node.service");
 const INSTALL: &str = include_str!("install.sh");
@@ -30,13 +29,10 @@ pub fn write(
     }
     for name in layout.nodes_of(host) {
         let role = cluster.member(name)?.role;
-        let environment = (role == Role::Pageserver).then_some(RETURN_LARGE_BUFFERS);
-        let environment = environment.map(|(name, value)| format!("{name}={value}"));
         let unit = UNIT
             .replace("@NAME@", name)
             .replace("@ROLE@", &role.to_string())
             .replace("@DATA@", &data);
-        let unit = unit.replace("@ENVIRONMENT@", &environment.unwrap_or_default());
         write_private(&bundle.join(format!("tidemark-{name}.service")), unit.as_bytes())?;
         let dir = layout.data.join(name);
         let config = NodeConfig { name: name.clone(), dir, cluster: cluster.clone() };

@@ -27,7 +27,3 @@ CREATE TABLE broken (n int, v text);
 INSERT INTO broken VALUES (1, '\xff'::bytea::text), (2, 'x');
 CREATE TABLE zeros (n int, v bpchar);
 INSERT INTO zeros VALUES (1, ''::"char"::bpchar), (2, 'x');
-
--- Decoded like any other, and 1.2 GB on one page.
-CREATE TABLE long (n int, v text COMPRESSION lz4);
-INSERT INTO long SELECT n, v FROM repeat('x', 20000000) v, generate_series(1, 60) n;

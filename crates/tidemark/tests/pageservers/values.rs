@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use node::processes::{Process, status_bytes};
+use node::processes::{Process, Processes, status_bytes};
 use testkit::{Cluster, wait_until};
 use tokio_postgres::error::SqlState;
 
@@ -17,10 +17,15 @@ async fn start_small() -> Cluster {
     Cluster::start_with(&["--pageserver-memory", &MEMORY_BYTES.to_string()]).await
 }
 
-/// The node's own process, which is the oldest, and its workers.
+/// The node's own process, and its workers.
 fn processes(cluster: &Cluster, name: &str) -> (Process, Vec<Process>) {
-    let mut all = cluster.processes(name);
-    (all.remove(0), all)
+    let (mut all, is_worker) = (cluster.processes(name), |process: &Process| {
+        let line = std::fs::read_to_string(format!("/proc/{}/cmdline", process.pid));
+        line.is_ok_and(|line| line.split('\0').nth(1) == Some(node::worker::SUBCOMMAND))
+    });
+    let node = Processes::scan().started_with(&cluster.config_file(name)).expect("it runs").clone();
+    all.retain(is_worker);
+    (node, all)
 }
 
 /// The most that the kernel has counted for either pageserver with all its processes, which share
@@ -33,7 +38,7 @@ impl Peak {
         let watched: std::sync::Weak<AtomicU64> = Arc::downgrade(&peak);
         std::thread::spawn(move || {
             while let Some(peak) = watched.upgrade() {
-                let all = node::processes::Processes::scan();
+                let all = Processes::scan();
                 for processes in homes.iter().map(|home| all.belonging_to(home)) {
                     let sizes =
                         |name| processes.iter().filter_map(move |it| status_bytes(it.pid, name));
@@ -78,7 +83,6 @@ async fn assert_only_the_values_cost(cluster: &Cluster) {
         "SELECT count(*), sum(n) FROM many",
         "SELECT v FROM many WHERE n = 77",
         "SELECT v FROM lookalikes ORDER BY n",
-        "SELECT count(*), max(length(v)) FROM long WHERE n < 4",
         "SELECT count(*), sum(n), count(terms) FROM aging",
         "SELECT n, md5(terms) FROM aging WHERE n = 7",
     ] {
@@ -102,13 +106,18 @@ async fn hostile_values_loads_and_images_stay_within_the_limit() {
     cluster.checkpoint().await;
     peak.assert_within_limit("hostile values");
 
-    let load = "
-        CREATE TABLE narrow AS SELECT n, md5(n::text) AS word FROM generate_series(1, 3000000) n;
+    let scale: u32 = std::env::var("TIDEMARK_SCALE").map_or(1, |it| it.parse().expect("a number"));
+    let load = &format!("
+        CREATE TABLE narrow AS SELECT n, md5(n::text) AS word FROM generate_series(1, 1000000 * {scale}) n;
         CREATE TABLE wide (n int, v text); ALTER TABLE wide ALTER v SET STORAGE EXTERNAL;
-        INSERT INTO wide SELECT n, repeat(md5(n::text), 3000) FROM generate_series(1, 2000) n";
+        INSERT INTO wide SELECT n, repeat(md5(n::text), 3000) FROM generate_series(1, 800 * {scale}) n;
+        -- These are decoded like any other, and one page stands for gigabytes.
+        CREATE TABLE long (v text COMPRESSION lz4);
+        INSERT INTO long SELECT v FROM repeat('x', 20000000) v, generate_series(1, 12 * {scale})");
     cluster.psql(load).await;
     assert_same(&cluster, "SELECT count(*), max(word), (SELECT max(md5(v)) FROM wide) FROM narrow")
         .await;
+    assert_same(&cluster, "SELECT count(*), max(length(v)) FROM long").await;
     cluster.checkpoint().await;
     peak.assert_within_limit("bulk loads");
 
@@ -133,8 +142,8 @@ async fn a_row_that_ends_its_worker_costs_only_its_table() {
     // Each value is within its own bound, and the row within its, but no worker has room for it.
     let setup = "
         CREATE TABLE other AS SELECT 1 AS n;
-        CREATE TABLE heavy (a text COMPRESSION lz4, b text COMPRESSION lz4, c text COMPRESSION lz4);
-        INSERT INTO heavy SELECT v, v, v FROM repeat('x', 41000000) v";
+        CREATE TABLE heavy (a text, b text, c text, d text);
+        INSERT INTO heavy SELECT v, v, v, v FROM repeat('x', 31000000) v";
     cluster.psql(setup).await;
     let (_, why) = refusal(&cluster, "SELECT count(*) FROM heavy").await;
     assert!(why.contains("that a worker can have"), "{why}");
@@ -172,4 +181,39 @@ async fn workers_that_are_killed_cost_no_table_and_end_with_their_node() {
     assert!(node.is_alive() && !workers.is_empty());
     node.signal(Signal::SIGKILL);
     wait_until("the workers to end", async || !workers.iter().any(Process::is_alive)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_steps_do_not_wait_for_the_workers_of_large_ones() {
+    let options = ["--replicas", "1", "--pageserver-memory", &MEMORY_BYTES.to_string()];
+    let (cluster, name) = (Cluster::start_with(&options).await, REPLICAS[0]);
+    cluster.psql("CREATE TABLE other (n int); CREATE TABLE swelling (v text)").await;
+    let is_background = |worker: &Process| {
+        let niceness = |pid| {
+            let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+            stat.rsplit_once(") ")?.1.split(' ').nth(16)?.parse::<i32>().ok()
+        };
+        niceness(worker.pid) > niceness(std::process::id())
+    };
+    let signal = |signal| {
+        let workers = processes(&cluster, name).1.into_iter().filter(is_background);
+        workers.for_each(|worker| worker.signal(signal))
+    };
+    let swell = "INSERT INTO swelling SELECT v FROM repeat('x', 5000000) v, generate_series(1, 10)";
+    let jobs = async || cluster.metric(name, r#"tidemark_worker_jobs{pool="large"}"#).await;
+    // A job that is given up takes its worker with it, so those that follow are frozen too.
+    let is_stuck = async || {
+        if jobs().await == 0.0 {
+            cluster.psql(swell).await;
+        }
+        signal(Signal::SIGSTOP);
+        processes(&cluster, name).1.iter().any(|it| it.is_paused) && jobs().await > 0.0
+    };
+    for n in 1..=10 {
+        wait_until("a large job to be stuck", is_stuck).await;
+        cluster.psql(&format!("INSERT INTO other VALUES ({n})")).await;
+        assert_eq!(cluster.olap("SELECT max(n) FROM other").await, n.to_string());
+    }
+    signal(Signal::SIGCONT);
+    assert_same(&cluster, "SELECT count(*) FROM swelling").await;
 }

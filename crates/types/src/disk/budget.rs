@@ -13,7 +13,7 @@ const FREE_BYTES: usize = 4 << 10;
 const BYTES_PER_STORED_BYTE: usize = 512;
 
 /// Beyond this, a value is decoded only if keeping its stored bytes as text would take as much.
-const VALUE_BYTES_MAX: usize = 64 << 20;
+const VALUE_BYTES_MAX: usize = 32 << 20;
 
 /// The error for a budget that is spent.
 pub const TOO_LARGE: Malformed = Malformed("it is too large once it is decoded");
