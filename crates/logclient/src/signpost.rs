@@ -91,7 +91,8 @@ async fn load(bucket: &impl ObjectStore) -> Result<(Signpost, PutMode)> {
         .unwrap_or(Signpost { format: FORMAT, ..Signpost::default() });
     ensure!(
         signpost.format == FORMAT,
-        "\"{SAFEKEEPERS}\" was written by another version of Tidemark"
+        "cannot use {SAFEKEEPERS} in the bucket: its format is {}, and this version reads {FORMAT}",
+        signpost.format
     );
     Ok((signpost, PutMode::Update(version)))
 }

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base::{Epoch, Lsn};
 use futures::{Stream, StreamExt, TryStreamExt};
 use logclient::LogReader;
@@ -127,6 +127,15 @@ pub async fn list(store: &dyn ObjectStore) -> Result<Vec<Run>> {
     let directory = DIRECTORY.into();
     let objects = async { Ok(store.list(Some(&directory)).try_collect::<Vec<_>>().await?) };
     let (objects, restores) = tokio::try_join!(objects, Restores::read(store))?;
+    for path in objects.iter().map(|object| &object.location) {
+        let format = path.filename().and_then(|name| name.split('.').nth(1));
+        let format = format.and_then(|it| it.strip_prefix('v')?.parse::<u32>().ok());
+        if let Some(format) = format.filter(|_| !path.as_ref().ends_with(SUFFIX)) {
+            bail!(
+                "cannot use {path} in the bucket: its format is {format}, and this version reads *{SUFFIX}"
+            );
+        }
+    }
     Ok(objects.iter().filter_map(|object| Run::parse(&object.location, &restores)).collect())
 }
 

@@ -249,7 +249,7 @@ impl Cuts {
                 None => format!("{name} is not published"),
             };
             match failure {
-                None if slow.len() < TABLES_NAMED_MAX => slow.push(format!("{state}: it is being written")),
+                None if slow.len() < TABLES_NAMED_MAX => slow.push(format!("{state}: it is being written, and catches up by itself")),
                 Some(why) if failing.len() < TABLES_NAMED_MAX => failing.push(format!(
                     "{state}: {why}; it is tried again by itself, so delete or mend the rows that are \
                      meant, or else VACUUM FULL it"

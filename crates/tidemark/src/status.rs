@@ -168,6 +168,9 @@ impl fmt::Display for Report {
         ] {
             fact.map_or(Ok(()), |fact| writeln!(f, "{title:<14}{fact}"))?;
         }
+        for table in survey.nodes.iter().flat_map(|node| &node.status.held_back) {
+            writeln!(f, "{:<14}{table}", "Held back")?;
+        }
         writeln!(f)?;
         self.write_nodes(f)?;
         if survey.problems.is_empty() {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use feed::protocol::{EncodedPiece, Reply};
+use pageclient::Error;
 use pageclient::protocol::Refusal;
 use rows::TableId;
 use rows::diff::{Place, Progress, Stop, Task};
@@ -84,14 +85,16 @@ impl Work<'_> {
         (job, Some(AbortOnDropHandle::new(work)))
     }
 
-    /// `None` if it is too late.
+    /// `None` if the table is to be left behind.
     async fn finish(&self, work: Option<Running>) -> Result<Option<EncodedPiece>, Refusal> {
-        let outcome = match (work, self.deadline) {
-            (Some(work), Some(deadline)) => timeout_at(deadline, work).await.ok(),
-            (Some(work), None) => Some(work.await),
-            (None, _) => None,
-        };
-        outcome.map(|it| it.map_err(|error| Refusal::Unavailable(error.to_string()))?).transpose()
+        let Some(work) = work else { return Ok(None) };
+        let piece = async { work.await.map_err(|error| Refusal::Unavailable(error.to_string()))? };
+        let Some(deadline) = self.deadline else { return piece.await.map(Some) };
+        match timeout_at(deadline, piece).await {
+            Ok(Err(expired @ Refusal::Error(Error::OutsideRetention { .. }))) => Err(expired),
+            // Pages that cannot be had are one table's trouble. Its own difference will say what it is.
+            outcome => Ok(outcome.ok().and_then(Result::ok)),
+        }
     }
 }
 

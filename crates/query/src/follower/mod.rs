@@ -178,7 +178,9 @@ impl Follower {
 
         self.laggards.retain(|table, laggard| {
             laggard.land();
-            let is_level = laggard.rows.position == position;
+            // Whatever was too much for the last step to foresee would be so for the next.
+            let Snapshot { position: reached, cursor, .. } = &*laggard.rows;
+            let is_level = *reached == position && !cursor.has_more_to_foresee();
             if is_level {
                 Arc::make_mut(&mut self.current).adopt(*table, &laggard.rows);
             }

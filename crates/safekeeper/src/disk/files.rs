@@ -27,7 +27,8 @@ pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<T>> {
     if word(end).is_none_or(|checksum| checksum != crc32c::crc32c(&bytes[..end])) {
         return Ok(None);
     }
-    ensure!(word(0) == Some(FORMAT), "it was written by another version of Tidemark");
+    let format = word(0).unwrap_or_default();
+    ensure!(format == FORMAT, "its format is {format}, and this version reads {FORMAT}");
     Ok(Some(postcard::from_bytes(&bytes[8..end])?))
 }
 

@@ -131,3 +131,29 @@ async fn rows_that_are_in_no_image_yet_are_written_again_when_an_analyst_misses_
     wait_until("analysts to recover", is_answered).await;
     assert_eq!(cluster.olap(&summary("t")).await, rows);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_to_pages_that_are_lost_holds_back_only_their_table() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    cluster.psql(&[noise("lost", 500), noise("spared", 500)].concat()).await;
+    cluster.compact().await;
+    let key = files(&cluster, "lost").await[0].contents.key.to_string();
+    let skeleton = key.replace("/data/", "/skeletons/").replace(".parquet", ".skeleton");
+    remove(&object(&cluster, &skeleton).await);
+    forget(&cluster, &pageservers(&cluster)).await;
+
+    // The primary still has the page.
+    cluster.psql("UPDATE lost SET version = 1 WHERE id = 1; DELETE FROM spared WHERE id = 1").await;
+    assert_eq!(cluster.olap("SELECT count(*) FROM spared").await, "499");
+    cluster.checkpoint().await;
+    assert!(
+        cluster
+            .tidemark(&["status"])
+            .await
+            .contains("postgres.public.lost is published only as of")
+    );
+    cluster.psql("TRUNCATE lost").await;
+    assert_eq!(cluster.olap("SELECT count(*) FROM lost").await, "0");
+    let is_back = async || !cluster.tidemark(&["status"]).await.contains("Held back");
+    wait_until("the table to be published again", is_back).await;
+}

@@ -2,6 +2,7 @@
 
 mod deploying;
 mod examples;
+mod formats;
 mod importing;
 mod trouble;
 mod watching;
