@@ -120,7 +120,7 @@ impl FeedClient {
         // The first shard chooses the position, and the others must follow.
         let (link, reply) = self.shards[0].ask(None, &question, OPENING_HEAD_START).await?;
         let Reply::Opening { outline, catalog, age } = reply else { return Err(out_of_turn()) };
-        let catalog = catalog.apply(known)?;
+        let catalog = catalog.apply(known.unwrap_or_default());
         question.to = ReadAt::exactly(outline.position);
         (question.is_step, question.opening) = (false, Opening::None);
 

@@ -1,17 +1,15 @@
 //! What readers and pageservers say to each other. A connection carries one difference at a time:
 //! a question, an opening if it asked for one, pieces, and an end or a refusal.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use pageclient::protocol::Refusal;
 use pageclient::{Error, ReadAt};
-use pgformat::relation::Oid;
-use rows::catalog::Roles;
+use rows::catalog::CatalogUpdate;
 use rows::diff::{Outline, Place, Progress};
-use rows::{Batch, Catalog, Changes, Cursor, Database, HeapAddress, Scope};
+use rows::{Batch, Catalog, Changes, Cursor, HeapAddress, Scope};
 use serde::{Deserialize, Serialize};
 
 use crate::born;
@@ -57,39 +55,6 @@ pub enum Reply {
     Piece(EncodedPiece),
     End,
     Refused(Refusal),
-}
-
-/// A catalog, with `None` for each part that is as in one that the reader has.
-#[derive(Serialize, Deserialize)]
-pub struct CatalogUpdate {
-    databases: BTreeMap<Oid, Option<Arc<Database>>>,
-    roles: Option<Arc<Roles>>,
-}
-
-impl CatalogUpdate {
-    pub fn new(catalog: &Catalog, known: Option<&Catalog>) -> CatalogUpdate {
-        fn news<T: Eq>(new: &Arc<T>, old: Option<&Arc<T>>) -> Option<Arc<T>> {
-            (Some(new) != old).then(|| new.clone())
-        }
-        let database = |(oid, new)| (oid, news(new, known.and_then(|it| it.databases.get(&oid))));
-        CatalogUpdate {
-            databases: catalog.databases.iter().map(|(oid, new)| database((*oid, new))).collect(),
-            roles: news(&catalog.roles, known.map(|known| &known.roles)),
-        }
-    }
-
-    pub(crate) fn apply(self, known: Option<Arc<Catalog>>) -> Result<Arc<Catalog>, Error> {
-        let known = known.unwrap_or_default();
-        let database = |(oid, new): (Oid, Option<_>)| {
-            let database = new.or_else(|| known.databases.get(&oid).cloned());
-            Ok((oid, database.ok_or(Error::Failed("a pageserver left out a database".into()))?))
-        };
-        let databases = self.databases.into_iter().map(database).collect::<Result<_, Error>>()?;
-        let mut catalog =
-            Catalog { databases, roles: self.roles.unwrap_or_else(|| known.roles.clone()) };
-        catalog.share_with(&known);
-        Ok(if catalog == *known { known } else { catalog.into() })
-    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -120,7 +120,7 @@ pub fn compression(input: &[u8]) -> Option<()> {
 
 /// The tree of a view's query.
 pub fn view(input: &[u8]) -> Option<()> {
-    view::to_sql(str::from_utf8(input).ok()?, &["a", "b"], &AnyName).ok().map(drop)
+    view::to_sql(str::from_utf8(input).ok()?, &["a", "b"], &AnyName, 64 << 20).ok().map(drop)
 }
 
 struct AnyName;

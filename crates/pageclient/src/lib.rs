@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use node::ClusterConfig;
 use pgformat::boot::BootState;
-use pgformat::relation::{BlockNumber, RelFork};
+use pgformat::relation::{BlockNumber, RelFile, RelFork};
 use pgformat::state::Timestamp;
 
 pub use holder::{Hold, Holder};
@@ -72,7 +72,7 @@ impl PageClient {
         at: ReadAt,
     ) -> Result<Vec<Bytes>, Error> {
         let shard = Stripe::of(relation.page(first_block)).shard(self.shards.len() as u32);
-        let question = Question::Pages { relation, first_block, count, at };
+        let question = &Question::Pages { relation, first_block, count, at };
         match self.shards[shard as usize].ask(question).await? {
             Answer::Pages(pages)
                 if pages.len() == count as usize
@@ -84,9 +84,27 @@ impl PageClient {
         }
     }
 
+    /// The blocks of these files' main forks that a record in (after, up_to] changed, on all shards
+    /// but one.
+    pub async fn changed(
+        &self,
+        files: &[RelFile],
+        after: Lsn,
+        up_to: Lsn,
+        except_shard: u32,
+    ) -> Result<Vec<(RelFile, Vec<BlockNumber>)>, Error> {
+        let question = &Question::Changed { files: files.to_vec(), after, up_to };
+        let others = (0..).zip(&*self.shards).filter(|(number, _)| *number != except_shard);
+        let ask = async |(_, shard): (u32, &Replicas)| match shard.ask(question).await? {
+            Answer::Changed(blocks) => Ok(blocks),
+            _ => Err(unexpected(question)),
+        };
+        Ok(try_join_all(others.map(ask)).await?.concat())
+    }
+
     /// All that a boot needs, at the last record end at or before `at`. Waits until `at` is applied.
     pub async fn boot_state(&self, at: Lsn) -> Result<BootState, Error> {
-        let question = Question::BootState { at };
+        let question = &Question::BootState { at };
         match self.shards[0].ask(question).await? {
             Answer::BootState(bytes) => {
                 BootState::decode(&bytes).map_err(|error| Error::Failed(error.to_string()))
@@ -97,7 +115,7 @@ impl PageClient {
 
     /// The position before the first commit after `time`. Without one, it is `applied` or later.
     pub async fn position_at(&self, time: Timestamp, applied: Lsn) -> Result<Lsn, Error> {
-        let question = Question::PositionAt { time, applied };
+        let question = &Question::PositionAt { time, applied };
         match self.shards[0].ask(question).await? {
             Answer::Position(position) => Ok(position),
             _ => Err(unexpected(question)),
@@ -106,11 +124,11 @@ impl PageClient {
 
     /// A position that some replica of every shard has applied.
     pub async fn applied(&self) -> Result<Lsn, Error> {
-        self.ask_every_shard(Question::Applied).await?.into_iter().try_fold(
+        self.ask_every_shard(&Question::Applied).await?.into_iter().try_fold(
             Lsn::MAX,
             |least, answer| match answer {
                 Answer::Position(applied) => Ok(least.min(applied)),
-                _ => Err(unexpected(Question::Applied)),
+                _ => Err(unexpected(&Question::Applied)),
             },
         )
     }
@@ -118,18 +136,18 @@ impl PageClient {
     /// Returns once the bucket alone holds everything up to `at`. With `compact`, every changed
     /// stripe has also been imaged.
     pub async fn checkpoint(&self, at: Lsn, compact: bool) -> Result<(), Error> {
-        self.await_every_shard(Question::Checkpoint { at, compact: false }).await?;
+        self.await_every_shard(&Question::Checkpoint { at, compact: false }).await?;
         if compact {
             // Images are made at a cut, and the cut that they enter must wait for every shard's.
-            self.await_every_shard(Question::Image { at }).await?;
-            self.await_every_shard(Question::EnterImages).await?;
-            self.await_every_shard(Question::ImageToast).await?;
-            self.await_every_shard(Question::Checkpoint { at, compact }).await?;
+            self.await_every_shard(&Question::Image { at }).await?;
+            self.await_every_shard(&Question::EnterImages).await?;
+            self.await_every_shard(&Question::ImageToast).await?;
+            self.await_every_shard(&Question::Checkpoint { at, compact }).await?;
         }
         Ok(())
     }
 
-    async fn await_every_shard(&self, question: Question) -> Result<(), Error> {
+    async fn await_every_shard(&self, question: &Question) -> Result<(), Error> {
         let answers = self.ask_every_shard(question).await?;
         let done = answers.iter().all(|answer| matches!(answer, Answer::Checkpointed));
         if done { Ok(()) } else { Err(unexpected(question)) }
@@ -138,18 +156,18 @@ impl PageClient {
     /// Deletes what retention no longer needs. If it is about to let go of all before `at`, that is
     /// waited for. Gives the position of a reader that has kept it from doing so.
     pub async fn reclaim(&self, at: Lsn) -> Result<Option<Lsn>, Error> {
-        let answers = self.ask_every_shard(Question::Expire { at }).await?;
+        let answers = self.ask_every_shard(&Question::Expire { at }).await?;
         // Only now, because the first shard deletes what all of them share.
-        self.ask_every_shard(Question::Sweep).await?;
+        self.ask_every_shard(&Question::Sweep).await?;
         let held_at = |answer| if let Answer::Expired(held_at) = answer { held_at } else { None };
         Ok(answers.into_iter().filter_map(held_at).min())
     }
 
-    async fn ask_every_shard(&self, question: Question) -> Result<Vec<Answer>, Error> {
+    async fn ask_every_shard(&self, question: &Question) -> Result<Vec<Answer>, Error> {
         try_join_all(self.shards.iter().map(|shard| shard.ask(question))).await
     }
 }
 
-fn unexpected(question: Question) -> Error {
+fn unexpected(question: &Question) -> Error {
     Error::Failed(format!("a pageserver's answer does not fit {question:?}"))
 }

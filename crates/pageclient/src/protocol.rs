@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use base::Lsn;
 use bytes::Bytes;
-use pgformat::relation::{BlockNumber, RelFork};
+use pgformat::relation::{BlockNumber, RelFile, RelFork};
 use pgformat::state::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 const PART_BYTES: usize = 64 << 10;
 
 pub const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "pages", version: 1, frame_bytes_max: 1 << 30 };
+    wire::Protocol { name: "pages", version: 2, frame_bytes_max: 1 << 30 };
 
 pub const PAGES_PER_REQUEST_MAX: u32 = 128;
 
@@ -38,13 +38,13 @@ impl ReadAt {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     pub id: u64,
     pub question: Question,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// Consecutive pages of one stripe.
     Pages {
@@ -82,6 +82,12 @@ pub enum Question {
     },
     /// Deletes all that has expired.
     Sweep,
+    /// The shard's blocks of these files' main forks that a record in (after, up_to] changed.
+    Changed {
+        files: Vec<RelFile>,
+        after: Lsn,
+        up_to: Lsn,
+    },
 }
 
 /// How long claims last that are not renewed, counted while the pageserver runs.
@@ -132,6 +138,7 @@ pub enum Answer {
     /// The position of the hold that stood in the way, if one did.
     Expired(Option<Lsn>),
     Swept,
+    Changed(Vec<(RelFile, Vec<BlockNumber>)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

@@ -43,7 +43,7 @@ impl Replicas {
         Replicas { shard, replicas: replicas.collect(), preferred: AtomicUsize::new(0) }
     }
 
-    pub async fn ask(&self, question: Question) -> Result<Answer, Error> {
+    pub async fn ask(&self, question: &Question) -> Result<Answer, Error> {
         let preferred = self.preferred.load(Ordering::Relaxed);
         let refused = &Notify::new();
         let attempts = self.replicas.iter().enumerate().map(|(index, replica)| async move {
@@ -78,12 +78,12 @@ impl Replicas {
 
 impl Replica {
     /// Asks until the replica answers or reports an error.
-    async fn insist(&self, question: Question, refused: &Notify) -> Result<Answer, Error> {
-        let is_read = matches!(question, Question::Pages { .. });
+    async fn insist(&self, question: &Question, refused: &Notify) -> Result<Answer, Error> {
+        let is_read = matches!(question, Question::Pages { .. } | Question::Changed { .. });
         let connection = if is_read { &self.pages } else { &self.others };
         let mut quiet_since = Instant::now();
         loop {
-            let refusal = match connection.ask(question).await {
+            let refusal = match connection.ask(question.clone()).await {
                 Ok(answer) => return Ok(answer),
                 Err(refusal) => refusal,
             };

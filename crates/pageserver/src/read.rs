@@ -42,8 +42,8 @@ pub enum ReadError {
     Absent(Vec<Arc<Layer>>),
     #[error(transparent)]
     Damaged(#[from] Damage),
-    #[error("the shard that holds {0} does not answer")]
-    OtherShardSilent(PageId),
+    #[error("another shard, which holds pages that are needed, does not answer")]
+    OtherShardSilent,
     #[error(transparent)]
     Refused(#[from] pageclient::Error),
     #[error("{0:#}")]
@@ -248,7 +248,7 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    fn require_readable(&self, at: Lsn) -> Result<(), ReadError> {
+    pub fn require_readable(&self, at: Lsn) -> Result<(), ReadError> {
         let (oldest, applied) = (self.view.layers.oldest(), self.view.applied);
         if at > applied {
             return Err(anyhow!("{at} is past the applied position, {applied}").into());

@@ -4,11 +4,12 @@
 //! again. Instead a read asks [`Lifetimes`] for its page's [`Origin`], and ignores all that is older.
 
 use base::Lsn;
+use imbl::shared_ptr::DefaultSharedPtr;
 use pageclient::Stripe;
 use pgformat::relation::{BlockNumber, Fork, Oid, PageId, RelFile, RelFork};
 use pgformat::state::RelationEvent;
-use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// By fork; `None` for one that does not exist.
 type Sizes = [Option<BlockNumber>; Fork::ALL.len()];
@@ -23,23 +24,26 @@ pub enum RelationChange {
     },
 }
 
-/// The relations at one position, and how they came to be.
+/// The relations at one position, and how they came to be. Cheap to clone.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Relations {
-    sizes: FxHashMap<RelFile, Sizes>,
+    #[serde(deserialize_with = "from_entries::<_, Sizes, _>")]
+    sizes: imbl::GenericHashMap<RelFile, Sizes, FxBuildHasher, DefaultSharedPtr>,
     pub lifetimes: Lifetimes,
 }
 
 /// Each file number's turning points, oldest first. Cheap to clone.
 #[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(from = "Vec<(RelFile, Vec<(Lsn, Turn)>)>")]
-pub struct Lifetimes(imbl::OrdMap<RelFile, Vec<(Lsn, Turn)>>);
+pub struct Lifetimes(
+    #[serde(deserialize_with = "from_entries::<_, Vec<(Lsn, Turn)>, _>")]
+    imbl::OrdMap<RelFile, Vec<(Lsn, Turn)>>,
+);
 
 /// The map's own decoder would allocate for whatever count the bytes claim.
-impl From<Vec<(RelFile, Vec<(Lsn, Turn)>)>> for Lifetimes {
-    fn from(files: Vec<(RelFile, Vec<(Lsn, Turn)>)>) -> Lifetimes {
-        Lifetimes(files.into_iter().collect())
-    }
+fn from_entries<'de, D: Deserializer<'de>, V: Deserialize<'de>, M: FromIterator<(RelFile, V)>>(
+    deserializer: D,
+) -> Result<M, D::Error> {
+    Ok(Vec::<(RelFile, V)>::deserialize(deserializer)?.into_iter().collect())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

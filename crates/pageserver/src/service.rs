@@ -84,6 +84,14 @@ async fn answer(
             pages(replica, relation, first_block, count, at, is_alone).await.map(Answer::Pages)
         }
         Question::BootState { at } => boot_state(replica, at).await.map(Answer::BootState),
+        Question::Changed { files, after, up_to } => {
+            replica.reach(up_to).await?;
+            let read = move |shard: &Shard, reader: &mut Reader| {
+                let changed = crate::feed::changed::blocks_of(shard, reader, &files, after, up_to)?;
+                Ok(changed.into_iter().map(|(file, it)| (file, it.iter().collect())).collect())
+            };
+            replica.shard.read(read).await.map(Answer::Changed)
+        }
         Question::Applied => Ok(Answer::Position(replica.shard.applied())),
         Question::PositionAt { time, applied } => {
             replica.reach(applied).await?;

@@ -257,7 +257,7 @@ impl Shard {
                     damaged += 1;
                     self.discard(&damage);
                 }
-                Err(error @ ReadError::OtherShardSilent(_)) => {
+                Err(error @ ReadError::OtherShardSilent) => {
                     return Err(Refusal::Unavailable(error.to_string()));
                 }
                 Err(ReadError::Refused(error)) => return Err(error.into()),

@@ -144,7 +144,10 @@ impl Server {
 
         let cluster_wide =
             self.cluster.postgres.settings.iter().map(|(name, value)| (&**name, &**value));
-        let stored = cluster_wide.chain(catalog.roles.settings(identity.role, identity.database));
+        let stored = catalog.roles.settings(identity.role, identity.database);
+        let stored =
+            stored.map_err(|why| SqlState::PROGRAM_LIMIT_EXCEEDED.error(why.to_string()))?;
+        let stored = cluster_wide.chain(stored);
         let collation = &catalog.databases[&identity.database].definitions.default_collation;
         let settings = Settings::at_login(role, collation, self.minor_version, stored, parameters)?;
         Ok((identity, settings))

@@ -267,7 +267,7 @@ impl sql::Catalog for Tables {
     }
 
     fn relation_names(&self) -> Vec<(u32, &str, &str)> {
-        self.database.tables.iter().map(|(oid, it)| (*oid, &*it.schema, &*it.name)).collect()
+        self.database.tables.values().map(|it| (it.id.oid, &*it.schema, &*it.name)).collect()
     }
 
     /// A view lends its owner's privileges, unless that could show more than was meant: our planner

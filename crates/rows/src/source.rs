@@ -10,6 +10,7 @@ use pgformat::relation::{BlockNumber, PageId, RelFile};
 use pgformat::state::ClusterState;
 
 use crate::Catalog;
+use crate::diff::ChangedBlocks;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -51,6 +52,16 @@ pub trait Pages {
         out: &mut PageBytes,
     ) -> Result<(), Error> {
         self.read(page, at, out)
+    }
+
+    /// The blocks of these files' main forks that a record in (after, up_to] changed, if that is known.
+    fn changed(
+        &mut self,
+        _files: &[RelFile],
+        _after: Lsn,
+        _up_to: Lsn,
+    ) -> Result<Option<ChangedBlocks>, Error> {
+        Ok(None)
     }
 }
 

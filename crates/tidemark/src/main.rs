@@ -266,12 +266,15 @@ async fn store_faults(dir: &ClusterDir, options: FaultOptions) -> Result<()> {
 }
 
 /// A node that has broken an invariant in one thread must not carry on in the others. The
-/// exceptions are an analyst's statement and the writing of one table, which must not take others with them.
+/// exceptions are an analyst's statement, the writing of one table and the printing of one view, which
+/// must not take others with them.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if !matches!(std::thread::current().name(), Some(query::SQL_THREAD | publisher::THREAD)) {
+        if !matches!(std::thread::current().name(), Some(query::SQL_THREAD | publisher::THREAD))
+            && !rows::catalog::is_printing()
+        {
             std::process::abort();
         }
     }));

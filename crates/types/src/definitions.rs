@@ -1,10 +1,12 @@
 //! What a database defines besides its tables, as far as it can change the meaning of a query.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::PgType;
+use crate::objects::{Delta, Object, Objects};
 
 /// The ending of the names of the ICU collations that every database is given.
 pub const ICU_SUFFIX: &str = "-x-icu";
@@ -12,15 +14,33 @@ pub const ICU_SUFFIX: &str = "-x-icu";
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Definitions {
     pub default_collation: Collation,
-    /// Each with its schema.
-    pub collations: Vec<(String, Collation)>,
+    pub collations: Objects<NamedCollation>,
     /// The locales of those named with [`ICU_SUFFIX`], by their version. There are about 800.
-    pub predefined_icu: BTreeMap<String, Vec<String>>,
-    /// Users' types and domains. Tables' row types are left out, unless a column has one.
-    pub types: Vec<UserType>,
-    /// Users' functions and operators, by their names.
-    pub routines: BTreeMap<String, Vec<Routine>>,
-    pub casts: Vec<UserCast>,
+    pub predefined_icu: Arc<BTreeMap<String, Vec<String>>>,
+    /// Users' types and domains. Tables' row types are left out, unless a table or a view has one.
+    pub types: Objects<UserType>,
+    pub functions: Objects<Routine>,
+    pub operators: Objects<Routine>,
+    pub casts: Objects<UserCast>,
+}
+
+/// What makes one [`Definitions`] of another.
+#[derive(Serialize, Deserialize)]
+pub struct DefinitionsDelta {
+    default_collation: Collation,
+    collations: Delta<NamedCollation>,
+    predefined_icu: Option<Arc<BTreeMap<String, Vec<String>>>>,
+    types: Delta<UserType>,
+    functions: Delta<Routine>,
+    operators: Delta<Routine>,
+    casts: Delta<UserCast>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedCollation {
+    pub oid: u32,
+    pub schema: String,
+    pub collation: Collation,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,7 +86,9 @@ pub struct Domain {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Routine {
+    pub oid: u32,
     pub schema: String,
+    pub name: String,
     /// `None` for one that takes many types. A domain is its base type.
     pub parameters: Vec<Option<PgType>>,
     /// How many of the last parameters may be left out.
@@ -78,6 +100,7 @@ pub struct Routine {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UserCast {
+    pub oid: u32,
     pub source: u32,
     pub target: u32,
     pub is_implicit: bool,
@@ -96,12 +119,80 @@ impl Definitions {
                 version: Some(version.clone()),
             })
         };
-        let listed = self.collations.iter().find(|(at, it)| at == schema && it.name == name);
-        listed.map(|(_, collation)| collation.clone()).or_else(predefined)
+        let listed = self.collations.named(schema, name).next();
+        listed.map(|it| it.collation.clone()).or_else(predefined)
     }
 
     pub fn user_type(&self, schema: &str, name: &str) -> Option<&UserType> {
-        self.types.iter().find(|it| it.name == name && it.schema == schema)
+        self.types.named(schema, name).next().map(|it| &**it)
+    }
+
+    /// Users' functions and operators of this name, in any schema.
+    pub fn routines<'a>(&'a self, name: &str) -> impl Iterator<Item = &'a Routine> {
+        self.functions.named("", name).chain(self.operators.named("", name)).map(|it| &**it)
+    }
+
+    pub fn since(&self, older: &Definitions) -> DefinitionsDelta {
+        let is_icu_new = self.predefined_icu != older.predefined_icu;
+        DefinitionsDelta {
+            default_collation: self.default_collation.clone(),
+            collations: self.collations.since(&older.collations),
+            predefined_icu: is_icu_new.then(|| self.predefined_icu.clone()),
+            types: self.types.since(&older.types),
+            functions: self.functions.since(&older.functions),
+            operators: self.operators.since(&older.operators),
+            casts: self.casts.since(&older.casts),
+        }
+    }
+
+    pub fn apply(&mut self, delta: DefinitionsDelta) {
+        self.default_collation = delta.default_collation;
+        self.collations.apply(delta.collations);
+        self.predefined_icu = delta.predefined_icu.unwrap_or_else(|| self.predefined_icu.clone());
+        self.types.apply(delta.types);
+        self.functions.apply(delta.functions);
+        self.operators.apply(delta.operators);
+        self.casts.apply(delta.casts);
+    }
+}
+
+impl Object for NamedCollation {
+    fn oid(&self) -> u32 {
+        self.oid
+    }
+
+    fn name(&self) -> (&str, &str) {
+        (&self.schema, &self.collation.name)
+    }
+}
+
+impl Object for UserType {
+    fn oid(&self) -> u32 {
+        self.oid
+    }
+
+    fn name(&self) -> (&str, &str) {
+        (&self.schema, &self.name)
+    }
+}
+
+impl Object for Routine {
+    fn oid(&self) -> u32 {
+        self.oid
+    }
+
+    fn name(&self) -> (&str, &str) {
+        ("", &self.name)
+    }
+}
+
+impl Object for UserCast {
+    fn oid(&self) -> u32 {
+        self.oid
+    }
+
+    fn name(&self) -> (&str, &str) {
+        ("", "")
     }
 }
 

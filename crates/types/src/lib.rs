@@ -10,6 +10,7 @@ pub mod disk;
 mod error;
 pub mod named;
 mod numeric;
+pub mod objects;
 mod pg_type;
 pub mod text;
 pub mod time;

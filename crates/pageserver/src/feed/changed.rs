@@ -8,7 +8,7 @@ use pgformat::relation::{Fork, PageId, RelFile};
 use rows::diff::ChangedBlocks;
 
 use crate::layer::{Cursor, Layer};
-use crate::read::{self, ReadError, View};
+use crate::read::{self, ReadError, Reader, View};
 use crate::shard::Shard;
 
 /// The blocks, of the main forks of the files that matter, that a record in (after, up_to] changed. Both positions
@@ -60,6 +60,19 @@ pub fn blocks(
         }
         Ok(changed)
     })
+}
+
+/// As [`blocks`], for a few files and with the positions checked.
+pub fn blocks_of(
+    shard: &Shard,
+    reader: &Reader,
+    files: &[RelFile],
+    after: Lsn,
+    up_to: Lsn,
+) -> Result<ChangedBlocks, ReadError> {
+    reader.require_readable(after)?;
+    reader.require_readable(up_to)?;
+    blocks(shard, reader.view, &|file| files.contains(&file), after, up_to)
 }
 
 fn add(changed: &mut ChangedBlocks, page: PageId) {

@@ -3,7 +3,7 @@
 //! Nothing is kept for a reader but caches. Large differences share a few cores, so that ingest, page
 //! reads and the small steps of query nodes never wait behind them.
 
-mod changed;
+pub mod changed;
 mod ledgers;
 mod pages;
 mod piece;
@@ -14,13 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use base::Lsn;
-use feed::protocol::{CatalogUpdate, HEARTBEAT_INTERVAL, Opening, Question, Reply};
+use feed::protocol::{HEARTBEAT_INTERVAL, Opening, Question, Reply};
 use itertools::Either;
 use node::ClusterConfig;
 use pageclient::Stripe;
 use pageclient::protocol::Refusal;
 use rows::Snapshot;
-use rows::catalog::CatalogCache;
+use rows::catalog::{CatalogCache, CatalogUpdate};
 use rows::diff::Plan;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
@@ -103,11 +103,11 @@ impl Feed {
         })?;
         let known = match question.opening {
             Opening::None => return Ok((plan, None)),
-            Opening::WholeCatalog => None,
-            Opening::CatalogChanges => before.as_ref().map(|before| &*before.catalog),
-            Opening::NoCatalog => Some(&*after.catalog),
+            Opening::WholeCatalog => Arc::default(),
+            Opening::CatalogChanges => before.map(|before| before.catalog).unwrap_or_default(),
+            Opening::NoCatalog => after.catalog.clone(),
         };
-        Ok((plan, Some(CatalogUpdate::new(&after.catalog, known))))
+        Ok((plan, Some(CatalogUpdate::new(&after.catalog, &known))))
     }
 }
 

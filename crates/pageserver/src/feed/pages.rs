@@ -8,11 +8,13 @@ use bytes::Bytes;
 use node::ClusterConfig;
 use pageclient::{PageClient, ReadAt, Stripe};
 use pgformat::redo::ApplyError;
-use pgformat::relation::PageId;
+use pgformat::relation::{PageId, RelFile};
 use quick_cache::sync::Cache;
 use rows::Error;
+use rows::diff::ChangedBlocks;
 use tokio::runtime::Handle;
 
+use super::changed;
 use crate::memory::Shares;
 use crate::metrics::METRICS;
 use crate::read::{Page, ReadError, Reader};
@@ -90,9 +92,40 @@ impl rows::Pages for Pages<'_, '_> {
         }
         Ok(())
     }
+
+    fn changed(
+        &mut self,
+        files: &[RelFile],
+        after: Lsn,
+        up_to: Lsn,
+    ) -> Result<Option<ChangedBlocks>, Error> {
+        match self.changed_on_all_shards(files, after, up_to) {
+            Err(ReadError::Refused(pageclient::Error::OutsideRetention { .. })) => Ok(None),
+            outcome => outcome.map(Some).map_err(wrap_error),
+        }
+    }
 }
 
 impl Pages<'_, '_> {
+    fn changed_on_all_shards(
+        &self,
+        files: &[RelFile],
+        after: Lsn,
+        up_to: Lsn,
+    ) -> Result<ChangedBlocks, ReadError> {
+        let mut changed = changed::blocks_of(self.shard, self.reader, files, after, up_to)?;
+        let others = self.source.other_shards.changed(files, after, up_to, self.shard.number);
+        for (file, blocks) in self.wait_for(others).ok_or(ReadError::OtherShardSilent)?? {
+            changed.entry(file).or_default().extend(blocks);
+        }
+        Ok(changed)
+    }
+
+    fn wait_for<T>(&self, answer: impl Future<Output = T>) -> Option<T> {
+        let in_time = async { tokio::time::timeout(OTHER_SHARD_WAIT_MAX, answer).await };
+        self.source.runtime.block_on(self.shard.closing.run_until_cancelled(in_time))?.ok()
+    }
+
     fn fetch(&mut self, page: PageId, at: Lsn, out: &mut Page) -> Result<(), ReadError> {
         let run =
             self.run.as_ref().filter(|run| (run.first.relation, run.at) == (page.relation, at));
@@ -111,10 +144,8 @@ impl Pages<'_, '_> {
         let end = Stripe::of(page).blocks(page.block.saturating_add(count)).end;
         let client = &self.source.other_shards;
         let pages = client.pages(page.relation, page.block, end - page.block, ReadAt::exactly(at));
-        let in_time = async { tokio::time::timeout(OTHER_SHARD_WAIT_MAX, pages).await };
-        let pages = self.source.runtime.block_on(self.shard.closing.run_until_cancelled(in_time));
-        let pages = pages.and_then(Result::ok).ok_or(ReadError::OtherShardSilent(page))??;
-        out.copy_from_slice(pages.first().ok_or(ReadError::OtherShardSilent(page))?);
+        let pages = self.wait_for(pages).ok_or(ReadError::OtherShardSilent)??;
+        out.copy_from_slice(pages.first().ok_or(ReadError::OtherShardSilent)?);
         self.run = Some(Run { first: page, at, pages });
         Ok(())
     }

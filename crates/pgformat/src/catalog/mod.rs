@@ -10,7 +10,7 @@ pub use objects::{
     Locales, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint, PgEnum, PgIndex, PgInherits,
     PgNamespace, PgOperator, PgProc, PgRange, PgRewrite, PgType,
 };
-pub use row::{Grant, Privilege, Row};
+pub use row::{Grant, Packed, Privilege, Row};
 pub use shared::{PgAuthId, PgAuthMembers, PgDatabase, PgDbRoleSetting};
 
 use crate::heap::Malformed;
@@ -27,7 +27,7 @@ pub const WRITE_ALL_DATA_ROLE: Oid = 6182;
 /// The predefined role whose one member is the current database's owner.
 pub const DATABASE_OWNER_ROLE: Oid = 6171;
 
-pub trait CatalogRow: Sized {
+pub trait CatalogRow: PartialEq + Sized {
     const NAME: &str;
     const RELATION: Oid;
     /// The catalog's TOAST relation and that one's index.

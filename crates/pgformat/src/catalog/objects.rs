@@ -1,11 +1,15 @@
 //! The catalogs that each database has for itself.
 
-use super::{CatalogRow, FIRST_USER_OID, Grant, Row};
+use super::{CatalogRow, FIRST_USER_OID, Grant, Packed, Row};
 use crate::heap::{Layout, Malformed};
 use crate::relation::Oid;
 
 const HEAP_ACCESS_METHOD: Oid = 2;
 
+/// The C library has no such locale, so whatever needs the collation is refused.
+const UNKNOWN_LOCALE: &str = "(one whose name or version is too long)";
+
+#[derive(PartialEq)]
 pub struct PgClass {
     pub oid: Oid,
     pub name: String,
@@ -23,8 +27,8 @@ pub struct PgClass {
     pub is_populated: bool,
     pub is_partition: bool,
     pub acl: Option<Vec<Grant>>,
-    /// As `name=value`.
-    pub options: Vec<String>,
+    /// [`Packed::texts`], each as `name=value`.
+    pub options: Option<Packed>,
 }
 
 impl CatalogRow for PgClass {
@@ -48,11 +52,12 @@ impl CatalogRow for PgClass {
             is_populated: row.bool()?,
             is_partition: row.after("c")?.bool()?,
             acl: row.after("iii")?.acl()?,
-            options: row.texts()?,
+            options: row.packed()?,
         })
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgAttribute {
     /// The transaction that wrote this row. Freezing and rewriting the catalog both keep it.
     pub xmin: u32,
@@ -67,8 +72,8 @@ pub struct PgAttribute {
     pub is_dropped: bool,
     pub collation: Oid,
     pub acl: Option<Vec<Grant>>,
-    /// The value in tuples that were written before the column was added.
-    pub missing: Option<Vec<u8>>,
+    /// Its [`Packed::only_element`] is the value in tuples from before the column was added.
+    pub missing: Option<Packed>,
 }
 
 impl CatalogRow for PgAttribute {
@@ -94,15 +99,17 @@ impl CatalogRow for PgAttribute {
             is_dropped: row.after("cc")?.bool()?,
             collation: row.after("ci")?.oid()?,
             acl: row.acl()?,
-            missing: if has_missing { row.after("vv")?.only_element(layout)? } else { None },
+            missing: if has_missing { row.after("vv")?.packed_anyarray()? } else { None },
         })
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgType {
     pub oid: Oid,
     pub name: String,
     pub namespace: Oid,
+    pub owner: Oid,
     pub kind: u8,
     /// What separates values of this type in an array's text.
     pub delimiter: u8,
@@ -124,11 +131,12 @@ impl CatalogRow for PgType {
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         let (oid, name, namespace) = (row.oid()?, row.name()?, row.oid()?);
-        let length = row.after("i")?.int2()?;
+        let (owner, length) = (row.oid()?, row.int2()?);
         Ok(PgType {
             oid,
             name,
             namespace,
+            owner,
             kind: row.after("c")?.char()?,
             delimiter: row.after("ccc")?.char()?,
             relation: row.oid()?,
@@ -141,6 +149,7 @@ impl CatalogRow for PgType {
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgNamespace {
     pub oid: Oid,
     pub name: String,
@@ -158,6 +167,7 @@ impl CatalogRow for PgNamespace {
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgEnum {
     /// What a tuple holds.
     pub oid: Oid,
@@ -180,6 +190,7 @@ impl CatalogRow for PgEnum {
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgRange {
     pub range_type: Oid,
     pub bound_type: Oid,
@@ -195,6 +206,7 @@ impl CatalogRow for PgRange {
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgCollation {
     pub oid: Oid,
     pub name: String,
@@ -215,12 +227,13 @@ pub struct Locales {
 
 impl Locales {
     pub(super) fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        Ok(Locales {
-            collate: row.text()?.unwrap_or_default(),
-            ctype: row.text()?.unwrap_or_default(),
-            icu: row.text()?,
-            version: row.text()?,
-        })
+        let [collate, ctype, icu, version] = [row.text()?, row.text()?, row.text()?, row.text()?];
+        let (Ok(collate), Ok(ctype), Ok(icu), Ok(version)) = (collate, ctype, icu, version) else {
+            let [collate, ctype] = [UNKNOWN_LOCALE; 2].map(str::to_owned);
+            return Ok(Locales { collate, ctype, icu: None, version: None });
+        };
+        let (collate, ctype) = (collate.unwrap_or_default(), ctype.unwrap_or_default());
+        Ok(Locales { collate, ctype, icu, version })
     }
 }
 
@@ -240,6 +253,7 @@ impl CatalogRow for PgCollation {
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgInherits {
     pub child: Oid,
     pub parent: Oid,
@@ -260,6 +274,7 @@ impl CatalogRow for PgInherits {
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgIndex {
     pub index: Oid,
     pub table: Oid,
@@ -287,10 +302,11 @@ impl CatalogRow for PgIndex {
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgRewrite {
     pub relation: Oid,
     /// Of a user's view: its analysed query, as the text of a node tree.
-    pub view_query: Option<String>,
+    pub view_query: Option<Packed>,
 }
 
 impl CatalogRow for PgRewrite {
@@ -301,15 +317,17 @@ impl CatalogRow for PgRewrite {
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         let (_oid, name, relation) = (row.oid()?, row.name()?, row.oid()?);
         let is_wanted = name == "_RETURN" && relation >= FIRST_USER_OID;
-        let view_query = if is_wanted { row.after("cccv")?.text()? } else { None };
+        let view_query = if is_wanted { row.after("cccv")?.packed()? } else { None };
         Ok(PgRewrite { relation, view_query })
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgProc {
     pub oid: Oid,
     pub name: String,
     pub namespace: Oid,
+    pub owner: Oid,
     pub is_variadic: bool,
     pub defaults: i16,
     pub argument_types: Vec<Oid>,
@@ -324,17 +342,20 @@ impl CatalogRow for PgProc {
             oid: row.oid()?,
             name: row.name()?,
             namespace: row.oid()?,
-            is_variadic: row.after("iiii")?.oid()? != 0,
+            owner: row.oid()?,
+            is_variadic: row.after("iii")?.oid()? != 0,
             defaults: row.after("icccccccs")?.int2()?,
             argument_types: row.after("i")?.oid_vector()?,
         })
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgOperator {
     pub oid: Oid,
     pub name: String,
     pub namespace: Oid,
+    pub owner: Oid,
     /// The first is 0 for a prefix operator.
     pub operand_types: [Oid; 2],
 }
@@ -348,11 +369,13 @@ impl CatalogRow for PgOperator {
             oid: row.oid()?,
             name: row.name()?,
             namespace: row.oid()?,
-            operand_types: [row.after("iccc")?.oid()?, row.oid()?],
+            owner: row.oid()?,
+            operand_types: [row.after("ccc")?.oid()?, row.oid()?],
         })
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgCast {
     pub oid: Oid,
     pub source: Oid,
@@ -374,11 +397,12 @@ impl CatalogRow for PgCast {
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgConstraint {
     /// 0 unless it is a domain's.
     pub domain: Oid,
     /// Of a user's domain: its condition, as the text of a node tree.
-    pub check: Option<String>,
+    pub check: Option<Packed>,
 }
 
 impl CatalogRow for PgConstraint {
@@ -389,7 +413,7 @@ impl CatalogRow for PgConstraint {
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         let (_oid, _name, domain) = (row.oid()?, row.name()?, row.after("icccci")?.oid()?);
         let is_wanted = domain >= FIRST_USER_OID;
-        let check = if is_wanted { row.after("iiiccccicvvvvvvv")?.text()? } else { None };
+        let check = if is_wanted { row.after("iiiccccicvvvvvvv")?.packed()? } else { None };
         Ok(PgConstraint { domain, check })
     }
 }

@@ -1,4 +1,7 @@
 //! Reads a catalog's columns one after another, by their types.
+//!
+//! Users decide how long a value is, and a few bytes of it may be compressed from a gigabyte. So none
+//! is unpacked here unless it says that it is short.
 
 use std::borrow::Cow;
 
@@ -10,6 +13,10 @@ use crate::relation::Oid;
 use crate::toast::{Datum, Pointer};
 
 const NAME_BYTES: usize = 64;
+/// Of a locale's name, or a password's verifier.
+const TEXT_BYTES_MAX: usize = 512;
+/// An access control list of 87,000 items.
+const ARRAY_BYTES_MAX: usize = 1 << 20;
 const VARIABLE: Layout = Layout::new(-1, b'i');
 const ACL_ITEM: Layout = Layout::new(12, b'i');
 
@@ -37,6 +44,41 @@ impl Grant {
         self.privileges & privilege as u32 != 0
     }
 }
+
+/// A value as its row has it.
+#[derive(PartialEq)]
+pub enum Packed {
+    Plain(Box<[u8]>),
+    Compressed(Box<[u8]>),
+    External(Box<Pointer>),
+}
+
+impl Packed {
+    pub fn datum(&self) -> Datum<'_> {
+        match self {
+            Packed::Plain(contents) => Datum::Plain(contents),
+            Packed::Compressed(stored) => Datum::Compressed(stored),
+            Packed::External(pointer) => Datum::External(**pointer),
+        }
+    }
+
+    pub fn plain_bytes(&self) -> usize {
+        self.datum().plain_bytes()
+    }
+
+    /// Of the contents of a `text[]`.
+    pub fn texts(contents: &[u8]) -> Result<Vec<String>, Malformed> {
+        elements(contents, VARIABLE, |element| Ok(String::from_utf8_lossy(element).into_owned()))
+    }
+
+    /// Of the contents of an `anyarray` that has one.
+    pub fn only_element(contents: &[u8], layout: Layout) -> Result<Option<Vec<u8>>, Malformed> {
+        let element = Array::parse(contents)?.elements.read(layout)?;
+        Ok(element.map(Datum::inline).transpose()?.map(Cow::into_owned))
+    }
+}
+
+pub(super) struct TooLong;
 
 /// Gives the contents of a value that is out of line.
 type Fetch<'a, E> = dyn FnMut(Pointer) -> Result<Vec<u8>, E> + 'a;
@@ -84,13 +126,17 @@ impl<'a, E: From<Malformed>> Row<'a, E> {
         Ok(name(&self.not_null::<NAME_BYTES>(b'c')?))
     }
 
-    pub(super) fn text(&mut self) -> Result<Option<String>, E> {
-        Ok(self.variable(VARIABLE)?.map(|text| String::from_utf8_lossy(&text).into_owned()))
+    pub(super) fn text(&mut self) -> Result<Result<Option<String>, TooLong>, E> {
+        let contents = self.variable(TEXT_BYTES_MAX)?;
+        Ok(contents.map(|it| it.map(|text| String::from_utf8_lossy(&text).into_owned())))
     }
 
-    pub(super) fn texts(&mut self) -> Result<Vec<String>, E> {
-        let text = |element: &[u8]| Ok(String::from_utf8_lossy(element).into_owned());
-        Ok(self.array(VARIABLE, text)?.unwrap_or_default())
+    pub(super) fn packed(&mut self) -> Result<Option<Packed>, E> {
+        Ok(self.attributes.read(VARIABLE)?.map(pack))
+    }
+
+    pub(super) fn packed_anyarray(&mut self) -> Result<Option<Packed>, E> {
+        Ok(self.attributes.read(Layout::new(-1, b'd'))?.map(pack))
     }
 
     pub(super) fn int2_vector(&mut self) -> Result<Vec<i16>, E> {
@@ -103,20 +149,13 @@ impl<'a, E: From<Malformed>> Row<'a, E> {
         Ok(self.array(Layout::new(4, b'i'), oid)?.unwrap_or_default())
     }
 
-    /// `None` if the object has the default privileges of its kind.
+    /// `None` if the object has the default privileges of its kind. A list that is too long grants nothing.
     pub(super) fn acl(&mut self) -> Result<Option<Vec<Grant>>, E> {
         self.array(ACL_ITEM, |element| {
             let mut item = Reader::new(element);
             let (role, _grantor, privileges) = (item.u32()?, item.u32()?, item.u32()?);
             Ok(Grant { role: (role != 0).then_some(role), privileges })
         })
-    }
-
-    /// The element of an `anyarray` that has one.
-    pub(super) fn only_element(&mut self, layout: Layout) -> Result<Option<Vec<u8>>, E> {
-        let Some(array) = self.variable(Layout::new(-1, b'd'))? else { return Ok(None) };
-        let element = Array::parse(&array)?.elements.read(layout)?;
-        Ok(element.map(Datum::inline).transpose()?.map(Cow::into_owned))
     }
 
     /// Passes over columns: `c`, `s` and `i` for those of 1, 2 and 4 bytes, `v` for a variable one.
@@ -137,22 +176,18 @@ impl<'a, E: From<Malformed>> Row<'a, E> {
         layout: Layout,
         element: impl Fn(&[u8]) -> Result<T, Malformed>,
     ) -> Result<Option<Vec<T>>, E> {
-        let Some(contents) = self.variable(VARIABLE)? else { return Ok(None) };
-        let mut array = Array::parse(&contents)?;
-        let mut elements = Vec::new();
-        for _ in 0..array.count {
-            if let Some(datum) = array.elements.read(layout)? {
-                elements.push(element(&datum.inline()?)?);
-            }
-        }
-        Ok(Some(elements))
+        Ok(match self.variable(ARRAY_BYTES_MAX)? {
+            Ok(contents) => contents.map(|it| elements(&it, layout, element)).transpose()?,
+            Err(TooLong) => Some(Vec::new()),
+        })
     }
 
-    fn variable(&mut self, layout: Layout) -> Result<Option<Cow<'a, [u8]>>, E> {
-        Ok(match self.attributes.read(layout)? {
-            None => None,
-            Some(Datum::External(pointer)) => Some((self.fetch)(pointer)?.into()),
-            Some(datum) => Some(datum.inline()?),
+    fn variable(&mut self, bytes_max: usize) -> Result<Result<Option<Cow<'a, [u8]>>, TooLong>, E> {
+        Ok(match self.attributes.read(VARIABLE)? {
+            None => Ok(None),
+            Some(datum) if datum.plain_bytes() > bytes_max => Err(TooLong),
+            Some(Datum::External(pointer)) => Ok(Some((self.fetch)(pointer)?.into())),
+            Some(datum) => Ok(Some(datum.inline()?)),
         })
     }
 
@@ -166,6 +201,29 @@ impl<'a, E: From<Malformed>> Row<'a, E> {
     fn not_null<const BYTES: usize>(&mut self, alignment: u8) -> Result<[u8; BYTES], E> {
         Ok(self.fixed(alignment)?.ok_or(Malformed("a catalog has a null where none can be"))?)
     }
+}
+
+fn pack(datum: Datum) -> Packed {
+    match datum {
+        Datum::Plain(contents) => Packed::Plain(contents.into()),
+        Datum::Compressed(stored) => Packed::Compressed(stored.into()),
+        Datum::External(pointer) => Packed::External(pointer.into()),
+    }
+}
+
+fn elements<T>(
+    contents: &[u8],
+    layout: Layout,
+    element: impl Fn(&[u8]) -> Result<T, Malformed>,
+) -> Result<Vec<T>, Malformed> {
+    let mut array = Array::parse(contents)?;
+    let mut elements = Vec::new();
+    for _ in 0..array.count {
+        if let Some(datum) = array.elements.read(layout)? {
+            elements.push(element(&datum.inline()?)?);
+        }
+    }
+    Ok(elements)
 }
 
 fn name(padded: &[u8]) -> String {

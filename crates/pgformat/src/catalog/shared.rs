@@ -1,6 +1,6 @@
 //! The catalogs that all databases share.
 
-use super::{CatalogRow, Grant, Locales, Row};
+use super::{CatalogRow, Grant, Locales, Packed, Row};
 use crate::heap::Malformed;
 use crate::relation::Oid;
 
@@ -35,6 +35,7 @@ impl CatalogRow for PgDatabase {
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgAuthId {
     pub oid: Oid,
     pub name: String,
@@ -42,6 +43,7 @@ pub struct PgAuthId {
     pub inherits: bool,
     pub can_log_in: bool,
     pub bypasses_row_security: bool,
+    /// `None` too if it is far longer than any that a password gives.
     pub verifier: Option<String>,
     /// As a `timestamptz` is stored.
     pub valid_until: Option<i64>,
@@ -60,12 +62,13 @@ impl CatalogRow for PgAuthId {
             inherits: row.bool()?,
             can_log_in: row.after("cc")?.bool()?,
             bypasses_row_security: row.after("c")?.bool()?,
-            verifier: row.after("i")?.text()?,
+            verifier: row.after("i")?.text()?.unwrap_or(None),
             valid_until: row.timestamp()?,
         })
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgAuthMembers {
     pub role: Oid,
     pub member: Oid,
@@ -80,13 +83,14 @@ impl CatalogRow for PgAuthMembers {
     }
 }
 
+#[derive(PartialEq)]
 pub struct PgDbRoleSetting {
     /// 0 for every database.
     pub database: Oid,
     /// 0 for every role.
     pub role: Oid,
-    /// As `name=value`.
-    pub settings: Vec<String>,
+    /// [`Packed::texts`], each as `name=value`.
+    pub settings: Option<Packed>,
 }
 
 impl CatalogRow for PgDbRoleSetting {
@@ -95,6 +99,6 @@ impl CatalogRow for PgDbRoleSetting {
     const TOAST: Option<(Oid, Oid)> = Some((2966, 2967));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        Ok(PgDbRoleSetting { database: row.oid()?, role: row.oid()?, settings: row.texts()? })
+        Ok(PgDbRoleSetting { database: row.oid()?, role: row.oid()?, settings: row.packed()? })
     }
 }

@@ -19,6 +19,12 @@ use tree::{Node, Tree};
 #[error("{0}")]
 pub struct Unsupported(pub String);
 
+impl Unsupported {
+    pub fn too_large() -> Unsupported {
+        unsupported("a definition that is too large, by itself or with its owner's others")
+    }
+}
+
 type Result<T = String> = std::result::Result<T, Unsupported>;
 
 /// Looks things up in the view's database. All that it returns is quoted as SQL needs it.
@@ -37,17 +43,18 @@ pub trait Names {
 }
 
 /// `action` is the `ev_action` of the view's rule, and `columns` the names for its results.
-pub fn to_sql(action: &str, columns: &[&str], names: &dyn Names) -> Result {
+/// `bytes_max` is for the texts of all its expressions, those inside others too.
+pub fn to_sql(action: &str, columns: &[&str], names: &dyn Names, bytes_max: usize) -> Result {
     let tree = Tree::parse(action)?;
     let [query] = tree.items() else { return Err(unsupported("a rule with several queries")) };
     let columns: Vec<_> = columns.iter().map(|name| quote_name(name)).collect();
-    Scope::outermost(names, query.node()?, &Cell::default()).query(&columns)
+    Scope::outermost(names, query.node()?, &Effort::new(bytes_max)).query(&columns)
 }
 
 /// A domain's `conbin`, as a condition on `VALUE`.
-pub fn check_to_sql(check: &str, names: &dyn Names) -> Result {
+pub fn check_to_sql(check: &str, names: &dyn Names, bytes_max: usize) -> Result {
     let tree = Tree::parse(check)?;
-    Scope::outermost(names, tree.node()?, &Cell::default()).expression(&tree)
+    Scope::outermost(names, tree.node()?, &Effort::new(bytes_max)).expression(&tree)
 }
 
 pub fn quote_name(name: &str) -> String {
@@ -66,14 +73,17 @@ struct Scope<'a> {
 
 /// A column of a join or a key of a window is written out wherever it is used. So the text is not
 /// bounded by the tree, and a tree that refers to itself has no end.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Effort {
     open_expressions: usize,
-    /// Of all expressions so far, those inside others too.
-    bytes: usize,
+    bytes_left: usize,
 }
 
-const EFFORT_BYTES_MAX: usize = 64 << 20;
+impl Effort {
+    fn new(bytes_left: usize) -> Cell<Effort> {
+        Effort { open_expressions: 0, bytes_left }.into()
+    }
+}
 
 impl<'a> Scope<'a> {
     fn outermost(names: &'a dyn Names, query: &'a Node, effort: &'a Cell<Effort>) -> Scope<'a> {
@@ -81,14 +91,15 @@ impl<'a> Scope<'a> {
     }
 
     fn expression(&self, tree: &Tree) -> Result {
-        let Effort { open_expressions, bytes } = self.effort.get();
-        if open_expressions > tree::DEPTH_MAX || bytes > EFFORT_BYTES_MAX {
-            return Err(unsupported("a query that is this large"));
+        let Effort { open_expressions, bytes_left } = self.effort.get();
+        if open_expressions > tree::DEPTH_MAX || bytes_left == 0 {
+            return Err(Unsupported::too_large());
         }
-        self.effort.set(Effort { open_expressions: open_expressions + 1, bytes });
+        self.effort.set(Effort { open_expressions: open_expressions + 1, bytes_left });
         let text = self.node(tree.node()?);
-        let bytes = self.effort.get().bytes + text.as_ref().map_or(0, String::len);
-        self.effort.set(Effort { open_expressions, bytes });
+        let bytes = text.as_ref().map_or(0, String::len);
+        let bytes_left = self.effort.get().bytes_left.saturating_sub(bytes);
+        self.effort.set(Effort { open_expressions, bytes_left });
         text
     }
 }

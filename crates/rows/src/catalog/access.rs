@@ -1,20 +1,36 @@
 //! Roles, and what each may read. The analytic endpoint must not be a way round PostgreSQL's rules.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use pgformat::catalog::{
     DATABASE_OWNER_ROLE, Grant, Privilege, READ_ALL_DATA_ROLE, WRITE_ALL_DATA_ROLE,
 };
 use pgformat::relation::Oid;
 use serde::{Deserialize, Serialize};
+use types::objects::{Object, Objects};
 
 use super::{Database, Schema, Table};
 
+/// Of what is set for one role in one database.
+pub(super) const SETTINGS_BYTES_MAX: usize = 64 << 10;
+
+/// By database, where 0 stands for all. Each is `name=value`. `None` if they cannot be read.
+pub(super) type Settings = BTreeMap<Oid, Option<Vec<String>>>;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the settings that are stored for this role or database cannot be read, or exceed {} kB: \
+     shorten them with ALTER ROLE or ALTER DATABASE",
+    SETTINGS_BYTES_MAX >> 10
+)]
+pub struct UnreadableSettings;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roles {
-    pub(super) roles: BTreeMap<Oid, Role>,
-    /// By role and database, where 0 stands for all.
-    pub(super) settings: BTreeMap<(Oid, Oid), Vec<String>>,
+    pub(super) roles: Objects<Role>,
+    /// For every role.
+    pub(super) common: Arc<Settings>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +46,17 @@ pub struct Role {
     pub(super) inherits: bool,
     pub(super) bypasses_row_security: bool,
     pub(super) member_of: Vec<Oid>,
+    pub(super) settings: Settings,
+}
+
+impl Object for Role {
+    fn oid(&self) -> Oid {
+        self.oid
+    }
+
+    fn name(&self) -> (&str, &str) {
+        ("", &self.name)
+    }
 }
 
 /// Who may read a table.
@@ -46,22 +73,28 @@ pub struct Access {
 
 impl Roles {
     pub fn get(&self, oid: Oid) -> Option<&Role> {
-        self.roles.get(&oid)
+        self.roles.get(&oid).map(|role| &**role)
     }
 
     pub fn named(&self, name: &str) -> Option<&Role> {
-        self.iter().find(|role| role.name == name)
+        self.roles.named("", name).next().map(|role| &**role)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Role> {
-        self.roles.values()
+        self.roles.values().map(|role| &**role)
     }
 
     /// What `ALTER SYSTEM`, `ROLE` and `DATABASE` have set for a session. A later one overrides.
-    pub fn settings(&self, role: Oid, database: Oid) -> impl Iterator<Item = (&str, &str)> {
-        let levels = [(0, 0), (0, database), (role, 0), (role, database)];
-        let settings = levels.into_iter().filter_map(|level| self.settings.get(&level));
-        settings.flatten().filter_map(|setting| setting.split_once('='))
+    pub fn settings(
+        &self,
+        role: Oid,
+        database: Oid,
+    ) -> Result<Vec<(&str, &str)>, UnreadableSettings> {
+        let holders = [&*self.common].into_iter().chain(self.get(role).map(|role| &role.settings));
+        let levels = holders.flat_map(|it| [it.get(&0), it.get(&database)]).flatten();
+        let levels: Option<Vec<_>> = levels.map(Option::as_ref).collect();
+        let settings = levels.ok_or(UnreadableSettings)?.into_iter().flatten();
+        Ok(settings.filter_map(|setting| setting.split_once('=')).collect())
     }
 
     pub fn has_privileges_of(&self, role: Oid, other: Oid, database: &Database) -> bool {

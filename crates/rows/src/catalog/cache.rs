@@ -1,36 +1,39 @@
-//! Gives the catalog at a position, reading only the databases whose catalogs have changed.
+//! Gives the catalog at a position, by moving on the nearest one before it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use base::Lsn;
 use parking_lot::Mutex;
-use pgformat::catalog::PgDatabase;
 use pgformat::relation::Oid;
 use pgformat::state::CatalogVersion;
 
 use super::Catalog;
-use super::database::read_database;
-use super::roles::read_roles;
+use super::database::Reading;
+use super::roles::Shared;
 use super::scan::Scanner;
 use crate::{Error, Ledger, Pages};
 
-/// For the readers at the tip, a publisher some way behind, and a few at old positions.
-const CATALOGS_MAX: usize = 16;
+/// They share all that is the same in them.
+const ENTRIES_MAX: usize = 64;
 
 const SHARED: Oid = 0;
 
 #[derive(Default)]
 pub struct CatalogCache {
-    /// The one that was used last is first.
-    entries: Mutex<VecDeque<Arc<Entry>>>,
+    /// In the order of their positions.
+    entries: Mutex<Vec<Arc<Entry>>>,
+    /// Held for a reading that has nothing to begin from, so that others can then begin from it.
+    from_nothing: Mutex<()>,
 }
 
+#[derive(Default)]
 struct Entry {
+    at: Lsn,
     /// Of the shared catalogs, which changes whenever any other does.
     version: CatalogVersion,
-    /// All that each database was made from.
-    sources: BTreeMap<Oid, (CatalogVersion, PgDatabase)>,
+    shared: Shared,
+    databases: BTreeMap<Oid, (CatalogVersion, Reading)>,
     catalog: Arc<Catalog>,
 }
 
@@ -43,44 +46,78 @@ impl CatalogCache {
         pages: &mut dyn Pages,
     ) -> Result<Arc<Catalog>, Error> {
         let version = ledger.state().catalog_version(SHARED);
-        let known = self.entries.lock().clone();
-        let entry = match known.iter().find(|entry| entry.version == version) {
-            Some(entry) => entry.clone(),
+        let nearest = || {
+            let entries = self.entries.lock();
+            entries.iter().rfind(|entry| entry.version == version || entry.at <= at).cloned()
+        };
+        let (base, _turn) = match nearest() {
+            Some(base) => (Some(base), None),
             None => {
-                let classes = &BTreeMap::new();
-                Arc::new(read(Scanner { database: SHARED, at, ledger, pages, classes }, &known)?)
+                let turn = self.from_nothing.lock();
+                (nearest(), Some(turn))
             }
         };
+        if let Some(base) = base.as_ref().filter(|base| base.version == version) {
+            return Ok(base.catalog.clone());
+        }
+        let entry = Arc::new(base.unwrap_or_default().advance(at, ledger, pages)?);
+
         let mut entries = self.entries.lock();
-        entries.retain(|other| other.version != version);
-        entries.push_front(entry.clone());
-        entries.truncate(CATALOGS_MAX);
+        if let Some(first) = entries.iter().find(|other| other.version == version) {
+            return Ok(first.catalog.clone());
+        }
+        let place = entries.partition_point(|other| other.at < at);
+        entries.insert(place, entry.clone());
+        let _evicted = least_missed(&entries, place).map(|index| entries.remove(index));
+        drop(entries);
         Ok(entry.catalog.clone())
     }
 }
 
-fn read(mut shared: Scanner, known: &VecDeque<Arc<Entry>>) -> Result<Entry, Error> {
-    let Scanner { at, ledger, .. } = shared;
-    let state = ledger.state();
-    let mut catalog =
-        Catalog { databases: BTreeMap::new(), roles: read_roles(&mut shared)?.into() };
-    let mut sources = BTreeMap::new();
-    for row in shared.scan::<PgDatabase>()? {
+/// The gaps between entries grow with their age. So a reader who is some way behind, as the publisher
+/// is, finds one from which it has a small share of that way to go.
+fn least_missed(entries: &[Arc<Entry>], newcomer: usize) -> Option<usize> {
+    let newest = entries.last().filter(|_| entries.len() > ENTRIES_MAX)?.at;
+    let loss = |&index: &usize| {
+        let [before, after] = [index - 1, index + 1].map(|it| entries[it].at);
+        (after.0 - before.0) as f64 / (newest.0 - before.0) as f64
+    };
+    let candidates = (1..entries.len() - 1).filter(|index| *index != newcomer);
+    candidates.min_by(|a, b| loss(a).total_cmp(&loss(b)))
+}
+
+impl Entry {
+    fn advance(&self, at: Lsn, ledger: &dyn Ledger, pages: &mut dyn Pages) -> Result<Entry, Error> {
+        let state = ledger.state();
+        let mut scanner = Scanner::new(SHARED, self.shared.visit.as_ref(), at, ledger, pages)?;
+        let shared = self.shared.clone().advance(&mut scanner)?;
+
+        let mut databases = BTreeMap::new();
         // A database's files are removed before the removal of its row commits.
-        if state.relation_map(row.oid).is_none() {
-            continue;
+        for row in shared.databases.all().filter(|row| state.relation_map(row.oid).is_some()) {
+            let version = state.catalog_version(row.oid);
+            let older = self.databases.get(&row.oid).filter(|it| it.0.created == version.created);
+            let reading = match older.cloned() {
+                Some((old, reading)) if old == version => reading.described_by(row),
+                older => {
+                    let reading = older.map(|it| it.1).unwrap_or_default();
+                    let last = reading.visit.as_ref();
+                    let mut scanner = Scanner::new(row.oid, last, at, ledger, pages)?;
+                    reading.advance(row, &mut scanner)?
+                }
+            };
+            databases.insert(row.oid, (version, reading));
         }
-        let (oid, source) = (row.oid, (state.catalog_version(row.oid), row));
-        let same = known.iter().find(|entry| entry.sources.get(&oid) == Some(&source));
-        let database = match same {
-            Some(entry) => entry.catalog.databases[&oid].clone(),
-            None => read_database(&source.1, at, ledger, shared.pages)?.into(),
+
+        for (oid, (_, reading)) in &mut databases {
+            let same = self.catalog.databases.get(oid).filter(|old| **old == reading.database);
+            reading.database = same.unwrap_or(&reading.database).clone();
+        }
+        let catalog = Catalog {
+            databases: databases.iter().map(|(oid, it)| (*oid, it.1.database.clone())).collect(),
+            roles: shared.roles.clone(),
         };
-        catalog.databases.insert(oid, database);
-        sources.insert(oid, source);
+        let catalog = if catalog == *self.catalog { self.catalog.clone() } else { catalog.into() };
+        Ok(Entry { at, version: state.catalog_version(SHARED), shared, databases, catalog })
     }
-    if let Some(newest) = known.front() {
-        catalog.share_with(&newest.catalog);
-    }
-    Ok(Entry { version: state.catalog_version(SHARED), sources, catalog: catalog.into() })
 }

@@ -1,251 +1,190 @@
-//! Puts one database's tables together from its catalogs' rows.
+//! Moves one database on: first its catalogs' rows, and then the objects that are made from them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use base::Lsn;
 use pgformat::catalog::{
     FIRST_USER_OID, Grant, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint, PgDatabase,
-    PgIndex, PgInherits, PgNamespace, PgRewrite, Privilege,
+    PgEnum, PgIndex, PgInherits, PgNamespace, PgOperator, PgProc, PgRange, PgRewrite, PgType,
+    Privilege,
 };
-use pgformat::relation::{Oid, RelFile};
+use pgformat::relation::Oid;
 
-use super::scan::Scanner;
-use super::type_resolver::TypeResolver;
-use super::views::Routines;
-use super::{Access, Column, Database, Index, Schema, Storage, Table, TableId, TableKind, View};
-use crate::toast::ToastFiles;
-use crate::{Error, Ledger, Pages};
+use super::builder::Builder;
+use super::definitions::{collation, predefined_icu};
+use super::derived::Derived;
+use super::scan::{Kept, Scanner, Touched, Visit};
+use super::tables::UNCHANGING_COLUMN;
+use super::{Database, Schema};
+use crate::Error;
 
 const TEMPORARY: u8 = b't';
-const UNLOGGED: u8 = b'u';
 
-/// The system column `cmax`. Its row is written with its table, and again only by a grant on it alone.
-const UNCHANGING_COLUMN: i16 = -5;
+/// A database, with all that is needed to move it on. A copy shares all with its original.
+#[derive(Clone, Default)]
+pub struct Reading {
+    pub visit: Option<Visit>,
+    rows: Rows,
+    tables: Derived,
+    definitions: Derived,
+    pub database: Arc<Database>,
+}
 
-/// A database whose catalogs cannot be read comes back empty, with the reason.
-pub fn read_database(
-    row: &PgDatabase,
-    at: Lsn,
-    ledger: &dyn Ledger,
-    pages: &mut dyn Pages,
-) -> Result<Database, Error> {
-    let mut database = Database {
-        oid: row.oid,
-        name: row.name.clone(),
-        owner: row.owner,
-        grants: grants(&row.acl, None, Privilege::Connect),
-        allows_connections: row.allows_connections,
-        failure: None,
-        schemas: BTreeMap::new(),
-        tables: BTreeMap::new(),
-        by_file: BTreeMap::new(),
-        definitions: Arc::default(),
-    };
-    match Rows::read(row, at, ledger, pages) {
-        Ok(rows) => {
-            database.tables = rows.tables();
-            let file = |table: &Arc<Table>| Some((table.file()?.number, table.id.oid));
-            database.by_file = database.tables.values().filter_map(file).collect();
-            database.definitions = rows.definitions().into();
-            database.schemas = rows.schemas;
+/// Those of temporary objects are left out, so any number of them takes no memory and touches nothing.
+#[derive(Clone, Default)]
+pub struct Rows {
+    pub namespaces: Kept<PgNamespace>,
+    pub classes: Kept<PgClass>,
+    pub attributes: Kept<PgAttribute>,
+    pub children: Kept<PgInherits>,
+    pub indexes: Kept<PgIndex>,
+    pub rules: Kept<PgRewrite>,
+    /// Also under their arrays' oids.
+    pub types: Kept<PgType>,
+    pub labels: Kept<PgEnum>,
+    /// Also under their multiranges' oids.
+    pub ranges: Kept<PgRange>,
+    pub constraints: Kept<PgConstraint>,
+    pub collations: Kept<PgCollation>,
+    pub functions: Kept<PgProc>,
+    pub operators: Kept<PgOperator>,
+    pub casts: Kept<PgCast>,
+}
+
+impl Reading {
+    /// A database whose catalogs cannot be read comes back empty, with the reason.
+    pub fn advance(mut self, row: &PgDatabase, scanner: &mut Scanner) -> Result<Reading, Error> {
+        let outcome = match row.is_utf8 {
+            true => self.read(scanner),
+            false => Err(Error::Unreadable("its encoding is not UTF8".into())),
+        };
+        match outcome {
+            Ok(()) => Ok(self.described_by(row)),
+            Err(Error::Unreadable(why)) => {
+                let database = Database { failure: Some(why), ..Database::default() }.into();
+                Ok(Reading { database, ..Reading::default() }.described_by(row))
+            }
+            Err(error) => Err(error),
         }
-        Err(Error::Unreadable(why)) => database.failure = Some(why),
-        Err(error) => return Err(error),
     }
-    Ok(database)
+
+    pub fn described_by(mut self, row: &PgDatabase) -> Reading {
+        let database = Arc::make_mut(&mut self.database);
+        (database.oid, database.name, database.owner) = (row.oid, row.name.clone(), row.owner);
+        database.grants = grants(&row.acl, None, Privilege::Connect);
+        database.allows_connections = row.allows_connections;
+        database.definitions.default_collation = collation("default", &row.locales, true);
+        self
+    }
+
+    fn read(&mut self, scanner: &mut Scanner) -> Result<(), Error> {
+        let (mut touched, mut schemas) = (Touched::new(), Touched::new());
+        let older = self.rows.namespaces.clone();
+        self.rows.read_roots(scanner, &mut touched, &mut schemas)?;
+        let kinds = |oid| [&older, &self.rows.namespaces].map(|it| it.first(oid).map(is_temporary));
+        if schemas.iter().any(|oid| matches!(kinds(*oid), [Some(old), Some(new)] if old != new)) {
+            // A superuser has renamed a temporary schema, so what was left out is needed after all.
+            *self = Reading::default();
+            scanner.start_over();
+            return self.read(scanner);
+        }
+        self.rows.read_the_rest(scanner, &mut touched)?;
+        self.visit = Some(scanner.visit());
+
+        let (rows, database) = (&self.rows, Arc::make_mut(&mut self.database));
+        database.failure = None;
+        for oid in schemas {
+            let new = rows.schema(oid).map(|PgNamespace { name, owner, acl, .. }| {
+                let grants = grants(acl, Some(*owner), Privilege::Usage);
+                Arc::new(Schema { oid, name: name.clone(), owner: *owner, grants })
+            });
+            // What is in a schema has only its name.
+            if new.as_ref().map(|it| &it.name) != database.schemas.get(&oid).map(|it| &it.name) {
+                touched.insert(oid);
+            }
+            database.schemas.set(oid, new);
+        }
+
+        let older = self.tables.clone();
+        let tables = self.tables.refresh(&touched, &mut |oid, bytes_max| {
+            Builder::run(rows, scanner, bytes_max, |builder| builder.table(oid))
+        })?;
+        for (oid, table) in tables {
+            let reads = older.reads_of(oid).iter().chain(self.tables.reads_of(oid)).copied();
+            let reads = reads.filter(|it| *it >= FIRST_USER_OID && rows.types.first(*it).is_some());
+            touched.extend(reads.filter(|it| older.is_read(*it) != self.tables.is_read(*it)));
+            database.set_table(oid, table.map(Arc::new));
+        }
+
+        let defined = self.definitions.refresh(&touched, &mut |oid, bytes_max| {
+            let is_in_a_table = self.tables.is_read(oid);
+            Builder::run(rows, scanner, bytes_max, |builder| builder.defined(oid, is_in_a_table))
+        })?;
+        defined.into_iter().for_each(|(oid, it)| it.enter(oid, &mut database.definitions));
+        if touched.first().is_some_and(|oid| *oid < FIRST_USER_OID) {
+            database.definitions.predefined_icu = predefined_icu(&rows.collations).into();
+        }
+        Ok(())
+    }
+}
+
+impl Rows {
+    /// These say where the other catalogs are, and what is temporary.
+    fn read_roots(
+        &mut self,
+        scanner: &mut Scanner,
+        touched: &mut Touched,
+        schemas: &mut Touched,
+    ) -> Result<(), Error> {
+        let lasting = |it: &PgClass| (it.persistence != TEMPORARY).then_some(it.oid);
+        scanner.advance(&mut self.classes, touched, lasting)?;
+        scanner.classes = self.classes.clone();
+        scanner.advance(&mut self.namespaces, schemas, |it| [it.oid])
+    }
+
+    fn read_the_rest(&mut self, scanner: &mut Scanner, touched: &mut Touched) -> Result<(), Error> {
+        let (classes, namespaces) = (&self.classes, &self.namespaces);
+        let class = |oid| classes.first(oid).map(|_| oid);
+        let within = |schema, oid| namespaces.first(schema).filter(|it| !is_temporary(it)).and(oid);
+        scanner.advance(&mut self.attributes, touched, |it| {
+            let is_wanted = it.number > 0 || it.number == UNCHANGING_COLUMN;
+            let class = is_wanted.then(|| classes.first(it.relation)).flatten();
+            class.filter(|class| !b"iIt".contains(&class.kind)).map(|class| class.oid)
+        })?;
+        scanner.advance(&mut self.children, touched, |it| class(it.child).and(Some(it.parent)))?;
+        scanner.advance(&mut self.indexes, touched, |it| class(it.table))?;
+        scanner.advance(&mut self.rules, touched, |it| {
+            it.view_query.as_ref().and(class(it.relation))
+        })?;
+        scanner.advance(&mut self.types, touched, |it| {
+            let oids = within(it.namespace, Some(it.oid)).map(|oid| [oid, it.array]);
+            oids.into_iter().flatten().filter(|oid| *oid != 0)
+        })?;
+        scanner.advance(&mut self.collations, touched, |it| Some(it.oid))?;
+        scanner.advance(&mut self.functions, touched, |it| within(it.namespace, Some(it.oid)))?;
+        scanner.advance(&mut self.operators, touched, |it| within(it.namespace, Some(it.oid)))?;
+
+        let of_type = |oid| self.types.first(oid).map(|_| oid);
+        scanner.advance(&mut self.labels, touched, |it| of_type(it.enum_type))?;
+        scanner.advance(&mut self.ranges, touched, |it| {
+            [it.range_type, it.multirange_type].map(of_type).into_iter().flatten()
+        })?;
+        scanner.advance(&mut self.constraints, touched, |it| of_type(it.domain))?;
+        scanner.advance(&mut self.casts, touched, |it| {
+            of_type(it.source).and(of_type(it.target)).and(Some(it.oid))
+        })
+    }
+
+    pub fn schema(&self, oid: Oid) -> Option<&PgNamespace> {
+        self.namespaces.first(oid).filter(|row| !is_temporary(row))
+    }
+}
+
+/// PostgreSQL too tells by the name.
+fn is_temporary(schema: &PgNamespace) -> bool {
+    ["pg_temp_", "pg_toast_temp_"].iter().any(|prefix| schema.name.starts_with(prefix))
 }
 
 /// An object without a list of its own gives its privilege to its owner, or to everyone.
-fn grants(acl: &Option<Vec<Grant>>, default_to: Option<Oid>, privilege: Privilege) -> Vec<Grant> {
-    acl.clone().unwrap_or_else(|| vec![Grant::new(default_to, privilege)])
-}
-
-/// The catalogs' rows, by the oid of what they describe.
-pub struct Rows<'a> {
-    pub database: &'a PgDatabase,
-    pub classes: BTreeMap<Oid, PgClass>,
-    pub schemas: BTreeMap<Oid, Schema>,
-    pub attributes: BTreeMap<Oid, Vec<PgAttribute>>,
-    pub types: TypeResolver,
-    pub collations: BTreeMap<Oid, PgCollation>,
-    creators: BTreeMap<Oid, u32>,
-    children: BTreeMap<Oid, Vec<PgInherits>>,
-    indexes: BTreeMap<Oid, Vec<PgIndex>>,
-    pub view_queries: BTreeMap<Oid, String>,
-    pub routines: Routines,
-    pub casts: Vec<PgCast>,
-    pub constraints: BTreeMap<Oid, Vec<PgConstraint>>,
-}
-
-impl<'a> Rows<'a> {
-    fn read(
-        database: &'a PgDatabase,
-        at: Lsn,
-        ledger: &dyn Ledger,
-        pages: &mut dyn Pages,
-    ) -> Result<Rows<'a>, Error> {
-        if !database.is_utf8 {
-            return Err(Error::Unreadable("its encoding is not UTF8".into()));
-        }
-        let no_classes = BTreeMap::new();
-        let mut scanner =
-            Scanner { database: database.oid, at, ledger, pages, classes: &no_classes };
-        let classes = keyed(scanner.scan()?, |class: &PgClass| class.oid);
-        scanner.classes = &classes;
-
-        let mut attributes: Vec<PgAttribute> = scanner.scan()?;
-        let unchanging = attributes.iter().filter(|it| it.number == UNCHANGING_COLUMN);
-        let creators = unchanging.map(|it| (it.relation, it.xmin)).collect();
-        attributes.retain(|attribute| attribute.number > 0);
-        attributes.sort_unstable_by_key(|attribute| attribute.number);
-        let mut children: Vec<PgInherits> = scanner.scan()?;
-        children.retain(|link| !link.is_detaching);
-        children.sort_unstable_by_key(|link| link.child);
-        let mut indexes: Vec<PgIndex> = scanner.scan()?;
-        indexes.retain(|index| index.is_valid);
-        indexes.sort_unstable_by_key(|index| index.index);
-
-        let schema = |PgNamespace { oid, name, owner, acl }| {
-            (oid, Schema { oid, name, owner, grants: grants(&acl, Some(owner), Privilege::Usage) })
-        };
-        let view_query = |rule: PgRewrite| Some((rule.relation, rule.view_query?));
-        let view_queries: BTreeMap<_, _> =
-            scanner.scan()?.into_iter().filter_map(view_query).collect();
-        Ok(Rows {
-            database,
-            schemas: scanner.scan()?.into_iter().map(schema).collect(),
-            attributes: grouped(attributes, |attribute| attribute.relation),
-            types: TypeResolver::new(scanner.scan()?, scanner.scan()?, scanner.scan()?),
-            collations: keyed(scanner.scan()?, |collation: &PgCollation| collation.oid),
-            children: grouped(children, |link| link.parent),
-            indexes: grouped(indexes, |index| index.table),
-            routines: Routines::read(&mut scanner)?,
-            casts: scanner.scan()?,
-            constraints: grouped(scanner.scan()?, |constraint: &PgConstraint| constraint.domain),
-            creators,
-            view_queries,
-            classes,
-        })
-    }
-
-    fn tables(&self) -> BTreeMap<Oid, Arc<Table>> {
-        let classes = self.classes.range(FIRST_USER_OID..);
-        classes.filter_map(|(&oid, class)| Some((oid, self.table(class)?.into()))).collect()
-    }
-
-    fn table(&self, class: &PgClass) -> Option<Table> {
-        let kind = self.kind(class)?;
-        let attributes = group(&self.attributes, class.oid);
-        let live = || attributes.iter().filter(|attribute| !attribute.is_dropped);
-        let has_rows = matches!(kind, TableKind::Table | TableKind::MaterializedView);
-        let storage = has_rows.then(|| Storage {
-            file: self.file(class),
-            toast: self.toast(class),
-            layouts: attributes.iter().map(|attribute| attribute.layout).collect(),
-        });
-        Some(Table {
-            id: TableId { database: self.database.oid, oid: class.oid },
-            schema: self.schemas.get(&class.namespace)?.name.clone(),
-            name: class.name.clone(),
-            kind,
-            columns: live().map(|attribute| self.column(attribute)).collect(),
-            children: group(&self.children, class.oid).iter().map(|link| link.child).collect(),
-            is_partition: class.is_partition,
-            row_type: [class.row_type, self.types.row(class.row_type).map_or(0, |it| it.array)],
-            indexes: group(&self.indexes, class.oid)
-                .iter()
-                .filter_map(|it| self.index(it))
-                .collect(),
-            access: Access {
-                owner: class.owner,
-                created_by: self.creators.get(&class.oid).copied(),
-                grants: grants(&class.acl, Some(class.owner), Privilege::Select),
-                column_grants: live().filter_map(|it| Some((it.number, it.acl.clone()?))).collect(),
-                has_row_security: class.has_row_security,
-                forces_row_security: class.forces_row_security,
-            },
-            storage: storage.map(Arc::new),
-        })
-    }
-
-    fn kind(&self, class: &PgClass) -> Option<TableKind> {
-        let unavailable = |why: &str| TableKind::Unavailable(format!("\"{}\" {why}", class.name));
-        Some(match class.kind {
-            _ if class.persistence == TEMPORARY => return None,
-            b'p' => TableKind::Partitioned,
-            b'v' => TableKind::View(View {
-                sql: self.view_sql(class.oid).map_err(|construct| construct.0),
-                is_security_invoker: is_on(&class.options, "security_invoker"),
-                is_security_barrier: is_on(&class.options, "security_barrier"),
-            }),
-            b'f' => unavailable("is a foreign table"),
-            b'S' => unavailable("is a sequence, whose value only the primary knows"),
-            b'r' | b'm' if class.persistence == UNLOGGED => {
-                unavailable("is unlogged, so only the primary has its rows")
-            }
-            b'r' | b'm' if !class.is_heap => unavailable("has an access method other than heap"),
-            b'm' if !class.is_populated => unavailable("has not been populated"),
-            b'm' => TableKind::MaterializedView,
-            b'r' => TableKind::Table,
-            _ => return None,
-        })
-    }
-
-    fn column(&self, attribute: &PgAttribute) -> Column {
-        let stored = self.types.resolve(attribute, &self.attributes);
-        Column {
-            number: attribute.number,
-            name: attribute.name.clone(),
-            pg_type: stored.ty.clone(),
-            not_null: attribute.is_not_null,
-            domain: self.types.domain(attribute.type_oid),
-            collation: self.own_collation(attribute.collation),
-            stored,
-            missing: attribute.missing.clone().map(Into::into),
-        }
-    }
-
-    fn index(&self, row: &PgIndex) -> Option<Index> {
-        Some(Index {
-            oid: row.index,
-            name: self.classes.get(&row.index)?.name.clone(),
-            is_unique: row.is_unique,
-            is_primary: row.is_primary,
-            key: row.key.clone(),
-        })
-    }
-
-    fn toast(&self, class: &PgClass) -> Option<ToastFiles> {
-        let index = group(&self.indexes, class.toast).first()?.index;
-        let file = |oid| self.classes.get(&oid).map(|class| self.file(class));
-        Some(ToastFiles { chunks: file(class.toast)?, index: file(index)? })
-    }
-
-    fn file(&self, class: &PgClass) -> RelFile {
-        RelFile { database: self.database.oid, number: class.file }
-    }
-}
-
-/// An option keeps the user's spelling, which may be any prefix of a word for true or false.
-fn is_on(options: &[String], name: &str) -> bool {
-    let value = options.iter().find_map(|option| option.strip_prefix(name)?.strip_prefix('='));
-    value.is_some_and(|it| {
-        it.eq_ignore_ascii_case("on") || it.starts_with(['t', 'T', 'y', 'Y', '1'])
-    })
-}
-
-pub fn keyed<R>(rows: Vec<R>, key: impl Fn(&R) -> Oid) -> BTreeMap<Oid, R> {
-    rows.into_iter().map(|row| (key(&row), row)).collect()
-}
-
-/// Keeps the order within each group.
-pub fn grouped<R>(rows: Vec<R>, key: impl Fn(&R) -> Oid) -> BTreeMap<Oid, Vec<R>> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    rows.into_iter().for_each(|row| groups.entry(key(&row)).or_default().push(row));
-    groups
-}
-
-pub fn group<R>(groups: &BTreeMap<Oid, Vec<R>>, key: Oid) -> &[R] {
-    groups.get(&key).map_or(&[], Vec::as_slice)
+pub fn grants(acl: &Option<Vec<Grant>>, default_to: Option<Oid>, to: Privilege) -> Vec<Grant> {
+    acl.clone().unwrap_or_else(|| vec![Grant::new(default_to, to)])
 }

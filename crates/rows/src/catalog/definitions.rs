@@ -1,26 +1,31 @@
 //! Gathers what users have defined besides tables: types, collations, routines and casts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use pgformat::catalog::{self, FIRST_USER_OID, Locales};
+use pgformat::catalog::{self, FIRST_USER_OID, Locales, PgCollation, PgConstraint};
 use pgformat::relation::Oid;
 use pgformat::view;
-use types::definitions::{Domain, ICU_SUFFIX, Provider, Routine, UserCast, UserType};
-use types::{Collation, Definitions, PgType};
+use types::definitions::{
+    Domain, ICU_SUFFIX, NamedCollation, Provider, Routine, UserCast, UserType,
+};
+use types::{Collation, Definitions};
 
-use super::database::{Rows, group};
+use super::builder::Builder;
+use super::scan::Kept;
 use super::views::{PG_CATALOG, PSEUDO_TYPE};
 
 pub const CITEXT: &str = "citext";
 /// An extension's objects get their oids one after another, and `citext` has about a hundred.
 const CITEXT_OIDS_MAX: Oid = 200;
 const DEFAULT_COLLATION: Oid = 100;
+const DOMAIN_LAYERS_MAX: usize = 64;
 
 pub fn has_own_collation(collation: Oid) -> bool {
     ![0, DEFAULT_COLLATION].contains(&collation)
 }
 
-fn collation(name: &str, locales: &Locales, is_deterministic: bool) -> Collation {
+pub fn collation(name: &str, locales: &Locales, is_deterministic: bool) -> Collation {
     let provider = match locales.icu.clone() {
         Some(locale) => Provider::Icu { locale },
         None => Provider::Libc { collate: locales.collate.clone(), ctype: locales.ctype.clone() },
@@ -33,117 +38,155 @@ fn collation(name: &str, locales: &Locales, is_deterministic: bool) -> Collation
     }
 }
 
-impl Rows<'_> {
-    pub fn definitions(&self) -> Definitions {
-        let in_columns: BTreeSet<Oid> = (self.attributes.values().flatten())
-            .map(|column| self.types.element(column.type_oid).unwrap_or(column.type_oid))
-            .collect();
-        let is_wanted = |row: &&catalog::PgType| {
-            let is_of_table = self.classes.get(&row.relation).is_some_and(|it| it.kind != b'c');
-            self.types.element(row.oid).is_none() && (!is_of_table || in_columns.contains(&row.oid))
-        };
-        let types = self.types.user_types().filter(is_wanted);
-        let casts = self.casts.iter().filter(|cast| {
-            cast.oid >= FIRST_USER_OID && !self.is_of_citext(cast.oid, &[cast.source, cast.target])
-        });
-        let mut definitions = Definitions {
-            default_collation: collation("default", &self.database.locales, true),
-            types: types.filter_map(|row| self.user_type(row)).collect(),
-            routines: self.user_routines(),
-            casts: casts
-                .map(|it| UserCast {
-                    source: it.source,
-                    target: it.target,
-                    is_implicit: it.is_implicit,
-                })
-                .collect(),
-            ..Definitions::default()
-        };
-        for row in self.collations.values().filter(|row| has_own_collation(row.oid)) {
-            match (&row.locales.icu, &row.locales.version) {
-                (Some(locale), Some(version))
-                    if row.namespace == PG_CATALOG
-                        && row.is_deterministic
-                        && row.name.strip_suffix(ICU_SUFFIX) == Some(locale) =>
-                {
-                    definitions
-                        .predefined_icu
-                        .entry(version.clone())
-                        .or_default()
-                        .push(locale.clone())
-                }
-                _ => definitions
-                    .collations
-                    .extend(self.schema_name(row.namespace).zip(self.own_collation(row.oid))),
-            }
+/// See [`Definitions::predefined_icu`].
+pub fn predefined_icu(collations: &Kept<PgCollation>) -> BTreeMap<String, Vec<String>> {
+    let mut locales = BTreeMap::<_, Vec<_>>::new();
+    let rows = collations.all().take_while(|row| row.oid < FIRST_USER_OID);
+    for (version, locale) in rows.filter_map(as_predefined) {
+        locales.entry(version.clone()).or_default().push(locale.clone());
+    }
+    locales
+}
+
+/// Its version and its locale.
+fn as_predefined(row: &PgCollation) -> Option<(&String, &String)> {
+    let (version, locale) = row.locales.version.as_ref().zip(row.locales.icu.as_ref())?;
+    let is_as_made = row.oid < FIRST_USER_OID
+        && row.namespace == PG_CATALOG
+        && row.is_deterministic
+        && row.name.strip_suffix(ICU_SUFFIX) == Some(locale);
+    is_as_made.then_some((version, locale))
+}
+
+/// All that has one oid. Once the oids have wrapped around, that can be one of each kind.
+#[derive(Default)]
+pub struct Defined {
+    collation: Option<Arc<NamedCollation>>,
+    user_type: Option<Arc<UserType>>,
+    function: Option<Arc<Routine>>,
+    operator: Option<Arc<Routine>>,
+    cast: Option<Arc<UserCast>>,
+}
+
+impl Defined {
+    pub fn enter(self, oid: Oid, definitions: &mut Definitions) {
+        definitions.collations.set(oid, self.collation);
+        definitions.types.set(oid, self.user_type);
+        definitions.functions.set(oid, self.function);
+        definitions.operators.set(oid, self.operator);
+        definitions.casts.set(oid, self.cast);
+    }
+}
+
+impl Builder<'_, '_> {
+    pub fn defined(&self, oid: Oid, is_in_a_table: bool) -> Defined {
+        let collation = self.named_collation(oid).map(Arc::new);
+        if oid < FIRST_USER_OID {
+            return Defined { collation, ..Defined::default() };
         }
-        definitions
+        Defined {
+            collation,
+            user_type: self.user_type(oid, is_in_a_table).map(Arc::new),
+            function: self.user_function(oid).map(Arc::new),
+            operator: self.user_operator(oid).map(Arc::new),
+            cast: self.user_cast(oid).map(Arc::new),
+        }
+    }
+
+    fn named_collation(&self, oid: Oid) -> Option<NamedCollation> {
+        let row =
+            self.under(|rows| &rows.collations, oid).find(|it| as_predefined(it).is_none())?;
+        let schema = self.schema_name(row.namespace)?.to_owned();
+        Some(NamedCollation { oid, schema, collation: self.own_collation(oid)? })
     }
 
     /// `None` for the database's default.
     pub fn own_collation(&self, oid: Oid) -> Option<Collation> {
-        let row = self.collations.get(&oid).filter(|_| has_own_collation(oid))?;
+        let oid = has_own_collation(oid).then_some(oid)?;
+        let row = self.under(|rows| &rows.collations, oid).next()?;
         Some(collation(&row.name, &row.locales, row.is_deterministic))
     }
 
     /// Whether a routine or a cast of these types came with that extension.
     pub fn is_of_citext(&self, oid: Oid, types: &[Oid]) -> bool {
-        let mut rows = types.iter().filter_map(|ty| self.types.row(*ty));
+        let mut rows = types.iter().filter_map(|ty| self.type_row(*ty));
         rows.any(|ty| {
             ty.name == CITEXT && (ty.oid..ty.oid.saturating_add(CITEXT_OIDS_MAX)).contains(&oid)
         })
     }
 
-    fn schema_name(&self, oid: Oid) -> Option<String> {
-        self.schemas.get(&oid).map(|schema| schema.name.clone())
-    }
-
-    fn pg_type(&self, oid: Oid) -> PgType {
-        let known = self.types.interpret(oid, -1, &self.attributes);
-        known.map_or_else(|| self.types.uninterpreted(oid), |stored| stored.ty)
-    }
-
-    fn user_type(&self, row: &catalog::PgType) -> Option<UserType> {
-        let layers = std::iter::successors(Some(row), |it| self.types.row(it.base.0));
-        let layers: Vec<_> = layers.take_while(|it| it.kind == b'd').take(64).collect();
-        let checks = layers.iter().rev().flat_map(|it| group(&self.constraints, it.oid));
-        let domain = (!layers.is_empty()).then(|| Domain {
-            is_not_null: layers.iter().any(|it| it.is_not_null),
-            checks: checks
-                .filter_map(|it| it.check.as_ref())
-                .map(|check| view::check_to_sql(check, self).map_err(|construct| construct.0))
-                .collect(),
-            collation: self.own_collation(row.collation),
-        });
-        let (schema, name) = (self.schema_name(row.namespace)?, row.name.clone());
-        Some(UserType { oid: row.oid, schema, name, ty: self.pg_type(row.oid), domain })
-    }
-
-    fn user_routines(&self) -> BTreeMap<String, Vec<Routine>> {
-        let routine = |oid: Oid, schema: Oid, types: &[Oid]| {
-            let parameter = |&oid: &Oid| {
-                self.types.row(oid).filter(|it| it.kind != PSEUDO_TYPE).map(|_| self.pg_type(oid))
-            };
-            Some(Routine {
-                schema: self.schema_name(schema)?,
-                parameters: types.iter().filter(|oid| **oid != 0).map(parameter).collect(),
-                defaults: 0,
-                is_variadic: false,
-                is_of_citext: self.is_of_citext(oid, types),
-            })
-        };
-        let functions = self.routines.functions.range(FIRST_USER_OID..).filter_map(|(_, it)| {
-            let plain = routine(it.oid, it.namespace, &it.argument_types)?;
-            let defaults = it.defaults.unsigned_abs().into();
-            Some((&it.name, Routine { defaults, is_variadic: it.is_variadic, ..plain }))
-        });
-        let operators = (self.routines.operators.range(FIRST_USER_OID..)).filter_map(|(_, it)| {
-            Some((&it.name, routine(it.oid, it.namespace, &it.operand_types)?))
-        });
-        let mut routines = BTreeMap::<_, Vec<_>>::new();
-        for (name, routine) in functions.chain(operators) {
-            routines.entry(name.clone()).or_default().push(routine);
+    fn user_type(&self, oid: Oid, is_in_a_table: bool) -> Option<UserType> {
+        let row = self.type_row(oid).filter(|_| self.element(oid).is_none())?;
+        if !is_in_a_table && self.class(row.relation).is_some_and(|class| class.kind != b'c') {
+            return None;
         }
-        routines
+        self.owner.set(row.owner);
+        let (schema, name) = (self.schema_name(row.namespace)?.to_owned(), row.name.clone());
+        let ty = self.interpret(oid, -1).map_or_else(|| self.uninterpreted(oid), |it| it.ty);
+        Some(UserType { oid, schema, name, ty, domain: self.constraints(row) })
+    }
+
+    fn constraints(&self, row: &catalog::PgType) -> Option<Domain> {
+        let layers = std::iter::successors(Some(row), |it| self.type_row(it.base.0));
+        let layers =
+            Vec::from_iter(layers.take_while(|it| it.kind == b'd').take(DOMAIN_LAYERS_MAX));
+        let rows = layers.iter().rev().flat_map(|it| self.under(|rows| &rows.constraints, it.oid));
+        let mut checks = Vec::new();
+        for tree in rows.filter_map(|row| row.check.as_ref()) {
+            let write = |tree: &str, bytes_max| view::check_to_sql(tree, self, bytes_max);
+            checks.push(self.sql::<PgConstraint>(tree, write).map_err(|construct| construct.0));
+            // One is enough to refuse the domain.
+            if checks.last().is_some_and(Result::is_err) {
+                break;
+            }
+        }
+        (!layers.is_empty()).then(|| Domain {
+            is_not_null: layers.iter().any(|it| it.is_not_null),
+            checks,
+            collation: self.own_collation(row.collation),
+        })
+    }
+
+    fn user_function(&self, oid: Oid) -> Option<Routine> {
+        let row = self.under(|rows| &rows.functions, oid).next()?;
+        self.owner.set(row.owner);
+        let plain = self.routine(oid, row.namespace, &row.name, &row.argument_types)?;
+        let defaults = row.defaults.unsigned_abs().into();
+        Some(Routine { defaults, is_variadic: row.is_variadic, ..plain })
+    }
+
+    fn user_operator(&self, oid: Oid) -> Option<Routine> {
+        let row = self.under(|rows| &rows.operators, oid).next()?;
+        self.owner.set(row.owner);
+        self.routine(oid, row.namespace, &row.name, &row.operand_types)
+    }
+
+    fn routine(&self, oid: Oid, schema: Oid, name: &str, types: &[Oid]) -> Option<Routine> {
+        let parameter = |&oid: &Oid| {
+            self.begin_column();
+            self.type_row(oid).filter(|it| it.kind != PSEUDO_TYPE)?;
+            match self.interpret(oid, -1) {
+                Some(stored) => Some(stored.ty),
+                // It might be a domain over anything, so no call is taken for another routine's.
+                None if self.is_cut_short() => None,
+                None => Some(self.uninterpreted(oid)),
+            }
+        };
+        Some(Routine {
+            oid,
+            schema: self.schema_name(schema)?.to_owned(),
+            name: name.to_owned(),
+            parameters: types.iter().filter(|oid| **oid != 0).map(parameter).collect(),
+            defaults: 0,
+            is_variadic: false,
+            is_of_citext: self.is_of_citext(oid, types),
+        })
+    }
+
+    fn user_cast(&self, oid: Oid) -> Option<UserCast> {
+        let row = self.under(|rows| &rows.casts, oid).next()?;
+        let (source, target, is_implicit) = (row.source, row.target, row.is_implicit);
+        let is_known = self.is_of_citext(oid, &[source, target]);
+        (!is_known).then_some(UserCast { oid, source, target, is_implicit })
     }
 }

@@ -3,12 +3,16 @@
 //! What did not change between two catalogs from one source is the same `Arc` in both.
 
 mod access;
+mod builder;
 mod cache;
 mod database;
 mod definitions;
+mod derived;
 mod roles;
 mod scan;
+mod tables;
 mod type_resolver;
+mod update;
 mod views;
 
 use std::collections::BTreeMap;
@@ -23,21 +27,24 @@ use pgformat::relation::{Oid, RelFile};
 use pgformat::toast::Datum;
 use serde::{Deserialize, Serialize};
 use types::disk::{Budget, Decoder, Source, Stored, Withheld};
+use types::objects::{Object, Objects};
 use types::{Collation, Definitions, PgType};
 
 pub use access::{Access, Role, Roles};
 pub use cache::CatalogCache;
 pub use pgformat::catalog::Grant;
+pub use update::CatalogUpdate;
+pub use views::is_printing;
 
 use crate::toast::ToastFiles;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     pub databases: BTreeMap<Oid, Arc<Database>>,
-    pub roles: Arc<Roles>,
+    pub roles: Roles,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Database {
     pub oid: Oid,
     pub name: String,
@@ -46,12 +53,11 @@ pub struct Database {
     pub allows_connections: bool,
     /// Why its catalogs cannot be read. It then has no schemas and no tables here.
     pub failure: Option<String>,
-    pub schemas: BTreeMap<Oid, Schema>,
-    /// What users have made. Temporary tables are left out.
-    pub tables: BTreeMap<Oid, Arc<Table>>,
-    /// The tables that have rows of their own, by their files' numbers.
-    pub(crate) by_file: BTreeMap<Oid, Oid>,
-    pub definitions: Arc<Definitions>,
+    /// Here and below, all that is temporary is left out.
+    pub schemas: Objects<Schema>,
+    /// What users have made.
+    pub tables: Objects<Table>,
+    pub definitions: Definitions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,8 +172,7 @@ impl Catalog {
 
     /// The table whose rows are in this file.
     pub fn table_in(&self, file: RelFile) -> Option<&Arc<Table>> {
-        let database = self.databases.get(&file.database)?;
-        database.tables.get(database.by_file.get(&file.number)?)
+        self.databases.get(&file.database)?.tables.with_alias(file.number)
     }
 
     /// Those that differences tell of, in the order of their ids.
@@ -184,7 +189,7 @@ impl Catalog {
     pub fn without_tables(&self) -> Catalog {
         let mut bare = self.clone();
         for database in bare.databases.values_mut().map(Arc::make_mut) {
-            (database.tables, database.by_file) = Default::default();
+            database.tables = Objects::default();
         }
         bare
     }
@@ -192,58 +197,37 @@ impl Catalog {
     pub fn with_tables(mut self, tables: impl IntoIterator<Item = Arc<Table>>) -> Catalog {
         for table in tables {
             if let Some(database) = self.databases.get_mut(&table.id.database).map(Arc::make_mut) {
-                database.by_file.extend(table.file().map(|file| (file.number, table.id.oid)));
-                database.tables.insert(table.id.oid, table);
+                database.tables.insert(table);
             }
         }
         self
     }
-
-    /// Takes from `older` whatever is equal there, so that pointers tell what has changed.
-    pub fn share_with(&mut self, older: &Catalog) {
-        share(&mut self.roles, &older.roles);
-        for (oid, database) in &mut self.databases {
-            let Some(old_database) = older.databases.get(oid) else { continue };
-            if share(database, old_database) {
-                continue;
-            }
-            let database = Arc::make_mut(database);
-            share(&mut database.definitions, &old_database.definitions);
-            for (oid, table) in &mut database.tables {
-                if let Some(old_table) = old_database.tables.get(oid)
-                    && !share(table, old_table)
-                {
-                    share(&mut Arc::make_mut(table).columns, &old_table.columns);
-                }
-            }
-        }
-    }
-}
-
-fn share<T: Eq + ?Sized>(new: &mut Arc<T>, old: &Arc<T>) -> bool {
-    let is_equal = Arc::ptr_eq(new, old) || new == old;
-    if is_equal {
-        *new = old.clone();
-    }
-    is_equal
 }
 
 impl Database {
     pub fn schema(&self, name: &str) -> Option<&Schema> {
-        self.schemas.values().find(|schema| schema.name == name)
+        self.schemas.named("", name).next().map(|schema| &**schema)
     }
 
     pub fn table(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {
-        self.tables.values().find(|table| table.name == name && table.schema == schema)
+        self.tables.named(schema, name).next()
     }
 
-    /// At least the tables that are new or altered since `older`.
-    pub fn tables_since<'a>(&'a self, older: Option<&'a Arc<Database>>) -> Vec<&'a Arc<Table>> {
-        if older.is_some_and(|older| std::ptr::eq(self, &**older)) {
-            return Vec::new();
+    /// The tables that are new or altered since `older`.
+    pub fn tables_since(&self, older: Option<&Arc<Database>>) -> Vec<&Arc<Table>> {
+        let Some(older) = older else { return self.tables.values().collect() };
+        let changed = self.tables.since(&older.tables).0.into_iter();
+        changed.filter_map(|(oid, _)| self.tables.get(&oid)).collect()
+    }
+
+    /// Keeps the columns if they are the same, so that a pointer tells that too.
+    fn set_table(&mut self, oid: Oid, mut table: Option<Arc<Table>>) {
+        if let (Some(new), Some(old)) = (&mut table, self.tables.get(&oid))
+            && new.columns == old.columns
+        {
+            Arc::make_mut(new).columns = old.columns.clone();
         }
-        let old = |table: &Table| older.and_then(|older| older.tables.get(&table.id.oid));
-        self.tables.values().filter(|new| old(new).is_none_or(|it| !Arc::ptr_eq(it, new))).collect()
+        self.tables.set(oid, table);
     }
 
     /// The table and all that descend from it, each once: whose rows a query on it reads.
@@ -278,6 +262,30 @@ impl Table {
 
     pub fn column(&self, name: &str) -> Option<&Column> {
         self.columns.iter().find(|column| column.name == name)
+    }
+}
+
+impl Object for Table {
+    fn oid(&self) -> Oid {
+        self.id.oid
+    }
+
+    fn name(&self) -> (&str, &str) {
+        (&self.schema, &self.name)
+    }
+
+    fn alias(&self) -> Option<Oid> {
+        self.file().map(|file| file.number)
+    }
+}
+
+impl Object for Schema {
+    fn oid(&self) -> Oid {
+        self.oid
+    }
+
+    fn name(&self) -> (&str, &str) {
+        ("", &self.name)
     }
 }
 

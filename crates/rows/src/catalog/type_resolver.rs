@@ -1,97 +1,40 @@
 //! Works out from `pg_type` how a column's values are stored and what they are.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pgformat::catalog::{self, FIRST_USER_OID, PgAttribute, PgEnum, PgRange};
+use pgformat::catalog::{self, FIRST_USER_OID, PgAttribute};
 use pgformat::heap::Layout;
 use pgformat::relation::Oid;
 use types::disk::{Field, Form, Printer, Stored};
 use types::named::Kind;
 use types::{ArrayType, EnumType, NamedType, PgType};
 
-use super::database::{group, grouped, keyed};
+use super::builder::Builder;
 use super::definitions::{CITEXT, has_own_collation};
 
 /// A type with more parts than this, or that nests deeper, is kept as bytes. Composites of
 /// composites grow exponentially.
 const PARTS_MAX: u32 = 4096;
 const DEPTH_MAX: u32 = 16;
-/// Each use of a row type has a copy of its missing values, so they count as parts.
-const MISSING_BYTES_PER_PART: usize = 256;
 
-type AttributesByRelation = BTreeMap<Oid, Vec<PgAttribute>>;
+/// Of a part, a field or a label, besides its name.
+const OVERHEAD_BYTES: usize = 8;
 
-pub struct TypeResolver {
-    types: BTreeMap<Oid, catalog::PgType>,
-    /// The element type of each array type.
-    elements: BTreeMap<Oid, Oid>,
-    enums: BTreeMap<Oid, Arc<EnumType>>,
-    /// The bounds' type of each range type and multirange type.
-    bounds: BTreeMap<Oid, Oid>,
-}
-
-impl TypeResolver {
-    pub fn new(
-        types: Vec<catalog::PgType>,
-        mut labels: Vec<PgEnum>,
-        ranges: Vec<PgRange>,
-    ) -> TypeResolver {
-        labels.sort_by(|a, b| a.sort_order.total_cmp(&b.sort_order));
-        let labels = grouped(labels, |label| label.enum_type);
-        let enum_type = |row: &catalog::PgType| {
-            let labels = group(&labels, row.oid).iter().map(|it| (it.oid, it.label.clone()));
-            let name = row.name.clone();
-            Arc::new(EnumType {
-                oid: row.oid,
-                array_oid: row.array,
-                name,
-                labels: labels.collect(),
-            })
-        };
-        let enums = types.iter().filter(|row| row.kind == b'e');
-        let bounds =
-            |it: &PgRange| [it.range_type, it.multirange_type].map(|ty| (ty, it.bound_type));
-        TypeResolver {
-            elements: types.iter().map(|row| (row.array, row.oid)).collect(),
-            enums: enums.map(|row| (row.oid, enum_type(row))).collect(),
-            bounds: ranges.iter().flat_map(bounds).collect(),
-            types: keyed(types, |row| row.oid),
-        }
-    }
-
-    pub fn resolve(&self, column: &PgAttribute, attributes: &AttributesByRelation) -> Stored {
-        let known = self.interpret(column.type_oid, column.modifier, attributes);
+impl Builder<'_, '_> {
+    pub fn resolve(&self, column: &PgAttribute) -> Stored {
+        let known = self.interpret(column.type_oid, column.modifier);
         known.unwrap_or_else(|| self.opaque(column.type_oid, column.layout))
     }
 
-    /// `None` if the type, or any part of it, is one that we cannot read.
-    pub fn interpret(
-        &self,
-        oid: Oid,
-        modifier: i32,
-        attributes: &AttributesByRelation,
-    ) -> Option<Stored> {
-        Walk { resolver: self, attributes, parts: 0 }.interpret(oid, modifier, 0)
-    }
-
-    pub fn user_types(&self) -> impl Iterator<Item = &catalog::PgType> {
-        self.types.range(FIRST_USER_OID..).map(|(_, row)| row)
+    /// `None` if the type, or any part of it, is one that we cannot read, or if it is too large.
+    pub fn interpret(&self, oid: Oid, modifier: i32) -> Option<Stored> {
+        Walk { builder: self, parts: 0 }.interpret(oid, modifier, 0)
     }
 
     /// The type if it is a domain, or its elements' if they are of one.
     pub fn domain(&self, oid: Oid) -> Option<Oid> {
         let oid = self.element(oid).unwrap_or(oid);
-        self.row(oid).filter(|row| row.kind == b'd').map(|row| row.oid)
-    }
-
-    pub fn row(&self, oid: Oid) -> Option<&catalog::PgType> {
-        self.types.get(&oid)
-    }
-
-    /// `None` unless it is an array type.
-    pub fn element(&self, oid: Oid) -> Option<Oid> {
-        self.elements.get(&oid).copied()
+        self.type_row(oid).filter(|row| row.kind == b'd').map(|row| row.oid)
     }
 
     fn opaque(&self, oid: Oid, layout: Layout) -> Stored {
@@ -99,66 +42,81 @@ impl TypeResolver {
     }
 
     pub fn uninterpreted(&self, oid: Oid) -> PgType {
-        PgType::Opaque(NamedType::other(oid, self.row(oid).map_or("", |row| &row.name)))
+        PgType::Opaque(NamedType::other(oid, self.type_row(oid).map_or("", |row| &row.name)))
+    }
+
+    /// Written out, a column's type has each name twice, and once more for every type around it.
+    fn pay_for(&self, name: &str, depth: u32) -> Option<()> {
+        self.spend((name.len() + OVERHEAD_BYTES) * (depth as usize + 2)).ok()
+    }
+
+    fn enum_type(&self, row: &catalog::PgType, depth: u32) -> Option<EnumType> {
+        let labels = self.under(|rows| &rows.labels, row.oid);
+        let paid = labels.map(|it| self.pay_for(&it.label, depth).map(|()| it));
+        let mut labels: Vec<_> = paid.collect::<Option<_>>()?;
+        labels.sort_by(|a, b| a.sort_order.total_cmp(&b.sort_order));
+        let labels = labels.iter().map(|it| (it.oid, it.label.clone())).collect();
+        Some(EnumType { oid: row.oid, array_oid: row.array, name: row.name.clone(), labels })
     }
 }
 
-struct Walk<'a> {
-    resolver: &'a TypeResolver,
-    attributes: &'a AttributesByRelation,
+struct Walk<'b, 'a, 's> {
+    builder: &'b Builder<'a, 's>,
     parts: u32,
 }
 
-impl Walk<'_> {
+impl Walk<'_, '_, '_> {
     fn interpret(&mut self, oid: Oid, modifier: i32, depth: u32) -> Option<Stored> {
-        let (resolver, attributes) = (self.resolver, self.attributes);
-        let row = resolver.types.get(&oid)?;
-        let missing = group(attributes, row.relation).iter().filter_map(|it| it.missing.as_ref());
-        self.parts += 1 + (missing.map(Vec::len).sum::<usize>() / MISSING_BYTES_PER_PART) as u32;
+        let builder = self.builder;
+        self.parts += 1;
         if self.parts > PARTS_MAX || depth > DEPTH_MAX {
             return None;
         }
         let mut inner = |oid, modifier| self.interpret(oid, modifier, depth + 1);
+        let row = builder.type_row(oid)?;
+        builder.pay_for(&row.name, depth)?;
         let printed = |form: Form, kind: Kind| {
             let (array_oid, name) = (row.array, row.name.clone());
             let own = || PgType::Printed(Arc::new(NamedType { oid, array_oid, name, kind }));
             (PgType::builtin(oid, -1).unwrap_or_else(own), form)
         };
-        let (ty, form) = match (row.kind, resolver.elements.get(&oid)) {
+        let bound_type = || Some(builder.under(|rows| &rows.ranges, oid).next()?.bound_type);
+        let (ty, form) = match (row.kind, builder.element(oid)) {
             (b'd', _) => return inner(row.base.0, row.base.1),
-            (b'e', _) => (PgType::Enum(resolver.enums.get(&oid)?.clone()), Form::Plain),
+            (b'e', _) => (PgType::Enum(builder.enum_type(row, depth)?.into()), Form::Plain),
             (b'r', _) => {
-                let bound = inner(*resolver.bounds.get(&oid)?, -1)?;
+                let bound = inner(bound_type()?, -1)?;
                 let kind = Kind::Range(bound.ty.clone());
                 printed(Form::Range(bound.into()), kind)
             }
             (b'm', _) => {
-                let bound = inner(*resolver.bounds.get(&oid)?, -1)?;
+                let bound = inner(bound_type()?, -1)?;
                 let kind = Kind::Multirange(bound.ty.clone());
                 printed(Form::Multirange(bound.into()), kind)
             }
             (b'c', _) => {
-                let field = |field: &PgAttribute| {
+                let field = |field: &&PgAttribute| {
+                    builder.pay_for(&field.name, depth)?;
                     let stored = match field.is_dropped {
-                        true => resolver.opaque(field.type_oid, field.layout),
+                        true => builder.opaque(field.type_oid, field.layout),
                         false => inner(field.type_oid, field.modifier)?,
                     };
-                    let missing = field.missing.clone();
+                    let missing = builder.missing_value(field).ok()?;
                     Some(Field { stored, is_dropped: field.is_dropped, missing })
                 };
-                let declared = group(attributes, row.relation);
+                let declared = builder.attributes(row.relation);
                 let stored: Vec<_> = declared.iter().map(field).collect::<Option<_>>()?;
                 let live = declared.iter().zip(&stored).filter(|(field, _)| !field.is_dropped);
                 let kind = Kind::Composite {
                     is_collated: live.clone().any(|(field, _)| has_own_collation(field.collation)),
-                    has_domains: live.clone().any(|(it, _)| resolver.domain(it.type_oid).is_some()),
+                    has_domains: live.clone().any(|(it, _)| builder.domain(it.type_oid).is_some()),
                     fields: live
                         .map(|(it, own)| (it.name.clone(), own.stored.ty.clone()))
                         .collect(),
                 };
                 printed(Form::Composite(stored), kind)
             }
-            (b'b', Some(&element)) if row.delimiter == b',' => {
+            (b'b', Some(element)) if row.delimiter == b',' => {
                 let element = inner(element, modifier)?;
                 let ty = Arc::new(ArrayType { oid, element: element.ty.clone() });
                 (PgType::Array(ty), Form::Array(element.into()))

@@ -1,70 +1,114 @@
 //! Names what a view's query refers to, so that it can be written as SQL.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use pgformat::catalog::{FIRST_USER_OID, PgOperator, PgProc};
+use pgformat::catalog::{
+    CatalogRow, FIRST_USER_OID, Packed, PgClass, PgOperator, PgProc, PgRewrite,
+};
 use pgformat::relation::Oid;
 use pgformat::view::{self, Names, Unsupported, quote_name};
+use types::disk::{Budget, TOO_LARGE};
 use types::{PgType, Zone};
 
-use super::database::{Rows, group, keyed};
-use super::scan::Scanner;
-use crate::Error;
-
-/// Of a constant in a view, once it is decoded.
-const CONSTANT_BYTES_MAX: usize = 16 << 20;
+use super::View;
+use super::builder::Builder;
 
 type Result<T = String> = std::result::Result<T, Unsupported>;
 
 pub const PG_CATALOG: Oid = 11;
 pub const PSEUDO_TYPE: u8 = b'p';
 
-pub struct Routines {
-    pub functions: BTreeMap<Oid, PgProc>,
-    pub operators: BTreeMap<Oid, PgOperator>,
+/// A node tree is far longer than its SQL and is not kept, so it costs less.
+const TREE_BYTES_PER_BYTE: usize = 2;
+/// An expression's text is copied into each one around it.
+const COPIES_PER_BYTE: usize = 16;
+
+thread_local!(static IS_PRINTING: Cell<bool> = const { Cell::new(false) });
+
+/// Whether a panic on this thread now costs no more than one view or domain.
+pub fn is_printing() -> bool {
+    IS_PRINTING.get()
 }
 
-impl Routines {
-    pub fn read(scanner: &mut Scanner) -> std::result::Result<Routines, Error> {
-        Ok(Routines {
-            functions: keyed(scanner.scan()?, |function: &PgProc| function.oid),
-            operators: keyed(scanner.scan()?, |operator: &PgOperator| operator.oid),
-        })
+impl Builder<'_, '_> {
+    pub fn view(&self, class: &PgClass) -> View {
+        let described = || {
+            let options = self.options(class)?;
+            let rule = self.under(|rows| &rows.rules, class.oid).next();
+            let tree = found(rule.and_then(|rule| rule.view_query.as_ref()))?;
+            let attributes = self.attributes(class.oid);
+            let columns = Vec::from_iter(attributes.iter().map(|it| &*it.name));
+            let write = |tree: &str, bytes_max| view::to_sql(tree, &columns, self, bytes_max);
+            Ok((options, self.sql::<PgRewrite>(tree, write)))
+        };
+        let (options, sql) = described().unwrap_or_else(|why| (Vec::new(), Err(why)));
+        View {
+            sql: sql.map_err(|construct| construct.0),
+            is_security_invoker: is_on(&options, "security_invoker"),
+            is_security_barrier: is_on(&options, "security_barrier"),
+        }
     }
-}
 
-impl Rows<'_> {
-    pub fn view_sql(&self, view: Oid) -> Result {
-        let action = found(self.view_queries.get(&view))?;
-        let columns: Vec<_> = group(&self.attributes, view).iter().map(|it| &*it.name).collect();
-        view::to_sql(action, &columns, self)
+    fn options(&self, class: &PgClass) -> Result<Vec<String>> {
+        let Some(packed) = &class.options else { return Ok(Vec::new()) };
+        self.spend(packed.plain_bytes())?;
+        Packed::texts(&self.unpack::<PgClass>(packed)?).map_err(|why| Unsupported(why.to_string()))
+    }
+
+    /// `write` is given the text of a node tree from a row of `R`, and the bytes that it may make.
+    pub fn sql<R: CatalogRow>(
+        &self,
+        tree: &Packed,
+        write: impl FnOnce(&str, usize) -> Result,
+    ) -> Result {
+        self.spend(tree.plain_bytes() / TREE_BYTES_PER_BYTE)?;
+        let tree = self.unpack::<R>(tree)?;
+        let write = || write(&String::from_utf8_lossy(&tree), self.bytes_left() * COPIES_PER_BYTE);
+        IS_PRINTING.set(true);
+        let written = catch_unwind(AssertUnwindSafe(write));
+        IS_PRINTING.set(false);
+        match written {
+            Ok(Ok(sql)) => self.spend(sql.len()).map(|()| sql),
+            Ok(Err(why)) if why == Unsupported::too_large() => Err(self.exhaust()),
+            Ok(Err(why)) => Err(why),
+            Err(_) => Err(Unsupported("a definition that meets a bug in Tidemark".into())),
+        }
     }
 
     fn qualified(&self, schema: Oid, name: &str) -> Result {
-        let schema = &found(self.schemas.get(&schema))?.name;
-        Ok(format!("{}.{}", quote_name(schema), quote_name(name)))
+        Ok(format!("{}.{}", quote_name(found(self.schema_name(schema))?), quote_name(name)))
     }
 }
 
-impl Names for Rows<'_> {
+/// An option keeps the user's spelling, which may be any prefix of a word for true or false.
+fn is_on(options: &[String], name: &str) -> bool {
+    let value = options.iter().find_map(|option| option.strip_prefix(name)?.strip_prefix('='));
+    value.is_some_and(|it| {
+        it.eq_ignore_ascii_case("on") || it.starts_with(['t', 'T', 'y', 'Y', '1'])
+    })
+}
+
+impl Names for Builder<'_, '_> {
     fn relation(&self, relation: Oid) -> Result {
-        let class = found(self.classes.get(&relation))?;
+        let class = found(self.class(relation))?;
         self.qualified(class.namespace, &class.name)
     }
 
     fn column(&self, relation: Oid, number: i16) -> Result {
-        let column = group(&self.attributes, relation).iter().find(|it| it.number == number);
-        Ok(quote_name(&found(column)?.name))
+        let attributes = self.attributes(relation);
+        let index = found(attributes.binary_search_by_key(&number, |it| it.number).ok())?;
+        Ok(quote_name(&attributes[index].name))
     }
 
     fn field(&self, type_oid: Oid, number: i16) -> Result {
-        self.column(found(self.types.row(type_oid))?.relation, number)
+        Names::column(self, found(self.type_row(type_oid))?.relation, number)
     }
 
     /// A user's function could have the name of one that a query node knows.
     fn function(&self, function: Oid) -> Result {
         let PgProc { oid, name, namespace, argument_types, .. } =
-            found(self.routines.functions.get(&function))?;
+            found(self.under(|rows| &rows.functions, function).next())?;
         if self.is_of_citext(*oid, argument_types) {
             return Ok(quote_name(name));
         }
@@ -76,7 +120,7 @@ impl Names for Rows<'_> {
 
     fn operator(&self, operator: Oid) -> Result {
         let PgOperator { oid, name, operand_types, .. } =
-            found(self.routines.operators.get(&operator))?;
+            found(self.under(|rows| &rows.operators, operator).next())?;
         if *oid >= FIRST_USER_OID && !self.is_of_citext(*oid, operand_types) {
             return Err(Unsupported(format!("the user-defined operator {name}")));
         }
@@ -84,15 +128,15 @@ impl Names for Rows<'_> {
     }
 
     fn collation(&self, collation: Oid) -> Result {
-        let row = found(self.collations.get(&collation))?;
+        let row = found(self.under(|rows| &rows.collations, collation).next())?;
         self.qualified(row.namespace, &row.name)
     }
 
     fn type_name(&self, type_oid: Oid, modifier: i32) -> Result<Option<String>> {
-        if let Some(element) = self.types.element(type_oid) {
+        if let Some(element) = self.element(type_oid) {
             return Ok(self.type_name(element, modifier)?.map(|name| name + "[]"));
         }
-        let row = found(self.types.row(type_oid))?;
+        let row = found(self.type_row(type_oid))?;
         let arguments = match (row.kind, PgType::builtin(type_oid, modifier)) {
             (PSEUDO_TYPE, _) => return Ok(None),
             _ if modifier < 0 => String::new(),
@@ -109,15 +153,21 @@ impl Names for Rows<'_> {
     }
 
     fn print(&self, type_oid: Oid, contents: &[u8]) -> Result {
-        let text = self.types.interpret(type_oid, -1, &self.attributes).and_then(|stored| {
-            let value = stored.value(contents, types::disk::Budget::new(CONSTANT_BYTES_MAX));
-            types::text::to_string(&value.ok()?, &stored.ty, &Zone::utc()).ok()
-        });
-        let name = &found(self.types.row(type_oid))?.name;
-        text.ok_or_else(|| Unsupported(format!("a constant of type {name}")))
+        let name = &found(self.type_row(type_oid))?.name;
+        let unsupported = || Unsupported(format!("a constant of type {name}"));
+        let Some(stored) = self.interpret(type_oid, -1) else {
+            return Err(if self.is_cut_short() { Unsupported::too_large() } else { unsupported() });
+        };
+        let value = stored.value(contents, Budget::new(self.bytes_left()));
+        let value = value.map_err(|why| {
+            if why == TOO_LARGE { Unsupported::too_large() } else { unsupported() }
+        })?;
+        let text = types::text::to_string(&value, &stored.ty, &Zone::utc());
+        let text = text.map_err(|_| unsupported())?;
+        self.spend(text.len()).map(|()| text)
     }
 }
 
 fn found<T>(row: Option<T>) -> Result<T> {
-    row.ok_or_else(|| Unsupported("an object that is not in the catalog".into()))
+    row.ok_or_else(|| Unsupported("an object that is temporary, or not in the catalog".into()))
 }

@@ -26,7 +26,7 @@ impl<'a> Binder<'a> {
             _ => path.contains(&routine.schema.as_str()),
         };
         let mut rivals = vec![];
-        for routine in self.definitions.routines.get(name).into_iter().flatten().filter(is_seen) {
+        for routine in self.definitions.routines(name).filter(is_seen) {
             let count = routine.parameters.len();
             let declared = |(place, ty): (usize, &Option<PgType>)| match ty {
                 Some(ty) if routine.is_variadic && place + 1 == count => {
@@ -51,7 +51,7 @@ impl<'a> Binder<'a> {
         if let (Some(from), Some(to)) = (from.element(), to.element()) {
             self.check_cast(from, to)?;
         }
-        let mut casts = self.definitions.casts.iter();
+        let mut casts = self.definitions.casts.values();
         match casts.any(|cast| (cast.source, cast.target) == (from.oid(), to.oid())) {
             true => Err(Error::unsupported(format!("a user's cast from {from} to {to}"))),
             false => Ok(()),
@@ -61,7 +61,7 @@ impl<'a> Binder<'a> {
     /// Refuses an argument that is not of its parameter's type, if a user's cast could make
     /// PostgreSQL choose another function, or could be used inside this one.
     pub(super) fn check_no_casts(&self, function: &str, ty: &PgType) -> Result<()> {
-        let mut casts = self.definitions.casts.iter();
+        let mut casts = self.definitions.casts.values();
         let is_source = |source| ty.has_part(&|part| part.oid() == source);
         let converts =
             function == "||" || function.contains("json") || function.starts_with("quote_");
@@ -138,7 +138,7 @@ impl<'a> Binder<'a> {
         let oid = match self.declared_types.iter().find(|(known, _)| *known == value) {
             Some((_, domain)) => domain.unwrap_or(ty.oid()),
             None if matches!(ty, PgType::Record(_))
-                || value.value().is_none() && types.iter().any(is_its_domain) =>
+                || value.value().is_none() && types.values().any(|it| is_its_domain(it)) =>
             {
                 return Err(Error::unsupported(
                     "pg_typeof of a row, or of what may be of a domain,",
@@ -146,7 +146,7 @@ impl<'a> Binder<'a> {
             }
             None => ty.oid(),
         };
-        let name = match types.iter().find(|it| it.oid == oid) {
+        let name = match types.get(&oid) {
             Some(own) => {
                 let is_taken = |schema: &str| match schema {
                     "pg_catalog" => PgType::builtin_named(&own.name).is_some(),

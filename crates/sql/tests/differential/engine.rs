@@ -116,7 +116,7 @@ impl Engine {
         let mut custom = self
             .definitions
             .types
-            .iter()
+            .values()
             .flat_map(|it| [Some(it.ty.clone()), it.ty.array()])
             .flatten();
         let known = PgType::builtin(oid, modifier).or_else(|| custom.find(|ty| ty.oid() == oid));
@@ -133,8 +133,8 @@ impl Engine {
             key.extend(row.get::<_, bool>(5).then_some(columns.len()));
             let ty = self.column_type(row.get(1), row.get(2), row.get(3));
             let collation = row.get::<_, Option<&str>>(4).and_then(|name| {
-                let mut all = self.definitions.collations.iter();
-                all.find(|(_, it)| it.name == name).map(|(_, it)| it.clone())
+                let mut all = self.definitions.collations.values();
+                all.find(|it| it.collation.name == name).map(|it| it.collation.clone())
             });
             columns.push(TableColumn { name: row.get(0), ty, domain: None, collation });
         }
@@ -199,11 +199,11 @@ impl Endpoint for Engine {
             let (oid, name) = (row.get(0), row.get::<_, String>(2));
             let ty = EnumType { oid, array_oid: row.get(1), name: name.clone(), labels };
             let (schema, ty) = ("public".to_owned(), PgType::Enum(ty.into()));
-            self.definitions.types.push(UserType { oid, schema, name, ty, domain: None });
+            self.definitions.types.insert(UserType { oid, schema, name, ty, domain: None });
         }
         let collations = "SELECT collnamespace::regnamespace::text, collname::text, colliculocale,
-                collcollate, collctype, collisdeterministic, collversion FROM pg_collation WHERE oid <> 100
-            UNION ALL SELECT '', 'default', daticulocale, datcollate, datctype, true, datcollversion
+                collcollate, collctype, collisdeterministic, collversion, oid FROM pg_collation WHERE oid <> 100
+            UNION ALL SELECT '', 'default', daticulocale, datcollate, datctype, true, datcollversion, oid
                 FROM pg_database WHERE datname = current_database()";
         for row in reference.query(collations, &[]).await.unwrap() {
             let provider = match row.get(2) {
@@ -214,7 +214,14 @@ impl Endpoint for Engine {
             let collation = Collation { name, provider, is_deterministic, version };
             match row.get(0) {
                 "" => Arc::make_mut(&mut self.session).collation = collation,
-                schema => self.definitions.collations.push((schema.to_owned(), collation)),
+                schema => {
+                    let (oid, schema) = (row.get(7), schema.to_owned());
+                    self.definitions.collations.insert(types::definitions::NamedCollation {
+                        oid,
+                        schema,
+                        collation,
+                    })
+                }
             }
         }
         let relations = "SELECT oid, oid::regclass::text, relnamespace::regnamespace::text, relname::text, pg_get_viewdef(oid)

@@ -21,7 +21,7 @@ const CHECKS_AT_ONCE: usize = 4;
 
 /// Two shards, so that catalogs and chunks are on other pageservers than their rows. Small memory
 /// tables, so that much is read from layers.
-const SHARDED: [&str; 4] = ["--shards", "2", "--memory-table", "4MB"];
+pub const SHARDED: [&str; 4] = ["--shards", "2", "--memory-table", "4MB"];
 
 async fn catch_up(mirror: &mut Mirror, cluster: &Cluster) -> usize {
     let feed = FeedClient::new(&cluster.config());

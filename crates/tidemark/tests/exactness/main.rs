@@ -1,9 +1,11 @@
 //! The columnar view holds exactly the rows of the row store, at any position.
 //!
 //! `differences` checks what pageservers send, with no file and no SQL in between.
+//! `catalogs` checks that reading only what has changed gives the same catalog as reading all.
 //! `cuts` checks what they publish, `outside` what other engines make of that, and `endpoint` what
 //! query nodes answer.
 
+mod catalogs;
 mod churn;
 mod contents;
 mod cuts;

@@ -1,0 +1,134 @@
+//! Puts a table, a view or the like together from its catalogs' rows.
+
+use std::sync::Arc;
+
+use pgformat::catalog::{FIRST_USER_OID, PgAttribute, PgClass, PgIndex, Privilege};
+use pgformat::relation::{Oid, RelFile};
+
+use super::builder::Builder;
+use super::database::grants;
+use super::{Access, Column, Index, Storage, Table, TableId, TableKind};
+use crate::toast::ToastFiles;
+
+const UNLOGGED: u8 = b'u';
+
+/// The system column `cmax`. Its row is written with its table, and again only by a grant on it alone.
+pub const UNCHANGING_COLUMN: i16 = -5;
+
+impl Builder<'_, '_> {
+    pub fn table(&self, oid: Oid) -> Option<Table> {
+        let class = self.class(oid).filter(|_| oid >= FIRST_USER_OID)?;
+        self.owner.set(class.owner);
+        let mut kind = self.kind(class)?;
+        let attributes = self.attributes(oid);
+        let live = || attributes.iter().filter(|attribute| !attribute.is_dropped);
+
+        // These are paid for first, because a column's type can be done without and they cannot.
+        let missing_value = |column: &&PgAttribute| {
+            self.begin_column();
+            self.missing_value(column).unwrap_or_else(|why| {
+                kind = unavailable(class, &format!("has a column whose default is {why}"));
+                None
+            })
+        };
+        let missing = Vec::from_iter(live().map(missing_value));
+        let columns = live().zip(missing).map(|(it, missing)| self.column(it, missing)).collect();
+
+        let has_rows = matches!(kind, TableKind::Table | TableKind::MaterializedView);
+        let storage = has_rows.then(|| Storage {
+            file: self.file(class),
+            toast: self.toast(class),
+            layouts: attributes.iter().map(|attribute| attribute.layout).collect(),
+        });
+        let links = self.under(|rows| &rows.children, oid).filter(|link| !link.is_detaching);
+        let mut children = Vec::from_iter(links.map(|link| link.child));
+        children.sort_unstable();
+        let mut all_attributes = self.under(|rows| &rows.attributes, oid);
+        Some(Table {
+            id: TableId { database: self.database, oid },
+            schema: self.schema_name(class.namespace)?.to_owned(),
+            name: class.name.clone(),
+            kind,
+            columns,
+            children,
+            is_partition: class.is_partition,
+            row_type: self.row_type(class),
+            indexes: self.indexes(oid).into_iter().filter_map(|it| self.index(it)).collect(),
+            access: Access {
+                owner: class.owner,
+                created_by: all_attributes
+                    .find(|it| it.number == UNCHANGING_COLUMN)
+                    .map(|it| it.xmin),
+                grants: grants(&class.acl, Some(class.owner), Privilege::Select),
+                column_grants: live().filter_map(|it| Some((it.number, it.acl.clone()?))).collect(),
+                has_row_security: class.has_row_security,
+                forces_row_security: class.forces_row_security,
+            },
+            storage: storage.map(Arc::new),
+        })
+    }
+
+    fn kind(&self, class: &PgClass) -> Option<TableKind> {
+        let unavailable = |why| unavailable(class, why);
+        Some(match class.kind {
+            b'p' => TableKind::Partitioned,
+            b'v' => TableKind::View(self.view(class)),
+            b'f' => unavailable("is a foreign table"),
+            b'S' => unavailable("is a sequence, whose value only the primary knows"),
+            b'r' | b'm' if class.persistence == UNLOGGED => {
+                unavailable("is unlogged, so only the primary has its rows")
+            }
+            b'r' | b'm' if !class.is_heap => unavailable("has an access method other than heap"),
+            b'm' if !class.is_populated => unavailable("has not been populated"),
+            b'm' => TableKind::MaterializedView,
+            b'r' => TableKind::Table,
+            _ => return None,
+        })
+    }
+
+    fn column(&self, attribute: &PgAttribute, missing: Option<Vec<u8>>) -> Column {
+        self.begin_column();
+        let stored = self.resolve(attribute);
+        Column {
+            number: attribute.number,
+            name: attribute.name.clone(),
+            pg_type: stored.ty.clone(),
+            not_null: attribute.is_not_null,
+            domain: self.domain(attribute.type_oid),
+            collation: self.own_collation(attribute.collation),
+            stored,
+            missing: missing.map(Into::into),
+        }
+    }
+
+    fn indexes(&self, table: Oid) -> Vec<&PgIndex> {
+        let valid = self.under(|rows| &rows.indexes, table).filter(|index| index.is_valid);
+        let mut indexes = Vec::from_iter(valid);
+        indexes.sort_unstable_by_key(|index| index.index);
+        indexes
+    }
+
+    fn index(&self, row: &PgIndex) -> Option<Index> {
+        Some(Index {
+            oid: row.index,
+            name: self.class(row.index)?.name.clone(),
+            is_unique: row.is_unique,
+            is_primary: row.is_primary,
+            key: row.key.clone(),
+        })
+    }
+
+    fn toast(&self, class: &PgClass) -> Option<ToastFiles> {
+        let index = self.indexes(class.toast).first()?.index;
+        let file = |oid| self.class(oid).map(|class| self.file(class));
+        Some(ToastFiles { chunks: file(class.toast)?, index: file(index)? })
+    }
+
+    fn file(&self, class: &PgClass) -> RelFile {
+        RelFile { database: self.database, number: class.file }
+    }
+}
+
+fn unavailable(class: &PgClass, why: &str) -> TableKind {
+    TableKind::Unavailable(format!("\"{}\" {why}", class.name))
+}

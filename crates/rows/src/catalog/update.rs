@@ -1,0 +1,90 @@
+//! What makes one catalog of another. It is as large as what has changed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pgformat::relation::Oid;
+use serde::{Deserialize, Serialize};
+use types::definitions::DefinitionsDelta;
+use types::objects::Delta;
+
+use super::access::Settings;
+use super::{Catalog, Database, Grant, Role, Schema, Table};
+
+#[derive(Serialize, Deserialize)]
+pub struct CatalogUpdate {
+    /// `None` removes one.
+    databases: BTreeMap<Oid, Option<DatabaseUpdate>>,
+    roles: Delta<Role>,
+    common_settings: Option<Arc<Settings>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct DatabaseUpdate {
+    name: String,
+    owner: Oid,
+    grants: Vec<Grant>,
+    allows_connections: bool,
+    failure: Option<String>,
+    schemas: Delta<Schema>,
+    tables: Delta<Table>,
+    definitions: DefinitionsDelta,
+}
+
+impl CatalogUpdate {
+    pub fn new(catalog: &Catalog, known: &Catalog) -> CatalogUpdate {
+        let gone = known.databases.keys().filter(|oid| !catalog.databases.contains_key(oid));
+        let mut databases = BTreeMap::from_iter(gone.map(|oid| (*oid, None)));
+        for (oid, new) in &catalog.databases {
+            match known.databases.get(oid) {
+                Some(old) if old == new => None,
+                Some(old) => databases.insert(*oid, Some(DatabaseUpdate::new(new, old))),
+                None => databases.insert(*oid, Some(DatabaseUpdate::new(new, &Default::default()))),
+            };
+        }
+        let (new, old) = (&catalog.roles, &known.roles);
+        let common_settings = (new.common != old.common).then(|| new.common.clone());
+        CatalogUpdate { databases, roles: new.roles.since(&old.roles), common_settings }
+    }
+
+    /// All that has not changed is the same `Arc` in both.
+    pub fn apply(self, mut catalog: Arc<Catalog>) -> Arc<Catalog> {
+        if self.databases.is_empty() && self.roles.0.is_empty() && self.common_settings.is_none() {
+            return catalog;
+        }
+        let Catalog { databases, roles } = Arc::make_mut(&mut catalog);
+        roles.roles.apply(self.roles);
+        roles.common = self.common_settings.unwrap_or_else(|| roles.common.clone());
+        for (oid, update) in self.databases {
+            match update {
+                Some(update) => update.apply(oid, Arc::make_mut(databases.entry(oid).or_default())),
+                None => drop(databases.remove(&oid)),
+            }
+        }
+        catalog
+    }
+}
+
+impl DatabaseUpdate {
+    fn new(new: &Database, old: &Database) -> DatabaseUpdate {
+        DatabaseUpdate {
+            name: new.name.clone(),
+            owner: new.owner,
+            grants: new.grants.clone(),
+            allows_connections: new.allows_connections,
+            failure: new.failure.clone(),
+            schemas: new.schemas.since(&old.schemas),
+            tables: new.tables.since(&old.tables),
+            definitions: new.definitions.since(&old.definitions),
+        }
+    }
+
+    fn apply(self, oid: Oid, database: &mut Database) {
+        (database.oid, database.name, database.owner) = (oid, self.name, self.owner);
+        (database.grants, database.allows_connections) = (self.grants, self.allows_connections);
+        database.failure = self.failure;
+        database.schemas.apply(self.schemas);
+        self.tables.0.into_iter().for_each(|(oid, table)| database.set_table(oid, table));
+        database.definitions.apply(self.definitions);
+    }
+}
