@@ -81,6 +81,11 @@ planted-bugs:
 bench-differences: build
 	target/release/bench-commit differences $(ARGS)
 
+# About four minutes: what a step, a query and a cut cost beside 20,000 tables and temporary ones.
+.PHONY: bench-tables
+bench-tables: build
+	target/release/bench-commit tables $(ARGS)
+
 # The columnar view against the row store, with six times the positions and failovers of `make test`.
 .PHONY: test-exactness
 test-exactness:

@@ -43,7 +43,7 @@ impl Rights {
 
     /// A table is behind the schema that it is in now. One that is gone stays behind `schema_then`,
     /// for as long as that exists.
-    pub fn check_schema(&self, then: &Table, schema_then: Option<&Schema>) -> Result<()> {
+    pub fn check_schema(&self, then: &Table, schema_then: Option<&Arc<Schema>>) -> Result<()> {
         let schema = match self.present(then) {
             Some(now) => self.database.schema(&now.schema),
             None => schema_then.and_then(|it| self.database.schemas.get(&it.oid)),

@@ -39,7 +39,7 @@ pub fn run(shard: &Shard, jobs: Receiver<Job>, flush_jobs: SyncSender<Arc<MemTab
                             ReadError::Failed(error) => tracing::error!("{error:#}"),
                             ReadError::Absent(_)
                             | ReadError::Refused(_)
-                            | ReadError::OtherShardSilent(_) => {}
+                            | ReadError::OtherShardSilent => {}
                         }
                         out_of_reach.insert(key.page);
                         METRICS.folds_skipped.inc();

@@ -80,6 +80,9 @@ impl Packed {
 
 pub(super) struct TooLong;
 
+/// `None` for a null.
+type Short<T> = Result<Option<T>, TooLong>;
+
 /// Gives the contents of a value that is out of line.
 type Fetch<'a, E> = dyn FnMut(Pointer) -> Result<Vec<u8>, E> + 'a;
 
@@ -126,7 +129,7 @@ impl<'a, E: From<Malformed>> Row<'a, E> {
         Ok(name(&self.not_null::<NAME_BYTES>(b'c')?))
     }
 
-    pub(super) fn text(&mut self) -> Result<Result<Option<String>, TooLong>, E> {
+    pub(super) fn text(&mut self) -> Result<Short<String>, E> {
         let contents = self.variable(TEXT_BYTES_MAX)?;
         Ok(contents.map(|it| it.map(|text| String::from_utf8_lossy(&text).into_owned())))
     }
@@ -182,7 +185,7 @@ impl<'a, E: From<Malformed>> Row<'a, E> {
         })
     }
 
-    fn variable(&mut self, bytes_max: usize) -> Result<Result<Option<Cow<'a, [u8]>>, TooLong>, E> {
+    fn variable(&mut self, bytes_max: usize) -> Result<Short<Cow<'a, [u8]>>, E> {
         Ok(match self.attributes.read(VARIABLE)? {
             None => Ok(None),
             Some(datum) if datum.plain_bytes() > bytes_max => Err(TooLong),

@@ -205,8 +205,8 @@ impl Catalog {
 }
 
 impl Database {
-    pub fn schema(&self, name: &str) -> Option<&Schema> {
-        self.schemas.named("", name).next().map(|schema| &**schema)
+    pub fn schema(&self, name: &str) -> Option<&Arc<Schema>> {
+        self.schemas.named("", name).next()
     }
 
     pub fn table(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {

@@ -44,7 +44,7 @@ impl Follower {
     async fn catch_up(&mut self, cluster: &Cluster) -> Arc<Catalog> {
         let (config, at) = (cluster.config(), cluster.position().await);
         self.advance(&FeedClient::new(&config), ReadAt::exactly(at)).await;
-        assert_same(&self.catalog, &read_afresh(&PageClient::new(&config), at).await, at);
+        assert_same(&self.catalog, &*read_afresh(&PageClient::new(&config), at).await, at);
         self.catalog.clone()
     }
 }
@@ -111,12 +111,12 @@ async fn random_definitions_give_the_catalog_that_is_read_afresh() {
         while !is_done.load(Ordering::Relaxed) {
             let earlier = at;
             at = follower.advance(&feed, ReadAt::at_least(at)).await;
-            assert_same(&follower.catalog, &read_afresh(&client, at).await, at);
+            assert_same(&follower.catalog, &*read_afresh(&client, at).await, at);
             // A reader of an old position branches off from the steps.
             if earlier > Lsn::ZERO {
                 let old = Lsn(rand::random_range(earlier.0..=at.0));
                 let (_, catalog) = feed.catalog(ReadAt::exactly(old)).await.unwrap();
-                assert_same(&catalog, &read_afresh(&client, old).await, old);
+                assert_same(&catalog, &*read_afresh(&client, old).await, old);
             }
         }
     };
@@ -182,14 +182,14 @@ async fn temporary_objects_change_nothing_and_a_large_object_costs_only_itself()
     );
     assert!(matches!(type_of("c1499"), PgType::Opaque(_)));
 
-    let analyst = connect(&cluster.analytic_url()).await;
+    let analyst = connect(&cluster.olap_url()).await;
     for refused in ["TABLE costly", "TABLE defaults", "SELECT '1'::d"] {
         let error = analyst.simple_query(refused).await.unwrap_err();
         let message = error.as_db_error().unwrap().message();
         assert!(message.contains("too large"), "{refused}: {message}");
     }
     assert_eq!(analyst.query_one("SELECT k FROM t", &[]).await.unwrap().get::<_, i32>(0), 1);
-    let mut login: tokio_postgres::Config = cluster.analytic_url().parse().unwrap();
+    let mut login: tokio_postgres::Config = cluster.olap_url().parse().unwrap();
     let error = login.user("u").password("u").connect(tokio_postgres::NoTls).await.err().unwrap();
     assert!(error.as_db_error().unwrap().message().contains("ALTER ROLE"), "{error:?}");
     cluster.checkpoint().await;

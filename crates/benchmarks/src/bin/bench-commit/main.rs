@@ -12,6 +12,7 @@ mod pauses;
 mod peer;
 mod pgbench;
 mod skeletons;
+mod tables;
 mod throughput;
 mod workload;
 
@@ -39,6 +40,9 @@ struct Options {
     /// Transactions a second in the parts that are not closed loop [default: 300 a core]
     #[arg(long)]
     rate: Option<usize>,
+    /// How many tables are many
+    #[arg(long, default_value_t = 20_000)]
+    tables: usize,
     /// The cluster's retention while images are measured
     #[arg(long, default_value = "24h")]
     retention: String,
@@ -67,6 +71,8 @@ enum Part {
     Job,
     /// Files and bytes that go to the bucket and stay there, and the wait for a cold page
     Images,
+    /// Steps, queries and cuts beside many tables, and beside temporary ones
+    Tables,
 }
 
 /// What Tidemark and the peer have in common.
@@ -97,6 +103,7 @@ async fn main() -> Result<()> {
             Part::Skeletons => skeletons::measure(&options).await?,
             Part::Job => job::measure(&options).await?,
             Part::Images => images::measure(&options).await?,
+            Part::Tables => tables::measure(&options).await?,
             Part::Pages => pages::measure(&options).await?,
             Part::Failover => failover::measure(&options).await?,
         });
