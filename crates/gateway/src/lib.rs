@@ -96,6 +96,7 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let newcomers_max = (files_max / 32).clamp(*NEWCOMERS.start(), *NEWCOMERS.end());
     let sessions_max = (files_max.saturating_sub(3 * newcomers_max) / 2).clamp(1, SESSIONS_MAX);
+    metrics::register();
     metrics::SESSIONS_MAX.set(sessions_max as i64);
     let (control, questions) = Control::new();
     let place = config.cluster.with_role(Role::Gateway).position(|it| it.name == config.name);

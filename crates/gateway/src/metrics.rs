@@ -27,6 +27,16 @@ pub static CUT: LazyLock<IntCounter> = LazyLock::new(|| {
     counter("cut_total", "Sessions closed because their primary was replaced or silent")
 });
 
+/// A series that appears only with its first event cannot be told from one that is misspelt.
+pub fn register() {
+    for gauge in [&SESSIONS, &SESSIONS_MAX, &HELD, &QUEUED, &BACKENDS, &LONG_VISITS] {
+        LazyLock::force(gauge);
+    }
+    for counter in [&BACKENDS_OPENED, &COLD_MOVES, &REFUSED, &CUT] {
+        LazyLock::force(counter);
+    }
+}
+
 fn gauge(name: &str, help: &str) -> IntGauge {
     register_int_gauge!(format!("tidemark_gateway_{name}"), help).expect("the name is unique")
 }

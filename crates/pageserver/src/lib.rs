@@ -54,6 +54,8 @@ const REBUILD_PAUSE: Duration = Duration::from_millis(500);
 pub async fn run(config: NodeConfig) -> Result<()> {
     let me = config.me()?;
     memory::Shares::of(&config.cluster).enforce()?;
+    // A replica that has never published reports these too, as zeros.
+    std::sync::LazyLock::force(&lake::metrics::METRICS);
     let health = Arc::new(Health::new());
     let bucket = Bucket::new(node::bucket::open(&config.cluster.store)?, me.shard, health.clone());
     // Listening first keeps a second process for this node away from its directory.

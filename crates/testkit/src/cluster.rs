@@ -183,8 +183,13 @@ impl Cluster {
     }
 
     /// The sum of a node's metric over its labels, or of one series if `metric` has its labels.
-    /// One that the node does not report is 0.
+    /// It waits for the node to report it, so one that is misspelt or gone fails the test.
     pub async fn metric(&self, name: &str, metric: &str) -> f64 {
+        let reported = async || self.reported_metric(name, metric).await;
+        wait_for(&format!("{name} to report {metric}"), reported).await
+    }
+
+    async fn reported_metric(&self, name: &str, metric: &str) -> Option<f64> {
         let config = self.config();
         let member = config.member(name).expect("a node");
         let request = node::admin::request(&config, member, reqwest::Method::GET, "/metrics");
@@ -194,7 +199,7 @@ impl Cluster {
             .lines()
             .filter_map(|line| line.strip_prefix(metric))
             .filter(|rest| rest.starts_with([' ', '{']));
-        series.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+        series.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|a, b| a + b)
     }
 
     fn print_logs(&self) {

@@ -52,6 +52,8 @@ struct Place {
 
 impl Lobby {
     pub fn new(visitors_max: usize, stay_min: Duration) -> Arc<Lobby> {
+        LazyLock::force(&WAITING);
+        LazyLock::force(&REFUSED);
         Arc::new(Lobby {
             visitors_max,
             stay_min,

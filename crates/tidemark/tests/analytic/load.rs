@@ -90,6 +90,7 @@ async fn endless_scans_and_idle_cursors_keep_no_small_query_waiting() {
     for line in ["Position: ", "Wait: ", "Queued: ", "Files: ", "Tail Rows: "] {
         assert!(explained.contains(line), "{explained}");
     }
+    assert!(query_metric(&cluster, "running").await > 0.0);
     answer(&admin, &format!("SELECT pg_cancel_backend(pid) {theirs}")).await;
     for error in patiently("the scans to stop", scans.join_all()).await {
         assert_eq!(error.code().unwrap().code(), "57014");

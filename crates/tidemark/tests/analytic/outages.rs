@@ -62,6 +62,7 @@ async fn latest_answers_from_the_tail_while_no_file_is_written() {
         }
     }
     assert_eq!(cluster.status().await.columnar_lsn, published);
+    assert!(query_metric(&cluster, "tail_rows").await > 0.0);
     assert!(query_metric(&cluster, "tail_disk_bytes").await > 10e6);
     assert!(query_metric(&cluster, "tail_memory_bytes").await < 3e6);
 
