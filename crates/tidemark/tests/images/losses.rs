@@ -110,6 +110,39 @@ async fn an_image_is_written_again_from_the_second_replicas_pages() {
     is_mended_though_forgotten_by(&["pageserver-1"]).await
 }
 
+/// The second replica first hears of the image when it is lost already, and has the last copy of its pages.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_keeps_its_pages_when_it_is_offered_a_lost_image() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    cluster.psql(&noise("t", 500)).await;
+    let (rows, position) = (cluster.psql(&summary("t")).await, cluster.position().await);
+    let has_rows = async || cluster.status_of("pageserver-2").await.consumed >= Some(position);
+    wait_until("the replica to have the pages", has_rows).await;
+    cluster.pause("pageserver-2").await;
+    cluster.compact().await;
+    let lost = files(&cluster, "t").await.remove(0).contents.key;
+    // The uploader's next image stays out of the manifest, so the replica is offered the lost one.
+    cluster.hold_transcoder_of("pageserver-1", "image-uploaded");
+    remove(&object(&cluster, &lost).await);
+    cluster.resume("pageserver-2").await;
+    let has_tried = async || {
+        let status = cluster.status_of("pageserver-2").await;
+        status.lost_objects.iter().any(|key| **key == *lost)
+    };
+    wait_until("the replica to miss the image", has_tried).await;
+    cluster.held_transcoder().await;
+    forget(&cluster, &["pageserver-1".into()]).await;
+
+    let is_replaced = async || {
+        cluster.checkpoint().await;
+        files(&cluster, "t").await.iter().all(|it| it.is_image && it.contents.key != lost)
+    };
+    wait_until("the table to be imaged again", is_replaced).await;
+    forget(&cluster, &[pageservers(&cluster), vec!["query-1".into()]].concat()).await;
+    cluster.failover().await;
+    assert_eq!(cluster.psql(&summary("t")).await, rows);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn rows_that_are_in_no_image_yet_are_written_again_when_an_analyst_misses_them() {
     let cluster = Cluster::start_with(&OFTEN).await;
