@@ -112,7 +112,10 @@ async fn a_worker_ends_when_its_job_is_dropped_or_its_node_has_gone() {
     pool.limits.cpu_time = Duration::from_secs(3600);
     let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
     let job = Trial::Tell { spins: true };
-    let answer = |pid| std::future::ready(tell.send(pid).unwrap());
+    let answer = |pid| {
+        tell.send(pid).unwrap();
+        std::future::ready(())
+    };
     tokio::select! {
         _ = pool.converse(&job, 20 << 20, answer) => unreachable!(),
         Some(pid) = async { told.recv().await } => tell.send(pid).unwrap(),

@@ -103,6 +103,33 @@ async fn a_damaged_cache_costs_time_and_not_the_answer() {
     assert_eq!(cluster.psql(&format!("{SUM} WHERE padding !~ 'damage'")).await, TOTAL);
 }
 
+/// Its pages are not pinned, so they come back from a pageserver.
+#[tokio::test]
+async fn damage_to_an_open_loads_pages_costs_time_and_not_the_answer() {
+    let cluster =
+        Cluster::start_with(&["--set", "shared_buffers=1MB", "--set", "autovacuum=off"]).await;
+    let (leader, open) = (cluster.leader().await.name, cluster.connect().await);
+    open.batch_execute(&format!("BEGIN; {FILL}")).await.unwrap();
+    let is_mostly_unpinned =
+        async || cluster.metric(&leader, "tidemark_primary_cache_pinned_bytes").await < 5e6;
+    wait_until("its pages to be unpinned", is_mostly_unpinned).await;
+
+    // Only those of the table, which its padding tells from the catalogs'.
+    let file = cache_file(&cluster).await;
+    let file = std::fs::OpenOptions::new().read(true).write(true).open(file).unwrap();
+    let mut damaged = 0;
+    for offset in (8000..file.metadata().unwrap().len()).step_by(8192) {
+        let mut bytes = [0; 64];
+        if file.read_exact_at(&mut bytes, offset).is_ok() && bytes == [b'x'; 64] {
+            file.write_all_at(b"damage", offset).unwrap();
+            damaged += 1;
+        }
+    }
+    assert!(damaged > 1000);
+    let sum = open.query_one(&format!("{SUM} WHERE padding !~ 'damage'"), &[]).await.unwrap();
+    assert_eq!(sum.get::<_, i64>(0).to_string(), TOTAL);
+}
+
 #[tokio::test]
 async fn damage_to_a_page_that_exists_nowhere_else_is_a_failover_like_any_other() {
     let cluster = Cluster::start_with(&["--set", "shared_buffers=1MB"]).await;

@@ -179,6 +179,7 @@ async fn what_cannot_be_read_stops_nothing_else() {
         CREATE DATABASE latin ENCODING LATIN1 LOCALE 'C' TEMPLATE template0;
         CREATE UNLOGGED TABLE unlogged AS SELECT 1 AS n;
         CREATE TABLE bad AS SELECT * FROM unnest(ARRAY[ROW(1.234)]) AS (amount numeric(5, 2));
+        CREATE TABLE rewritten AS TABLE bad;
         CREATE TABLE good AS SELECT 1 AS n, 'a & b'::tsquery AS query";
     cluster.psql(setup).await;
     assert_eq!(catch_up(&mut mirror, &cluster).await, 1);
@@ -196,9 +197,15 @@ async fn what_cannot_be_read_stops_nothing_else() {
         "block 0: column amount: a numeric does not have its column's precision and scale"
             .to_owned();
     let lag = rows::Lag { position: None, failure: Some(failure) };
-    assert_eq!(mirror.cursor.behind(), &[(table("bad").id, lag)].into());
+    assert_eq!(
+        mirror.cursor.behind(),
+        &["bad", "rewritten"].map(|it| (table(it).id, lag.clone())).into()
+    );
 
     cluster.psql("DELETE FROM bad WHERE amount <> 1; DROP TABLE good").await;
+    cluster
+        .psql("DELETE FROM rewritten; INSERT INTO rewritten VALUES (2); VACUUM FULL rewritten")
+        .await;
     catch_up(&mut mirror, &cluster).await;
     mirror.assert_same_as_row_store(&cluster).await;
 }

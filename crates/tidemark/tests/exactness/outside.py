@@ -6,6 +6,7 @@ PostgreSQL itself prints what each engine returns, so that both sides are its ow
 """
 
 import json
+import struct
 import subprocess
 import sys
 from collections import Counter
@@ -138,6 +139,32 @@ def equalities(postgres, table, columns):
                 yield SQL("{} = {}").format(Identifier(column), value), EqualTo(column, value)
 
 
+def unpack_pglz(packed):
+    """Each bit of a control byte says whether a byte follows, or a reference to earlier ones."""
+    plain, rest = bytearray(), iter(packed)
+    for control in rest:
+        for bit, byte in zip(range(8), rest):
+            if not control >> bit & 1:
+                plain.append(byte)
+                continue
+            back, length = (byte >> 4) << 8 | next(rest), (byte & 15) + 3
+            for _ in range(length + (next(rest) if length == 18 else 0)):
+                plain.append(plain[-back])
+    return plain
+
+
+def withheld_numeric(text):
+    """The text of a positive numeric that the lake has in PostgreSQL's own bytes, in their long form."""
+    kind, digits = text.split()
+    stored = bytes.fromhex(digits.removeprefix("\\x"))
+    stored = unpack_pglz(stored[4:]) if kind == "\\compressed" else stored
+    scale, weight, *groups = struct.unpack(f"<{len(stored) // 2}h", stored)
+    figures = "0000" * max(-weight - 1, 0) + "".join(f"{group:04}" for group in groups)
+    point = 4 * max(weight + 1, 0)
+    whole, fraction = figures[:point].lstrip("0") or "0", figures[point:].ljust(scale, "0")[:scale]
+    return f"{whole}.{fraction}" if scale else whole
+
+
 def differences(postgres, iceberg, duck, schema, name, oid):
     columns = postgres.execute(COLUMNS, [oid]).fetchall()
     table, loaded = Identifier(schema, name), iceberg.load_table((schema, name))
@@ -146,6 +173,9 @@ def differences(postgres, iceberg, duck, schema, name, oid):
             for column, _ in columns:
                 kinds = {text.split()[0] for text in found[f"{column}__overflow"].to_pylist()}
                 assert found[column].null_count == len(found) == 3 and kinds == {"\\stored", "\\compressed"}, found
+            texts = found["value__overflow"].to_pylist()
+            expected = postgres.execute("SELECT value::text FROM withheld").fetchall()
+            assert sorted(map(withheld_numeric, texts)) == sorted(text for (text,) in expected)
         return
     for condition, expression in [(SQL("true"), AlwaysTrue()), *equalities(postgres, table, columns)]:
         query = SQL("SELECT * FROM {} WHERE {}")
