@@ -68,7 +68,7 @@ bench-job: build
 SEED ?= $(shell date +%s)
 MINUTES ?= 10
 chaos: build
-	target/release/chaos run --seed $(SEED) --minutes $(MINUTES) $(ARGS)
+	target/release/chaos run --jobs --seed $(SEED) --minutes $(MINUTES) $(ARGS)
 
 # Plants bugs in a scratch copy of the system, and fails unless the checker catches each. About 25 minutes,
 # after a build of its own.

@@ -42,6 +42,7 @@ pub enum Event {
     Transaction(Transaction),
     Query(Query),
     Refusal(Refusal),
+    Wait(Wait),
     Episode(Episode),
     Inspection(Inspection),
     FinalState(FinalState),
@@ -114,6 +115,35 @@ pub struct Query {
     /// The rows as they came. A key without a row is an empty list.
     pub rows: Vec<(Key, List)>,
     pub totals: Option<Totals>,
+    /// All of the bulk table, if it was asked for. `keys` are then those of the shelves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shelves: Option<Vec<Shelf>>,
+}
+
+/// The bulk table is made of *shelves*, each with a key and a fixed number of rows. A transaction that
+/// appends to the list of that key also stamps every row of the shelf with its id.
+pub const SHELF_KEYS: Range<Key> = 2_000_000_000..2_000_000_003;
+
+/// The rows that have one key and one stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shelf {
+    pub key: Key,
+    pub stamp: TransactionId,
+    pub rows: u64,
+    /// Of the numbers of the rows whose other values are right.
+    pub sum: u64,
+}
+
+impl Shelf {
+    /// The last shelf is small. The others have 1,500 blocks each, which makes a transaction large.
+    pub fn rows_of(key: Key) -> u64 {
+        if key == SHELF_KEYS.end - 1 { 30 } else { 3000 }
+    }
+
+    pub fn whole(key: Key, stamp: TransactionId) -> Shelf {
+        let rows = Shelf::rows_of(key);
+        Shelf { key, stamp, rows, sum: rows * (rows + 1) / 2 }
+    }
 }
 
 /// Sums over both whole tables.
@@ -136,12 +166,33 @@ pub struct Refusal {
     pub message: String,
 }
 
-/// One fault, or several at once. Only reports use it: no fault excuses a wrong answer.
+/// How long a client waited for something that no job may deny it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wait {
+    pub service: Service,
+    pub during: Range<Time>,
+    pub failure: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Service {
+    /// These three are for a table that no job touches.
+    Commit,
+    Latest,
+    Cut,
+    /// `latest` of a table that a job has just changed.
+    JobsTable,
+}
+
+/// One fault, or several at once. No fault excuses a wrong answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Episode {
     pub number: u32,
     /// Each fault's kind and the role that it hit.
     pub kinds: Vec<String>,
+    /// It had only trouble that must stay where it began, so nothing excuses a wait either.
+    #[serde(default)]
+    pub is_contained: bool,
     pub began: Time,
     pub healed: Time,
     pub recovered: Time,
@@ -181,10 +232,17 @@ impl History {
         transactions: Transaction,
         queries: Query,
         refusals: Refusal,
+        waits: Wait,
         episodes: Episode,
         inspections: Inspection,
         final_states: FinalState
     );
+
+    /// Those that began while the episode's trouble lasted.
+    pub fn waits_in(&self, episode: &Episode) -> impl Iterator<Item = &Wait> {
+        let span = episode.began..episode.healed;
+        self.waits().filter(move |wait| span.contains(&wait.during.start))
+    }
 
     pub fn began_at(&self) -> Option<SystemTime> {
         match self.0.first()? {
@@ -243,6 +301,15 @@ impl Recorder {
         let held = failure.is_none();
         self.record(Event::Inspection(Inspection { at: self.now(), claim: claim.into(), failure }));
         held
+    }
+
+    /// Records how long something took, and whether it failed.
+    pub async fn wait(&self, service: Service, work: impl Future<Output = Result<()>>) -> bool {
+        let began = self.now();
+        let failure = work.await.err().map(|error| format!("{error:#}"));
+        let has_worked = failure.is_none();
+        self.record(Event::Wait(Wait { service, during: began..self.now(), failure }));
+        has_worked
     }
 
     pub fn take(&self) -> History {

@@ -34,6 +34,9 @@ enum Command {
         /// Run just these episodes of the seed, such as 7,8
         #[arg(long, value_delimiter = ',', conflicts_with = "minutes")]
         episodes: Vec<u32>,
+        /// Add large jobs and hostile clients to the episodes that the seed draws
+        #[arg(long)]
+        jobs: bool,
         /// Skip the episodes that lack this fault, such as "OldDisk" or "Pause of Leader"
         #[arg(long, value_name = "FAULT")]
         with: Option<String>,
@@ -99,6 +102,7 @@ async fn main() -> Result<ExitCode> {
             mut seed,
             minutes,
             episodes,
+            jobs,
             with,
             without,
             shape,
@@ -114,6 +118,9 @@ async fn main() -> Result<ExitCode> {
                     false => (Plan::draw(seed, episodes.iter().copied()), None),
                 };
                 plan.shape = shape.clone().unwrap_or(plan.shape);
+                if jobs {
+                    plan.add_jobs();
+                }
                 let wanted = with.as_deref().unwrap_or_default();
                 plan.episodes.retain(|_, faults| {
                     let has = |name: &str| faults.iter().any(|it| it.to_string().starts_with(name));

@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::history::{History, Outcome, Source, Time};
+use crate::history::{History, Outcome, Service, Source, Time};
 
 const NOTABLE_SILENCE: Duration = Duration::from_millis(500);
 const SLOWEST_SHOWN: usize = 8;
@@ -59,6 +59,8 @@ pub struct Report {
     counts: BTreeMap<String, usize>,
     faults: BTreeMap<String, usize>,
     interruptions: BTreeMap<String, Interruptions>,
+    /// For each job that ran alone, the longest wait of each episode.
+    waits: BTreeMap<String, BTreeMap<Service, Vec<Duration>>>,
     /// The longest silences after healing, and where to look for their causes.
     slowest: Vec<(Duration, String)>,
 }
@@ -90,6 +92,18 @@ impl Report {
                 [alone] => alone,
                 _ => "several at once",
             };
+            if episode.is_contained {
+                let (row, waits) =
+                    (self.waits.entry(name.to_owned()).or_default(), history.waits_in(episode));
+                let mut longest = BTreeMap::<_, Duration>::new();
+                for wait in waits {
+                    let so_far = longest.entry(wait.service).or_default();
+                    *so_far = wait.during.end.since(wait.during.start).max(*so_far);
+                }
+                longest
+                    .into_iter()
+                    .for_each(|(service, time)| row.entry(service).or_default().push(time));
+            }
             let row = self.interruptions.entry(name.to_owned()).or_default();
             let (all, after) =
                 (episode.began..episode.recovered, episode.healed..episode.recovered);
@@ -129,6 +143,17 @@ impl fmt::Display for Report {
             ];
             let columns = columns.map(|times| median_and_maximum(times)).join(" | ");
             writeln!(f, "| {name} | {} | {columns} |", row.commits.len())?;
+        }
+        if !self.waits.is_empty() {
+            writeln!(f, "\nThe longest wait beside each job that ran alone, p50 / maximum:\n")?;
+            writeln!(f, "| Job | Episodes | A commit | `latest` | A cut | The job's table |")?;
+            writeln!(f, "|---|--:|--:|--:|--:|--:|")?;
+        }
+        for (name, row) in &self.waits {
+            let columns = [Service::Commit, Service::Latest, Service::Cut, Service::JobsTable];
+            let columns = columns.map(|service| row.get(&service).map_or(&[][..], Vec::as_slice));
+            let times = columns.map(median_and_maximum).join(" | ");
+            writeln!(f, "| {name} | {} | {times} |", columns[0].len())?;
         }
         writeln!(f, "\nThe longest once healed:")?;
         for (silence, place) in &self.slowest {

@@ -1,11 +1,13 @@
 //! One cluster's life: load, episodes of faults with a recovery after each, and the last inspections.
 
 use std::fs;
+use std::io::{self, Seek};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -44,6 +46,9 @@ pub async fn run(
     let mut clients = Clients::start(machines.endpoints(), load, seed).await?;
     if plan.probes {
         clients.probe(Some(machines.config.retention)).await?;
+    }
+    if plan.has_jobs() {
+        clients.prepare_for_jobs().await?;
     }
 
     let mut so_far = Plan { episodes: Default::default(), ..plan.clone() };
@@ -102,13 +107,18 @@ async fn endure(
     for (number, faults) in episodes {
         sleep(CALM_BETWEEN_EPISODES).await;
         eprintln!("Episode {number}");
-        let began = recorder.now();
         let episode = async {
+            let is_contained = faults::are_contained(&faults);
+            if is_contained {
+                faults::await_bystander(machines, &clients.shared).await?;
+            }
+            let began = recorder.now();
             let kinds = faults::inject(machines, &clients.shared, &faults).await?;
             let healed = recorder.now();
             recover(machines, clients).await.context("after healing")?;
             let recovered = recorder.now();
-            recorder.record(Event::Episode(Episode { number, kinds, began, healed, recovered }));
+            let episode = Episode { number, kinds, is_contained, began, healed, recovered };
+            recorder.record(Event::Episode(episode));
             Ok(())
         };
         if !recorder.inspect(&format!("the cluster survives episode {number}"), episode.await) {
@@ -136,27 +146,50 @@ async fn audit(machines: &Machines, clients: &Clients, seed: u64, over: &Cancell
     let mut rng = StdRng::seed_from_u64(seed);
     while over.run_until_cancelled(sleep(AUDIT_EVERY)).await.is_some() {
         if let Some(landmark) = clients.shared.some_landmark(&mut rng) {
-            // A fault may keep it from starting, and the position may have expired.
+            // A fault may keep it from an answer, and the position may have expired. That is recorded.
             let _ = audit_at(machines, clients, &landmark).await;
         }
     }
 }
 
+/// Fails if anybody gave no answer. Whatever else goes wrong is a violation, whatever the faults.
 async fn audit_at(machines: &Machines, clients: &Clients, landmark: &Landmark) -> Result<()> {
-    let mut command = machines.cluster.command(&["rows-at", &landmark.position.to_string()]);
-    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());
-    let mut rows_at = command.spawn()?;
-    let pid = Pid::from_raw(rows_at.id().context("it has ended")?.cast_signed());
-    let mut lines = BufReader::new(rows_at.stdout.take().expect("it is piped")).lines();
-    if let Ok(Ok(Some(url))) = timeout(ROWS_AT_WITHIN, lines.next_line()).await {
-        clients.compare_at(landmark, &url).await;
-    }
-    kill(pid, Signal::SIGINT)?;
-    timeout(ROWS_AT_WITHIN, rows_at.wait()).await??;
-    Ok(())
+    let (shared, began) = (&clients.shared, clients.shared.recorder.now());
+    let mut compared = None;
+    let run = async {
+        let mut command = machines.cluster.command(&["rows-at", &landmark.position.to_string()]);
+        let mut log = tempfile::tempfile()?;
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log.try_clone()?);
+        let mut rows_at = command.spawn()?;
+        let pid = Pid::from_raw(rows_at.id().context("it has ended")?.cast_signed());
+        let mut lines = BufReader::new(rows_at.stdout.take().expect("it is piped")).lines();
+        if let Some(url) = timeout(ROWS_AT_WITHIN, lines.next_line()).await.unwrap_or(Ok(None))? {
+            compared = Some(clients.compare_at(landmark, &url).await);
+        }
+        kill(pid, Signal::SIGINT)?;
+        let status =
+            timeout(testkit::PATIENCE, rows_at.wait()).await.context("it does not end")??;
+        log.rewind()?;
+        let said = io::read_to_string(log)?;
+        let was_killed = status.signal().is_some_and(|signal| signal != Signal::SIGINT as i32);
+        ensure!(!was_killed && !is_crash(&said), "{status}: {said}");
+        Ok(said)
+    };
+    let said = run.await.inspect_err(|error| {
+        shared
+            .refute("`rows-at` ends when it is told to, and no sooner", format_args!("{error:#}"));
+    })?;
+    compared.unwrap_or_else(|| {
+        let error = anyhow!("`rows-at` gave no address: {said}");
+        shared.record_refusal(Source::RowsAt, began, &error);
+        Err(error)
+    })
 }
 
 async fn inspect(machines: &Machines, clients: &Clients) {
+    let audit = persist(async || audit_at(machines, clients, &clients.new_landmark().await?).await);
+    clients.shared.recorder.inspect("an audit is answered in the end", audit.await);
+
     let mut amcheck = testkit::postgres_program("pg_amcheck");
     amcheck.args(["--install-missing", "--heapallindexed", "--parent-check", "--table=chaos_*"]);
     amcheck.arg(&clients.endpoints.oltp);
@@ -176,16 +209,20 @@ async fn inspect(machines: &Machines, clients: &Clients) {
     }
 }
 
+fn is_crash(text: &str) -> bool {
+    const SIGNS: [&str; 5] = ["panicked", "PANIC:", "Segmentation fault", "Bus error", ": Aborted"];
+    SIGNS.iter().any(|sign| text.contains(sign))
+}
+
 /// A failover would hide a crash of PostgreSQL, and a restart that of a node.
 ///
 /// PostgreSQL's own answer to a disk that has no space for its log is to panic and abort.
 fn find_crashes(machines: &Machines, plan: &Plan) -> Result<()> {
-    const SIGNS: [&str; 5] = ["panicked", "PANIC:", "Segmentation fault", "Bus error", ": Aborted"];
     let lacked_space = plan.episodes.values().flatten().any(|fault| fault.kind == Kind::NoSpace);
     for member in &machines.config.members {
         let log = machines.cluster.log(&member.name);
         let mut aborts_due = 0;
-        for line in log.lines().filter(|line| SIGNS.iter().any(|sign| line.contains(sign))) {
+        for line in log.lines().filter(|line| is_crash(line)) {
             if lacked_space && line.contains("PANIC:") && line.contains("No space left on device") {
                 aborts_due += 1;
             } else if aborts_due > 0 && line.contains(": Aborted") {

@@ -3,9 +3,16 @@
 use std::net::{Ipv4Addr, TcpListener};
 
 const RANGE_PORTS: u16 = 100;
-/// Below the kernel's ephemeral ports, so that no outgoing connection takes that of a killed node.
 const FIRST_PORT: u16 = 10_000;
-const RANGES: u16 = 98;
+const RANGES_MAX: u16 = 98;
+
+/// Those below the kernel's ephemeral ports, so that no outgoing connection takes that of a killed node.
+fn range_count() -> u16 {
+    let ephemeral = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+    let first = ephemeral.ok().and_then(|text| text.split_whitespace().next()?.parse::<u16>().ok());
+    let below = first.unwrap_or(u16::MAX).saturating_sub(FIRST_PORT) / (RANGE_PORTS + 1);
+    if below == 0 { RANGES_MAX } else { below.min(RANGES_MAX) }
+}
 
 /// A hundred free ports. The claim is a socket on the port before them, so it ends with the process.
 pub struct Ports {
@@ -23,7 +30,8 @@ impl Ports {
                 .all(|port| bind(port).is_some())
                 .then_some(Ports { base, _claim: claim })
         };
-        let first = (std::process::id() % u32::from(RANGES)) as u16;
-        (first..RANGES).chain(0..first).find_map(claim).expect("every range of ports is in use")
+        let count = range_count();
+        let first = (std::process::id() % u32::from(count)) as u16;
+        (first..count).chain(0..first).find_map(claim).expect("every range of ports is in use")
     }
 }

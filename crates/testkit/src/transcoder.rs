@@ -2,6 +2,7 @@
 
 use base::Lsn;
 use node::Role;
+use serde_json::Value;
 
 use crate::{Cluster, wait_for, wait_until};
 
@@ -46,6 +47,20 @@ impl Cluster {
     pub async fn wait_for_cut(&self, position: Lsn) {
         let is_published = async || self.status().await.columnar_lsn >= Some(position);
         wait_until(&format!("a cut at {position} or later"), is_published).await
+    }
+
+    /// The summary of a table's snapshot in the Iceberg catalog, or why there is none.
+    pub async fn snapshot_summary(&self, table: &str) -> Result<Value, String> {
+        let status = self.status().await;
+        let catalog = status.catalog_url.ok_or("there is no catalog")?;
+        let url = format!("{catalog}/v1/5/namespaces/public/tables/{table}");
+        let request = reqwest::Client::new().get(url).bearer_auth(status.catalog_token);
+        let body = async { request.send().await?.json::<Value>().await };
+        let body = body.await.map_err(|error| error.to_string())?;
+        match body["error"]["message"].as_str() {
+            Some(message) => Err(message.to_owned()),
+            None => Ok(body["metadata"]["snapshots"][0]["summary"].clone()),
+        }
     }
 
     pub async fn compact(&self) {

@@ -95,6 +95,18 @@ mod with_probes {
         replay(11).await;
     }
 
+    /// Each alone, beside a bystander who must be served, and then two with nodes that die meanwhile.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn large_jobs_and_hostile_clients() {
+        replay(12).await;
+    }
+
+    /// On a small cache, the scenario once waited for a commit while no pageserver could give a page.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn seed_810200() {
+        replay(810200).await;
+    }
+
     /// Bits flip in a query node's spilled tail. Analysts once got wrong sums.
     #[tokio::test(flavor = "multi_thread")]
     async fn seed_6() {

@@ -4,6 +4,7 @@
 //! be a beginning of that order, and is then fully described by its length.
 
 mod commits;
+mod containment;
 mod positions;
 mod reads;
 mod serializability;
@@ -43,6 +44,8 @@ pub enum Violation {
     InternalError,
     /// A statement was cancelled that its own client had not asked to cancel.
     StrayCancel,
+    /// With no node down, one table's or one role's trouble kept another from being served.
+    TroubleSpread,
     FailedInspection,
     /// The history lacks what a judgement needs.
     Inconclusive,
@@ -133,6 +136,7 @@ impl<Point: Ord + Copy> Floors<Point> {
 pub fn check(history: &History) -> Findings {
     let mut findings = Findings::default();
     check_inspections(history, &mut findings);
+    containment::check(history, &mut findings);
     let Some(state) = history.final_states().last() else {
         findings.add(Violation::Inconclusive, "the final state could not be read");
         return findings;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use base::Lsn;
 
 use super::{Findings, Floors, Truth, Violation};
-use crate::history::{History, Key, Outcome, Query, Source, Time, TransactionId};
+use crate::history::{History, Key, Outcome, Query, Shelf, Source, Time, TransactionId};
 
 /// One list as a client saw it. What a transaction saw counts even if it then aborted.
 pub(super) struct Read<'a> {
@@ -116,6 +116,15 @@ fn check_snapshot(query: &Query, truth: &Truth, findings: &mut Findings) {
         if let Some(key) = writer.appended_keys().filter(|key| query.keys.contains(key)).find(lacks)
         {
             let example = format_args!("{name} has {}, but not in list {key}", writer.id);
+            findings.add(Violation::PartialTransaction, example);
+        }
+    }
+    if let Some(mut shelves) = query.shelves.clone() {
+        let due = |key| Some(Shelf::whole(key, *lists.get(&key)?.last()?));
+        let due: Vec<_> = query.keys.clone().filter_map(due).collect();
+        shelves.sort();
+        if shelves != due {
+            let example = format_args!("{name} has {shelves:?}, where its lists say {due:?}");
             findings.add(Violation::PartialTransaction, example);
         }
     }

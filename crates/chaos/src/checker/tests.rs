@@ -43,6 +43,7 @@ fn query(source: Source, during: Range<u64>, lists: [&[TransactionId]; 2]) -> Qu
         keys: 0..2,
         rows: rows.collect(),
         totals: None,
+        shelves: None,
     }
 }
 
@@ -243,4 +244,46 @@ fn corruption_an_outage_and_a_missing_final_state_are_failures() {
     ];
     assert_eq!(story.violations(), [InternalError, FailedInspection]);
     assert!(check(&History::default()).0.contains_key(&Inconclusive));
+}
+
+#[test]
+fn a_shelf_that_is_torn_or_out_of_step_with_its_list_is_found() {
+    let with = |shelves: &[Shelf]| {
+        let lists = query(Source::Available, 90..91, [&[1, 2], &[1]]);
+        Story::sound().with(Query { shelves: Some(shelves.to_vec()), ..lists }).violations()
+    };
+    let (first, second) = (Shelf::whole(0, 2), Shelf::whole(1, 1));
+    assert_eq!(with(&[second, first]), []);
+    for wrong in [
+        &[first][..],
+        &[Shelf::whole(0, 1), second],
+        &[Shelf::whole(0, 1), first, second],
+        &[Shelf { rows: first.rows - 1, ..first }, second],
+        &[Shelf { sum: first.sum - 1, ..first }, second],
+    ] {
+        assert_eq!(with(wrong), [PartialTransaction], "{wrong:?}");
+    }
+}
+
+#[test]
+fn a_bystander_that_waits_for_a_job_is_found() {
+    let wait = |service, seconds: u64, failure: Option<&str>| {
+        let during = Time(100)..Time(100 + seconds * 1_000_000);
+        Event::Wait(Wait { service, during, failure: failure.map(str::to_owned) })
+    };
+    let with = |is_contained, waits: &[&Event]| {
+        let (began, healed, recovered) = (Time(99), Time(101), Time(102));
+        let episode = Episode { number: 0, kinds: vec![], is_contained, began, healed, recovered };
+        let mut story = Story::sound();
+        story.others = waits.iter().copied().cloned().chain([Event::Episode(episode)]).collect();
+        story.violations()
+    };
+    let [commit, latest, cut] =
+        &[Service::Commit, Service::Latest, Service::Cut].map(|service| wait(service, 1, None));
+    assert_eq!(with(true, &[commit, latest, cut]), []);
+    assert_eq!(with(true, &[commit, latest]), [Inconclusive]);
+    for denied in [wait(Service::Commit, 6, None), wait(Service::Latest, 5, Some("57P03"))] {
+        assert_eq!(with(true, &[commit, latest, cut, &denied]), [TroubleSpread]);
+        assert_eq!(with(false, &[&denied]), []);
+    }
 }

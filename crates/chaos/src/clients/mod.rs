@@ -1,9 +1,11 @@
 //! The load. Clients need only URLs, so the cluster may be anywhere and the faults anybody's.
 
+pub(crate) mod bystander;
 mod parcels;
 mod probes;
 mod reader;
-mod session;
+pub(crate) mod session;
+pub(crate) mod shelves;
 mod writer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,7 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::history::{Event, FinalState, Key, Recorder, Source, Time, TransactionId};
+use crate::history::{Event, FinalState, Key, Recorder, Refusal, Source, Time, TransactionId};
 use session::Session;
 
 /// `slot` scatters neighbouring keys over the index, whose pages are what serializable
@@ -90,7 +92,7 @@ pub struct Shared {
 }
 
 impl Shared {
-    fn new_id(&self) -> TransactionId {
+    pub(crate) fn new_id(&self) -> TransactionId {
         self.next_id.fetch_add(1, Ordering::Relaxed)
     }
 
@@ -135,8 +137,17 @@ impl Shared {
         !self.hushed.lock().is_empty()
     }
 
+    pub(crate) fn record_refusal(&self, source: Source, sent: Time, error: &anyhow::Error) {
+        self.recorder.record(Event::Refusal(Refusal {
+            source,
+            during: sent..self.recorder.now(),
+            sqlstate: session::sqlstate(error).map(|state| state.code().to_owned()),
+            message: format!("{error:#}"),
+        }));
+    }
+
     /// Records that a probe's claim is false.
-    fn refute(&self, claim: &str, evidence: impl std::fmt::Display) {
+    pub(crate) fn refute(&self, claim: &str, evidence: impl std::fmt::Display) {
         self.recorder.inspect(claim, Err(anyhow::anyhow!("{evidence}")));
     }
 
@@ -163,6 +174,7 @@ pub struct Clients {
     pub shared: Arc<Shared>,
     pub endpoints: Endpoints,
     tasks: JoinSet<()>,
+    has_shelves: bool,
 }
 
 impl Clients {
@@ -204,7 +216,7 @@ impl Clients {
         }
         tasks.spawn(keep_house(session(&endpoints.oltp, Source::Gateway)));
         tasks.spawn(vacuum(session(&endpoints.oltp, Source::Gateway)));
-        Ok(Clients { shared, endpoints, tasks })
+        Ok(Clients { shared, endpoints, tasks, has_shelves: false })
     }
 
     /// Adds the clients that know what their answers must be, and record only those that are not.
@@ -230,13 +242,54 @@ impl Clients {
         Ok(())
     }
 
-    /// Asks a `rows-at` and every analytic endpoint the same question.
-    pub async fn compare_at(&self, landmark: &Landmark, rows_at_url: &str) {
+    /// Adds what the jobs need: the bulk table with its readers, a bystander, and a role with no grants.
+    pub async fn prepare_for_jobs(&mut self) -> Result<()> {
+        let session = |url: &str, source| Session::new(self.shared.clone(), url, source);
+        let oltp = || session(&self.endpoints.oltp, Source::Gateway);
+        let mut owner = oltp().patient();
+        owner.run(bystander::SCHEMA).await.context("cannot create the tables")?;
+        shelves::create(&mut owner).await.context("cannot create the tables")?;
+        self.has_shelves = true;
+
+        let olap = self.endpoints.olap.iter().map(|url| session(url, Source::Latest));
+        self.tasks.spawn(bystander::stand_by(oltp(), olap.collect()));
+        self.tasks.spawn(shelves::read(oltp()));
+        for url in &self.endpoints.olap {
+            for source in [Source::Latest, Source::Available, Source::AtPosition] {
+                self.tasks.spawn(shelves::read(session(url, source)));
+            }
+        }
+        Ok(())
+    }
+
+    /// The end of the log.
+    pub async fn new_landmark(&self) -> Result<Landmark> {
+        let mut session = Session::new(self.shared.clone(), &self.endpoints.oltp, Source::Gateway);
+        let new_at = self.shared.recorder.now();
+        let position = session.run("SELECT pg_current_wal_lsn()").await?.row()?.get(0)?;
+        Ok(Landmark { position, keys: reader::keys_around(self.shared.hot_keys().start), new_at })
+    }
+
+    /// Asks a `rows-at` and every analytic endpoint the same questions. Gives the last error, if any:
+    /// all are recorded.
+    pub async fn compare_at(&self, landmark: &Landmark, rows_at_url: &str) -> Result<()> {
+        let shelves = self.has_shelves.then(|| reader::Question::shelves(Some(landmark.position)));
         let analytic = self.endpoints.olap.iter().map(|url| (url.as_str(), Source::AtPosition));
+        let mut outcome = Ok(());
         for (url, source) in analytic.chain([(rows_at_url, Source::RowsAt)]) {
             let mut session = Session::new(self.shared.clone(), url, source);
-            let _ = reader::query(&mut session, landmark.question()).await;
+            let sent = self.shared.recorder.now();
+            let ask = async {
+                let connected = session.try_connect().await;
+                connected.inspect_err(|error| self.shared.record_refusal(source, sent, error))?;
+                for question in [landmark.question()].into_iter().chain(shelves.clone()) {
+                    reader::query(&mut session, question).await?;
+                }
+                Ok(())
+            };
+            outcome = ask.await.and(outcome);
         }
+        outcome
     }
 
     /// Stops the load, and reads everything on each endpoint, the primary last.
@@ -252,6 +305,10 @@ impl Clients {
             let everything = reader::Question { keys: keys.clone(), position: None, totals: true };
             let read = persist(async || reader::query(&mut session, everything.clone()).await);
             recorder.inspect("an analytic endpoint answers in the end", read.await);
+            if self.has_shelves {
+                let read = shelves::await_latest(&mut session);
+                recorder.inspect("it has the bulk table in the end", read.await);
+            }
         });
         join_all(analytic_reads).await;
         let mut session = session(&self.endpoints.oltp, Source::Gateway);

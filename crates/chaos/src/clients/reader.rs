@@ -8,9 +8,9 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use tokio_postgres::error::SqlState;
 
-use super::session::{Results, Session, sqlstate};
-use super::{Landmark, READS_PER_SECOND};
-use crate::history::{Event, Key, Query, Source, Time, Totals};
+use super::session::{Results, Row, Session, sqlstate};
+use super::{Landmark, READS_PER_SECOND, shelves};
+use crate::history::{Event, Key, Query, SHELF_KEYS, Shelf, Source, Time, Totals};
 
 const KEYS_PER_QUERY: Key = 64;
 
@@ -19,6 +19,17 @@ pub struct Question {
     pub keys: Range<Key>,
     pub position: Option<Lsn>,
     pub totals: bool,
+}
+
+impl Question {
+    /// The bulk table comes with the lists of its shelves.
+    pub fn shelves(position: Option<Lsn>) -> Question {
+        Question { keys: SHELF_KEYS, position, totals: false }
+    }
+
+    fn has_shelves(&self) -> bool {
+        self.keys == SHELF_KEYS
+    }
 }
 
 impl Landmark {
@@ -102,7 +113,8 @@ fn script(source: Source, question: &Question) -> String {
         format!("SELECT key, elements FROM chaos_lists WHERE key >= {start} AND key < {end}");
     let totals = "SELECT count(*), coalesce(sum(length), 0) FROM chaos_lists;
         SELECT count(*), coalesce(sum(appends), 0), coalesce(sum(id), 0) FROM chaos_receipts";
-    match (reports_position(source), question.totals) {
+    let totals = if question.has_shelves() { &shelves::summary() } else { totals };
+    match (reports_position(source), question.totals || question.has_shelves()) {
         (false, false) => lists,
         (false, true) => format!(
             "BEGIN ISOLATION LEVEL REPEATABLE READ; {lists};
@@ -131,8 +143,24 @@ fn interpret(
             id_sum: receipts.get(2)?,
         });
     }
+    let mut shelves = None;
+    if question.has_shelves() {
+        let shelf = |row: &Row| {
+            Ok(Shelf { key: row.get(0)?, stamp: row.get(1)?, rows: row.get(2)?, sum: row.get(3)? })
+        };
+        shelves = Some(results.rows()?.iter().map(shelf).collect::<Result<_>>()?);
+    }
     let asked_position = question.position;
     let position =
         if reports_position(source) { Some(results.row()?.get(0)?) } else { asked_position };
-    Ok(Query { source, during, asked_position, position, keys: question.keys, rows, totals })
+    Ok(Query {
+        source,
+        during,
+        asked_position,
+        position,
+        keys: question.keys,
+        rows,
+        totals,
+        shelves,
+    })
 }

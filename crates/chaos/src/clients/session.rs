@@ -12,7 +12,7 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage, SimpleQueryRow};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Shared;
-use crate::history::{Event, Key, List, Refusal, Source};
+use crate::history::{Key, List, Source};
 
 /// Longer than any pause that is planned, so that a client hears what a woken node says.
 pub const REPLY_WITHIN: Duration = Duration::from_secs(20);
@@ -45,7 +45,7 @@ impl Session {
         self.connection.is_some()
     }
 
-    async fn try_connect(&mut self) -> Result<()> {
+    pub async fn try_connect(&mut self) -> Result<()> {
         let mut config: tokio_postgres::Config = self.url.parse()?;
         if matches!(self.source, Source::Gateway | Source::Primary) {
             // A scan would lock the whole of a young table against serializable writers.
@@ -79,12 +79,7 @@ impl Session {
             Err(_) => anyhow!("no reply within {:?}", self.reply_within),
         };
         if !is_rollback(&error) {
-            self.shared.recorder.record(Event::Refusal(Refusal {
-                source: self.source,
-                during: sent..self.shared.recorder.now(),
-                sqlstate: sqlstate(&error).map(|state| state.code().to_owned()),
-                message: format!("{error:#}"),
-            }));
+            self.shared.record_refusal(self.source, sent, &error);
         }
         let roll_back = || timeout(self.reply_within, client.batch_execute("ROLLBACK"));
         if sqlstate(&error).is_none() || !matches!(roll_back().await, Ok(Ok(()))) {

@@ -9,7 +9,7 @@ use super::{Landmark, Shared, reader};
 use crate::history::{Event, Key, Outcome, Step, Transaction};
 
 #[derive(Clone, Copy, PartialEq)]
-enum Ending {
+pub(super) enum Ending {
     Commit,
     /// The commit is in the same message as the work.
     CommitAtOnce,
@@ -31,7 +31,7 @@ pub async fn write(mut session: Session, per_second: f64, mut rng: StdRng) {
             5..50 => Ending::CommitAtOnce,
             _ => Ending::Commit,
         };
-        let script = script(&transaction, &mut rng);
+        let script = begin(&transaction, &mut rng) + &work(&transaction, &mut rng);
         transaction.outcome = perform(&mut session, &mut transaction, script, ending).await;
         transaction.during.end = shared.recorder.now();
 
@@ -54,13 +54,21 @@ fn draw(session: &Session, rng: &mut StdRng) -> Transaction {
     keys.sort_unstable();
     keys.dedup();
     let steps = keys.into_iter().map(|key| Step { key, appends: rng.random_bool(0.6), saw: None });
+    new_transaction(session, is_serializable, steps.collect())
+}
+
+pub(super) fn new_transaction(
+    session: &Session,
+    is_serializable: bool,
+    steps: Vec<Step>,
+) -> Transaction {
     let now = session.shared.recorder.now();
     Transaction {
         id: session.shared.new_id(),
         source: session.source,
         during: now..now,
         is_serializable,
-        steps: steps.collect(),
+        steps,
         outcome: Outcome::Unknown,
         ticket: None,
         open_at: None,
@@ -76,14 +84,18 @@ fn draw_key(shared: &Shared, is_serializable: bool, rng: &mut StdRng) -> Key {
     key & !1 | Key::from(is_serializable)
 }
 
-/// All of the transaction but its end.
-fn script(transaction: &Transaction, rng: &mut StdRng) -> String {
-    let id = transaction.id;
+fn begin(transaction: &Transaction, rng: &mut StdRng) -> String {
     let level = if transaction.is_serializable { "SERIALIZABLE" } else { "READ COMMITTED" };
     let mut script = format!("BEGIN ISOLATION LEVEL {level};");
     if rng.random_ratio(1, 4) {
         script += "SET LOCAL synchronous_commit = off;";
     }
+    script
+}
+
+/// The steps and the receipt.
+pub(super) fn work(transaction: &Transaction, rng: &mut StdRng) -> String {
+    let (id, mut script) = (transaction.id, String::new());
     for Step { key, appends, .. } in &transaction.steps {
         let slot = key.reverse_bits();
         let or_update = format!(
@@ -121,7 +133,7 @@ fn script(transaction: &Transaction, rng: &mut StdRng) -> String {
     script
 }
 
-async fn perform(
+pub(super) async fn perform(
     session: &mut Session,
     transaction: &mut Transaction,
     mut script: String,
@@ -178,7 +190,7 @@ fn note_results(transaction: &mut Transaction, mut results: Results) -> Result<(
 }
 
 /// Learns a position that includes the commit, and now and then offers it to the readers.
-async fn locate(session: &mut Session, transaction: &mut Transaction, rng: &mut StdRng) {
+pub(super) async fn locate(session: &mut Session, transaction: &mut Transaction, rng: &mut StdRng) {
     let results = session.run("SELECT pg_current_wal_lsn()").await;
     transaction.committed_by = results.and_then(|mut results| results.row()?.get(0)).ok();
     // The position at which it was open is as good a one, and must not show it.

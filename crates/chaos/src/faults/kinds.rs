@@ -85,6 +85,26 @@ pub enum Kind {
     LoneWitness,
     /// A majority of safekeepers can write but not sync.
     MajorityCannotSync,
+    /// From here on, trouble that must stay where it began: see [`JOBS`].
+    KillPublisher,
+    /// Every worker process of one pageserver, again and again.
+    KillWorkers,
+    /// A large transaction in the bulk table, with savepoints that are rolled back.
+    BulkLoad,
+    BulkUpdate,
+    /// A large `UPDATE` of the table that all writers insert into.
+    BulkUpdateOfReceipts,
+    CreateTableAs,
+    CreateIndexConcurrently,
+    VacuumFull,
+    Subtransactions,
+    /// A `pg_dump` whose output nobody reads for a while.
+    HeldDump,
+    TemporaryTables,
+    /// From a role that may insert into one table.
+    HostileValue,
+    /// From a role with no grant, on either endpoint.
+    HostileStatement,
 }
 
 use {Kind::*, Victim::*};
@@ -153,6 +173,23 @@ pub(super) const KINDS: &[(Kind, u32, &[Victim])] = &[
     (MajorityCannotSync, 1, &[Safekeeper]),
 ];
 
+/// As [`KINDS`]. While no other fault is in force, these must not keep a bystander waiting.
+pub(super) const JOBS: &[(Kind, u32, &[Victim])] = &[
+    (KillPublisher, 3, &[Pageserver]),
+    (KillWorkers, 3, &[Pageserver]),
+    (BulkLoad, 6, &[Leader]),
+    (BulkUpdate, 8, &[Leader]),
+    (BulkUpdateOfReceipts, 4, &[Leader]),
+    (CreateTableAs, 2, &[Leader]),
+    (CreateIndexConcurrently, 2, &[Leader]),
+    (VacuumFull, 2, &[Leader]),
+    (Subtransactions, 2, &[Leader]),
+    (HeldDump, 2, &[Leader]),
+    (TemporaryTables, 2, &[Leader]),
+    (HostileValue, 5, &[Leader]),
+    (HostileStatement, 5, &[Leader]),
+];
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fault {
     pub kind: Kind,
@@ -187,6 +224,10 @@ impl Fault {
         }
     }
 
+    pub fn is_job(&self) -> bool {
+        JOBS.iter().any(|(kind, ..)| *kind == self.kind)
+    }
+
     /// Whether it picks its own nodes as it goes, and so must have the cluster's processes to itself.
     fn is_scenario(&self) -> bool {
         matches!(self.kind, FailoverInFailover | KillEverything | ColdStart)
@@ -217,6 +258,7 @@ impl Fault {
             // These claim that commits resume, or that a pageserver is heard.
             QuietDeposal | StrandedLeader | MajorityCrash | HiddenRollback | LoneWitness
             | MajorityCannotSync => false,
+            _ if other.is_job() => true,
             // An operator makes one change at a time, and each of these may restart a newcomer.
             Resize => !matches!(other.kind, Resize | Replacement | KillEverything),
             _ if self.is_scenario() => !other.needs_node() && !other.is_scenario(),

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use base::Lsn;
 use futures::future::join_all;
 use nix::sys::signal::Signal;
-use node::processes::Processes;
+use node::processes::{Process, Processes};
 use node::{ClusterConfig, Member, NodeConfig, Role, State};
 use parking_lot::Mutex;
 use rand::Rng;
@@ -135,6 +135,22 @@ impl Machines {
             primaries: urls(Role::Primary),
             olap: urls(Role::Query),
         }
+    }
+
+    /// The node's child processes that run this subcommand.
+    pub fn children(&self, name: &str, subcommand: &str) -> Vec<Process> {
+        let runs_it = |process: &Process| {
+            let line = fs::read(format!("/proc/{}/cmdline", process.pid)).unwrap_or_default();
+            line.split(|byte| *byte == 0).nth(1) == Some(subcommand.as_bytes())
+        };
+        self.cluster.processes(name).into_iter().filter(runs_it).collect()
+    }
+
+    /// The position at which an outside reader gets this table.
+    pub async fn published_position(&self, table: &str) -> Result<Lsn> {
+        let summary = self.cluster.snapshot_summary(table).await.map_err(anyhow::Error::msg)?;
+        let position = summary["tidemark.lsn"].as_str().and_then(|text| text.parse().ok());
+        position.with_context(|| format!("{summary} names no position"))
     }
 
     pub fn is_running(&self, member: &Member) -> bool {

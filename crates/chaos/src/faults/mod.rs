@@ -1,6 +1,8 @@
 //! Carries out a [`plan`]. Each fault heals what it broke before it returns.
 
 mod hardware;
+mod hostile;
+mod jobs;
 pub mod kinds;
 mod machines;
 mod membership;
@@ -10,6 +12,7 @@ mod rollbacks;
 mod scenarios;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -24,6 +27,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::clients::{Shared, persist};
 use hardware::Dial;
+pub use jobs::await_bystander;
 use kinds::{Fault, Kind, Victim};
 pub use machines::{Machines, copy_tree};
 use network::{Link, Trouble};
@@ -36,7 +40,7 @@ const BETWEEN_WRITES: Duration = Duration::from_secs(2);
 /// Injects these faults, and gives the names of those that found a victim.
 pub async fn inject(
     machines: &Machines,
-    clients: &Shared,
+    clients: &Arc<Shared>,
     faults: &[Fault],
 ) -> Result<Vec<String>> {
     let leader = machines.leader().await;
@@ -50,7 +54,14 @@ pub async fn inject(
         });
         let Some(victim) = candidates.choose(&mut rng) else { continue };
         taken.extend(fault.needs_node().then_some(victim.name.as_str()));
-        strikes.push(Strike { machines, clients, fault, victim, rng });
+        strikes.push(Strike {
+            machines,
+            clients,
+            fault,
+            victim,
+            rng,
+            is_contained: are_contained(faults),
+        });
     }
     let names = join_all(strikes.into_iter().map(async |mut strike| {
         let Strike { fault, victim, .. } = strike;
@@ -62,6 +73,11 @@ pub async fn inject(
     let names = names.await;
     machines.scrap_retired().await;
     names.into_iter().collect()
+}
+
+/// Whether these are only jobs, so that every node is up and all others must be served.
+pub fn are_contained(faults: &[Fault]) -> bool {
+    faults.iter().all(Fault::is_job)
 }
 
 fn victim_kind(member: &Member, leader: Option<&Member>) -> Victim {
@@ -79,10 +95,12 @@ fn victim_kind(member: &Member, leader: Option<&Member>) -> Victim {
 /// One fault on its way.
 struct Strike<'a> {
     machines: &'a Machines,
-    clients: &'a Shared,
+    clients: &'a Arc<Shared>,
     fault: &'a Fault,
     victim: &'a Member,
     rng: StdRng,
+    /// See [`are_contained`].
+    is_contained: bool,
 }
 
 impl Strike<'_> {
@@ -181,6 +199,19 @@ impl Strike<'_> {
             Kind::HiddenRollback => self.hidden_rollback().await?,
             Kind::LoneWitness => self.lone_witness().await?,
             Kind::MajorityCannotSync => self.majority_cannot_sync().await?,
+            Kind::KillPublisher
+            | Kind::KillWorkers
+            | Kind::BulkLoad
+            | Kind::BulkUpdate
+            | Kind::BulkUpdateOfReceipts
+            | Kind::CreateTableAs
+            | Kind::CreateIndexConcurrently
+            | Kind::VacuumFull
+            | Kind::Subtransactions
+            | Kind::HeldDump
+            | Kind::TemporaryTables
+            | Kind::HostileValue
+            | Kind::HostileStatement => self.job().await?,
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::rngs::StdRng;
@@ -12,9 +13,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use super::kinds::{Fault, KINDS};
+use super::kinds::{Fault, JOBS, KINDS};
 
 const SPARES: u16 = 8;
+const JOB_LEADS_MAX: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
@@ -44,6 +46,28 @@ impl Plan {
     pub fn draw(seed: u64, numbers: impl Iterator<Item = u32>) -> Plan {
         let episodes = numbers.map(|number| (number, episode(seed, number))).collect();
         Plan { seed, shape: shape(seed), probes: true, spares: SPARES, episodes }
+    }
+
+    /// Gives half of the episodes a job as well, and a quarter a job instead. The rest is as drawn.
+    pub fn add_jobs(&mut self) {
+        for (number, faults) in &mut self.episodes {
+            let rng = &mut StdRng::seed_from_u64(!self.seed.rotate_left(32) ^ u64::from(*number));
+            let job = Fault::draw(JOBS.choose_weighted(rng, |it| it.1).expect("weights"), rng);
+            match rng.random_range(0..4) {
+                0 => *faults = vec![job],
+                1 | 2 if faults.iter().all(|fault| fault.tolerates(&job)) => {
+                    // So that they strike in the middle of it, or at its commit.
+                    let delay = job.lasts.min(JOB_LEADS_MAX).mul_f64(rng.random_range(0.0..1.5));
+                    faults.iter_mut().for_each(|fault| fault.after += delay);
+                    faults.insert(0, job);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        self.episodes.values().flatten().any(Fault::is_job)
     }
 
     pub fn load(path: &Path) -> Result<Plan> {
@@ -121,7 +145,7 @@ mod tests {
         let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/plans")).unwrap();
         let plans = files.map(|file| Plan::load(&file.unwrap().path()).unwrap());
         let faults: Vec<_> = plans.flat_map(|plan| plan.episodes.into_values().flatten()).collect();
-        for (kind, ..) in KINDS {
+        for (kind, ..) in KINDS.iter().chain(JOBS) {
             assert!(faults.iter().any(|fault| fault.kind == *kind), "no plan has {kind:?}");
         }
     }

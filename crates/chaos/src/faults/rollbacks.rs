@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use node::{Member, Role};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Strike;
 use super::network::{Link, Trouble};
@@ -89,14 +89,23 @@ impl Strike<'_> {
             self.await_commit().await?;
             self.await_reader(|member| member.name == witness.name).await?;
             // Or a query node that catches up with the witness would be right by luck.
-            let last_commits = async {
+            let last_commits = async || {
                 sleep(SETTLE / 2).await;
-                self.await_commit().await?;
+                timeout(2 * SETTLE, self.await_commit()).await.context("no commit")??;
                 machines.kill(&[&primaries, a, c].concat()).await;
                 anyhow::Ok(())
             };
-            let feed = links(&safekeepers, &[witness]);
-            machines.network.trouble(feed, Trouble::Reset, last_commits).await
+            // No pageserver follows the log now, so on a small cache every writer may be waiting
+            // for a page. The witness then catches up, and is cut off again.
+            persist(async || {
+                let feed = links(&safekeepers, &[witness]);
+                let outcome = machines.network.trouble(feed, Trouble::Reset, last_commits()).await;
+                if outcome.is_err() {
+                    self.await_commit().await?;
+                }
+                outcome
+            })
+            .await
         };
         machines.network.trouble(news, Trouble::Reset, commits).await?;
 

@@ -2,30 +2,12 @@
 
 use nix::sys::signal::Signal;
 use node::Role;
-use serde_json::Value;
 use testkit::{Cluster, wait_for, wait_until};
 
 use crate::{answer, attempt, position, query_metric, refusal};
 
 /// PostgreSQL stores it, and it is not a `numeric(5, 2)`.
 const UNREADABLE_ROW: &str = "SELECT * FROM unnest(ARRAY[ROW(1.234)]) AS (amount numeric(5, 2))";
-
-/// The table's snapshot summary in the Iceberg catalog, or why there is none.
-async fn summary(cluster: &Cluster, table: &str) -> Result<Value, String> {
-    let status: Value =
-        serde_json::from_str(&cluster.tidemark(&["status", "--json"]).await).unwrap();
-    let url = format!(
-        "{}/v1/5/namespaces/public/tables/{table}",
-        status["catalog_url"].as_str().unwrap()
-    );
-    let request =
-        reqwest::Client::new().get(url).bearer_auth(status["catalog_token"].as_str().unwrap());
-    let body: Value = request.send().await.unwrap().json().await.unwrap();
-    match body["error"]["message"].as_str() {
-        Some(message) => Err(message.to_owned()),
-        None => Ok(body["metadata"]["snapshots"][0]["summary"].clone()),
-    }
-}
 
 async fn uploader(cluster: &Cluster) -> String {
     let find = async || {
@@ -57,9 +39,9 @@ async fn a_table_that_cannot_be_read_is_named_and_comes_back_by_itself() {
     assert_eq!(refusal(&reader, "TABLE bad").await, "XX001");
     assert_eq!(cluster.olap_at(before, "TABLE bad").await, "1.00");
     cluster.checkpoint().await;
-    assert_eq!(summary(&cluster, "good").await.unwrap()["total-records"], "2");
+    assert_eq!(cluster.snapshot_summary("good").await.unwrap()["total-records"], "2");
     for table in ["bad", "family"] {
-        assert!(summary(&cluster, table).await.unwrap_err().contains("precision and scale"));
+        assert!(cluster.snapshot_summary(table).await.unwrap_err().contains("precision and scale"));
     }
     let problem = cluster.status_of(&uploader(&cluster).await).await.problem.unwrap();
     assert!(
@@ -76,8 +58,9 @@ async fn a_table_that_cannot_be_read_is_named_and_comes_back_by_itself() {
 
     answer(&writer, "DELETE FROM bad WHERE amount <> 1; INSERT INTO bad VALUES (2)").await;
     assert_eq!(answer(&reader, "SELECT sum(amount) FROM family").await, "3.00");
-    let is_back =
-        async || summary(&cluster, "family").await.is_ok_and(|it| it["total-records"] == "2");
+    let is_back = async || {
+        cluster.snapshot_summary("family").await.is_ok_and(|it| it["total-records"] == "2")
+    };
     wait_until("the table to be published again", is_back).await;
     wait_until("no laggard", async || query_metric(&cluster, "tables_behind").await == 0.0).await;
     cluster.compact().await;
@@ -150,7 +133,7 @@ async fn a_publisher_that_dies_takes_nothing_with_it() {
         cluster.release_transcoder();
     }
     cluster.checkpoint().await;
-    assert_eq!(summary(&cluster, "t").await.unwrap()["total-records"], "3");
+    assert_eq!(cluster.snapshot_summary("t").await.unwrap()["total-records"], "3");
     assert_eq!(cluster.status().await.node(&node).pids, pageserver);
     cluster.verify().await;
 }
