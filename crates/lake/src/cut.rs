@@ -3,7 +3,7 @@
 //! A table that could not be written in time is *held back*: the cut has it as it was at an earlier
 //! position, and its cursor says at which and why. `cut_object` says how a cut is stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -53,6 +53,8 @@ pub struct Cut {
     /// Every table that has rows of its own, at the position that the cursor has for it.
     pub tables: BTreeMap<TableId, Arc<Table>>,
     pub(crate) families: BTreeMap<TableId, Family>,
+    /// The tables that need writing even if none of their rows changes.
+    pub(crate) untidy: BTreeSet<TableId>,
     pub(crate) unfinished: Option<Unfinished>,
     pub(crate) parts: Parts,
 }

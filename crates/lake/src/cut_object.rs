@@ -4,7 +4,7 @@
 //! of files. A cut's object holds the listings, the sections and the rest of the catalog only where
 //! they have changed, and then the *root*. All else stays in the objects of earlier cuts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cut::{Cut, DataFile, Family, Listing, Stamp, Table, Unfinished};
 use crate::extent::{Blob, Extent};
+use crate::publisher::is_untidy;
 use crate::reader::{EXPANSION, Lake};
 use crate::sealed::{seal, unseal};
 
@@ -46,7 +47,7 @@ pub struct Member {
 #[derive(Clone, Default)]
 pub struct Parts {
     frame: Option<(Blob, Arc<Catalog>)>,
-    sections: Vec<(Blob, Arc<Section>)>,
+    sections: Vec<Arc<(Blob, Arc<Section>)>>,
 }
 
 impl Parts {
@@ -85,27 +86,42 @@ impl Object {
     }
 }
 
-/// The object for a cut that follows `base`.
-pub fn write(cut: Cut, base: &Cut) -> Vec<u8> {
+/// The object for a cut that follows `base`. It differs from that in no tables but the `touched`.
+pub fn write(cut: Cut, base: &Cut, touched: &BTreeSet<TableId>) -> Vec<u8> {
     let Cut { position, stamp, complete_through, cursor, catalog, unfinished, .. } = cut;
-    let count = catalog.all_tables().count().div_ceil(TABLES_PER_SECTION).next_power_of_two();
-    let mut sections = vec![Section::new(); count];
-    for definition in catalog.all_tables().cloned() {
-        let id = definition.id;
-        let (files, family) = (cut.tables.get(&id).cloned(), cut.families.get(&id).cloned());
-        sections[scatter(id) % count].push(Member { definition, files, family });
+    let old = &base.parts.sections;
+    let count = section_count(&catalog, base, touched);
+    let mut changed = BTreeMap::<_, BTreeSet<_>>::new();
+    let mut add = |id| _ = changed.entry(scatter(id) % count).or_default().insert(id);
+    match count == old.len() {
+        true => touched.iter().copied().for_each(add),
+        false => catalog.all_tables().for_each(|table| add(table.id)),
     }
 
     let mut object = Object(Vec::new());
-    let place = |(index, new): (usize, Section)| match base.parts.sections.get(index) {
-        Some((blob, old))
-            if old.len() == new.len() && old.iter().zip(&new).all(|(a, b)| a.is_same_as(b)) =>
-        {
-            Listing::At(blob.clone())
-        }
-        _ => object.add_section(new),
+    let member = |id: TableId| {
+        let (files, family) = (cut.tables.get(&id).cloned(), cut.families.get(&id).cloned());
+        Some(Member { definition: catalog.table(id)?.clone(), files, family })
     };
-    let sections = sections.into_iter().enumerate().map(place).collect();
+    let place = |index: usize| {
+        let (blob, old) =
+            old.get(index).filter(|_| count == old.len()).map(|it| (&it.0, &it.1)).unzip();
+        let mut ids = changed.remove(&index).unwrap_or_default();
+        if let Some(blob) = blob.filter(|_| ids.is_empty()) {
+            return Listing::At(blob.clone());
+        }
+        ids.extend(old.into_iter().flat_map(|old| old.iter()).map(|it| it.definition.id));
+        let new = Section::from_iter(ids.into_iter().filter_map(member));
+        match blob.zip(old) {
+            Some((blob, old))
+                if old.len() == new.len() && old.iter().zip(&new).all(|(a, b)| a.is_same_as(b)) =>
+            {
+                Listing::At(blob.clone())
+            }
+            _ => object.add_section(new),
+        }
+    };
+    let sections = (0..count).map(place).collect();
     let frame = match (catalog.without_tables(), &base.parts.frame) {
         (new, Some((blob, old))) if new == **old => Listing::At(blob.clone()),
         (new, _) => object.add(&new),
@@ -113,6 +129,16 @@ pub fn write(cut: Cut, base: &Cut) -> Vec<u8> {
     let start = object.0.len() as u64;
     object.add(&Root { position, stamp, complete_through, cursor, unfinished, frame, sections });
     [object.0, start.to_le_bytes().into()].concat()
+}
+
+/// Another count has every section written anew, so one that is twice too large is kept.
+fn section_count(catalog: &Catalog, base: &Cut, touched: &BTreeSet<TableId>) -> usize {
+    let among = |catalog: &Catalog| touched.iter().filter_map(|id| catalog.table(*id)).count();
+    let old = &base.parts.sections;
+    let before: usize = old.iter().map(|section| section.1.len()).sum();
+    let tables = before + among(catalog) - among(&base.catalog);
+    let count = tables.div_ceil(TABLES_PER_SECTION).next_power_of_two();
+    if old.len() == 2 * count { old.len() } else { count }
 }
 
 /// Tables that are made alike have oids a fixed distance apart.
@@ -138,6 +164,19 @@ impl Listing {
     }
 }
 
+impl Cut {
+    fn set(&mut self, catalog: &mut Catalog, id: TableId, member: Option<&Member>) {
+        catalog.set_table(id, member.map(|it| it.definition.clone()));
+        self.tables.remove(&id);
+        self.families.remove(&id);
+        self.untidy.remove(&id);
+        let Some(Member { definition, files, family }) = member else { return };
+        self.tables.extend(files.clone().map(|files| (id, files)));
+        self.families.extend(family.clone().map(|family| (id, family)));
+        self.untidy.extend(files.as_ref().filter(|it| is_untidy(definition, it)).map(|_| id));
+    }
+}
+
 impl Lake {
     pub(crate) async fn cut(&self, extent: &Extent) -> Result<Arc<Cut>> {
         let parse = |object: Bytes| {
@@ -150,28 +189,46 @@ impl Lake {
             let blob = root.frame.blob(extent)?;
             self.record::<Catalog>(&blob).await.map(|frame| (blob, frame))
         };
-        let section = async |listing: &Listing| {
+        let last = self.last_cut.lock().upgrade();
+        let last = last.filter(|it| it.parts.sections.len() == root.sections.len());
+        let last = last.unwrap_or_default();
+        let mut sections = Vec::new();
+        for (index, listing) in root.sections.iter().enumerate() {
             let blob = listing.blob(extent)?;
-            self.section(&blob).await.map(|section| (blob, section))
-        };
-        let sections = try_join_all(Vec::from_iter(root.sections.iter().map(section)));
-        let (frame, sections) = tokio::try_join!(frame, sections)?;
+            if last.parts.sections.get(index).is_none_or(|old| old.0 != blob) {
+                sections.push(async move { anyhow::Ok((index, self.section(&blob).await?, blob)) });
+            }
+        }
+        let (frame, sections) = tokio::try_join!(frame, try_join_all(sections))?;
 
-        let members = || sections.iter().flat_map(|(_, section)| section.iter());
-        let definitions = members().map(|member| member.definition.clone());
-        let tables = members().filter_map(|it| Some((it.definition.id, it.files.clone()?)));
-        let families = members().filter_map(|it| Some((it.definition.id, it.family.clone()?)));
-        Ok(Arc::new(Cut {
+        let mut catalog = Catalog::clone(&frame.1).with_tables_of(&last.catalog);
+        let mut cut = Cut {
             position: root.position,
             stamp: root.stamp,
             complete_through: root.complete_through,
             cursor: root.cursor.clone(),
-            catalog: Catalog::clone(&frame.1).with_tables(definitions).into(),
-            tables: BTreeMap::from_iter(tables),
-            families: BTreeMap::from_iter(families),
             unfinished: root.unfinished,
-            parts: Parts { frame: Some(frame), sections },
-        }))
+            ..Cut::clone(&last)
+        };
+        cut.parts.frame = Some(frame);
+        for (index, section, blob) in sections {
+            let old = last.parts.sections.get(index).into_iter().flat_map(|old| old.1.iter());
+            let is_gone = |id: &TableId| section.iter().all(|it| it.definition.id != *id);
+            for id in old.map(|member| member.definition.id).filter(is_gone) {
+                cut.set(&mut catalog, id, None);
+            }
+            section.iter().for_each(|it| cut.set(&mut catalog, it.definition.id, Some(it)));
+            match cut.parts.sections.get_mut(index) {
+                Some(place) => *place = (blob, section).into(),
+                None => cut.parts.sections.push((blob, section).into()),
+            }
+        }
+        let cut = Arc::new(Cut { catalog: catalog.into(), ..cut });
+        let mut last = self.last_cut.lock();
+        if last.upgrade().is_none_or(|last| last.stamp < cut.stamp) {
+            *last = Arc::downgrade(&cut);
+        }
+        Ok(cut)
     }
 
     /// With its groups' files.

@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result};
 use base::{Epoch, Lsn};
@@ -38,6 +38,8 @@ pub struct Lake {
     pub(crate) cache: Arc<Cache>,
     epoch: Epoch,
     parsed: quick_cache::sync::Cache<Blob, Parsed, ByMemory>,
+    /// The next cut that is read is made from it, by reading the sections that differ.
+    pub(crate) last_cut: Mutex<Weak<Cut>>,
     head: Mutex<Option<StoredHead>>,
     /// A cut that is known to have been published.
     expected: Mutex<Option<Stamp>>,
@@ -84,6 +86,7 @@ impl Lake {
             cache,
             epoch,
             parsed,
+            last_cut: Mutex::default(),
             head: Mutex::default(),
             expected: Mutex::default(),
         }))

@@ -141,15 +141,19 @@ pub struct Uploaded {
     pub objects: u32,
 }
 
+pub(crate) fn is_untidy(now: &rows::Table, written: &Table) -> bool {
+    now.columns != written.columns || !merge::due(written.files()).is_empty()
+}
+
 impl Draft<'_> {
     /// The tables of the last cut that need writing even if none of their rows has changed.
     pub fn untidy_tables(&self) -> BTreeSet<TableId> {
-        let is_untidy = |id: &TableId, table: &Table| {
-            self.catalog.table(*id).is_some_and(|now| now.columns != table.columns)
-                || !merge::due(table.files()).is_empty()
-        };
-        let tables = self.publisher.newest.tables.iter();
-        tables.filter(|(id, table)| is_untidy(id, table)).map(|(id, _)| *id).collect()
+        let Cut { catalog, tables, untidy, .. } = &*self.publisher.newest;
+        let mut ids = self.catalog.changed_tables(catalog);
+        ids.extend(untidy);
+        let both = |id: &TableId| self.catalog.table(*id).zip(tables.get(id));
+        ids.retain(|id| both(id).is_some_and(|(now, files)| is_untidy(now, files)));
+        ids
     }
 
     /// `base` is the table as it was last written. The images enter it if they replace any rows.
@@ -200,22 +204,31 @@ impl Draft<'_> {
         let (previous, base) = (publisher.head.clone(), &publisher.newest);
         let mut tables = base.tables.clone();
         tables.extend(written.iter().map(|it| (it.id, it.table.clone())));
-        tables.retain(|id, _| {
-            cursor.position_of(*id).is_some()
-                && catalog.table(*id).is_some_and(|it| it.file().is_some())
-        });
-        for id in catalog.tables_with_rows().map(|table| table.id) {
+        let mut touched = catalog.changed_tables(&base.catalog);
+        touched.extend(written.iter().map(|it| it.id));
+        touched.extend(cursor.behind().keys().chain(base.cursor.behind().keys()));
+        for &id in &touched {
+            let has_rows = catalog.table(id).is_some_and(|it| it.file().is_some());
+            if !has_rows || cursor.position_of(id).is_none() {
+                tables.remove(&id);
+            }
             let is_accounted_for = tables.contains_key(&id) || cursor.behind().contains_key(&id);
-            ensure!(is_accounted_for, "{id} is neither written nor held back");
+            ensure!(is_accounted_for || !has_rows, "{id} is neither written nor held back");
         }
 
-        let mut families = BTreeMap::new();
+        let (mut families, mut heads) = (BTreeMap::new(), Vec::new());
         for database in catalog.databases.values() {
             for parent in database.tables.values().filter(|table| Family::is_headed_by(table)) {
-                let family = family::write(database, parent, &tables, &cursor, base, &mut output);
-                families.extend(family.await?.map(|family| (parent.id, family)));
+                let family = if database.family(parent).iter().any(|it| touched.contains(&it.id)) {
+                    heads.push(parent.id);
+                    family::write(database, parent, &tables, &cursor, base, &mut output).await?
+                } else {
+                    base.families.get(&parent.id).cloned()
+                };
+                families.extend(family.map(|family| (parent.id, family)));
             }
         }
+        touched.extend(heads);
 
         let mut next = Head::clone(&previous.head);
         next.forget_before(expired);
@@ -228,7 +241,7 @@ impl Draft<'_> {
         let slow = cursor.behind().values().filter(|lag| lag.failure.is_none());
         let slowest = slow.map(|lag| lag.position.unwrap_or_default()).min();
         let complete_through = slowest.unwrap_or(position).max(base.complete_through);
-        let parts = Default::default();
+        let (untidy, parts) = Default::default();
         let cut = Cut {
             position,
             stamp,
@@ -237,10 +250,12 @@ impl Draft<'_> {
             catalog,
             tables,
             families,
+            untidy,
             unfinished,
             parts,
         };
-        let extent = output.upload_and_keep("lake/cuts", "cut", cut_object::write(cut, base)).await;
+        let object = cut_object::write(cut, base, &touched);
+        let extent = output.upload_and_keep("lake/cuts", "cut", object).await;
 
         let (mut objects, mut oldest_image) =
             (0, unfinished.map_or(Lsn::MAX, |it| it.oldest_image));

@@ -15,7 +15,7 @@ mod type_resolver;
 mod update;
 mod views;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -185,7 +185,7 @@ impl Catalog {
         self.databases.values().flat_map(|database| database.tables.values())
     }
 
-    /// With [`Catalog::with_tables`], it lets a catalog be stored in parts.
+    /// With [`Catalog::with_tables_of`], it lets a catalog be stored in parts.
     pub fn without_tables(&self) -> Catalog {
         let mut bare = self.clone();
         for database in bare.databases.values_mut().map(Arc::make_mut) {
@@ -194,13 +194,30 @@ impl Catalog {
         bare
     }
 
-    pub fn with_tables(mut self, tables: impl IntoIterator<Item = Arc<Table>>) -> Catalog {
-        for table in tables {
-            if let Some(database) = self.databases.get_mut(&table.id.database).map(Arc::make_mut) {
-                database.tables.insert(table);
-            }
+    pub fn with_tables_of(mut self, other: &Catalog) -> Catalog {
+        for (oid, database) in &mut self.databases {
+            let tables = other.databases.get(oid).map(|it| it.tables.clone());
+            Arc::make_mut(database).tables = tables.unwrap_or_default();
         }
         self
+    }
+
+    /// `None` removes it.
+    pub fn set_table(&mut self, id: TableId, table: Option<Arc<Table>>) {
+        if let Some(database) = self.databases.get_mut(&id.database) {
+            Arc::make_mut(database).set_table(id.oid, table);
+        }
+    }
+
+    /// The tables that are new, altered or gone since `older`.
+    pub fn changed_tables(&self, older: &Catalog) -> BTreeSet<TableId> {
+        let (none, mut changed) = (Objects::default(), BTreeSet::new());
+        for &database in BTreeSet::from_iter(self.databases.keys().chain(older.databases.keys())) {
+            let [new, old] =
+                [self, older].map(|it| it.databases.get(&database).map_or(&none, |it| &it.tables));
+            changed.extend(new.since(old).0.into_iter().map(|(oid, _)| TableId { database, oid }));
+        }
+        changed
     }
 }
 
@@ -233,7 +250,7 @@ impl Database {
     /// The table and all that descend from it, each once: whose rows a query on it reads.
     pub fn family<'a>(&'a self, table: &'a Arc<Table>) -> Vec<&'a Arc<Table>> {
         let mut family = vec![table];
-        let mut seen = std::collections::BTreeSet::from([table.id.oid]);
+        let mut seen = BTreeSet::from([table.id.oid]);
         let mut expanded = 0;
         while let Some(&parent) = family.get(expanded) {
             let children = parent.children.iter().filter(|&&child| seen.insert(child));
