@@ -78,17 +78,20 @@ fn overflowed(value: &ArrayRef, stored: &Stored) -> Result<String> {
         let mut back = Decoder::new(stored);
         read(Some(text), stored, &mut back).is_ok() && *back.finish() == **value
     };
-    let as_text = || match Withheld::at(value, 0) {
-        Some(withheld) => Some(withheld.text().to_owned()),
-        None => Some(held_text(Value::at(value, 0, &stored.ty).ok()?, &stored.ty))
-            .filter(|text| !text.contains('\0')),
+    let held = match Withheld::at(value, 0) {
+        Some(withheld) => withheld.text().to_owned(),
+        None => held_text(Value::at(value, 0, &stored.ty)?, &stored.ty),
     };
+    if !held.contains('\0') && reads_back(&held) {
+        return Ok(held);
+    }
     let as_bytes = || {
         let mut text = BYTES.to_owned();
         text::print_hex(Encoder::new(stored, value).contents(0)?, &mut text);
         Some(text)
     };
-    let found = as_text().filter(reads_back).or_else(|| as_bytes().filter(reads_back));
+    // We cannot make a composite's bytes. An array of them is then packed, as a held text's part is.
+    let found = as_bytes().filter(reads_back).or_else(|| Some(held).filter(reads_back));
     found.with_context(|| format!("a value of type {} would not read back the same", stored.ty))
 }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use types::SqlState;
 use types::disk::{Budget, TOO_LARGE, Withheld};
 
-/// A batch ends with the row that takes it past this.
+/// A batch ends with the row that takes it, or the work for it, past this.
 const BATCH_BYTES_MAX: usize = 8 << 20;
 
 /// Some rows as they are in PostgreSQL, in one batch unless they have values that were withheld.
@@ -48,8 +48,9 @@ impl Whole {
                 }
                 (end, budget) = (row + 1, Budget::new(self.row_bytes_max));
             }
+            let left = budget.left();
             let value = self.decode(&values.arrays[column], row, column, &mut budget)?;
-            bytes += value.get_buffer_memory_size();
+            bytes += value.get_buffer_memory_size().max(left - budget.left());
             decoded[column].push((row, value));
             self.withheld.pop_first();
         }

@@ -167,6 +167,11 @@ async fn values_that_postgresql_makes_never_change() {
     forget(&cluster, Role::Pageserver).await;
     forget(&cluster, Role::Query).await;
     compare(&cluster, "images").await;
+    // A checkpoint goes on without a table that cannot be written.
+    for member in pageservers.with_role(Role::Pageserver) {
+        let log = cluster.log(&member.name);
+        assert_eq!(log.lines().find(|line| line.contains("held back")), None);
+    }
     let rebuilt = cluster.rows_at(at).await;
     before.read_again(&testkit::connect(&rebuilt.url).await, at).await.assert_same_as(&before, at);
 }

@@ -144,9 +144,10 @@ BEGIN
         parts := format('v, v, r, ARRAY[r, NULL]');
         IF pool.type <> 'box'::regtype THEN
             EXECUTE format('CREATE DOMAIN public.%1$s_many AS %2$s[]; CREATE TYPE public.%1$s_rows AS (vs %2$s[], r %1$s_row)', pool.t, pool.declared);
-            columns := columns || format(', made %2$s[], list %2$s[], shifted %2$s[], lists %1$s_many[], deep %1$s_rows', pool.t, pool.declared);
+            columns := columns || format(', made %2$s[], list %2$s[], shifted %2$s[], lists %1$s_many[], deep %1$s_rows, grid %1$s_rows[]', pool.t, pool.declared);
             parts := parts || format(', made, ARRAY[v, NULL], array_fill(v, ''{1,2}'', ''{0,-7}''),
-                ARRAY[ARRAY[v]::%1$s_many, made::%1$s_many], ROW(made, r)::%1$s_rows', pool.t);
+                ARRAY[ARRAY[v]::%1$s_many, made::%1$s_many], ROW(made, r)::%1$s_rows,
+                array_fill(ROW(made, r)::%1$s_rows, ''{1,1}'')', pool.t);
         END IF;
         BEGIN
             EXECUTE format('CREATE TYPE public.%1$s_span AS RANGE (subtype = %2$s, multirange_type_name = public.%1$s_spans)', pool.t, pool.declared);

@@ -7,7 +7,7 @@ use pgformat::toast::Datum;
 use super::{Field, Meter, Result, Stored, contents};
 use crate::named::held_text;
 use crate::text::{self, Quoting};
-use crate::{Array, Dimension, Value};
+use crate::{Array, Dimension, PgType, Value};
 
 // A range's flags.
 pub const EMPTY: u8 = 0x01;
@@ -16,9 +16,6 @@ pub const UPPER_INCLUSIVE: u8 = 0x04;
 pub const LOWER_INFINITE: u8 = 0x08;
 pub const UPPER_INFINITE: u8 = 0x10;
 
-/// What an element costs besides its contents, even a null.
-const ELEMENT_BYTES: usize = 2;
-
 pub(super) fn array(element: &Stored, bytes: &[u8], meter: &mut Meter) -> Result<Value> {
     let mut array = heap::Array::parse(bytes)?;
     let dimension = |stored: &heap::Dimension| Dimension {
@@ -26,7 +23,12 @@ pub(super) fn array(element: &Stored, bytes: &[u8], meter: &mut Meter) -> Result
         lower_bound: stored.lower_bound,
     };
     let dimensions = array.dimensions.iter().map(dimension).collect();
-    meter.spend(array.count * ELEMENT_BYTES)?;
+    // In a list in Parquet's form each element has a cell, even a null.
+    let cell_bytes = match element.ty {
+        PgType::Bool => 1,
+        _ => element.ty.arrow().primitive_width().unwrap_or(size_of::<u128>()),
+    };
+    meter.spend(array.count * cell_bytes)?;
     meter.hold(array.count * size_of::<Value>())?;
     let mut elements = Vec::with_capacity(array.count);
     for _ in 0..array.count {
