@@ -17,6 +17,11 @@ test: lint
 	@scripts/node -e ""
 	@scripts/test
 
+# A cluster of the release build, for a few seconds.
+.PHONY: test-release
+test-release: build
+	scripts/try-release
+
 lint:
 	@scripts/install-dependencies --linters
 	cargo fmt --all --check

@@ -116,6 +116,9 @@ pub struct QueryConfig {
     pub tail_memory_bytes: u64,
     /// The bound on the columns of the lake's files that are kept decoded, if that is less than a fifth.
     pub decoded_bytes: u64,
+    /// The most pages that a step compares for all tables together. A cut's own step has twice as
+    /// many, and a transaction that has written a quarter as many is sent ahead of its commit.
+    pub step_blocks: u64,
     /// The bound on spilled tails on local disk, and again on what queries spill.
     pub spill_bytes: u64,
     /// The bound on the lake's files on local disk.
@@ -163,6 +166,7 @@ impl Default for QueryConfig {
             memory_bytes: 16 << 30,
             tail_memory_bytes: 1 << 30,
             roles_age_max: Duration::from_secs(60),
+            step_blocks: 4096,
             decoded_bytes: 4 << 30,
             spill_bytes: 32 << 30,
             cache_bytes: 16 << 30,

@@ -24,7 +24,7 @@ const RETRY_PAUSE_MIN: Duration = Duration::from_millis(500);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// For the difference that all tables share. A table that it leaves reads one of its own.
-const PATIENCE: Patience = Patience { blocks: 8192, time: Duration::from_secs(2) };
+const SHARED_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// In the status, of each kind.
 const TABLES_NAMED_MAX: usize = 100;
@@ -208,9 +208,12 @@ impl Cuts {
 
     async fn open_diff(&mut self, newest: &Cut) -> Result<Diff> {
         let to = ReadAt::at_least(self.around.orders.borrow().applied.max(newest.position));
+        let blocks = 2 * self.around.config.query.step_blocks;
         let mut request = Request::new(self.cursor.clone(), to);
-        (request.scope.patience, request.known) =
-            (Some(PATIENCE), Known::AtStart(newest.catalog.clone()));
+        (request.scope.patience, request.known) = (
+            Some(Patience { blocks, time: SHARED_TIME_MAX }),
+            Known::AtStart(newest.catalog.clone()),
+        );
         match self.feed.diff(request.clone()).await {
             Err(error @ feed::Error::OutsideRetention { .. }) => {
                 tracing::warn!("writing every table anew, because of the last cut: {error}");

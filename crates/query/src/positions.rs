@@ -12,7 +12,7 @@ use node::{ClusterConfig, State, Status};
 use pageclient::{Holder, PageClient};
 use parking_lot::Mutex;
 use pgformat::state::Timestamp;
-use rows::TableId;
+use rows::{Patience, TableId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use types::{Error, Result, SqlState};
@@ -47,11 +47,17 @@ const PASTS_MAX: usize = 8;
 const PAST_WAIT_MIN: Duration = Duration::from_secs(60);
 const HORIZON_WAIT: Duration = Duration::from_millis(250);
 
+const STEP_TIME_MAX: Duration = Duration::from_millis(200);
+
 pub struct Positions {
     pub lake: Arc<Lake>,
     pub space: Space,
     pub feed: FeedClient,
     pub holder: Holder,
+    /// The most that one table can cost the others in a step.
+    pub patience: Patience,
+    /// See [`rows::Scope::foresees`].
+    pub large_blocks: u64,
     pages: PageClient,
     rounds: CommitRounds,
     /// It never goes back. `None` until the node has a catalog.
@@ -82,6 +88,8 @@ impl Positions {
             space,
             feed: FeedClient::new(cluster),
             holder: Holder::start(cluster),
+            patience: Patience { blocks: cluster.query.step_blocks, time: STEP_TIME_MAX },
+            large_blocks: cluster.query.step_blocks.div_ceil(4),
             pages: PageClient::new(cluster),
             rounds: CommitRounds::start(cluster),
             newest: Default::default(),

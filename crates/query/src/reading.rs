@@ -134,7 +134,7 @@ impl View {
             return Ok(from.clone());
         }
         let target = Target { position: self.position, catalog: self.catalog.clone() };
-        Ok(from.leap(tables, &target, false, feed, space).await?.into())
+        Ok(from.leap(tables, &target, None, feed, space).await?.into())
     }
 
     fn cell(&self, table: TableId) -> Arc<OnceCell<Arc<Snapshot>>> {

@@ -144,7 +144,7 @@ impl Snapshot {
         &self,
         tables: BTreeSet<TableId>,
         to: &Target,
-        foresees: bool,
+        foresees: Option<u64>,
         feed: &FeedClient,
         space: &Space,
     ) -> Result<Snapshot> {

@@ -152,6 +152,13 @@ fn tagged(size: usize, align: usize) -> Option<Layout> {
     Layout::from_size_align(size + size_of::<Tag>(), align).ok()
 }
 
+/// The compiler takes a block to end where its caller asked, and a read of the tag behind it for one
+/// that cannot happen. So the way back to the whole block is by its address, out of the compiler's sight.
+#[inline]
+fn with_tag(block: *mut u8) -> *mut u8 {
+    std::ptr::with_exposed_provenance_mut(std::hint::black_box(block.addr()))
+}
+
 impl Allocator {
     /// `make` must give null, or a block of the layout that it is given.
     #[inline]
@@ -169,6 +176,7 @@ impl Allocator {
             // SAFETY: the block has room for the tag.
             false => unsafe { block.add(layout.size()).cast::<Tag>().write_unaligned(tag) },
         }
+        block.expose_provenance();
         block
     }
 }
@@ -176,20 +184,21 @@ impl Allocator {
 // SAFETY: every block is the system's, of the caller's alignment and more than the caller's size, and
 // goes back to it with the layout that it was made with. Nothing here unwinds: a refusal is a null.
 unsafe impl GlobalAlloc for Allocator {
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the layout is not empty.
         unsafe { Allocator::allocate(layout, |whole| System.alloc(whole)) }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the layout is not empty.
         unsafe { Allocator::allocate(layout, |whole| System.alloc_zeroed(whole)) }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let block = with_tag(block);
         // SAFETY: we made the block, with a tag behind it and so with a layout that is valid.
         unsafe {
             let tag = block.add(layout.size()).cast::<Tag>().read_unaligned();
@@ -198,9 +207,9 @@ unsafe impl GlobalAlloc for Allocator {
         }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        let growth = size.saturating_sub(layout.size());
+        let (block, growth) = (with_tag(block), size.saturating_sub(layout.size()));
         let Some(whole) = tagged(size, layout.align()) else { return std::ptr::null_mut() };
         let Some(tag) = COUNTS.with(|it| it.admit(growth, growth > 0)) else {
             return std::ptr::null_mut();
@@ -219,6 +228,7 @@ unsafe impl GlobalAlloc for Allocator {
                 it.add(tag, (size - growth).cast_signed());
                 it.release(old_tag, layout.size());
             });
+            moved.expose_provenance();
             moved
         }
     }

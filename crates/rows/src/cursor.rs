@@ -62,10 +62,13 @@ impl Cursor {
     }
 
     /// Whether a difference would send more of a large transaction's rows, even with no new log.
-    pub fn has_more_to_foresee(&self) -> bool {
+    pub fn has_more_to_foresee(&self, blocks_min: u64) -> bool {
         let mut tables = self.unsettled.iter().filter(|(id, _)| !self.behind.contains_key(id));
         tables.any(|(_, unsettled)| {
-            unsettled.worth_foreseeing().iter().any(|prospect| !prospect.backlog.is_empty())
+            unsettled
+                .worth_foreseeing(blocks_min)
+                .iter()
+                .any(|prospect| !prospect.backlog.is_empty())
         })
     }
 

@@ -15,8 +15,6 @@ const ENTRIES_MAX: usize = 1024;
 const MERGED_BLOCKS: u64 = 512;
 const MERGED_SHARE: u64 = 32;
 
-/// The rows of a transaction that has written this many blocks are worth sending before it commits.
-const FORESEEN_BLOCKS_MIN: u64 = 1024;
 /// In one table. Each has the table's changed blocks compared once more.
 const FORESEEN_MAX: usize = 4;
 
@@ -69,8 +67,8 @@ impl Unsettled {
         self.blocks.entry(Xids::one(xid)).or_default().insert(block);
     }
 
-    /// All the transactions that are being foreseen, and large ones that should be.
-    pub fn worth_foreseeing(&self) -> Vec<Prospect> {
+    /// All the transactions that are being foreseen, and others that have written so many blocks.
+    pub fn worth_foreseeing(&self, blocks_min: u64) -> Vec<Prospect> {
         let none = RoaringBitmap::new();
         let prospect = |xid, known: &RoaringBitmap| {
             let written = self.blocks.get(&Xids::one(xid)).unwrap_or(&none);
@@ -83,7 +81,7 @@ impl Unsettled {
         let mut prospects = Vec::from_iter(begun);
         let is_new = |(xids, blocks): &(&Xids, &RoaringBitmap)| {
             xids.first == xids.last
-                && blocks.len() >= FORESEEN_BLOCKS_MIN
+                && blocks.len() >= blocks_min
                 && !self.foreseen.contains_key(&xids.first)
         };
         let new =

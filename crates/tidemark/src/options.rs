@@ -107,6 +107,8 @@ pub struct UpOptions {
     #[arg(long, hide = true)]
     tail_memory: Option<ByteSize>,
     #[arg(long, hide = true)]
+    step_blocks: Option<u64>,
+    #[arg(long, hide = true)]
     first_xid: Option<u64>,
     #[arg(long, hide = true)]
     first_multixact: Option<u32>,
@@ -303,6 +305,7 @@ impl UpOptions {
             cluster.query.memory_bytes >= QueryConfig::MEMORY_BYTES_MIN,
             "--query-memory must be at least 200MB"
         );
+        cluster.query.step_blocks = self.step_blocks.unwrap_or(cluster.query.step_blocks);
         cluster.postgres.settings.extend(self.set.iter().cloned());
         cluster.use_tls(self.adjusted_tls(&cluster.tls)?);
         Ok(())

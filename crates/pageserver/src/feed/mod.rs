@@ -184,6 +184,6 @@ async fn stream(
         }
     });
     let opening = catalog.map(|catalog| Reply::Opening { outline: plan.outline, catalog, age });
-    let work = Work { replica, is_large, is_shared: scope.foresees, deadline };
+    let work = Work { replica, is_large, is_shared: scope.foresees.is_some(), deadline };
     work.send(opening, jobs, first, replies).await
 }

@@ -14,7 +14,7 @@ use rows::TableId;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::{Laggard, PATIENCE, RETRY_PAUSE};
+use super::{Laggard, RETRY_PAUSE};
 use crate::positions::Positions;
 use crate::snapshot::Snapshot;
 use crate::task::Task;
@@ -152,7 +152,7 @@ async fn read_bridge(
     let mut request = Request::new(start.cursor.clone(), ReadAt::exactly(to));
     match only {
         Some(table) => request.scope.only = Some([table].into()),
-        None => request.scope.patience = Some(PATIENCE),
+        None => request.scope.patience = Some(positions.patience),
     }
     if start.position == start.cut.position {
         request.known = Known::AtStart(start.catalog.clone());

@@ -86,8 +86,13 @@ impl Laggard {
         let (from, target, positions) = (self.rows.clone(), to.clone(), positions.clone());
         let task = Task::spawn(done.clone(), async move {
             let _turn = LEAPS.acquire().await;
-            let landed =
-                from.leap([table].into(), &target, true, &positions.feed, &positions.space);
+            let landed = from.leap(
+                [table].into(),
+                &target,
+                Some(positions.large_blocks),
+                &positions.feed,
+                &positions.space,
+            );
             let landed = landed.await.map_err(|error| format!("{error:#}"))?;
             match landed.cursor.failure(table) {
                 Some(why) => Err(why.to_owned()),

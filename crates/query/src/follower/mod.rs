@@ -17,7 +17,7 @@ use feed::{Diff, Known, ReadAt, Request, Target};
 use futures::future::join_all;
 use lake::Cut;
 use pageclient::Hold;
-use rows::{Patience, Scope, TableId};
+use rows::{Scope, TableId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -31,9 +31,6 @@ pub use laggard::Laggard;
 /// From one step to the next while no query waits. A hot page is compared once in each step.
 const STEP_INTERVAL: Duration = Duration::from_millis(40);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-
-/// The most that one table can cost the others.
-const PATIENCE: Patience = Patience { blocks: 4096, time: Duration::from_millis(200) };
 
 /// A laggard whose last leap was this quick is waited for this long, so that it can come level.
 const QUICK_LEAP: Duration = Duration::from_millis(50);
@@ -157,10 +154,11 @@ impl Follower {
 
     fn open_step(&self) -> impl Future<Output = Result<Diff, feed::Error>> + use<> {
         let Snapshot { position, cursor, catalog, .. } = &*self.current;
-        let next = if cursor.has_more_to_foresee() { *position } else { *position + 1 };
+        let Positions { patience, large_blocks, .. } = *self.positions;
+        let next = if cursor.has_more_to_foresee(large_blocks) { *position } else { *position + 1 };
         // Otherwise a slow replica could go on answering, with less than the other has.
         let to = ReadAt::at_least(next.max(*self.positions.wanted().borrow()));
-        let scope = Scope { only: None, patience: Some(PATIENCE), foresees: true };
+        let scope = Scope { only: None, patience: Some(patience), foresees: Some(large_blocks) };
         let known = Known::AtStart(catalog.clone());
         let request = Request { from: cursor.clone(), to, is_step: true, scope, known };
         let feed = self.positions.feed.clone();
@@ -180,7 +178,8 @@ impl Follower {
             laggard.land();
             // Whatever was too much for the last step to foresee would be so for the next.
             let Snapshot { position: reached, cursor, .. } = &*laggard.rows;
-            let is_level = *reached == position && !cursor.has_more_to_foresee();
+            let is_level =
+                *reached == position && !cursor.has_more_to_foresee(self.positions.large_blocks);
             if is_level {
                 Arc::make_mut(&mut self.current).adopt(*table, &laggard.rows);
             }

@@ -30,8 +30,9 @@ pub struct Scope {
     pub only: Option<BTreeSet<TableId>>,
     /// Tables that would take longer are left behind.
     pub patience: Option<Patience>,
-    /// Whether to send large transactions' rows while they run, and not again when they commit.
-    pub foresees: bool,
+    /// A transaction that has written so many blocks of a table has its rows sent while it runs, and
+    /// not again when it commits.
+    pub foresees: Option<u64>,
 }
 
 /// For each shard's part of a difference.

@@ -19,9 +19,6 @@ use crate::{Cursor, Snapshot, Table, TableId};
 /// 4 MB of pages.
 const BLOCKS_PER_TASK_MAX: usize = 512;
 
-/// What a transaction wrote before it was found to be large is sent at this many blocks a step.
-const BACKLOG_BLOCKS_PER_STEP: usize = 1024;
-
 /// For its reader, a foreseen commit of this many blocks is about as much work as one block sent.
 const FULFILLED_BLOCKS_PER_BLOCK: u64 = 8;
 
@@ -139,16 +136,18 @@ impl Plan {
                 old.columns == ends.table.columns && old.storage == ends.table.storage
             });
             let (old, new) = (before.ledger.state(), after.ledger.state());
-            let settlement = settle(unsettled, old, new, scope.foresees && is_unaltered);
+            let foresees = scope.foresees.filter(|_| is_unaltered);
+            let settlement = settle(unsettled, old, new, foresees.is_some());
             blocks |= settlement.blocks;
             fulfilled = settlement.fulfilled;
             self.outline.fulfilled.extend(fulfilled.iter().map(|it| (id, it.xid)));
             self.outline.settled.insert(id, settlement.settled);
 
-            let is_wanted = |it: &Prospect| scope.foresees && is_unaltered && new.is_open(it.xid);
-            for prospect in unsettled.worth_foreseeing().into_iter().filter(is_wanted) {
+            let prospects = foresees.into_iter().flat_map(|it| unsettled.worth_foreseeing(it));
+            for prospect in prospects.filter(|prospect| new.is_open(prospect.xid)) {
                 let (Prospect { xid, known, backlog }, mut wanted) = (prospect, blocks.clone());
-                wanted.extend(backlog.iter().take(BACKLOG_BLOCKS_PER_STEP));
+                // What it wrote before it was found to be large is sent a part at a time.
+                wanted.extend(backlog.iter().take(foresees.unwrap_or(0) as usize));
                 let known =
                     Foresight { xid, blocks: known, assumed: old.assuming_commit_of(xid).into() };
                 foreseen.push((known, wanted));

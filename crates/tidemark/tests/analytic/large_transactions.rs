@@ -137,6 +137,32 @@ async fn whatever_large_transactions_do_each_position_is_exact() {
 }
 
 #[tokio::test]
+async fn what_was_foreseen_gives_way_to_what_the_transaction_does_later() {
+    let cluster = Cluster::start().await;
+    let (large, small) = (cluster.connect().await, cluster.connect().await);
+    let reader = cluster.connect_olap().await;
+    answer(&small, &format!("CREATE TABLE t {TABLE}")).await;
+    for (change, rows) in [
+        ("SAVEPOINT s; DELETE FROM t WHERE id % 1000 = 0".to_owned(), 3000.0),
+        (
+            format!(
+                "ALTER TABLE t ADD COLUMN added integer; {}; UPDATE t SET added = id",
+                insert("t", 0, 1)
+            ),
+            3001.0,
+        ),
+    ] {
+        answer(&small, "TRUNCATE t").await;
+        answer(&large, &format!("BEGIN; {}; {change}", insert("t", 0, 3000))).await;
+        answer(&small, "SELECT pg_current_xact_id()").await;
+        let is_ready = async || query_metric(&cluster, "foreseen_rows").await == rows;
+        wait_until("its rows to be ready", is_ready).await;
+        answer(&large, "COMMIT").await;
+        assert_exact(&reader, &small, &change).await;
+    }
+}
+
+#[tokio::test]
 async fn many_subtransactions_take_few_entries() {
     let cluster = Cluster::start().await;
     let (job, small, reader) =
@@ -144,7 +170,16 @@ async fn many_subtransactions_take_few_entries() {
     answer(&small, &format!("CREATE TABLE t {TABLE}; ALTER TABLE t RESET (fillfactor)")).await;
     let rows = "DO $$ BEGIN FOR n IN 1..100000 LOOP
         BEGIN INSERT INTO t VALUES (n, 0); PERFORM 1 / (n % 7); EXCEPTION WHEN others THEN END; END LOOP; END $$";
+    // The first id of each merged range is then not the only one whose commit counts.
+    let (early, late) = (cluster.connect().await, cluster.connect().await);
+    answer(&early, &format!("BEGIN; {}", insert("t", 0, 1))).await;
+    answer(&late, &format!("BEGIN; {}", insert("t", 0, 1))).await;
     answer(&job, &format!("BEGIN; {rows}")).await;
+    answer(&small, &insert("t", 0, 1)).await;
+    assert_exact(&reader, &small, "the job").await;
+    answer(&late, "COMMIT").await;
+    assert_exact(&reader, &small, "a commit beside the job").await;
+    answer(&early, "ROLLBACK").await;
     answer(&small, &insert("t", 0, 1)).await;
     assert_exact(&reader, &small, "the job").await;
 

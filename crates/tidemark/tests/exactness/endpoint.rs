@@ -147,6 +147,19 @@ async fn random_writes_read_the_same_at_random_positions() {
     stream::iter(positions.iter().enumerate()).for_each_concurrent(CHECKS_AT_ONCE, check).await;
 }
 
+/// With so few blocks to a step, tables are left behind and transactions foreseen all the time.
+#[tokio::test(flavor = "multi_thread")]
+async fn tables_that_keep_falling_behind_read_the_same() {
+    let options = ["--step-blocks", "4", "--cut-interval", "300ms", "--shards", "2"];
+    let cluster = Cluster::start_with(&options).await;
+    let churn = Churn::start(&cluster, churn::ROWS, 6).await;
+    check_the_tip(&cluster, 30 * scale()).await;
+    churn.stop().await;
+    cluster.compact().await;
+    cluster.assert_no_image_was_refused();
+    cluster.verify().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn random_schema_changes_read_the_same_at_random_positions() {
     let cluster = Cluster::start_with(&OPTIONS).await;
