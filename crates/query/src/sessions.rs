@@ -7,7 +7,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::datasource::MemTable;
 use parking_lot::Mutex;
-use quota::Holder;
+use quota::{Holder, Stop, Work};
 use rows::Catalog;
 use sql::Relation;
 use subtle::ConstantTimeEq;
@@ -36,6 +36,8 @@ pub struct Occupant {
     pub key: CancelKey,
     pub identity: Identity,
     pub cancel: Notify,
+    /// Of the message that it is handling, or handled last.
+    pub work: Mutex<Option<Work>>,
     pub terminate: CancellationToken,
     pub activity: Mutex<Activity>,
     /// What its statements, cursors and buffers are charged to.
@@ -83,6 +85,7 @@ impl Sessions {
             key: CancelKey { process, secret: rand::random() },
             identity,
             cancel: Notify::new(),
+            work: Mutex::default(),
             terminate: CancellationToken::new(),
             activity: Mutex::default(),
             memory,
@@ -98,8 +101,15 @@ impl Sessions {
         if let Some(found) = self.0.lock().get(&key.process)
             && found.key.secret.ct_eq(&key.secret).into()
         {
-            found.cancel.notify_waiters();
+            found.interrupt();
         }
+    }
+}
+
+impl Occupant {
+    fn interrupt(&self) {
+        self.work.lock().iter().for_each(|work| work.stop(Stop::Abandoned));
+        self.cancel.notify_waiters();
     }
 }
 
@@ -203,8 +213,11 @@ impl sql::Backends for Neighbours {
                 let message = "permission denied to stop another role's session";
                 return Err(SqlState::INSUFFICIENT_PRIVILEGE.error(message));
             }
-            (true, true) => target.terminate.cancel(),
-            (true, false) => target.cancel.notify_waiters(),
+            (true, true) => {
+                target.terminate.cancel();
+                target.interrupt()
+            }
+            (true, false) => target.interrupt(),
         }
         Ok(true)
     }

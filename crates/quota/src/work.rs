@@ -19,6 +19,7 @@ const GRACE_STEPS: u32 = 8;
 pub enum Stop {
     /// Nobody wants its result any more.
     Abandoned,
+    TimedOut,
     OutOfMemory {
         held_bytes: usize,
         asked_bytes: usize,

@@ -17,8 +17,8 @@ use crate::lower::Lowering;
 use crate::plan::{Named, bounds};
 use crate::{Catalog, Session};
 
-/// What C needs to turn a tree into text, for each byte of the encoded tree.
-const DEPARSING_BYTES_PER_BYTE: usize = 40;
+/// What turning a tree into text needs, for each byte of the encoded tree. The library copies it.
+const DEPARSING_BYTES_PER_BYTE: usize = 250;
 
 #[derive(Clone, Debug)]
 pub struct Query(Arc<SelectStmt>);
@@ -100,10 +100,15 @@ impl Query {
 
     /// As SQL that PostgreSQL reads the same way.
     pub fn text(&self) -> Option<String> {
-        let statement = Ast::SelectStmt(Box::new(self.tree().clone()));
-        let bytes = prost::Message::encoded_len(self.tree()) * DEPARSING_BYTES_PER_BYTE;
-        quota::foreign(bytes, || statement.deparse(Default::default()).ok())
+        text_of(&self.0)
     }
+}
+
+pub(crate) fn text_of(tree: &SelectStmt) -> Option<String> {
+    let bytes = prost::Message::encoded_len(tree) * DEPARSING_BYTES_PER_BYTE;
+    quota::foreign(bytes, || {
+        Ast::SelectStmt(Box::new(tree.clone())).deparse(Default::default()).ok()
+    })
 }
 
 fn fields(bound: &Bound) -> Vec<Field> {

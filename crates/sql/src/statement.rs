@@ -18,11 +18,14 @@ pub enum Statement {
         value: Option<String>,
         local: bool,
     },
-    /// A `SELECT` of nothing but calls of `set_config`. Its arguments are one row, three for each column.
+    /// A `SELECT` without `FROM` that ends in calls of `set_config`. `arguments` is one row: the columns
+    /// before those, and then three values for each call.
     SetConfig {
-        columns: Vec<Field>,
+        calls: Vec<Field>,
         arguments: Query,
     },
+    /// There is nothing to stop listening to, but connection pools send it.
+    Unlisten,
     ResetAll,
     Show(String),
     Begin,
@@ -136,10 +139,10 @@ fn statement(node: AstNode) -> Result<Statement> {
             let analyze = options.iter().any(|(name, value)| *name == "analyze" && is_on(value));
             Statement::Explain { query: query(&explain.query)?, analyze }
         }
+        Ast::UnlistenStmt(_) => Statement::Unlisten,
         Ast::CopyStmt(copy) => copy_statement(copy)?,
         other @ (Ast::DiscardStmt(_)
         | Ast::ListenStmt(_)
-        | Ast::UnlistenStmt(_)
         | Ast::DoStmt(_)
         | Ast::CallStmt(_)
         | Ast::LockStmt(_)) => {
@@ -153,13 +156,14 @@ fn node(ast: Ast) -> AstNode {
     AstNode { node: Some(ast) }
 }
 
+fn target(value: AstNode) -> AstNode {
+    node(Ast::ResTarget(Box::new(pb::ResTarget {
+        val: Some(Box::new(value)),
+        ..Default::default()
+    })))
+}
+
 fn select(values: Vec<AstNode>, from_clause: Vec<AstNode>) -> Query {
-    let target = |value| {
-        node(Ast::ResTarget(Box::new(pb::ResTarget {
-            val: Some(Box::new(value)),
-            ..Default::default()
-        })))
-    };
     Query::new(pb::SelectStmt {
         target_list: values.into_iter().map(target).collect(),
         from_clause,
@@ -216,21 +220,28 @@ fn set_statement(set: &pb::VariableSetStmt) -> Result<Statement> {
 
 /// Anywhere else the call is refused, since it would change the statement that it is part of.
 fn set_config(tree: &pb::SelectStmt) -> Option<Statement> {
-    let (mut columns, mut arguments) = (vec![], vec![]);
-    tree.target_list.first()?;
-    for target in &tree.target_list {
+    fn as_call(target: &AstNode) -> Option<(&str, &[AstNode])> {
         let Ast::ResTarget(target) = ast(target).ok()? else { return None };
         let Ast::FuncCall(call) = ast(target.val.as_ref()?).ok()? else { return None };
         let is_plain = call.args.len() == 3 && call.over.is_none() && call.agg_filter.is_none();
-        (is_plain && builtin_name(&call.funcname).ok()? == "set_config").then_some(())?;
         let name = if target.name.is_empty() { "set_config" } else { &target.name };
-        columns.push(Field { name: name.to_owned(), ty: PgType::Text });
-        arguments.extend(call.args.iter().zip(["text", "text", "bool"]).map(cast));
+        (is_plain && builtin_name(&call.funcname).ok()? == "set_config")
+            .then_some((name, &call.args))
+    }
+    let (before, targets) =
+        tree.target_list.split_at(tree.target_list.iter().position(|it| as_call(it).is_some())?);
+    let (mut calls, mut target_list) = (vec![], before.to_vec());
+    for (name, arguments) in targets.iter().map(as_call).collect::<Option<Vec<_>>>()? {
+        calls.push(Field { name: name.to_owned(), ty: PgType::Text });
+        target_list.extend(arguments.iter().zip(["text", "text", "bool"]).map(cast).map(target));
     }
     let bare =
         pb::SelectStmt { op: tree.op, limit_option: tree.limit_option, ..Default::default() };
     let is_bare = pb::SelectStmt { target_list: vec![], ..tree.clone() } == bare;
-    is_bare.then(|| Statement::SetConfig { columns, arguments: select(arguments, vec![]) })
+    is_bare.then(|| Statement::SetConfig {
+        calls,
+        arguments: Query::new(pb::SelectStmt { target_list, ..bare }),
+    })
 }
 
 fn cast((value, ty): (&AstNode, &str)) -> AstNode {

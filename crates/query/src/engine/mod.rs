@@ -59,6 +59,8 @@ const CLIENT_WAIT: Duration = Duration::from_millis(100);
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
 pub struct Engine {
+    /// Threads that run no SQL.
+    pub alarms: Handle,
     /// For plans that use one thread, two, and so on.
     planners: Vec<SessionState>,
 
@@ -118,6 +120,7 @@ impl Engine {
         set_join_set_tracer(&Inheritance)?;
         sql::initialize();
         Ok(Engine {
+            alarms: Handle::current(),
             planners: (1..=threads_max).map(planner).collect(),
             small: Lane::new("small", threads.small.clone(), (4 * cores).max(16)).into(),
             large: Lane::new("large", threads.large.clone(), (cores / 2).max(4)).into(),

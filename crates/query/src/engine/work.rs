@@ -38,10 +38,17 @@ pub async fn apart<T: Send + 'static>(
 }
 
 /// For what a session does on its own thread. It is an error if it unwinds.
-pub async fn in_place<T>(holder: &Arc<Holder>, part: impl Future<Output = T>) -> Result<T> {
-    let work = Work::careful(holder.clone());
+pub async fn in_place<T>(work: Work, part: impl Future<Output = T>) -> Result<T> {
     let outcome = AssertUnwindSafe(work.clone().drive(part)).catch_unwind().await;
-    outcome.map_err(|_| out_of_memory(&work).unwrap_or_else(fault))
+    outcome.map_err(|_| match work.stopped() {
+        Some(Stop::Abandoned) => canceled("user request"),
+        Some(Stop::TimedOut) => canceled("statement timeout"),
+        _ => out_of_memory(&work).unwrap_or_else(fault),
+    })
+}
+
+pub fn canceled(cause: &str) -> Error {
+    SqlState::QUERY_CANCELED.error(format!("canceling statement due to {cause}"))
 }
 
 /// If that is why the work was stopped. Whatever else it then failed with only followed from this.

@@ -28,8 +28,8 @@ impl Session {
                 self.explain(query, &parameters, *analyze).await?
             }
             Statement::Show(name) => self.show(name)?,
-            Statement::SetConfig { columns, arguments } => {
-                self.set_config(columns, arguments, &parameters).await?
+            Statement::SetConfig { calls, arguments } => {
+                self.set_config(calls, arguments, &parameters).await?
             }
             Statement::Execute { name, arguments } => {
                 let prepared = self.prepared(name)?;
@@ -91,6 +91,7 @@ impl Session {
             Statement::ResetAll => {
                 self.change_settings(false, Settings::reset_all).map(|()| "RESET")?
             }
+            Statement::Unlisten => "UNLISTEN",
             Statement::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
             Statement::Prepare { name, types, query } => {
                 self.prepare(name.clone(), Some(Statement::Query(query.clone())), types).await?;
@@ -201,21 +202,21 @@ impl Session {
 
     async fn set_config(
         &mut self,
-        columns: &[Field],
+        calls: &[Field],
         arguments: &Query,
         parameters: &Parameters,
     ) -> Result<Rows> {
-        let row = self.start_query(arguments, parameters).await?.only_row().await?;
-        let mut values = Vec::new();
-        for [name, value, is_local] in row.as_chunks().0 {
+        let mut rows = self.start_query(arguments, parameters).await?;
+        let (mut row, columns) = (rows.only_row().await?, set_config_columns(&rows.columns, calls));
+        for [name, value, is_local] in row.split_off(columns.len() - calls.len()).as_chunks().0 {
             let Value::Text(name) = name else {
                 return Err(SqlState::NULL_NOT_ALLOWED.error("SET requires parameter name"));
             };
             let value = if let Value::Text(value) = value { Some(value.as_str()) } else { None };
             self.change_settings(*is_local == Value::Bool(true), |it| it.set(name, value))?;
-            values.push(vec![self.settings.get(name)?.to_owned()]);
+            row.push(Value::Text(self.settings.get(name)?.to_owned()));
         }
-        Ok(Rows::of_text("SELECT 1", columns.to_vec(), values))
+        Rows::of_one(columns, &row)
     }
 
     fn change_settings(
@@ -287,6 +288,11 @@ pub fn show_columns(name: &str) -> Vec<Field> {
         SHOW_ALL => ["name", "setting", "description"].map(text_column).into(),
         _ => vec![text_column(Settings::spelling(name))],
     }
+}
+
+/// Those that come before the calls' arguments, and then the calls' own.
+pub fn set_config_columns(of_arguments: &[Field], calls: &[Field]) -> Vec<Field> {
+    [&of_arguments[..of_arguments.len() - 3 * calls.len()], calls].concat()
 }
 
 pub fn aborted() -> Error {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sql::{Field, Statement};
 use types::{Error, PgType, Result, SqlState};
 
-use super::commands::show_columns;
+use super::commands::{set_config_columns, show_columns};
 use super::portal::{Parameters, Portal, Work};
 use super::queries::explain_columns;
 use super::{Session, check_room};
@@ -57,8 +57,9 @@ impl Session {
             Some(Statement::Explain { query, .. }) => {
                 (self.describe_query(query, types).await?.parameters, Some(explain_columns()))
             }
-            Some(Statement::SetConfig { columns, arguments }) => {
-                (self.describe_query(arguments, types).await?.parameters, Some(columns.clone()))
+            Some(Statement::SetConfig { calls, arguments }) => {
+                let description = self.describe_query(arguments, types).await?;
+                (description.parameters, Some(set_config_columns(&description.columns, calls)))
             }
             Some(Statement::Declare { query, .. } | Statement::Copy { query, .. }) => {
                 (self.describe_query(query, types).await?.parameters, None)

@@ -16,12 +16,14 @@ use std::time::{Duration, SystemTime};
 use base::Lsn;
 use futures::FutureExt;
 use futures::future::OptionFuture;
+use quota::{Stop, Work};
 use sql::Statement;
 use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use types::time::UNIX_EPOCH_MICROS;
 use types::{Error, Result, SqlState};
 
-use crate::engine::work::{apart, in_place};
+use crate::engine::work::{apart, canceled, in_place};
 use crate::metrics::METRICS;
 use crate::protocol::backend::{Output, Severity, Signal, TransactionStatus};
 use crate::protocol::frontend::{Body, Input, MESSAGE_BYTES_MAX, Message, violation};
@@ -81,9 +83,7 @@ impl Session {
         self.ready();
         let terminate = self.seat.occupant.terminate.clone();
         let outcome = terminate.run_until_cancelled(self.converse(&mut input)).await;
-        let terminated = || {
-            SqlState::ADMIN_SHUTDOWN.error("terminating connection due to administrator command")
-        };
+
         if let Err(error) = outcome.unwrap_or_else(|| Err(terminated())) {
             self.portals.clear();
             self.output.report(Severity::Fatal, &error);
@@ -94,11 +94,11 @@ impl Session {
     /// An error from this ends the session.
     async fn converse(&mut self, input: &mut Input) -> Result<()> {
         let occupant = self.seat.occupant.clone();
-        let (cancel, memory) = (&occupant.cancel, &occupant.memory);
+        let (cancel, careful) = (&occupant.cancel, || Work::careful(occupant.memory.clone()));
         // Only what is cancelled from here on counts: one that came while all was idle is too late.
         let mut cancelled = pin!(cancel.notified());
         loop {
-            let frame = match in_place(memory, input.frame(MESSAGE_BYTES_MAX)).now_or_never() {
+            let frame = match in_place(careful(), input.frame(MESSAGE_BYTES_MAX)).now_or_never() {
                 Some(frame) if !self.output.is_full() => frame,
                 frame => {
                     self.output.flush().await?;
@@ -106,7 +106,7 @@ impl Session {
                         Some(frame) => frame,
                         None => {
                             self.unless_idle_too_long(in_place(
-                                memory,
+                                careful(),
                                 input.frame(MESSAGE_BYTES_MAX),
                             ))
                             .await?
@@ -125,15 +125,19 @@ impl Session {
                 cancelled.set(cancel.notified());
             }
 
+            let work = occupant.work.lock().insert(careful()).clone();
             let outcome = tokio::select! {
                             biased;
                             () = &mut cancelled => Err(canceled("user request")),
-                            outcome = in_place(memory, self.handle(tag, body)) => match outcome {
-            Err(error) if error.code == SqlState::OUT_OF_MEMORY => Err(error),
+                            outcome = in_place(work, self.handle(tag, body)) => match outcome {
+            Err(error) if error.code != SqlState::INTERNAL_ERROR => Err(error),
             outcome => outcome??,
             },
                             () = input.closed() => return Ok(()),
                         };
+            if outcome.is_err() && occupant.terminate.is_cancelled() {
+                return Err(terminated());
+            }
             if let Err(error) = &outcome {
                 METRICS.errors.with_label_values(&[error.code.0]).inc();
                 self.output.report(Severity::Error, error);
@@ -215,12 +219,17 @@ impl Session {
     }
 
     /// Notes that a statement is under way, and gives the time by which it must have ended.
-    fn start(&mut self) -> Option<Instant> {
+    fn start(&mut self) -> Option<Deadline> {
         self.output.encoding = self.settings.zone().style.encoding;
         let (start, timestamp) =
             *self.statement_start.get_or_insert_with(|| (Instant::now(), now()));
         self.transaction.get_or_insert_with(|| Transaction::new(timestamp, &self.settings));
-        Some(start + self.settings.statement_timeout()?)
+        let (at, work) = (start + self.settings.statement_timeout()?, Work::current()?);
+        let alarm = self.server.engine.alarms.spawn(async move {
+            sleep_until(at).await;
+            work.stop(Stop::TimedOut)
+        });
+        Some(Deadline { at, _alarm: AbortOnDropHandle::new(alarm) })
     }
 
     fn ready(&mut self) {
@@ -272,16 +281,22 @@ impl Session {
     }
 }
 
-async fn in_time(deadline: Option<Instant>, work: impl Future<Output = Result<()>>) -> Result<()> {
+struct Deadline {
+    at: Instant,
+    /// For a session that is then too busy to look, such as with printing one enormous value.
+    _alarm: AbortOnDropHandle<()>,
+}
+
+async fn in_time(deadline: Option<Deadline>, work: impl Future<Output = Result<()>>) -> Result<()> {
     tokio::select! {
         biased;
-        Some(()) = OptionFuture::from(deadline.map(sleep_until)) => Err(canceled("statement timeout")),
+        Some(()) = OptionFuture::from(deadline.as_ref().map(|it| sleep_until(it.at))) => Err(canceled("statement timeout")),
         outcome = work => outcome,
     }
 }
 
-fn canceled(cause: &str) -> Error {
-    SqlState::QUERY_CANCELED.error(format!("canceling statement due to {cause}"))
+fn terminated() -> Error {
+    SqlState::ADMIN_SHUTDOWN.error("terminating connection due to administrator command")
 }
 
 fn check_room(count: usize, what: &str) -> Result<()> {

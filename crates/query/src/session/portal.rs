@@ -6,7 +6,7 @@ use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use sql::{CopyFormat, Field, Format, Statement};
-use types::{Error, PgType, Result, Value, Zone};
+use types::{ColumnBuilder, Error, PgType, Result, Value, Zone};
 
 use crate::metrics::METRICS;
 use crate::protocol::backend::{Output, Signal};
@@ -81,6 +81,15 @@ impl Rows {
         }
     }
 
+    pub fn of_one(columns: Vec<Field>, row: &[Value]) -> Result<Rows> {
+        let array = |(column, value): (&Field, &Value)| {
+            Ok(("", ColumnBuilder::collect(&column.ty, [value])?))
+        };
+        let arrays = columns.iter().zip(row).map(array).collect::<Result<Vec<_>>>()?;
+        let batch = RecordBatch::try_from_iter(arrays).map_err(Error::internal);
+        Ok(Rows::new(columns, futures::stream::iter([batch]).boxed()))
+    }
+
     /// At most so many rows, or `None` at the end.
     pub async fn next(&mut self, rows_max: u64) -> Result<Option<RecordBatch>> {
         if self.rest.is_none() && rows_max > 0 {
@@ -96,7 +105,10 @@ impl Rows {
     /// Of a query that computes a command's arguments.
     pub async fn only_row(&mut self) -> Result<Vec<Value>> {
         let row = self.next(1).await?.filter(|batch| batch.num_rows() == 1);
-        let row = row.ok_or_else(|| Error::internal("the arguments are no row"))?;
+        let is_only = self.next(1).await?.is_none();
+        let row = row
+            .filter(|_| is_only)
+            .ok_or_else(|| Error::unsupported("a set among a command's arguments"))?;
         let values = row.columns().iter().zip(&self.columns);
         values.map(|(values, column)| Value::at(values, 0, &column.ty)).collect()
     }

@@ -65,6 +65,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("integer_datetimes", "on", Kind::Fixed),
     ("IntervalStyle", "postgres", Kind::Style),
     ("is_superuser", "off", Kind::Fixed),
+    ("jit", "off", Kind::Text),
     ("lc_collate", "", Kind::Fixed),
     ("lc_ctype", "", Kind::Fixed),
     ("lc_messages", "C.UTF-8", Kind::Text),

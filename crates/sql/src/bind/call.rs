@@ -4,7 +4,7 @@ use super::resolve::{Resolved, Syntax, concrete};
 use super::*;
 use crate::functions::aggregate::{Aggregator, Definition, Input, is_row};
 use crate::functions::{Body, TABLE, cast, compare, statistics};
-use crate::plan::{Direction, SortKey};
+use crate::plan::{Direction, Named, SortKey};
 
 /// The parameters' names of the functions that are commonly called with them.
 const PARAMETER_NAMES: [(&str, &[&str]); 1] =
@@ -170,6 +170,13 @@ impl Binder<'_> {
         {
             return Err(Error::unsupported(format!("ORDER BY in {name} of floats")));
         }
+        let parts: Vec<_> = arguments
+            .iter()
+            .chain(&filter)
+            .chain(order.iter().map(|(key, _)| key))
+            .cloned()
+            .collect();
+        let owner = self.owner_of(&parts).filter(|_| !call.agg_within_group && call.over.is_none());
         let mut input = Input { arguments, filter, order: vec![] };
         if call.agg_distinct {
             if call.over.is_some() {
@@ -178,7 +185,8 @@ impl Binder<'_> {
             let keys = input.arguments.iter().map(|value| compare::equality_key(value.clone()));
             let mut keys = keys.collect::<Result<Vec<_>>>()?;
             if name == "count" {
-                return Ok(input.native(Aggregator::CountDistinct, keys.remove(0), result));
+                return Ok(self
+                    .lend(input.native(Aggregator::CountDistinct, keys.remove(0), result), owner));
             }
             order.extend(input.arguments.iter().map(|value| (value.clone(), Direction::default())));
             let keys = keys.into_iter().map(|key| repeatable(input.masked(key), "DISTINCT"));
@@ -189,8 +197,12 @@ impl Binder<'_> {
             input.order.push(SortKey { key: compare::order_key(key)?, direction });
         }
         let Some(window) = call.over.as_deref() else {
-            input.order.extend(self.scope().order.clone());
-            return definition(&input, &result);
+            let scope = match owner {
+                Some(owner) => &self.scopes[owner],
+                None => self.scope(),
+            };
+            input.order.extend(scope.order.clone());
+            return Ok(self.lend(definition(&input, &result)?, owner));
         };
         if !input.order.is_empty() {
             return Err(Error::unsupported("an aggregate's ORDER BY in a window function"));
@@ -199,6 +211,14 @@ impl Binder<'_> {
         let mut value = definition(&input, &result)?;
         window::aggregate_over(&mut value, &over);
         Ok(value)
+    }
+
+    /// Leaves an aggregate to the outer query that it belongs to, if it does.
+    fn lend(&mut self, aggregate: Scalar, owner: Option<usize>) -> Scalar {
+        match owner {
+            Some(owner) => Named::intern(&mut self.scopes[owner].lent, &aggregate),
+            None => aggregate,
+        }
     }
 }
 

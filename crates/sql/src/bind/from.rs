@@ -124,11 +124,7 @@ impl Binder<'_> {
         let mut source = Source { name: Some(name.clone()), ..Source::default() };
         let common = self.common_tables.iter().rev().find(|common| common.name == *name);
         if let Some(common) = common.filter(|_| table.schemaname.is_empty()) {
-            let Some(bound) = &common.bound else {
-                return Err(Error::unsupported(format!(
-                    "this reference to \"{name}\" in WITH RECURSIVE"
-                )));
-            };
+            let bound = common.bound.as_ref().ok_or_else(with::unready)?;
             return Item::new(bound.clone().projected(), source, table.alias.as_ref());
         }
         if !table.catalogname.is_empty() && table.catalogname != self.session.database {
@@ -274,6 +270,7 @@ impl Binder<'_> {
             field.value = Named::intern(&mut computed, &field.value);
         }
         if !computed.is_empty() {
+            self.scope().merged.extend(computed.clone());
             rel = rel.extend(computed);
         }
 

@@ -14,6 +14,7 @@ type Sets = Vec<Vec<Scalar>>;
 pub struct Grouping {
     pub sets: Sets,
     pub sources: Vec<Source>,
+    pub merged: Vec<Named>,
 }
 
 impl Binder<'_> {
@@ -172,17 +173,25 @@ impl Grouping {
         Ok(Rel::union(columns, self.sets.iter().map(branch).collect::<Result<_>>()?))
     }
 
-    /// A column that is not grouped by may be used if its table's primary key is.
+    /// A column that is not grouped by may be used if its table's primary key is, or all that `USING`
+    /// has made it from.
     fn depend_on_key(&mut self, column: &Scalar) -> Result<()> {
         let holds = |field: &&Field| field.value.columns() == column.columns();
         let owner = self
             .sources
             .iter()
             .find_map(|source| Some((source, source.fields.iter().find(holds)?)));
-        match owner {
-            Some((Source { primary_key, .. }, _))
-                if !primary_key.is_empty() && self.sets.iter().all(|set| primary_key.iter().all(|key| set.contains(key))) =>
-            {
+        let made_from = self
+            .merged
+            .iter()
+            .find(|it| it.column.scalar() == *column)
+            .map(|it| it.value.columns());
+        let key = match made_from {
+            Some(columns) => columns.iter().map(Column::scalar).collect(),
+            None => owner.map(|(source, _)| source.primary_key.clone()).unwrap_or_default(),
+        };
+        match () {
+_ if !key.is_empty() && self.sets.iter().all(|set| key.iter().all(|key| set.contains(key))) => {
                 self.sets.iter_mut().for_each(|set| set.push(column.clone()));
                 Ok(())
             }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use types::named::Kind;
 use types::{Error, NamedType, PgType, Result, SqlState};
 
+use super::sublink::KnownSubquery;
 use super::{Binder, pb};
 use crate::functions::aggregate::record;
 use crate::functions::named_cast;
-use crate::plan::{Scalar, SortKey};
+use crate::plan::{Named, Scalar, SortKey};
 
 #[derive(Clone, Debug)]
 pub struct Field {
@@ -54,6 +55,13 @@ pub struct Scope {
     /// The order of the only source, if it is a sorted subquery. PostgreSQL does not promise to
     /// keep it, but it does, and queries rely on that.
     pub order: Vec<SortKey>,
+    /// While expressions are bound that may have to match a `GROUP BY` or a `DISTINCT`: the subqueries in
+    /// them.
+    pub subqueries: Option<Vec<KnownSubquery>>,
+    /// Its aggregates that were written in its subqueries, each with the column that stands for it there.
+    pub lent: Vec<Named>,
+    /// The columns of `USING` that are computed from those of a join's sides.
+    pub merged: Vec<Named>,
 }
 
 pub fn find<'a>(

@@ -21,11 +21,14 @@ impl Binder<'_> {
             self.scope().windows.push(window);
         }
         let is_grouped = !select.group_clause.is_empty() || select.having_clause.is_some();
+        self.scope().subqueries = (is_grouped || !select.distinct_clause.is_empty()).then(Vec::new);
         let mut fields = self.targets(&select.target_list)?;
         check_width(fields.len(), "target lists")?;
+        let known = self.scope().subqueries.take();
         if let Some(condition) = &select.where_clause {
             rel = rel.restrict(only_plain(self.condition(condition, "WHERE")?, "WHERE")?)?;
         }
+        self.scope().subqueries = known;
         let having = select
             .having_clause
             .as_deref()
@@ -47,6 +50,7 @@ impl Binder<'_> {
         let grouping = Grouping {
             sets: self.grouping_sets(select, &fields)?,
             sources: self.scope().sources.clone(),
+            merged: self.scope().merged.clone(),
         };
 
         // Everything that is computed from here on, each expression once.

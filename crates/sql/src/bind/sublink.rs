@@ -9,8 +9,58 @@ use crate::functions::aggregate::{Input, array_agg};
 use crate::plan::subquery::Subquery;
 use crate::plan::{Comparison, Named, Node, Rel};
 
+#[derive(Clone)]
+pub struct KnownSubquery {
+    kind: Kind,
+    text: String,
+    location: i32,
+    value: Scalar,
+}
+
 impl Binder<'_> {
+    /// Subqueries are equal only if they are the same one, so one that is written twice is bound once.
     pub(super) fn sublink(&mut self, link: &pb::SubLink) -> Result<Scalar> {
+        let (kind, location) = (link.sub_link_type(), link.location);
+        let may_match = self.scope().subqueries.is_some() && link.testexpr.is_none();
+        let text = may_match
+            .then(|| crate::query::text_of(select_statement(child(&link.subselect).ok()?).ok()?))
+            .flatten();
+        let mut known = self.scope().subqueries.iter().flatten();
+        if let Some(known) =
+            known.find(|it| it.kind == kind && Some(&it.text) == text.as_ref()).cloned()
+        {
+            let name = self.subquery_names.get(&known.location).cloned();
+            self.subquery_names.extend(name.map(|name| (location, name)));
+            return Ok(known.value);
+        }
+        let mut value = self.new_sublink(link)?;
+        value.substitute(&Named::substitution(&self.scope().lent));
+        if let (Some(text), Some(all), false) =
+            (text, &mut self.scope().subqueries, value.is_volatile())
+        {
+            all.push(KnownSubquery { kind, text, location, value: value.clone() });
+        }
+        Ok(value)
+    }
+
+    /// An aggregate belongs to the innermost query whose columns it reads. To a subquery of that one it
+    /// is a parameter like any other.
+    pub(super) fn owner_of(&self, parts: &[Scalar]) -> Option<usize> {
+        let read: Vec<_> = parts.iter().flat_map(Scalar::columns).collect();
+        let has_some = |source: &scope::Source| {
+            let mut values = source
+                .fields
+                .iter()
+                .map(|it| &it.value)
+                .chain(&source.table_oid)
+                .chain(&source.presence);
+            values.any(|value| value.reads_any(&read))
+        };
+        let owner = self.scopes.iter().rposition(|scope| scope.sources.iter().any(has_some))?;
+        (owner + 1 < self.scopes.len()).then_some(owner)
+    }
+
+    fn new_sublink(&mut self, link: &pb::SubLink) -> Result<Scalar> {
         let mut inner = self.subquery(select_statement(child(&link.subselect)?)?)?;
         if link.sub_link_type() == Kind::ExistsSublink {
             return Ok(Subquery::exists(inner.rel));

@@ -1,5 +1,7 @@
 //! `WITH`, recursive or not.
 
+use std::collections::HashSet;
+
 use types::named::Kind;
 
 use super::from::rename;
@@ -15,34 +17,56 @@ pub struct CommonTable {
     pub bound: Option<Bound>,
 }
 
+/// Of a reference to a table that has no `bound` yet.
+pub fn unready() -> Error {
+    Error::unsupported("this form of recursion among WITH queries")
+}
+
 impl Binder<'_> {
     pub(super) fn with(&mut self, with: &pb::WithClause) -> Result<()> {
-        for node in with.ctes.iter().filter(|_| with.recursive) {
-            let Ast::CommonTableExpr(table) = ast(node)? else { return Err(incomplete()) };
-            self.common_tables.push(CommonTable { name: table.ctename.clone(), bound: None });
-        }
-        let first = self.common_tables.len();
+        let (mut waiting, mut names) = (vec![], HashSet::new());
         for node in &with.ctes {
             let Ast::CommonTableExpr(table) = ast(node)? else { return Err(incomplete()) };
             if table.search_clause.is_some() || table.cycle_clause.is_some() {
                 return Err(Error::unsupported("SEARCH or CYCLE"));
             }
-            if self.common_tables[first..].iter().any(|known| known.name == table.ctename) {
+            if !names.insert(&table.ctename) {
                 return Err(SqlState::DUPLICATE_ALIAS.error(format!(
                     "WITH query name \"{}\" specified more than once",
                     table.ctename
                 )));
             }
-            let select = select_statement(child(&table.ctequery)?)?;
-            let visible = self.common_tables.len();
-            let recursive = if with.recursive { self.recursive(table, select)? } else { None };
-            self.common_tables.truncate(visible);
-            let mut bound = recursive.map_or_else(|| self.subquery(select), Ok)?;
-            rename(&mut bound.fields, &table.aliascolnames, &table.ctename)?;
-            bound.rel = bound.rel.copyable();
-            self.common_tables
-                .push(CommonTable { name: table.ctename.clone(), bound: Some(bound) });
+            if with.recursive {
+                self.common_tables.push(CommonTable { name: table.ctename.clone(), bound: None });
+            }
+            waiting.push(&**table);
         }
+        // Under RECURSIVE a query may read one that is written after it, and then waits for that.
+        while !waiting.is_empty() {
+            let (count, mut refusal) = (waiting.len(), None);
+            for table in std::mem::take(&mut waiting) {
+                match self.common_table(table, with.recursive) {
+                    Err(error) if with.recursive && error == unready() => {
+                        waiting.push(table);
+                        refusal = Some(error);
+                    }
+                    outcome => outcome?,
+                }
+            }
+            refusal.filter(|_| waiting.len() == count).map_or(Ok(()), Err)?;
+        }
+        Ok(())
+    }
+
+    fn common_table(&mut self, table: &pb::CommonTableExpr, may_recur: bool) -> Result<()> {
+        let (select, visible) =
+            (select_statement(child(&table.ctequery)?)?, self.common_tables.len());
+        let recursive = if may_recur { self.recursive(table, select) } else { Ok(None) };
+        self.common_tables.truncate(visible);
+        let mut bound = recursive?.map_or_else(|| self.subquery(select), Ok)?;
+        rename(&mut bound.fields, &table.aliascolnames, &table.ctename)?;
+        bound.rel = bound.rel.copyable();
+        self.common_tables.push(CommonTable { name: table.ctename.clone(), bound: Some(bound) });
         Ok(())
     }
 

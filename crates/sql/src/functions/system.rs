@@ -32,6 +32,17 @@ pub fn register(table: &mut Table) {
         #[volatile] "pg_terminate_backend"(process: Int4) -> Bool = signal(call, process, true)?;
         "pg_is_in_recovery"() -> Bool = false;
     }
+    // No lock can have been taken here, but connection pools send it.
+    let unlock = |_, _: &PgType| {
+        Ok(Scalar::constant(
+            Value::Text(String::new()),
+            PgType::Printed(types::NamedType::other(2278, "void")),
+        ))
+    };
+    table.add(
+        &["pg_advisory_unlock_all"],
+        Function::expanding(vec![], Declared::Exact(PgType::Text), unlock),
+    );
     let schemas = super::kernel!(|call| (with_implicit: Bool) {
         let path = &call.session.search_path;
         let implicit = (with_implicit && !path.iter().any(|s| s == "pg_catalog")).then(|| "pg_catalog".to_owned());

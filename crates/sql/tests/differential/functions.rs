@@ -31,7 +31,7 @@ const UNREPEATABLE: &str = "random/0 gen_random_uuid/0 now/0 transaction_timesta
 /// scripts and the cluster's tests try them.
 const NOT_FUNCTIONS: &str = "enum_first enum_last enum_range tidemark_position current_timestamp localtimestamp localtime \
     current_date current_time current_role user current_catalog \
-    pg_backend_pid pg_cancel_backend pg_terminate_backend";
+    pg_advisory_unlock_all pg_backend_pid pg_cancel_backend pg_terminate_backend";
 
 /// By a type's name, which may be followed by ` in function.place`.
 static VALUES: LazyLock<BTreeMap<String, Vec<String>>> = LazyLock::new(|| {

@@ -16,9 +16,6 @@ select s from (select * from o) s
 select array_agg(o order by c, ts) from o
 select pg_typeof(x), pg_typeof(y) from d
 
-select (select count(*) from o b where b.c = o.c), count(*) from o group by (select count(*) from o b where b.c = o.c) -- refused
-select c from o a left join (select 1::int8 c) b using (c) group by a.c -- refused
-select c from o group by c having exists (select from o b where b.ts = max(o.ts)) -- refused
 select (select grouping(c)) from o group by c -- refused
 select o.twice from o -- refused
 select o.thrice from o

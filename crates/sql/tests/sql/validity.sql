@@ -28,10 +28,28 @@ select * from generate_series(5, 1), generate_series(1, 2, -1) b
 select * from generate_series(2, 1, 3)
 select * from generate_series(1, 2, 0)
 
-with recursive x as (select * from y), y as (select 1) select * from x -- refused
+with recursive x as (select * from y), y as (select 1) select * from x
+with recursive x (n) as (select * from y union all select n + 1 from x where n < 3), z as (table x), y as (values (1)) table z
+with recursive x as (table z), z as (table x) table x
 with recursive t (j) as (with s as (select 1 i) select i from s union all select j + 1 from t where j < 3) select * from t
 with recursive x (n) as (select 1 union all select x.n + 1 from y left join x on true where x.n < 3) select * from x -- refused
 with recursive x (n) as (select 1 union all select max(n) + 1 from x having max(n) < 3) select * from x -- refused
 with recursive x (n) as (select 1 union all select 2 from y where 1 in (select n from x)) select * from x -- refused
 with recursive x (n) as (select 1 union all select n + 1 from x for update) select * from x -- refused
 with recursive x (t) as (select 'a' collate "C" union all select (t || 'c') collate "POSIX" from x where length(t) < 3) select * from x
+
+select (select count(*) from o b where b.c = o.c), count(*) from o group by (select count(*) from o b where b.c = o.c)
+select c from o a left join (select 1::int8 c) b using (c) group by a.c
+select c from o group by c having exists (select from o b where b.ts = max(o.ts))
+select distinct (select max(b.ts) from o b where b.c = o.c) from o ORDER BY (select max(b.ts) from o b where b.c = o.c)
+select exists (select from y where n > c), (select n + c from y), count(*) from o group by exists (select from y where n > c), (select n + c from y)
+select c from o a full join (select 1::int8 c) b using (c) group by a.c
+select c from o a full join (select 1::int8 c) b using (c) group by a.c, b.c
+select (select max(o.ts) + sum(y.n) from y), (select (select count(distinct o.ts) + avg(o.ts::float8) from y) from y b) from o
+select c, (select string_agg(o.ts::text, ',' order by o.ts) from y) from o group by rollup (c)
+select (select sum(o.ts + y.n) from y), (select count(*) filter (where y.n > o.c) from y) from o
+select (select count(*) filter (where o.c > 1) from y) from o
+select c from o group by c having 2 in (select max(o.ts) from y)
+select from o where exists (select from y where n = max(o.ts))
+select ts, (select max(o.ts) from y) from o
+select pg_advisory_unlock_all()

@@ -65,6 +65,8 @@ async fn a_session_behaves_as_postgresql_does() {
         SELECT current_setting('my.own'), current_setting('statement_timeout')
         BEGIN; SELECT pg_catalog.set_config('DateStyle', 'german', true); SELECT date '2020-01-02'; COMMIT; SHOW DateStyle
         SELECT set_config('statement_timeout', NULL, false)
+        SELECT current_setting('jit') IS NOT NULL AS old, 1.50, set_config('jit', 'off', false) AS new
+        SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL
         SELECT set_config('IntervalStyle', 'odd', false)
         SET DateStyle = 'ISO, SQL'
         SET extra_float_digits = 4

@@ -180,6 +180,8 @@ pub fn print_quoted(text: &str, quoting: Quoting, out: &mut String) {
     }
     out.push('"');
     for character in text.chars() {
+        // A row inside a row doubles its quotes, so a small value can have a very long text.
+        quota::checkpoint();
         if matches!(character, '"' | '\\') {
             out.push(if quoting == Quoting::Element { '\\' } else { character });
         }
