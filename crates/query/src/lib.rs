@@ -91,7 +91,6 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         loop {
             positions.probe().await;
             server.catalogs.stop_idle_servers();
-
             METRICS.decoded_bytes.set(server.files.decoded.bytes() as i64);
         }
     };

@@ -106,6 +106,11 @@ impl Work {
         let _ = self.0.stop.set(reason);
     }
 
+    /// Whether some other thread or task still has a part in it.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     pub fn stopped(&self) -> Option<Stop> {
         self.0.stop.get().copied()
     }

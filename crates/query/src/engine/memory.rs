@@ -4,21 +4,31 @@
 //! only makes those that can spill do so well before they come to it.
 
 use std::fmt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytesize::ByteSize;
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
+use quota::Holder;
 
 use crate::metrics::METRICS;
 
 /// Spilling sorts and copies what it is about to write, so it needs room of its own.
 const FREE_FOR_EACH_SPILLABLE_BYTE: usize = 2;
+const SPILLED_BYTES_MIN: usize = 4 << 20;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct QueryMemory {
+    session: Arc<Holder>,
     declared: AtomicUsize,
     spillable: AtomicUsize,
+}
+
+impl QueryMemory {
+    pub fn new(session: Arc<Holder>) -> QueryMemory {
+        QueryMemory { session, declared: AtomicUsize::new(0), spillable: AtomicUsize::new(0) }
+    }
 }
 
 impl MemoryPool for QueryMemory {
@@ -43,14 +53,12 @@ impl MemoryPool for QueryMemory {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
-        // A merge asks for buffers until it is refused, and then merges fewer files at a time.
-        let is_merge = reservation.consumer().name().contains("Merge");
-        let held = match reservation.consumer().can_spill() {
-            true => Some(self.spillable.load(Relaxed)),
-            false => is_merge.then(|| reservation.size()),
-        };
-        let needed =
-            held.map_or(0, |held| (held + bytes).saturating_mul(FREE_FOR_EACH_SPILLABLE_BYTE));
+        // An operator that is refused and has nothing to spill fails, where the allocator might allow it.
+        let can_spill =
+            reservation.consumer().can_spill() && reservation.size() >= SPILLED_BYTES_MIN;
+        // Batches that share their buffers each declare all of them, which may be far too much.
+        let held = self.spillable.load(Relaxed).saturating_add(bytes).min(self.session.bytes());
+        let needed = if can_spill { held.saturating_mul(FREE_FOR_EACH_SPILLABLE_BYTE) } else { 0 };
         let free = quota::free_bytes(needed);
         if free < needed {
             let [needed, free] = [needed, free].map(|it| ByteSize(it as u64));

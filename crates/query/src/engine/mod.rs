@@ -39,13 +39,15 @@ use crate::spill::{Full, Spill};
 use joins::YieldAfterJoins;
 use lane::{Lane, Turn};
 use memory::QueryMemory;
-use work::{Awaited, Inheritance, fault, out_of_memory};
+use work::{Awaited, Inheritance, fault};
 
 /// Fewer are not worth another thread's hash tables and queues.
 const ROWS_PER_THREAD: usize = 256 << 10;
 
 /// Each of a query's threads has buffers of its own, so a node with little memory uses fewer.
 const MEMORY_BYTES_PER_THREAD: u64 = 64 << 20;
+/// So has each spilled file that each of them merges.
+const MEMORY_BYTES_PER_MERGED_FILE: u64 = 128 << 20;
 /// A query is large if it reads more rows, or has proved to take longer.
 const SMALL_ROWS_MAX: usize = 4 << 20;
 const SMALL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -105,7 +107,11 @@ impl Engine {
         let spilled = Account::new("spill", "Spilled by running queries", limits.spill_bytes);
         spilled.register_metric()?;
         let files = Arc::new(Spill::new(spill.to_owned(), spilled));
-        let disk = DiskManagerBuilder::default().with_temp_file_factory(files);
+        let merged_files =
+            (limits.memory_bytes / MEMORY_BYTES_PER_MERGED_FILE).clamp(4, 64) as usize;
+        let disk = DiskManagerBuilder::default()
+            .with_temp_file_factory(files)
+            .with_max_spill_merge_fan_in(merged_files);
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).build_arc()?;
         let planner = |threads| {
             SessionStateBuilder::new()
@@ -147,7 +153,7 @@ impl Engine {
         on_turn: impl FnOnce(Duration) + Send + 'static,
     ) -> Batches {
         let planner = self.planner(self.threads_for(rows));
-        let memory_pool = Arc::new(QueryMemory::default());
+        let memory_pool = Arc::new(QueryMemory::new(holder.clone()));
         let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(planner.runtime_env()) };
         let context =
             datafusion::execution::TaskContext::from(planner).with_runtime(runtime.into());
@@ -174,7 +180,11 @@ impl Engine {
             let all =
                 stream::poll_fn(move |context| results.poll_recv(context)).map_ok(Some).chain(end);
             // Nor must the end of work that was stopped, whatever an operator has made of that.
-            let checked = all.map(move |batch| out_of_memory(&awaited.0).map_or(batch, Err));
+            let awaited = Arc::new(awaited);
+            let checked = all.then(move |batch| {
+                let awaited = awaited.clone();
+                async move { awaited.check().await.and(batch) }
+            });
             Result::Ok(checked.try_filter_map(async |batch| Ok(batch)))
         };
         started.try_flatten_stream().boxed()

@@ -3,16 +3,34 @@
 use std::any::Any;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use datafusion::common::runtime::JoinSetTracer;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use quota::{Holder, Stop, Work};
+use tokio::time::{Instant, sleep};
 use types::{Error, Result, SqlState};
+
+const UNWINDING_TIME_MAX: Duration = Duration::from_secs(1);
+const UNWINDING_POLL: Duration = Duration::from_millis(2);
 
 /// Stops the work when it is dropped, as it is by a timeout, a cancel or a client that leaves.
 pub struct Awaited(pub Work);
+
+impl Awaited {
+    /// Fails if the work has run out of memory, but only once it has given that back, so that the
+    /// client's next statement does not fail for the same bytes.
+    pub async fn check(&self) -> Result<()> {
+        let Some(error) = out_of_memory(&self.0) else { return Ok(()) };
+        let deadline = Instant::now() + UNWINDING_TIME_MAX;
+        while self.0.is_shared() && Instant::now() < deadline {
+            sleep(UNWINDING_POLL).await;
+        }
+        Err(error)
+    }
+}
 
 impl Drop for Awaited {
     fn drop(&mut self) {
@@ -52,7 +70,7 @@ pub fn canceled(cause: &str) -> Error {
 }
 
 /// If that is why the work was stopped. Whatever else it then failed with only followed from this.
-pub fn out_of_memory(work: &Work) -> Option<Error> {
+fn out_of_memory(work: &Work) -> Option<Error> {
     let Stop::OutOfMemory { held_bytes, asked_bytes, free_bytes } = work.stopped()? else {
         return None;
     };
