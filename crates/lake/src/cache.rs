@@ -14,10 +14,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use object_store::ObjectStore;
+use futures::{FutureExt, TryStreamExt};
+use object_store::{GetOptions, ObjectStore};
 use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
 
 use crate::bucket::{self, InFlight, Lost};
 use crate::extent::{Blob, Extent};
@@ -25,10 +26,12 @@ use crate::metrics::METRICS;
 use crate::reader::CacheLimits;
 
 const BLOCK_BYTES: u64 = 16 << 10;
+/// A longer extent goes straight to its file, since nothing could refuse the memory for it.
+const WHOLE_BYTES_MAX: u64 = 4 << 20;
 
 const LOST_REMEMBERED_MAX: usize = 64;
 
-type Load = Shared<BoxFuture<'static, Result<Bytes, Arc<anyhow::Error>>>>;
+type Load = Shared<BoxFuture<'static, Result<Option<Bytes>, Arc<anyhow::Error>>>>;
 
 pub struct Cache {
     store: Arc<dyn ObjectStore>,
@@ -141,23 +144,30 @@ impl Cache {
     ) -> Result<Vec<Bytes>> {
         let is_inside = |range: &Range<u64>| range.start <= range.end && range.end <= extent.bytes;
         ensure!(ranges.iter().all(is_inside), "{extent} is too short for {ranges:?}");
-        let name = file_name(extent);
-        let block_checksums = self.files.lock().touch(&name);
-        if let Some(block_checksums) = block_checksums {
-            // Local and mostly in the kernel's cache: not worth a hop to another thread.
-            let read = File::open(self.dir.join(&name)).and_then(|file| {
-                let read = |range| read_checked(&file, extent.bytes, &block_checksums, range);
-                ranges.iter().map(read).collect()
-            });
-            match read {
-                Ok(parts) => return Ok(parts),
-                Err(error) => self.discard(&name, &error),
-            }
+        if let Some(parts) = self.read_kept(extent, ranges) {
+            return Ok(parts);
         }
-        let contents = self.load(extent).await?;
+        let contents = match self.load(extent).await? {
+            Some(contents) => contents,
+            None => match self.read_kept(extent, ranges) {
+                Some(parts) => return Ok(parts),
+                None => self.fetch_past(extent).await?,
+            },
+        };
         // Copies, so that a small part does not keep the whole in memory.
         let part = |range: &Range<u64>| &contents[range.start as usize..range.end as usize];
         Ok(ranges.iter().map(part).map(Bytes::copy_from_slice).collect())
+    }
+
+    fn read_kept(&self, extent: &Extent, ranges: &[Range<u64>]) -> Option<Vec<Bytes>> {
+        let name = file_name(extent);
+        let block_checksums = self.files.lock().touch(&name)?;
+        // Local and mostly in the kernel's cache: not worth a hop to another thread.
+        let read = File::open(self.dir.join(&name)).and_then(|file| {
+            let read = |range| read_checked(&file, extent.bytes, &block_checksums, range);
+            ranges.iter().map(read).collect()
+        });
+        read.inspect_err(|error| self.discard(&name, error)).ok()
     }
 
     /// Keeps bytes that this node has itself written to the bucket, or has just fetched. A full
@@ -174,8 +184,9 @@ impl Cache {
         }
     }
 
-    /// Concurrent misses share one load, which goes on even if they all give up.
-    async fn load(self: &Arc<Self>, extent: &Extent) -> Result<Bytes> {
+    /// Concurrent misses share one load, which goes on even if they all give up. It gives the contents
+    /// if it has had them in memory.
+    async fn load(self: &Arc<Self>, extent: &Extent) -> Result<Option<Bytes>> {
         let start = || {
             let (cache, extent) = (self.clone(), extent.clone());
             let task = tokio::spawn(async move {
@@ -192,11 +203,21 @@ impl Cache {
         })
     }
 
-    async fn recover_or_fetch(self: &Arc<Self>, extent: &Extent) -> Result<Bytes> {
-        let (cache, wanted) = (self.clone(), extent.clone());
-        let room = self.in_flight.admit(extent.bytes).await;
-        if let Some(contents) = tokio::task::spawn_blocking(move || cache.recover(&wanted)).await? {
-            return Ok(contents);
+    async fn recover_or_fetch(self: &Arc<Self>, extent: &Extent) -> Result<Option<Bytes>> {
+        let is_large = (WHOLE_BYTES_MAX..self.bytes_max / 4).contains(&extent.bytes);
+        let mut room = self.in_flight.admit(extent.bytes.min(WHOLE_BYTES_MAX)).await;
+        if self.recover(extent).await
+            || is_large && self.download(extent).await.is_ok() && self.recover(extent).await
+        {
+            return Ok(None);
+        }
+        if is_large {
+            let _ = fs::remove_file(self.dir.join(file_name(extent)));
+        }
+        // This way also tries again, and tells what is wrong.
+        if extent.bytes > WHOLE_BYTES_MAX {
+            drop(room);
+            room = self.in_flight.admit(extent.bytes).await;
         }
         let contents = self.fetch_past(extent).await?;
         let (cache, extent) = (self.clone(), extent.clone());
@@ -205,15 +226,40 @@ impl Cache {
             drop(room);
             contents
         };
-        Ok(tokio::task::spawn_blocking(keep).await?)
+        Ok(Some(tokio::task::spawn_blocking(keep).await?))
     }
 
-    /// Takes a file that an earlier process left into use, if it is intact.
-    fn recover(&self, extent: &Extent) -> Option<Bytes> {
-        let name = file_name(extent);
-        let contents = fs::read(self.dir.join(&name)).ok().filter(|found| extent.matches(found))?;
-        self.admit(name.into(), extent.bytes, Some(block_checksums(&contents)));
-        Some(contents.into())
+    /// Writes an extent to its file as it arrives, unchecked.
+    async fn download(&self, extent: &Extent) -> Result<()> {
+        METRICS.fetches.inc();
+        let options = GetOptions { range: Some(extent.range().into()), ..GetOptions::default() };
+        let mut pieces = self.store.get_opts(&(*extent.key).into(), options).await?.into_stream();
+        let (file, path) = tempfile::NamedTempFile::new_in(&self.dir)?.into_parts();
+        let mut file = tokio::fs::File::from_std(file);
+        while let Some(piece) = pieces.try_next().await? {
+            file.write_all(&piece).await?;
+        }
+        file.flush().await?;
+        Ok(path.persist(self.dir.join(file_name(extent)))?)
+    }
+
+    /// Takes a file into use, if it is intact, that was downloaded or that an earlier process left.
+    async fn recover(self: &Arc<Self>, extent: &Extent) -> bool {
+        let (cache, extent) = (self.clone(), extent.clone());
+        let check = move || {
+            let name = file_name(&extent);
+            let file = File::open(cache.dir.join(&name)).ok()?;
+            let (mut block, mut checksum, mut blocks) = (vec![], 0, vec![]);
+            for start in (0..extent.bytes).step_by(BLOCK_BYTES as usize) {
+                block.resize(BLOCK_BYTES.min(extent.bytes - start) as usize, 0);
+                file.read_exact_at(&mut block, start).ok()?;
+                checksum = crc32c::crc32c_append(checksum, &block);
+                blocks.push(crc32c::crc32c(&block));
+            }
+            (checksum == extent.checksum)
+                .then(|| cache.admit(name.into(), extent.bytes, Some(blocks.into())))
+        };
+        matches!(tokio::task::spawn_blocking(check).await, Ok(Some(())))
     }
 
     fn admit(&self, name: Arc<str>, bytes: u64, block_checksums: Option<Arc<[u32]>>) {
@@ -372,5 +418,24 @@ mod tests {
         let too_small = Cache::open(store, dir.path(), of(1)).unwrap();
         assert_eq!(too_small.read(&c, 3..9).await.unwrap(), contents[3..9]);
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_long_extent_is_never_whole_in_memory_and_is_checked_all_the_same() {
+        let (store, dir) = (Arc::new(InMemory::new()), tempfile::tempdir().unwrap());
+        let contents: Vec<u8> = (0..WHOLE_BYTES_MAX + 5).map(|n| (n % 251) as u8).collect();
+        let extent = Extent {
+            key: "long".into(),
+            offset: 0,
+            bytes: contents.len() as u64,
+            checksum: crc32c::crc32c(&contents),
+        };
+        store.put(&"long".into(), contents.clone().into()).await.unwrap();
+        let cache = Cache::open(store, dir.path(), of(1 << 30)).unwrap();
+        assert_eq!(cache.load(&extent).await.unwrap(), None);
+        assert_eq!(cache.read(&extent, 7..extent.bytes).await.unwrap(), contents[7..]);
+        let damaged = Extent { checksum: !extent.checksum, ..extent };
+        assert!(cache.read(&damaged, 0..1).await.unwrap_err().is::<Lost>());
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
     }
 }
