@@ -112,9 +112,9 @@ pub struct QueryConfig {
     pub lake_grace: Duration,
     /// The limit on a node's resident memory. Statements may use all that the tails and caches do not.
     pub memory_bytes: u64,
-    /// How much of its tails a node keeps in memory, if that is less than an eighth. The rest is spilled.
+    /// How much of its tails a node keeps in memory, if that is less than its share. The rest is spilled.
     pub tail_memory_bytes: u64,
-    /// The bound on the columns of the lake's files that are kept decoded, if that is less than a fifth.
+    /// The bound on the columns of the lake's files that are kept decoded, if that is less than its share.
     pub decoded_bytes: u64,
     /// The most pages that a step compares for all tables together. A cut's own step has twice as
     /// many, and a transaction that has written a quarter as many is sent ahead of its commit.
@@ -136,15 +136,15 @@ impl QueryConfig {
     /// The same, with the tails and the cache held to their shares of the memory.
     pub fn within_memory(&self) -> QueryConfig {
         QueryConfig {
-            tail_memory_bytes: self.tail_memory_bytes.min(self.memory_bytes / 8),
-            decoded_bytes: self.decoded_bytes.min(self.memory_bytes / 5),
+            tail_memory_bytes: self.tail_memory_bytes.min(self.shared_bytes() / 8),
+            decoded_bytes: self.decoded_bytes.min(self.shared_bytes() / 5),
             ..self.clone()
         }
     }
 
     /// The share of the addresses of changed rows, which are never spilled. An update takes 24 bytes.
     pub fn address_bytes(&self) -> u64 {
-        self.memory_bytes / 8
+        self.shared_bytes() / 8
     }
 
     /// The limit on a PostgreSQL backend that answers a query on the system catalogs. It is a process
@@ -155,7 +155,12 @@ impl QueryConfig {
 
     /// The share of the footers and indexes of the lake's files.
     pub fn index_bytes(&self) -> u64 {
-        self.memory_bytes / 32
+        self.shared_bytes() / 32
+    }
+
+    /// What is left of the limit beside the program's code and threads.
+    fn shared_bytes(&self) -> u64 {
+        self.memory_bytes.saturating_sub(100 << 20)
     }
 }
 

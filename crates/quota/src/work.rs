@@ -61,8 +61,7 @@ struct Before(Option<Work>, Option<Manner>);
 
 impl Before {
     fn switch(work: Option<Work>, manner: Option<Manner>) -> (Option<Work>, Option<Manner>) {
-        let charged = work.as_ref().filter(|_| manner != Some(Manner::Shared));
-        allocator::charge_to(charged.map_or(Tag::NOBODY, |work| work.0.holder.tag));
+        allocator::charge_to(work.as_ref().map_or(Tag::NOBODY, |work| work.0.holder.tag));
         let manner_before = MANNER.take();
         let before = CURRENT.replace(work);
         MANNER.set(manner);
@@ -129,10 +128,9 @@ impl Work {
     }
 
     /// Stops the work unless its holder may take so much more.
-    fn check_room(&self, asked_bytes: usize, manner: Manner) {
+    fn check_room(&self, asked_bytes: usize) {
         let holder = &self.0.holder;
-        let needed =
-            if manner == Manner::Shared { asked_bytes } else { holder.needs_free(asked_bytes) };
+        let needed = holder.needs_free(asked_bytes);
         let free_bytes = process::free_bytes(needed);
         if free_bytes < needed
             && !process::has_margin_for(holder.bytes().saturating_add(asked_bytes))
@@ -161,8 +159,8 @@ fn unwind(reason: Stop) -> ! {
     resume_unwind(Box::new(reason))
 }
 
-/// For a part of some work that fills a cache. What it allocates is charged to nobody, and is
-/// refused only if it is large.
+/// For a part of some work that changes what others share, such as a cache. Only its large
+/// allocations are refused.
 pub async fn shared<T>(part: impl Future<Output = T>) -> T {
     let mut part = pin!(part);
     poll_fn(|context| {
@@ -170,6 +168,24 @@ pub async fn shared<T>(part: impl Future<Output = T>) -> T {
         part.as_mut().poll(context)
     })
     .await
+}
+
+/// Memory that this thread's work has allocated and put in a cache. It is not charged while it is
+/// there, and is again if the work keeps it after the cache has let it go.
+pub struct Cached(Tag, isize);
+
+impl Cached {
+    pub fn new(bytes: usize) -> Cached {
+        let tag = Work::current().map_or(Tag::NOBODY, |work| work.0.holder.tag);
+        tag.charge(-bytes.cast_signed());
+        Cached(tag, bytes.cast_signed())
+    }
+}
+
+impl Drop for Cached {
+    fn drop(&mut self) {
+        self.0.charge(self.1)
+    }
 }
 
 /// For a call into C that needs at most so much memory. It is made only if there is room for that,
@@ -180,7 +196,7 @@ pub fn foreign<T>(bytes: usize, call: impl FnOnce() -> T) -> T {
         return call();
     };
     let estimate = Estimate::charge_if(bytes, || {
-        work.check_room(bytes, Manner::Own);
+        work.check_room(bytes);
         work.stopped().is_none()
     });
     checkpoint();
@@ -199,7 +215,7 @@ pub(crate) fn review(bytes: usize) -> Review {
     CURRENT.with_borrow(|work| {
         let Some(work) = work else { return Review::Allow };
         if work.stopped().is_none() {
-            work.check_room(bytes, manner);
+            work.check_room(bytes);
         }
         if work.stopped().is_none() || !crate::UNWINDS_FROM_ALLOCATIONS || std::thread::panicking()
         {

@@ -23,6 +23,7 @@ fn peak_bytes() -> usize {
 
 #[test]
 fn work_is_stopped_within_the_limit_however_it_allocates() {
+    assert!(std::hint::black_box(quota::UNWINDS_FROM_ALLOCATIONS), "build with scripts/rustc");
     quota::limit_memory(LIMIT_BYTES).unwrap();
     let greedy: [fn(); 3] = [
         || drop(black_box(vec![1u8; 1 << 40])),

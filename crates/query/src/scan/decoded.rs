@@ -8,8 +8,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::buffer::BooleanBuffer;
+use futures::TryFutureExt;
 use lake::{FileReader, ROW_GROUP_ROWS};
 use quick_cache::sync::Cache;
+use quota::Cached;
 
 use super::BATCH_ROWS;
 use crate::metrics::METRICS;
@@ -21,16 +23,21 @@ type Key = (Arc<str>, usize, usize);
 pub type Batches = Arc<[ArrayRef]>;
 
 /// A column that is read only once soon makes room, so one large scan does not empty it.
-pub struct Decoded(Cache<Key, Batches, ByMemory>);
+pub struct Decoded(Cache<Key, Kept, ByMemory>);
+
+type Kept = (Batches, Arc<Cached>);
 
 #[derive(Clone)]
 struct ByMemory;
 
-impl quick_cache::Weighter<Key, Batches> for ByMemory {
-    fn weight(&self, (file, ..): &Key, batches: &Batches) -> u64 {
-        let bytes: usize = batches.iter().map(|array| array.get_array_memory_size()).sum();
-        (size_of::<Key>() + file.len() + bytes) as u64
+impl quick_cache::Weighter<Key, Kept> for ByMemory {
+    fn weight(&self, (file, ..): &Key, (batches, _): &Kept) -> u64 {
+        (size_of::<Key>() + file.len() + bytes_of(batches)) as u64
     }
+}
+
+fn bytes_of(batches: &Batches) -> usize {
+    batches.iter().map(|array| array.get_array_memory_size()).sum()
 }
 
 impl Decoded {
@@ -56,7 +63,12 @@ impl Decoded {
             let batches = file.read_selected(row_group, &column, all, BATCH_ROWS).await?;
             batches.map(|values| Ok(values?.arrays.remove(0))).collect::<Result<Batches>>()
         };
-        quota::shared(self.0.get_or_insert_async(&(file.key().clone(), row_group, own), decode))
-            .await
+        let keep = decode.map_ok(|batches| {
+            let cached = Cached::new(bytes_of(&batches));
+            (batches, Arc::new(cached))
+        });
+        Ok(quota::shared(self.0.get_or_insert_async(&(file.key().clone(), row_group, own), keep))
+            .await?
+            .0)
     }
 }

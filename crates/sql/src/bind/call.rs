@@ -216,7 +216,7 @@ impl Binder<'_> {
     /// Leaves an aggregate to the outer query that it belongs to, if it does.
     fn lend(&mut self, aggregate: Scalar, owner: Option<usize>) -> Scalar {
         match owner {
-            Some(owner) => Named::intern(&mut self.scopes[owner].lent, &aggregate),
+            Some(owner) => self.scopes[owner].lent.push_mut(Named::fresh(aggregate)).reference(),
             None => aggregate,
         }
     }

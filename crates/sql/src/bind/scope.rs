@@ -58,7 +58,7 @@ pub struct Scope {
     /// While expressions are bound that may have to match a `GROUP BY` or a `DISTINCT`: the subqueries in
     /// them.
     pub subqueries: Option<Vec<KnownSubquery>>,
-    /// Its aggregates that were written in its subqueries, each with the column that stands for it there.
+    /// Its aggregates in the subquery that is being bound, each with the column that stands for it there.
     pub lent: Vec<Named>,
     /// The columns of `USING` that are computed from those of a join's sides.
     pub merged: Vec<Named>,

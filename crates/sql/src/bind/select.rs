@@ -11,6 +11,11 @@ use crate::plan::{Comparison, Direction, Named, Node, Over, Rel, SortKey};
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
         let mut rel = self.from(&select.from_clause)?;
+        if !self.scope().lent.is_empty() {
+            return Err(SqlState::GROUPING_ERROR.error(
+                "aggregate functions are not allowed in FROM clause of their own query level",
+            ));
+        }
         for node in &select.window_clause {
             let Ast::WindowDef(window) = ast(node)? else { return Err(incomplete()) };
             if self.scope().windows.iter().any(|known| known.name == window.name) {

@@ -33,8 +33,14 @@ impl Binder<'_> {
             self.subquery_names.extend(name.map(|name| (location, name)));
             return Ok(known.value);
         }
+        let earlier = self.scope().lent.len();
         let mut value = self.new_sublink(link)?;
-        value.substitute(&Named::substitution(&self.scope().lent));
+        let lent = self.scope().lent.split_off(earlier);
+        // Even one that is not read makes this query a grouped one, or is out of place in it.
+        if !lent.iter().all(|it| value.reads_any(std::slice::from_ref(&it.column))) {
+            return Err(Error::unsupported("an outer query's aggregate that nothing reads"));
+        }
+        value.substitute(&Named::substitution(&lent));
         if let (Some(text), Some(all), false) =
             (text, &mut self.scope().subqueries, value.is_volatile())
         {

@@ -53,3 +53,6 @@ select c from o group by c having 2 in (select max(o.ts) from y)
 select from o where exists (select from y where n = max(o.ts))
 select ts, (select max(o.ts) from y) from o
 select pg_advisory_unlock_all()
+select 1 from o, lateral (select max(o.c) from y) s
+select avg((select avg(n order by (select avg(o.c))) from y)) from o -- refused
+select exists (select max(o.c) from y) from o
