@@ -122,6 +122,7 @@ impl Counts {
         // A request that is absurd must not be seen by other threads, which it would stop.
         self.add(self.tag.get(), -bytes.cast_signed());
         self.settle();
+        work::make_room(bytes);
         let _alone =
             (bytes >= ALONE_BYTES && self.tag.get() != Tag::NOBODY).then(|| ADMITTING.lock());
         match work::review(bytes) {

@@ -1,7 +1,7 @@
 //! Who memory is charged to.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicIsize, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Mutex};
 
 /// A holder may have this many times what it leaves free. One alone gets most of the memory,
@@ -14,6 +14,8 @@ const HOLDERS_MAX: usize = 1 << 14;
 pub(crate) struct Tag(u16);
 
 static BYTES: [AtomicIsize; HOLDERS_MAX] = [const { AtomicIsize::new(0) }; HOLDERS_MAX];
+/// How often each has been told to give way.
+static EVICTIONS: [AtomicU32; HOLDERS_MAX] = [const { AtomicU32::new(0) }; HOLDERS_MAX];
 /// The longest unused first, since a few of its last holder's allocations may live on.
 static UNUSED: LazyLock<Mutex<VecDeque<Tag>>> =
     LazyLock::new(|| Mutex::new((1..HOLDERS_MAX as u16).map(Tag).collect()));
@@ -26,6 +28,20 @@ impl Tag {
         if self != Tag::NOBODY && bytes != 0 {
             self.bytes().fetch_add(bytes, Relaxed);
         }
+    }
+
+    /// Stops all the present work of the largest holder, if that has more than so much.
+    pub fn evict_largest(bytes_min: usize) -> bool {
+        let sizes = BYTES.iter().map(|bytes| bytes.load(Relaxed)).zip(&EVICTIONS);
+        let largest = sizes
+            .max_by_key(|(bytes, _)| *bytes)
+            .filter(|(bytes, _)| *bytes > bytes_min.cast_signed());
+        largest.inspect(|(_, evictions)| _ = evictions.fetch_add(1, Relaxed)).is_some()
+    }
+
+    #[inline]
+    pub fn evictions(self) -> u32 {
+        EVICTIONS[usize::from(self.0)].load(Relaxed)
     }
 
     fn bytes(self) -> &'static AtomicIsize {

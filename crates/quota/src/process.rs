@@ -19,6 +19,8 @@ use crate::allocator::allocated_bytes;
 const MARGIN: usize = 8;
 /// A holder of no more than this part of the limit may use half of the margin.
 const SMALL_HOLDING: usize = 128;
+/// One of no more than this part has larger ones give way to it.
+const MODEST_HOLDING: usize = 12;
 /// The kernel is asked again whenever this part of the limit has been allocated.
 const MEASURING_STEP: usize = 64;
 /// Giving memory back to the kernel takes locks that allocations wait for. Unless a step more has been
@@ -94,6 +96,10 @@ pub(crate) fn has_margin_for(held_bytes: usize) -> bool {
         held_bytes <= bytes / SMALL_HOLDING
             && used_bytes() + held_bytes <= bytes - bytes / MARGIN / 2
     })
+}
+
+pub(crate) fn is_modest(held_bytes: usize) -> bool {
+    LIMIT.get().is_some_and(|limit| held_bytes <= limit.bytes / MODEST_HOLDING)
 }
 
 fn used_bytes() -> usize {

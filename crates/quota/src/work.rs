@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::panic::resume_unwind;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use crate::allocator::{self, Estimate, STEP_BYTES};
 use crate::holder::Tag;
@@ -13,6 +14,10 @@ use crate::{Holder, process};
 /// Stopped work gets so many of the allocator's steps to reach a checkpoint. Only then are its small
 /// allocations refused, so that a short stretch of code, such as the first use of a static, runs whole.
 const GRACE_STEPS: u32 = 8;
+
+const EVICTION_POLL: Duration = Duration::from_millis(5);
+const EVICTION_POLLS: u32 = 100;
+const POLLS_PER_EVICTION: u32 = 20;
 
 /// Why work was stopped. It is also what stopped work unwinds with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +30,8 @@ pub enum Stop {
         asked_bytes: usize,
         free_bytes: usize,
     },
+    /// It held the most when a far smaller holder found no room.
+    Evicted,
 }
 
 /// Such as a statement, on however many threads.
@@ -35,6 +42,8 @@ pub struct Work(Arc<State>);
 struct State {
     holder: Arc<Holder>,
     stop: OnceLock<Stop>,
+    /// Its holder's, when it began.
+    evictions: u32,
     /// It may be in the middle of changing what others share.
     is_careful: bool,
 }
@@ -87,12 +96,21 @@ impl Drop for Before {
 impl Work {
     /// Work that changes only what is its own, but inside [`shared`].
     pub fn new(holder: Arc<Holder>) -> Work {
-        Work(Arc::new(State { holder, stop: OnceLock::new(), is_careful: false }))
+        Work::begin(holder, false)
     }
 
     /// Work that may change anything. It unwinds only at checkpoints and large allocations.
     pub fn careful(holder: Arc<Holder>) -> Work {
-        Work(Arc::new(State { holder, stop: OnceLock::new(), is_careful: true }))
+        Work::begin(holder, true)
+    }
+
+    fn begin(holder: Arc<Holder>, is_careful: bool) -> Work {
+        Work(Arc::new(State {
+            evictions: holder.tag.evictions(),
+            holder,
+            stop: OnceLock::new(),
+            is_careful,
+        }))
     }
 
     /// What this thread is doing.
@@ -111,7 +129,8 @@ impl Work {
     }
 
     pub fn stopped(&self) -> Option<Stop> {
-        self.0.stop.get().copied()
+        let is_evicted = self.0.holder.tag.evictions() != self.0.evictions;
+        self.0.stop.get().copied().or(is_evicted.then_some(Stop::Evicted))
     }
 
     /// Unwinds with a [`Stop`] if the work is stopped meanwhile, or has been.
@@ -127,15 +146,38 @@ impl Work {
         poll_fn(|context| self.run(|| part.as_mut().poll(context))).await
     }
 
+    /// How much is free, if its holder may not take so much more.
+    fn shortage(&self, asked_bytes: usize) -> Option<usize> {
+        let (holder, needed) = (&self.0.holder, self.0.holder.needs_free(asked_bytes));
+        let free_bytes = process::free_bytes(needed);
+        (free_bytes < needed
+            && !process::has_margin_for(holder.bytes().saturating_add(asked_bytes)))
+        .then_some(free_bytes)
+    }
+
     /// Stops the work unless its holder may take so much more.
     fn check_room(&self, asked_bytes: usize) {
-        let holder = &self.0.holder;
-        let needed = holder.needs_free(asked_bytes);
-        let free_bytes = process::free_bytes(needed);
-        if free_bytes < needed
-            && !process::has_margin_for(holder.bytes().saturating_add(asked_bytes))
-        {
-            self.stop(Stop::OutOfMemory { held_bytes: holder.bytes(), asked_bytes, free_bytes });
+        if let Some(free_bytes) = self.shortage(asked_bytes) {
+            self.stop(Stop::OutOfMemory {
+                held_bytes: self.0.holder.bytes(),
+                asked_bytes,
+                free_bytes,
+            });
+        }
+    }
+
+    /// A share is judged when it grows, so a few that came early can leave almost nothing. A modest
+    /// holder that then finds no room has the largest give way, and waits for that.
+    fn make_room(&self, asked_bytes: usize) {
+        let wanted = self.0.holder.bytes().saturating_add(asked_bytes);
+        for poll in 0..EVICTION_POLLS {
+            let is_short = process::is_modest(wanted)
+                && self.stopped().is_none()
+                && self.shortage(asked_bytes).is_some();
+            if !is_short || poll % POLLS_PER_EVICTION == 0 && !Tag::evict_largest(2 * wanted) {
+                return;
+            }
+            std::thread::sleep(EVICTION_POLL);
         }
     }
 }
@@ -195,6 +237,7 @@ pub fn foreign<T>(bytes: usize, call: impl FnOnce() -> T) -> T {
         let _before = Before::entering(Work::current(), Manner::Foreign);
         return call();
     };
+    work.make_room(bytes);
     let estimate = Estimate::charge_if(bytes, || {
         work.check_room(bytes);
         work.stopped().is_none()
@@ -207,6 +250,13 @@ pub fn foreign<T>(bytes: usize, call: impl FnOnce() -> T) -> T {
 pub(crate) enum Review {
     Allow,
     Refuse,
+}
+
+/// Before [`review`], and under no lock of the allocator's.
+pub(crate) fn make_room(bytes: usize) {
+    if matches!(MANNER.get(), Some(Manner::Own | Manner::Shared)) {
+        CURRENT.with_borrow(|work| work.iter().for_each(|work| work.make_room(bytes)))
+    }
 }
 
 /// At each of the allocator's steps, before an allocation of this size.

@@ -35,7 +35,7 @@ fn work_is_stopped_within_the_limit_however_it_allocates() {
             threads.spawn(move || {
                 let holder = Holder::new().unwrap();
                 let reason = end_of(&Work::new(holder.clone()), part);
-                assert!(matches!(reason, Stop::OutOfMemory { .. }));
+                assert!(matches!(reason, Stop::OutOfMemory { .. } | Stop::Evicted));
                 assert!(holder.bytes() < 1000, "all that it had is freed");
             });
         }
@@ -51,6 +51,36 @@ fn work_is_stopped_within_the_limit_however_it_allocates() {
     Work::new(Holder::new().unwrap()).run(|| black_box(vec![1u8; LIMIT_BYTES / 16]));
     std::thread::spawn(move || drop(hoard)).join().unwrap();
     assert!(hoarder.bytes() < 1000);
+
+    // Those that came first and only hold on give way to a modest one.
+    std::thread::scope(|threads| {
+        let (holds, is_held) = std::sync::mpsc::channel();
+        let hold_on = |bytes: usize| {
+            let (work, holds) = (Work::new(Holder::new().unwrap()), holds.clone());
+            let own = work.clone();
+            threads.spawn(move || {
+                end_of(&own, || {
+                    let _held = black_box(vec![1u8; bytes]);
+                    holds.send(()).unwrap();
+                    loop {
+                        quota::checkpoint();
+                        std::thread::yield_now()
+                    }
+                })
+            });
+            is_held.recv().unwrap();
+            work
+        };
+        let early = [(); 2].map(|()| hold_on(quota::free_bytes(LIMIT_BYTES / 2) / 10 * 7));
+        let modest = Work::new(Holder::new().unwrap());
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            modest.run(|| drop(black_box(vec![1u8; LIMIT_BYTES / 13])))
+        }));
+        let reasons = early.each_ref().map(Work::stopped);
+        early.iter().for_each(|work| work.stop(Stop::Abandoned));
+        assert!(outcome.is_ok());
+        assert_eq!(reasons, [Some(Stop::Evicted), None]);
+    });
 
     let endless = Work::new(hoarder);
     let reason = end_of(&endless, || {

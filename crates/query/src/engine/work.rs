@@ -71,9 +71,11 @@ pub fn canceled(cause: &str) -> Error {
 
 /// If that is why the work was stopped. Whatever else it then failed with only followed from this.
 fn out_of_memory(work: &Work) -> Option<Error> {
-    let Stop::OutOfMemory { held_bytes, asked_bytes, free_bytes } = work.stopped()? else {
-        return None;
-    };
+    let (held_bytes, asked_bytes, free_bytes) = match work.stopped()? {
+Stop::OutOfMemory { held_bytes, asked_bytes, free_bytes } => (held_bytes, asked_bytes, free_bytes),
+Stop::Evicted => return Some(SqlState::OUT_OF_MEMORY.error("out of memory: this session held the most of the node's --query-memory when that ran out")),
+Stop::Abandoned | Stop::TimedOut => return None,
+};
     let [held, asked, free] = [held_bytes, asked_bytes, free_bytes].map(|it| ByteSize(it as u64));
     Some(SqlState::OUT_OF_MEMORY.error(format!(
         "out of memory: this session holds {held} and asked for {asked} more, which passes its share \

@@ -37,11 +37,19 @@ impl Column {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Scalar {
     pub op: Op,
     pub args: Vec<Scalar>,
     pub ty: PgType,
+}
+
+/// Copying is how a plan grows, and by allocations of a kind that is never refused.
+impl Clone for Scalar {
+    fn clone(&self) -> Scalar {
+        quota::checkpoint();
+        Scalar { op: self.op.clone(), args: self.args.clone(), ty: self.ty.clone() }
+    }
 }
 
 impl PartialEq for Scalar {
