@@ -18,6 +18,9 @@ A leader that goes on alone was already planted. It shows as `VanishedRead`: its
 transactions all survive, but in another order, so some transaction must run in both histories. That takes two bugs at once: the leader
 that goes on alone, and a gateway that sends a transaction again to its successor. `planted/fork.patch` is the second.
 
+At first two runs found only vanished reads. The transactions that were sent again reached the new leader before any other writer, so each
+list had the same beginning in both histories. With a pause of 400 ms before them, a run of a minute found 11 forked reads.
+
 ## Tests that were changed along with the design
 
 All were read again by somebody who had not changed them. Three had lost something, and have it back.

@@ -69,7 +69,6 @@ impl Strike<'_> {
         if self.is_contained {
             self.clients.recorder.inspect(&format!("{} succeeds alone", self.fault), outcome);
             self.await_cut().await;
-            await_bystander(self.machines, self.clients).await?;
         }
         let mut owner = self.oltp();
         let tidy = format!("DROP TABLE IF EXISTS {table}; ALTER ROLE stranger RESET ALL");
@@ -77,7 +76,9 @@ impl Strike<'_> {
             owner.run(&tidy).await?;
             owner.run("DROP INDEX CONCURRENTLY IF EXISTS job_index").await.map(drop)
         })
-        .await
+        .await?;
+        // However short the job was, the bystander has then had a turn.
+        if self.is_contained { await_bystander(self.machines, self.clients).await } else { Ok(()) }
     }
 
     pub(super) fn session(&self, url: &str, source: Source) -> Session {
