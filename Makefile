@@ -150,6 +150,12 @@ test-alerts:
 bench-peak: build
 	target/release/bench-peak $(ARGS)
 
+# Large jobs beside Kestrel's, at half the rate that it holds. About 40 minutes.
+.PHONY: bench-beside
+bench-beside: build
+	target/release/bench-peak none load update index vacuum-full load-new update-bookings subtransactions temporary-tables --rate 7500 --seconds 120 $(ARGS)
+	target/release/bench-peak dump --rate 7500 --output target/peak-dump -- --primary-cache 400MB
+
 # The CPU time of each of Kestrel's queries, against DuckDB and with the store stalled. It needs 15 GB of disk.
 .PHONY: bench-queries
 BOOKINGS ?= 20000000

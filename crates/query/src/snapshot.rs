@@ -314,3 +314,20 @@ impl Snapshot {
         Ok(TableScan { files, ended: tail.ended(), tail: tail.parts(), ..empty })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its rows of that leap are all marked with the leap's end, so the bridge would double some.
+    #[test]
+    fn a_table_crosses_no_bridge_that_ends_inside_one_of_its_leaps() {
+        let (table, space) = (TableId::default(), Space::new("".into(), &Default::default()));
+        let at = |position| Snapshot { position: Lsn(position), ..Snapshot::of(Arc::default()) };
+        let mut leapt = at(40);
+        leapt.set(table, Changed { leaps: [Lsn(10)..Lsn(30)].into(), ..Changed::default() });
+        let crosses = |step| leapt.clone().cross(table, &at(step), &space);
+        assert_eq!([10, 20, 30].map(crosses), [true, false, true]);
+        assert_eq!(leapt.step_of(table, Lsn(20)), Lsn(30));
+    }
+}
