@@ -34,8 +34,6 @@ read as before, and on any doubt (an error, no room, a change of columns) it is 
   read after their commits. Foreseeing them would take a catalog as that transaction sees it, half-made as it may be.
 - A transaction is one id. One that is spread over many small subtransactions is read after its commit.
 
-@FIGURES@
-
 ## Wrong guesses
 
 - That two foreseen transactions cannot touch one row. Two subtransactions of one transaction can: the first adds a row and

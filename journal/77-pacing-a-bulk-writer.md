@@ -3,7 +3,7 @@
 ## The problem
 
 With each table moving by itself, a fresh read of an untouched table still waited 11 s during an `UPDATE` of 5 million
-rows. The metrics showed why. One backend wrote WAL faster than a pageserver's one thread applied it, the lag grew to
+rows. A second run, which waited 4.7 s, showed why. One backend wrote WAL faster than a pageserver's one thread applied it, the lag grew to
 127 MB, and a query at `latest` must wait for all WAL before it, whoever wrote that. (A development build, on a machine at
 a load of 60 to 80. A small machine looks the same.)
 
