@@ -52,7 +52,11 @@ each change. Each reader still has its step planned, and each replica computes i
 - Moving to a newer cut must know which positions a table leapt over. That is the subtlest part of the follower.
 - `available` can go back in time from one statement to the next, when the second reads a table that is behind.
 
-## Wrong guess
+## Wrong guesses
+
+We thought that a leap could be forgotten once a bridge had reached its end. But that bridge is itself a leap. A second cut
+inside the same leap would then have doubled some rows until the next cut. No test met it: it was found by an independent
+reading, with two cases in which the wrong cut was kept or let go.
 
 We thought that this would be enough. At its first trial, on a busy machine, the untouched table still waited 11 s, and no
 step was slow: the pageserver had not applied the WAL. See journal 77.

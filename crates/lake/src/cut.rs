@@ -114,7 +114,7 @@ pub struct Family {
     pub members: Vec<TableId>,
     pub snapshot: Snapshot,
     /// While a member is held back: the last cut that had them all. Only there is the snapshot good.
-    pub whole_at: Option<Lsn>,
+    pub whole_at: Option<Stamp>,
 }
 
 impl Family {

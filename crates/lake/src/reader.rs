@@ -140,6 +140,12 @@ impl Lake {
         }
     }
 
+    /// One that the head lists. Only its age says whether its files are still there.
+    pub(crate) async fn cut_stamped(&self, stamp: Stamp) -> Result<Arc<Cut>> {
+        let entry = self.find(|entry| entry.stamp <= stamp).await?.filter(|it| it.stamp == stamp);
+        self.cut(&entry.context("the cut is no longer retained")?.extent).await
+    }
+
     /// The position of the cut that [`Lake::cut_at_or_before`] would give.
     pub async fn position_at_or_before(&self, position: Lsn) -> Result<Lsn> {
         let entry = self.find(|entry| entry.position <= position).await?;

@@ -4,7 +4,9 @@
 //! the bucket: whoever holds its token has only names and locations.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use anyhow::anyhow;
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{Method, StatusCode, header};
 use axum::middleware::{self, Next};
@@ -12,13 +14,13 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use base::Lsn;
-use node::config::StoreConfig;
+use node::ClusterConfig;
 use rows::{Database, TableKind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 
-use crate::cut::Cut;
+use crate::cut::{Cut, Stamp};
 use crate::iceberg::Warehouse;
 use crate::reader::Lake;
 
@@ -32,6 +34,7 @@ const DEFAULT_WAREHOUSE: &str = "postgres";
 /// Marks a table that is older than the others, with their position.
 const HELD_BACK: &str = "tidemark.held-back-from";
 
+const LONG_HELD_BACK: &str = "some partition or heir has long been behind; read each of them";
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
 
 struct Catalog {
@@ -39,6 +42,7 @@ struct Catalog {
     /// Keeps the cut at a position for as long as another engine may take to read it.
     hold: Box<dyn Fn(Lsn) + Send + Sync>,
     warehouse: Warehouse,
+    retention: Duration,
     token: String,
     /// How to reach the bucket, for clients that have not been told otherwise.
     defaults: Value,
@@ -49,7 +53,7 @@ type Answer = Result<Json<Value>, Refusal>;
 
 pub fn router(
     lake: Arc<Lake>,
-    store: &StoreConfig,
+    &ClusterConfig { ref store, retention, .. }: &ClusterConfig,
     token: String,
     hold: impl Fn(Lsn) + Send + Sync + 'static,
 ) -> Router {
@@ -61,7 +65,7 @@ pub fn router(
         defaults["s3.region"] = region.as_str().into();
     }
     let (hold, warehouse) = (Box::new(hold), Warehouse::new(store));
-    let catalog = Arc::new(Catalog { lake, hold, warehouse, token, defaults });
+    let catalog = Arc::new(Catalog { lake, hold, warehouse, retention, token, defaults });
     let exists = |answer: Answer| answer.map(|_| StatusCode::NO_CONTENT);
     Router::new()
         .route("/v1/config", get(config))
@@ -163,7 +167,11 @@ async fn table(
     let is_held_back = members.iter().any(|member| cut.is_held_back(member.id));
     // A family's members are at one position only in the last cut that held none of them back.
     let source = match cut.families.get(&found.id).and_then(|family| family.whole_at) {
-        Some(position) => catalog.lake.cut_at_or_before(position).await.map_err(unavailable)?,
+        // The other half is for the hold to take effect.
+        Some(stamp) if stamp < Stamp::ago(catalog.retention / 2) => {
+            return Err(unavailable(anyhow!("{schema}.{name}: {LONG_HELD_BACK}")));
+        }
+        Some(stamp) => catalog.lake.cut_stamped(stamp).await.map_err(unavailable)?,
         None => cut.clone(),
     };
     let snapshot = source.catalog.table(found.id).and_then(|table| source.snapshot(table));

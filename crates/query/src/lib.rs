@@ -73,7 +73,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     };
     let (holding, grace) = (positions.clone(), limits.lake_grace);
     let hold = move |cut| holding.holder.grace(cut, grace);
-    let catalog = lake::rest::router(lake, &cluster.store, catalog_token(cluster), hold);
+    let catalog = lake::rest::router(lake, cluster, catalog_token(cluster), hold);
     let routes = axum::Router::new().nest(CATALOG_PATH, catalog);
     node::admin::serve_with_outsiders(
         &config,

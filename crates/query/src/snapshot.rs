@@ -248,6 +248,9 @@ impl Snapshot {
     /// Moves one table to the cut of `bridge`, if it can.
     pub fn cross(&mut self, table: TableId, bridge: &Snapshot, space: &Space) -> bool {
         let Some(mut changed) = self.crossed(table, bridge, space) else { return false };
+        // Its bridge may pass over steps that a later cut's will still be offered.
+        let start = bridge.cut.cursor.position_of(table).unwrap_or_default();
+        changed.leaps.splice(..0, (start < bridge.position).then_some(start..bridge.position));
         changed.older_cut = (bridge.cut.stamp != self.cut.stamp).then(|| bridge.cut.clone());
         self.set(table, changed);
         true
@@ -329,5 +332,9 @@ mod tests {
         let crosses = |step| leapt.clone().cross(table, &at(step), &space);
         assert_eq!([10, 20, 30].map(crosses), [true, false, true]);
         assert_eq!(leapt.step_of(table, Lsn(20)), Lsn(30));
+
+        // Nor one that ends inside the bridge that has taken that leap's place.
+        assert!(leapt.cross(table, &at(30), &space));
+        assert!(!leapt.cross(table, &at(20), &space));
     }
 }

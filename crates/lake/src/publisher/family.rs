@@ -25,7 +25,7 @@ pub async fn write(
         family.filter(|it| it.kind != TableKind::Partitioned).map(|it| it.id).collect();
     let before = base.families.get(&parent.id);
     if ids.iter().any(|id| cursor.behind().contains_key(id)) {
-        let whole_at = |before: &Family| before.whole_at.or(Some(base.position));
+        let whole_at = |before: &Family| before.whole_at.or(Some(base.stamp));
         return Ok(before.map(|before| Family { whole_at: whole_at(before), ..before.clone() }));
     }
     let Some(members) =

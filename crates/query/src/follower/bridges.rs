@@ -116,8 +116,8 @@ impl Bridges {
             // Both cuts have the same rows of it, so this bridge has no length.
             return Some(Snapshot::of_one(cut.clone(), table).into());
         }
-        let to = rows.step_of(table, self.step_from(reached?)?);
-        if to <= rows.position && self.own.len() < OWN_BRIDGES_MAX {
+        let to = rows.step_of(table, self.step_from(reached?)?).min(rows.position);
+        if reached <= Some(to) && self.own.len() < OWN_BRIDGES_MAX {
             self.own.insert(table, self.build(cut, Some(table), to));
         }
         None
