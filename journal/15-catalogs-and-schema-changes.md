@@ -1,5 +1,7 @@
 # Catalogs from their pages, and schema changes that send no rows
 
+[Journal 78](78-catalogs-by-their-changes.md) replaces the reading of whole catalogs.
+
 ## The problem
 
 Every difference needs the catalog at both its ends, fifty times a second. Reading it means scanning ten
