@@ -25,9 +25,9 @@ or when the tables' rows are shuffled. That is generous: a query that leaves one
 
 | Of 14,885 queries | Before | After |
 |---|---|---|
-| The same rows | 7,117 | 7,134 |
-| The same error | 1,116 | 1,043 |
-| Refused with 0A000 | 6,394 | 6,446 |
+| The same rows | 7,117 | 7,126 |
+| The same error | 1,116 | 1,050 |
+| Refused with 0A000 | 6,394 | 6,447 |
 | Refused with 25006, as by a standby | not told apart; 113 differed | 222 |
 | Excused: the script held a lock | 17 | 17 |
 | Excused: about the server itself | 12 | 1 |
