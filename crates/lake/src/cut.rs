@@ -132,6 +132,11 @@ pub struct Table {
 }
 
 impl Table {
+    /// Of the last cut that changed it.
+    pub fn stamp(&self) -> Stamp {
+        self.snapshot.stamp
+    }
+
     /// Oldest first.
     pub fn files(&self) -> impl Iterator<Item = &DataFile> {
         self.groups.iter().flat_map(|group| group.files.iter())

@@ -1,5 +1,6 @@
 //! Decides when a cut is due, hands out its tables, and publishes it with those that are done.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,9 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// For the difference that all tables share. A table that it leaves reads one of its own.
 const SHARED_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// The rest of the tables of one cut have a lane of their own.
+const TABLES_FIRST: usize = 128;
 
 /// In the status, of each kind.
 const TABLES_NAMED_MAX: usize = 100;
@@ -169,7 +173,10 @@ impl Cuts {
         tables.extend(changes.keys().chain(&reset).chain(images.keys()).chain(bases.keys()));
         tables.extend(self.cursor.behind().keys());
         tables.retain(|id| target.catalog.table(*id).is_some_and(|table| table.file().is_some()));
-        for table in tables {
+        // The tables that were written last are the busy ones, which a crowd must not hold up.
+        let mut tables = Vec::from_iter(tables);
+        tables.sort_by_key(|table| Reverse(newest.tables.get(table).map(|it| it.stamp())));
+        for (rank, table) in tables.into_iter().enumerate() {
             let (cursor, changes) = (self.cursor.of(table), changes.remove(&table));
             let (source, lane) = if self.cursor.behind().contains_key(&table) {
                 (Source::Stream(cursor), Lane::Large)
@@ -180,10 +187,11 @@ impl Cuts {
                 (Source::AtHand { is_reset, changes, cursor }, Lane::Small)
             };
             if self.jobs.may_start(table) {
+                let lane = if rank < TABLES_FIRST { lane } else { Lane::Many };
                 let base = bases.get(&table).or(newest.tables.get(&table)).cloned();
                 let writer =
                     draft.writer(table, base, images.remove(&table).unwrap_or_default(), lane)?;
-                self.jobs.start(table, writer, source, &target);
+                self.jobs.start(table, writer, source, lane, &target);
             }
         }
         self.jobs.wait(started).await;

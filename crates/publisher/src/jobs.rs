@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use base::Lsn;
 use feed::{FeedClient, Request, Target};
 use futures::FutureExt;
-use lake::{Lost, Mismatch, TableWriter, Unavailable, Unfinished, Written};
+use lake::{Lane, Lost, Mismatch, TableWriter, Unavailable, Unfinished, Written};
 use node::memory::{Holder, Work};
 use rows::{Changes, Cursor, TableId};
 use tokio::runtime::Handle;
@@ -26,6 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const REST_MIN: Duration = Duration::from_millis(500);
 const REST_MAX: Duration = Duration::from_secs(30);
 
+const STREAMS_OF_MANY: usize = 2;
+
 /// Where a table's changes come from.
 pub enum Source {
     /// The cut's own difference had them. `cursor` is the table's at its end.
@@ -38,6 +40,7 @@ pub struct Jobs {
     feed: FeedClient,
     threads: Handle,
     streams: Arc<Semaphore>,
+    streams_of_many: Arc<Semaphore>,
     /// Is charged with the memory of jobs beyond the number that can be told apart.
     overflow: Arc<Holder>,
     running: BTreeMap<TableId, Job>,
@@ -90,7 +93,15 @@ impl Jobs {
         let (streams, troubles) =
             (Semaphore::new(streams).into(), suspects.iter().map(resting).collect());
         let overflow = Holder::new().expect("it is the first");
-        Jobs { feed, threads, streams, overflow, running: BTreeMap::new(), troubles }
+        Jobs {
+            feed,
+            threads,
+            streams,
+            streams_of_many: Semaphore::new(STREAMS_OF_MANY).into(),
+            overflow,
+            running: BTreeMap::new(),
+            troubles,
+        }
     }
 
     /// Whether it has no job, and does not rest.
@@ -117,7 +128,14 @@ impl Jobs {
         self.running.values().map(|job| job.target).min()
     }
 
-    pub fn start(&mut self, table: TableId, writer: TableWriter, source: Source, to: &Target) {
+    pub fn start(
+        &mut self,
+        table: TableId,
+        writer: TableWriter,
+        source: Source,
+        lane: Lane,
+        to: &Target,
+    ) {
         // That is dear, so most errors must happen twice. The pages are right whatever the lake holds.
         let own_failures = self.troubles.get(&table).map_or(0, |trouble| trouble.own_failures);
         let source = match source {
@@ -125,7 +143,9 @@ impl Jobs {
             _ if own_failures >= 2 || writer.is_outdated() => Source::Stream(Cursor::default()),
             _ => source,
         };
-        let (feed, streams, target) = (self.feed.clone(), self.streams.clone(), to.clone());
+        let streams =
+            if matches!(lane, Lane::Many) { &self.streams_of_many } else { &self.streams };
+        let (feed, streams, target) = (self.feed.clone(), streams.clone(), to.clone());
         let unfinished = writer.unfinished();
         let work = async move {
             let done = match source {

@@ -39,18 +39,20 @@ pub struct Publisher {
     head: StoredHead,
     newest: Arc<Cut>,
     /// For each [`Lane`].
-    lanes: [InFlight; 2],
+    lanes: [InFlight; 3],
 }
 
-/// Each has its own room for uploads, so that small tables never wait behind large ones.
+/// Each has its own room for uploads, so that small tables never wait behind large ones, or many.
 #[derive(Clone, Copy)]
 pub enum Lane {
     Small,
     Large,
+    /// For a crowd of tables that have changed at once.
+    Many,
 }
 
-fn lanes(bytes: u64) -> [InFlight; 2] {
-    [InFlight::new(bytes), InFlight::new(bytes)]
+fn lanes(bytes: u64) -> [InFlight; 3] {
+    std::array::from_fn(|_| InFlight::new(bytes))
 }
 
 impl Publisher {

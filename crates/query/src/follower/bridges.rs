@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
-use feed::{Known, ReadAt, Request};
+use feed::{Known, ReadAt, Request, Target};
 use lake::Cut;
 use rows::TableId;
 use tokio::sync::Notify;
@@ -28,8 +28,8 @@ type Bridge = Task<Option<Arc<Snapshot>>>;
 pub struct Bridges {
     positions: Arc<Positions>,
     done: Arc<Notify>,
-    /// The positions of steps since the cut. The current one is the last.
-    steps: VecDeque<Lsn>,
+    /// The ends of steps since the cut. The current one is the last.
+    steps: VecDeque<Target>,
     common: Option<Bridge>,
     own: BTreeMap<TableId, Bridge>,
 }
@@ -39,16 +39,16 @@ impl Bridges {
         Bridges { positions, done, steps: VecDeque::new(), common: None, own: BTreeMap::new() }
     }
 
-    pub fn start_from(&mut self, position: Lsn) {
-        (self.steps, self.common, self.own) = ([position].into(), None, BTreeMap::new());
+    pub fn start_from(&mut self, cut: Target) {
+        (self.steps, self.common, self.own) = ([cut].into(), None, BTreeMap::new());
     }
 
     /// With fewer steps to choose from, a bridge is a little longer.
-    pub fn note_step(&mut self, position: Lsn) {
+    pub fn note_step(&mut self, end: Target) {
         if self.steps.len() >= REMEMBERED_STEPS_MAX {
-            self.steps = self.steps.iter().copied().step_by(2).collect();
+            self.steps = self.steps.iter().step_by(2).cloned().collect();
         }
-        self.steps.push_back(position);
+        self.steps.push_back(end);
     }
 
     /// Crosses the bridges that are ready, and begins those that are missing. Says whether any
@@ -64,11 +64,12 @@ impl Bridges {
             self.common = None;
             if let Some(bridge) = outcome {
                 (*current, has_moved) = (current.rebased(&bridge, &positions.space).into(), true);
-                self.steps.retain(|step| *step >= bridge.position);
+                self.steps.retain(|step| step.position >= bridge.position);
             }
         }
         if self.common.is_none() && newest.stamp > current.cut.stamp {
-            self.common = self.step_from(newest.position).map(|to| self.build(newest, None, to));
+            self.common =
+                self.step_from(newest.position).map(|to| self.build(newest, None, to.position));
         }
 
         let (cut, stragglers) = (current.cut.clone(), Vec::from_iter(current.on_older_cuts()));
@@ -95,8 +96,8 @@ impl Bridges {
         has_moved
     }
 
-    fn step_from(&self, position: Lsn) -> Option<Lsn> {
-        self.steps.get(self.steps.partition_point(|step| *step < position)).copied()
+    fn step_from(&self, position: Lsn) -> Option<&Target> {
+        self.steps.get(self.steps.partition_point(|step| step.position < position))
     }
 
     /// The table's bridge to `cut` or to one before it, once that is ready.
@@ -116,7 +117,7 @@ impl Bridges {
             // Both cuts have the same rows of it, so this bridge has no length.
             return Some(Snapshot::of_one(cut.clone(), table).into());
         }
-        let to = rows.step_of(table, self.step_from(reached?)?).min(rows.position);
+        let to = rows.step_of(table, self.step_from(reached?)?.position).min(rows.position);
         if reached <= Some(to) && self.own.len() < OWN_BRIDGES_MAX {
             self.own.insert(table, self.build(cut, Some(table), to));
         }
@@ -125,8 +126,12 @@ impl Bridges {
 
     fn build(&self, cut: &Arc<Cut>, only: Option<TableId>, to: Lsn) -> Bridge {
         let (cut, positions) = (cut.clone(), self.positions.clone());
+        let known = match self.step_from(to).filter(|step| step.position == to) {
+            Some(step) => Known::AtEnd(step.catalog.clone()),
+            None => Known::Nothing,
+        };
         Task::spawn(self.done.clone(), async move {
-            match read_bridge(cut, only, to, &positions).await {
+            match read_bridge(cut, only, to, known, &positions).await {
                 Ok(bridge) => return Some(bridge.into()),
                 Err(error) => tracing::warn!("cannot move to a newer cut: {error:#}"),
             }
@@ -140,6 +145,7 @@ async fn read_bridge(
     cut: Arc<Cut>,
     only: Option<TableId>,
     to: Lsn,
+    known: Known,
     positions: &Positions,
 ) -> Result<Snapshot> {
     let start = match only {
@@ -149,13 +155,10 @@ async fn read_bridge(
     if start.position == to {
         return Ok(start);
     }
-    let mut request = Request::new(start.cursor.clone(), ReadAt::exactly(to));
+    let mut request = Request { known, ..Request::new(start.cursor.clone(), ReadAt::exactly(to)) };
     match only {
         Some(table) => request.scope.only = Some([table].into()),
         None => request.scope.patience = Some(positions.patience),
-    }
-    if start.position == start.cut.position {
-        request.known = Known::AtStart(start.catalog.clone());
     }
     let bridge =
         start.advanced(positions.feed.diff(request).await?, &positions.space).await?.snapshot;

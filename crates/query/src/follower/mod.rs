@@ -117,7 +117,7 @@ impl Follower {
         for &table in next.cursor.behind().keys() {
             self.laggards.entry(table).or_insert_with(|| Laggard::new(self.current.alone(table)));
         }
-        self.bridges.note_step(next.position);
+        self.bridges.note_step(next.target());
         self.current = next.into();
         self.tend();
         self.publish();
@@ -217,8 +217,8 @@ impl Follower {
             (table, own.filter(is_of_use).unwrap_or(in_cut))
         };
         self.laggards = cut.cursor.behind().keys().map(laggard).collect();
-        self.bridges.start_from(cut.position);
         self.current = Snapshot::of(cut).into();
+        self.bridges.start_from(self.current.target());
         self.send_laggards_to(&self.current.target());
         self.publish();
     }
