@@ -55,7 +55,9 @@ That cut took 247 ms, against 141 ms, in an earlier run in which cuts still went
 Making 20,000 tables at once still hurts. The cut that has them took 45 s in that run and over 160 s in another, at a load of 90. The
 local store was the busiest process meanwhile, and the status showed no newer cut of any table. For some ten seconds after it, `latest` took
 200 to 470 ms at the median and up to 560 ms at p99. A profile then showed the query node decoding columns of the catalog. The likely
-cause is that a table which was behind gets a bridge of its own, and each bridge is sent a catalog of its own. Neither is mended.
+cause is that a table which was behind gets a bridge of its own, and each bridge is sent a catalog of its own. Since then such a crowd of
+tables has its own lane in the publisher, and a bridge is sent no catalog. In one trial with 8,000 tables, at a load of 35 to 65, another table
+was published at least every 15 s or so, and a login and a fresh query together took 50 to 370 ms.
 
 A step still costs the catalog blocks that were written since the last one that read any. So a transaction that
 writes gigabytes to the catalogs holds up one step for as long as they take to read.

@@ -268,11 +268,8 @@ impl NodeConfig {
     pub fn load(path: &Path) -> Result<NodeConfig> {
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("cannot read {}", path.display()))?;
-        // The parser's full message quotes the line, which may hold a secret.
-        let mut config: NodeConfig = toml::from_str(&text).map_err(|error| {
-            anyhow::anyhow!("{} is not a node's configuration: {}", path.display(), error.message())
-        })?;
-        config.cluster.use_tls(config.cluster.tls.clone());
+        let config = NodeConfig::parse(&text)
+            .with_context(|| format!("{} is not a node's configuration", path.display()))?;
         let me = config.me()?;
         for address in [&me.address, &me.admin_address] {
             anyhow::ensure!(
@@ -283,6 +280,14 @@ impl NodeConfig {
                 path.display()
             );
         }
+        Ok(config)
+    }
+
+    pub fn parse(text: &str) -> Result<NodeConfig> {
+        // The parser's full message quotes the line, which may hold a secret.
+        let mut config: NodeConfig =
+            toml::from_str(text).map_err(|error| anyhow::anyhow!("{}", error.message()))?;
+        config.cluster.use_tls(config.cluster.tls.clone());
         Ok(config)
     }
 

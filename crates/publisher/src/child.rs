@@ -29,7 +29,7 @@ const CACHE_DISK_BYTES: u64 = 1 << 30;
 pub async fn run() -> Result<()> {
     let mut link = Link::new(std::io::stdin().as_fd().try_clone_to_owned()?.into())?;
     let Start { config, generation, suspects } = link.receive().await?;
-    let config: NodeConfig = toml::from_str(&config)?;
+    let config = NodeConfig::parse(&config)?;
     let shares = Shares::of(&config.cluster);
     node::memory::limit(config.cluster.pageserver.publisher_bytes())?;
     blame::start(&config.dir);
