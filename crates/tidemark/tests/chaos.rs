@@ -103,8 +103,9 @@ mod with_probes {
 
     /// On a small cache, the scenario once waited for a commit while no pageserver could give a page.
     #[tokio::test(flavor = "multi_thread")]
-    async fn seed_810200() {
+    async fn seeds_810200_and_903000() {
         replay(810200).await;
+        replay(903000).await;
     }
 
     /// Bits flip in a query node's spilled tail. Analysts once got wrong sums.

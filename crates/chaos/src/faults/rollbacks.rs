@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use node::{Member, Role};
+use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 
 use super::Strike;
@@ -23,6 +24,7 @@ enum Absence {
     Killed,
 }
 
+const COMMIT_WITHIN: Duration = Duration::from_secs(5);
 const ABSENCES: [Absence; 3] = [Absence::CutOff, Absence::Paused, Absence::Killed];
 
 impl Strike<'_> {
@@ -60,7 +62,20 @@ impl Strike<'_> {
     /// A and B agree on where it ends, and so do the query nodes and all pageservers but one.
     ///
     /// Consecutive seeds give each absence of the query nodes, with each pageserver as the witness.
+    ///
+    /// It needs commits while a shard does not follow the log, and on a small cache every writer may
+    /// by then be waiting for a page. All is then put back, and it begins again.
     pub(super) async fn lone_witness(&mut self) -> Result<()> {
+        let began = Instant::now();
+        while !self.try_lone_witness().await? {
+            ensure!(began.elapsed() < testkit::PATIENCE, "no commit without the pageservers");
+            self.await_commit().await?;
+            persist(async || self.machines.ensure_whole(None).await).await?;
+        }
+        Ok(())
+    }
+
+    async fn try_lone_witness(&mut self) -> Result<bool> {
         let machines = self.machines;
         let safekeepers = self.shuffled(|member| member.role == Role::Safekeeper);
         let primaries = self.shuffled(|member| member.role == Role::Primary);
@@ -84,40 +99,46 @@ impl Strike<'_> {
         }
         let mut news = links(&safekeepers, &ignorant);
         news.extend(links(&[witness], &queries));
+        let commit =
+            async || timeout(COMMIT_WITHIN, self.await_commit()).await.context("no commit")?;
         let commits = async {
             self.clients.hush_writers(&[]);
-            self.await_commit().await?;
+            commit().await?;
             self.await_reader(|member| member.name == witness.name).await?;
             // Or a query node that catches up with the witness would be right by luck.
-            let last_commits = async || {
+            let last_commits = async {
                 sleep(SETTLE / 2).await;
-                timeout(2 * SETTLE, self.await_commit()).await.context("no commit")??;
+                commit().await?;
                 machines.kill(&[&primaries, a, c].concat()).await;
                 anyhow::Ok(())
             };
-            // No pageserver follows the log now, so on a small cache every writer may be waiting
-            // for a page. The witness then catches up, and is cut off again.
-            persist(async || {
-                let feed = links(&safekeepers, &[witness]);
-                let outcome = machines.network.trouble(feed, Trouble::Reset, last_commits()).await;
-                if outcome.is_err() {
-                    self.await_commit().await?;
-                }
-                outcome
-            })
-            .await
+            let feed = links(&safekeepers, &[witness]);
+            machines.network.trouble(feed, Trouble::Reset, last_commits).await
         };
-        machines.network.trouble(news, Trouble::Reset, commits).await?;
+        let outcome = machines.network.trouble(news, Trouble::Reset, commits).await;
+        let is_set = match outcome {
+            Err(error) if error.is::<Elapsed>() => false,
+            outcome => outcome.map(|()| true)?,
+        };
 
         let lost = self.clients.recorder.now();
-        machines.replace_disk(a[0], Some(&copy))?;
-        self.start_all(&[&primaries, a, b].concat())?;
+        if is_set {
+            machines.replace_disk(a[0], Some(&copy))?;
+            self.start_all(&[&primaries, a, b].concat())?;
+        } else {
+            eprintln!("  the writers wait for pages, so it begins again");
+            fs::remove_dir_all(&copy)?;
+            self.start_all(b)?;
+        }
         match absence {
             Absence::CutOff => {}
             Absence::Paused => machines.resume(&queries).await,
             Absence::Killed => self.start_all(&queries)?,
         }
-        self.ensure_it_waits_for(c, lost).await
+        if is_set {
+            self.ensure_it_waits_for(c, lost).await?;
+        }
+        Ok(is_set)
     }
 
     /// Vacuum and PostgreSQL's own processes write now and then, whatever the writers do.
