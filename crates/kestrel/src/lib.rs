@@ -7,6 +7,7 @@ mod endpoint;
 mod report;
 mod schedule;
 mod schema;
+mod search;
 mod tally;
 mod usage;
 mod writers;
@@ -25,9 +26,11 @@ use tokio::time::Instant;
 use checks::{RowStore, Samples};
 use endpoint::Endpoint;
 pub use report::Report;
-use schedule::Schedule;
+pub use schedule::Schedule;
+pub use search::{Search, search};
 use tally::Tally;
 use usage::Usage;
+use writers::Mix;
 
 /// How long what is under way at the end may take to finish, before it counts as failed.
 const GRACE: Duration = Duration::from_secs(60);
@@ -59,12 +62,16 @@ pub struct Job {
     /// What the traffic is drawn from [default: new each time]
     #[arg(long)]
     pub seed: Option<u64>,
+    /// Run only these of the writers' scripts, which is not the job. If none writes, --rate counts lookups
+    #[arg(long, value_name = "SCRIPT", value_delimiter = ',', value_parser = writers::script_names())]
+    pub only: Vec<String>,
 }
 
-fn parse_time(text: &str) -> Result<Duration, humantime::DurationError> {
+pub fn parse_time(text: &str) -> Result<Duration, humantime::DurationError> {
     text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
 }
 
+#[derive(Clone)]
 pub struct Target {
     pub oltp_url: String,
     pub olap_url: String,
@@ -72,6 +79,7 @@ pub struct Target {
     pub cluster: Option<LocalCluster>,
 }
 
+#[derive(Clone)]
 pub struct LocalCluster {
     pub config: ClusterConfig,
     pub scratch_dir: PathBuf,
@@ -85,6 +93,8 @@ struct Run {
     olap: Endpoint,
     olap_is_tidemark: bool,
     bookings: i64,
+    mix: Mix,
+    start: Instant,
     end: Instant,
     tally: Tally,
     samples: Samples,
@@ -108,7 +118,9 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
         "Opening {} connections for writers and {} for analysts.",
         job.connections, job.analysts
     ));
-    let writers = oltp.connect_many(job.connections, writers::Writer::prepare).await?;
+    let mix = Mix::of(&job.only);
+    let prepare = async |client| writers::Writer::prepare(client, &mix).await;
+    let writers = oltp.connect_many(job.connections, prepare).await?;
     let analysts = olap.connect_many(job.analysts, async |client| Ok(client)).await?;
 
     let mut usage = Usage::start(
@@ -121,13 +133,15 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
         olap,
         olap_is_tidemark,
         bookings: loaded.bookings,
+        mix,
+        start,
         end: start + job.time,
-        tally: Tally::default(),
+        tally: Tally::new(start),
         samples: Samples::new(olap_is_tidemark && row_store.is_some()),
     });
     let mut rng = || SmallRng::from_rng(&mut seeds);
     let transactions =
-        Arc::new(Schedule::new(writers::with_lookups(job.rate), start..run.end, rng()));
+        Arc::new(Schedule::new(run.mix.with_lookups(job.rate), start..run.end, rng()));
     let query_rate = job.query_rate.unwrap_or(f64::from(job.analysts) / 10.0);
     let queries = Arc::new(Schedule::new(query_rate, start..run.end, rng()));
 
@@ -142,7 +156,7 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
         tasks.spawn(checks::probe_freshness(run.clone()));
     }
     let working = async {
-        let seconds = report::each_second(&run, start, &mut usage, &progress).await;
+        let seconds = report::each_second(&run, &mut usage, &progress).await;
         let roles = usage.finish();
         if tokio::time::timeout(GRACE, tasks.join_all()).await.is_err() {
             run.tally.error("some statements had not ended a minute after the run");

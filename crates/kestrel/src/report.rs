@@ -5,14 +5,14 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep_until;
 
 use crate::analysts::QUERIES;
-use crate::tally::{Checks, Kind, Spread};
+use crate::tally::{Checks, Kind, Silence, Spread};
 use crate::usage::{RoleUsage, Usage};
 use crate::{Job, Run};
 
-const HEADING: &str = "  time  writes/s  p50 ms  p99 ms  queries  p95 ms  fresh ms  errors  wrong";
+const HEADING: &str = "  p50 ms  p99 ms  queries  p95 ms  fresh ms  errors  wrong";
 const LINES_PER_HEADING: u64 = 30;
 const SECONDS_PER_USAGE_SAMPLE: u64 = 5;
 
@@ -20,38 +20,40 @@ const SECONDS_PER_USAGE_SAMPLE: u64 = 5;
 #[derive(Serialize)]
 pub struct Second {
     writes: Spread,
+    lookups: Spread,
     queries: Spread,
     commit_to_answer: Spread,
 }
 
-pub async fn each_second(
-    run: &Run,
-    start: Instant,
-    usage: &mut Usage,
-    progress: impl Fn(&str),
-) -> Vec<Second> {
+pub async fn each_second(run: &Run, usage: &mut Usage, progress: impl Fn(&str)) -> Vec<Second> {
     let mut seconds = Vec::new();
-    for second in 1..=(run.end - start).as_secs() {
-        sleep_until(start + Duration::from_secs(second)).await;
+    for second in 1..=(run.end - run.start).as_secs() {
+        sleep_until(run.start + Duration::from_secs(second)).await;
         let (recent, checks) = (run.tally.take_recent(), run.tally.checks());
         let writes = recent.spread(|kind| kind == Kind::Write);
+        let lookups = recent.spread(|kind| kind == Kind::Lookup);
+        let (counted, name) = if run.mix.counted() == Kind::Write {
+            (writes, " writes")
+        } else {
+            (lookups, "lookups")
+        };
         let queries = recent.spread(|kind| matches!(kind, Kind::Query(_)));
         let freshness = recent.spread(|kind| kind == Kind::CommitToAnswer);
         if second % LINES_PER_HEADING == 1 {
-            progress(HEADING);
+            progress(&format!("  time {name}/s{HEADING}"));
         }
         progress(&format!(
             "{second:>5}s {:>9} {:>7.1} {:>7.1} {:>8} {:>7.0} {:>9.0} {:>7} {:>6}",
-            writes.count,
-            writes.p50_ms,
-            writes.p99_ms,
+            counted.count,
+            counted.p50_ms,
+            counted.p99_ms,
             queries.count,
             queries.p95_ms,
             freshness.max_ms,
             checks.errors.count,
             checks.wrong.count
         ));
-        seconds.push(Second { writes, queries, commit_to_answer: freshness });
+        seconds.push(Second { writes, lookups, queries, commit_to_answer: freshness });
         if second % SECONDS_PER_USAGE_SAMPLE == 0 {
             usage.sample();
         }
@@ -67,10 +69,16 @@ pub struct Report {
     rate: u32,
     connections: u32,
     analysts: u32,
-    bookings: i64,
+    pub(crate) bookings: i64,
+    /// The scripts that ran, if not all of the job's did.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    only: Vec<String>,
+    #[serde(skip)]
+    counts_writes: bool,
     writes_per_second: f64,
     /// How long the arrivals that were never started had been due.
     backlog_seconds: f64,
+    longest_silence: Silence,
     writes: Spread,
     lookups: Spread,
     queries: BTreeMap<&'static str, Spread>,
@@ -78,7 +86,7 @@ pub struct Report {
     commit_to_answer: Spread,
     checks: Checks,
     /// The job's limits that did not hold.
-    missed: Vec<String>,
+    pub(crate) missed: Vec<String>,
     roles: BTreeMap<String, RoleUsage>,
     by_second: Vec<Second>,
 }
@@ -102,8 +110,11 @@ impl Report {
             connections: job.connections,
             analysts: job.analysts,
             bookings: run.bookings,
+            only: job.only.clone(),
+            counts_writes: run.mix.counted() == Kind::Write,
             writes_per_second: writes.count as f64 / seconds.max(1e-3),
             backlog_seconds: backlog.as_secs_f64(),
+            longest_silence: run.tally.break_silence(run.end),
             writes,
             lookups: spread(Kind::Lookup),
             queries: QUERIES
@@ -121,12 +132,28 @@ impl Report {
         report
     }
 
+    pub(crate) fn counted(&self) -> Spread {
+        if self.counts_writes { self.writes } else { self.lookups }
+    }
+
+    fn counted_name(&self) -> &'static str {
+        if self.counts_writes { "writes" } else { "lookups" }
+    }
+
+    /// Words to follow any figure that is not of the whole mix.
+    pub(crate) fn part(&self) -> String {
+        match self.only.join(", ") {
+            only if only.is_empty() => only,
+            only => format!(" (only {only}, which is not Kestrel's job)"),
+        }
+    }
+
     fn missed_limits(&self) -> Vec<String> {
         // A standby does not report a wait, so its readers' own is taken.
         let freshness =
             if self.freshness_wait.count > 0 { self.freshness_wait } else { self.commit_to_answer };
         let mut limits = vec![
-            ("writes p99".to_owned(), self.writes.p99_ms, 25.0),
+            (format!("{} p99", self.counted_name()), self.counted().p99_ms, 25.0),
             ("the backlog".to_owned(), self.backlog_seconds * 1e3, 1000.0),
             ("freshness p50".to_owned(), freshness.p50_ms, 100.0),
             ("freshness p99".to_owned(), freshness.p99_ms, 1000.0),
@@ -151,19 +178,12 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Report {
-            writes_per_second,
-            seconds,
-            connections,
-            analysts,
-            bookings,
-            seed,
-            checks,
-            ..
-        } = self;
+        let Report { seconds, connections, analysts, bookings, seed, checks, .. } = self;
+        let (counted, part) = (self.counted_name(), self.part());
+        let per_second = self.counted().count as f64 / seconds.max(1e-3);
         writeln!(
             f,
-            "{writes_per_second:.0} writes a second for {seconds} s: {connections} connections, {analysts} analysts, {bookings} bookings, seed {seed}"
+            "{per_second:.0} {counted} a second for {seconds} s{part}: {connections} connections, {analysts} analysts, {bookings} bookings, seed {seed}"
         )?;
 
         writeln!(
@@ -207,7 +227,7 @@ impl fmt::Display for Report {
             findings.examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
         }
         match self.missed.as_slice() {
-            [] => write!(f, "Every limit of the job held."),
+            [] => write!(f, "Every limit of the job held{part}."),
             missed => write!(f, "Limits missed: {}.", missed.join("; ")),
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use crate::endpoint::Rows;
 use crate::writers::Booking;
@@ -86,8 +87,17 @@ pub struct Checks {
     pub wrong: Findings,
 }
 
-#[derive(Default)]
+/// A time in which no write was acknowledged.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Silence {
+    from_second: f64,
+    seconds: f64,
+}
+
 pub struct Tally {
+    start: Instant,
+    /// The second of the last write, and the longest silence before it.
+    silence: Mutex<(f64, Silence)>,
     recent: Mutex<Latencies>,
     all: Mutex<Latencies>,
     checks: Mutex<Checks>,
@@ -96,7 +106,32 @@ pub struct Tally {
 }
 
 impl Tally {
+    pub fn new(start: Instant) -> Tally {
+        Tally {
+            start,
+            silence: Mutex::default(),
+            recent: Mutex::default(),
+            all: Mutex::default(),
+            checks: Mutex::default(),
+            bookings: Mutex::default(),
+        }
+    }
+
+    /// Ends the present silence at that time, and gives the longest so far.
+    pub fn break_silence(&self, at: Instant) -> Silence {
+        let second = (at - self.start).as_secs_f64();
+        let (last, longest) = &mut *self.silence.lock();
+        if second - *last > longest.seconds {
+            *longest = Silence { from_second: *last, seconds: second - *last };
+        }
+        *last = last.max(second);
+        *longest
+    }
+
     pub fn record(&self, kind: Kind, latency: Duration) {
+        if kind == Kind::Write {
+            self.break_silence(Instant::now());
+        }
         let microseconds = latency.as_micros() as u64;
         self.recent.lock().of(kind).record(microseconds).expect("the histogram grows as needed");
     }

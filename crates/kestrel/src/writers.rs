@@ -15,13 +15,8 @@ use crate::tally::Kind;
 
 macro_rules! script {
     ($name:literal) => {
-        include_str!(concat!("../../../bench/kestrel/", $name, ".pgbench"))
+        ($name, include_str!(concat!("../../../bench/kestrel/", $name, ".pgbench")))
     };
-}
-
-/// Of 120 transactions, 100 write.
-pub fn with_lookups(writes_per_second: u32) -> f64 {
-    f64::from(writes_per_second) * 1.2
 }
 
 /// What a booking's client knows of it. The database makes up the rest.
@@ -126,7 +121,10 @@ enum Effect {
     Reads,
 }
 
-const MIX: [(u32, Effect, &str); 6] = [
+/// A weight, and a script's name and text.
+type Share = (u32, Effect, (&'static str, &'static str));
+
+const MIX: [Share; 6] = [
     (35, Effect::Books, script!("book")),
     (15, Effect::Books, script!("book_stepwise")),
     (35, Effect::Writes, script!("reprice")),
@@ -135,18 +133,52 @@ const MIX: [(u32, Effect, &str); 6] = [
     (20, Effect::Reads, script!("lookup")),
 ];
 
+pub fn script_names() -> [&'static str; 6] {
+    MIX.map(|(.., (name, _))| name)
+}
+
+/// The scripts of one run.
+pub struct Mix(Vec<Share>);
+
+impl Mix {
+    /// All, unless some are named.
+    pub fn of(only: &[String]) -> Mix {
+        let is_wanted =
+            |(.., (name, _)): &Share| only.is_empty() || only.iter().any(|it| it == name);
+        Mix(MIX.into_iter().filter(is_wanted).collect())
+    }
+
+    /// What the run's rate counts.
+    pub fn counted(&self) -> Kind {
+        if self.0.iter().all(|(_, effect, _)| *effect == Effect::Reads) {
+            Kind::Lookup
+        } else {
+            Kind::Write
+        }
+    }
+
+    /// In the whole mix, 100 of 120 transactions write.
+    pub fn with_lookups(&self, rate: u32) -> f64 {
+        let weight = |(weight, ..): &Share| f64::from(*weight);
+        let all: f64 = self.0.iter().map(weight).sum();
+        let writes: f64 =
+            self.0.iter().filter(|(_, effect, _)| *effect != Effect::Reads).map(weight).sum();
+        f64::from(rate) * if writes > 0.0 { all / writes } else { 1.0 }
+    }
+}
+
 pub struct Writer {
     client: Client,
     scripts: Vec<(u32, Effect, Script)>,
 }
 
 impl Writer {
-    pub async fn prepare(client: Client) -> Result<Writer> {
-        let prepare = |(weight, effect, text)| {
+    pub async fn prepare(client: Client, mix: &Mix) -> Result<Writer> {
+        let prepare = |(weight, effect, (_, text)): Share| {
             let client = &client;
             async move { Script::prepare(client, text).await.map(|script| (weight, effect, script)) }
         };
-        let scripts = futures::future::try_join_all(MIX.map(prepare)).await?;
+        let scripts = futures::future::try_join_all(mix.0.iter().copied().map(prepare)).await?;
         Ok(Writer { client, scripts })
     }
 
@@ -177,9 +209,24 @@ impl Writer {
 
     async fn reconnect(run: &Run) -> Writer {
         loop {
-            if let Ok(writer) = Writer::prepare(run.oltp.reconnect().await).await {
+            if let Ok(writer) = Writer::prepare(run.oltp.reconnect().await, &run.mix).await {
                 return writer;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rate_counts_writes_if_there_are_any() {
+        let arrivals = |only: &[&str]| {
+            Mix::of(&Vec::from_iter(only.iter().map(|&name| name.to_owned()))).with_lookups(1000)
+        };
+        assert_eq!(arrivals(&[]), 1200.0);
+        assert_eq!(arrivals(&["cancel", "lookup"]), 3000.0);
+        assert_eq!([arrivals(&["book_stepwise"]), arrivals(&["lookup"])], [1000.0; 2]);
     }
 }

@@ -1,12 +1,17 @@
 //! `tidemark bench`: Kestrel's job, against this cluster or any PostgreSQL.
 
+use std::fmt::Display;
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use kestrel::{Job, LocalCluster, Target};
 use node::Role;
+use pageclient::PageClient;
+use serde::Serialize;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
-use crate::{interruption, output, progress, start_logging};
+use crate::{interruption, output, progress, start_logging, status};
 
 #[derive(Args)]
 pub struct BenchOptions {
@@ -18,6 +23,12 @@ pub struct BenchOptions {
     /// Send the analysts to this one [default: the same as --oltp]
     #[arg(long, value_name = "URL", requires = "oltp")]
     olap: Option<String>,
+    /// Find the highest rate that keeps every limit: trials that start from --rate, then a run of the whole --time
+    #[arg(long)]
+    search: bool,
+    /// The length of each trial
+    #[arg(long, requires = "search", default_value = "20s", value_parser = kestrel::parse_time)]
+    trial: Duration,
     /// End with one line of JSON
     #[arg(long)]
     json: bool,
@@ -55,13 +66,37 @@ pub async fn bench(dir: &ClusterDir, options: BenchOptions) -> Result<()> {
             }
         }
     };
-    let report = tokio::select! {
-        report = kestrel::run(&options.job, target, |line| progress(line)) => report?,
-        () = interruption()? => bail!("the run was interrupted"),
+    let run = async |job: &Job| kestrel::run(job, target.clone(), |line| progress(line)).await;
+    let run_afresh = async |job: &Job| {
+        if let Some(LocalCluster { config, .. }) = &target.cluster {
+            progress("Waiting for the object store to hold all that has been committed.");
+            PageClient::new(config)
+                .checkpoint(status::committed_position(config).await?, false)
+                .await?;
+        }
+        run(job).await
     };
-    output(format_args!("\n{report}"))?;
-    if options.json {
-        output(serde_json::to_string(&report)?)?;
+    let measuring = async {
+        if options.search {
+            let search =
+                kestrel::search(&options.job, options.trial, run_afresh, |line| progress(line))
+                    .await?;
+            conclude(&search, search.first_wrong_answer(), options.json)
+        } else {
+            let report = run(&options.job).await?;
+            conclude(&report, report.first_wrong_answer(), options.json)
+        }
+    };
+    tokio::select! {
+        outcome = measuring => outcome,
+        () = interruption()? => bail!("the run was interrupted"),
     }
-    report.first_wrong_answer().map_or(Ok(()), |wrong| bail!("{wrong}"))
+}
+
+fn conclude(report: &(impl Display + Serialize), wrong: Option<&str>, json: bool) -> Result<()> {
+    output(format_args!("\n{report}"))?;
+    if json {
+        output(serde_json::to_string(report)?)?;
+    }
+    wrong.map_or(Ok(()), |wrong| bail!("{wrong}"))
 }

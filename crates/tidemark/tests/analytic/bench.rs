@@ -6,8 +6,10 @@ use testkit::{Cluster, wait_until};
 const SMALL: &str =
     "bench --bookings 20000 --rate 300 --connections 8 --analysts 4 --query-rate 8 --json --time";
 
-async fn bench(cluster: &Cluster, time: &str) -> Result<String, String> {
-    cluster.try_tidemark(&SMALL.split(' ').chain([time]).collect::<Vec<_>>()).await
+async fn bench(cluster: &Cluster, time_and_more: &str) -> Result<String, String> {
+    cluster
+        .try_tidemark(&SMALL.split(' ').chain(time_and_more.split(' ')).collect::<Vec<_>>())
+        .await
 }
 
 #[tokio::test]
@@ -38,4 +40,17 @@ async fn an_acknowledged_booking_that_vanishes_fails_the_job() {
     let (outcome, ()) = tokio::join!(bench(&cluster, "10s"), meddling);
     let complaint = outcome.expect_err("a booking is missing");
     assert!(complaint.contains("1 acknowledged bookings are missing"), "{complaint}");
+}
+
+#[tokio::test]
+async fn a_part_of_the_mix_says_so_and_a_wrong_answer_ends_a_search() {
+    let cluster = Cluster::start().await;
+    let printed = bench(&cluster, "2s --only lookup").await.unwrap();
+    let report: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    assert!(report["writes"]["count"] == 0 && report["lookups"]["count"] != 0, "{printed}");
+    assert!(report["only"][0] == "lookup" && printed.contains("not Kestrel's job"), "{printed}");
+
+    crate::verify::drop_a_row(&cluster, "booking").await;
+    let complaint = bench(&cluster, "2s --search").await.expect_err("a row is missing");
+    assert_eq!(complaint.matches(" a second for ").count(), 1, "the search went on: {complaint}");
 }
