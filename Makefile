@@ -68,6 +68,12 @@ bench-images: build
 bench-job: build
 	target/release/bench-commit job $(or $(ARGS),--bookings 5000000 --rate 10000 --seconds 30)
 
+# About six minutes: Kestrel's writers flat out, on Tidemark and on PostgreSQL with two standbys, in turn.
+# ARGS="--delay-ms 0,1,2 --only book_stepwise --peer-cores 0-19/20-23/24-31".
+.PHONY: bench-closed-loop
+bench-closed-loop: build
+	target/release/bench-commit closed-loop $(ARGS)
+
 # Faults under load, with every history checked against docs/promises.md. See crates/chaos/README.md.
 .PHONY: chaos
 SEED ?= $(shell date +%s)
@@ -146,9 +152,16 @@ test-alerts:
 	promtool test rules crates/tidemark/tests/operating/alerts_test.yml
 
 # Kestrel's job at its peak, for ten minutes. ARGS picks failures and sizes: ARGS="none pauses --seconds 120".
+# scripts/plot-peak draws the reports that it leaves.
 .PHONY: bench-peak
 bench-peak: build
 	target/release/bench-peak $(ARGS)
+
+# Real schemas with any number of connections, twice the load that they bear, and 2,000 logins at once. About ten minutes.
+# ARGS picks parts, sizes and the server: ARGS="tpcc logins --connections 64,2000 --seconds 5 --peer".
+.PHONY: bench-overload
+bench-overload: build
+	target/release/bench-overload $(ARGS)
 
 # Large jobs beside Kestrel's, at half the rate that it holds. About 40 minutes.
 .PHONY: bench-beside

@@ -3,8 +3,7 @@
 use anyhow::{Context, Result};
 use serde_json::Value;
 
-use crate::peer::Peer;
-use crate::{Options, start_cluster};
+use crate::{Options, start_cluster, start_peer};
 
 /// Neither side pools, so both get the count at which the peer does best.
 const CONNECTIONS: &str = "128";
@@ -30,7 +29,7 @@ const END_QUERIES: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_activit
 
 pub async fn measure(options: &Options) -> Result<Vec<String>> {
     let cluster = start_cluster(&["--store-latency", "2s..5s"]).await;
-    let peer = Peer::start().await?;
+    let peer = start_peer().await?;
     let (oltp, olap) = (peer.url(), peer.standby_url());
     let (bookings, rate) = (options.bookings.to_string(), options.rate().to_string());
     let bench = async |target: &[&str], seconds: u64| -> Result<Value> {

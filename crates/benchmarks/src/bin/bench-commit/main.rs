@@ -2,6 +2,7 @@
 //!
 //! A wrong answer fails the run. A missed goal is only reported, since that depends on the machine.
 
+mod closed_loop;
 mod differences;
 mod failover;
 mod hot_row;
@@ -9,7 +10,6 @@ mod images;
 mod job;
 mod pages;
 mod pauses;
-mod peer;
 mod pgbench;
 mod skeletons;
 mod tables;
@@ -20,6 +20,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use benchmarks::{MEMORY, peer::Peer};
 use clap::{Parser, ValueEnum};
 use testkit::Cluster;
 
@@ -49,12 +50,16 @@ struct Options {
     /// The directory of Kestrel's schema and scripts
     #[arg(long, default_value = "bench/kestrel")]
     workload: PathBuf,
+    #[command(flatten)]
+    closed_loop: closed_loop::Choices,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Part {
     /// Against PostgreSQL with two standbys
     Throughput,
+    /// The same through `tidemark bench`, with any connections, delay and placement on cores
+    ClosedLoop,
     /// One row, with 1 ms added to acknowledgements
     HotRow,
     /// Each safekeeper in turn paused for 800 ms every 3 s
@@ -75,9 +80,7 @@ enum Part {
     Tables,
 }
 
-/// What Tidemark and the peer have in common.
-const SETTINGS: [&str; 4] =
-    ["shared_buffers=2GB", "wal_buffers=64MB", "maintenance_work_mem=512MB", "max_connections=500"];
+const CONNECTIONS_MAX: usize = 500;
 
 impl Options {
     fn rate(&self) -> usize {
@@ -97,6 +100,7 @@ async fn main() -> Result<()> {
     for part in parts {
         tables.push(match part {
             Part::Throughput => throughput::measure(&options).await?,
+            Part::ClosedLoop => closed_loop::measure(&options).await?,
             Part::HotRow => hot_row::measure(&options).await?,
             Part::Pauses => pauses::measure(&options).await?,
             Part::Differences => differences::measure(&options).await?,
@@ -116,8 +120,13 @@ async fn main() -> Result<()> {
 }
 
 async fn start_cluster(options: &[&str]) -> Cluster {
-    let settings = SETTINGS.into_iter().flat_map(|setting| ["--set", setting]);
+    let connections = format!("max_connections={CONNECTIONS_MAX}");
+    let settings = MEMORY.into_iter().chain([&*connections]).flat_map(|setting| ["--set", setting]);
     Cluster::start_with(&settings.chain(options.iter().copied()).collect::<Vec<_>>()).await
+}
+
+async fn start_peer() -> Result<Peer> {
+    Peer::start(CONNECTIONS_MAX, Duration::ZERO).await
 }
 
 fn cores() -> usize {

@@ -2,15 +2,14 @@
 
 use anyhow::Result;
 
-use crate::peer::Peer;
 use crate::workload::Database;
-use crate::{Options, median, spread, start_cluster, verdict};
+use crate::{Options, median, spread, start_cluster, start_peer, verdict};
 
 const CLIENTS: [usize; 2] = [16, 128];
 
 pub async fn measure(options: &Options) -> Result<Vec<String>> {
     let cluster = start_cluster(&[]).await;
-    let peer = Peer::start().await?;
+    let peer = start_peer().await?;
     let (gateway_url, peer_url) = (cluster.url(), peer.url());
     let direct_url = cluster.url_of(&cluster.leader().await.name);
     let mut databases = [

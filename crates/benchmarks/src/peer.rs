@@ -4,14 +4,17 @@
 //! for so much log that no checkpoint, and so no burst of full-page writes, falls into a run.
 
 use std::fs;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use node::Secret;
 use node::genesis::{self, InitOptions};
+use node::processes::Processes;
 use testkit::Ports;
 use testkit::stock::StockServer;
+use tokio::process::Command;
 
-use crate::SETTINGS;
+use crate::{MEMORY, delay};
 
 const USER: &str = "postgres";
 const DURABLE: &str = "
@@ -32,12 +35,19 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub async fn start() -> Result<Peer> {
+    /// The standbys' acknowledgements reach the primary `ack_delay` late.
+    pub async fn start(max_connections: usize, ack_delay: Duration) -> Result<Peer> {
         let (ports, password) = (Ports::reserve(), Secret::generate());
         let url_at =
             |port| format!("postgresql://{USER}:{}@127.0.0.1:{port}/postgres", password.reveal());
         let url = url_at(ports.base);
-        let common = format!("{DURABLE}\n{}", SETTINGS.join("\n"));
+        let common =
+            format!("{DURABLE}\n{}\nmax_connections = {max_connections}", MEMORY.join("\n"));
+        let source = url_at(if ack_delay.is_zero() {
+            ports.base
+        } else {
+            delay::relay(ports.base, ack_delay)?
+        });
 
         let genesis = genesis::create(USER, password.reveal(), &InitOptions::default())?;
         let mut primary = StockServer::new(USER)?.listening_on(ports.base);
@@ -54,7 +64,7 @@ impl Peer {
             let mut standby = StockServer::new(USER)?.listening_on(port);
             genesis::unpack(&genesis, &standby.data())?;
             fs::write(standby.data().join("standby.signal"), "")?;
-            let follow = format!("primary_conninfo = '{url}?application_name={name}'");
+            let follow = format!("primary_conninfo = '{source}?application_name={name}'");
             standby.start(&format!("{common}\n{follow}"), "SELECT true").await?;
             servers.push(standby);
         }
@@ -72,6 +82,22 @@ impl Peer {
     /// The standby that analysts use.
     pub fn standby_url(&self) -> String {
         self.standby_url.clone()
+    }
+
+    /// Binds the servers, and every process that they start, to cores as `taskset` lists them.
+    pub async fn place(&self, primary_cores: &str, standby_cores: &str) -> Result<()> {
+        for (server, cores) in
+            self.servers.iter().zip([primary_cores, standby_cores, standby_cores])
+        {
+            for process in Processes::scan().belonging_to(&[server.data().canonicalize()?]) {
+                let mut taskset = Command::new("taskset");
+                taskset.args(["--cpu-list", "--pid", cores, &process.pid.to_string()]);
+                if let Err(stderr) = testkit::try_run(&mut taskset).await {
+                    ensure!(!process.is_alive(), "cannot place the peer: {stderr}");
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A server that has run for a while reuses its log files. A new one has to fill each with zeros
