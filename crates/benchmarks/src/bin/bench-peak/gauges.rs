@@ -1,11 +1,14 @@
 //! What must level off, or stay bounded, while the job runs.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
+use futures::future::join_all;
 use node::{ClusterConfig, Role};
 use serde_json::Value;
 use testkit::{Cluster, try_connect};
+use tokio::process::Command;
 use tokio::time::{Instant, interval, timeout};
 
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -27,6 +30,14 @@ const METRICS: [(&str, Role, &str); 12] = [
     ("fetched_pages", Role::Primary, "tidemark_primary_fetched_pages_total"),
 ];
 
+/// Likewise the greatest among a role's nodes.
+const DISKS: [(&str, Role); 4] = [
+    ("disk_pageserver_bytes", Role::Pageserver),
+    ("disk_primary_bytes", Role::Primary),
+    ("disk_query_bytes", Role::Query),
+    ("disk_safekeeper_bytes", Role::Safekeeper),
+];
+
 /// Never ends. A gauge whose node is down is left out of its sample.
 pub async fn watch(cluster: &Cluster, samples: &mut Vec<Value>) {
     let (config, start, mut ticks) = (cluster.config(), Instant::now(), interval(INTERVAL));
@@ -44,6 +55,24 @@ pub async fn watch(cluster: &Cluster, samples: &mut Vec<Value>) {
                 }
             }
         }
+        for (name, role) in DISKS {
+            let sizes = config
+                .with_role(role)
+                .map(async |member| disk_bytes(&cluster.node_dir(&member.name)).await);
+            sample.extend(
+                join_all(sizes)
+                    .await
+                    .into_iter()
+                    .flatten()
+                    .reduce(f64::max)
+                    .map(|most| (name, most)),
+            );
+        }
+        sample.extend(
+            disk_bytes(&cluster.dir().join("bucket"))
+                .await
+                .map(|bytes| ("disk_bucket_bytes", bytes)),
+        );
         let survey = monitor::Survey::take(&config, &safekeepers, ANSWER_WITHIN).await;
         sample.extend(survey.columnar_lag.map(|lag| ("cut_age_seconds", lag.seconds)));
         let heap = timeout(ANSWER_WITHIN, hot_heap_bytes(cluster)).await.ok().flatten();
@@ -55,6 +84,12 @@ pub async fn watch(cluster: &Cluster, samples: &mut Vec<Value>) {
 async fn metrics_of(config: &ClusterConfig, member: &node::Member) -> Option<String> {
     let request = node::admin::request(config, member, Default::default(), "/metrics");
     request.timeout(ANSWER_WITHIN).send().await.ok()?.text().await.ok()
+}
+
+/// `du` fails if a file goes while it looks, and still gives the sum of the others.
+async fn disk_bytes(dir: &Path) -> Option<f64> {
+    let du = Command::new("du").args(["--summarize", "--block-size=1"]).arg(dir).output().await;
+    String::from_utf8_lossy(&du.ok()?.stdout).split('\t').next()?.parse().ok()
 }
 
 async fn hot_heap_bytes(cluster: &Cluster) -> Option<i64> {

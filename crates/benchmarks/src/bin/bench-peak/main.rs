@@ -3,6 +3,7 @@
 //! Every run leaves its report, each second's figures and the cluster's gauges in one JSON file.
 
 mod batch;
+mod failover;
 mod gauges;
 mod trouble;
 
@@ -108,5 +109,9 @@ async fn run(cluster: &Cluster, options: &Options, trouble: Trouble) -> Result<V
     let mut report: Value = serde_json::from_str(json)?;
     report["gauges"] = samples.into();
     report["beside"] = serde_json::to_value(findings)?;
+    if let (Trouble::KilledPrimary, Some(failover)) = (trouble, failover::Failover::of(&report)) {
+        println!("{}", failover.summary());
+        report["failover"] = serde_json::to_value(failover)?;
+    }
     Ok(report)
 }
