@@ -50,7 +50,7 @@ async fn a_part_of_the_mix_says_so_and_a_wrong_answer_ends_a_search() {
     assert!(report["writes"]["count"] == 0 && report["lookups"]["count"] != 0, "{printed}");
     assert!(report["only"][0] == "lookup" && printed.contains("not Kestrel's job"), "{printed}");
 
-    crate::verify::drop_a_row(&cluster, "booking").await;
-    let complaint = bench(&cluster, "2s --search").await.expect_err("a row is missing");
+    cluster.psql("DELETE FROM booking WHERE id = 5").await;
+    let complaint = bench(&cluster, "2s --search").await.expect_err("the audit fails");
     assert_eq!(complaint.matches(" a second for ").count(), 1, "the search went on: {complaint}");
 }
