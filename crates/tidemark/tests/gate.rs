@@ -1,4 +1,7 @@
 //! With two of three safekeepers frozen, no commit is acknowledged or seen, by any route.
+//!
+//! Each case runs twice. Straight to the primary, a reply waits in its backend. Through a gateway that
+//! pools every session, it waits in the gateway.
 
 use std::time::{Duration, Instant};
 
@@ -23,34 +26,76 @@ const SCHEMA: &str = "
 const INSERT: &str = "INSERT INTO t VALUES (1)";
 const ROWS: &str = "SELECT count(*) FROM t";
 
-/// Connections straight to the primary, made before the majority was lost.
+#[derive(Clone, Copy)]
+enum Route {
+    Direct,
+    Pooled,
+}
+
+macro_rules! by_both_routes {
+    ($($case:ident,)*) => {$(
+        mod $case {
+            use super::{Route, Scene};
+
+            #[tokio::test]
+            async fn direct() {
+                super::$case(Scene::new(Route::Direct).await).await
+            }
+
+            #[tokio::test]
+            async fn pooled() {
+                super::$case(Scene::new(Route::Pooled).await).await
+            }
+        }
+    )*};
+}
+
+by_both_routes! {
+    a_commit_is_held_and_its_client_told_that_the_outcome_is_unknown,
+    a_cancel_opens_no_hole,
+    a_terminate_opens_no_hole,
+    asynchronous_commit_opens_no_hole,
+    a_procedure_that_commits_opens_no_hole,
+    a_prepared_transaction_is_neither_acknowledged_nor_listed,
+    committing_a_prepared_transaction_opens_no_hole,
+    a_sequence_value_is_not_given_out_on_another_transactions_unsent_record,
+    a_notification_is_not_delivered,
+    killing_the_postmaster_opens_no_hole,
+    dblink_is_gated_too,
+    a_held_commit_is_acknowledged_when_the_majority_is_back_in_time,
+    a_frozen_supervisor_gives_errors_and_no_hang,
+    an_error_does_not_quote_a_sequence_value_that_no_majority_has,
+}
+
+/// Connections that were made before the majority was lost.
 struct Scene {
     cluster: Cluster,
+    url: String,
     writer: Client,
     watcher: Client,
     meddler: Client,
-    writer_pid: i32,
     postmaster: Pid,
 }
 
 impl Scene {
-    async fn new() -> Scene {
-        let cluster = Cluster::start().await;
+    async fn new(route: Route) -> Scene {
+        let cluster = match route {
+            Route::Direct => Cluster::start().await,
+            Route::Pooled => {
+                Cluster::start_with(&["--own-backends", "0", "--query-nodes", "0"]).await
+            }
+        };
         cluster.psql(SCHEMA).await;
         let leader = cluster.leader().await;
-        let url = cluster.url_of(&leader.name);
+        let url = match route {
+            Route::Direct => cluster.url_of(&leader.name),
+            Route::Pooled => cluster.url(),
+        };
         let (writer, watcher, meddler) =
             (connect(&url).await, connect(&url).await, connect(&url).await);
-        let writer_pid = writer.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
         let postmaster = cluster.status_of(&leader.name).await.postmaster_pid.unwrap();
-        Scene {
-            cluster,
-            writer,
-            watcher,
-            meddler,
-            writer_pid,
-            postmaster: Pid::from_raw(postmaster as i32),
-        }
+        let postmaster = Pid::from_raw(postmaster as i32);
+        Scene { cluster, url, writer, watcher, meddler, postmaster }
     }
 
     async fn lose_majority(&self) {
@@ -88,60 +133,48 @@ impl Scene {
         error.code().cloned()
     }
 
-    /// Signals the writer once its commit is visible inside PostgreSQL, and it is at the gate.
-    async fn signal_writer(&self, function: &str) {
-        let signal = format!("CALL await_row(); SELECT {function}({})", self.writer_pid);
-        self.meddler
-            .batch_execute(&signal)
-            .await
-            .expect_err("a reply that follows the commit got out");
+    /// Signals the writer once its commit is visible inside PostgreSQL, and its reply is held.
+    async fn signal_opens_no_hole(&self, function: &str) {
+        // From here on, a pooled session stays in this backend.
+        let pid: i32 = self.writer.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+        let signalling = async {
+            let signal = format!("CALL await_row(); SELECT {function}({pid})");
+            let outcome = self.meddler.batch_execute(&signal).await;
+            outcome.expect_err("a reply that follows the commit got out");
+        };
+        self.nothing_gets_out(INSERT, ROWS, signalling).await;
     }
 }
 
-#[tokio::test]
-async fn a_commit_is_held_and_its_client_told_that_the_outcome_is_unknown() {
-    let state = Scene::new().await.nothing_gets_out(INSERT, ROWS, async {}).await;
+async fn a_commit_is_held_and_its_client_told_that_the_outcome_is_unknown(scene: Scene) {
+    let state = scene.nothing_gets_out(INSERT, ROWS, async {}).await;
     assert_eq!(state, Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN));
 }
 
-#[tokio::test]
-async fn a_cancel_opens_no_hole() {
-    let scene = Scene::new().await;
-    scene.nothing_gets_out(INSERT, ROWS, scene.signal_writer("pg_cancel_backend")).await;
+async fn a_cancel_opens_no_hole(scene: Scene) {
+    scene.signal_opens_no_hole("pg_cancel_backend").await;
 }
 
-#[tokio::test]
-async fn a_terminate_opens_no_hole() {
-    let scene = Scene::new().await;
-    scene.nothing_gets_out(INSERT, ROWS, scene.signal_writer("pg_terminate_backend")).await;
+async fn a_terminate_opens_no_hole(scene: Scene) {
+    scene.signal_opens_no_hole("pg_terminate_backend").await;
 }
 
-#[tokio::test]
-async fn asynchronous_commit_opens_no_hole() {
-    let scene = Scene::new().await;
+async fn asynchronous_commit_opens_no_hole(scene: Scene) {
     scene.writer.batch_execute("SET synchronous_commit = off").await.unwrap();
     scene.nothing_gets_out(INSERT, ROWS, async {}).await;
 }
 
-#[tokio::test]
-async fn a_procedure_that_commits_opens_no_hole() {
-    let scene = Scene::new().await;
+async fn a_procedure_that_commits_opens_no_hole(scene: Scene) {
     scene.writer.batch_execute("SET synchronous_commit = off").await.unwrap();
     scene.nothing_gets_out("CALL commit_and_tell()", ROWS, async {}).await;
 }
 
-#[tokio::test]
-async fn a_prepared_transaction_is_neither_acknowledged_nor_listed() {
+async fn a_prepared_transaction_is_neither_acknowledged_nor_listed(scene: Scene) {
     let prepare = "BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'held'";
-    Scene::new()
-        .await
-        .nothing_gets_out(prepare, "SELECT count(*) FROM pg_prepared_xacts", async {})
-        .await;
+    scene.nothing_gets_out(prepare, "SELECT count(*) FROM pg_prepared_xacts", async {}).await;
 }
 
-#[tokio::test]
-async fn committing_a_prepared_transaction_opens_no_hole() {
-    let scene = Scene::new().await;
+async fn committing_a_prepared_transaction_opens_no_hole(scene: Scene) {
     scene
         .writer
         .batch_execute("BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'held'")
@@ -150,9 +183,7 @@ async fn committing_a_prepared_transaction_opens_no_hole() {
     scene.nothing_gets_out("COMMIT PREPARED 'held'", ROWS, async {}).await;
 }
 
-#[tokio::test]
-async fn a_sequence_value_is_not_given_out_on_another_transactions_unsent_record() {
-    let scene = Scene::new().await;
+async fn a_sequence_value_is_not_given_out_on_another_transactions_unsent_record(scene: Scene) {
     let log_it_and_linger = "SELECT pg_sleep(0.2); SELECT nextval('s'), pg_sleep(60)";
     let take_the_next =
         "DO $$ BEGIN WHILE pg_sequence_last_value('s') IS NULL LOOP END LOOP; END $$;
@@ -161,11 +192,8 @@ async fn a_sequence_value_is_not_given_out_on_another_transactions_unsent_record
     scene.nothing_gets_out(take_the_next, ROWS, lingering).await;
 }
 
-#[tokio::test]
-async fn a_notification_is_not_delivered() {
-    let scene = Scene::new().await;
-    let url = scene.cluster.url_of(&scene.cluster.leader().await.name);
-    let (listener, mut connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+async fn a_notification_is_not_delivered(scene: Scene) {
+    let (listener, mut connection) = tokio_postgres::connect(&scene.url, NoTls).await.unwrap();
     let heard = tokio::spawn(async move {
         let mut messages = stream::poll_fn(|context| connection.poll_message(context));
         while let Some(Ok(message)) = messages.next().await {
@@ -176,9 +204,7 @@ async fn a_notification_is_not_delivered() {
     scene.nothing_gets_out("NOTIFY news", ROWS, async { heard.await.unwrap() }).await;
 }
 
-#[tokio::test]
-async fn killing_the_postmaster_opens_no_hole() {
-    let scene = Scene::new().await;
+async fn killing_the_postmaster_opens_no_hole(scene: Scene) {
     let leader = scene.cluster.leader().await.name;
     let killing = async {
         let is_held = async || {
@@ -190,9 +216,7 @@ async fn killing_the_postmaster_opens_no_hole() {
     scene.nothing_gets_out(INSERT, ROWS, killing).await;
 }
 
-#[tokio::test]
-async fn dblink_is_gated_too() {
-    let scene = Scene::new().await;
+async fn dblink_is_gated_too(scene: Scene) {
     let outside = scene.cluster.prepare_another();
     outside.up(&[]).await;
     outside.psql("CREATE TABLE leaked (n int)").await;
@@ -206,9 +230,7 @@ async fn dblink_is_gated_too() {
     assert_eq!(outside.psql("SELECT count(*) FROM leaked").await, "0");
 }
 
-#[tokio::test]
-async fn a_held_commit_is_acknowledged_when_the_majority_is_back_in_time() {
-    let scene = Scene::new().await;
+async fn a_held_commit_is_acknowledged_when_the_majority_is_back_in_time(scene: Scene) {
     let leader = scene.cluster.leader().await.name;
     scene.lose_majority().await;
     let healing = async {
@@ -222,9 +244,7 @@ async fn a_held_commit_is_acknowledged_when_the_majority_is_back_in_time() {
     written.unwrap();
 }
 
-#[tokio::test]
-async fn a_frozen_supervisor_gives_errors_and_no_hang() {
-    let scene = Scene::new().await;
+async fn a_frozen_supervisor_gives_errors_and_no_hang(scene: Scene) {
     let supervisor = Pid::from_raw(scene.cluster.leader().await.pids[0] as i32);
     kill(supervisor, Signal::SIGSTOP).unwrap();
     let started = Instant::now();
@@ -232,9 +252,7 @@ async fn a_frozen_supervisor_gives_errors_and_no_hang() {
     assert!(started.elapsed() < ERROR_WITHIN, "the error took {:?}", started.elapsed());
 }
 
-#[tokio::test]
-async fn an_error_does_not_quote_a_sequence_value_that_no_majority_has() {
-    let scene = Scene::new().await;
+async fn an_error_does_not_quote_a_sequence_value_that_no_majority_has(scene: Scene) {
     let identity = "CREATE TABLE refusing (id int GENERATED ALWAYS AS IDENTITY CHECK (id < 0))";
     scene.cluster.psql(identity).await;
     scene.lose_majority().await;
