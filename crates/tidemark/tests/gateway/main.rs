@@ -1,8 +1,10 @@
 //! The gateway, and the security of every port.
 
+mod admission;
 mod conversations;
 mod following;
 mod generated;
+mod holding;
 mod pooling;
 mod raw;
 mod security;
@@ -10,7 +12,13 @@ mod signals;
 mod silence;
 mod stage;
 
+use futures::future::join_all;
+use node::{Member, NodeConfig};
 use testkit::Cluster;
+use tokio::process::{Child, Command};
+use tokio_postgres::Client;
+
+use crate::raw::Raw;
 
 /// Every session is pooled, and one transaction runs at a time, so that they all meet in few backends.
 const TIGHT: [&str; 4] = ["--own-backends", "0", "--pool-size", "1"];
@@ -21,4 +29,26 @@ fn sqlstate(error: &tokio_postgres::Error) -> &str {
 
 async fn gauge(cluster: &Cluster, name: &str) -> usize {
     cluster.metric("gateway-1", &format!("tidemark_gateway_{name}")).await as usize
+}
+
+async fn connect_many(cluster: &Cluster, count: usize) -> Vec<Client> {
+    let url = cluster.url();
+    join_all((0..count).map(|_| testkit::connect(&url))).await
+}
+
+async fn log_in(cluster: &Cluster, node: &str) -> Raw {
+    let config = cluster.config();
+    let (address, password) = (&config.member(node).unwrap().address, &config.postgres.password);
+    Raw::log_in_with(&config.tls, address, password.reveal(), &["user", "postgres"]).await.0
+}
+
+/// With an idea of `primary-1` that only the gateway has, such as a proxy's address.
+async fn restart_gateway_with(cluster: &Cluster, change: impl FnOnce(&mut Member)) -> Child {
+    let file = cluster.config_file("gateway-1");
+    let mut config = NodeConfig::load(&file).unwrap();
+    change(config.cluster.members.iter_mut().find(|it| it.name == "primary-1").unwrap());
+    cluster.stop_node("gateway-1").await;
+    std::fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
+    let mut gateway = Command::new(Cluster::binary());
+    gateway.args(["gateway", "--config"]).arg(file).kill_on_drop(true).spawn().unwrap()
 }

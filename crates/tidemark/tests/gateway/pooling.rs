@@ -4,15 +4,10 @@ use futures::future::join_all;
 use testkit::{Cluster, patiently, wait_until};
 use tokio_postgres::{Client, NoTls};
 
-use crate::{TIGHT, gauge, sqlstate};
+use crate::{TIGHT, connect_many, gauge, sqlstate};
 
 async fn start() -> Cluster {
     Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await
-}
-
-async fn connect_many(cluster: &Cluster, count: usize) -> Vec<Client> {
-    let url = cluster.url();
-    join_all((0..count).map(|_| testkit::connect(&url))).await
 }
 
 async fn wait_for_backends(cluster: &Cluster, event: &str, count: usize) {

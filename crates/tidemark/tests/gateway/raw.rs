@@ -1,12 +1,16 @@
 //! A client that sends exactly the messages that it is told to, and shows exactly what comes back.
 
+use futures::FutureExt;
+use node::{Stream, Tls};
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use testkit::patiently;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
+pub const SSL_REQUEST: &[u8] = b"\0\0\0\x08\x04\xd2\x16\x2f";
+
 pub struct Raw {
-    stream: BufReader<TcpStream>,
+    stream: BufReader<Stream>,
     /// As the server gave it at the login.
     pub process_id: i32,
 }
@@ -49,9 +53,24 @@ pub fn encode(short: &str) -> Vec<u8> {
 impl Raw {
     /// Also gives what the server said after the password.
     pub async fn log_in(address: &str, password: &str, parameters: &[&str]) -> (Raw, Vec<String>) {
-        let stream = BufReader::new(TcpStream::connect(address).await.unwrap());
+        Raw::log_in_with(&Tls::default(), address, password, parameters).await
+    }
+
+    /// Encrypted, if `tls` requires that.
+    pub async fn log_in_with(
+        tls: &Tls,
+        address: &str,
+        password: &str,
+        parameters: &[&str],
+    ) -> (Raw, Vec<String>) {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        socket.set_nodelay(true).unwrap();
+        if tls.is_required_on(&socket) {
+            socket.write_all(SSL_REQUEST).await.unwrap();
+            assert_eq!(socket.read_u8().await.unwrap(), b'S');
+        }
+        let stream = BufReader::new(tls.connect_node(socket).await.unwrap());
         let mut raw = Raw { stream, process_id: 0 };
-        raw.stream.get_ref().set_nodelay(true).unwrap();
         let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
         raw.send(&startup(parameters)).await;
         raw.receive().await.expect("an offer of SCRAM");
@@ -67,9 +86,15 @@ impl Raw {
 
     pub async fn send(&mut self, bytes: &[u8]) {
         let _ = self.stream.write_all(bytes).await;
+        let _ = self.stream.flush().await;
     }
 
-    async fn receive(&mut self) -> Option<(u8, Vec<u8>)> {
+    /// Whether neither a byte nor the end has arrived.
+    pub fn has_heard_nothing(&mut self) -> bool {
+        tokio::task::unconstrained(self.stream.fill_buf()).now_or_never().is_none()
+    }
+
+    pub async fn receive(&mut self) -> Option<(u8, Vec<u8>)> {
         let kind = patiently("a message", self.stream.read_u8()).await.ok()?;
         let mut body = vec![0; self.stream.read_u32().await.ok()? as usize - 4];
         self.stream.read_exact(&mut body).await.ok()?;

@@ -1,13 +1,10 @@
 //! Connections between the gateway and the primary that die without a word, while new ones work.
 
-use std::fs;
-
-use node::NodeConfig;
 use testkit::{Cluster, patiently};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use crate::sqlstate;
+use crate::{restart_gateway_with, sqlstate};
 
 /// Passes connections on until `deaths` changes. Those that are open then stay open, and carry nothing.
 async fn carry(listener: TcpListener, to: String, deaths: watch::Sender<()>) {
@@ -29,18 +26,17 @@ async fn a_dead_connection_ends_its_session_and_frees_its_locks_and_a_slow_one_d
     let options =
         ["--own-backends", "1", "--pool-size", "1", "--primaries", "1", "--query-nodes", "0"];
     let cluster = Cluster::start_with(&options).await;
-    let (file, deaths) = (cluster.config_file("gateway-1"), watch::Sender::new(()));
-    let mut config = NodeConfig::load(&file).unwrap();
-    let primary = config.cluster.members.iter_mut().find(|it| it.name == "primary-1").unwrap();
+    let deaths = watch::Sender::new(());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address =
-        std::mem::replace(&mut primary.address, listener.local_addr().unwrap().to_string());
-    tokio::spawn(carry(listener, address, deaths.clone()));
-    cluster.stop_node("gateway-1").await;
-    fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
-    let mut gateway = tokio::process::Command::new(Cluster::binary());
-    let _gateway =
-        gateway.args(["gateway", "--config"]).arg(file).kill_on_drop(true).spawn().unwrap();
+    let _gateway = restart_gateway_with(&cluster, |primary| {
+        let proxy = listener.local_addr().unwrap().to_string();
+        tokio::spawn(carry(
+            listener,
+            std::mem::replace(&mut primary.address, proxy),
+            deaths.clone(),
+        ));
+    })
+    .await;
 
     let own =
         testkit::wait_for("the gateway", async || testkit::try_connect(&cluster.url()).await.ok())

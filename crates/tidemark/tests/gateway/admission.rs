@@ -1,0 +1,112 @@
+//! Turns: no crowd keeps a short statement out, and a queue that moves does not make the pool grow.
+
+use futures::future::join_all;
+use testkit::{Cluster, connect, patiently, wait_until};
+use tokio::process::Command;
+use tokio_postgres::Client;
+
+use crate::raw::encode;
+use crate::{TIGHT, connect_many, gauge, log_in};
+
+/// With one turn. If each of them had it until the gateway's patience ran out, the last would be refused.
+const CROWD: usize = 40;
+
+/// While a crowd is in `statement`, which lasts until the end of a transaction that has locked `t`,
+/// a short statement gets through, and so does that transaction.
+async fn a_crowd_keeps_nobody_out(statement: &str) {
+    let cluster = Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await;
+    cluster.psql("CREATE TABLE t (); CREATE TABLE done ()").await;
+    let leader = cluster.leader().await.name;
+    // The crowd must not starve this cluster's other nodes, or those of other tests.
+    let postmaster = cluster.status_of(&leader).await.postmaster_pid.unwrap().to_string();
+    testkit::run(Command::new("renice").args(["-n", "19", "-p", &postmaster])).await;
+    let observer = connect(&cluster.url_of(&leader)).await;
+    let (holder, passer) = (cluster.connect().await, cluster.connect().await);
+    let crowd = connect_many(&cluster, CROWD).await;
+    holder.batch_execute("BEGIN; LOCK t").await.unwrap();
+
+    let crowding = join_all(crowd.iter().map(|client| client.batch_execute(statement)));
+    let passing = async {
+        let running = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = $1";
+        let have_all_asked = async || {
+            let running: i64 = observer.query_one(running, &[&statement]).await.unwrap().get(0);
+            running as usize + gauge(&cluster, "queued_sessions").await >= CROWD
+        };
+        wait_until("the crowd to ask", have_all_asked).await;
+        passer.batch_execute("SELECT 1").await.expect("a short statement was kept out");
+        let end = holder.batch_execute("INSERT INTO done DEFAULT VALUES; COMMIT").await;
+        end.expect("the lock's holder was kept out");
+    };
+    let (outcomes, ()) = patiently("everyone", async { tokio::join!(crowding, passing) }).await;
+    outcomes.into_iter().for_each(Result::unwrap);
+}
+
+#[tokio::test]
+async fn those_who_wait_for_a_lock_keep_nobody_out() {
+    a_crowd_keeps_nobody_out("TABLE t").await
+}
+
+#[tokio::test]
+async fn sleepers_keep_nobody_out() {
+    let sleep =
+        "DO $$ BEGIN WHILE NOT EXISTS (TABLE done) LOOP PERFORM pg_sleep(0.01); END LOOP; END $$";
+    a_crowd_keeps_nobody_out(sleep).await
+}
+
+#[tokio::test]
+async fn long_computations_keep_nobody_out() {
+    a_crowd_keeps_nobody_out("DO $$ BEGIN WHILE NOT EXISTS (TABLE done) LOOP END LOOP; END $$")
+        .await
+}
+
+/// Drivers that read through a cursor stop after a Flush, where the backend says no ReadyForQuery.
+#[tokio::test]
+async fn clients_that_pause_after_a_flush_keep_nobody_out() {
+    let cluster = Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await;
+    let passer = cluster.connect().await;
+    let mut crowd = join_all((0..CROWD).map(|_| log_in(&cluster, "gateway-1"))).await;
+    for session in &mut crowd {
+        let first_row = ["P _ SELECT generate_series(1, 2)", "B _", "E 1", "H"];
+        session.send(&first_row.map(encode).concat()).await;
+    }
+    crowd[0].until(b's', 1).await;
+    patiently("a turn", passer.batch_execute("SELECT 1"))
+        .await
+        .expect("a short statement was kept out");
+    for session in &mut crowd {
+        assert_eq!(session.query("SELECT 1").await.last().unwrap(), "Z I");
+    }
+}
+
+/// Every session takes one lock again and again. It changes hands every few milliseconds, but each
+/// waits much longer than that for it.
+async fn a_moving_queue_does_not_grow_the_pool(take_lock: &str) {
+    const SESSIONS: usize = 200;
+    const ROUNDS: usize = 8;
+    let options = ["--own-backends", "0", "--pool-size", "16", "--query-nodes", "0"];
+    let cluster = Cluster::start_with(&options).await;
+    cluster.psql("CREATE TABLE hot AS SELECT 0 AS n").await;
+    let clients = connect_many(&cluster, SESSIONS).await;
+
+    let transaction = format!("{take_lock}; SELECT pg_sleep(0.003)");
+    let work = async |client: &Client| {
+        for _ in 0..ROUNDS {
+            client.batch_execute(&transaction).await.unwrap();
+        }
+    };
+    patiently("the queue to pass", join_all(clients.iter().map(work))).await;
+    // Those that have fallen idle are kept for longer than the queue takes to drain.
+    let backends = gauge(&cluster, "backends").await;
+    assert!(backends <= SESSIONS / 2, "{backends} backends for {SESSIONS} sessions");
+}
+
+#[tokio::test]
+async fn a_hot_row_does_not_grow_the_pool() {
+    a_moving_queue_does_not_grow_the_pool("UPDATE hot SET n = n + 1").await
+}
+
+/// Unlike a row's, its waiters sleep until it is theirs.
+#[tokio::test]
+async fn nor_does_a_hot_advisory_lock() {
+    a_moving_queue_does_not_grow_the_pool("SELECT pg_advisory_xact_lock(1)").await
+}
