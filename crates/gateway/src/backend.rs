@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::BytesMut;
+use base::Lsn;
+use bytes::{Buf, BytesMut};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hmac::{Hmac, Mac};
@@ -14,11 +15,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::leader::Leader;
+use crate::leader::{self, Leader};
 use crate::link::{self, Link};
 use crate::luggage::{Furnishing, Identity, Report};
 use crate::metrics::{self, Counted};
 use crate::protocol::{self, CancelKey, End, HEADER_BYTES, Packet, violation};
+use crate::workers;
 
 /// The longest of a login's messages is the shim's report, with the session's settings.
 const GREETING_BYTES_MAX: usize = 1 << 20;
@@ -36,6 +38,9 @@ pub struct Dialer {
 
 pub struct Backend {
     pub link: Link,
+    /// What it has sent since the login, without the frames.
+    pub replies: BytesMut,
+    pub is_framed: bool,
     pub leader: Arc<Leader>,
     pub cancel_key: CancelKey,
     pub furnishing: Furnishing,
@@ -48,6 +53,13 @@ pub struct Backend {
     /// Whether it must not serve another session.
     pub is_spent: bool,
     _open: Counted,
+}
+
+/// What some frames have said, besides their bytes.
+#[derive(Default)]
+pub struct Arrival {
+    pub needed: Lsn,
+    pub is_parked: bool,
 }
 
 /// How a login ended.
@@ -95,7 +107,8 @@ impl Dialer {
         purpose: &str,
         startup: &Packet,
     ) -> io::Result<Backend> {
-        let ours = format!("{GATEWAY_PARAMETER}\0{purpose}\0");
+        let core = workers::core().map_or(-1, |core| core as i64);
+        let ours = format!("{GATEWAY_PARAMETER}\0{purpose}\0{GATEWAY_CORE_PARAMETER}\0{core}\0");
         let startup =
             Packet { code: startup.code, body: [ours.as_bytes(), &startup.body].concat() };
         let mut link = self.connect(leader).await?;
@@ -103,6 +116,10 @@ impl Dialer {
         let first = link.receive(GREETING_BYTES_MAX).await?;
         if protocol::is_error(&first, protocol::CANNOT_CONNECT_NOW) {
             return Err(io::Error::other("it is starting or stopping"));
+        }
+        let challenge = first[HEADER_BYTES..].strip_prefix(&GATEWAY_CHALLENGE.to_be_bytes());
+        if challenge.is_some_and(|it| !is_from(it, leader)) {
+            return Err(io::Error::other("it has begun another term"));
         }
         link.input = [first, link.input].iter().flatten().collect();
         metrics::BACKENDS_OPENED.inc();
@@ -124,6 +141,9 @@ impl Dialer {
                 body.split_first_chunk().map(|(code, it)| (u32::from_be_bytes(*code), it));
             match (message[0], request, &mut client) {
                 (b'R', Some((GATEWAY_CHALLENGE, challenge)), _) => {
+                    if !is_from(challenge, &backend.leader) {
+                        return Err(leader::none_leads());
+                    }
                     backend.link.send(&protocol::message(b'p', &self.prove(challenge))).await?
                 }
                 (b'R', Some((code @ (SASL | SASL_CONTINUE), _)), Some(client)) => {
@@ -140,7 +160,10 @@ impl Dialer {
                         body.try_into().map_err(|_| violation("a bad cancel key"))?
                 }
                 (MESSAGE_SESSION, ..) => report = Some(message),
-                (b'Z', ..) => return Ok(Welcome { report }),
+                (b'Z', ..) => {
+                    backend.is_framed = report.is_some();
+                    return Ok(Welcome { report });
+                }
                 (_, _, Some(client)) => client.output.extend_from_slice(&message),
                 (_, _, None) => {}
             }
@@ -177,10 +200,18 @@ impl Dialer {
     }
 }
 
+/// A backend's marks mean something only to the gate of its own term.
+fn is_from(challenge: &[u8], leader: &Leader) -> bool {
+    challenge
+        .starts_with([leader.epoch.0.into(), leader.term.0].map(u64::to_be_bytes).as_flattened())
+}
+
 impl Backend {
     pub fn new(link: Link, leader: &Leader) -> Backend {
         Backend {
             link,
+            replies: BytesMut::new(),
+            is_framed: false,
             leader: Arc::new(leader.clone()),
             cancel_key: CancelKey::default(),
             furnishing: Furnishing::default(),
@@ -189,6 +220,39 @@ impl Backend {
             has_unnamed: false,
             is_spent: false,
             _open: Counted::new(&metrics::BACKENDS),
+        }
+    }
+
+    /// Moves what has arrived to `replies`.
+    pub fn unframe(&mut self) -> io::Result<Arrival> {
+        let (input, mut arrival) = (&mut self.link.input, Arrival::default());
+        if !self.is_framed {
+            self.replies.extend_from_slice(input);
+            input.clear();
+        }
+        while let Some(mut header) = input.get(..FRAME_HEADER_BYTES) {
+            let (length, needed) = (header.get_u32() as usize, Lsn(header.get_u64()));
+            if length > FRAME_PAYLOAD_BYTES_MAX {
+                return Err(violation("the primary has sent a frame that is too long"));
+            }
+            let Some(payload) = input[FRAME_HEADER_BYTES..].get(..length) else { break };
+            self.replies.extend_from_slice(payload);
+            arrival.needed = arrival.needed.max(needed);
+            arrival.is_parked |= length == 0;
+            input.advance(FRAME_HEADER_BYTES + length);
+        }
+        Ok(arrival)
+    }
+
+    /// Whether it has neither said anything nor gone since its last visit.
+    pub fn is_silent(&mut self) -> bool {
+        self.replies.is_empty() && self.link.is_silent()
+    }
+
+    /// Returns when it has said something between visits, or has gone.
+    pub async fn until_heard(&mut self) {
+        if self.replies.is_empty() && self.link.input.is_empty() {
+            self.link.fill().await.ok();
         }
     }
 

@@ -4,7 +4,6 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
-use base::Term;
 use futures::FutureExt;
 use node::{Secret, Stream, Tls};
 use tokio::net::TcpStream;
@@ -30,7 +29,7 @@ pub fn session(mut opening: &[u8], greeting: &[u8], pieces: &[&[u8]]) -> Option<
     let runtime = runtime::Builder::new_current_thread().enable_io().build().expect("a runtime");
     let _entered = runtime.enter();
     let dialer = Arc::new(Dialer { tls: Tls::default(), key: Secret::new("key") });
-    let leader = Leader { name: String::new(), address: String::new(), term: Term(1) };
+    let leader = Leader::default();
     let (mut client, mut backend) = (link(opening), Backend::new(link(greeting), &leader));
     let welcome = runtime.block_on(dialer.log_in(&mut backend, Some(&mut client))).ok()?;
 

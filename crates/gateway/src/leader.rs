@@ -1,12 +1,15 @@
 //! Keeps track of which primary leads, by asking each of them over and over.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use base::Term;
+use base::{Epoch, Term};
 use futures::StreamExt;
 use node::{ClusterConfig, Member, Role, State};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::gate::Gate;
 use crate::protocol::{CANNOT_CONNECT_NOW, End};
 
 /// Clients are promised a primary or an error within 10 s.
@@ -23,19 +26,34 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// quorum to tell its clients so itself.
 const PATIENCE_ROUNDS: u32 = 7;
 
-/// One incarnation of a primary.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// One incarnation of a primary, for as long as the gateway follows it without a break.
+#[derive(Clone, Default)]
 pub struct Leader {
     pub name: String,
     pub address: String,
+    pub epoch: Epoch,
     pub term: Term,
+    pub gate: Arc<Gate>,
+}
+
+impl PartialEq for Leader {
+    fn eq(&self, other: &Leader) -> bool {
+        Arc::ptr_eq(&self.gate, &other.gate)
+    }
+}
+
+/// A primary's word that it leads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Claim {
+    name: String,
+    term: Term,
 }
 
 pub type LeaderWatch = watch::Receiver<Option<Leader>>;
 
 /// Starts following in the background.
-pub fn follow(cluster: ClusterConfig) -> LeaderWatch {
-    let (sender, receiver) = watch::channel(None);
+pub fn follow(cluster: ClusterConfig, gate_thread: Handle) -> LeaderWatch {
+    let (sender, receiver) = watch::channel(None::<Leader>);
     for primary in cluster.with_role(Role::Primary) {
         tokio::spawn(keep_calling(cluster.clone(), primary.clone()));
     }
@@ -48,24 +66,46 @@ pub fn follow(cluster: ClusterConfig) -> LeaderWatch {
         // blame the primary for the silence.
         let mut rounds = tokio::time::interval(ANSWER_WITHIN);
         rounds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut tracker = Tracker::default();
+        let (mut tracker, mut followed) = (Tracker::default(), None);
         loop {
             tokio::select! {
                 Some(claim) = claims.next() => tracker.hear(claim),
-                _ = rounds.tick() => tracker.tick(),
+                _ = rounds.tick() => {
+                    tracker.tick();
+                    // If it goes on claiming to lead, it gets a new gate.
+                    tracker.leader.take_if(|_| sender.borrow().as_ref().is_some_and(|it| it.gate.is_shut()));
+                }
             }
-            if *sender.borrow() != tracker.leader {
-                match &tracker.leader {
+            if followed != tracker.leader {
+                followed = tracker.leader.clone();
+                let leader = followed.clone().and_then(|it| it.follow(&cluster, &gate_thread));
+                match &leader {
                     Some(Leader { name, term, .. }) => {
                         tracing::info!("{name} leads in term {term}")
                     }
                     None => tracing::warn!("no primary leads"),
                 }
-                sender.send_replace(tracker.leader.clone());
+                if let Some(Leader { gate, .. }) = sender.send_replace(leader) {
+                    gate.shut();
+                }
             }
         }
     });
     receiver
+}
+
+impl Claim {
+    fn follow(self, cluster: &ClusterConfig, gate_thread: &Handle) -> Option<Leader> {
+        let (primary, gate) = (cluster.member(&self.name).ok()?, Arc::<Gate>::default());
+        gate_thread.spawn(gate.clone().follow(cluster.clone(), primary.clone(), self.term));
+        Some(Leader {
+            name: self.name,
+            address: primary.address.clone(),
+            epoch: cluster.epoch,
+            term: self.term,
+            gate,
+        })
+    }
 }
 
 /// A leader that no gateway calls gives way to a primary that one does.
@@ -86,26 +126,26 @@ pub fn none_leads() -> End {
 }
 
 /// Waits until this primary says that it leads.
-async fn next_claim(cluster: &ClusterConfig, primary: &Member) -> Leader {
+async fn next_claim(cluster: &ClusterConfig, primary: &Member) -> Claim {
     loop {
         tokio::time::sleep(ASK_EVERY).await;
         if let Ok(status) = node::admin::status_of(cluster, primary, ANSWER_WITHIN).await
             && let (State::Leading, Some(term)) = (status.state, status.term)
         {
-            return Leader { name: primary.name.clone(), address: primary.address.clone(), term };
+            return Claim { name: primary.name.clone(), term };
         }
     }
 }
 
 #[derive(Default)]
 struct Tracker {
-    leader: Option<Leader>,
+    leader: Option<Claim>,
     highest_term: Term,
     silent_rounds: u32,
 }
 
 impl Tracker {
-    fn hear(&mut self, claim: Leader) {
+    fn hear(&mut self, claim: Claim) {
         // A primary that was frozen may claim to lead until it finds out otherwise.
         if claim.term >= self.highest_term {
             *self = Tracker { highest_term: claim.term, leader: Some(claim), silent_rounds: 0 };
@@ -124,8 +164,8 @@ impl Tracker {
 mod tests {
     use super::*;
 
-    fn claim(term: u64) -> Leader {
-        Leader { name: format!("primary-{term}"), address: String::new(), term: Term(term) }
+    fn claim(term: u64) -> Claim {
+        Claim { name: format!("primary-{term}"), term: Term(term) }
     }
 
     #[test]

@@ -1,14 +1,15 @@
 //! One address for applications, which follows failover and shares a few backends among many sessions.
 //!
-//! The gateway adds no safety and needs none: it only passes on what a primary sent, and a primary
-//! sends nothing that is unsafe. A wrong idea of who leads costs time, never a right answer. The README
-//! beside this crate argues why sharing cannot be noticed.
+//! It only passes on what a primary sent, and holds that until the same primary's log is on a majority
+//! as far as the bytes are marked. A wrong idea of who leads costs time, never a right answer. The
+//! README beside this crate has that argument, and why sharing cannot be noticed.
 
 mod backend;
 mod cancel;
 mod control;
 #[doc(hidden)]
 pub mod fuzz;
+mod gate;
 mod leader;
 mod link;
 mod login;
@@ -19,6 +20,8 @@ mod protocol;
 mod relay;
 mod session;
 mod silence;
+mod turns;
+mod workers;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -31,13 +34,15 @@ use nix::sys::resource::{Resource, getrlimit};
 use node::lobby::Lobby;
 use node::{NodeConfig, Role, State, Status};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::runtime::{self, Handle};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::backend::Dialer;
 use crate::control::Control;
 use crate::leader::LeaderWatch;
 use crate::pool::Pool;
+use crate::turns::Turns;
+use crate::workers::Workers;
 
 const SESSIONS_MAX: u64 = 50_000;
 /// Connections beyond the sessions: those still to say what they want, and those being refused.
@@ -46,13 +51,10 @@ const NEWCOMER_STAY_MIN: Duration = Duration::from_secs(3);
 const LOGINS_MAX: usize = 256;
 /// Long enough for a client that opens many connections at once, and hashes its password for each.
 const LOGIN_STAY_MIN: Duration = Duration::from_secs(5);
-/// Chosen by measurement: journal 52.
-const TURNS_PER_CORE: usize = 4;
-const TURNS_MIN: usize = 32;
+/// For all the sessions that crowd at locks. It does not grow with the cores, since one row does not.
+const CROWD_TURNS: usize = 8;
 /// Every application server reconnects at once after a failover. The kernel may cap this.
 const LISTEN_BACKLOG: u32 = 16_384;
-/// More workers pass on fewer messages at each waking, and wait longer for a busy machine's cores.
-const CORES_PER_WORKER: usize = 8;
 
 /// What all sessions share.
 struct Gateway {
@@ -60,6 +62,7 @@ struct Gateway {
     dialer: Arc<Dialer>,
     sessions: Semaphore,
     own_backends: Semaphore,
+    crowd_turns: Turns,
     logins: Arc<Lobby>,
     cancels: cancel::Directory,
     control: Control,
@@ -76,13 +79,11 @@ impl Gateway {
 pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     let address = &config.me()?.address;
     let listener = listen(address).await.with_context(|| format!("cannot listen on {address}"))?;
-    let cores = std::thread::available_parallelism()?.get();
     let limits = &config.cluster.gateway;
-    let turns =
-        limits.pool_size.map_or((cores * TURNS_PER_CORE).max(TURNS_MIN), |it| it.get().into());
-    let workers = start_workers(cores.div_ceil(CORES_PER_WORKER).min(turns))
-        .context("cannot start the gateway's threads")?;
-    let leader = leader::follow(config.cluster.clone());
+    let no_threads = "cannot start the gateway's threads";
+    let Workers { handles: workers, turns_each } = Workers::start(&config).context(no_threads)?;
+    let gate_thread = workers::start_thread("gate", async {}).context(no_threads)?;
+    let leader = leader::follow(config.cluster.clone(), gate_thread);
 
     let known = leader.clone();
     let status = move || {
@@ -104,7 +105,11 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
         leaders: leader,
         dialer: Arc::new(Dialer::new(&config.cluster)),
         sessions: Semaphore::new(sessions_max as usize),
-        own_backends: Semaphore::new(limits.own_backends as usize),
+        own_backends: Semaphore::new(node::knob("own", limits.own_backends as i64) as usize),
+        crowd_turns: Turns::new(node::knob(
+            "crowd",
+            (turns_each * workers.len()).min(CROWD_TURNS) as i64,
+        ) as usize),
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
         cancels: cancel::Directory::new(place.unwrap_or_default()),
         control,
@@ -114,7 +119,7 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
 
     // A pool for each worker, since a backend's socket belongs to one poller.
     let start_pool = |worker: &Handle| {
-        let pool = Arc::new(Pool::new(gateway.dialer.clone(), turns.div_ceil(workers.len())));
+        let pool = Arc::new(Pool::new(gateway.dialer.clone(), turns_each));
         worker.spawn(pool.clone().keep_tidy());
         pool
     };
@@ -136,16 +141,4 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
-}
-
-/// Each worker is one thread with its own poller, so passing a message on never wakes another.
-fn start_workers(count: usize) -> io::Result<Vec<Handle>> {
-    let start = |_| {
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let handle = runtime.handle().clone();
-        let thread = std::thread::Builder::new().name("relay".to_owned());
-        thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-        Ok(handle)
-    };
-    (0..count).map(start).collect()
 }

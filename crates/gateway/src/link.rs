@@ -3,15 +3,19 @@
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
+use base::Lsn;
 use bytes::{Buf, BytesMut};
 use node::Stream;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 
+use crate::gate::{Gate, Mark, Marks, Shut};
+use crate::metrics;
 use crate::protocol::{self, Header};
 
 /// A read that fills its buffer doubles the next, so only bulk transfers take much memory.
@@ -33,12 +37,27 @@ pub struct Link {
     pub output: BytesMut,
     read_bytes: usize,
     is_unflushed: bool,
+    written_bytes: u64,
+    marks: Marks,
+    /// Where the stream ends, once a held reply has been lost.
+    last_offset: Option<u64>,
 }
 
 impl Link {
     pub fn new(stream: Stream) -> Link {
-        let (input, output) = Default::default();
-        Link { stream, input, output, read_bytes: READ_BYTES_MIN, is_unflushed: false }
+        let (input, output, is_unflushed, written_bytes, marks, last_offset) = Default::default();
+        let read_bytes = READ_BYTES_MIN;
+        Link { stream, input, output, read_bytes, is_unflushed, written_bytes, marks, last_offset }
+    }
+
+    /// Nothing that is added to the output from now on leaves before `gate` is open to `needed`.
+    pub fn hold(&mut self, gate: &Arc<Gate>, needed: Lsn, is_between_messages: bool) {
+        let offset = self.written_bytes + self.output.len() as u64;
+        self.marks.add(Mark { offset, is_between_messages, gate: gate.clone(), needed });
+    }
+
+    pub fn is_holding(&self) -> bool {
+        !self.marks.is_empty()
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -54,24 +73,53 @@ impl Link {
         Poll::Ready(if count == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
     }
 
-    /// Writes all the output.
+    /// Writes all the output. It is the only place that writes, so nothing gets round a hold.
     pub fn poll_drain(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        while !self.output.is_empty() {
-            let count = ready!(Pin::new(&mut self.stream).poll_write(context, &self.output))?;
+        let free_bytes = self.free_bytes(context);
+        let held_bytes = self.output.len() - free_bytes;
+        while self.output.len() > held_bytes {
+            let free = &self.output[..self.output.len() - held_bytes];
+            let count = ready!(Pin::new(&mut self.stream).poll_write(context, free))?;
             self.output.advance(count);
+            self.written_bytes += count as u64;
             self.is_unflushed = true;
         }
         if self.is_unflushed {
             ready!(Pin::new(&mut self.stream).poll_flush(context))?;
             self.is_unflushed = false;
         }
-        Poll::Ready(Ok(()))
+        match (self.last_offset, held_bytes) {
+            (Some(_), _) => Poll::Ready(Err(ErrorKind::ConnectionAborted.into())),
+            (None, 0) => Poll::Ready(Ok(())),
+            (None, _) => Poll::Pending,
+        }
+    }
+
+    /// How much of the output may leave. A reply that never may is replaced by an error.
+    fn free_bytes(&mut self, context: &Context) -> usize {
+        if let Some(offset) = self.last_offset {
+            return (offset - self.written_bytes) as usize;
+        }
+        let Some((mark, shut)) = self.marks.first_barrier(context) else {
+            return self.output.len();
+        };
+        let free_bytes = (mark.offset - self.written_bytes) as usize;
+        let Some(Shut) = shut else { return free_bytes };
+        metrics::CUT.inc();
+        self.output.truncate(free_bytes);
+        if mark.is_between_messages {
+            let text = "the primary was lost before this session's last reply was safe to send; \
+                        a transaction that was being committed either takes effect entirely or not at all";
+            self.output.extend_from_slice(&protocol::fatal(protocol::OUTCOME_UNKNOWN, text));
+        }
+        self.last_offset = Some(self.written_bytes + self.output.len() as u64);
+        self.output.len()
     }
 
     /// Tells the peer that no more will come, and lets it finish with what has.
     pub fn poll_shutdown(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        ready!(self.poll_drain(context))?;
-        Pin::new(&mut self.stream).poll_shutdown(context)
+        let drained = ready!(self.poll_drain(context));
+        Pin::new(&mut self.stream).poll_shutdown(context).map(|shut| drained.and(shut))
     }
 
     pub async fn fill(&mut self) -> io::Result<()> {
@@ -113,6 +161,57 @@ impl Link {
                 }
                 _ => self.fill().await?,
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fuzz::link;
+
+    fn drain(link: &mut Link) -> (u64, Poll<bool>) {
+        let outcome = link.poll_drain(&mut Context::from_waker(Waker::noop()));
+        (link.written_bytes, outcome.map(|it| it.is_ok()))
+    }
+
+    async fn holding(gate: &Arc<Gate>, marks: &[(u64, bool)]) -> Link {
+        let mut link = link(b"");
+        link.send(b"free").await.unwrap();
+        for &(needed, is_between_messages) in marks {
+            link.hold(gate, Lsn(needed), is_between_messages);
+            link.output.extend_from_slice(b"held");
+        }
+        link
+    }
+
+    #[tokio::test]
+    async fn bytes_leave_in_order_and_only_by_their_own_gate() {
+        let (gate, other) = (Arc::<Gate>::default(), Arc::<Gate>::default());
+        let mut link = holding(&gate, &[(10, true), (5, true), (20, false)]).await;
+        other.open(Lsn(100));
+        gate.open(Lsn(9));
+        assert_eq!(drain(&mut link), (4, Poll::Pending));
+        gate.open(Lsn(10));
+        assert_eq!(drain(&mut link), (12, Poll::Pending));
+        gate.open(Lsn(20));
+        gate.shut();
+        assert_eq!(drain(&mut link), (16, Poll::Ready(true)));
+    }
+
+    #[tokio::test]
+    async fn nothing_follows_a_lost_reply_but_an_error_between_messages() {
+        for is_between_messages in [true, false] {
+            let gate = Arc::<Gate>::default();
+            let mut link = holding(&gate, &[(10, true), (20, is_between_messages)]).await;
+            gate.open(Lsn(10));
+            gate.shut();
+            let (written_bytes, outcome) = drain(&mut link);
+            assert_eq!((written_bytes > 8, outcome), (is_between_messages, Poll::Ready(false)));
+
+            gate.open(Lsn(20));
+            link.output.extend_from_slice(b"more");
+            assert_eq!(drain(&mut link), (written_bytes, Poll::Ready(false)));
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use node::Stream;
 use node::lobby::Visitor;
-use shim::pooling::{GATEWAY_FOR_LOGIN, GATEWAY_FOR_ONE};
+use shim::pooling::GATEWAY_FOR_LOGIN;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -98,11 +98,9 @@ async fn run_session(
     visitor.admit();
     let _open = Counted::new(&metrics::SESSIONS);
     let own_backend = gateway.own_backends.try_acquire().ok();
-    let purpose = if own_backend.is_some() { GATEWAY_FOR_ONE } else { GATEWAY_FOR_LOGIN };
     let session = async {
-        let (backend, welcome) =
-            Box::pin(log_in(client, startup, purpose, visitor, gateway)).await?;
-        Session::run(client, backend, welcome, gateway, pool).await
+        let (backend, welcome) = Box::pin(log_in(client, startup, visitor, gateway)).await?;
+        Session::run(client, backend, welcome, own_backend.is_some(), gateway, pool).await
     };
     let Err(end) = session.await;
     end
@@ -111,7 +109,6 @@ async fn run_session(
 async fn log_in(
     client: &mut Link,
     startup: Packet,
-    purpose: &str,
     visitor: &Visitor,
     gateway: &Gateway,
 ) -> Result<(Backend, Welcome), End> {
@@ -128,7 +125,7 @@ async fn log_in(
     let place = gateway.logins.enter(visitor.address()).await;
     let deadline = Instant::now() + time_left;
     let login = async {
-        let reaching = reach_leader(gateway, purpose, &startup, &mut leaders);
+        let reaching = reach_leader(gateway, &startup, &mut leaders);
         let mut backend = timeout_at(deadline, reaching).await.map_err(too_late)?;
         drop(held);
         let leader = backend.leader.clone();
@@ -142,17 +139,14 @@ async fn log_in(
 }
 
 /// Until a primary's first message is passed on, the client cannot tell how many were tried.
-async fn reach_leader(
-    gateway: &Gateway,
-    purpose: &str,
-    startup: &Packet,
-    leaders: &mut LeaderWatch,
-) -> Backend {
+async fn reach_leader(gateway: &Gateway, startup: &Packet, leaders: &mut LeaderWatch) -> Backend {
     loop {
         let leader = leaders.borrow_and_update().clone();
         let attempt = async {
             if let Some(leader) = leader {
-                match first_of_tries(|| gateway.dialer.greet(&leader, purpose, startup)).await {
+                match first_of_tries(|| gateway.dialer.greet(&leader, GATEWAY_FOR_LOGIN, startup))
+                    .await
+                {
                     Ok(backend) => return Some(backend),
                     Err(error) => {
                         tracing::debug!("{} does not take a session: {error}", leader.name)

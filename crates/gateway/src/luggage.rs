@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shim::pooling::*;
 
 use crate::protocol::{self, HEADER_BYTES, ProcessId, RoleId, violation};
+use crate::turns::Crowding;
 
 type DefinitionId = [u8; DEFINITION_ID_BYTES];
 
@@ -128,6 +129,7 @@ pub struct Luggage {
     libraries: Vec<u8>,
     settings: Arc<[u8]>,
     pub likeness: Likeness,
+    pub crowding: Crowding,
     statements: Vec<u8>,
     definitions: Vec<Arc<Definition>>,
     sequences: Vec<u8>,
@@ -164,6 +166,7 @@ impl Luggage {
                 _ => {}
             }
         }
+        self.crowding.note(report.has(FLAG_CONTENDED));
         furnishing.warm_for = (!report.has(FLAG_MIXED)).then_some(self.likeness);
         Ok(())
     }

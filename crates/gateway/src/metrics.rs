@@ -9,6 +9,9 @@ pub static SESSIONS_MAX: LazyLock<IntGauge> =
     LazyLock::new(|| gauge("sessions_max", "The bound on open sessions"));
 pub static HELD: LazyLock<IntGauge> =
     LazyLock::new(|| gauge("held_sessions", "Sessions that wait for a primary"));
+pub static HELD_REPLIES: LazyLock<IntGauge> = LazyLock::new(|| {
+    gauge("held_replies", "Sessions whose reply waits for a majority of the safekeepers")
+});
 pub static QUEUED: LazyLock<IntGauge> =
     LazyLock::new(|| gauge("queued_sessions", "Sessions that wait for a turn or a backend"));
 pub static BACKENDS: LazyLock<IntGauge> = LazyLock::new(|| gauge("backends", "Open backends"));
@@ -17,6 +20,9 @@ pub static BACKENDS_OPENED: LazyLock<IntCounter> = LazyLock::new(|| {
 });
 pub static COLD_MOVES: LazyLock<IntCounter> = LazyLock::new(|| {
     counter("cold_moves_total", "Moves to a backend whose caches were filled under other settings")
+});
+pub static CROWD_VISITS: LazyLock<IntCounter> = LazyLock::new(|| {
+    counter("crowd_visits_total", "Visits of sessions that have lately been one of many at a lock")
 });
 pub static LONG_VISITS: LazyLock<IntGauge> = LazyLock::new(|| {
     gauge("long_visits", "Pooled sessions that have kept a backend beyond their turn")
@@ -29,10 +35,11 @@ pub static CUT: LazyLock<IntCounter> = LazyLock::new(|| {
 
 /// A series that appears only with its first event cannot be told from one that is misspelt.
 pub fn register() {
-    for gauge in [&SESSIONS, &SESSIONS_MAX, &HELD, &QUEUED, &BACKENDS, &LONG_VISITS] {
+    for gauge in [&SESSIONS, &SESSIONS_MAX, &HELD, &HELD_REPLIES, &QUEUED, &BACKENDS, &LONG_VISITS]
+    {
         LazyLock::force(gauge);
     }
-    for counter in [&BACKENDS_OPENED, &COLD_MOVES, &REFUSED, &CUT] {
+    for counter in [&BACKENDS_OPENED, &COLD_MOVES, &CROWD_VISITS, &REFUSED, &CUT] {
         LazyLock::force(counter);
     }
 }

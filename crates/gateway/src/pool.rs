@@ -1,8 +1,4 @@
-//! The backends that one worker's sessions share, and whose turn it is to use one.
-//!
-//! What is bounded is the number of turns, not of backends. A session takes a turn for each visit to
-//! a backend, in the order of asking. A visit that lasts gives up its turn and keeps its backend, so
-//! sessions that wait for locks, sleep or sit in transactions never hold up the others.
+//! The backends that one worker's sessions share. Their number is not bounded: that of turns is.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,16 +6,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::backend::{Backend, Dialer, first_of_tries};
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::luggage::{Definitions, Identity, Likeness};
-use crate::metrics::{self, Counted};
 use crate::protocol::{self, End};
+use crate::turns::Turns;
 
-/// A session that has had no backend for this long is ended.
+/// A session that has had its turn and no backend for this long is ended.
 const WAIT_MAX: Duration = Duration::from_secs(60);
 const IDLE_MAX: Duration = Duration::from_secs(10);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -29,8 +24,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 pub struct Pool {
     pub dialer: Arc<Dialer>,
     pub definitions: Mutex<Definitions>,
-    turns: Semaphore,
-    turn_count: usize,
+    pub turns: Turns,
     groups: Mutex<FxHashMap<Identity, Arc<Mutex<Group>>>>,
 }
 
@@ -53,12 +47,10 @@ pub struct Seat {
     is_visiting: bool,
 }
 
-pub type Turn<'a> = SemaphorePermit<'a>;
-
 impl Pool {
     pub fn new(dialer: Arc<Dialer>, turn_count: usize) -> Pool {
         let (definitions, groups) = Default::default();
-        Pool { dialer, definitions, turns: Semaphore::new(turn_count), turn_count, groups }
+        Pool { dialer, definitions, turns: Turns::new(turn_count), groups }
     }
 
     pub fn join(self: &Arc<Self>, identity: Identity) -> Seat {
@@ -76,7 +68,7 @@ impl Pool {
             self.definitions.lock().forget_unused();
             self.groups.lock().retain(|_, group| {
                 let mut group = group.lock();
-                group.idle.retain_mut(|(_, backend)| backend.link.is_silent());
+                group.idle.retain_mut(|(_, backend)| backend.is_silent());
                 let old = group.idle.iter().filter(|(since, _)| since.elapsed() > IDLE_MAX).count();
                 let kept = (group.idle.len() - old).max(1);
                 group.shrink_to(kept);
@@ -106,51 +98,29 @@ impl Group {
 }
 
 impl Seat {
-    /// Waits for a turn, and gets a backend of the primary that leads.
-    pub async fn visit<'a>(
+    /// Gets a backend of the primary that leads.
+    pub async fn visit(
         &mut self,
-        pool: &'a Pool,
         leaders: &mut LeaderWatch,
         likeness: Likeness,
-    ) -> Result<(Turn<'a>, Backend), End> {
-        // The usual case needs no timer.
-        if let Ok(turn) = pool.turns.try_acquire()
-            && let Some(backend) =
-                leaders.borrow().as_ref().and_then(|it| self.take_idle(it, likeness))
+    ) -> Result<Backend, End> {
+        if let Some(leader) = leaders.borrow().as_ref().filter(|it| !it.gate.is_shut())
+            && let Some(backend) = self.take_idle(leader, likeness)
         {
-            return Ok((turn, backend));
+            return Ok(backend);
         }
-
-        let (_waiting, started) = (Counted::new(&metrics::QUEUED), Instant::now());
-        let mut watch = leaders.clone();
-        let wait = async {
-            let turn = pool.turns.acquire().await.expect("it is never closed");
-            Ok((turn, self.take_or_open(leaders, likeness).await?))
-        };
-        let give_up = async {
-            sleep_until(started + leader::HOLD_MAX).await;
-            tokio::select! {
-                _ = watch.wait_for(Option::is_none) => leader::none_leads(),
-                () = sleep_until(started + WAIT_MAX) => {
-                    let text = "no backend has come free for a minute; the primary is overloaded, \
-                                or refuses new connections for this role and database";
-                    End::fatal(protocol::TOO_MANY_CONNECTIONS, text)
-                }
-            }
-        };
-        let outcome = tokio::select! {
-            biased;
-            outcome = wait => outcome,
-            end = give_up => Err(end),
-        };
-        outcome.inspect_err(|_| metrics::REFUSED.inc())
+        let text = "no backend has come free for a minute; the primary refuses new connections \
+                    for this role and database";
+        let backend = timeout(WAIT_MAX, self.take_or_open(leaders, likeness)).await;
+        backend.map_err(|_| End::fatal(protocol::TOO_MANY_CONNECTIONS, text))?
     }
 
     fn take_idle(&mut self, leader: &Leader, likeness: Likeness) -> Option<Backend> {
         let mut group = self.group.lock();
-        let mut idle = std::iter::from_fn(|| group.take_best(likeness, self.pool.turn_count));
+        let mut idle =
+            std::iter::from_fn(|| group.take_best(likeness, self.pool.turns.visits_max()));
         let backend = idle.find_map(|mut backend| {
-            (*backend.leader == *leader && backend.link.is_silent()).then_some(backend)
+            (*backend.leader == *leader && backend.is_silent()).then_some(backend)
         })?;
         group.visiting += 1;
         self.is_visiting = true;
@@ -165,7 +135,7 @@ impl Seat {
         let mut open_at = Instant::now();
         loop {
             let leader = leaders.borrow_and_update().clone();
-            let Some(leader) = leader else {
+            let Some(leader) = leader.filter(|it| !it.gate.is_shut()) else {
                 leaders.changed().await.map_err(|_| End::Quietly)?;
                 continue;
             };
@@ -199,7 +169,12 @@ impl Seat {
     }
 
     fn is_final(&self, refusal: &[u8]) -> bool {
-        let passing = [protocol::TOO_MANY_CONNECTIONS, protocol::ADMIN_SHUTDOWN, "57P02", "08007"];
+        let passing = [
+            protocol::TOO_MANY_CONNECTIONS,
+            protocol::ADMIN_SHUTDOWN,
+            "57P02",
+            protocol::OUTCOME_UNKNOWN,
+        ];
         !self.has_backend_left()
             && !passing.iter().any(|sqlstate| protocol::is_error(refusal, sqlstate))
     }
@@ -228,7 +203,7 @@ impl Seat {
         let was_visiting = std::mem::take(&mut self.is_visiting);
         group.visiting -= usize::from(was_visiting);
         // Every login brings a backend, and a crowd of them would bring far too many.
-        if backend.is_spent || (!was_visiting && group.idle.len() >= self.pool.turn_count) {
+        if backend.is_spent || (!was_visiting && group.idle.len() >= self.pool.turns.visits_max()) {
             return backend.retire();
         }
         group.idle.push_back((Instant::now(), backend));

@@ -19,6 +19,7 @@ pub const ADMIN_SHUTDOWN: &str = "57P01";
 pub const CANNOT_CONNECT_NOW: &str = "57P03";
 pub const CONNECTION_FAILURE: &str = "08006";
 pub const INVALID_AUTHORIZATION: &str = "28000";
+pub const OUTCOME_UNKNOWN: &str = "08007";
 pub const PROTOCOL_VIOLATION: &str = "08P01";
 pub const TOO_MANY_CONNECTIONS: &str = "53300";
 

@@ -6,17 +6,19 @@
 use std::io;
 use std::task::{Context, Poll};
 
+use base::Lsn;
 use bytes::{Buf, BytesMut};
 use shim::pooling::*;
 
-use crate::backend::Backend;
+use crate::backend::{Arrival, Backend};
 use crate::link::Link;
 use crate::luggage::{Luggage, Report};
 use crate::pool::Pool;
 use crate::protocol::{End, HEADER_BYTES, Header, violation};
 use crate::silence::{Debt, Wait};
+use crate::workers;
 
-/// Reading from one side stops while this much waits to be written to the other.
+/// Reading from one side stops while this much waits to be written to the other, held or not.
 const BACKLOG_BYTES_MAX: usize = 64 << 10;
 /// A session whose unnamed statement is longer stays where it is.
 const UNNAMED_BYTES_MAX: usize = 256 << 10;
@@ -26,8 +28,10 @@ const HEAD_BYTES: usize = 256;
 pub enum Event {
     /// The session may leave the backend.
     Idle,
-    /// The backend waits for the client inside a transaction, or no longer does.
+    /// The backend waits for the client, or no longer does.
     Waiting(bool),
+    /// The backend waits for something other than the primary's capacity.
+    Parked,
 }
 
 /// One visit of a session to a backend.
@@ -46,7 +50,11 @@ pub struct Relay<'a> {
     /// The count of messages after which the shim has let the session leave.
     may_leave_after: Option<u64>,
     has_long_unnamed: bool,
+    /// The backend has spoken before the visit began.
+    has_early_replies: bool,
+    is_ready_for_query: bool,
     is_waiting: bool,
+    is_parked: bool,
     has_client_ended: bool,
     has_backend_heard_all: bool,
 }
@@ -60,6 +68,7 @@ impl<'a> Relay<'a> {
         wait: &'a Wait,
     ) -> Relay<'a> {
         Relay {
+            has_early_replies: !backend.replies.is_empty() || !backend.link.input.is_empty(),
             client,
             backend,
             luggage,
@@ -71,7 +80,9 @@ impl<'a> Relay<'a> {
             reply_bytes_left: 0,
             may_leave_after: None,
             has_long_unnamed: false,
+            is_ready_for_query: false,
             is_waiting: false,
+            is_parked: false,
             has_client_ended: false,
             has_backend_heard_all: false,
         }
@@ -85,12 +96,12 @@ impl<'a> Relay<'a> {
     /// A backend's end is the session's, and its last words arrive even if the client is still
     /// sending. A client's end is passed on, so that what it has sent is carried out.
     pub fn poll(&mut self, context: &mut Context) -> Poll<Result<Event, End>> {
-        let was_waiting = self.is_waiting;
         loop {
             self.pass_requests().map_err(|error| self.cut(error.into()))?;
             let mut has_read = self.poll_requests(context);
-            if self.client.output.len() < BACKLOG_BYTES_MAX
-                && self.backend.link.poll_fill(context)?.is_ready()
+            if std::mem::take(&mut self.has_early_replies)
+                || self.client.output.len() < BACKLOG_BYTES_MAX
+                    && self.backend.link.poll_fill(context)?.is_ready()
             {
                 has_read = true;
                 self.progress += 1;
@@ -106,10 +117,19 @@ impl<'a> Relay<'a> {
             }
         }
         self.wait.set(self.waits_for_backend(), self.progress);
-        match self.is_waiting == was_waiting {
-            true => Poll::Pending,
-            false => Poll::Ready(Ok(Event::Waiting(self.is_waiting))),
+        let is_waiting = self.waits_for_client();
+        if std::mem::take(&mut self.is_parked) {
+            Poll::Ready(Ok(Event::Parked))
+        } else if std::mem::replace(&mut self.is_waiting, is_waiting) != is_waiting {
+            Poll::Ready(Ok(Event::Waiting(is_waiting)))
+        } else {
+            Poll::Pending
         }
+    }
+
+    fn waits_for_client(&self) -> bool {
+        (self.is_ready_for_query && !self.debt.is_owed())
+            || self.client.output.len() >= BACKLOG_BYTES_MAX
     }
 
     fn waits_for_backend(&self) -> bool {
@@ -174,14 +194,19 @@ impl<'a> Relay<'a> {
             self.backend.messages_sent += 1;
             self.debt.note_request(header.kind);
             self.request_bytes_left = header.bytes;
-            self.is_waiting = false;
+            self.is_ready_for_query = false;
         }
     }
 
     /// Returns whether the session may leave.
     pub fn pass_replies(&mut self) -> io::Result<bool> {
+        let Arrival { needed, is_parked } = self.backend.unframe()?;
+        self.is_parked |= is_parked;
+        if needed > Lsn::ZERO {
+            self.client.hold(&self.backend.leader.gate, needed, self.reply_bytes_left == 0);
+        }
         loop {
-            let (input, output) = (&mut self.backend.link.input, &mut self.client.output);
+            let (input, output) = (&mut self.backend.replies, &mut self.client.output);
             pass(input, output, &mut self.reply_bytes_left);
             let Some(header) = Header::read(input)? else { return Ok(false) };
             if header.kind == b'A' {
@@ -203,7 +228,8 @@ impl<'a> Relay<'a> {
                 output.extend_from_slice(message);
                 input.advance(header.bytes);
                 self.debt.note_reply(header.kind);
-                self.is_waiting = true;
+                self.is_ready_for_query = true;
+                workers::note_request();
                 if self.may_leave_after.take() == Some(self.backend.messages_sent) {
                     return Ok(true);
                 }
@@ -243,7 +269,6 @@ fn uses_unnamed(kind: u8, body: &[u8]) -> bool {
 mod tests {
     use std::sync::Arc;
 
-    use base::Term;
     use node::{Secret, Tls};
 
     use super::*;
@@ -262,13 +287,13 @@ mod tests {
         let boundaries = [0, parsed.len(), parsed.len() + ready.len(), for_client.len()];
 
         let pool = Pool::new(Arc::new(Dialer { tls: Tls::default(), key: Secret::new("key") }), 1);
-        let leader = Leader { name: String::new(), address: String::new(), term: Term(1) };
+        let leader = Leader::default();
         let (mut client, mut backend) = (link(b""), Backend::new(link(b""), &leader));
         let (mut luggage, wait) = Default::default();
         for first in 0..=stream.len() {
             for second in first..=stream.len() {
                 client.output.clear();
-                backend.link.input.clear();
+                backend.replies.clear();
                 let mut relay = Relay::new(&mut client, &mut backend, &mut luggage, &pool, &wait);
                 for piece in [&stream[..first], &stream[first..second]] {
                     relay.backend.link.input.extend_from_slice(piece);

@@ -7,24 +7,25 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until, timeout};
+use futures::FutureExt;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backend::{Backend, Welcome};
 use crate::cancel::{Naming, Request};
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::link::Link;
 use crate::luggage::{Luggage, Report};
-use crate::pool::{Pool, Turn};
+use crate::pool::Pool;
 use crate::protocol::{self, End, ProcessId};
 use crate::relay::{Event, Relay};
 use crate::silence::Wait;
+use crate::turns::Turn;
 use crate::{Gateway, cancel, metrics};
 
-/// A visit keeps its turn for this long. Shorter, and a busy primary would be sent more work for
-/// being slow. Longer, and the pool would be slow to grow when all its backends are blocked.
-const TURN_MAX: Duration = Duration::from_millis(100);
-/// A backend that waits for its client uses no core, so that is put up with for less long.
-const TURN_WAITING_MAX: Duration = Duration::from_millis(20);
+/// How often a visit is looked at. One that has waited so long for its client is parked.
+const REVIEW_EVERY: Duration = Duration::from_millis(20);
+/// In a crowd it is usual to wait for a transaction of many statements, and that is not being parked.
+const CROWD_PARKS_AFTER: Duration = Duration::from_millis(200);
 /// PostgreSQL ignores a cancel that overtakes its statement, as one that has queued with it could.
 const CANCEL_NOT_BEFORE: Duration = Duration::from_millis(20);
 
@@ -38,18 +39,19 @@ pub struct Session<'a> {
     is_terminated: bool,
 }
 
-impl Session<'_> {
+impl<'a> Session<'a> {
     pub async fn run(
         client: &mut Link,
         mut backend: Backend,
         welcome: Welcome,
+        keeps_backend: bool,
         gateway: &Gateway,
         pool: &Arc<Pool>,
     ) -> Result<Infallible, End> {
         let report = welcome.report.as_deref().map(Report::parse).transpose()?;
         let cancels = gateway.cancels.enter(match &report {
-            Some(report) => Naming::Pooled(report.identity()?.role()),
-            None => Naming::Own(ProcessId::of(backend.cancel_key)),
+            Some(report) if !keeps_backend => Naming::Pooled(report.identity()?.role()),
+            _ => Naming::Own(ProcessId::of(backend.cancel_key)),
         });
         client.output.extend_from_slice(&protocol::message(b'K', &cancels.key));
         client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
@@ -63,6 +65,9 @@ impl Session<'_> {
         };
 
         session.luggage.pack(&report, &mut backend.furnishing, &pool.definitions)?;
+        if keeps_backend {
+            return session.stay_in(backend).await;
+        }
         let mut seat = pool.join(report.identity()?);
         let mut visit = (gateway.next_session_number(), 0);
         let mut turn = None;
@@ -72,10 +77,11 @@ impl Session<'_> {
             drop(turn);
             session.await_request().await?;
 
-            let taken;
-            (taken, backend) =
-                seat.visit(pool, &mut session.leaders, session.luggage.likeness).await?;
-            turn = Some(taken);
+            let admission = async {
+                let turn = session.take_turn().await;
+                Ok((Some(turn), seat.visit(&mut session.leaders, session.luggage.likeness).await?))
+            };
+            (turn, backend) = queue(gateway, admission).await?;
             if backend.last_visit != Some(visit) {
                 if backend.furnishing.warm_for != Some(session.luggage.likeness) {
                     metrics::COLD_MOVES.inc();
@@ -87,6 +93,40 @@ impl Session<'_> {
             visit.1 += 1;
             session.visit(&mut backend, &mut turn).await?;
         }
+    }
+
+    /// A session with a backend of its own takes turns like any other.
+    async fn stay_in(mut self, mut backend: Backend) -> Result<Infallible, End> {
+        let (leader, mut leaders) = (backend.leader.clone(), self.leaders.clone());
+        loop {
+            let request = tokio::select! {
+                biased;
+                outcome = self.await_request() => Some(outcome),
+                () = backend.until_heard() => None,
+                () = leader::replaced(&leader, &mut leaders) => None,
+            };
+            let mut turn = match request {
+                Some(Ok(())) => Some(queue(self.gateway, self.take_turn().map(Ok)).await?),
+                Some(Err(end)) => {
+                    backend.retire();
+                    return Err(end);
+                }
+                None => None,
+            };
+            self.visit(&mut backend, &mut turn).await?;
+        }
+    }
+
+    async fn take_turn(&mut self) -> Turn<'a> {
+        let crowding = &mut self.luggage.crowding;
+        if !crowding.is_expected() {
+            let turn = self.pool.turns.take().await;
+            if !self.pool.turns.presume(crowding) {
+                return turn;
+            }
+        }
+        metrics::CROWD_VISITS.inc();
+        self.gateway.crowd_turns.take().await
     }
 
     /// Sends the last reply, and waits without a backend.
@@ -125,50 +165,86 @@ impl Session<'_> {
         turn: &mut Option<Turn<'_>>,
     ) -> Result<(), End> {
         let (leader, key, started) = (backend.leader.clone(), backend.cancel_key, Instant::now());
+        let is_in_crowd = self.luggage.crowding.is_expected();
         let wait = Wait::default();
         let mut relay = Relay::new(self.client, backend, &mut self.luggage, self.pool, &wait);
         let mut dead = pin!(wait.until_dead(&self.gateway.control, &leader, key));
-        let mut turn_end = pin!(sleep_until(started + TURN_MAX));
+        let mut review = pin!(sleep_until(started + REVIEW_EVERY));
         let mut replaced = pin!(leader::replaced(&leader, &mut self.leaders));
-        let mut cancel = None;
-        let mut _without_turn = None;
+        let (mut cancel, mut parks_at, mut is_long) = (None, None, turn.is_none());
         loop {
             tokio::select! {
-                biased;
-                event = poll_fn(|context| relay.poll(context)) => match event? {
-                    Event::Idle => return Ok(()),
-                    Event::Waiting(_) if turn.is_none() => {}
-                    Event::Waiting(true) => {
-                        let end = (Instant::now() + TURN_WAITING_MAX).min(started + TURN_MAX);
-                        turn_end.as_mut().reset(end)
-                    }
-                    Event::Waiting(false) => turn_end.as_mut().reset(started + TURN_MAX),
-                },
-                () = &mut turn_end, if turn.is_some() => {
-                    *turn = None;
-                    _without_turn = Some(metrics::Counted::new(&metrics::LONG_VISITS));
-                }
-                request = self.cancels.requests.recv(), if cancel.is_none() => match request {
-                    Some(Request::Terminate(asker)) => {
-                        (self.is_terminated, relay.backend.is_spent) = (true, true);
-                        let _ = asker.send(ProcessId::of(key));
-                    }
-                    Some(Request::Cancel(asker)) => cancel = Some(asker),
-                    None => {}
-                },
-                () = async { sleep_until(started + CANCEL_NOT_BEFORE).await }, if cancel.is_some() => {
-                    let cancelling = Box::pin(self.gateway.dialer.cancel(&leader, key));
-                    // If we do not know that it has arrived, it may arrive at any time.
-                    relay.backend.is_spent |=
-                        !matches!(timeout(leader::HOLD_MAX, cancelling).await, Ok(Ok(())));
-                    cancel = None;
-                }
-                // A visit that is over within its turn needs no timer for this.
-                () = &mut dead, if turn.is_none() => return Err(relay.cut(lost(&leader, "has gone silent"))),
-                () = &mut replaced => return Err(relay.cut(lost(&leader, "no longer leads"))),
+                            biased;
+                            event = poll_fn(|context| relay.poll(context)) => match (event?, &mut *turn) {
+                                (Event::Idle, turn) => {
+             turn.iter().for_each(|turn| turn.note_outcome(self.luggage.crowding));
+             return Ok(());
             }
+                                (_, None) => {}
+                                (Event::Parked, Some(turn)) if !is_in_crowd => {
+                                    turn.park();
+                                    is_long = true;
+                                }
+                                (Event::Parked, Some(_)) => {
+                                    parks_at.get_or_insert(Instant::now() + CROWD_PARKS_AFTER);
+                                }
+                                (Event::Waiting(is_waiting), Some(turn)) => {
+                                    parks_at = is_waiting.then(|| Instant::now() + REVIEW_EVERY);
+                                    turn.set_working(!is_waiting);
+                                }
+                            },
+                            () = &mut review, if turn.as_ref().is_some_and(|it| !it.is_parked()) => {
+                                let (now, turn) = (Instant::now(), turn.as_mut().expect("it has one"));
+                                match &mut parks_at {
+                                    // A client cannot be blamed while its reply is held: the primary is slow.
+                                    Some(at) if relay.client.is_holding() => *at = now + REVIEW_EVERY,
+                                    Some(at) if now >= *at => turn.park(),
+                                    _ => {}
+                                }
+                                turn.note_age(now - started);
+                                review.as_mut().reset(now + REVIEW_EVERY);
+                                is_long = true;
+                            }
+                            request = self.cancels.requests.recv(), if cancel.is_none() => match request {
+                                Some(Request::Terminate(asker)) => {
+                                    (self.is_terminated, relay.backend.is_spent) = (true, true);
+                                    let _ = asker.send(ProcessId::of(key));
+                                }
+                                Some(Request::Cancel(asker)) => cancel = Some(asker),
+                                None => {}
+                            },
+                            () = async { sleep_until(started + CANCEL_NOT_BEFORE).await }, if cancel.is_some() => {
+                                let cancelling = Box::pin(self.gateway.dialer.cancel(&leader, key));
+                                // If we do not know that it has arrived, it may arrive at any time.
+                                relay.backend.is_spent |=
+                                    !matches!(timeout(leader::HOLD_MAX, cancelling).await, Ok(Ok(())));
+                                cancel = None;
+                            }
+                            // A short visit needs no timer for this.
+                            () = &mut dead, if is_long => return Err(relay.cut(lost(&leader, "has gone silent"))),
+                            () = &mut replaced => return Err(relay.cut(lost(&leader, "no longer leads"))),
+                        }
         }
     }
+}
+
+/// Waits for a visit to begin, unless no primary leads for too long. The usual case needs no timer.
+async fn queue<T>(
+    gateway: &Gateway,
+    admission: impl Future<Output = Result<T, End>>,
+) -> Result<T, End> {
+    let give_up = async {
+        let _waiting = metrics::Counted::new(&metrics::QUEUED);
+        sleep(leader::HOLD_MAX).await;
+        let _ = gateway.leaders.clone().wait_for(Option::is_none).await;
+        leader::none_leads()
+    };
+    let outcome = tokio::select! {
+        biased;
+        outcome = admission => outcome,
+        end = give_up => Err(end),
+    };
+    outcome.inspect_err(|_| metrics::REFUSED.inc())
 }
 
 fn lost(leader: &Leader, how: &str) -> End {

@@ -14,9 +14,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use base::{ClusterId, Epoch, Lsn, Term};
+use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
+use tokio::io::{AsyncRead, AsyncWrite};
 use wire::lobby::Visitor;
 use wire::{Secret, Tls};
 
@@ -187,6 +189,34 @@ pub fn request(
     });
     let url = http::url(&cluster.tls, &member.admin_address, path);
     client.request(method, url).bearer_auth(token(cluster).reveal())
+}
+
+/// Asks a member for a stream of bytes, on a connection of its own that the caller's runtime polls.
+pub async fn open_stream(
+    cluster: &ClusterConfig,
+    member: &Member,
+    path: &str,
+) -> Result<impl AsyncRead + Unpin + use<>> {
+    let url = http::url(&cluster.tls, &member.admin_address, path);
+    let request = http::client(&cluster.tls).build()?.get(url).bearer_auth(token(cluster).reveal());
+    Ok(request.headers(upgrade_headers()).send().await?.upgrade().await?)
+}
+
+/// The answer to [`open_stream`], and the stream that there will be once it has been sent.
+pub fn accept_stream(
+    request: Request,
+) -> (Response, impl Future<Output = Result<impl AsyncWrite + Unpin>>) {
+    let upgrade = hyper::upgrade::on(request);
+    let answer = (StatusCode::SWITCHING_PROTOCOLS, upgrade_headers()).into_response();
+    (answer, async { Ok(TokioIo::new(upgrade.await?)) })
+}
+
+fn upgrade_headers() -> header::HeaderMap {
+    let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, "tidemark")];
+    headers
+        .map(|(name, value)| (name, header::HeaderValue::from_static(value)))
+        .into_iter()
+        .collect()
 }
 
 /// For load balancers and supervisors, which need no token. A node is well if it serves with no problem.

@@ -63,7 +63,7 @@ where
             });
             let mut server = http1::Builder::new();
             server.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX);
-            let connection = server.serve_connection(stream, answer);
+            let connection = server.serve_connection(stream, answer).with_upgrades();
             if let Err(error) = connection.await {
                 tracing::debug!("a connection ended early: {error}");
             }

@@ -4,6 +4,7 @@ pub mod admin;
 pub mod bucket;
 pub mod clock;
 pub mod config;
+pub mod disk;
 pub mod genesis;
 pub mod http;
 pub mod logs;
@@ -17,3 +18,11 @@ pub mod worker;
 pub use admin::{State, Status};
 pub use config::{ClusterConfig, Member, NodeConfig, Role};
 pub use wire::{Secret, Stream, Tls, lobby, tls};
+
+pub fn knob(name: &str, fallback: i64) -> i64 {
+    // KNOB
+    std::fs::read_to_string(format!("/dev/shm/knobs/{name}"))
+        .ok()
+        .and_then(|it| it.trim().parse().ok())
+        .unwrap_or(fallback)
+}

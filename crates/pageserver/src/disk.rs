@@ -243,7 +243,7 @@ impl Disk {
 
 /// Gives a file its name once its contents are on disk.
 pub fn persist(file: NamedTempFile, path: &Path) -> io::Result<()> {
-    file.as_file().sync_all()?;
+    node::disk::sync_in_pieces(file.as_file())?;
     file.persist(path)?;
     Ok(())
 }

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::directory::Directory;
+use crate::herald::Herald;
 use crate::server::{Server, StartError};
 use crate::settings::Settings;
 use crate::succession::Succession;
@@ -43,6 +44,7 @@ pub struct Supervisor {
     pages: PageClient,
     throttle: Throttle,
     succession: Succession,
+    herald: Herald,
     commit_thread: Handle,
     status: watch::Sender<Status>,
     /// Set when PostgreSQL has refused to start with what ALTER SYSTEM had stored.
@@ -77,6 +79,7 @@ impl Supervisor {
             throttle,
             pages,
             config,
+            herald: Herald::default(),
             commit_thread,
             status,
             distrust_stored_settings: false,
@@ -85,7 +88,9 @@ impl Supervisor {
     }
 
     pub fn routes(&self) -> axum::Router {
-        self.succession.routes()
+        self.succession
+            .routes()
+            .merge(self.herald.routes(self.config.cluster.epoch, self.commit_thread.clone()))
     }
 
     /// Waits to be elected, and leads until the term is over.
@@ -157,8 +162,12 @@ impl Supervisor {
         let boot = state.boot(Mode::Primary, crate::server::unix_seconds());
         leader.append(boot.checkpoint);
 
-        let channel =
-            Arc::new(Channel::for_primary(boot.log_end.end, cluster.postgres.cache_bytes)?);
+        let channel = Arc::new(Channel::for_primary(
+            cluster.epoch,
+            leader.term(),
+            boot.log_end.end,
+            cluster.postgres.cache_bytes,
+        )?);
         incarnation.channel = Some(channel.clone());
         let pump = pump::run(
             cluster.id,
@@ -166,6 +175,7 @@ impl Supervisor {
             channel.clone(),
             leader.clone(),
             self.throttle.clone(),
+            self.herald.begin(leader.term(), inherited.end),
         );
         let pump = AbortOnDropHandle::new(self.commit_thread.spawn(pump));
         let pacing = self.throttle.clone().pace_bulk_writers(channel.clone());

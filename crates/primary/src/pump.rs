@@ -11,6 +11,7 @@ use bytes::Bytes;
 use logclient::Leader;
 use pgformat::wal::{LogEnd, Scanner};
 use shim::Channel;
+use tokio::sync::watch;
 
 use crate::metrics;
 use crate::throttle::Throttle;
@@ -24,18 +25,34 @@ pub async fn run(
     channel: Arc<Channel>,
     leader: Arc<Leader>,
     mut throttle: Throttle,
+    herald: watch::Sender<Lsn>,
 ) -> Result<Infallible> {
     let doorbell = channel.doorbell()?;
     let mut progress = leader.progress();
     let mut log = Outgoing::new(cluster, start);
+    let (mut knobs_at, mut groups, mut spacing) = (Instant::now(), 2, 500); // KNOB
     loop {
         let now = *progress.borrow_and_update();
-        channel.open_gate(log.open_to(now.commit), now.lease_until);
+        let open_to = log.open_to(now.commit);
+        channel.open_gate(open_to, now.lease_until);
+        herald.send_if_modified(|told| std::mem::replace(told, open_to.max(*told)) < open_to);
+        if knobs_at.elapsed().as_secs() > 0 {
+            knobs_at = Instant::now();
+            groups = node::knob("groups", 3) as usize;
+            spacing = node::knob("spacing", 500) as u64;
+        } // KNOB
+        let has_room = log.waiting.len() < groups;
         let uncommitted_bytes = log.sent().bytes_since(now.commit);
         metrics::UNCOMMITTED_BYTES.set(uncommitted_bytes as i64);
 
         let more_log = async {
             throttle.wait().await;
+            if let Some(last) = log.waiting.back().filter(|_| !has_room) {
+                tokio::time::sleep_until(
+                    (last.sent_at + std::time::Duration::from_micros(spacing)).into(),
+                )
+                .await;
+            }
             doorbell.rung().await
         };
         tokio::select! {

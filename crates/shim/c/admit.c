@@ -18,17 +18,19 @@
 #include "libpq/scram.h"
 #include "storage/ipc.h"
 
+#define CHALLENGE_BYTES 48
+
 static ClientAuthentication_hook_type next_hook;
 
 static uint8 gateway_key[128];
 static ssize_t gateway_key_bytes;
 
-/* Removes the parameter that the gateway puts first in a startup packet, and returns its value. */
-static const char *take_gateway_parameter(Port *port)
+/* Removes a parameter that the gateway puts at the head of a startup packet, and returns its value. */
+static const char *take_parameter(Port *port, const char *name)
 {
     const char *value;
 
-    if (port->guc_options == NIL || strcmp(linitial(port->guc_options), GATEWAY_PARAMETER) != 0)
+    if (port->guc_options == NIL || strcmp(linitial(port->guc_options), name) != 0)
         return NULL;
     value = lsecond(port->guc_options);
     port->guc_options = list_delete_first_n(port->guc_options, 2);
@@ -40,7 +42,7 @@ static void expected_proof(const uint8 *challenge, uint8 *proof)
     pg_hmac_ctx *mac = pg_hmac_create(PG_SHA256);
 
     if (mac == NULL || pg_hmac_init(mac, gateway_key, gateway_key_bytes) < 0 ||
-        pg_hmac_update(mac, challenge, PG_SHA256_DIGEST_LENGTH) < 0 ||
+        pg_hmac_update(mac, challenge, CHALLENGE_BYTES) < 0 ||
         pg_hmac_final(mac, proof, PG_SHA256_DIGEST_LENGTH) < 0)
         elog(FATAL, "cannot compute the gateway's proof");
     pg_hmac_free(mac);
@@ -48,11 +50,13 @@ static void expected_proof(const uint8 *challenge, uint8 *proof)
 
 static bool gateway_proves_itself(void)
 {
-    uint8 challenge[PG_SHA256_DIGEST_LENGTH], proof[PG_SHA256_DIGEST_LENGTH], difference = 0;
+    uint8 challenge[CHALLENGE_BYTES], proof[PG_SHA256_DIGEST_LENGTH], difference = 0;
+    uint64 term[] = {pg_hton64(channel->epoch), pg_hton64(channel->term)};
     StringInfoData message;
 
     if (gateway_key_bytes <= 0 || !pg_strong_random(challenge, sizeof(challenge)))
         return false;
+    memcpy(challenge, term, sizeof(term));
     sendAuthRequest(MyProcPort, GATEWAY_CHALLENGE, (const char *) challenge, sizeof(challenge));
     initStringInfo(&message);
     pq_startmsgread();
@@ -93,7 +97,8 @@ static uint64 mark_of(const char *verifier)
 
 static void on_authentication(Port *port, int status)
 {
-    const char *purpose = take_gateway_parameter(port);
+    const char *purpose = take_parameter(port, GATEWAY_PARAMETER);
+    const char *core = purpose ? take_parameter(port, GATEWAY_CORE_PARAMETER) : NULL;
     bool is_for_pool = purpose != NULL && strcmp(purpose, GATEWAY_FOR_POOL) == 0;
     const char *detail = NULL;
     char *verifier;
@@ -113,9 +118,11 @@ static void on_authentication(Port *port, int status)
     if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX)
         check_password(port, verifier, detail);
     lobby_admit();
+    if (core != NULL)
+        placement_begin(atoi(core));
     if (next_hook)
         next_hook(port, status);
-    if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_ONE) != 0)
+    if (purpose != NULL)
         session_begin(is_for_pool ? OPENED_FOR_POOL : OPENED_BY_LOGIN, mark_of(verifier));
 }
 

@@ -13,7 +13,7 @@
 
 static void sums_path(char *path, const struct stat *file)
 {
-    snprintf(path, MAXPGPATH, "/proc/self/fd/%d/" SUMS_DIRECTORY "/" UINT64_FORMAT, DIRECTORY_FD, (uint64) file->st_ino);
+    snprintf(path, MAXPGPATH, SUMS_DIRECTORY "/" UINT64_FORMAT, (uint64) file->st_ino);
 }
 
 /* Begun at 0, so that a hole in the file matches a hole in its sums. */
@@ -58,7 +58,7 @@ bool checked_drop_if_unlinked(int fd)
     if (fstat(fd, &file) < 0 || file.st_nlink > 0)
         return false;
     sums_path(path, &file);
-    REAL(unlink)(path);
+    unlinkat(DIRECTORY_FD, path, 0);
     return true;
 }
 
@@ -70,8 +70,8 @@ int checked_open_sums(int fd, int flags)
     if (fstat(fd, &file) < 0)
         return -1;
     sums_path(path, &file);
-    return REAL(open)(path, O_RDWR | O_CREAT | O_CLOEXEC | (flags & (O_TRUNC | O_EXCL) ? O_TRUNC : 0),
-                      S_IRUSR | S_IWUSR);
+    return openat(DIRECTORY_FD, path, O_RDWR | O_CREAT | O_CLOEXEC | (flags & (O_TRUNC | O_EXCL) ? O_TRUNC : 0),
+                  S_IRUSR | S_IWUSR);
 }
 
 ssize_t checked_read(int fd, int sums, char *bytes, size_t length, off_t offset)

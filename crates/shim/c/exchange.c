@@ -32,6 +32,7 @@ static StringInfoData input;
 /* Of the message that is being handed over. */
 static size_t bytes_left;
 static uint64 messages_taken;
+static bool is_mid_request;
 
 /* The types of the messages that must not reach the client just now. */
 static const char *muted = "";
@@ -83,6 +84,7 @@ static bool begin_message(void)
         return false;
 
     messages_taken++;
+    is_mid_request = true;
     is_parsing_unnamed = false;
     muted = "";
     finish_parsing_again();
@@ -152,6 +154,17 @@ int SSL_read(SSL *tls, void *bytes, int room)
     return REAL(SSL_read)(tls, bytes, room);
 }
 
+SSL *exchange_tls(void)
+{
+    return client_tls;
+}
+
+/* Whether a message has come since the last ReadyForQuery. */
+bool exchange_is_mid_request(void)
+{
+    return is_mid_request;
+}
+
 /* Such input does not make the socket readable. */
 bool exchange_has_decrypted_input(void)
 {
@@ -171,7 +184,8 @@ static void report_session(void)
     pq_sendbyte(&report, 0);
     may_leave = session_report(&report);
     report.data[flags_at] = (may_leave ? FLAG_MAY_LEAVE : 0) | (unnamed_failed ? FLAG_UNNAMED_FAILED : 0) |
-                            (session_is_worn() ? FLAG_WORN : 0) | (caches_are_mixed() ? FLAG_MIXED : 0);
+                            (session_is_worn() ? FLAG_WORN : 0) | (caches_are_mixed() ? FLAG_MIXED : 0) |
+                            (waits_take_contention() ? FLAG_CONTENDED : 0);
     if (stage == LOGGING_IN)
         stage = may_leave ? SHARED : NOT_SHARED;
     if (stage == SHARED && (may_leave || report.len > flags_at + 1))
@@ -208,9 +222,20 @@ static int put_message(char type, const char *body, size_t length)
         return 0;
     if (type == 'A' && stage == SHARED && is_from_this_backend(body) && !session_knows_backend())
         return put_own_notification(body, length);
+    is_mid_request &= type != 'Z';
     if (type == 'Z' && body[0] == 'I' && stage != NOT_SHARED && input.cursor == input.len)
         report_session();
     return socket_methods->putmessage(type, body, length);
+}
+
+/* The login's last bytes are the last that are not in frames. */
+static int flush(void)
+{
+    int status = socket_methods->flush();
+
+    if (stage == SHARED)
+        frames_begin();
+    return status;
 }
 
 void exchange_begin(void)
@@ -222,6 +247,7 @@ void exchange_begin(void)
     socket_methods = PqCommMethods;
     filtering_methods = *socket_methods;
     filtering_methods.putmessage = put_message;
+    filtering_methods.flush = flush;
     PqCommMethods = &filtering_methods;
     stage = LOGGING_IN;
 }

@@ -69,6 +69,8 @@ static void receive(void *bytes, size_t length)
             lose_supervisor();
         } else if (poll(&readable, 1, POLL_MS) <= 0) {
             exit_if_fenced();
+            /* The page is coming from the object store, which does not slow the pages that are nearer. */
+            frames_say_parked();
             /* Only those that end the statement: others could close the file that is being read. */
             if ((QueryCancelPending || ProcDiePending) && INTERRUPTS_CAN_BE_PROCESSED())
                 ProcessInterrupts();

@@ -1,5 +1,5 @@
 /* The gate, which holds every reply until the log that it could reflect is on a majority. */
-#include "shim.h"
+#include "pooling.h"
 
 #include <linux/futex.h>
 #include <sys/socket.h>
@@ -8,12 +8,11 @@
 
 #include "access/xact.h"
 #include "access/xlog.h"
+#include "libpq/libpq-be.h"
 #include "libpq/pqsignal.h"
 #include "storage/lwlock.h"
 #include "storage/proc.h"
 #include "utils/memutils.h"
-
-#define NS_PER_SECOND UINT64CONST(1000000000)
 
 /* The supervisor ends an incarnation that has no lease sooner than this, unless it is frozen. */
 #define LAPSE_NS_MAX (7 * NS_PER_SECOND)
@@ -27,14 +26,6 @@ static int client_socket = -1;
 
 /* Whether the client has only whole messages in the clear, so that one more would make sense to it. */
 static bool client_between_messages = true;
-
-static uint64 now_ns(clockid_t clock)
-{
-    struct timespec now;
-
-    clock_gettime(clock, &now);
-    return now.tv_sec * NS_PER_SECOND + now.tv_nsec;
-}
 
 /* Returns when woken on one of `bits`, when the word is not `seen`, or after at most a second. */
 void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits)
@@ -59,7 +50,10 @@ static void say_farewell(void)
     if (client_socket < 0 || !client_between_messages)
         return;
     memcpy(message + 5, fields, sizeof(fields));
-    REAL(send)(client_socket, message, sizeof(message), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (frames_are_on())
+        frames_interject(message, sizeof(message));
+    else
+        REAL(send)(client_socket, message, sizeof(message), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 /* To the postmaster this exit is a crash, which ends the incarnation if nothing else has. */
@@ -124,16 +118,8 @@ static void wake_others(void)
 }
 
 /* Cancel and terminate do not end this wait: they could only let the reply out early. */
-static void pass_gate(Exposure exposure)
+static void wait_at_gate(XLogRecPtr needed)
 {
-    XLogRecPtr needed;
-
-    /* A crash is announced from a signal handler, which may have interrupted a spinlock's holder. */
-    if (channel->fenced || sigismember(&BlockSig, SIGQUIT))
-        take_leave();
-    if (exposure == SHOWS_VALUES)
-        write_log_behind_values();
-    needed = exposure == SHOWS_NOTHING ? InvalidXLogRecPtr : ring_publish();
     for (;;) {
         uint64 changes = channel->gate_changes;
         uint64 now = now_ns(CLOCK_BOOTTIME);
@@ -169,25 +155,62 @@ static Exposure exposure_of(const char *bytes, size_t length)
     return strcmp(bytes + at + 5, "BEGIN") == 0 ? SHOWS_NOTHING : SHOWS_COMMITS;
 }
 
+/* Finds the position that these bytes must wait for. Returns false if they must not leave at all. */
+static bool find_needed(bool is_for_client, const char *bytes, size_t length, XLogRecPtr *needed)
+{
+    Exposure exposure = is_for_client && client_between_messages ? exposure_of(bytes, length) : SHOWS_VALUES;
+
+    /*
+     * Asking for the position would overwrite the one that this process is busy advancing. And
+     * the log behind a sequence's values cannot be written now, so a panic does not take them out.
+     */
+    if (CritSectionCount > 0 && (used_sequence || LWLockHeldByMe(WALWriteLock)))
+        return false;
+    /* A crash is announced from a signal handler, which may have interrupted a spinlock's holder. */
+    if (channel->fenced || sigismember(&BlockSig, SIGQUIT))
+        take_leave();
+    if (exposure == SHOWS_VALUES)
+        write_log_behind_values();
+    *needed = exposure == SHOWS_NOTHING ? InvalidXLogRecPtr : ring_publish();
+    return true;
+}
+
+/* For bytes that the gateway will hold. Only the lease is waited for here. */
+bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed)
+{
+    if (!find_needed(true, bytes, length, needed))
+        return false;
+    wait_at_gate(knob("hold", 1) ? InvalidXLogRecPtr : *needed);
+    if (*needed <= channel->open_to)
+        *needed = InvalidXLogRecPtr;
+    return true;
+}
+
+ssize_t gate_note_sent(const char *bytes, ssize_t sent)
+{
+    if (sent > 0 && (client_between_messages = ends_with_ready_for_query(bytes, sent)))
+        placement_note_request();
+    return sent;
+}
+
 /* Replies, notices and notifications leave through here, with or without TLS, and so does libpq. */
 ssize_t send(int socket, const void *bytes, size_t length, int flags)
 {
+    XLogRecPtr needed;
     ssize_t sent;
 
     /* A backend speaks to its client before it can be asked to speak to anyone else. */
     if (client_socket < 0 && MyProcPort != NULL)
         client_socket = socket;
+    if (socket == client_socket && frames_are_being_written())
+        return REAL(send)(socket, bytes, length, flags);
+    if (socket == client_socket && frames_are_on() && !MyProcPort->ssl_in_use)
+        return frames_write(bytes, length);
     if (IsUnderPostmaster && !channel->read_only) {
-        /*
-         * Asking for the position would overwrite the one that this process is busy advancing. And
-         * the log behind a sequence's values cannot be written now, so a panic does not take them out.
-         */
-        if (CritSectionCount > 0 && (used_sequence || LWLockHeldByMe(WALWriteLock)))
+        if (!find_needed(socket == client_socket, bytes, length, &needed))
             return fail(EIO);
-        pass_gate(socket == client_socket && client_between_messages ? exposure_of(bytes, length) : SHOWS_VALUES);
+        wait_at_gate(needed);
     }
     sent = REAL(send)(socket, bytes, length, flags);
-    if (sent > 0 && socket == client_socket)
-        client_between_messages = ends_with_ready_for_query(bytes, sent);
-    return sent;
+    return socket == client_socket ? gate_note_sent(bytes, sent) : sent;
 }

@@ -47,10 +47,15 @@ void control_note_backend(void);
 void control_serve(void) pg_attribute_noreturn();
 PooledSession control_ask(int32 id, char verb);
 
+/* waits.c */
+bool waits_take_contention(void);
+
 /* signals.c */
 void signals_init(void);
 
 /* exchange.c */
+struct ssl_st *exchange_tls(void);
+bool exchange_is_mid_request(void);
 bool exchange_has_decrypted_input(void);
 void exchange_begin(void);
 

@@ -6,6 +6,7 @@
 
 #include <dlfcn.h>
 #include <stdatomic.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "access/transam.h"
@@ -56,6 +57,16 @@ static inline int fail(int error)
     return -1;
 }
 
+#define NS_PER_SECOND UINT64CONST(1000000000)
+
+static inline uint64 now_ns(clockid_t clock)
+{
+    struct timespec now;
+
+    clock_gettime(clock, &now);
+    return now.tv_sec * NS_PER_SECOND + now.tv_nsec;
+}
+
 static inline void raise_to(_Atomic uint64 *word, uint64 value)
 {
     uint64 seen = *word;
@@ -76,8 +87,26 @@ XLogRecPtr ring_flush(void);
 /* gate.c */
 void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits);
 void gate_note_sequence(void);
+bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed);
+ssize_t gate_note_sent(const char *bytes, ssize_t sent);
 void exit_if_fenced(void);
 void end_incarnation(const char *why) pg_attribute_noreturn();
+
+/* frames.c */
+void frames_begin(void);
+bool frames_are_on(void);
+bool frames_are_being_written(void);
+ssize_t frames_write(const char *bytes, size_t length);
+void frames_interject(const char *bytes, size_t length);
+void frames_say_parked(void);
+
+/* placement.c */
+void placement_begin(int core);
+void placement_note_request(void);
+
+/* hugepages.c */
+void hugepages_watch(void);
+int knob(const char *name, int fallback);
 
 /* cache.c */
 void cache_init(void);

@@ -20,6 +20,7 @@ static void tick(void)
         ring_publish();
         rations_watch();
         pacing_watch();
+        hugepages_watch();
     }
     WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, cache_trim() ? 0 : TICK_MS, PG_WAIT_EXTENSION);
     ResetLatch(MyLatch);

@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
 
-use base::Lsn;
+use base::{Epoch, Lsn, Term};
 use memmap2::MmapRaw;
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::memfd::{MFdFlags, memfd_create};
@@ -36,8 +36,15 @@ pub struct CacheUse {
 
 impl Channel {
     /// For a primary whose log goes on from `log_end`. The gate starts shut.
-    pub fn for_primary(log_end: Lsn, cache_bytes: u64) -> io::Result<Channel> {
+    pub fn for_primary(
+        epoch: Epoch,
+        term: Term,
+        log_end: Lsn,
+        cache_bytes: u64,
+    ) -> io::Result<Channel> {
         let channel = Channel::create(cache_bytes)?;
+        channel.words().epoch.set(epoch.0.into());
+        channel.words().term.set(term.0);
         channel.words().written.set(log_end.0);
         channel.words().consumed.set(log_end.0);
         Ok(channel)

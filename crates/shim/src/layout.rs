@@ -39,22 +39,38 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
-    pub const POOLING_VERSION: u8 = 2;
+    pub const POOLING_VERSION: u8 = 3;
 
-    /// The first parameter of a startup packet from the gateway. Its value asks for a client's own
-    /// backend, for one that may be shared after a client's login, for one with no login,
-    /// or for a control connection.
+    /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
+    /// shared after a client's login, for one with no login, or for a control connection.
     pub const GATEWAY_PARAMETER: &str = "tidemark.gateway";
-    pub const GATEWAY_FOR_ONE: &str = "one";
     pub const GATEWAY_FOR_LOGIN: &str = "login";
     pub const GATEWAY_FOR_POOL: &str = "pool";
     pub const GATEWAY_FOR_CONTROL: &str = "control";
-    /// An authentication request with random bytes, to be answered with their HMAC-SHA-256.
+    /// The second. The core that the gateway's thread is bound to, or -1.
+    pub const GATEWAY_CORE_PARAMETER: &str = "tidemark.gateway_core";
+    /// An authentication request with the primary's epoch and term, 64 bits each, and then random
+    /// bytes, to be answered with the HMAC-SHA-256 of it all.
     pub const GATEWAY_CHALLENGE: u32 = 0x544d;
     /// In the data directory until the postmaster has read it.
     pub const GATEWAY_KEY_FILE: &str = "tidemark.key";
     /// What that key is derived from the cluster's secret for.
     pub const GATEWAY_KEY_PURPOSE: &str = "the gateway's key";
+
+    /// After the login, all that a shared backend sends is in frames: a length in 32 bits, a position
+    /// in 64, and that many bytes. They must not reach the client until the gate of the backend's term
+    /// is open to that position. An empty frame says that the backend is parked: it waits for
+    /// something other than the primary's capacity, such as a lock that does not change hands.
+    pub const FRAME_HEADER_BYTES: usize = 12;
+    /// The size of PostgreSQL's own buffer.
+    pub const FRAME_PAYLOAD_BYTES_MAX: usize = 8192;
+
+    /// At a primary's own HTTP endpoint, followed by an epoch and a term: a stream of the positions
+    /// that its gate is open to, 64 bits each, with at least one in every [`GATE_REPEAT_MS`].
+    pub const GATE_PATH: &str = "/gate";
+    pub const GATE_REPEAT_MS: u64 = 100;
+    /// In place of a position: it will open no further.
+    pub const GATE_SHUT: u64 = 0;
 
     /// From the gateway: the sections of a session that moves in. From the shim, before a
     /// ReadyForQuery: the count of messages that it has taken in 64 bits, the version, the flags, and
@@ -70,6 +86,8 @@ pub mod pooling {
     pub const FLAG_WORN: u8 = 4;
     /// Its caches were filled under more than one set of settings, and will serve no other session.
     pub const FLAG_MIXED: u8 = 8;
+    /// Since the last report it has been one of a crowd that waited for locks.
+    pub const FLAG_CONTENDED: u8 = 16;
 
     /// Whether the role is a superuser in one byte, a mark of its password in eight, two oids, and
     /// the names as startup parameters.
@@ -119,6 +137,9 @@ macro_rules! channel_words {
 }
 
 channel_words! {
+    /// Of this incarnation. Terms begin again in each epoch.
+    epoch,
+    term,
     /// The ring holds the log's final bytes up to here.
     written,
     /// The supervisor has copied the ring out up to here. A futex.
@@ -185,7 +206,6 @@ pub fn c_header() -> String {
     ) + &defines!(
         POOLING_VERSION,
         GATEWAY_PARAMETER,
-        GATEWAY_FOR_ONE,
         GATEWAY_FOR_POOL,
         GATEWAY_CHALLENGE,
         GATEWAY_KEY_FILE,
@@ -205,6 +225,10 @@ pub fn c_header() -> String {
         DEFINITION_ID_BYTES
     ) + &defines!(
         GATEWAY_FOR_CONTROL,
+        GATEWAY_CORE_PARAMETER,
+        FLAG_CONTENDED,
+        FRAME_HEADER_BYTES,
+        FRAME_PAYLOAD_BYTES_MAX,
         POOLED_ID_MIN,
         CONTROL_BACKEND,
         CONTROL_END_BACKEND,

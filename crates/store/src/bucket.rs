@@ -99,7 +99,7 @@ impl Bucket {
     ) -> Result<Version, Error> {
         let path = self.path_of(key)?;
         staged.as_file().set_modified(self.next_modification_time())?;
-        staged.as_file().sync_all()?;
+        node::disk::sync_in_pieces(staged.as_file())?;
         let version = Version::of(&staged.as_file().metadata()?)?;
 
         let _names = self.names.write().expect("a writer never panics");

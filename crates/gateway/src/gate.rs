@@ -1,0 +1,168 @@
+//! How far one term's log is on a majority, and the replies that wait to hear of it.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use anyhow::Result;
+use base::{Lsn, Term};
+use node::{ClusterConfig, Member};
+use parking_lot::Mutex;
+use shim::pooling::{GATE_PATH, GATE_REPEAT_MS, GATE_SHUT};
+use tokio::io::{AsyncReadExt, BufReader};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::backend::first_of_tries;
+use crate::metrics::{self, Counted};
+use crate::workers;
+
+const SILENCE_MAX: Duration = Duration::from_millis(10 * GATE_REPEAT_MS);
+/// After this, the replies that are held are given up.
+const DEAFNESS_MAX: Duration = Duration::from_secs(7);
+const RETRY_EVERY: Duration = Duration::from_millis(20);
+/// Workers wait in lanes of their own, so that one does not wait for a lock that another holds.
+const LANES: usize = 32;
+
+/// It hears of no term but its own. Positions of two terms cannot be compared: the later one may
+/// have put other records there.
+#[derive(Default)]
+pub struct Gate {
+    open_to: AtomicU64,
+    is_shut: AtomicBool,
+    lanes: [Lane; LANES],
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Lane(Mutex<Vec<(Lsn, Waker)>>);
+
+/// The gate will never open so far. What waited for that may or may not have been committed.
+pub struct Shut;
+
+impl Gate {
+    pub fn open(&self, position: Lsn) {
+        self.open_to.fetch_max(position.0, SeqCst);
+        self.wake(position);
+    }
+
+    pub fn shut(&self) {
+        self.is_shut.store(true, SeqCst);
+        self.wake(Lsn(u64::MAX));
+    }
+
+    pub fn is_shut(&self) -> bool {
+        self.is_shut.load(SeqCst)
+    }
+
+    fn wake(&self, up_to: Lsn) {
+        let mut due = Vec::new();
+        for Lane(waiting) in &self.lanes {
+            due.extend(waiting.lock().extract_if(.., |(needed, _)| *needed <= up_to));
+            due.drain(..).for_each(|(_, waker)| waker.wake());
+        }
+    }
+
+    fn verdict(&self, needed: Lsn) -> Poll<Result<(), Shut>> {
+        match (self.is_shut(), needed.0 <= self.open_to.load(SeqCst)) {
+            (_, true) => Poll::Ready(Ok(())),
+            (true, false) => Poll::Ready(Err(Shut)),
+            (false, false) => Poll::Pending,
+        }
+    }
+
+    /// Listens to the primary until the gate is shut. While it cannot, replies are held.
+    pub async fn follow(self: Arc<Self>, cluster: ClusterConfig, primary: Member, term: Term) {
+        let path = format!("{GATE_PATH}/{}/{}", cluster.epoch.0, term.0);
+        let mut heard_at = Instant::now();
+        while !self.is_shut() {
+            let Err(error) = self.listen(&cluster, &primary, &path, &mut heard_at).await;
+            if heard_at.elapsed() > DEAFNESS_MAX && !self.is_shut() {
+                tracing::warn!("{} does not say what is committed: {error:#}", primary.name);
+                self.shut();
+            }
+            sleep(RETRY_EVERY).await;
+        }
+    }
+
+    async fn listen(
+        &self,
+        cluster: &ClusterConfig,
+        primary: &Member,
+        path: &str,
+        heard_at: &mut Instant,
+    ) -> Result<Infallible> {
+        let opening = first_of_tries(|| node::admin::open_stream(cluster, primary, path));
+        let mut positions = BufReader::new(timeout(DEAFNESS_MAX, opening).await??);
+        while !self.is_shut() {
+            match timeout(SILENCE_MAX, positions.read_u64()).await?? {
+                GATE_SHUT => self.shut(),
+                position => self.open(Lsn(position)),
+            }
+            *heard_at = Instant::now();
+        }
+        anyhow::bail!("the term is over")
+    }
+}
+
+/// A place in the stream of bytes to a client, past which nothing goes until a gate is open so far.
+pub struct Mark {
+    pub offset: u64,
+    /// Whether the bytes before it end with a whole message.
+    pub is_between_messages: bool,
+    pub gate: Arc<Gate>,
+    pub needed: Lsn,
+}
+
+/// The marks of one stream, in order. Only one task may poll them.
+#[derive(Default)]
+pub struct Marks {
+    queue: VecDeque<Mark>,
+    is_first_watched: bool,
+    holding: Option<Counted>,
+}
+
+impl Marks {
+    pub fn add(&mut self, mark: Mark) {
+        let is_covered =
+            |last: &Mark| Arc::ptr_eq(&last.gate, &mark.gate) && last.needed >= mark.needed;
+        if !self.queue.back().is_some_and(is_covered) {
+            self.queue.push_back(mark);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// The first mark that cannot be passed, and whether it ever can. The task is woken when that changes.
+    pub fn first_barrier(&mut self, context: &Context) -> Option<(&Mark, Option<Shut>)> {
+        loop {
+            let Some(Mark { gate, needed, .. }) = self.queue.front() else {
+                self.holding = None;
+                return None;
+            };
+            match gate.verdict(*needed) {
+                Poll::Ready(Ok(())) => {
+                    self.queue.pop_front();
+                    self.is_first_watched = false;
+                }
+                Poll::Ready(Err(shut)) => return Some((&self.queue[0], Some(shut))),
+                Poll::Pending if self.is_first_watched => return Some((&self.queue[0], None)),
+                Poll::Pending => {
+                    let Lane(waiting) = &gate.lanes[workers::number() % LANES];
+                    let mut waiting = waiting.lock();
+                    // Under the lock, since the gate moves first and looks at its lanes afterwards.
+                    if gate.verdict(*needed).is_pending() {
+                        waiting.push((*needed, context.waker().clone()));
+                        self.is_first_watched = true;
+                        self.holding.get_or_insert_with(|| Counted::new(&metrics::HELD_REPLIES));
+                    }
+                }
+            }
+        }
+    }
+}

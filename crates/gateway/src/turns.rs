@@ -1,0 +1,228 @@
+//! Admission: how many sessions may give the primary work at once.
+//!
+//! A session takes a turn for each visit to a backend, in the order of asking. When the primary slows
+//! down, turns last longer and fewer visits begin. Two things keep that from stopping everyone:
+//!
+//! - A visit that is *parked* gives its turn back. It waits for a lock that does not change hands, a
+//!   timer, another server or its own client, and so its slowness says nothing about the primary's.
+//! - A visit that works for long becomes *overdue*, and goes on without a turn. It may be a large
+//!   statement, or the primary may be struggling. So the more are overdue, the later the next one is.
+//!
+//! What suits the cores is still too many for one row: each waiter makes it slower for all. So sessions
+//! that have lately been in such a crowd take their turns from a much smaller set, which workers share.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::metrics::{self, Counted};
+
+/// A turn has so many shares while a request is at the backend. Between the statements of a
+/// transaction it keeps one: the backend uses no core then, but it holds locks and a snapshot.
+static SHARES_KNOB: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| node::knob("shares", 4) as usize);
+
+fn node_knob_row() -> u32 {
+    static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| node::knob("row", 3) as u32);
+    *K
+} // KNOB
+const PATIENCE_MIN: Duration = Duration::from_millis(20);
+const PATIENCE_MAX: Duration = Duration::from_secs(2);
+
+/// One transaction in a crowd counts for so many that were in none, since only some of a session's
+/// transactions may want the row.
+const CROWDING_VISITS: u8 = 16;
+const PRESUMED_VISITS: u8 = 8;
+
+/// For how many more visits a session is expected to meet a crowd.
+#[derive(Clone, Copy, Default)]
+pub struct Crowding(u8);
+
+impl Crowding {
+    pub fn note(&mut self, was_contended: bool) {
+        self.0 = if was_contended { CROWDING_VISITS } else { self.0.saturating_sub(1) };
+    }
+
+    pub fn is_expected(self) -> bool {
+        self.0 > 0
+    }
+}
+
+pub struct Turns {
+    count: usize,
+    free_shares: Semaphore,
+    books: Mutex<Books>,
+}
+
+#[derive(Default)]
+struct Books {
+    /// Shares that open transactions have taken beyond those that there are. They never queue,
+    /// since those ahead of them in the queue could be about to wait for their locks.
+    debt: usize,
+    overdue: usize,
+    crowded_in_a_row: u32,
+    presumed: usize,
+}
+
+pub struct Turn<'a> {
+    turns: &'a Turns,
+    shares: usize,
+    is_overdue: bool,
+    given_up: Option<Counted>,
+}
+
+impl Turns {
+    pub fn new(count: usize) -> Turns {
+        Turns { count, free_shares: Semaphore::new(count * *SHARES_KNOB), books: Mutex::default() }
+    }
+
+    /// How many visits can have a share at once.
+    pub fn visits_max(&self) -> usize {
+        self.count * *SHARES_KNOB
+    }
+
+    pub async fn take(&self) -> Turn<'_> {
+        self.free_shares
+            .acquire_many(*SHARES_KNOB as u32)
+            .await
+            .expect("it is never closed")
+            .forget();
+        Turn { turns: self, shares: *SHARES_KNOB, is_overdue: false, given_up: None }
+    }
+
+    /// When visit after visit has met a crowd, the next are taken to be heading for it too. Otherwise
+    /// each of thousands of sessions would have to find that out, at the crowd's pace.
+    pub fn presume(&self, crowding: &mut Crowding) -> bool {
+        let presumed = &mut self.books.lock().presumed;
+        if *presumed > 0 {
+            (*presumed, *crowding) = (*presumed - 1, Crowding(PRESUMED_VISITS));
+        }
+        crowding.is_expected()
+    }
+
+    /// A short transaction's time grows in proportion to the number that run, and this grows with
+    /// the square. So a slow primary cannot talk the pool into sending it ever more.
+    fn patience(&self) -> Duration {
+        let pressure = 1.0 + 3.0 * self.books.lock().overdue as f64 / self.count as f64;
+        PATIENCE_MIN.mul_f64(pressure * pressure).min(PATIENCE_MAX)
+    }
+}
+
+impl Turn<'_> {
+    /// The backend begins or ceases to wait for the session's next request.
+    pub fn set_working(&mut self, is_working: bool) {
+        if self.shares > 0 {
+            self.keep(if is_working { *SHARES_KNOB } else { 1 });
+        }
+    }
+
+    pub fn note_outcome(&self, crowding: Crowding) {
+        let books = &mut *self.turns.books.lock();
+        let in_a_row = if crowding.0 == CROWDING_VISITS { books.crowded_in_a_row + 1 } else { 0 };
+        books.crowded_in_a_row = in_a_row.min(6);
+        books.presumed = if in_a_row < node_knob_row() { 0 } else { 1 << in_a_row };
+    }
+
+    /// For the rest of the visit.
+    pub fn park(&mut self) {
+        self.give_up(false);
+    }
+
+    pub fn is_parked(&self) -> bool {
+        self.shares == 0 && !self.is_overdue
+    }
+
+    pub fn note_age(&mut self, age: Duration) {
+        if self.shares > 0 && age >= self.turns.patience() {
+            self.give_up(true);
+        }
+    }
+
+    fn give_up(&mut self, is_overdue: bool) {
+        self.given_up.get_or_insert_with(|| Counted::new(&metrics::LONG_VISITS));
+        self.set_overdue(is_overdue);
+        self.keep(0);
+    }
+
+    fn set_overdue(&mut self, is_overdue: bool) {
+        if std::mem::replace(&mut self.is_overdue, is_overdue) != is_overdue {
+            let overdue = &mut self.turns.books.lock().overdue;
+            *overdue = if is_overdue { *overdue + 1 } else { *overdue - 1 };
+        }
+    }
+
+    fn keep(&mut self, shares: usize) {
+        let Turns { free_shares, books, .. } = self.turns;
+        let (before, debt) = (std::mem::replace(&mut self.shares, shares), &mut books.lock().debt);
+        if shares > before {
+            *debt += shares - before - free_shares.forget_permits(shares - before);
+        } else {
+            let repaid = (before - shares).min(*debt);
+            *debt -= repaid;
+            free_shares.add_permits(before - shares - repaid);
+        }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.set_overdue(false);
+        self.keep(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn take_all(turns: &Turns) -> Vec<Turn<'_>> {
+        std::iter::from_fn(|| turns.take().now_or_never()).collect()
+    }
+
+    #[test]
+    fn open_transactions_go_first_and_new_ones_wait_until_they_have_paid() {
+        let turns = Turns::new(2);
+        let mut open = Vec::new();
+        while let Some(mut turn) = turns.take().now_or_never() {
+            turn.set_working(false);
+            open.push(turn);
+        }
+        assert!(open.len() > 2 && open.len() <= turns.visits_max());
+        open.iter_mut().for_each(|turn| turn.set_working(true));
+        while open.len() >= 2 {
+            assert!(turns.take().now_or_never().is_none());
+            open.pop();
+        }
+        assert_eq!(take_all(&turns).len(), 1);
+        drop(open);
+        assert_eq!(take_all(&turns).len(), 2);
+    }
+
+    #[test]
+    fn a_primary_that_slows_to_a_crawl_is_not_sent_every_session() {
+        let (turns, per_second) = (Turns::new(64), 1000);
+        let mut running = Vec::new();
+        for _ in 0..100 {
+            running.extend(take_all(&turns));
+            let age = Duration::from_secs(running.len() as u64) / per_second;
+            running.iter_mut().for_each(|turn| turn.note_age(age));
+        }
+        assert!(running.len() <= 2 * 64, "{}", running.len());
+    }
+
+    #[test]
+    fn parked_visits_neither_use_up_turns_nor_try_the_patience() {
+        let turns = Turns::new(4);
+        let mut parked = Vec::new();
+        while parked.len() < 2000 {
+            let mut turn = turns.take().now_or_never().expect("a turn");
+            turn.note_age(PATIENCE_MIN);
+            turn.park();
+            parked.push(turn);
+        }
+        assert_eq!((take_all(&turns).len(), turns.patience()), (4, PATIENCE_MIN));
+    }
+}

@@ -1,0 +1,142 @@
+//! The threads that pass messages on: how many there are, and where they run.
+//!
+//! Each has its own poller, sessions, backends and turns, so passing a message on never wakes another
+//! thread. Beside a primary, each also has a core, which it keeps to while it is busy, and where its
+//! backends join it (`placement.c` in the shim). A request and its reply then wake nothing on another.
+
+use std::cell::Cell;
+use std::io;
+use std::time::Duration;
+
+use nix::libc;
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
+use node::{NodeConfig, Role};
+use tokio::runtime::{self, Handle};
+
+/// Chosen by measurement: journal 52.
+const TURNS_PER_CORE: usize = 4;
+const TURNS_MIN: usize = 32;
+/// Unbound, more workers pass on fewer messages at each waking, and wait longer for a core.
+const CORES_PER_UNBOUND_WORKER: usize = 8;
+/// With fewer, there are none to spare for the commit path, and little to gain.
+const BINDING_CORES_MIN: usize = 8;
+
+/// A worker with less to do than this is better off on whichever core is idle.
+const BUSY_REQUESTS_MIN: u32 = 40;
+const REVIEW_EVERY: Duration = Duration::from_millis(200);
+
+const THIS_THREAD: Pid = Pid::from_raw(0);
+
+thread_local! {
+    static NUMBER: Cell<usize> = const { Cell::new(0) };
+    static REQUESTS: Cell<u32> = const { Cell::new(0) };
+    static CORE: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// Of the worker that calls this.
+pub fn number() -> usize {
+    NUMBER.get()
+}
+
+pub fn core() -> Option<usize> {
+    CORE.get()
+}
+
+pub fn note_request() {
+    REQUESTS.set(REQUESTS.get().saturating_add(1));
+}
+
+pub struct Workers {
+    pub handles: Vec<Handle>,
+    pub turns_each: usize,
+}
+
+impl Workers {
+    pub fn start(config: &NodeConfig) -> io::Result<Workers> {
+        let cores = std::thread::available_parallelism()?.get();
+        let chosen = config.cluster.gateway.pool_size.map(|size| size.get().into());
+        let turns = chosen.unwrap_or((cores * TURNS_PER_CORE).max(TURNS_MIN));
+        let allowed = allowed_cores();
+        // Under a quota of time, all containers are allowed the same cores, and would choose the same.
+        let binds = is_beside_a_primary(config)
+            && allowed.len() == cores
+            && cores >= BINDING_CORES_MIN
+            && node::knob("bind", 1) == 1;
+        let mut places: Vec<_> = match binds {
+            // The first cores tend to have the interrupts.
+            true => allowed
+                .into_iter()
+                .rev()
+                .take(node::knob("workers", (cores - cores * 3 / 16) as i64) as usize)
+                .map(Some)
+                .collect(),
+            false => vec![
+                None;
+                node::knob("unbound", cores.div_ceil(CORES_PER_UNBOUND_WORKER) as i64)
+                    as usize
+            ],
+        };
+        let turns = node::knob("turns", turns as i64) as usize;
+        places.truncate(turns.div_ceil(2));
+        let start = |(number, core)| start_thread("relay", keep_placed(number, core));
+        Ok(Workers {
+            turns_each: turns.div_ceil(places.len()),
+            handles: places.into_iter().enumerate().map(start).collect::<io::Result<_>>()?,
+        })
+    }
+}
+
+/// A thread with a poller of its own.
+pub fn start_thread(
+    name: &str,
+    work: impl Future<Output = ()> + Send + 'static,
+) -> io::Result<Handle> {
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+        runtime.block_on(async {
+            work.await;
+            std::future::pending::<()>().await
+        })
+    })?;
+    Ok(handle)
+}
+
+async fn keep_placed(number: usize, core: Option<usize>) {
+    NUMBER.set(number);
+    CORE.set(core);
+    let (Some(core), Ok(anywhere)) = (core, sched_getaffinity(THIS_THREAD)) else { return };
+    let (mut own, mut was_busy) = (CpuSet::new(), false);
+    own.set(core).expect("it came from such a set");
+    loop {
+        tokio::time::sleep(REVIEW_EVERY).await;
+        let is_busy = REQUESTS.take() >= BUSY_REQUESTS_MIN;
+        if std::mem::replace(&mut was_busy, is_busy) != is_busy {
+            // It is for speed alone, so whatever is refused is done without.
+            sched_setaffinity(THIS_THREAD, if is_busy { &own } else { &anywhere }).ok();
+            set_patient(is_busy && node::knob("rbatch", 1) == 1);
+        }
+    }
+}
+
+/// A patient thread that wakes lets the one on its core finish. Ours would otherwise interrupt a
+/// backend in the middle of a lock that all others need.
+#[expect(unsafe_code)]
+fn set_patient(is_patient: bool) {
+    let policy = if is_patient { libc::SCHED_BATCH } else { libc::SCHED_OTHER };
+    // SAFETY: the call only reads the parameter, which outlives it.
+    unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority: 0 }) };
+}
+
+fn allowed_cores() -> Vec<usize> {
+    let allowed = sched_getaffinity(THIS_THREAD).unwrap_or_default();
+    (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true)).collect()
+}
+
+fn is_beside_a_primary(config: &NodeConfig) -> bool {
+    let host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
+    let own = config.me().ok().and_then(|me| host(&me.admin_address));
+    let mut primaries = config.cluster.with_role(Role::Primary);
+    primaries.any(|it| node::tls::is_loopback(&it.address) || host(&it.address) == own)
+}

@@ -1,0 +1,111 @@
+/*
+ * What a shared backend sends to the gateway: frames, each marked with the position that its bytes
+ * wait for. The gateway holds them until then, and the backend is free at once.
+ */
+#include "pooling.h"
+
+#include <sys/socket.h>
+
+#include "libpq/libpq-be.h"
+
+typedef struct ssl_st SSL;
+int SSL_write(SSL *tls, const void *bytes, int length);
+
+static bool is_framing, is_writing;
+
+/* The frame that is on its way. It is a copy, so a write that is tried again is the same write. */
+static struct {
+    char bytes[FRAME_HEADER_BYTES + FRAME_PAYLOAD_BYTES_MAX];
+    size_t payload_bytes, length, sent;
+} frame;
+
+void frames_begin(void)
+{
+    is_framing = true;
+}
+
+bool frames_are_on(void)
+{
+    return is_framing;
+}
+
+bool frames_are_being_written(void)
+{
+    return is_writing;
+}
+
+static void make_frame(const char *payload, size_t length, XLogRecPtr needed)
+{
+    uint32 length_field = pg_hton32(length);
+    uint64 needed_field = pg_hton64(needed);
+
+    memcpy(frame.bytes, &length_field, sizeof(length_field));
+    memcpy(frame.bytes + sizeof(length_field), &needed_field, sizeof(needed_field));
+    memcpy(frame.bytes + FRAME_HEADER_BYTES, payload, length);
+    frame.payload_bytes = length;
+    frame.length = FRAME_HEADER_BYTES + length;
+    frame.sent = 0;
+}
+
+/* Positive once all of the frame has left. Otherwise it is what the failed call returned. */
+static ssize_t write_frame(void)
+{
+    SSL *tls = exchange_tls();
+    ssize_t count = 1;
+
+    is_writing = true;
+    while (frame.sent < frame.length && count > 0) {
+        const char *rest = frame.bytes + frame.sent;
+        size_t length = frame.length - frame.sent;
+
+        count = tls ? REAL(SSL_write)(tls, rest, length) : REAL(send)(MyProcPort->sock, rest, length, MSG_NOSIGNAL);
+        frame.sent += Max(count, 0);
+    }
+    is_writing = false;
+    return count;
+}
+
+/* Stands in for a write to the client. PostgreSQL offers the same bytes again until it is told that they have left. */
+ssize_t frames_write(const char *bytes, size_t length)
+{
+    for (;;) {
+        ssize_t outcome;
+
+        if (frame.sent == frame.length) {
+            size_t taken = Min(length, FRAME_PAYLOAD_BYTES_MAX);
+            XLogRecPtr needed;
+
+            if (!gate_mark(bytes, taken, &needed))
+                return fail(EIO);
+            make_frame(bytes, taken, needed);
+        }
+        if ((outcome = write_frame()) <= 0)
+            return outcome;
+        if (frame.payload_bytes > 0 || length == 0)
+            return gate_note_sent(bytes, Min(frame.payload_bytes, length));
+    }
+}
+
+/* For words that depend on nothing in the database. They are left unsaid if a frame is in the way. */
+void frames_interject(const char *bytes, size_t length)
+{
+    int error = errno;
+
+    if (is_framing && !is_writing && frame.sent == frame.length) {
+        make_frame(bytes, length, InvalidXLogRecPtr);
+        write_frame();
+    }
+    errno = error;
+}
+
+void frames_say_parked(void)
+{
+    frames_interject("", 0);
+}
+
+int SSL_write(SSL *tls, const void *bytes, int length)
+{
+    if (is_framing && tls == exchange_tls())
+        return frames_write(bytes, length);
+    return REAL(SSL_write)(tls, bytes, length);
+}

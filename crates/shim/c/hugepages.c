@@ -1,0 +1,77 @@
+/*
+ * Puts shared buffers on huge pages as they fill, which takes no privilege and no reserved pool.
+ *
+ * On small pages, each backend pays a fault for its first touch of every buffer, and a miss in the
+ * processor's address cache for most later ones.
+ */
+#include "shim.h"
+
+#include <sys/mman.h>
+
+#include "storage/pg_shmem.h"
+#include "storage/shmem.h"
+
+/* Linux has it since 6.1. Without it, or where huge pages are denied, nothing changes. */
+#ifndef MADV_COLLAPSE
+#define MADV_COLLAPSE 25
+#endif
+
+#define HUGE_BYTES (2 << 20)
+#define SMALL_BYTES 4096
+#define LOOKS_PER_TICK 64
+#define COLLAPSES_PER_TICK 2
+
+static char *region;
+static size_t region_bytes;
+
+static bool is_main_region(void *address, size_t bytes, int flags)
+{
+    return address == NULL && !IsUnderPostmaster && !process_shared_preload_libraries_in_progress &&
+           flags == (MAP_SHARED | MAP_ANONYMOUS) && bytes >= 128 * HUGE_BYTES;
+}
+
+/* A huge page can be mapped only at an address that is a multiple of its size. */
+void *mmap(void *address, size_t bytes, int protection, int flags, int fd, off_t offset)
+{
+    char *room;
+
+    if (!is_main_region(address, bytes, flags) ||
+        (room = REAL(mmap)(NULL, bytes + HUGE_BYTES, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) == MAP_FAILED)
+        return REAL(mmap)(address, bytes, protection, flags, fd, offset);
+    region = REAL(mmap)((char *) TYPEALIGN(HUGE_BYTES, room), bytes, protection, flags | MAP_FIXED, fd, offset);
+    region_bytes = region == MAP_FAILED ? 0 : bytes;
+    return region;
+}
+
+/* Half, so that a database which uses little of its buffers takes little memory. */
+static bool is_half_used(char *start)
+{
+    unsigned char resident[HUGE_BYTES / SMALL_BYTES];
+    size_t count = 0;
+
+    if (mincore(start, HUGE_BYTES, resident) != 0)
+        return false;
+    for (size_t i = 0; i < sizeof(resident); i++)
+        count += resident[i] & 1;
+    return count >= sizeof(resident) / 2;
+}
+
+/* Goes round the region a little at a time: whoever touches a page while it is being moved waits. */
+void hugepages_watch(void)
+{
+    static bool *is_done;
+    static size_t next;
+    size_t count = region_bytes / HUGE_BYTES;
+
+    if (count == 0 || !knob("huge", 1) || (is_done == NULL && (is_done = calloc(count, sizeof(bool))) == NULL))
+        return;
+    for (int looks = 0, collapses = 0; looks < LOOKS_PER_TICK && collapses < COLLAPSES_PER_TICK; looks++) {
+        char *start = region + next * HUGE_BYTES;
+
+        if (!is_done[next] && is_half_used(start)) {
+            is_done[next] = madvise(start, HUGE_BYTES, MADV_COLLAPSE) == 0 || errno != EAGAIN;
+            collapses++;
+        }
+        next = (next + 1) % count;
+    }
+}

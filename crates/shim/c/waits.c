@@ -1,0 +1,98 @@
+/* Where a backend sleeps: it tries not to, and what it waits for tells the gateway how much work to send. */
+#include "pooling.h"
+
+#include <semaphore.h>
+#include <sys/epoll.h>
+
+#include "storage/proc.h"
+#include "storage/s_lock.h"
+#include "utils/wait_event.h"
+
+#define SPIN_NS 50000
+#define PARKED_AFTER_MS 25
+#define ASLEEP_AFTER_MS 1
+
+/* A transaction that has slept for locks this often was in a crowd. Once or twice is chance. */
+#define CONTENDED_SLEEPS knob("sleeps", 4)
+
+static int lock_sleeps;
+
+bool waits_take_contention(void)
+{
+    bool was_contended = lock_sleeps >= CONTENDED_SLEEPS;
+
+    lock_sleeps = 0;
+    return was_contended;
+}
+
+static void note_sleeps(int count)
+{
+    lock_sleeps = Min(lock_sleeps + count, CONTENDED_SLEEPS);
+}
+
+/*
+ * PostgreSQL sleeps here for its inner locks. They are held for microseconds, and waking takes tens. It
+ * wakes the next waiter only once the last has run, so a queue that has formed moves at that speed, and stays.
+ */
+int sem_wait(sem_t *semaphore)
+{
+    for (uint64 end = now_ns(CLOCK_MONOTONIC) + 1000 * knob("spin", 50); now_ns(CLOCK_MONOTONIC) < end; SPIN_DELAY()) {
+        if (sem_trywait(semaphore) == 0)
+            return 0;
+    }
+    note_sleeps(1);
+    return REAL(sem_wait)(semaphore);
+}
+
+/* How long the wait that is beginning may last before the backend counts as parked. Negative for ever. */
+static int patience_ms(uint32 event)
+{
+    switch (event & 0xFF000000) {
+    case PG_WAIT_CLIENT:
+        /* Between requests, the gateway knows of that by itself. */
+        return event == WAIT_EVENT_CLIENT_READ && exchange_is_mid_request() ? PARKED_AFTER_MS : -1;
+    case PG_WAIT_TIMEOUT:
+    case PG_WAIT_EXTENSION:
+        return ASLEEP_AFTER_MS;
+    default:
+        /* A table that is slow to grow is a slow primary. */
+        return event == (PG_WAIT_LOCK | LOCKTAG_RELATION_EXTEND) ? -1 : PARKED_AFTER_MS;
+    }
+}
+
+/* Read without the lock, since it is only compared. A lock's memory is never unmapped. */
+static const void *head_of_lock_queue(void)
+{
+    const volatile LOCK *lock = MyProc != NULL ? MyProc->waitLock : NULL;
+
+    return lock != NULL ? lock->waitProcs.links.next : NULL;
+}
+
+/*
+ * PostgreSQL sleeps here for users' locks, timers and other servers. A long sleep, unless it is in a
+ * queue that moves, means that the backend's slowness says nothing about the primary's.
+ */
+int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
+{
+    uint32 event = *my_wait_event_info;
+    int patience = frames_are_on() ? patience_ms(event) : -1;
+
+    note_sleeps((event & 0xFF000000) == PG_WAIT_LOCK);
+    while (patience >= 0 && (timeout_ms < 0 || timeout_ms > patience)) {
+        const void *head = head_of_lock_queue();
+        int count = REAL(epoll_wait)(set, events, room, patience);
+
+        if (count != 0)
+            return count;
+        timeout_ms -= timeout_ms > 0 ? patience : 0;
+        if (head_of_lock_queue() == head) {
+            /* Whoever waits so long for a row is seldom alone. For a table, everyone may. */
+            if (event == (PG_WAIT_LOCK | LOCKTAG_TRANSACTION) || event == (PG_WAIT_LOCK | LOCKTAG_TUPLE))
+                note_sleeps(CONTENDED_SLEEPS);
+            frames_say_parked();
+            break;
+        }
+        note_sleeps(CONTENDED_SLEEPS);
+    }
+    return REAL(epoll_wait)(set, events, room, timeout_ms);
+}
