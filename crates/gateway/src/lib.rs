@@ -105,11 +105,8 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
         leaders: leader,
         dialer: Arc::new(Dialer::new(&config.cluster)),
         sessions: Semaphore::new(sessions_max as usize),
-        own_backends: Semaphore::new(node::knob("own", limits.own_backends as i64) as usize),
-        crowd_turns: Turns::new(node::knob(
-            "crowd",
-            (turns_each * workers.len()).min(CROWD_TURNS) as i64,
-        ) as usize),
+        own_backends: Semaphore::new(limits.own_backends as usize),
+        crowd_turns: Turns::new(CROWD_TURNS.min(turns_each * workers.len())),
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
         cancels: cancel::Directory::new(place.unwrap_or_default()),
         control,

@@ -11,6 +11,7 @@
 //! What suits the cores is still too many for one row: each waiter makes it slower for all. So sessions
 //! that have lately been in such a crowd take their turns from a much smaller set, which workers share.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,13 +21,8 @@ use crate::metrics::{self, Counted};
 
 /// A turn has so many shares while a request is at the backend. Between the statements of a
 /// transaction it keeps one: the backend uses no core then, but it holds locks and a snapshot.
-static SHARES_KNOB: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| node::knob("shares", 4) as usize);
+const SHARES: usize = 4;
 
-fn node_knob_row() -> u32 {
-    static K: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| node::knob("row", 3) as u32);
-    *K
-} // KNOB
 const PATIENCE_MIN: Duration = Duration::from_millis(20);
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 
@@ -34,6 +30,8 @@ const PATIENCE_MAX: Duration = Duration::from_secs(2);
 /// transactions may want the row.
 const CROWDING_VISITS: u8 = 16;
 const PRESUMED_VISITS: u8 = 8;
+/// After n such visits in a row, the next 2ⁿ are presumed to be like them.
+const PRESUMING_AFTER: RangeInclusive<u32> = 3..=7;
 
 /// For how many more visits a session is expected to meet a crowd.
 #[derive(Clone, Copy, Default)]
@@ -74,21 +72,17 @@ pub struct Turn<'a> {
 
 impl Turns {
     pub fn new(count: usize) -> Turns {
-        Turns { count, free_shares: Semaphore::new(count * *SHARES_KNOB), books: Mutex::default() }
+        Turns { count, free_shares: Semaphore::new(count * SHARES), books: Mutex::default() }
     }
 
     /// How many visits can have a share at once.
     pub fn visits_max(&self) -> usize {
-        self.count * *SHARES_KNOB
+        self.count * SHARES
     }
 
     pub async fn take(&self) -> Turn<'_> {
-        self.free_shares
-            .acquire_many(*SHARES_KNOB as u32)
-            .await
-            .expect("it is never closed")
-            .forget();
-        Turn { turns: self, shares: *SHARES_KNOB, is_overdue: false, given_up: None }
+        self.free_shares.acquire_many(SHARES as u32).await.expect("it is never closed").forget();
+        Turn { turns: self, shares: SHARES, is_overdue: false, given_up: None }
     }
 
     /// When visit after visit has met a crowd, the next are taken to be heading for it too. Otherwise
@@ -113,15 +107,15 @@ impl Turn<'_> {
     /// The backend begins or ceases to wait for the session's next request.
     pub fn set_working(&mut self, is_working: bool) {
         if self.shares > 0 {
-            self.keep(if is_working { *SHARES_KNOB } else { 1 });
+            self.keep(if is_working { SHARES } else { 1 });
         }
     }
 
     pub fn note_outcome(&self, crowding: Crowding) {
         let books = &mut *self.turns.books.lock();
         let in_a_row = if crowding.0 == CROWDING_VISITS { books.crowded_in_a_row + 1 } else { 0 };
-        books.crowded_in_a_row = in_a_row.min(6);
-        books.presumed = if in_a_row < node_knob_row() { 0 } else { 1 << in_a_row };
+        books.crowded_in_a_row = in_a_row.min(*PRESUMING_AFTER.end() - 1);
+        books.presumed = if PRESUMING_AFTER.contains(&in_a_row) { 1 << in_a_row } else { 0 };
     }
 
     /// For the rest of the visit.
@@ -211,6 +205,23 @@ mod tests {
             running.iter_mut().for_each(|turn| turn.note_age(age));
         }
         assert!(running.len() <= 2 * 64, "{}", running.len());
+    }
+
+    #[test]
+    fn only_a_run_of_crowded_visits_is_held_against_those_who_follow() {
+        let turns = Turns::new(1);
+        let presumed_after = |outcomes: &[bool]| {
+            for &was_contended in outcomes {
+                let mut crowding = Crowding::default();
+                crowding.note(was_contended);
+                take_all(&turns)[0].note_outcome(crowding);
+            }
+            (0..1000).filter(|_| turns.presume(&mut Crowding::default())).count()
+        };
+        assert_eq!(presumed_after(&[true, true, false, true, true]), 0);
+        assert_eq!(presumed_after(&[true]), 8);
+        assert_eq!(presumed_after(&[true; 100]), 128);
+        assert_eq!(presumed_after(&[true, false]), 0);
     }
 
     #[test]

@@ -14,9 +14,11 @@ use nix::unistd::Pid;
 use node::{NodeConfig, Role};
 use tokio::runtime::{self, Handle};
 
-/// Chosen by measurement: journal 52.
+/// Chosen by measurement: journal 83.
 const TURNS_PER_CORE: usize = 4;
 const TURNS_MIN: usize = 32;
+/// A small pool has fewer workers, since each turn serves only the sessions of its own.
+const WORKER_TURNS_MIN: usize = 4;
 /// Unbound, more workers pass on fewer messages at each waking, and wait longer for a core.
 const CORES_PER_UNBOUND_WORKER: usize = 8;
 /// With fewer, there are none to spare for the commit path, and little to gain.
@@ -59,26 +61,14 @@ impl Workers {
         let turns = chosen.unwrap_or((cores * TURNS_PER_CORE).max(TURNS_MIN));
         let allowed = allowed_cores();
         // Under a quota of time, all containers are allowed the same cores, and would choose the same.
-        let binds = is_beside_a_primary(config)
-            && allowed.len() == cores
-            && cores >= BINDING_CORES_MIN
-            && node::knob("bind", 1) == 1;
-        let mut places: Vec<_> = match binds {
-            // The first cores tend to have the interrupts.
-            true => allowed
-                .into_iter()
-                .rev()
-                .take(node::knob("workers", (cores - cores * 3 / 16) as i64) as usize)
-                .map(Some)
-                .collect(),
-            false => vec![
-                None;
-                node::knob("unbound", cores.div_ceil(CORES_PER_UNBOUND_WORKER) as i64)
-                    as usize
-            ],
+        let binds =
+            is_beside_a_primary(config) && allowed.len() == cores && cores >= BINDING_CORES_MIN;
+        let mut places = match binds {
+            // Some are left for the commit path: the first, which tend to have the interrupts too.
+            true => Vec::from_iter(allowed.into_iter().skip((cores * 3).div_ceil(16)).map(Some)),
+            false => vec![None; cores.div_ceil(CORES_PER_UNBOUND_WORKER)],
         };
-        let turns = node::knob("turns", turns as i64) as usize;
-        places.truncate(turns.div_ceil(2));
+        places.truncate(turns.div_ceil(WORKER_TURNS_MIN));
         let start = |(number, core)| start_thread("relay", keep_placed(number, core));
         Ok(Workers {
             turns_each: turns.div_ceil(places.len()),
@@ -115,7 +105,7 @@ async fn keep_placed(number: usize, core: Option<usize>) {
         if std::mem::replace(&mut was_busy, is_busy) != is_busy {
             // It is for speed alone, so whatever is refused is done without.
             sched_setaffinity(THIS_THREAD, if is_busy { &own } else { &anywhere }).ok();
-            set_patient(is_busy && node::knob("rbatch", 1) == 1);
+            set_patient(is_busy);
         }
     }
 }

@@ -13,8 +13,8 @@ const PIECE_BYTES: usize = 512 << 10;
 #[expect(unsafe_code)]
 pub fn sync_in_pieces(file: &File) -> io::Result<()> {
     let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    let piece = crate::knob("piece", PIECE_BYTES as i64); // KNOB
-    for offset in (piece..file.metadata()?.len() as i64).step_by(piece as usize) {
+    let piece = PIECE_BYTES as i64;
+    for offset in (piece..file.metadata()?.len() as i64).step_by(PIECE_BYTES) {
         // SAFETY: it takes no pointer, and touches no memory of ours.
         if unsafe { libc::sync_file_range(file.as_raw_fd(), offset - piece, piece, flags) } != 0 {
             // A failed write is reported only once, so the last sync would not tell of it.

@@ -18,11 +18,3 @@ pub mod worker;
 pub use admin::{State, Status};
 pub use config::{ClusterConfig, Member, NodeConfig, Role};
 pub use wire::{Secret, Stream, Tls, lobby, tls};
-
-pub fn knob(name: &str, fallback: i64) -> i64 {
-    // KNOB
-    std::fs::read_to_string(format!("/dev/shm/knobs/{name}"))
-        .ok()
-        .and_then(|it| it.trim().parse().ok())
-        .unwrap_or(fallback)
-}

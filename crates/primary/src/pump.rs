@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use base::{ClusterId, Lsn};
@@ -12,12 +12,18 @@ use logclient::Leader;
 use pgformat::wal::{LogEnd, Scanner};
 use shim::Channel;
 use tokio::sync::watch;
+use tokio::time::sleep_until;
 
 use crate::metrics;
 use crate::throttle::Throttle;
 
 /// With this much sent and not yet committed, the ring is left to fill, and PostgreSQL waits.
 const UNCOMMITTED_BYTES_MAX: u64 = 32 << 20;
+
+/// With so many groups of commits under way, the next waits for one to end, or else for this long
+/// after the last. A safekeeper syncs one at a time, and each message costs several wake-ups.
+const GROUPS_MAX: usize = 3;
+const GROUP_SPACING: Duration = Duration::from_micros(500);
 
 pub async fn run(
     cluster: ClusterId,
@@ -30,28 +36,18 @@ pub async fn run(
     let doorbell = channel.doorbell()?;
     let mut progress = leader.progress();
     let mut log = Outgoing::new(cluster, start);
-    let (mut knobs_at, mut groups, mut spacing) = (Instant::now(), 2, 500); // KNOB
     loop {
         let now = *progress.borrow_and_update();
         let open_to = log.open_to(now.commit);
         channel.open_gate(open_to, now.lease_until);
         herald.send_if_modified(|told| std::mem::replace(told, open_to.max(*told)) < open_to);
-        if knobs_at.elapsed().as_secs() > 0 {
-            knobs_at = Instant::now();
-            groups = node::knob("groups", 3) as usize;
-            spacing = node::knob("spacing", 500) as u64;
-        } // KNOB
-        let has_room = log.waiting.len() < groups;
         let uncommitted_bytes = log.sent().bytes_since(now.commit);
         metrics::UNCOMMITTED_BYTES.set(uncommitted_bytes as i64);
 
         let more_log = async {
             throttle.wait().await;
-            if let Some(last) = log.waiting.back().filter(|_| !has_room) {
-                tokio::time::sleep_until(
-                    (last.sent_at + std::time::Duration::from_micros(spacing)).into(),
-                )
-                .await;
+            if let Some(last) = log.waiting.back().filter(|_| log.waiting.len() >= GROUPS_MAX) {
+                sleep_until((last.sent_at + GROUP_SPACING).into()).await;
             }
             doorbell.rung().await
         };

@@ -180,7 +180,7 @@ bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed)
 {
     if (!find_needed(true, bytes, length, needed))
         return false;
-    wait_at_gate(knob("hold", 1) ? InvalidXLogRecPtr : *needed);
+    wait_at_gate(InvalidXLogRecPtr);
     if (*needed <= channel->open_to)
         *needed = InvalidXLogRecPtr;
     return true;

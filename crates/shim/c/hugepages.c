@@ -63,7 +63,7 @@ void hugepages_watch(void)
     static size_t next;
     size_t count = region_bytes / HUGE_BYTES;
 
-    if (count == 0 || !knob("huge", 1) || (is_done == NULL && (is_done = calloc(count, sizeof(bool))) == NULL))
+    if (count == 0 || (is_done == NULL && (is_done = calloc(count, sizeof(bool))) == NULL))
         return;
     for (int looks = 0, collapses = 0; looks < LOOKS_PER_TICK && collapses < COLLAPSES_PER_TICK; looks++) {
         char *start = region + next * HUGE_BYTES;

@@ -60,7 +60,6 @@ void placement_begin(int core)
     struct itimerspec period = {.it_value.tv_nsec = REVIEW_NS, .it_interval.tv_nsec = REVIEW_NS};
     timer_t timer;
 
-    if (!knob("place", 1)) return;
     if (core < 0 || core >= CPU_SETSIZE || !is_from_this_machine(MyProcPort) ||
         sched_getaffinity(0, sizeof(all_cores), &all_cores) != 0 || !CPU_ISSET(core, &all_cores))
         return;

@@ -106,7 +106,6 @@ void placement_note_request(void);
 
 /* hugepages.c */
 void hugepages_watch(void);
-int knob(const char *name, int fallback);
 
 /* cache.c */
 void cache_init(void);

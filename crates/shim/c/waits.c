@@ -13,7 +13,7 @@
 #define ASLEEP_AFTER_MS 1
 
 /* A transaction that has slept for locks this often was in a crowd. Once or twice is chance. */
-#define CONTENDED_SLEEPS knob("sleeps", 4)
+#define CONTENDED_SLEEPS 4
 
 static int lock_sleeps;
 
@@ -36,7 +36,7 @@ static void note_sleeps(int count)
  */
 int sem_wait(sem_t *semaphore)
 {
-    for (uint64 end = now_ns(CLOCK_MONOTONIC) + 1000 * knob("spin", 50); now_ns(CLOCK_MONOTONIC) < end; SPIN_DELAY()) {
+    for (uint64 end = now_ns(CLOCK_MONOTONIC) + SPIN_NS; now_ns(CLOCK_MONOTONIC) < end; SPIN_DELAY()) {
         if (sem_trywait(semaphore) == 0)
             return 0;
     }

@@ -34,7 +34,7 @@ pub struct ShimDirectory {
 impl ShimDirectory {
     pub fn equip(path: &Path) -> io::Result<ShimDirectory> {
         let mut library = File::from(memfd_create(c"tidemark.so", MFdFlags::MFD_CLOEXEC)?);
-        library.write_all(&fs::read("/dev/shm/knobs/tidemark.so").unwrap_or(LIBRARY.into()))?; // KNOB
+        library.write_all(LIBRARY)?;
         fs::write(path.join(CACHE_FILE), [])?;
         fs::write(path.join("PG_VERSION"), VERSION_WITHOUT_SHIM)?;
         Ok(ShimDirectory { directory: File::open(path)?, library })

@@ -21,10 +21,6 @@ pub struct RoleOptions {
 }
 
 pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
-    if node::knob("onesession", 0) == 1 {
-        nix::unistd::setpgid(nix::unistd::Pid::from_raw(0), nix::unistd::Pid::from_raw(0))?;
-    } else
-    // KNOB
     if options.own_session {
         nix::unistd::setsid().context("cannot start a session")?;
     }
