@@ -50,6 +50,8 @@ pub struct Backend {
     pub last_visit: Option<(u64, u64)>,
     /// Whether its unnamed statement is that session's.
     pub has_unnamed: bool,
+    /// Whether that session has something in it that cannot move.
+    pub is_kept: bool,
     /// Whether it must not serve another session.
     pub is_spent: bool,
     _open: Counted,
@@ -218,6 +220,7 @@ impl Backend {
             messages_sent: 0,
             last_visit: None,
             has_unnamed: false,
+            is_kept: false,
             is_spent: false,
             _open: Counted::new(&metrics::BACKENDS),
         }

@@ -1,4 +1,4 @@
-//! Passes messages both ways between a client and a backend, until the session may leave it.
+//! Passes messages both ways between a client and a backend, for one visit.
 //!
 //! The gateway does not work out where a transaction ends. The shim says so, and how many messages
 //! it has taken by then; if that is all that were sent, the backend has nothing more to say.
@@ -26,7 +26,7 @@ const UNNAMED_BYTES_MAX: usize = 256 << 10;
 const HEAD_BYTES: usize = 256;
 
 pub enum Event {
-    /// The session may leave the backend.
+    /// The visit is over.
     Idle,
     /// The backend waits for the client, or no longer does.
     Waiting(bool),
@@ -47,8 +47,8 @@ pub struct Relay<'a> {
     /// What is left of the message that is passing in each direction.
     request_bytes_left: usize,
     reply_bytes_left: usize,
-    /// The count of messages after which the shim has let the session leave.
-    may_leave_after: Option<u64>,
+    /// The count of messages after which the shim has let the visit end.
+    ends_after: Option<u64>,
     has_long_unnamed: bool,
     /// The backend has spoken before the visit began.
     has_early_replies: bool,
@@ -78,7 +78,7 @@ impl<'a> Relay<'a> {
             progress: 0,
             request_bytes_left: 0,
             reply_bytes_left: 0,
-            may_leave_after: None,
+            ends_after: None,
             has_long_unnamed: false,
             is_ready_for_query: false,
             is_waiting: false,
@@ -198,7 +198,7 @@ impl<'a> Relay<'a> {
         }
     }
 
-    /// Returns whether the session may leave.
+    /// Returns whether the visit is over.
     pub fn pass_replies(&mut self) -> io::Result<bool> {
         let Arrival { needed, is_parked } = self.backend.unframe()?;
         self.is_parked |= is_parked;
@@ -230,7 +230,7 @@ impl<'a> Relay<'a> {
                 self.debt.note_reply(header.kind);
                 self.is_ready_for_query = true;
                 workers::note_request();
-                if self.may_leave_after.take() == Some(self.backend.messages_sent) {
+                if self.ends_after.take() == Some(self.backend.messages_sent) {
                     return Ok(true);
                 }
                 continue;
@@ -239,8 +239,9 @@ impl<'a> Relay<'a> {
             let report = Report::parse(message)?;
             self.luggage.pack(&report, &mut self.backend.furnishing, &self.pool.definitions)?;
             self.backend.is_spent |= report.has(FLAG_WORN);
-            if report.has(FLAG_MAY_LEAVE) && !self.has_long_unnamed {
-                self.may_leave_after = Some(report.messages_taken);
+            if !report.has(FLAG_HOLDS_LOCKS) && !self.has_long_unnamed {
+                self.ends_after = Some(report.messages_taken);
+                self.backend.is_kept = !report.has(FLAG_MAY_LEAVE);
             }
             if report.has(FLAG_UNNAMED_FAILED)
                 && report.messages_taken == self.backend.messages_sent
@@ -279,7 +280,8 @@ mod tests {
 
     #[tokio::test]
     async fn an_error_of_ours_never_lands_inside_a_message_however_the_stream_is_cut() {
-        let report = message(MESSAGE_SESSION, &[&[0; 8][..], &[POOLING_VERSION, 0]].concat());
+        let report =
+            message(MESSAGE_SESSION, &[&[0; 8][..], &[POOLING_VERSION, FLAG_HOLDS_LOCKS]].concat());
         let (parsed, ready, error) =
             (message(b'1', b""), message(b'Z', b"I"), fatal("57P01", "gone"));
         let stream = [&parsed[..], &report, &ready, &error].concat();

@@ -1,5 +1,4 @@
-//! One client's session, from its login on: a visit to some backend for each transaction, or one
-//! visit for good if it cannot leave.
+//! One client's session, from its login on: a turn, and a visit to some backend, for each transaction.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -66,7 +65,9 @@ impl<'a> Session<'a> {
 
         session.luggage.pack(&report, &mut backend.furnishing, &pool.definitions)?;
         if keeps_backend {
-            return session.stay_in(backend).await;
+            loop {
+                session.stay_in(&mut backend).await?;
+            }
         }
         let mut seat = pool.join(report.identity()?);
         let mut visit = (gateway.next_session_number(), 0);
@@ -92,29 +93,29 @@ impl<'a> Session<'a> {
             }
             visit.1 += 1;
             session.visit(&mut backend, &mut turn).await?;
+            while backend.is_kept {
+                turn = None;
+                session.stay_in(&mut backend).await?;
+            }
         }
     }
 
-    /// A session with a backend of its own takes turns like any other.
-    async fn stay_in(mut self, mut backend: Backend) -> Result<Infallible, End> {
+    /// One wait and one visit of a session that keeps its backend in between. It takes turns like any other.
+    async fn stay_in(&mut self, backend: &mut Backend) -> Result<(), End> {
         let (leader, mut leaders) = (backend.leader.clone(), self.leaders.clone());
-        loop {
-            let request = tokio::select! {
-                biased;
-                outcome = self.await_request() => Some(outcome),
-                () = backend.until_heard() => None,
-                () = leader::replaced(&leader, &mut leaders) => None,
-            };
-            let mut turn = match request {
-                Some(Ok(())) => Some(queue(self.gateway, self.take_turn().map(Ok)).await?),
-                Some(Err(end)) => {
-                    backend.retire();
-                    return Err(end);
-                }
-                None => None,
-            };
-            self.visit(&mut backend, &mut turn).await?;
-        }
+        let request = tokio::select! {
+            biased;
+            outcome = self.await_request() => Some(outcome),
+            () = backend.until_heard() => None,
+            () = leader::replaced(&leader, &mut leaders) => None,
+        };
+        let has_request =
+            request.transpose().inspect_err(|_| backend.link.try_send(protocol::TERMINATE))?;
+        let mut turn = match has_request {
+            Some(()) => Some(queue(self.gateway, self.take_turn().map(Ok)).await?),
+            None => None,
+        };
+        self.visit(backend, &mut turn).await
     }
 
     async fn take_turn(&mut self) -> Turn<'a> {
@@ -129,7 +130,7 @@ impl<'a> Session<'a> {
         self.gateway.crowd_turns.take().await
     }
 
-    /// Sends the last reply, and waits without a backend.
+    /// Sends the last reply, and waits for the next request.
     async fn await_request(&mut self) -> Result<(), End> {
         loop {
             if self.is_terminated {
@@ -158,7 +159,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Returns when the session may leave the backend.
+    /// Returns between two transactions, when the backend has nothing more to say.
     async fn visit(
         &mut self,
         backend: &mut Backend,
@@ -174,56 +175,56 @@ impl<'a> Session<'a> {
         let (mut cancel, mut parks_at, mut is_long) = (None, None, turn.is_none());
         loop {
             tokio::select! {
-                            biased;
-                            event = poll_fn(|context| relay.poll(context)) => match (event?, &mut *turn) {
-                                (Event::Idle, turn) => {
-             turn.iter().for_each(|turn| turn.note_outcome(self.luggage.crowding));
-             return Ok(());
+                biased;
+                event = poll_fn(|context| relay.poll(context)) => match (event?, &mut *turn) {
+                    (Event::Idle, turn) => {
+                        turn.iter().for_each(|turn| turn.note_outcome(self.luggage.crowding));
+                        return Ok(());
+                    }
+                    (_, None) => {}
+                    (Event::Parked, Some(turn)) if !is_in_crowd => {
+                        turn.park();
+                        is_long = true;
+                    }
+                    (Event::Parked, Some(_)) => {
+                        parks_at.get_or_insert(Instant::now() + CROWD_PARKS_AFTER);
+                    }
+                    (Event::Waiting(is_waiting), Some(turn)) => {
+                        parks_at = is_waiting.then(|| Instant::now() + REVIEW_EVERY);
+                        turn.set_working(!is_waiting);
+                    }
+                },
+                () = &mut review, if turn.as_ref().is_some_and(|it| !it.is_parked()) => {
+                    let (now, turn) = (Instant::now(), turn.as_mut().expect("it has one"));
+                    match &mut parks_at {
+                        // A client cannot be blamed while its reply is held: the primary is slow.
+                        Some(at) if relay.client.is_holding() => *at = now + REVIEW_EVERY,
+                        Some(at) if now >= *at => turn.park(),
+                        _ => {}
+                    }
+                    turn.note_age(now - started);
+                    review.as_mut().reset(now + REVIEW_EVERY);
+                    is_long = true;
+                }
+                request = self.cancels.requests.recv(), if cancel.is_none() => match request {
+                    Some(Request::Terminate(asker)) => {
+                        (self.is_terminated, relay.backend.is_spent) = (true, true);
+                        let _ = asker.send(ProcessId::of(key));
+                    }
+                    Some(Request::Cancel(asker)) => cancel = Some(asker),
+                    None => {}
+                },
+                () = async { sleep_until(started + CANCEL_NOT_BEFORE).await }, if cancel.is_some() => {
+                    let cancelling = Box::pin(self.gateway.dialer.cancel(&leader, key));
+                    // If we do not know that it has arrived, it may arrive at any time.
+                    relay.backend.is_spent |=
+                        !matches!(timeout(leader::HOLD_MAX, cancelling).await, Ok(Ok(())));
+                    cancel = None;
+                }
+                // A short visit needs no timer for this.
+                () = &mut dead, if is_long => return Err(relay.cut(lost(&leader, "has gone silent"))),
+                () = &mut replaced => return Err(relay.cut(lost(&leader, "no longer leads"))),
             }
-                                (_, None) => {}
-                                (Event::Parked, Some(turn)) if !is_in_crowd => {
-                                    turn.park();
-                                    is_long = true;
-                                }
-                                (Event::Parked, Some(_)) => {
-                                    parks_at.get_or_insert(Instant::now() + CROWD_PARKS_AFTER);
-                                }
-                                (Event::Waiting(is_waiting), Some(turn)) => {
-                                    parks_at = is_waiting.then(|| Instant::now() + REVIEW_EVERY);
-                                    turn.set_working(!is_waiting);
-                                }
-                            },
-                            () = &mut review, if turn.as_ref().is_some_and(|it| !it.is_parked()) => {
-                                let (now, turn) = (Instant::now(), turn.as_mut().expect("it has one"));
-                                match &mut parks_at {
-                                    // A client cannot be blamed while its reply is held: the primary is slow.
-                                    Some(at) if relay.client.is_holding() => *at = now + REVIEW_EVERY,
-                                    Some(at) if now >= *at => turn.park(),
-                                    _ => {}
-                                }
-                                turn.note_age(now - started);
-                                review.as_mut().reset(now + REVIEW_EVERY);
-                                is_long = true;
-                            }
-                            request = self.cancels.requests.recv(), if cancel.is_none() => match request {
-                                Some(Request::Terminate(asker)) => {
-                                    (self.is_terminated, relay.backend.is_spent) = (true, true);
-                                    let _ = asker.send(ProcessId::of(key));
-                                }
-                                Some(Request::Cancel(asker)) => cancel = Some(asker),
-                                None => {}
-                            },
-                            () = async { sleep_until(started + CANCEL_NOT_BEFORE).await }, if cancel.is_some() => {
-                                let cancelling = Box::pin(self.gateway.dialer.cancel(&leader, key));
-                                // If we do not know that it has arrived, it may arrive at any time.
-                                relay.backend.is_spent |=
-                                    !matches!(timeout(leader::HOLD_MAX, cancelling).await, Ok(Ok(())));
-                                cancel = None;
-                            }
-                            // A short visit needs no timer for this.
-                            () = &mut dead, if is_long => return Err(relay.cut(lost(&leader, "has gone silent"))),
-                            () = &mut replaced => return Err(relay.cut(lost(&leader, "no longer leads"))),
-                        }
         }
     }
 }

@@ -185,10 +185,11 @@ static void report_session(void)
     may_leave = session_report(&report);
     report.data[flags_at] = (may_leave ? FLAG_MAY_LEAVE : 0) | (unnamed_failed ? FLAG_UNNAMED_FAILED : 0) |
                             (session_is_worn() ? FLAG_WORN : 0) | (caches_are_mixed() ? FLAG_MIXED : 0) |
-                            (waits_take_contention() ? FLAG_CONTENDED : 0);
+                            (waits_take_contention() ? FLAG_CONTENDED : 0) |
+                            (session_holds_locks() ? FLAG_HOLDS_LOCKS : 0);
     if (stage == LOGGING_IN)
         stage = may_leave ? SHARED : NOT_SHARED;
-    if (stage == SHARED && (may_leave || report.len > flags_at + 1))
+    if (stage == SHARED)
         socket_methods->putmessage(MESSAGE_SESSION, report.data, report.len);
     pfree(report.data);
 }

@@ -63,6 +63,7 @@ void exchange_begin(void);
 void session_begin(Opening opening, uint64 password_mark);
 bool session_report(StringInfo report);
 void session_resume(StringInfo sections);
+bool session_holds_locks(void);
 bool session_is_worn(void);
 void session_pin(void);
 bool session_knows_backend(void);

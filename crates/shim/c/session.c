@@ -149,13 +149,19 @@ static void report_identity(StringInfo report)
     add_section(report, SECTION_IDENTITY, identity.data, identity.len);
 }
 
-/* Between transactions, a lock is an advisory one and a portal is a held cursor. */
+/* Between transactions, a lock is an advisory one. */
+bool session_holds_locks(void)
+{
+    return hash_get_num_entries(locks) > 0;
+}
+
+/* Between transactions, a portal is a held cursor. */
 static bool holds_something(void)
 {
     Oid temporary_schema, its_toast;
 
     GetTempNamespaceState(&temporary_schema, &its_toast);
-    return OidIsValid(temporary_schema) || hash_get_num_entries(locks) > 0 || hash_get_num_entries(portals) > 0 ||
+    return OidIsValid(temporary_schema) || session_holds_locks() || hash_get_num_entries(portals) > 0 ||
            GetSessionUserId() != GetAuthenticatedUserId() || IdleSessionTimeout > 0;
 }
 

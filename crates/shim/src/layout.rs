@@ -88,6 +88,8 @@ pub mod pooling {
     pub const FLAG_MIXED: u8 = 8;
     /// Since the last report it has been one of a crowd that waited for locks.
     pub const FLAG_CONTENDED: u8 = 16;
+    /// It has advisory locks. So its next request must not queue behind those who want them.
+    pub const FLAG_HOLDS_LOCKS: u8 = 32;
 
     /// Whether the role is a superuser in one byte, a mark of its password in eight, two oids, and
     /// the names as startup parameters.
@@ -227,6 +229,7 @@ pub fn c_header() -> String {
         GATEWAY_FOR_CONTROL,
         GATEWAY_CORE_PARAMETER,
         FLAG_CONTENDED,
+        FLAG_HOLDS_LOCKS,
         FRAME_HEADER_BYTES,
         FRAME_PAYLOAD_BYTES_MAX,
         POOLED_ID_MIN,
