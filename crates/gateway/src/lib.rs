@@ -41,7 +41,7 @@ use crate::backend::Dialer;
 use crate::control::Control;
 use crate::leader::LeaderWatch;
 use crate::pool::Pool;
-use crate::turns::Turns;
+use crate::turns::CrowdTurns;
 use crate::workers::Workers;
 
 const SESSIONS_MAX: u64 = 50_000;
@@ -51,8 +51,6 @@ const NEWCOMER_STAY_MIN: Duration = Duration::from_secs(3);
 const LOGINS_MAX: usize = 256;
 /// Long enough for a client that opens many connections at once, and hashes its password for each.
 const LOGIN_STAY_MIN: Duration = Duration::from_secs(5);
-/// For all the sessions that crowd at locks. It does not grow with the cores, since one row does not.
-const CROWD_TURNS: usize = 8;
 /// Every application server reconnects at once after a failover. The kernel may cap this.
 const LISTEN_BACKLOG: u32 = 16_384;
 
@@ -62,7 +60,7 @@ struct Gateway {
     dialer: Arc<Dialer>,
     sessions: Semaphore,
     own_backends: Semaphore,
-    crowd_turns: Turns,
+    crowd_turns: CrowdTurns,
     logins: Arc<Lobby>,
     cancels: cancel::Directory,
     control: Control,
@@ -106,7 +104,7 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
         dialer: Arc::new(Dialer::new(&config.cluster)),
         sessions: Semaphore::new(sessions_max as usize),
         own_backends: Semaphore::new(limits.own_backends as usize),
-        crowd_turns: Turns::new(CROWD_TURNS.min(turns_each * workers.len())),
+        crowd_turns: CrowdTurns::new(turns_each * workers.len()),
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
         cancels: cancel::Directory::new(place.unwrap_or_default()),
         control,

@@ -12,7 +12,7 @@ use crate::backend::{Backend, Dialer, first_of_tries};
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::luggage::{Definitions, Identity, Likeness};
 use crate::protocol::{self, End};
-use crate::turns::Turns;
+use crate::turns::{Turn, Turns};
 
 /// A session that has had its turn and no backend for this long is ended.
 const WAIT_MAX: Duration = Duration::from_secs(60);
@@ -103,6 +103,7 @@ impl Seat {
         &mut self,
         leaders: &mut LeaderWatch,
         likeness: Likeness,
+        turn: &mut Turn<'_>,
     ) -> Result<Backend, End> {
         if let Some(leader) = leaders.borrow().as_ref().filter(|it| !it.gate.is_shut())
             && let Some(backend) = self.take_idle(leader, likeness)
@@ -111,7 +112,7 @@ impl Seat {
         }
         let text = "no backend has come free for a minute; the primary refuses new connections \
                     for this role and database";
-        let backend = timeout(WAIT_MAX, self.take_or_open(leaders, likeness)).await;
+        let backend = timeout(WAIT_MAX, self.take_or_open(leaders, likeness, turn)).await;
         backend.map_err(|_| End::fatal(protocol::TOO_MANY_CONNECTIONS, text))?
     }
 
@@ -131,6 +132,7 @@ impl Seat {
         &mut self,
         leaders: &mut LeaderWatch,
         likeness: Likeness,
+        turn: &mut Turn<'_>,
     ) -> Result<Backend, End> {
         let mut open_at = Instant::now();
         loop {
@@ -156,7 +158,13 @@ impl Seat {
                 Err(End::Saying(refusal)) if self.is_final(&refusal) => {
                     return Err(End::Saying(refusal));
                 }
-                Err(_) => open_at = Instant::now() + leader::RETRY_EVERY,
+                Err(end) => {
+                    // A role that is refused may be for long, and must not hold up the others.
+                    if let End::Saying(_) = end {
+                        turn.park();
+                    }
+                    open_at = Instant::now() + leader::RETRY_EVERY;
+                }
             }
         }
     }

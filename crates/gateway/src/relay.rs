@@ -80,7 +80,7 @@ impl<'a> Relay<'a> {
             reply_bytes_left: 0,
             ends_after: None,
             has_long_unnamed: false,
-            is_ready_for_query: false,
+            is_ready_for_query: true,
             is_waiting: false,
             is_parked: false,
             has_client_ended: false,

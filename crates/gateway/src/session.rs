@@ -79,8 +79,10 @@ impl<'a> Session<'a> {
             session.await_request().await?;
 
             let admission = async {
-                let turn = session.take_turn().await;
-                Ok((Some(turn), seat.visit(&mut session.leaders, session.luggage.likeness).await?))
+                let mut turn = session.take_turn().await;
+                let likeness = session.luggage.likeness;
+                let backend = seat.visit(&mut session.leaders, likeness, &mut turn).await?;
+                Ok((Some(turn), backend))
             };
             (turn, backend) = queue(gateway, admission).await?;
             if backend.last_visit != Some(visit) {
@@ -119,15 +121,7 @@ impl<'a> Session<'a> {
     }
 
     async fn take_turn(&mut self) -> Turn<'a> {
-        let crowding = &mut self.luggage.crowding;
-        if !crowding.is_expected() {
-            let turn = self.pool.turns.take().await;
-            if !self.pool.turns.presume(crowding) {
-                return turn;
-            }
-        }
-        metrics::CROWD_VISITS.inc();
-        self.gateway.crowd_turns.take().await
+        self.gateway.crowd_turns.take_for(&mut self.luggage.crowding, &self.pool.turns).await
     }
 
     /// Sends the last reply, and waits for the next request.

@@ -26,6 +26,7 @@ const SHARES: usize = 4;
 const PATIENCE_MIN: Duration = Duration::from_millis(20);
 const PATIENCE_MAX: Duration = Duration::from_secs(2);
 
+const CROWD_TURNS: [usize; 2] = [7, 2];
 /// One transaction in a crowd counts for so many that were in none, since only some of a session's
 /// transactions may want the row.
 const CROWDING_VISITS: u8 = 16;
@@ -33,17 +34,55 @@ const PRESUMED_VISITS: u8 = 8;
 /// After n such visits in a row, the next 2ⁿ are presumed to be like them.
 const PRESUMING_AFTER: RangeInclusive<u32> = 3..=7;
 
-/// For how many more visits a session is expected to meet a crowd.
 #[derive(Clone, Copy, Default)]
-pub struct Crowding(u8);
+pub struct Crowding {
+    /// For so many more, the session is expected to meet a crowd.
+    visits: u8,
+    /// Its last visit met one, as was expected.
+    is_confirmed: bool,
+}
 
 impl Crowding {
     pub fn note(&mut self, was_contended: bool) {
-        self.0 = if was_contended { CROWDING_VISITS } else { self.0.saturating_sub(1) };
+        self.is_confirmed = was_contended && self.is_expected();
+        self.visits = if was_contended { CROWDING_VISITS } else { self.visits.saturating_sub(1) };
     }
 
     pub fn is_expected(self) -> bool {
-        self.0 > 0
+        self.visits > 0
+    }
+}
+
+/// The turns of all the sessions that crowd at locks. They do not grow with the cores, since one row does not.
+pub struct CrowdTurns {
+    for_all: Turns,
+    /// So that a session which met a crowd by chance does not queue behind all of it.
+    for_unconfirmed: Turns,
+}
+
+impl CrowdTurns {
+    pub fn new(pool_size: usize) -> CrowdTurns {
+        let [for_all, for_unconfirmed] = CROWD_TURNS.map(|count| Turns::new(count.min(pool_size)));
+        CrowdTurns { for_all, for_unconfirmed }
+    }
+
+    /// One of these, or else one of the worker's `own`.
+    pub async fn take_for<'a>(&'a self, crowding: &mut Crowding, own: &'a Turns) -> Turn<'a> {
+        if !crowding.is_expected() {
+            if let Some(turn) = own.try_take() {
+                return turn;
+            }
+            let turn = own.take().await;
+            if !own.presume(crowding) {
+                return turn;
+            }
+        }
+        metrics::CROWD_VISITS.inc();
+        tokio::select! {
+            biased;
+            turn = self.for_all.take() => turn,
+            turn = self.for_unconfirmed.take(), if !crowding.is_confirmed => turn,
+        }
     }
 }
 
@@ -80,17 +119,28 @@ impl Turns {
         self.count * SHARES
     }
 
-    pub async fn take(&self) -> Turn<'_> {
+    /// Succeeds only if nobody queues, and then nobody is left to presume anything of.
+    fn try_take(&self) -> Option<Turn<'_>> {
+        self.free_shares.try_acquire_many(SHARES as u32).ok()?.forget();
+        self.books.lock().presumed = 0;
+        Some(self.turn())
+    }
+
+    async fn take(&self) -> Turn<'_> {
         self.free_shares.acquire_many(SHARES as u32).await.expect("it is never closed").forget();
+        self.turn()
+    }
+
+    fn turn(&self) -> Turn<'_> {
         Turn { turns: self, shares: SHARES, is_overdue: false, given_up: None }
     }
 
-    /// When visit after visit has met a crowd, the next are taken to be heading for it too. Otherwise
+    /// When visit after visit has met a crowd, those who queue are taken to be heading for it too. Otherwise
     /// each of thousands of sessions would have to find that out, at the crowd's pace.
-    pub fn presume(&self, crowding: &mut Crowding) -> bool {
+    fn presume(&self, crowding: &mut Crowding) -> bool {
         let presumed = &mut self.books.lock().presumed;
         if *presumed > 0 {
-            (*presumed, *crowding) = (*presumed - 1, Crowding(PRESUMED_VISITS));
+            (*presumed, crowding.visits) = (*presumed - 1, PRESUMED_VISITS);
         }
         crowding.is_expected()
     }
@@ -113,7 +163,8 @@ impl Turn<'_> {
 
     pub fn note_outcome(&self, crowding: Crowding) {
         let books = &mut *self.turns.books.lock();
-        let in_a_row = if crowding.0 == CROWDING_VISITS { books.crowded_in_a_row + 1 } else { 0 };
+        let in_a_row =
+            if crowding.visits == CROWDING_VISITS { books.crowded_in_a_row + 1 } else { 0 };
         books.crowded_in_a_row = in_a_row.min(*PRESUMING_AFTER.end() - 1);
         books.presumed = if PRESUMING_AFTER.contains(&in_a_row) { 1 << in_a_row } else { 0 };
     }
@@ -173,21 +224,21 @@ mod tests {
     use super::*;
 
     fn take_all(turns: &Turns) -> Vec<Turn<'_>> {
-        std::iter::from_fn(|| turns.take().now_or_never()).collect()
+        std::iter::from_fn(|| turns.try_take()).collect()
     }
 
     #[test]
     fn open_transactions_go_first_and_new_ones_wait_until_they_have_paid() {
         let turns = Turns::new(2);
         let mut open = Vec::new();
-        while let Some(mut turn) = turns.take().now_or_never() {
+        while let Some(mut turn) = turns.try_take() {
             turn.set_working(false);
             open.push(turn);
         }
         assert!(open.len() > 2 && open.len() <= turns.visits_max());
         open.iter_mut().for_each(|turn| turn.set_working(true));
         while open.len() >= 2 {
-            assert!(turns.take().now_or_never().is_none());
+            assert!(turns.try_take().is_none());
             open.pop();
         }
         assert_eq!(take_all(&turns).len(), 1);
@@ -225,11 +276,23 @@ mod tests {
     }
 
     #[test]
+    fn a_session_that_met_a_crowd_by_chance_does_not_queue_behind_it() {
+        let (crowd, own) = (CrowdTurns::new(100), Turns::new(1));
+        let _all = take_all(&crowd.for_all);
+        let mut crowding = Crowding::default();
+        let mut gets_a_turn_after = |was_contended| {
+            crowding.note(was_contended);
+            crowd.take_for(&mut crowding, &own).now_or_never().is_some()
+        };
+        assert_eq!([true, true, false].map(&mut gets_a_turn_after), [true, false, true]);
+    }
+
+    #[test]
     fn parked_visits_neither_use_up_turns_nor_try_the_patience() {
         let turns = Turns::new(4);
         let mut parked = Vec::new();
         while parked.len() < 2000 {
-            let mut turn = turns.take().now_or_never().expect("a turn");
+            let mut turn = turns.try_take().expect("a turn");
             turn.note_age(PATIENCE_MIN);
             turn.park();
             parked.push(turn);

@@ -20,8 +20,8 @@ use crate::throttle::Throttle;
 /// With this much sent and not yet committed, the ring is left to fill, and PostgreSQL waits.
 const UNCOMMITTED_BYTES_MAX: u64 = 32 << 20;
 
-/// With so many groups of commits under way, the next waits for one to end, or else for this long
-/// after the last. A safekeeper syncs one at a time, and each message costs several wake-ups.
+/// With so many groups of commits under way, the next waits for one to end, or else for the timer's
+/// first tick this long after the last. A safekeeper syncs one at a time, and each message costs several wake-ups.
 const GROUPS_MAX: usize = 3;
 const GROUP_SPACING: Duration = Duration::from_micros(500);
 
