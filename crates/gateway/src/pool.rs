@@ -18,7 +18,7 @@ use crate::turns::{Turn, Turns};
 const WAIT_MAX: Duration = Duration::from_secs(60);
 const IDLE_MAX: Duration = Duration::from_secs(10);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
-/// While no backend can be opened, how often to look for one that has come free.
+/// While no backend can be opened, how often at most to look for one that has come free.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 pub struct Pool {
@@ -35,6 +35,8 @@ struct Group {
     sessions: usize,
     /// How many of them have a backend just now.
     visiting: usize,
+    /// After a refusal, one of them tries again for all, at this time.
+    retry_at: Option<Instant>,
     /// The one that was used last is at the back, and is used next: its caches are warm.
     idle: VecDeque<(Instant, Backend)>,
 }
@@ -91,6 +93,15 @@ impl Group {
         self.idle.remove(best).map(|(_, backend)| backend)
     }
 
+    fn claim_try(&mut self) -> bool {
+        let now = Instant::now();
+        let is_due = self.retry_at.is_none_or(|at| at <= now);
+        if is_due && let Some(at) = &mut self.retry_at {
+            *at = now + leader::RETRY_EVERY;
+        }
+        is_due
+    }
+
     fn shrink_to(&mut self, idle_count: usize) {
         let surplus = self.idle.len().saturating_sub(idle_count);
         self.idle.drain(..surplus).for_each(|(_, backend)| backend.retire());
@@ -134,7 +145,7 @@ impl Seat {
         likeness: Likeness,
         turn: &mut Turn<'_>,
     ) -> Result<Backend, End> {
-        let mut open_at = Instant::now();
+        let (started, mut open_at) = (Instant::now(), Instant::now());
         loop {
             let leader = leaders.borrow_and_update().clone();
             let Some(leader) = leader.filter(|it| !it.gate.is_shut()) else {
@@ -144,8 +155,12 @@ impl Seat {
             if let Some(backend) = self.take_idle(&leader, likeness) {
                 return Ok(backend);
             }
-            if Instant::now() < open_at {
-                sleep(LOOK_EVERY).await;
+            let is_barred = !self.group.lock().claim_try();
+            if is_barred {
+                turn.park();
+            }
+            if is_barred || Instant::now() < open_at {
+                sleep((started.elapsed() / 8).clamp(LOOK_EVERY, leader::RETRY_EVERY)).await;
                 continue;
             }
             // On the heap, so that a session's task is small while it is not opening one.
@@ -153,18 +168,15 @@ impl Seat {
                 opened = Box::pin(first_of_tries(|| self.pool.dialer.open(&leader, &self.identity))) => opened,
                 _ = leaders.changed() => continue,
             };
+            let is_passing =
+                matches!(&opened, Err(End::Saying(refusal)) if !self.is_final(refusal));
+            self.group.lock().retry_at = is_passing.then(|| Instant::now() + leader::RETRY_EVERY);
             match opened {
                 Ok((backend, identity)) => return self.adopt(backend, identity),
-                Err(End::Saying(refusal)) if self.is_final(&refusal) => {
-                    return Err(End::Saying(refusal));
-                }
-                Err(end) => {
-                    // A role that is refused may be for long, and must not hold up the others.
-                    if let End::Saying(_) = end {
-                        turn.park();
-                    }
-                    open_at = Instant::now() + leader::RETRY_EVERY;
-                }
+                // A role that is refused may be for long, and must not hold up the others.
+                Err(_) if is_passing => turn.park(),
+                Err(End::Quietly) => open_at = Instant::now() + leader::RETRY_EVERY,
+                Err(refusal) => return Err(refusal),
             }
         }
     }

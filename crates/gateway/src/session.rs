@@ -166,7 +166,8 @@ impl<'a> Session<'a> {
         let mut dead = pin!(wait.until_dead(&self.gateway.control, &leader, key));
         let mut review = pin!(sleep_until(started + REVIEW_EVERY));
         let mut replaced = pin!(leader::replaced(&leader, &mut self.leaders));
-        let (mut cancel, mut parks_at, mut is_long) = (None, None, turn.is_none());
+        let (mut cancel, mut parks_at) = (None, None);
+        let mut is_long = turn.as_ref().is_none_or(Turn::is_parked);
         loop {
             tokio::select! {
                 biased;
