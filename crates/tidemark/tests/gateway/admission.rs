@@ -1,5 +1,7 @@
 //! Turns: no crowd keeps a short statement out, and a queue that moves does not make the pool grow.
 
+use std::cell::Cell;
+
 use futures::future::join_all;
 use testkit::{Cluster, connect, patiently, wait_until};
 use tokio::process::Command;
@@ -109,4 +111,80 @@ async fn a_hot_row_does_not_grow_the_pool() {
 #[tokio::test]
 async fn nor_does_a_hot_advisory_lock() {
     a_moving_queue_does_not_grow_the_pool("SELECT pg_advisory_xact_lock(1)").await
+}
+
+/// As over a slow link. A backend that the session has not had to move into hears nothing of that.
+#[tokio::test]
+async fn clients_that_pause_at_the_start_of_a_request_keep_nobody_out() {
+    let options = ["--own-backends", "100", "--pool-size", "1", "--query-nodes", "0"];
+    let cluster = Cluster::start_with(&options).await;
+    let request = encode("Q SELECT 1");
+    let (header, rest) = request.split_at(5);
+    let mut crowd = join_all((0..2 * CROWD).map(|_| log_in(&cluster, "gateway-1"))).await;
+    let passer = cluster.connect().await;
+    for session in &mut crowd {
+        session.send(header).await;
+    }
+    patiently("a turn", passer.batch_execute("SELECT 1")).await.unwrap();
+    for session in &mut crowd {
+        session.send(rest).await;
+        assert_eq!(session.until(b'Z', 1).await.last().unwrap(), "Z I");
+    }
+}
+
+/// Its role may no longer log in, so it waits for the one backend that the role has left.
+#[tokio::test]
+async fn a_session_that_can_open_no_backend_keeps_nobody_out() {
+    let cluster = Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await;
+    let leader = cluster.leader().await.name;
+    let (passer, observer) = (cluster.connect().await, connect(&cluster.url_of(&leader)).await);
+    observer.batch_execute("CREATE ROLE r LOGIN PASSWORD 'secret'").await.unwrap();
+    let url = format!("postgresql://r:secret@127.0.0.1:{}/postgres", cluster.port());
+    let (holder, waiter) = (connect(&url).await, connect(&url).await);
+    holder.batch_execute("BEGIN").await.unwrap();
+    let bar = "ALTER ROLE r NOLOGIN; SELECT pg_terminate_backend(pid, 60000)
+               FROM pg_stat_activity WHERE usename = 'r' AND state = 'idle'";
+    observer.batch_execute(bar).await.unwrap();
+
+    let passing = async {
+        let is_refused = async || cluster.log(&leader).contains("is not permitted to log in");
+        wait_until("a backend to be refused", is_refused).await;
+        passer.batch_execute("SELECT 1").await.unwrap();
+        holder.batch_execute("COMMIT").await.unwrap();
+    };
+    let both = async { tokio::join!(waiter.batch_execute("SELECT 1"), passing) };
+    let (outcome, ()) = patiently("everyone", both).await;
+    outcome.expect("another role got no turn until the waiter was thrown out");
+}
+
+/// A session that queued with the crowd would do one statement while each of the crowd does one.
+#[tokio::test]
+async fn a_crowd_at_a_slow_row_holds_up_nobody_who_wants_another() {
+    const SESSIONS: usize = 200;
+    const STATEMENTS: usize = 20;
+    let options = ["--own-backends", "0", "--pool-size", "4", "--query-nodes", "0"];
+    let cluster = Cluster::start_with(&options).await;
+    cluster.psql("CREATE TABLE hot AS SELECT 0 AS n; CREATE TABLE cold AS TABLE hot").await;
+    let (crowd, passer) = (connect_many(&cluster, SESSIONS).await, cluster.connect().await);
+    let (rounds, has_passed) = (vec![Cell::new(0); SESSIONS], Cell::new(false));
+    let mean_rounds = || rounds.iter().map(Cell::get).sum::<usize>() / SESSIONS;
+
+    let crowding = join_all(crowd.iter().zip(&rounds).map(async |(client, rounds)| {
+        while !has_passed.get() {
+            client.batch_execute("UPDATE hot SET n = n + 1; SELECT pg_sleep(0.005)").await.unwrap();
+            rounds.set(rounds.get() + 1);
+        }
+    }));
+    let passing = async {
+        let have_all_been = async || rounds.iter().all(|it| it.get() > 0);
+        wait_until("all to have had the row", have_all_been).await;
+        let before = mean_rounds();
+        for done in 0..STATEMENTS {
+            let lapped = mean_rounds() - before;
+            assert!(lapped < STATEMENTS / 4, "{done} statements in {lapped} rounds of the crowd");
+            passer.batch_execute("UPDATE cold SET n = n + 1").await.unwrap();
+        }
+        has_passed.set(true);
+    };
+    patiently("everyone", async { tokio::join!(crowding, passing) }).await;
 }
