@@ -19,7 +19,7 @@ use crate::protocol::{self, End, ProcessId};
 use crate::relay::{Event, Relay};
 use crate::silence::Wait;
 use crate::turns::Turn;
-use crate::{Gateway, cancel, metrics};
+use crate::{Gateway, cancel, metrics, workers};
 
 /// How often a visit is looked at. One that has waited so long for its client is parked.
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
@@ -231,6 +231,7 @@ async fn queue<T>(
 ) -> Result<T, End> {
     let give_up = async {
         let _waiting = metrics::Counted::new(&metrics::QUEUED);
+        workers::note_queued();
         sleep(leader::HOLD_MAX).await;
         let _ = gateway.leaders.clone().wait_for(Option::is_none).await;
         leader::none_leads()

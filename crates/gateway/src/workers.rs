@@ -26,6 +26,9 @@ const BINDING_CORES_MIN: usize = 8;
 
 /// A worker with less to do than this is better off on whichever core is idle.
 const BUSY_REQUESTS_MIN: u32 = 40;
+/// A worker is pressed if one request in so many had to queue, and for so many reviews afterwards.
+const PRESSED_ONE_IN: u32 = 8;
+const PRESSED_REVIEWS: u32 = 5;
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 
 const THIS_THREAD: Pid = Pid::from_raw(0);
@@ -33,6 +36,7 @@ const THIS_THREAD: Pid = Pid::from_raw(0);
 thread_local! {
     static NUMBER: Cell<usize> = const { Cell::new(0) };
     static REQUESTS: Cell<u32> = const { Cell::new(0) };
+    static QUEUED: Cell<u32> = const { Cell::new(0) };
     static CORE: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
@@ -47,6 +51,10 @@ pub fn core() -> Option<usize> {
 
 pub fn note_request() {
     REQUESTS.set(REQUESTS.get().saturating_add(1));
+}
+
+pub fn note_queued() {
+    QUEUED.set(QUEUED.get().saturating_add(1));
 }
 
 pub struct Workers {
@@ -97,21 +105,28 @@ async fn keep_placed(number: usize, core: Option<usize>) {
     NUMBER.set(number);
     CORE.set(core);
     let (Some(core), Ok(anywhere)) = (core, sched_getaffinity(THIS_THREAD)) else { return };
-    let (mut own, mut was_busy) = (CpuSet::new(), false);
+    let (mut own, mut pressed_reviews, mut was) = (CpuSet::new(), 0u32, (false, false));
     own.set(core).expect("it came from such a set");
     loop {
         tokio::time::sleep(REVIEW_EVERY).await;
-        let is_busy = REQUESTS.take() >= BUSY_REQUESTS_MIN;
-        if std::mem::replace(&mut was_busy, is_busy) != is_busy {
+        let (requests, queued) = (REQUESTS.take(), QUEUED.take());
+        let is_busy = requests >= BUSY_REQUESTS_MIN;
+        pressed_reviews = match queued > requests / PRESSED_ONE_IN {
+            true => PRESSED_REVIEWS,
+            false => pressed_reviews.saturating_sub(1),
+        };
+        let is_patient = is_busy && pressed_reviews > 0;
+        if std::mem::replace(&mut was, (is_busy, is_patient)) != (is_busy, is_patient) {
             // It is for speed alone, so whatever is refused is done without.
             sched_setaffinity(THIS_THREAD, if is_busy { &own } else { &anywhere }).ok();
-            set_patient(is_busy);
+            set_patient(is_patient);
         }
     }
 }
 
 /// A patient thread that wakes lets the one on its core finish. Ours would otherwise interrupt a
-/// backend in the middle of a lock that all others need.
+/// backend in the middle of a lock that all others need. But it then waits for an analyst's scan too,
+/// for milliseconds, which is worth it only while sessions queue anyway.
 #[expect(unsafe_code)]
 fn set_patient(is_patient: bool) {
     let policy = if is_patient { libc::SCHED_BATCH } else { libc::SCHED_OTHER };
