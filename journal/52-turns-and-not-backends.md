@@ -1,5 +1,7 @@
 # The pool bounds turns, not backends
 
+The rule for giving up a turn has been replaced: see [journal 84](84-admission-by-what-backends-wait-for.md).
+
 ## The problem
 
 A pool of fixed size deadlocks: its backends all wait for a lock whose holder is a session that needs one more
