@@ -44,4 +44,6 @@ connections, and in brackets its share of the best at any count.
   pool grew to a backend for each session. The shim now looks at the head of the lock's queue. An independent check found this, and that a
   client which pauses after a Flush counted as working.
 - That being taken for one of a crowd costs little. A second check showed that a bystander could queue behind the whole crowd a thousand times over, and
-  that a role which is refused new backends held its turns for a minute.
+  that a role which is refused new backends held its turns for a minute. So the 8 turns became 7 for the whole crowd and 2 for those who have not met it twice
+  running, and only sessions that already queue are presumed to be of it. Bounding the wait instead would have let a real crowd out whenever one visit was calm.
+  The final figures are with these turns, and with sessions that are kept in their backends taking turns too. Neither change was measured alone.
