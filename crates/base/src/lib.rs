@@ -103,13 +103,78 @@ impl fmt::Display for Term {
 }
 
 /// Tells one cluster from another. It is PostgreSQL's system identifier, so the log carries it too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
 impl fmt::Display for ClusterId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
     }
+}
+
+/// Tells a cluster from its copies by `restore --to`, which have its log and so its id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark(pub u64);
+
+/// The one cluster that may use a bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub cluster: ClusterId,
+    pub mark: Mark,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OtherOwner {
+    #[error(
+        "{what} belongs to cluster {theirs}, not {ours}; check the store's mount, address and prefix"
+    )]
+    Stranger { what: &'static str, ours: ClusterId, theirs: ClusterId },
+    #[error(
+        "{what} belongs to a copy of this cluster, or to its source (mark = {}, not {}); check the \
+         store's mount, address and prefix, or, if it is this cluster's and \"secret\" has been \
+         changed, put that mark beside it",
+        theirs.0,
+        ours.0
+    )]
+    Copy { what: &'static str, ours: Mark, theirs: Mark },
+}
+
+impl Owner {
+    pub fn require(self, what: &'static str, theirs: Owner) -> Result<(), OtherOwner> {
+        if theirs.cluster != self.cluster {
+            Err(OtherOwner::Stranger { what, ours: self.cluster, theirs: theirs.cluster })
+        } else if theirs.mark != self.mark {
+            Err(OtherOwner::Copy { what, ours: self.mark, theirs: theirs.mark })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// What a manifest, the lake's head and a cut each begin with. Their previous formats lack it, and
+/// are read as if they began with the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub owner: Option<Owner>,
+}
+
+impl Origin {
+    /// One that names nobody is the bucket's owner's.
+    pub fn check_owner(&self, what: &'static str, ours: Owner) -> Result<(), OtherOwner> {
+        self.owner.map_or(Ok(()), |theirs| ours.require(what, theirs))
+    }
+
+    pub fn owned_by(mut self, owner: Owner) -> Origin {
+        self.owner = Some(owner);
+        self
+    }
+}
+
+/// Who a node is, to the bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Identity {
+    pub owner: Owner,
+    pub epoch: Epoch,
 }
 
 /// One history of a cluster. A restore from the bucket begins the next, which may use the same

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use base::Lsn;
+use base::{Lsn, Origin};
 use pgformat::heap::HeapAddress;
 use roaring::RoaringBitmap;
 use rows::{Catalog, Column, Cursor, TableId, TableKind};
@@ -43,6 +43,7 @@ impl Stamp {
 
 #[derive(Clone, Default)]
 pub struct Cut {
+    pub origin: Origin,
     pub position: Lsn,
     pub stamp: Stamp,
     /// All that was committed by here is in it, but for the tables that cannot be written.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use base::Lsn;
+use base::{Lsn, Origin};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use rows::{Catalog, Cursor, TableId};
@@ -18,12 +18,13 @@ use crate::cut::{Cut, DataFile, Family, Listing, Stamp, Table, Unfinished};
 use crate::extent::{Blob, Extent};
 use crate::publisher::is_untidy;
 use crate::reader::{EXPANSION, Lake};
-use crate::sealed::{seal, unseal};
+use crate::sealed::{seal, seal_root, unseal, unseal_root};
 
 const TABLES_PER_SECTION: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub struct Root {
+    origin: Origin,
     position: Lsn,
     stamp: Stamp,
     complete_through: Lsn,
@@ -88,7 +89,7 @@ impl Object {
 
 /// The object for a cut that follows `base`. It differs from that in no tables but the `touched`.
 pub fn write(cut: Cut, base: &Cut, touched: &BTreeSet<TableId>) -> Vec<u8> {
-    let Cut { position, stamp, complete_through, cursor, catalog, unfinished, .. } = cut;
+    let Cut { origin, position, stamp, complete_through, cursor, catalog, unfinished, .. } = cut;
     let old = &base.parts.sections;
     let count = section_count(&catalog, base, touched);
     let mut changed = BTreeMap::<_, BTreeSet<_>>::new();
@@ -127,8 +128,9 @@ pub fn write(cut: Cut, base: &Cut, touched: &BTreeSet<TableId>) -> Vec<u8> {
         (new, _) => object.add(&new),
     };
     let start = object.0.len() as u64;
-    object.add(&Root { position, stamp, complete_through, cursor, unfinished, frame, sections });
-    [object.0, start.to_le_bytes().into()].concat()
+    let root =
+        Root { origin, position, stamp, complete_through, cursor, unfinished, frame, sections };
+    [object.0, seal_root(&root), start.to_le_bytes().into()].concat()
 }
 
 /// Another count has every section written anew, so one that is twice too large is kept.
@@ -150,7 +152,7 @@ pub fn parse_root(object: &[u8]) -> Result<Root> {
     let sealed = object
         .split_last_chunk()
         .and_then(|(rest, start)| rest.get(usize::try_from(u64::from_le_bytes(*start)).ok()?..));
-    unseal(sealed.context("it is cut short")?)
+    unseal_root(sealed.context("it is cut short")?)
 }
 
 impl Listing {
@@ -185,6 +187,7 @@ impl Lake {
             Ok((root, bytes + object.len().min(64 << 10) * EXPANSION))
         };
         let root = self.parse(&extent.as_blob(), parse).await?;
+        root.origin.check_owner("the cut", self.identity.owner)?;
         let frame = async {
             let blob = root.frame.blob(extent)?;
             self.record::<Catalog>(&blob).await.map(|frame| (blob, frame))
@@ -203,6 +206,7 @@ impl Lake {
 
         let mut catalog = Catalog::clone(&frame.1).with_tables_of(&last.catalog);
         let mut cut = Cut {
+            origin: root.origin,
             position: root.position,
             stamp: root.stamp,
             complete_through: root.complete_through,

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use base::{Epoch, Lsn};
+use base::{Epoch, Lsn, Origin};
 use bytes::Bytes;
 use object_store::{GetOptions, ObjectStore, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::bucket::RETRY_PAUSE;
 use crate::cut::Stamp;
 use crate::extent::Extent;
-use crate::sealed::{seal, unseal};
+use crate::sealed::{seal_root, unseal_root};
 
 const KEY: &str = "lake/head";
 
@@ -22,6 +22,7 @@ pub const CUTS_PER_PAGE: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
+    pub origin: Origin,
     pub epoch: Epoch,
     /// The publisher's turn as uploader. A greater generation fences every lesser one.
     pub generation: u64,
@@ -81,7 +82,7 @@ impl StoredHead {
         };
         match read.await {
             Ok((version, bytes)) => {
-                let head = unseal(&bytes).with_context(|| format!("cannot use {KEY}"))?;
+                let head = unseal_root(&bytes).with_context(|| format!("cannot use {KEY}"))?;
                 Ok(StoredHead { head: Arc::new(head), version: Some(version) })
             }
             Err(object_store::Error::NotModified { .. }) => Ok(self.clone()),
@@ -97,7 +98,7 @@ impl StoredHead {
     /// repeated until this head is gone, after which no copy of it can succeed any more: no two
     /// heads have the same bytes, and so none has this one's version.
     pub async fn replace(&self, store: &dyn ObjectStore, next: Head) -> StoredHead {
-        let bytes = Bytes::from(seal(&next));
+        let bytes = Bytes::from(seal_root(&next));
         loop {
             let mode = self.version.clone().map_or(PutMode::Create, PutMode::Update);
             let error = match store.put_opts(&KEY.into(), bytes.clone().into(), mode.into()).await {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result};
-use base::{Epoch, Lsn};
+use base::{Identity, Lsn};
 use bytes::Bytes;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -36,7 +36,7 @@ pub struct CacheLimits {
 pub struct Lake {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) cache: Arc<Cache>,
-    epoch: Epoch,
+    pub(crate) identity: Identity,
     parsed: quick_cache::sync::Cache<Blob, Parsed, ByMemory>,
     /// The next cut that is read is made from it, by reading the sections that differ.
     pub(crate) last_cut: Mutex<Weak<Cut>>,
@@ -64,7 +64,7 @@ impl Lake {
     /// Does not wait for the store. `cache_dir` is the lake's alone, and may hold an earlier cache.
     pub fn open(
         store: Arc<dyn ObjectStore>,
-        epoch: Epoch,
+        identity: Identity,
         cache_dir: &Path,
         limits: CacheLimits,
     ) -> Result<Arc<Lake>> {
@@ -84,7 +84,7 @@ impl Lake {
         Ok(Arc::new(Lake {
             store,
             cache,
-            epoch,
+            identity,
             parsed,
             last_cut: Mutex::default(),
             head: Mutex::default(),
@@ -114,7 +114,8 @@ impl Lake {
 
     /// Answers may overtake each other, so the later of the two heads is kept, and given.
     pub(crate) fn note_head(&self, found: StoredHead) -> Result<StoredHead> {
-        self.epoch.require("the lake", found.head.epoch)?;
+        found.head.origin.check_owner("the lake", self.identity.owner)?;
+        self.identity.epoch.require("the lake", found.head.epoch)?;
         let age = |it: &StoredHead| {
             (it.head.generation, it.head.claims, it.head.newest().map(|cut| cut.stamp))
         };

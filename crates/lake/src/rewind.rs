@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
-use base::{Epoch, Lsn};
+use base::{Identity, Lsn};
 use object_store::ObjectStore;
 
 use crate::bucket;
@@ -14,13 +14,15 @@ use crate::sealed::unseal;
 /// `generation` must be greater than any publisher's so far.
 pub async fn rewind(
     store: &dyn ObjectStore,
-    epoch: Epoch,
+    Identity { owner, epoch }: Identity,
     generation: u64,
     readable: RangeInclusive<Lsn>,
 ) -> Result<()> {
     let mut stored = StoredHead::default().refreshed(store).await?;
     loop {
-        let next = Head { epoch, generation, ..rewound(store, &stored.head, &readable).await? };
+        stored.head.origin.check_owner("the lake", owner)?;
+        let head = rewound(store, &stored.head, &readable).await?;
+        let next = Head { origin: head.origin.owned_by(owner), epoch, generation, ..head };
         stored = stored.replace(store, next.clone()).await;
         if *stored.head == next {
             return Ok(());

@@ -3,30 +3,68 @@
 use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
+use base::Origin;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Of the head, cuts, listings and file indexes, with the catalog and the cursor inside them.
+/// Of pages of history, listings and file indexes, with the catalog inside them.
 const FORMAT: u16 = 2;
+
+/// Of the head and of a cut's root. In format 2 they have no [`Origin`].
+const ROOT_FORMAT: u16 = 3;
 
 /// Far more than any record has. Without a bound, a small object could stand for terabytes.
 const PLAIN_BYTES_MAX: u64 = 1 << 30;
 
 pub fn seal<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    seal_as(FORMAT, value)
+}
+
+/// For a value that begins with its origin.
+pub(crate) fn seal_root<T: Serialize>(value: &T) -> Vec<u8> {
+    seal_as(ROOT_FORMAT, value)
+}
+
+fn seal_as<T: Serialize + ?Sized>(format: u16, value: &T) -> Vec<u8> {
     let plain = postcard::to_stdvec(value).expect("the lake's records are plain data");
-    let mut sealed = FORMAT.to_le_bytes().to_vec();
+    let mut sealed = format.to_le_bytes().to_vec();
     zstd::stream::copy_encode(&plain[..], &mut sealed, 1).expect("compressing into memory");
     sealed.extend(crc32c::crc32c(&sealed).to_le_bytes());
     sealed
 }
 
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
-    let (checked, checksum) = sealed.split_last_chunk().context("it is cut short")?;
-    ensure!(crc32c::crc32c(checked) == u32::from_le_bytes(*checksum), "its checksum is wrong");
+    Ok(postcard::from_bytes(&open(sealed, FORMAT)?.1)?)
+}
+
+pub(crate) fn unseal_root<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
+    match open(sealed, ROOT_FORMAT)? {
+        (ROOT_FORMAT, plain) => Ok(postcard::from_bytes(&plain)?),
+        (_, plain) => without_origin(&plain),
+    }
+}
+
+pub(crate) fn without_origin<T: DeserializeOwned>(plain: &[u8]) -> Result<T> {
+    Ok(postcard::from_bytes(&[&postcard::to_stdvec(&Origin::default())?, plain].concat())?)
+}
+
+/// Whether these are the bytes that were written, by whatever version.
+pub(crate) fn is_intact(sealed: &[u8]) -> bool {
+    let parts = sealed.split_last_chunk().filter(|(checked, _)| !checked.is_empty());
+    parts.is_some_and(|(checked, sum)| crc32c::crc32c(checked) == u32::from_le_bytes(*sum))
+}
+
+/// Gives the format, which is at most `newest`, and the value's bytes.
+fn open(sealed: &[u8], newest: u16) -> Result<(u16, Vec<u8>)> {
+    let (checked, _) = sealed.split_last_chunk::<4>().context("it is cut short")?;
+    ensure!(is_intact(sealed), "its checksum is wrong");
     let (format, compressed) = checked.split_first_chunk().context("it is cut short")?;
     let format = u16::from_le_bytes(*format);
-    ensure!(format == FORMAT, "its format is {format}, and this version reads {FORMAT}");
+    ensure!(
+        (FORMAT..=newest).contains(&format),
+        "its format is {format}, and this version reads {newest}"
+    );
     let mut plain = Vec::new();
     zstd::Decoder::with_buffer(compressed)?.take(PLAIN_BYTES_MAX).read_to_end(&mut plain)?;
-    Ok(postcard::from_bytes(&plain)?)
+    Ok((format, plain))
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use base::{ClusterId, Epoch};
+use base::{ClusterId, Epoch, Identity, Mark, Owner};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use wire::{Credentials, Secret, Tls};
@@ -25,6 +25,9 @@ pub struct NodeConfig {
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
     pub id: ClusterId,
+    /// See [`ClusterConfig::owner`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mark: Option<Mark>,
     /// What the last `tidemark restore` named.
     #[serde(default)]
     pub epoch: Epoch,
@@ -296,7 +299,22 @@ impl NodeConfig {
     }
 }
 
+/// No clue to the secret, and small enough for TOML.
+pub fn mark_from(secret: &Secret) -> Mark {
+    let digits = secret.derive("the cluster's mark");
+    Mark(u64::from_str_radix(&digits.reveal()[..15], 16).expect("it is hexadecimal"))
+}
+
 impl ClusterConfig {
+    /// A file without a mark has a secret, which all its nodes share and no copy of it has.
+    pub fn owner(&self) -> Owner {
+        Owner { cluster: self.id, mark: self.mark.unwrap_or_else(|| mark_from(&self.secret)) }
+    }
+
+    pub fn identity(&self) -> Identity {
+        Identity { owner: self.owner(), epoch: self.epoch }
+    }
+
     pub fn credentials(&self) -> Credentials {
         Credentials {
             cluster: self.id,

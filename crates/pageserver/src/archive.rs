@@ -19,7 +19,7 @@ use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 
 use crate::remote::{Root, manifest_path};
 use crate::restore::Restores;
-use crate::sealed::unseal;
+use crate::sealed::unseal_manifest;
 
 pub(crate) const DIRECTORY: &str = "log";
 
@@ -189,8 +189,8 @@ pub async fn restore_segments(
     dir: &std::path::Path,
 ) -> Result<Range<Lsn>> {
     let manifest = store.get(&manifest_path(0)).await.context("no log has been archived")?;
-    let Root { manifest, .. } =
-        unseal(&manifest.bytes().await?).context("cannot read the manifest")?;
+    let ((), Root { manifest, .. }) =
+        unseal_manifest(&manifest.bytes().await?).context("cannot read the manifest")?;
     let runs = unbroken_runs(list(store).await?, manifest.position);
     let (first, last) =
         runs.first().zip(runs.last()).context("the published log is not in the bucket")?;

@@ -17,7 +17,7 @@ use crate::layer::{Damage, Layer, LayerId, LayerKind, LayerReader, LayerWriter, 
 use crate::layer_map::{Catalog, LayerMap};
 use crate::metrics::METRICS;
 use crate::read::Page;
-use crate::sealed::{seal, unseal};
+use crate::sealed::{seal_manifest, unseal_manifest};
 
 /// An open layer costs a descriptor, and memory for its index.
 const OPEN_LAYERS_MAX: usize = 4096;
@@ -81,7 +81,7 @@ impl Disk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             bytes => bytes.map_err(anyhow::Error::from),
         };
-        match bytes.and_then(|bytes| unseal::<(Owner, Catalog)>(&bytes)) {
+        match bytes.and_then(|bytes| unseal_manifest::<Owner, Catalog>(&bytes)) {
             Ok((owner, catalog)) => {
                 ensure!(
                     owner == self.owner,
@@ -100,7 +100,7 @@ impl Disk {
     /// The files of the catalog's own layers are durable once this returns.
     pub fn save_catalog(&self, catalog: &Catalog) -> io::Result<()> {
         File::open(&self.layers_dir)?.sync_all()?;
-        self.write(&self.catalog_path, &seal(&(self.owner, catalog)))?;
+        self.write(&self.catalog_path, &seal_manifest(&(self.owner, catalog)))?;
         self.catalog_path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
     }
 

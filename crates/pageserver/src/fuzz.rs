@@ -9,7 +9,7 @@ use crate::ledger::Ledger;
 use crate::remote::{List, ListId, Root};
 use crate::restore::Restore;
 pub use crate::sealed::unsealed;
-use crate::sealed::{seal_plain, unseal};
+use crate::sealed::{seal_plain, unseal_manifest};
 
 /// Real lists each have bytes of their own, so more would be out of proportion to the input.
 const LISTS_MAX: usize = 4;
@@ -18,7 +18,8 @@ const LISTS_MAX: usize = 4;
 /// and as a ledger whose journal is `second`.
 pub fn record(plain: &[u8], second: &[u8]) -> Option<()> {
     let _ = crate::sealed::decompress(plain);
-    if let Ok(root) = unseal::<Root>(&seal_plain(plain)) {
+    let of_format_1 = unseal_manifest(&seal_plain(plain)).map(|((), root)| root);
+    for root in postcard::from_bytes::<Root>(plain).into_iter().chain(of_format_1) {
         let layers: Arc<[_]> = postcard::from_bytes(second).unwrap_or_default();
         let list = |&(id, _): &_| List { id, layers: layers.clone() };
         let lists = Vec::from_iter(root.lists.iter().take(LISTS_MAX).map(list));

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use base::{Epoch, Lsn};
+use base::{Epoch, Lsn, Origin};
+use node::ClusterConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::layer::{Layer, LayerKind};
@@ -15,6 +16,7 @@ pub struct Generation(pub u64);
 /// Its layers alone answer any read from its first snapshot to `position`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
+    pub origin: Origin,
     pub epoch: Epoch,
     /// Counts the writes, so that no two have the same bytes and so the same entity tag.
     pub revision: u64,
@@ -30,7 +32,10 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    pub fn check_shards(&self, configured: u32) -> anyhow::Result<()> {
+    /// In whatever epoch.
+    pub fn check_cluster(&self, cluster: &ClusterConfig) -> anyhow::Result<()> {
+        self.origin.check_owner("the bucket's manifest", cluster.owner())?;
+        let configured = cluster.shards;
         anyhow::ensure!(
             self.revision == 0 || self.shards == configured,
             "the bucket holds {} shards, and the configuration says {configured}",

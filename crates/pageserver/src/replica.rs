@@ -82,6 +82,9 @@ pub async fn live(
     let disk = Disk::open(&config.dir, owner, cache_bytes)?;
     // Layers from before a restore may hold changes that the cluster has given up.
     let catalog = disk.load_catalog()?.filter(|it| it.manifest.epoch == config.cluster.epoch);
+    if let Some(catalog) = &catalog {
+        catalog.manifest.origin.check_owner("this node's directory", config.cluster.owner())?;
+    }
     let (layers, source) = match catalog.map(LayerMap::new) {
         Some(layers) if source == Source::Disk => (layers, Source::Disk),
         _ => match catalog_from_bucket(config, bucket, &disk).await {
@@ -96,7 +99,7 @@ pub async fn live(
     let is_whole = layers.catalog.own.iter().all(|layer| disk.has(layer));
     let store = node::bucket::open(&config.cluster.store)?;
     let limits = CacheLimits { disk_bytes: LAKE_DISK_BYTES, memory_bytes: cache_bytes };
-    let lake = Lake::open(store, config.cluster.epoch, &config.dir.join("lake"), limits)?;
+    let lake = Lake::open(store, config.cluster.identity(), &config.dir.join("lake"), limits)?;
     health.watch(&lake);
     let (bucket, health) = (bucket.clone(), health.clone());
     let shard = Arc::new(Shard::new(config.clone(), number, disk, bucket, lake, health, layers));

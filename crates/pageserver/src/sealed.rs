@@ -1,38 +1,83 @@
 //! The envelope of stored metadata: the versions it was written with, a checksum, and the value.
 
 use anyhow::{Context, Result, ensure};
+use base::Origin;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Of layers, manifests and the local catalog.
+/// Of layers, a manifest's lists, and the record of restores.
 const STORAGE_FORMAT: u16 = 1;
 
+/// Of a manifest and the local catalog. In format 1, the manifest has no [`Origin`].
+const MANIFEST_FORMAT: u16 = 2;
+
 /// Layers hold page changes and state changes, so their formats count too.
-const FORMATS: [u16; 3] = [STORAGE_FORMAT, pgformat::redo::CHANGE_FORMAT, pgformat::state::FORMAT];
+fn formats(own: u16) -> [u16; 3] {
+    [own, pgformat::redo::CHANGE_FORMAT, pgformat::state::FORMAT]
+}
 
 pub fn seal<T: Serialize>(value: &T) -> Vec<u8> {
     seal_plain(&postcard::to_stdvec(value).expect("stored values are plain data"))
 }
 
 pub fn seal_plain(plain: &[u8]) -> Vec<u8> {
-    let mut sealed: Vec<u8> = FORMATS.iter().flat_map(|format| format.to_le_bytes()).collect();
+    seal_as(STORAGE_FORMAT, plain)
+}
+
+/// For a value that holds a manifest.
+pub fn seal_manifest<T: Serialize>(value: &T) -> Vec<u8> {
+    seal_as(MANIFEST_FORMAT, &postcard::to_stdvec(value).expect("stored values are plain data"))
+}
+
+fn seal_as(format: u16, plain: &[u8]) -> Vec<u8> {
+    let mut sealed: Vec<u8> = formats(format).into_iter().flat_map(u16::to_le_bytes).collect();
     sealed.extend(lz4_flex::compress_prepend_size(plain));
     sealed.extend(crc32c::crc32c(&sealed).to_le_bytes());
     sealed
 }
 
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
-    Ok(postcard::from_bytes(&unsealed(sealed)?)?)
+    Ok(postcard::from_bytes(&open(sealed, STORAGE_FORMAT)?.1)?)
+}
+
+/// For a `Before`, and then a value that begins with a manifest.
+pub fn unseal_manifest<Before, T>(sealed: &[u8]) -> Result<(Before, T)>
+where
+    Before: DeserializeOwned,
+    T: DeserializeOwned,
+{
+    let (format, plain) = open(sealed, MANIFEST_FORMAT)?;
+    let (before, rest) = postcard::take_from_bytes(&plain)?;
+    let value = match format {
+        MANIFEST_FORMAT => postcard::from_bytes(rest)?,
+        _ => postcard::from_bytes(&[&postcard::to_stdvec(&Origin::default())?, rest].concat())?,
+    };
+    Ok((before, value))
 }
 
 /// The value's bytes, checked.
 pub fn unsealed(sealed: &[u8]) -> Result<Vec<u8>> {
-    let (checked, checksum) = sealed.split_last_chunk().context("it is cut short")?;
-    ensure!(crc32c::crc32c(checked) == u32::from_le_bytes(*checksum), "its checksum is wrong");
-    let (formats, compressed) = checked.split_first_chunk::<6>().context("it is cut short")?;
-    let formats = [0, 2, 4].map(|at| u16::from_le_bytes([formats[at], formats[at + 1]]));
-    ensure!(formats == FORMATS, "its format is {formats:?}, and this version reads {FORMATS:?}");
-    decompress(compressed)
+    Ok(open(sealed, MANIFEST_FORMAT)?.1)
+}
+
+/// Whether these are the bytes that were written, by whatever version.
+pub fn is_intact(sealed: &[u8]) -> bool {
+    let parts = sealed.split_last_chunk().filter(|(checked, _)| !checked.is_empty());
+    parts.is_some_and(|(checked, sum)| crc32c::crc32c(checked) == u32::from_le_bytes(*sum))
+}
+
+/// Gives the format, which is at most `newest`, and the value's bytes.
+fn open(sealed: &[u8], newest: u16) -> Result<(u16, Vec<u8>)> {
+    let (checked, _) = sealed.split_last_chunk::<4>().context("it is cut short")?;
+    ensure!(is_intact(sealed), "its checksum is wrong");
+    let (found, compressed) = checked.split_first_chunk::<6>().context("it is cut short")?;
+    let found = [0, 2, 4].map(|at| u16::from_le_bytes([found[at], found[at + 1]]));
+    ensure!(
+        (STORAGE_FORMAT..=newest).any(|format| found == formats(format)),
+        "its format is {found:?}, and this version reads {:?}",
+        formats(newest)
+    );
+    Ok((found[0], decompress(compressed)?))
 }
 
 /// Undoes `lz4_flex::compress_prepend_size`. It believes no size that the bytes could not give.

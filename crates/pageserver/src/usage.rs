@@ -70,7 +70,7 @@ pub async fn measure(
     kind_of: impl Fn(RelFork) -> Option<Kind>,
 ) -> Result<BTreeMap<Kind, Bytes>> {
     let (store, cache) = (node::bucket::open(&cluster.store)?, tempfile::tempdir()?);
-    let lake = Lake::open(store.clone(), cluster.epoch, cache.path(), CACHE)?;
+    let lake = Lake::open(store.clone(), cluster.identity(), cache.path(), CACHE)?;
     let read_shard = async |number| {
         let bucket = Bucket::new(store.clone(), number, Arc::new(Health::new()));
         let manifest = bucket.manifest(number).await?.manifest;

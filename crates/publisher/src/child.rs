@@ -38,7 +38,7 @@ pub async fn run() -> Result<()> {
         (node::bucket::open(&config.cluster.store)?, config.dir.join("publisher/cache"));
     let lake = Lake::open(
         store,
-        config.cluster.epoch,
+        config.cluster.identity(),
         &cache,
         CacheLimits { disk_bytes: CACHE_DISK_BYTES, memory_bytes: shares.buffer_bytes },
     )?;

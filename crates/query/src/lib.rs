@@ -59,7 +59,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
 
     let cache = CacheLimits { disk_bytes: limits.cache_bytes, memory_bytes: limits.index_bytes() };
     let store = node::bucket::open(&cluster.store)?;
-    let lake = Lake::open(store, cluster.epoch, &config.dir.join("cache"), cache)?;
+    let lake = Lake::open(store, cluster.identity(), &config.dir.join("cache"), cache)?;
     let space = Space::new(spill.clone(), limits);
     space.register_metrics()?;
     let positions = Arc::new(Positions::new(cluster, lake.clone(), space));

@@ -19,7 +19,7 @@ impl Cluster {
         let (config, cache) = (self.config(), tempfile::tempdir().unwrap());
         let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 1 << 26 };
         let store = node::bucket::open(&config.store).unwrap();
-        let lake = Lake::open(store, config.epoch, cache.path(), limits).unwrap();
+        let lake = Lake::open(store, config.identity(), cache.path(), limits).unwrap();
         let mut forger =
             Publisher::claim(lake, Warehouse::new(&config.store), generation).await.unwrap();
 

@@ -8,6 +8,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use base::Mark;
 use bytes::Bytes;
 use node::{ClusterConfig, Role, Secret, processes};
 use object_store::path::Path as Key;
@@ -80,6 +81,17 @@ pub fn make_or_reuse_genesis(dir: &ClusterDir, options: &UpOptions) -> Result<(S
     write_private(&password_file, password.reveal().as_bytes())?;
     write_private(&genesis_file, &genesis)?;
     Ok((password, genesis))
+}
+
+/// The same for every attempt, as the genesis is.
+pub fn make_or_reuse_mark(dir: &ClusterDir) -> Result<Mark> {
+    let file = dir.creating().join("mark");
+    if file.exists() {
+        return Ok(Mark(fs::read_to_string(file)?.parse()?));
+    }
+    let mark = node::config::mark_from(&Secret::generate());
+    write_private(&file, mark.0.to_string().as_bytes())?;
+    Ok(mark)
 }
 
 pub fn saved_genesis(dir: &ClusterDir) -> Result<Bytes> {

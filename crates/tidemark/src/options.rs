@@ -207,6 +207,7 @@ impl UpOptions {
         };
         let mut cluster = ClusterConfig {
             id,
+            mark: Some(crate::create::make_or_reuse_mark(dir)?),
             epoch: Default::default(),
             secret: Secret::generate(),
             lease: LEASE,

@@ -65,8 +65,13 @@ impl Publisher {
         let mut head = lake.refreshed_head().await?;
         loop {
             ensure!(head.head.generation <= generation, Deposed(head.head.generation));
-            let claim =
-                Head { generation, claims: head.head.claims + 1, ..Head::clone(&head.head) };
+            let origin = head.head.origin.owned_by(lake.identity.owner);
+            let claim = Head {
+                origin,
+                generation,
+                claims: head.head.claims + 1,
+                ..Head::clone(&head.head)
+            };
             head = lake.note_head(head.replace(&*lake.store, claim.clone()).await)?;
             if *head.head == claim {
                 break;
@@ -245,6 +250,7 @@ impl Draft<'_> {
         let complete_through = slowest.unwrap_or(position).max(base.complete_through);
         let (untidy, parts) = Default::default();
         let cut = Cut {
+            origin: next.origin,
             position,
             stamp,
             complete_through,

@@ -172,7 +172,8 @@ async fn a_restore_goes_back_into_the_history_and_fences_the_publisher() {
         old.publish(upload(&old, position).await).await.unwrap();
     }
     let late = upload(&old, 1000).await;
-    crate::rewind(&*bucket.store, Epoch(1), 2, Lsn(0)..=Lsn(100)).await.unwrap();
+    let restored = base::Identity { epoch: Epoch(1), ..Default::default() };
+    crate::rewind(&*bucket.store, restored, 2, Lsn(0)..=Lsn(100)).await.unwrap();
     assert!(old.publish(late).await.is_err());
     assert!(bucket.fresh_node().refresh().await.is_err_and(|error| error.is::<OtherEpoch>()));
     let head = StoredHead::default().refreshed(&*bucket.store).await.unwrap().head;

@@ -16,14 +16,13 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 
 use super::lists::{List, ListId, Root};
 use crate::health::{Concern, Health};
 use crate::layer::LayerId;
 use crate::manifest::{Generation, Manifest, Published};
 use crate::metrics::METRICS;
-use crate::sealed::{seal, unseal};
+use crate::sealed::{seal, seal_manifest, unseal, unseal_manifest};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -166,7 +165,7 @@ impl Bucket {
             Ok(Some((version, object.bytes().await?)))
         };
         let Some((version, bytes)) = self.insist(request).await else { return Ok(known) };
-        let root: Root = parse(path, Some(bytes))?;
+        let ((), root): (_, Root) = parse(path, Some(bytes), unseal_manifest)?;
         let known = &known.lists;
         let read_list = |id: ListId| async move {
             if let Some(list) = known.iter().find(|list| list.id == id) {
@@ -174,7 +173,7 @@ impl Bucket {
             }
             let path = list_path(shard, id);
             let bytes = self.get(&path).await;
-            parse(path, bytes).map(|layers| List { id, layers })
+            parse(path, bytes, unseal).map(|layers| List { id, layers })
         };
         let reads = Vec::from_iter(root.lists.iter().map(|(id, _)| read_list(*id)));
         let lists: Vec<_> =
@@ -206,7 +205,7 @@ impl Bucket {
             .for_each_concurrent(LIST_REQUESTS_MAX, write_list)
             .await;
 
-        let (path, bytes) = (manifest_path(self.shard), Bytes::from(seal(&root)));
+        let (path, bytes) = (manifest_path(self.shard), Bytes::from(seal_manifest(&root)));
         let mode = previous.version.clone().map_or(PutMode::Create, PutMode::Update);
         loop {
             match self.store.put_opts(&path, bytes.clone().into(), mode.clone().into()).await {
@@ -255,7 +254,11 @@ fn list_path(shard: u32, ListId { revision, random }: ListId) -> Path {
     Path::from(format!("pages/{shard}/lists/{revision:016X}-{random:016X}"))
 }
 
-fn parse<T: DeserializeOwned>(path: Path, bytes: Option<Bytes>) -> Result<T, Unreadable> {
+fn parse<T>(
+    path: Path,
+    bytes: Option<Bytes>,
+    unseal: fn(&[u8]) -> Result<T>,
+) -> Result<T, Unreadable> {
     let value = bytes.map_or_else(|| Err(anyhow::anyhow!("it is missing")), |bytes| unseal(&bytes));
     value.map_err(|error| Unreadable { path, problem: format!("{error:#}") })
 }

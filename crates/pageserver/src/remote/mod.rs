@@ -106,6 +106,7 @@ impl Remote {
         let previous = self.follow(patience).await?;
         let generation = Generation(previous.manifest.generation.0 + 1);
         let claim = Manifest {
+            origin: previous.manifest.origin.owned_by(shard.config.cluster.owner()),
             revision: previous.manifest.revision + 1,
             generation,
             uploader: shard.config.name.clone(),
@@ -213,8 +214,8 @@ impl Remote {
 }
 
 pub fn check_fit(manifest: &Manifest, cluster: &ClusterConfig) -> Result<()> {
-    cluster.epoch.require("the bucket", manifest.epoch)?;
-    manifest.check_shards(cluster.shards)
+    manifest.check_cluster(cluster)?;
+    Ok(cluster.epoch.require("the bucket", manifest.epoch)?)
 }
 
 pub fn not_the_uploader() -> Refusal {

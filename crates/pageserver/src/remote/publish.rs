@@ -194,6 +194,7 @@ fn next_manifest(
     let added = new.iter().map(|layer| Published { generation, layer: layer.clone() });
     let layers = previous.layers.iter().cloned().chain(added);
     Manifest {
+        origin: previous.origin,
         epoch: previous.epoch,
         revision: previous.revision + 1,
         generation,

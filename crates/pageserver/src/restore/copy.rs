@@ -4,13 +4,13 @@
 //! It has no cuts, since Iceberg's metadata names its bucket: the new cluster's first writes them.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use base::{LogEnd, Lsn};
 use futures::{StreamExt, TryStreamExt, stream};
+use node::ClusterConfig;
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
 use pageclient::Stripe;
 use pgformat::record::Record;
 use pgformat::state::Timestamp;
@@ -83,17 +83,18 @@ impl Survey {
     pub async fn copy(
         &self,
         position: Lsn,
-        to: Arc<dyn ObjectStore>,
+        cluster: &ClusterConfig,
         report: impl Fn(usize, usize),
     ) -> Result<()> {
-        let genesis = node::bucket::GENESIS;
+        let (to, genesis) = (node::bucket::open(&cluster.store)?, node::bucket::GENESIS);
         ensure!(
             record::get(&*to, genesis).await?.is_none(),
             "the new bucket already holds a cluster"
         );
         let (mut manifests, mut paths) = (Vec::new(), BTreeSet::from([Path::from(genesis)]));
         for (number, (bucket, _)) in self.shards.iter().enumerate() {
-            let manifest = self.manifest_at(number, position).await?;
+            let mut manifest = self.manifest_at(number, position).await?;
+            manifest.origin = manifest.origin.owned_by(cluster.owner());
             for published in &manifest.layers {
                 match published.layer.table_part() {
                     Some(_) => paths.extend(published.layer.lake_keys().map(Path::from)),

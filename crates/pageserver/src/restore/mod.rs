@@ -11,7 +11,7 @@ mod record;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use base::{Epoch, LogEnd, Lsn};
+use base::{Epoch, Identity, LogEnd, Lsn};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::{ClusterConfig, Role};
@@ -51,7 +51,7 @@ impl Survey {
         let read_shard = async |number| {
             let bucket = Bucket::new(store.clone(), number, health.clone());
             let stored = bucket.manifest(number).await?;
-            stored.manifest.check_shards(cluster.shards)?;
+            stored.manifest.check_cluster(cluster)?;
             anyhow::Ok((bucket, stored))
         };
         let shards = try_join_all((0..cluster.shards).map(read_shard));
@@ -97,7 +97,8 @@ impl Survey {
         let (generation, oldest) = (manifests[0].generation.0, manifests[0].oldest());
         let writes = self.shards.iter().zip(manifests);
         try_join_all(writes.map(|((bucket, stored), next)| bucket.publish(stored, next))).await?;
-        lake::rewind(&*self.store, epoch, generation, oldest..=self.reach).await?;
+        let identity = Identity { epoch, ..self.cluster.identity() };
+        lake::rewind(&*self.store, identity, generation, oldest..=self.reach).await?;
 
         let founders = self.cluster.with_role(Role::Safekeeper).map(|it| it.name.clone()).collect();
         let restore = Restore { epoch, position: self.reach, log_start, founders };
@@ -114,6 +115,7 @@ impl Survey {
             oldest <= position,
             "the bucket's pages begin at {oldest}, and its log ends before"
         );
+        next.origin = next.origin.owned_by(self.cluster.owner());
         next.ages.forget_after(position);
         let layers = next.layers.iter().map(|published| &published.layer);
         let ends = layers.filter(|it| it.kind != LayerKind::Images).map(|layer| layer.span.end);

@@ -102,7 +102,7 @@ async fn make_cluster(
             progress(format_args!("{copied} of {all} objects\x1b[F"));
         }
     };
-    Survey::take(source).await?.copy(position, node::bucket::open(&cluster.store)?, report).await?;
+    Survey::take(source).await?.copy(position, &cluster, report).await?;
     holder.release().await;
 
     let survey = Survey::take(&cluster).await?;

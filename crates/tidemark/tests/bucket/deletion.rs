@@ -70,7 +70,7 @@ async fn files_at(cluster: &Cluster, table: &str, position: Lsn) -> Vec<PathBuf>
     let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
     let limits = CacheLimits { disk_bytes: 1 << 26, memory_bytes: 1 << 26 };
     let store = node::bucket::open(&config.store).unwrap();
-    let lake = Lake::open(store, config.epoch, cache.path(), limits).unwrap();
+    let lake = Lake::open(store, config.identity(), cache.path(), limits).unwrap();
     lake.refresh().await.unwrap();
     let cut = lake.cut_at_or_before(position).await.unwrap();
     let id = cut.catalog.database("postgres").unwrap().table("public", table).unwrap().id;

@@ -27,7 +27,7 @@ impl Published {
         let cache = tempfile::tempdir().unwrap();
         let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 64 << 20 };
         Published {
-            lake: Lake::open(store, cluster.config().epoch, cache.path(), limits).unwrap(),
+            lake: Lake::open(store, cluster.config().identity(), cache.path(), limits).unwrap(),
             _cache: cache,
         }
     }

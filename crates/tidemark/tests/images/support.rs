@@ -54,8 +54,12 @@ pub async fn forget(cluster: &Cluster, names: &[String]) {
 pub async fn newest_cut(cluster: &Cluster) -> Arc<Cut> {
     let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
     let limits = CacheLimits { disk_bytes: 1 << 26, memory_bytes: 1 << 26 };
-    let lake =
-        Lake::open(node::bucket::open(&config.store).unwrap(), config.epoch, cache.path(), limits);
+    let lake = Lake::open(
+        node::bucket::open(&config.store).unwrap(),
+        config.identity(),
+        cache.path(),
+        limits,
+    );
     lake.unwrap().cut_at_or_before(Lsn::MAX).await.unwrap()
 }
 
