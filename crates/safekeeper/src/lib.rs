@@ -75,7 +75,7 @@ fn status(me: MemberId, store: &Store, chores: &Chores) -> Status {
         }
         Standing::Starting | Standing::Voting => None,
         Standing::Rejoining => Some(
-            "its disk was empty or rolled back; rejoining takes a primary and a majority without it",
+            "its disk was empty, damaged or rolled back; rejoining takes a primary and a majority without it",
         ),
         Standing::Damaged => Some("part of its log is damaged, and is being fetched from a peer"),
     };

@@ -5,7 +5,7 @@
 //! | `control` | the promise, the term history, the roster, the incarnations | before each vote, new leader or new roster |
 //! | `start` | where the log begins | when it is trimmed |
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
-//! | `progress` | how far the log was synced and committed, and the peers' marks | before each acknowledgement, and synced later |
+//! | `progress` | how far the log was synced and committed, and the peers' marks, twice | before each acknowledgement, and synced later |
 //! | `epoch-N/` | all of those, from before a restore | never again, and not read |
 
 mod files;
@@ -15,7 +15,8 @@ mod store;
 mod writer;
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +29,10 @@ use serde::{Deserialize, Serialize};
 
 pub use store::{BATCH_BYTES, Records, Store, Unreadable, View};
 use writer::Writer;
+
+/// Where in its file each copy of the [`Progress`] is. They are overwritten in place, so they are
+/// far enough apart that one torn or lost sector leaves the other.
+const PROGRESS_OFFSETS: [usize; 2] = [0, 32 << 10];
 
 #[derive(Serialize, Deserialize)]
 struct Control {
@@ -45,6 +50,18 @@ struct Progress {
     flushed: LogEnd,
     commit: Lsn,
     marks: Marks,
+}
+
+impl Progress {
+    /// None if the file is missing, or no copy is whole.
+    fn load(dir: &Path) -> Result<Option<Progress>> {
+        let bytes = match fs::read(dir.join("progress")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.context("cannot read the file \"progress\"")?,
+        };
+        let copies = PROGRESS_OFFSETS.iter().filter_map(|offset| bytes.get(*offset..));
+        copies.map(files::unseal).find_map(Result::transpose).transpose()
+    }
 }
 
 /// The writing side of the directory. After any error, the process must end.
@@ -122,10 +139,18 @@ impl Disk {
         );
         let mut disk = Disk::new(config, lock, control)?;
         let view = disk.store.view();
-        if let Some(noted) = files::unseal::<Progress>(&fs::read(config.dir.join("progress"))?)? {
+        if let Some(noted) = Progress::load(&config.dir)? {
             let flushed =
                 if noted.flushed.end > view.start.end { noted.flushed } else { view.start };
             disk.progress = Progress { flushed, commit: noted.commit.max(view.commit), ..noted };
+        } else {
+            // It was synced before the first control file. Without it a torn tail cannot be told
+            // from damage, so the cut below may take what was acknowledged.
+            tracing::warn!(
+                "the file \"progress\" is missing or damaged, so acknowledged log may be too; \
+                 this safekeeper will not vote or count until it has caught up"
+            );
+            disk.save(Saved { rejoining: true, ..disk.control.saved.clone() })?;
         }
 
         // What follows was perhaps never synced. After a failed sync it can even be in the kernel's
@@ -214,15 +239,20 @@ impl Disk {
         let noted = &self.progress;
         if (noted.flushed, noted.commit, &noted.marks) != (flushed, commit, marks) {
             self.progress = Progress { flushed, commit, marks: marks.clone() };
-            self.store.progress.write_at(0, &files::seal(&self.progress))?;
+            self.write_progress()?;
         }
         Ok(())
+    }
+
+    fn write_progress(&self) -> Result<()> {
+        let sealed = files::seal(&self.progress);
+        PROGRESS_OFFSETS.iter().try_for_each(|at| self.store.progress.write_at(*at as u64, &sealed))
     }
 
     fn cut(&mut self, end: LogEnd, written: Lsn) -> Result<()> {
         // First, or after a crash the cut would be taken for damage.
         self.progress.flushed = end;
-        self.store.progress.write_at(0, &files::seal(&self.progress))?;
+        self.write_progress()?;
         self.store.sync_progress()?;
         self.store.cut(end, written)?;
         self.writer = Writer::new(self.store.clone(), end);
@@ -235,7 +265,7 @@ impl Disk {
 pub enum Memory {
     /// It is empty, or from before the last restore.
     None,
-    /// It was found empty, and has not caught up since.
+    /// It was found empty, rolled back or without its `progress`, and has not caught up since.
     Rejoining,
     /// All that the member has promised and acknowledged, as far as it can tell.
     Whole,
@@ -245,6 +275,7 @@ pub fn memory(config: &NodeConfig) -> Result<Memory> {
     Ok(match files::load::<Control>(&config.dir.join("control"))? {
         Some(control) if control.epoch < config.cluster.epoch => Memory::None,
         Some(control) if control.saved.rejoining => Memory::Rejoining,
+        Some(_) if Progress::load(&config.dir)?.is_none() => Memory::Rejoining,
         Some(_) => Memory::Whole,
         None => Memory::None,
     })

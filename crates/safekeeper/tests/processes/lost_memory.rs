@@ -1,8 +1,11 @@
 //! Members that come back with an empty disk, or with an old copy of their disk.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
 use logclient::campaign;
 use node::{NodeConfig, State, Status};
-use testkit::{patiently, wait_until};
+use testkit::{patiently, wait_for, wait_until};
 use tokio::time::timeout;
 
 use crate::group::{Group, Written};
@@ -113,4 +116,35 @@ async fn the_leader_witnesses_a_rollback() {
     group.run(1);
     patiently("writes resume", writer.commit(1, 100)).await;
     group.assert_all_have(&writer.written()).await;
+}
+
+#[tokio::test]
+async fn a_member_without_its_progress_does_not_vote_with_what_is_left_of_its_log() {
+    let mut group = Group::start(3).await;
+    let written = commit_without_member_1(&mut group).await;
+    fs::remove_file(group.dir(0).join("progress")).unwrap();
+    group.flip_bit(0, written.start + 5000);
+    // The first start writes the file again, which must not make the second forget.
+    group.run(0);
+    group.wait_for_log(0, "the log runs from").await;
+    group.kill(0);
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
+#[tokio::test]
+async fn a_torn_sector_of_progress_on_every_member_loses_nothing() {
+    let mut group = Group::start(3).await;
+    let written = commit_without_member_1(&mut group).await;
+    for member in 0..3 {
+        let file = File::options().write(true).open(group.dir(member).join("progress"));
+        file.unwrap().write_all_at(&[0xFF; 4096], 0).unwrap();
+    }
+    group.flip_bit(0, written.start + 5000);
+    group.run(0);
+    group.run(1);
+    let flushed = wait_for("it answers", async || group.status(0).await.flushed).await;
+    assert_eq!(flushed, written.end());
+    group.run(2);
+    let _leader = group.lead().await;
+    group.assert_all_have(&written).await;
 }
