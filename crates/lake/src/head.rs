@@ -70,6 +70,12 @@ pub struct StoredHead {
 #[error("another pageserver publishes the cuts now, in generation {0}")]
 pub struct Deposed(pub u64);
 
+/// The position of that epoch's newest cut, or zero.
+pub async fn newest_position(store: &dyn ObjectStore, epoch: Epoch) -> Result<Lsn> {
+    let StoredHead { head, .. } = StoredHead::default().refreshed(store).await?;
+    Ok(head.newest().filter(|_| head.epoch == epoch).map_or(Lsn::ZERO, |newest| newest.position))
+}
+
 impl StoredHead {
     /// The head as it is now. Nothing is downloaded if it is still this one.
     pub async fn refreshed(&self, store: &dyn ObjectStore) -> Result<StoredHead> {

@@ -3,11 +3,12 @@
 //! The configuration and the bucket only say whom to ask. The roster comes from the safekeepers, and
 //! the quorum's state machines learn it for themselves, so nothing here can make a wrong majority.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::join_all;
 use node::{ClusterConfig, Status};
 use parking_lot::Mutex;
 use quorum::{Gossip, MemberId, Report, Roster, Seat, Standing};
@@ -52,6 +53,30 @@ pub struct Census {
 }
 
 impl Census {
+    /// Asks the configured safekeepers, the members of `roster`, and those of each newer roster
+    /// that they tell of. Unlike a [`Directory`], it does not wait for those that are down.
+    pub async fn take(cluster: &ClusterConfig, roster: Roster) -> Census {
+        let mut census = Census { roster, reports: BTreeMap::new() };
+        let mut asked = BTreeSet::new();
+        loop {
+            let members = census.roster.seats().iter().map(|(seat, _)| seat.clone());
+            let unasked = members.chain(configured_seats(cluster)).filter(|it| asked.insert(it.id));
+            let ask = async |seat: Seat| {
+                Some((seat.id, Link::to(cluster, &seat).poll(0, Gossip::default()).await.ok()?))
+            };
+            let answers = join_all(unasked.map(ask)).await;
+            if answers.is_empty() {
+                return census;
+            }
+            for (member, report) in answers.into_iter().flatten() {
+                if report.known.roster.edition() > census.roster.edition() {
+                    census.roster = report.known.roster.clone();
+                }
+                census.reports.insert(member, report);
+            }
+        }
+    }
+
     /// Whether a majority has this roster, and reports what `holds` asks for.
     pub fn majority_has(&self, holds: impl Fn(&Report) -> bool) -> bool {
         self.roster.has_majority(|voter| {

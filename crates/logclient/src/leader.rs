@@ -6,9 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
-use futures::future::join_all;
+use node::NodeConfig;
 use node::clock::BootTime;
-use node::{ClusterConfig, NodeConfig};
 use parking_lot::Mutex;
 use pgformat::wal::Encoder;
 use tokio::sync::{broadcast, watch};
@@ -17,10 +16,8 @@ use tokio::time::sleep;
 
 use crate::Directory;
 use crate::proposer::{Proposer, Role};
-use crate::protocol::{now, timing};
-
-/// How long a pageserver that does not answer can hold up an election, and how often all are asked.
-const WITNESS_INTERVAL: Duration = Duration::from_millis(400);
+use crate::protocol::timing;
+use crate::witnesses::{Hearing, Witnesses};
 
 /// Time to send the resignation. If it is lost, the successor only waits for the lease to end.
 const RESIGNATION_WAIT: Duration = Duration::from_millis(20);
@@ -46,12 +43,13 @@ pub struct Leader {
 /// Waits as long as another primary leads, wins a term, and commits the log that it inherits.
 ///
 /// Cancelling this is safe.
-pub async fn campaign(config: &NodeConfig) -> Result<Leader> {
+pub async fn campaign_with(config: &NodeConfig, witnesses: Witnesses) -> Result<Leader> {
     let cluster = &config.cluster;
     let directory = Directory::of(cluster);
     loop {
         let candidate = Mutex::new(Role::candidate(timing(cluster)));
-        ask_pageservers(cluster, &candidate).await;
+        let hearing = Hearing::new(cluster, &witnesses);
+        hearing.open(&candidate).await;
         let mut tasks = JoinSet::new();
         let proposer = Proposer::start(&directory, candidate.into_inner(), &mut tasks);
         let mut progress = proposer.progress.subscribe();
@@ -69,9 +67,10 @@ pub async fn campaign(config: &NodeConfig) -> Result<Leader> {
             }
             tokio::select! {
                 _ = progress.changed() => {}
-                () = keep_asking_pageservers(cluster, &proposer.role) => {}
+                () = hearing.go_on(&proposer.role) => {}
             }
         };
+        hearing.announce(None);
 
         let outcome = *progress.wait_for(|now| now.deposed || now.commit >= inherited.end).await?;
         let leader = Leader { proposer, term, inherited, _tasks: tasks };
@@ -84,34 +83,9 @@ pub async fn campaign(config: &NodeConfig) -> Result<Leader> {
     }
 }
 
-/// Pageservers witness what was committed, in case the safekeepers that had it were rolled back.
-async fn ask_pageservers(cluster: &ClusterConfig, role: &Mutex<Role>) {
-    let ask = |pageserver| async move {
-        if let Ok(status) = node::admin::status_of(cluster, pageserver, WITNESS_INTERVAL).await
-            && let (Some(consumed), Role::Candidate(candidate)) =
-                (status.consumed, &mut *role.lock())
-        {
-            candidate.witness_consumed(status.term.unwrap_or_default(), consumed);
-        }
-    };
-    join_all(cluster.with_role(node::Role::Pageserver).map(ask)).await;
-}
-
-async fn keep_asking_pageservers(cluster: &ClusterConfig, role: &Mutex<Role>) {
-    let mut reported = None;
-    loop {
-        tokio::join!(sleep(WITNESS_INTERVAL), ask_pageservers(cluster, role));
-        if let Role::Candidate(candidate) = &*role.lock()
-            && let Some(missing) = candidate.missing_log(now())
-            && reported.replace(missing) != Some(missing)
-        {
-            tracing::warn!(
-                "a pageserver has read the log up to {}, which the safekeepers that answer lack: \
-                 a disk has been rolled back; start the other safekeepers",
-                missing.end
-            );
-        }
-    }
+/// As [`campaign_with`], for a writer that boots nothing and can do without witnesses.
+pub async fn campaign(config: &NodeConfig) -> Result<Leader> {
+    campaign_with(config, Witnesses::Asked(Lsn::ZERO)).await
 }
 
 impl Leader {

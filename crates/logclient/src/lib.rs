@@ -12,12 +12,14 @@ mod proposer;
 pub mod protocol;
 mod reader;
 pub mod signpost;
+mod witnesses;
 
 pub use change::Change;
 pub use directory::{Census, Directory};
 pub use latest::{CommitRounds, committed_position};
-pub use leader::{Leader, Progress, campaign};
+pub use leader::{Leader, Progress, campaign, campaign_with};
 pub use link::Link;
 pub use messenger::Messenger;
 pub use quorum::Note;
 pub use reader::{ArchiveReporter, Chunk, LogReader, Trimmed};
+pub use witnesses::{Witnesses, rollback_found};

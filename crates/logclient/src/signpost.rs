@@ -34,6 +34,13 @@ pub(crate) async fn read(cluster: &ClusterConfig) -> Vec<Seat> {
     roster.seats().iter().map(|(seat, _)| seat.clone()).collect()
 }
 
+/// The roster that is listed for this epoch. It is empty if the members have never changed.
+pub async fn roster(cluster: &ClusterConfig) -> Result<Roster> {
+    let read = load(&node::bucket::open(&cluster.store)?).await;
+    let (listed, _) = read.context("cannot read the list of safekeepers in the bucket")?;
+    Ok(if listed.epoch == cluster.epoch { listed.roster } else { Roster::default() })
+}
+
 /// Does nothing if the bucket has a newer roster.
 pub async fn write(cluster: &ClusterConfig, roster: &Roster) -> Result<()> {
     let bucket = node::bucket::open(&cluster.store)?;

@@ -68,6 +68,9 @@ pub struct Status {
     pub consumed: Option<Lsn>,
     /// How much of the log the node knows to be in the object store.
     pub archived: Option<Lsn>,
+    /// From a pageserver, once it has looked: the furthest position of anything in the bucket.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bucket: Option<Lsn>,
     /// How far the newest cut that the node knows of has every table that can be written.
     pub columnar: Option<Lsn>,
     /// A primary's postmaster.
@@ -90,6 +93,11 @@ impl Status {
     /// How far the node itself has come in the log.
     pub fn position(&self) -> Option<Lsn> {
         self.consumed.or(self.flushed).or(self.written).or(self.commit)
+    }
+
+    /// How far the node can witness that the log was committed, should the safekeepers forget.
+    pub fn seen(&self) -> Option<Lsn> {
+        self.consumed.max(self.bucket)
     }
 
     pub fn is_serving(&self) -> bool {

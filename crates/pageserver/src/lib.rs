@@ -33,6 +33,7 @@ mod service;
 mod shard;
 mod transcoder;
 pub mod usage;
+mod witness;
 mod workers;
 
 use std::sync::Arc;
@@ -62,6 +63,8 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let listener = node::config::listen(&me.address).await?;
     let reported = health.clone();
     node::admin::serve(&config, move || reported.status()).await?;
+
+    tokio::spawn(witness::look(config.cluster.clone(), bucket.clone(), health.clone()));
 
     let serving = Serving::default();
     let served = serving.subscribe();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use logclient::{Leader, Progress};
+use logclient::{Leader, Progress, Witnesses};
 use node::clock::BootTime;
 use node::postgres::Postgres;
 use node::{NodeConfig, State, Status};
@@ -96,7 +96,11 @@ impl Supervisor {
     /// Waits to be elected, and leads until the term is over.
     pub async fn lead_one_term(&mut self) -> Result<()> {
         let (config, succession) = (self.config.clone(), self.succession.clone());
-        let campaign = self.commit_thread.spawn(async move { logclient::campaign(&config).await });
+        let status = self.status.clone();
+        let tell = move |problem| status.send_modify(|status| status.problem = problem);
+        let witnesses = Witnesses::Awaited(Box::new(tell));
+        let campaign = async move { logclient::campaign_with(&config, witnesses).await };
+        let campaign = self.commit_thread.spawn(campaign);
         let offering = async {
             if self.status.borrow().problem.is_some() {
                 tokio::time::sleep(NO_OFFER_AFTER_FAILED_BOOT).await;

@@ -17,6 +17,26 @@ struct Ballot {
     votes: BTreeMap<MemberId, (Report, TermHistory)>,
 }
 
+/// Which witnesses of the log have told how far they saw it, besides the safekeepers themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Heard {
+    /// No ballot is opened. A term that began on an old disk would outrank the log that it lacks.
+    Nobody,
+    /// Enough if a leader has vouched for a majority of the voters since they started.
+    Reader,
+    /// That cannot have been rolled back with the nodes.
+    ReaderAndArchive,
+}
+
+/// Why a candidate opens no ballot, though a majority would vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    NoReader,
+    NoArchive,
+    /// A witness has seen the log up to here, and none of the voters has it.
+    MissingLog(Lsn),
+}
+
 /// It polls for ever, and opens a ballot whenever a majority would vote. So a ballot that is split
 /// or lost needs no timeout: its voters become willing again.
 ///
@@ -33,6 +53,7 @@ pub struct Candidate {
     ballot: Option<Ballot>,
     /// The most that any reader is known to have consumed.
     consumed: Tip,
+    heard: Heard,
 }
 
 impl Candidate {
@@ -49,12 +70,18 @@ impl Candidate {
             willing_since: None,
             ballot: None,
             consumed: Tip::default(),
+            heard: Heard::ReaderAndArchive,
         }
     }
 
     /// A reader has consumed the log up to `end`, and a record of `term`. No less may be adopted.
     pub fn witness_consumed(&mut self, term: Term, end: Lsn) {
         self.consumed = Tip { term: self.consumed.term.max(term), end: self.consumed.end.max(end) };
+    }
+
+    /// Until this is called, it waits for no witness.
+    pub fn set_heard(&mut self, heard: Heard) {
+        self.heard = heard;
     }
 
     /// What to send to `member` now. Ask several times in each heartbeat, and after each reply.
@@ -92,20 +119,31 @@ impl Candidate {
         }
     }
 
-    /// What a reader has consumed, if a majority would vote but none of them has it.
-    pub fn missing_log(&self, now: Time) -> Option<Tip> {
-        self.best_of_willing(now).filter(|best| !self.may_adopt(*best)).map(|_| self.consumed)
+    pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
+        let best = self.best_of_willing(now)?;
+        let vouched_for = self.willing(now).filter(|report| report.has_caught_up).count();
+        match self.heard {
+            _ if !self.may_adopt(best) => Some(Obstacle::MissingLog(self.consumed.end)),
+            Heard::Nobody => Some(Obstacle::NoReader),
+            Heard::Reader if vouched_for < self.known.roster.majority() => {
+                Some(Obstacle::NoArchive)
+            }
+            Heard::Reader | Heard::ReaderAndArchive => None,
+        }
+    }
+
+    fn willing(&self, now: Time) -> impl Iterator<Item = &Report> + Clone {
+        let reports = self.known.roster.voters().filter_map(|voter| self.reports.get(&voter));
+        reports.filter(move |report| {
+            let asked = Time(report.token);
+            let is_fresh = asked + self.timing.lease > now
+                && self.ballot.as_ref().is_none_or(|ballot| asked > ballot.opened);
+            is_fresh && report.would_vote
+        })
     }
 
     fn best_of_willing(&self, now: Time) -> Option<Tip> {
-        let roster = &self.known.roster;
-        let willing =
-            roster.voters().filter_map(|voter| self.reports.get(&voter)).filter(|report| {
-                let asked = Time(report.token);
-                let is_fresh = asked + self.timing.lease > now
-                    && self.ballot.as_ref().is_none_or(|ballot| asked > ballot.opened);
-                is_fresh && report.would_vote
-            });
+        let (roster, willing) = (&self.known.roster, self.willing(now));
         let needed = if Rule::PollBeforeVote.holds() { roster.majority() } else { 1 };
         willing.clone().map(Report::tip).max().filter(|_| willing.count() >= needed)
     }
@@ -116,7 +154,7 @@ impl Candidate {
     }
 
     fn consider_ballot(&mut self, now: Time) {
-        if !self.best_of_willing(now).is_some_and(|best| self.may_adopt(best)) {
+        if self.best_of_willing(now).is_none() || self.obstacle(now).is_some() {
             self.willing_since = None;
         } else if now >= *self.willing_since.get_or_insert(now) + self.patience {
             let promised = self.reports.values().map(|report| report.promised);

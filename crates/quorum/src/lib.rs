@@ -21,7 +21,7 @@ mod simulation;
 mod timing;
 
 pub use acceptor::Acceptor;
-pub use candidate::Candidate;
+pub use candidate::{Candidate, Heard, Obstacle};
 pub use effect::{Effect, Recovered, Saved};
 pub use history::{TermHistory, Tip};
 pub use latest::LatestPosition;

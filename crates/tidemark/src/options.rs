@@ -352,6 +352,18 @@ pub fn free_addresses(cluster: &ClusterConfig) -> Result<(String, String)> {
     free.with_context(|| format!("another node does not fit in the cluster's {PORTS} ports"))
 }
 
+/// Whether [`free_addresses`] could have given this address.
+pub fn is_own_address(cluster: &ClusterConfig, address: &str) -> bool {
+    port_base(cluster)
+        .is_ok_and(|base| (base..).take(PORTS).step_by(2).any(|it| addresses(it).0 == address))
+}
+
+/// The second of the pair that [`free_addresses`] gave.
+pub fn admin_address(address: &str) -> Result<String> {
+    let port = address.rsplit(':').next().and_then(|port| port.parse().ok());
+    Ok(addresses(port.with_context(|| format!("{address} has no port"))?).1)
+}
+
 fn move_ports(cluster: &mut ClusterConfig, base: u16) -> Result<()> {
     let old_base = port_base(cluster)?;
     for member in &mut cluster.members {

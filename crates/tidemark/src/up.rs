@@ -7,14 +7,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use logclient::Census;
+use logclient::protocol::member_id;
 use node::postgres::Postgres;
 use node::processes::Processes;
-use node::{ClusterConfig, Member, Role, State, Tls};
+use node::{ClusterConfig, Member, Role, State, Status, Tls};
+use quorum::Roster;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir};
 use crate::nodes::{self, POLL_EVERY, Started};
 use crate::options::UpOptions;
+use crate::restore::voters;
 use crate::{create, interruption, output, progress, restore, status};
 
 /// How long the cluster may go without answering while no pageserver gets any further.
@@ -140,13 +144,16 @@ async fn await_failure(cluster: &ClusterConfig, started: &mut [Started]) -> anyh
                 && !lost.contains(&node.member.name)
             {
                 lost.push(node.member.name.clone());
-                if !can_do_without(cluster, &lost, &node.member) {
+                if !can_do_without(cluster, &lost, &node.member).await {
                     return error;
                 }
             }
         }
 
         let statuses = status::ask_all(cluster).await;
+        if let Some(error) = find_rollback(cluster, &statuses).await {
+            return error;
+        }
         let positions: Vec<_> = statuses.iter().map(|status| status.consumed).collect();
         if positions > furthest {
             (furthest, moved_at) = (positions, Instant::now());
@@ -164,12 +171,27 @@ async fn await_failure(cluster: &ClusterConfig, started: &mut [Started]) -> anyh
     }
 }
 
+/// There is no point in waiting if every member has answered, and lacks what a pageserver has seen.
+async fn find_rollback(cluster: &ClusterConfig, statuses: &[Status]) -> Option<anyhow::Error> {
+    let seen = statuses.iter().filter_map(Status::seen).max()?;
+    statuses.iter().filter_map(|status| status.flushed).max().filter(|flushed| *flushed < seen)?;
+    let census = Census::take(cluster, Roster::default()).await;
+    (census.has_heard_all(|_| true) && voters::lack(&census, seen))
+        .then(|| anyhow!("{}", logclient::rollback_found(seen)))
+}
+
 /// Whether enough nodes are left for the job that `member` had.
-fn can_do_without(cluster: &ClusterConfig, lost: &[String], member: &Member) -> bool {
-    let peers: Vec<_> =
-        cluster.with_role(member.role).filter(|peer| peer.shard == member.shard).collect();
-    let needed = if member.role == Role::Safekeeper { peers.len() / 2 + 1 } else { 1 };
-    peers.iter().filter(|peer| !lost.contains(&peer.name)).count() >= needed
+async fn can_do_without(cluster: &ClusterConfig, lost: &[String], member: &Member) -> bool {
+    let mut peers = cluster.with_role(member.role).filter(|peer| peer.shard == member.shard);
+    let is_any_left = peers.any(|peer| !lost.contains(&peer.name));
+    if member.role != Role::Safekeeper {
+        return is_any_left;
+    }
+    let Census { roster, .. } = Census::take(cluster, Roster::default()).await;
+    match roster.seats() {
+        [] => is_any_left,
+        _ => roster.has_majority(|voter| lost.iter().all(|name| member_id(name) != voter)),
+    }
 }
 
 /// Waits for each node to catch up, and reports those that stop instead.

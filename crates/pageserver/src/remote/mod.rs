@@ -139,6 +139,8 @@ impl Remote {
                 (silent_since, progressed) = (None, Instant::now());
             }
             latest = found;
+            let position = latest.manifest.position;
+            shard.health.update(|status| status.bucket = status.bucket.map(|it| it.max(position)));
 
             let uploader = self.uploader(&latest.manifest);
             let is_ours = uploader.is_none_or(|member| member.name == shard.config.name);

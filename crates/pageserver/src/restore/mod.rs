@@ -18,7 +18,6 @@ use node::{ClusterConfig, Role};
 use object_store::ObjectStore;
 use pgformat::genesis::Genesis;
 
-use crate::archive;
 use crate::disk::{Disk, Owner};
 use crate::health::Health;
 use crate::layer::LayerKind;
@@ -26,6 +25,7 @@ use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest};
 use crate::read::{ReadError, Reader, View};
 use crate::remote::{Bucket, Deposed, Stored};
+use crate::{archive, witness};
 pub use copy::Target;
 pub use record::{Restore, Restores, take_founders_ticket};
 
@@ -65,6 +65,13 @@ impl Survey {
         let reach = unbroken.last().map_or(published, |last| last.range.end);
         let cluster = ClusterConfig { epoch: restores.epoch(), ..cluster.clone() };
         Ok(Survey { cluster, reach, store, restores, genesis, shards, runs })
+    }
+
+    /// The furthest position of anything in the bucket. It may be beyond what a restore reaches.
+    pub async fn furthest(&self) -> Lsn {
+        let cut = witness::newest_cut(&*self.store, self.cluster.epoch).await;
+        let positions = self.shards.iter().map(|(_, stored)| stored.manifest.position);
+        positions.fold(witness::end_of(&self.runs).max(cut), Lsn::max)
     }
 
     /// Fences the history so far, and begins a new one at the end of the archived log. That may be

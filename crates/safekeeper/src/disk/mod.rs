@@ -281,6 +281,17 @@ pub fn memory(config: &NodeConfig) -> Result<Memory> {
     })
 }
 
+/// The roster that a directory has saved, and how far its log reaches at least. None if it is empty,
+/// or not of this cluster and epoch. The safekeeper may be running.
+pub fn last_known(config: &NodeConfig) -> Result<Option<(Roster, Lsn)>> {
+    let is_ours =
+        |it: &Control| (it.cluster, it.epoch) == (config.cluster.id, config.cluster.epoch);
+    let control = files::load::<Control>(&config.dir.join("control"))?;
+    let Some(Control { saved, .. }) = control.filter(is_ours) else { return Ok(None) };
+    let flushed = Progress::load(&config.dir)?.map_or(Lsn::ZERO, |noted| noted.flushed.end);
+    Ok(Some((saved.known.roster, flushed)))
+}
+
 /// Empties a directory from before a restore. Its log is kept aside, since it may be the only copy
 /// of commits that the restore could not reach.
 pub fn set_aside_old_epoch(config: &NodeConfig) -> Result<()> {

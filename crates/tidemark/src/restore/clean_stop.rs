@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base::Lsn;
-use node::{ClusterConfig, NodeConfig, Role, processes};
+use logclient::{Census, Witnesses};
+use node::{ClusterConfig, NodeConfig, Role, Status, processes};
 
-use super::{archive_log, as_client, ask_safekeepers, can_commit};
+use super::voters::{self, Disks};
+use super::{archive_log, as_client};
 use crate::cluster_dir::{ClusterDir, remove_file, write_private};
 use crate::status;
 
@@ -21,8 +23,10 @@ const ARCHIVE_WITHIN: Duration = Duration::from_secs(20);
 pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<Lsn> {
     let primaries = cluster.with_role(Role::Primary).flat_map(|it| dir.homes_of(&it.name));
     processes::end(&Vec::from_iter(primaries)).await?;
-    let (safekeepers, statuses) = tokio::join!(ask_safekeepers(cluster), status::ask_all(cluster));
-    ensure!(can_commit(cluster, &safekeepers), "most safekeepers are not up");
+    // In this order, so that the safekeepers should have all that the others have seen.
+    let statuses = status::ask_all(cluster).await;
+    let census = Census::take(cluster, Disks::read(dir, cluster).roster).await;
+    ensure!(voters::can_commit(&census), "most safekeepers are not up");
     let nodes = || cluster.members.iter().zip(&statuses);
     let mut stores = nodes().filter(|(member, _)| member.role == Role::Store);
     ensure!(stores.all(|(_, status)| status.state != node::State::Down), "the store is down");
@@ -31,12 +35,18 @@ pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Resu
     let archived = witnesses.filter_map(|(_, status)| status.archived).max();
 
     let archive = async {
-        let start = match archived.filter(|archived| *archived > Lsn::ZERO) {
-            Some(archived) => archived,
-            None => pageserver::restore::Survey::take(cluster).await?.reach,
+        let bucket = statuses.iter().filter_map(|status| status.bucket).max();
+        let (start, seen) = match archived.filter(|archived| *archived > Lsn::ZERO).zip(bucket) {
+            Some(told) => told,
+            None => {
+                let survey = pageserver::restore::Survey::take(cluster).await?;
+                (survey.reach, survey.furthest().await)
+            }
         };
+        let seen = statuses.iter().filter_map(Status::seen).fold(seen, Lsn::max);
+        ensure!(!voters::lack(&census, seen), "the safekeepers lack the log up to {seen}");
         // Only a leader can settle what becomes of the records that the primary had under way.
-        let leader = logclient::campaign(&as_client(cluster)).await?;
+        let leader = logclient::campaign_with(&as_client(cluster), Witnesses::Asked(seen)).await?;
         let end = leader.inherited().end;
         archive_log(cluster, start..end).await.map(|()| end)
     };

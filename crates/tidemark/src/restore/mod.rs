@@ -5,6 +5,7 @@
 pub mod clean_stop;
 mod copy;
 pub mod epoch;
+pub mod voters;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,14 +14,17 @@ use anyhow::{Context, Result, bail, ensure};
 use base::Lsn;
 use clap::Args;
 use futures::future::{join_all, try_join_all};
-use node::{ClusterConfig, Member, NodeConfig, Role, State, Status, processes};
+use logclient::{Directory, signpost};
+use node::{ClusterConfig, Member, NodeConfig, Role, Status, processes};
 use pageserver::archive;
 use pageserver::restore::{Restore, Survey};
+use quorum::Roster;
 use safekeeper::Memory;
 
 use crate::cluster_dir::ClusterDir;
 use crate::nodes::{self, Started};
 use crate::{output, progress, start_logging, status};
+use voters::Disks;
 
 /// For all that a surviving safekeeper has beyond the bucket.
 const SALVAGE_WITHIN: Duration = Duration::from_secs(600);
@@ -57,11 +61,11 @@ pub async fn restore(dir: &ClusterDir, options: RestoreOptions) -> Result<()> {
 
 async fn restore_elsewhere(cluster: &ClusterConfig, dry_run: bool) -> Result<Lsn> {
     let survey = Survey::take(cluster).await?;
-    let reach = reach_with_survivors(&survey).await?;
+    let (reach, roster) = reach_with_survivors(&survey, Roster::default(), Lsn::ZERO).await?;
     if dry_run {
         return Ok(reach);
     }
-    let Restore { epoch, position, .. } = salvage(survey, reach).await?.restore().await?;
+    let Restore { epoch, position, .. } = salvage(survey, reach, &roster).await?.restore().await?;
     progress(format_args!(
         "Restored to {position}. Set \"epoch = {epoch}\" under [cluster] in every node's \
          configuration, and start them all. Nodes without it stop."
@@ -72,15 +76,24 @@ async fn restore_elsewhere(cluster: &ClusterConfig, dry_run: bool) -> Result<Lsn
 async fn restore_here(dir: &ClusterDir, dry_run: bool, started: &mut Vec<Started>) -> Result<Lsn> {
     let mut cluster = dir.load()?;
     let _lock = dir.lock().await?;
-    let survivors = survivors(dir, &cluster);
-    ensure!(
-        !is_majority(&cluster, survivors.len()),
-        "most safekeepers still have their disks, so nothing is lost; \"tidemark up\" resumes the cluster"
-    );
+    let disks = Disks::read(dir, &cluster);
+    disks.enter_members(dir, &mut cluster)?;
+    let (is_all_here, mut seen) =
+        (disks.roster.seats().iter().all(|(it, _)| cluster.member(&it.name).is_ok()), Lsn::ZERO);
+    if disks.may_have_majority(dir, &cluster) {
+        // Nothing is stopped unless those disks are shown to be old ones, or their owners away.
+        start_store(dir, &cluster, started).await?;
+        seen = seen_by_witnesses(&Survey::take(&cluster).await?).await;
+        let refusal = "most safekeepers still have their disks, so nothing is lost; \"tidemark up\" resumes the cluster";
+        ensure!(!is_all_here || Disks::read(dir, &cluster).flushed < seen, refusal);
+        let census = voters::census(&cluster, disks.roster.clone()).await;
+        ensure!(!voters::can_commit(&census) || voters::lack(&census, seen), refusal);
+        nodes::abandon(dir, started).await?;
+    }
     if !dry_run {
         processes::end(&dir.homes()).await?;
     }
-    let helpers = cluster.with_role(Role::Store).chain(survivors);
+    let helpers = cluster.with_role(Role::Store).chain(survivors(dir, &cluster));
     nodes::start_missing(dir, &cluster, helpers, started).await?;
     for node in started.iter_mut() {
         match node.await_answer(&cluster).await {
@@ -91,11 +104,11 @@ async fn restore_here(dir: &ClusterDir, dry_run: bool, started: &mut Vec<Started
         }
     }
     let survey = Survey::take(&cluster).await?;
-    let reach = reach_with_survivors(&survey).await?;
+    let (reach, roster) = reach_with_survivors(&survey, disks.roster, seen).await?;
     if dry_run {
         return Ok(reach);
     }
-    let position = begin_epoch(dir, &mut cluster, salvage(survey, reach).await?).await?;
+    let position = begin_epoch(dir, &mut cluster, salvage(survey, reach, &roster).await?).await?;
     progress(format_args!("Restored to {position}. \"tidemark up\" starts the cluster."));
     Ok(position)
 }
@@ -106,7 +119,9 @@ pub async fn restore_if_lost(
     cluster: &mut ClusterConfig,
     started: &mut Vec<Started>,
 ) -> Result<()> {
-    if is_majority(cluster, survivors(dir, cluster).len()) {
+    let disks = Disks::read(dir, cluster);
+    disks.enter_members(dir, cluster)?;
+    if disks.may_have_majority(dir, cluster) {
         return Ok(());
     }
     let refusal = |why: &str| {
@@ -154,37 +169,57 @@ async fn begin_epoch(dir: &ClusterDir, cluster: &mut ClusterConfig, survey: Surv
     Ok(restore.position)
 }
 
-/// The safekeepers whose disks are not known to be lost. A damaged one is left to say so itself.
+/// The safekeepers that may have some log. A damaged one is left to say so itself.
 fn survivors<'a>(dir: &ClusterDir, cluster: &'a ClusterConfig) -> Vec<&'a Member> {
-    let remembers = |member: &&Member| {
-        let memory = safekeeper::memory(&dir.node_config(cluster, &member.name));
-        !matches!(memory, Ok(Memory::None | Memory::Rejoining))
+    let is_left = |member: &&Member| {
+        !matches!(safekeeper::memory(&dir.node_config(cluster, &member.name)), Ok(Memory::None))
     };
-    cluster.with_role(Role::Safekeeper).filter(remembers).collect()
+    cluster.with_role(Role::Safekeeper).filter(is_left).collect()
 }
 
-/// A safekeeper that is left may have committed log that the bucket lacks.
-async fn reach_with_survivors(survey: &Survey) -> Result<Lsn> {
-    let statuses = ask_safekeepers(&survey.cluster).await;
-    ensure!(
-        !can_commit(&survey.cluster, &statuses),
-        "most safekeepers are up, so nothing is lost and there is nothing to restore"
-    );
-    let reach = statuses.iter().filter_map(|status| status.commit).fold(survey.reach, Lsn::max);
+/// How far the bucket, and the pageservers that run, have seen the log committed.
+async fn seen_by_witnesses(survey: &Survey) -> Lsn {
+    let cluster = &survey.cluster;
+    let ask = |member| status::ask(cluster, member);
+    let statuses = join_all(cluster.with_role(Role::Pageserver).map(ask)).await;
+    statuses.iter().flatten().filter_map(Status::seen).fold(survey.furthest().await, Lsn::max)
+}
+
+/// A safekeeper that is left may have committed log that the bucket lacks. Also gives the newest
+/// roster. The caller may know of a `roster`, and of log that was `seen`.
+async fn reach_with_survivors(survey: &Survey, roster: Roster, seen: Lsn) -> Result<(Lsn, Roster)> {
+    let cluster = &survey.cluster;
+    let (listed, witnessed) = tokio::join!(signpost::roster(cluster), seen_by_witnesses(survey));
+    let roster = std::cmp::max_by_key(roster, listed?, Roster::edition);
+    let (census, seen) = (voters::census(cluster, roster).await, seen.max(witnessed));
+    if voters::can_commit(&census) {
+        ensure!(
+            voters::lack(&census, seen),
+            "most safekeepers are up, so nothing is lost and there is nothing to restore"
+        );
+        progress(format_args!("The safekeepers' disks are old: the log had reached {seen}."));
+    }
+    let members = census.roster.seats().iter().map(|(seat, _)| seat);
+    for seat in members.filter(|seat| !census.reports.contains_key(&seat.id)) {
+        progress(format_args!("{} does not answer, so its log is not used.", seat.name));
+    }
+    let reach = census.reports.values().map(|it| it.commit.end).fold(survey.reach, Lsn::max);
     progress(format_args!("The bucket holds the database up to {}.", survey.reach));
     if reach > survey.reach {
         progress(format_args!("A safekeeper that is left has more, up to {reach}."));
     }
     progress(format_args!("A restore reaches {reach}, and gives up whatever was committed later."));
-    Ok(reach)
+    Ok((reach, census.roster))
 }
 
 /// Brings the bucket's log up to `reach`.
-async fn salvage(survey: Survey, reach: Lsn) -> Result<Survey> {
+async fn salvage(survey: Survey, reach: Lsn, roster: &Roster) -> Result<Survey> {
     if reach == survey.reach {
         return Ok(survey);
     }
     let cluster = &survey.cluster;
+    let directory = Directory::of(cluster);
+    directory.learn(roster);
     let upload = archive_log(cluster, survey.reach..reach);
     let uploaded = tokio::time::timeout(SALVAGE_WITHIN, upload).await;
     uploaded.unwrap_or_else(|elapsed| Err(elapsed.into())).context(
@@ -206,12 +241,4 @@ fn as_client(cluster: &ClusterConfig) -> NodeConfig {
 async fn ask_safekeepers(cluster: &ClusterConfig) -> Vec<Status> {
     let ask = |member| status::ask(cluster, member);
     join_all(cluster.with_role(Role::Safekeeper).map(ask)).await.into_iter().flatten().collect()
-}
-
-fn can_commit(cluster: &ClusterConfig, safekeepers: &[Status]) -> bool {
-    is_majority(cluster, safekeepers.iter().filter(|status| status.state == State::Up).count())
-}
-
-fn is_majority(cluster: &ClusterConfig, safekeepers: usize) -> bool {
-    safekeepers > cluster.with_role(Role::Safekeeper).count() / 2
 }

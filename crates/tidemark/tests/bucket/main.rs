@@ -2,6 +2,8 @@
 
 mod cache;
 mod deletion;
+mod old_disks;
 mod past;
 mod restore;
+mod roster;
 mod support;

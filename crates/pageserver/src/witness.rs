@@ -1,0 +1,53 @@
+//! The bucket as a witness of how far the log was committed. It is the one thing that does not go
+//! back when the nodes are restored from a snapshot, so no election may adopt less.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Epoch, Lsn};
+use futures::future::join_all;
+use node::ClusterConfig;
+use object_store::ObjectStore;
+
+use crate::archive::{self, Run};
+use crate::health::{Concern, Health};
+use crate::remote::Bucket;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// Puts the bucket's position in the status, as soon as the store answers.
+pub async fn look(cluster: ClusterConfig, bucket: Bucket, health: Arc<Health>) {
+    let runs = async {
+        loop {
+            match archive::list(bucket.store()).await {
+                Ok(runs) => return runs,
+                Err(error) => {
+                    health.report(Concern::Store, format!("the object store is failing: {error:#}"))
+                }
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    };
+    // One that cannot be read is no witness, and is reported by whoever needs it.
+    let manifests = join_all((0..cluster.shards).map(|shard| bucket.manifest(shard)));
+    let (runs, manifests, cut) =
+        tokio::join!(runs, manifests, newest_cut(bucket.store(), cluster.epoch));
+    let manifests = manifests.into_iter().flatten().filter(|it| it.manifest.epoch == cluster.epoch);
+    let furthest = manifests.map(|it| it.manifest.position).fold(end_of(&runs).max(cut), Lsn::max);
+    health.update(|status| status.bucket = Some(furthest));
+}
+
+pub fn end_of(runs: &[Run]) -> Lsn {
+    runs.iter().map(|run| run.range.end).max().unwrap_or_default()
+}
+
+/// Zero if there is none that can be read.
+pub async fn newest_cut(store: &dyn ObjectStore, epoch: Epoch) -> Lsn {
+    loop {
+        match lake::newest_position(store, epoch).await {
+            Err(error) if error.is::<object_store::Error>() => tracing::warn!("{error:#}"),
+            found => return found.unwrap_or_default(),
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,110 @@
+//! Whether the log is lost. That is asked of the newest roster's voters, and never of those that a
+//! configuration file names: the file may be from before a change, or from the middle of one.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use base::Lsn;
+use logclient::Census;
+use logclient::protocol::member_id;
+use node::{ClusterConfig, Member, NodeConfig, Role};
+use quorum::{Duty, Report, Roster, Seat, Standing};
+use safekeeper::Memory;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster_dir::ClusterDir;
+use crate::{options, progress};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What the safekeepers' directories on this machine say, whether or not the configuration has them.
+pub struct Disks {
+    pub roster: Roster,
+    /// The longest log reaches at least this far.
+    pub flushed: Lsn,
+}
+
+impl Disks {
+    pub fn read(dir: &ClusterDir, cluster: &ClusterConfig) -> Disks {
+        let mut disks = Disks { roster: Roster::default(), flushed: Lsn::ZERO };
+        for entry in std::fs::read_dir(dir.nodes()).into_iter().flatten().flatten() {
+            let config = dir.node_config(cluster, &entry.file_name().to_string_lossy());
+            if let Ok(Some((roster, flushed))) = safekeeper::last_known(&config) {
+                disks.roster = std::cmp::max_by_key(disks.roster, roster, Roster::edition);
+                disks.flushed = disks.flushed.max(flushed);
+            }
+        }
+        disks
+    }
+
+    /// Whether most voters have their memory here, or may have it on other machines.
+    pub fn may_have_majority(&self, dir: &ClusterDir, cluster: &ClusterConfig) -> bool {
+        // A damaged one is left to say so itself.
+        let remembers = |name: &str| {
+            let memory = safekeeper::memory(&dir.node_config(cluster, name));
+            !matches!(memory, Ok(Memory::None | Memory::Rejoining))
+        };
+        if self.roster.seats().is_empty() {
+            let configured = || cluster.with_role(Role::Safekeeper);
+            return configured().filter(|it| remembers(&it.name)).count()
+                > configured().count() / 2;
+        }
+        let voters = self.roster.seats().iter().filter(|(_, duty)| *duty != Duty::Joining);
+        let counts = |Seat { name, .. }: &Seat| cluster.member(name).is_err() || remembers(name);
+        voters.filter(|(seat, _)| counts(seat)).count() >= self.roster.majority()
+    }
+
+    /// Brings a file from before a change of members up to date, so that they are all started.
+    pub fn enter_members(&self, dir: &ClusterDir, cluster: &mut ClusterConfig) -> Result<()> {
+        // One that was added by its address has a configuration of its own, wherever its disk is.
+        let is_forgotten = |Seat { name, address, .. }: &&Seat| {
+            cluster.member(name).is_err()
+                && dir.node_dir(name).is_dir()
+                && (dir.config_file(name).exists() || options::is_own_address(cluster, address))
+        };
+        let seats = self.roster.seats().iter().map(|(seat, _)| seat);
+        let forgotten = Vec::from_iter(seats.filter(is_forgotten));
+        if forgotten.is_empty() {
+            return Ok(());
+        }
+        // The addresses of those who were removed may be the newcomers' by now.
+        cluster.members.retain(|member| {
+            member.role != Role::Safekeeper || self.roster.duty(member_id(&member.name)).is_some()
+        });
+        for Seat { name, address, .. } in forgotten {
+            let own = NodeConfig::load(&dir.config_file(name)).and_then(|it| it.me().cloned());
+            let new =
+                || options::admin_address(address).map(|it| Member::safekeeper(name, address, &it));
+            cluster.members.push(own.or_else(|_| new())?);
+        }
+        progress(format_args!(
+            "{} is from before a change of safekeepers. They are now {}.",
+            dir.cluster_file().display(),
+            self.roster
+        ));
+        dir.save(cluster)
+    }
+}
+
+/// A safekeeper that has just started takes a lease to learn whether its disk is an old one.
+pub async fn census(cluster: &ClusterConfig, roster: Roster) -> Census {
+    let deadline = Instant::now() + cluster.lease * 2;
+    let mut census = Census::take(cluster, roster).await;
+    while census.reports.values().any(|it| it.standing == Standing::Starting)
+        && Instant::now() < deadline
+    {
+        sleep(POLL_INTERVAL).await;
+        census = Census::take(cluster, census.roster).await;
+    }
+    census
+}
+
+pub fn can_commit(census: &Census) -> bool {
+    let votes = |it: &Report| matches!(it.standing, Standing::Voting | Standing::Starting);
+    census.roster.has_majority(|voter| census.reports.get(&voter).is_some_and(votes))
+}
+
+/// Whether none of those that have answered has the log up to `seen`, where a witness saw it before.
+pub fn lack(census: &Census, seen: Lsn) -> bool {
+    census.reports.values().all(|report| report.flushed.end < seen)
+}

@@ -1,0 +1,97 @@
+//! Nodes that come back on old copies of their disks, beside a bucket that has gone on.
+
+use node::State;
+use testkit::{Cluster, wait_until};
+
+use crate::support::*;
+
+const ROWS: &str = "SELECT count(*) FROM t";
+
+async fn start_nodes(cluster: &Cluster, names: &[&str]) {
+    for name in names {
+        cluster.start_node(name).await;
+    }
+}
+
+/// Fails as soon as a primary is elected instead.
+async fn wait_for_refusal(cluster: &Cluster, expected: &str) {
+    wait_until(expected, async || {
+        assert!(
+            !cluster.log("primary-1").rsplit("starts, version").next().unwrap().contains("won")
+        );
+        cluster.status_of("primary-1").await.problem.is_some_and(|it| it.contains(expected))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_snapshot_of_all_nodes_is_refused_and_a_restore_keeps_what_the_bucket_has() {
+    let cluster = Cluster::start().await;
+    let (nodes, snapshot) = (cluster.dir().join("nodes"), cluster.dir().join("snapshot"));
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.checkpoint().await;
+    cluster.down().await;
+    copy_dir(&nodes, &snapshot).await;
+    cluster.up(&[]).await;
+    cluster.psql("INSERT INTO t SELECT generate_series(2, 1000)").await;
+    cluster.down().await;
+    copy_dir(&snapshot, &nodes).await;
+
+    // While the store is away nobody can tell, so nobody is elected.
+    let all_but_the_store =
+        ["safekeeper-1", "safekeeper-2", "safekeeper-3", "pageserver-1", "primary-1"];
+    start_nodes(&cluster, &all_but_the_store).await;
+    wait_for_refusal(&cluster, "mend the store").await;
+    cluster.start_node("store-1").await;
+    wait_for_refusal(&cluster, "tidemark restore").await;
+    cluster.down().await;
+    assert_fails(cluster.try_up(&[]).await, "run \"tidemark restore\"");
+
+    cluster.tidemark(&["restore"]).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(ROWS).await, "1000");
+    cluster.verify().await;
+}
+
+#[tokio::test]
+async fn witnesses_that_start_late_are_waited_for() {
+    let cluster = Cluster::start().await;
+    let (disk, old) = (cluster.node_dir("safekeeper-1"), cluster.dir().join("old"));
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.stop_node("safekeeper-2").await;
+    cluster.stop_node("safekeeper-1").await;
+    copy_dir(&disk, &old).await;
+    cluster.start_node("safekeeper-1").await;
+    // Only in a new term is it certain that the session below is not ended.
+    cluster.failover().await;
+    cluster.psql("INSERT INTO t SELECT generate_series(2, 1000)").await;
+    cluster.checkpoint().await;
+    cluster.tidemark(&["down", "--now"]).await;
+    copy_dir(&old, &disk).await;
+
+    start_nodes(&cluster, &["store-1", "safekeeper-1", "safekeeper-2", "primary-1"]).await;
+    wait_for_refusal(&cluster, "until a pageserver of shard 0 answers").await;
+    // Nor does a clean stop begin a term on what these two have.
+    let term = cluster.status_of("safekeeper-1").await.term;
+    cluster.down().await;
+    cluster.start_node("safekeeper-1").await;
+    assert_eq!(cluster.status_of("safekeeper-1").await.term, term);
+
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(ROWS).await, "1000");
+}
+
+#[tokio::test]
+async fn a_failover_does_not_wait_for_the_store_though_no_pageserver_has_read_it() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.wait_until_whole().await;
+    cluster.stop_node("store-1").await;
+    for name in ["pageserver-1", "pageserver-2"] {
+        cluster.stop_node(name).await;
+        cluster.start_node(name).await;
+        cluster.wait_for_state(name, State::Up).await;
+    }
+    cluster.failover().await;
+    assert_eq!(cluster.psql(ROWS).await, "1");
+}

@@ -1,0 +1,59 @@
+//! `up`, `down` and `restore` count the roster's voters, whatever a configuration file says.
+
+use std::fs;
+
+use node::Member;
+use testkit::Cluster;
+
+use crate::support::*;
+
+const ROWS: &str = "SELECT count(*) FROM t";
+
+#[tokio::test]
+async fn a_newcomer_that_never_joined_does_not_make_two_of_three_a_minority() {
+    let cluster = Cluster::start().await;
+    cluster.wipe("safekeeper-2").await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    // The first thing that `safekeepers replace` does.
+    let mut config = cluster.config();
+    let [address, admin_address] = [60, 61].map(|n| format!("127.0.0.1:{}", cluster.port() + n));
+    config.members.push(Member::safekeeper("safekeeper-4", &address, &admin_address));
+    fs::write(cluster.dir().join("cluster.toml"), toml::to_string(&config).unwrap()).unwrap();
+    cluster.tidemark(&["down", "--now"]).await;
+
+    assert_fails(cluster.try_tidemark(&["restore"]).await, "nothing is lost");
+    // It is never whole, since the newcomer is no member.
+    cluster.try_up(&[]).await.unwrap();
+    assert_eq!(cluster.psql(ROWS).await, "1");
+    cluster.wipe("safekeeper-2").await;
+    cluster.wipe("safekeeper-4").await;
+    cluster.down().await;
+    assert!(cluster.dir().join("stopped").exists(), "the stop was not a clean one");
+}
+
+#[tokio::test]
+async fn files_from_before_two_replacements_give_up_nothing() {
+    let cluster = Cluster::start().await;
+    let (cluster_file, node_file) =
+        (cluster.dir().join("cluster.toml"), cluster.dir().join("old.toml"));
+    let kept = fs::read(&cluster_file).unwrap();
+    fs::copy(cluster.config_file("query-1"), &node_file).unwrap();
+    for name in ["safekeeper-2", "safekeeper-3"] {
+        cluster.tidemark(&["safekeepers", "replace", name]).await;
+    }
+    cluster.stop_node("safekeeper-1").await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+
+    // None of the safekeepers that this file names is running.
+    let elsewhere = ["restore", "--config", node_file.to_str().unwrap()];
+    assert_fails(cluster.try_tidemark(&elsewhere).await, "nothing is lost");
+
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::write(&cluster_file, &kept).unwrap();
+    assert_fails(cluster.try_tidemark(&["restore"]).await, "nothing is lost");
+    fs::write(&cluster_file, &kept).unwrap();
+    fs::remove_dir_all(cluster.dir().join("config")).unwrap();
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(ROWS).await, "1");
+    assert_eq!(cluster.config().epoch.0, 0);
+}
