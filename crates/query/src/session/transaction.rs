@@ -3,6 +3,7 @@
 
 use types::{Result, SqlState};
 
+use super::settings::READ_AT;
 use super::{Session, Settings, check_room};
 use crate::protocol::backend::{Severity, TransactionStatus};
 use crate::reading::Reading;
@@ -117,8 +118,15 @@ impl Session {
     }
 
     pub(super) fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let read_at = self.settings.read_at();
         let block = self.block("ROLLBACK TO SAVEPOINT")?;
         let index = block.savepoint(name)?;
+        if block.reading.is_some() && block.savepoints[index].settings.read_at() != read_at {
+            return Err(SqlState::ACTIVE_TRANSACTION.error(format!(
+                "cannot roll back to savepoint \"{name}\": that would change {READ_AT} after the \
+                 transaction's first query; roll back the whole transaction"
+            )));
+        }
         block.savepoints.truncate(index + 1);
         let savepoint = &block.savepoints[index];
         let (settings, portals) = (savepoint.settings.clone(), savepoint.portals.clone());

@@ -100,3 +100,22 @@ async fn a_block_reads_at_one_position() {
     );
     assert_eq!(answer(&reader, "ROLLBACK TO s; TABLE t; COMMIT; TABLE t").await, "1\n2");
 }
+
+#[tokio::test]
+async fn a_savepoint_does_not_bring_latest_back_at_an_old_position() {
+    let cluster = Cluster::start().await;
+    let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    answer(&writer, "CREATE TABLE t (n integer)").await;
+    let old = cluster.position().await;
+    answer(&writer, "INSERT INTO t VALUES (1)").await;
+    let count = "SELECT count(*) FROM t";
+
+    for set in ["SET LOCAL", "SET"] {
+        let begin = format!("BEGIN; SAVEPOINT s; {set} tidemark.read_at = '{old}'");
+        assert_eq!(answer(&reader, &format!("{begin}; ROLLBACK TO s; {count}; END")).await, "1");
+        let inner = format!("{begin}; SAVEPOINT later; {count}; ROLLBACK TO later; {count}");
+        assert_eq!(answer(&reader, &inner).await, "0\n0");
+        assert_eq!(refusal(&reader, &format!("ROLLBACK TO s; {count}")).await, "25001");
+        assert_eq!(answer(&reader, &format!("ROLLBACK; {count}")).await, "1");
+    }
+}
