@@ -16,8 +16,8 @@ use base::Lsn;
 use feed::{FeedClient, ReadAt};
 use futures::future::join_all;
 use node::{ClusterConfig, Role, Tls};
-use rows::Database;
-use tokio_postgres::error::SqlState;
+use pgformat::view::Unsupported;
+use rows::{Database, TableKind};
 use tokio_postgres::{Client, Config, Row};
 use types::PgType;
 
@@ -54,6 +54,18 @@ const TABLES: &str = "
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace LEFT JOIN pg_am am ON am.oid = c.relam
     WHERE c.relkind IN ('r', 'm', 'f') AND c.relpersistence <> 't' AND c.oid >= 16384
     ORDER BY c.relpages DESC, 2";
+
+/// Tables whose rows are those of others, each with its lasting partitions or heirs.
+const PARENTS: &str = "
+    SELECT c.oid, format('%I.%I', n.nspname, c.relname),
+           array(SELECT inhrelid FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
+                 WHERE inhparent = c.oid AND NOT inhdetachpending AND child.relpersistence <> 't')
+    FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+    WHERE (c.relkind = 'p' OR c.relkind = 'r' AND c.relhassubclass)
+        AND c.relpersistence <> 't' AND c.oid >= 16384";
+
+const LACKING: &str = "the columnar view lacks it";
+const LACKING_CHILD: &str = "the columnar view lacks one of its partitions or heirs";
 
 struct Verification<'a> {
     cluster: &'a ClusterConfig,
@@ -129,6 +141,7 @@ impl Verification<'_> {
             }
             match (row.try_get(2)?, now.databases.get(&oid)) {
                 (Some(why), _) => leave_out(name, why),
+                _ if !then.databases.contains_key(&oid) => self.give_up_on(name, &anyhow!(LACKING)),
                 (_, None) => leave_out(name, "it has been dropped since"),
                 (_, Some(current)) if !current.allows_connections => {
                     leave_out(name, "it takes no connections now")
@@ -145,9 +158,19 @@ impl Verification<'_> {
 
     async fn database(&self, name: &str, name_now: &str, known: Option<&Database>) -> Result<()> {
         let mut queue = VecDeque::new();
-        for row in self.row_store(name).await?.query(TABLES, &[]).await? {
+        let client = self.row_store(name).await?;
+        for row in client.query(PARENTS, &[]).await? {
+            let (oid, children): (u32, Vec<u32>) = (row.try_get(0)?, row.try_get(2)?);
+            let title = format!("{name}.{}", row.try_get::<_, &str>(1)?);
+            match known.and_then(|database| database.tables.get(&oid)) {
+                Some(parent) if children.iter().all(|child| parent.children.contains(child)) => {}
+                Some(_) => self.give_up_on(&title, &anyhow!(LACKING_CHILD)),
+                None => self.give_up_on(&title, &anyhow!(LACKING)),
+            }
+        }
+        for row in client.query(TABLES, &[]).await? {
             let table = Table::listed_in(&row)?;
-            match row.try_get(3)? {
+            match row.try_get::<_, Option<_>>(3)?.or_else(|| table.excess(known)) {
                 Some(why) => leave_out(&format!("{name}.{}", table.name), why),
                 None => queue.push_back(table),
             }
@@ -169,10 +192,7 @@ impl Verification<'_> {
                         self.record(title, verdict)?;
                         kept = Some(pair);
                     }
-                    Err(error) => match refusal_in(&error) {
-                        Some(why) => leave_out(&title, why),
-                        None => self.give_up_on(&title, &error),
-                    },
+                    Err(error) => self.give_up_on(&title, &error),
                 }
             }
             anyhow::Ok(())
@@ -238,15 +258,15 @@ fn leave_out(title: &str, why: &str) {
     progress(format_args!("{title} is left out: {why}."));
 }
 
-/// The analytic endpoint's own words, if it declines a table for one of its stated limits.
-fn refusal_in(error: &anyhow::Error) -> Option<&str> {
-    let error = error.downcast_ref::<tokio_postgres::Error>()?.as_db_error()?;
-    (*error.code() == SqlState::FEATURE_NOT_SUPPORTED).then(|| error.message())
-}
-
 impl Table {
     fn listed_in(row: &Row) -> Result<Table> {
         Ok(Table { oid: row.try_get(0)?, name: row.try_get(1)?, columns: row.try_get(2)? })
+    }
+
+    /// The one reason to leave it out that PostgreSQL cannot give. Any other refusal is a defect.
+    fn excess<'a>(&self, known: Option<&'a Database>) -> Option<&'a str> {
+        let TableKind::Unavailable(why) = &known?.tables.get(&self.oid)?.kind else { return None };
+        why.ends_with(&Unsupported::too_large().0).then_some(why)
     }
 
     /// Columns that the analytic endpoint keeps only as bytes have no text to compare.

@@ -105,3 +105,21 @@ async fn what_cannot_be_compared_is_listed_and_the_rest_is_checked() {
     assert!(!has_passed && said.contains("2 tables agree"), "{said}");
     assert!(said.contains("broken could not be compared: "), "{said}");
 }
+
+#[tokio::test]
+async fn a_table_that_the_columnar_view_lacks_is_a_failure() {
+    let cluster = Cluster::start().await;
+    // The columnar view takes a schema of this name for a temporary one.
+    let tables = "
+        CREATE TABLE other AS SELECT 1 AS n;
+        CREATE SCHEMA s; CREATE TABLE s.plain AS SELECT 2 AS n;
+        CREATE TABLE s.parent (n integer) PARTITION BY LIST (n);
+        CREATE TABLE part PARTITION OF s.parent DEFAULT;
+        SET allow_system_table_mods = on; ALTER SCHEMA s RENAME TO pg_temp_999";
+    cluster.psql(tables).await;
+    let said = cluster.try_tidemark(&["verify"]).await.unwrap_err();
+    assert!(said.contains("2 tables agree"), "{said}");
+    for name in ["plain", "parent"] {
+        assert!(said.contains(&format!("999.{name} could not be compared: ")), "{name} in {said}");
+    }
+}

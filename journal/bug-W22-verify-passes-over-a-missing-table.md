@@ -1,0 +1,13 @@
+# W22: `verify` passed over a table that the columnar view lacks
+
+**How it showed.** It listed the table as left out, said that the views agree, and exited 0.
+
+**Cause.** It took every 0A000 from the analytic endpoint for a stated limit, and that is also the code for a relation that only PostgreSQL knows.
+
+**Fix.** No error of the endpoint is an excuse any more. PostgreSQL's catalog gives the reasons to leave a table out, but for one that only ours can:
+defaults that are too large. Two more gaps of the kind are closed. A database that the columnar catalog lacks at the position passed as "dropped since".
+And parents, which have no rows to compare, were not looked for at all; each must now be there with its partitions or heirs.
+
+**Test.** `analytic/verify`: `a_table_that_the_columnar_view_lacks_is_a_failure`. The missing database has no test, since no way is known to bring it about.
+
+**Cost.** One more catalog query for each database. Unmeasured.
