@@ -44,6 +44,7 @@ impl Scope<'_> {
         let argument = || self.expression(node.get("arg"));
         let arguments = || self.expressions(node.list("args"));
         let between = |word: &str| joined(node.list("args"), word, |it| self.expression(it));
+        self.check_operators(node)?;
         Ok(match node.kind.as_str() {
             "VAR" => self.variable(node)?,
             "CONST" => self.constant(node)?,
@@ -124,6 +125,13 @@ impl Scope<'_> {
             }
             _ => return Err(node.unsupported()),
         })
+    }
+
+    /// Refuses a user's operator also where SQL does not name it, as in `NULLIF`.
+    fn check_operators(&self, node: &Node) -> Result<()> {
+        let single = node.has("opno").then(|| node.get("opno"));
+        let mut all = single.into_iter().chain(node.list("opnos"));
+        all.try_for_each(|operator| self.names.operator(operator.number()?).map(drop))
     }
 
     pub(super) fn expressions(&self, trees: &[Tree]) -> Result {
@@ -233,7 +241,9 @@ impl Scope<'_> {
         let test = node.get("testexpr").node()?;
         let comparisons = if test.kind == "BOOLEXPR" { test.nodes("args")? } else { vec![test] };
         let left = joined(&comparisons, ", ", |comparison| match comparison.list("args") {
-            [left, _] if comparison.kind == "OPEXPR" => self.expression(left),
+            [left, _] if comparison.kind == "OPEXPR" => {
+                self.check_operators(comparison).and_then(|()| self.expression(left))
+            }
             _ => Err(comparison.unsupported()),
         })?;
         let operator = comparisons.first().ok_or_else(malformed)?.number("opno")?;
@@ -246,7 +256,9 @@ impl Scope<'_> {
     fn case(&self, node: &Node) -> Result {
         let branch = |branch: &Node| {
             // With a subject, each condition compares a stand-in for it with the value that was written.
-            let condition = match (node.has("arg"), branch.get("expr").node()?.list("args")) {
+            let test = branch.get("expr").node()?;
+            self.check_operators(test)?;
+            let condition = match (node.has("arg"), test.list("args")) {
                 (false, _) => branch.get("expr"),
                 (true, [_, value]) => value,
                 (true, _) => return Err(branch.unsupported()),

@@ -107,12 +107,19 @@ impl Builder<'_, '_> {
         Some(collation(&row.name, &row.locales, row.is_deterministic))
     }
 
-    /// Whether a routine or a cast of these types came with that extension.
-    pub fn is_of_citext(&self, oid: Oid, types: &[Oid]) -> bool {
-        let mut rows = types.iter().filter_map(|ty| self.type_row(*ty));
-        rows.any(|ty| {
-            ty.name == CITEXT && (ty.oid..ty.oid.saturating_add(CITEXT_OIDS_MAX)).contains(&oid)
+    /// The extension's type among these, if the object `oid` was made at the same time. Any role can
+    /// give a type that name, but only a superuser can make a base type.
+    fn citext_among(&self, types: &[Oid], oid: Oid) -> Option<&catalog::PgType> {
+        types.iter().filter_map(|ty| self.type_row(*ty)).find(|ty| {
+            let oids = ty.oid..ty.oid.saturating_add(CITEXT_OIDS_MAX);
+            ty.name == CITEXT && ty.kind == b'b' && oids.contains(&oid)
         })
+    }
+
+    /// Whether a routine of these types came with that extension. Its objects are a superuser's,
+    /// whoever installs it.
+    pub fn is_of_citext(&self, oid: Oid, owner: Oid, types: &[Oid]) -> bool {
+        self.citext_among(types, oid).is_some_and(|citext| citext.owner == owner)
     }
 
     fn user_type(&self, oid: Oid, is_in_a_table: bool) -> Option<UserType> {
@@ -179,14 +186,16 @@ impl Builder<'_, '_> {
             parameters: types.iter().filter(|oid| **oid != 0).map(parameter).collect(),
             defaults: 0,
             is_variadic: false,
-            is_of_citext: self.is_of_citext(oid, types),
+            is_of_citext: self.is_of_citext(oid, self.owner.get(), types),
         })
     }
 
     fn user_cast(&self, oid: Oid) -> Option<UserCast> {
         let row = self.under(|rows| &rows.casts, oid).next()?;
         let (source, target, is_implicit) = (row.source, row.target, row.is_implicit);
-        let is_known = self.is_of_citext(oid, &[source, target]);
+        // A cast has no owner, but it takes the owner of one of its types to make it.
+        let is_known = source.min(target) < FIRST_USER_OID
+            && self.citext_among(&[source, target], oid).is_some();
         (!is_known).then_some(UserCast { oid, source, target, is_implicit })
     }
 }

@@ -107,9 +107,9 @@ impl Names for Builder<'_, '_> {
 
     /// A user's function could have the name of one that a query node knows.
     fn function(&self, function: Oid) -> Result {
-        let PgProc { oid, name, namespace, argument_types, .. } =
+        let PgProc { oid, name, namespace, owner, argument_types, .. } =
             found(self.under(|rows| &rows.functions, function).next())?;
-        if self.is_of_citext(*oid, argument_types) {
+        if self.is_of_citext(*oid, *owner, argument_types) {
             return Ok(quote_name(name));
         }
         if *oid >= FIRST_USER_OID || *namespace != PG_CATALOG {
@@ -119,9 +119,9 @@ impl Names for Builder<'_, '_> {
     }
 
     fn operator(&self, operator: Oid) -> Result {
-        let PgOperator { oid, name, operand_types, .. } =
+        let PgOperator { oid, name, owner, operand_types, .. } =
             found(self.under(|rows| &rows.operators, operator).next())?;
-        if *oid >= FIRST_USER_OID && !self.is_of_citext(*oid, operand_types) {
+        if *oid >= FIRST_USER_OID && !self.is_of_citext(*oid, *owner, operand_types) {
             return Err(Unsupported(format!("the user-defined operator {name}")));
         }
         Ok(name.clone())

@@ -5,6 +5,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Binder;
 use super::coerce::{Category, category, common_type, is_preferred};
+use super::user_defined::is_of_citext;
 use crate::functions::aggregate::is_row;
 use crate::functions::collator::Collator;
 use crate::functions::text::letters;
@@ -90,7 +91,7 @@ impl Binder<'_> {
         let is_chosen = |function: &Function| chosen.iter().any(|it| std::ptr::eq(*it, function));
         if let Some((function, routine)) = rivals.iter().find(|(it, _)| is_chosen(it)) {
             let refusal = Error::unsupported(format!("{}, which may be a user's,", describe()));
-            let is_known = routine.is_of_citext && chosen.len() == 1;
+            let is_known = is_of_citext(routine) && chosen.len() == 1;
             let known = is_known.then(|| self.of_citext(name, function, given)).transpose()?;
             return known.flatten().ok_or(refusal);
         }

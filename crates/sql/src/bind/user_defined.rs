@@ -1,7 +1,7 @@
 //! What users have defined: domains and collations, which are used, and routines and casts, which
 //! must not be mistaken for PostgreSQL's own.
 
-use types::definitions::{Domain, Routine, UserType};
+use types::definitions::{Domain, Routine, UserCast, UserType};
 use types::named::Kind;
 
 use super::resolve::Syntax;
@@ -15,6 +15,9 @@ use crate::plan::{Collated, Comparison};
 /// The settings of `lc_monetary` under which `money` is written as it is held.
 const AMERICAN_MONEY: [&str; 3] = ["C", "POSIX", "en_US"];
 
+/// What built-in functions cast their arguments to as they run.
+const TEXT_AND_JSON: [PgType; 3] = [PgType::Text, PgType::Json, PgType::Jsonb];
+
 impl<'a> Binder<'a> {
     /// The users' routines that a call might mean, as signatures to choose among.
     pub(super) fn rivals(&self, name: &str, syntax: Syntax) -> Vec<(Function, &'a Routine)> {
@@ -22,7 +25,7 @@ impl<'a> Binder<'a> {
         let is_seen = |routine: &&Routine| match syntax {
             Syntax::Builtin => false,
             // Its calls were resolved when it was made, and only these may have been chosen.
-            _ if self.is_in_view => routine.is_of_citext,
+            _ if self.is_in_view => is_of_citext(routine),
             _ => path.contains(&routine.schema.as_str()),
         };
         let mut rivals = vec![];
@@ -65,7 +68,12 @@ impl<'a> Binder<'a> {
         let is_source = |source| ty.has_part(&|part| part.oid() == source);
         let converts =
             function == "||" || function.contains("json") || function.starts_with("quote_");
-        match casts.any(|cast| (cast.is_implicit || converts) && is_source(cast.source)) {
+        let matters = |cast: &UserCast| {
+            // A view's calls were resolved when it was made, and its casts are written out.
+            let may_be_chosen = cast.is_implicit && !self.is_in_view;
+            may_be_chosen || converts && TEXT_AND_JSON.iter().any(|it| it.oid() == cast.target)
+        };
+        match casts.any(|cast| matters(cast) && is_source(cast.source)) {
             true => {
                 Err(Error::unsupported(format!("{function} of {ty}, which has a user's cast,")))
             }
@@ -173,6 +181,12 @@ impl<'a> Binder<'a> {
             _ => format!("{}.{}", quote_identifier(schema), quote_identifier(name)),
         }
     }
+}
+
+/// The catalog's word is not enough: one from an older version's cut went by the type's name alone.
+pub(super) fn is_of_citext(routine: &Routine) -> bool {
+    let mut types = routine.parameters.iter().flatten();
+    routine.is_of_citext && types.any(|ty| *ty.kind() == Kind::CaseInsensitive)
 }
 
 /// Of a value, its domain's name, whether that forbids nulls, and whether a check has failed.

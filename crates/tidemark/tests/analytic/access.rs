@@ -196,3 +196,55 @@ async fn the_iceberg_catalog_wants_its_token() {
         async || get(&status.catalog_token).await.text().await.unwrap().contains(r#""t""#);
     testkit::wait_until("the table to be listed", is_listed).await;
 }
+
+#[tokio::test]
+async fn nothing_that_a_tenant_defines_changes_anothers_view() {
+    let cluster = Cluster::start().await;
+    let (admin, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    let setup = "
+        CREATE ROLE tenant; CREATE SCHEMA own AUTHORIZATION tenant;
+        GRANT CREATE ON DATABASE postgres TO tenant; GRANT CREATE ON SCHEMA public TO tenant;
+        CREATE TABLE doc (path text, name varchar, size integer);
+        INSERT INTO doc VALUES ('u/plan', 'a', 1), ('U/plan', 'b', 2);
+        CREATE VIEW report AS SELECT
+            count(*) FILTER (WHERE path LIKE 'u/%') AS own, count(size) FILTER (WHERE path ~ '^U'),
+            sum(size + 1), min(concat(size, path)), max(size || path), min(to_json(size)::text) AS json
+        FROM doc";
+    answer(&admin, setup).await;
+    let operator = |name: &str, left: &str, right: &str| {
+        format!(
+            "CREATE OR REPLACE FUNCTION own.f({left}, {right}) RETURNS bool LANGUAGE sql AS 'SELECT true';
+             CREATE OPERATOR public.{name} (LEFTARG = {left}, RIGHTARG = {right}, FUNCTION = own.f);"
+        )
+    };
+    let as_tenant = async |sql: &str| {
+        answer(&admin, &format!("SET ROLE tenant; {sql}; RESET ROLE")).await;
+    };
+    let (like, plus) = (operator("~~", "text", "own.citext"), operator("+", "int", "own.citext"));
+    for definition in [
+        format!("CREATE DOMAIN own.citext AS text; {like}"),
+        format!("DROP DOMAIN own.citext CASCADE; CREATE DOMAIN own.citext AS int; {plus}"),
+        "CREATE TYPE own.e AS ENUM ('e'); CREATE CAST (int AS own.e) WITH INOUT AS IMPLICIT".into(),
+        format!("CREATE EXTENSION citext; {}", operator("~~", "text", "public.citext")),
+    ] {
+        as_tenant(&definition).await;
+        let expected = answer(&admin, "TABLE report").await;
+        assert_eq!(answer(&reader, "TABLE report").await, expected, "{definition}");
+    }
+
+    // A view that is made later may use the tenant's operator, with or without naming it.
+    as_tenant(&operator("=", "varchar", "varchar")).await;
+    for test in [
+        "path ~~ 'x'::citext",
+        "name IS DISTINCT FROM 'x'::varchar",
+        "NULLIF(name, 'x'::varchar) IS NULL",
+        "CASE name WHEN 'x'::varchar THEN true END",
+    ] {
+        answer(&admin, &format!("CREATE OR REPLACE VIEW later AS SELECT {test} AS t FROM doc"))
+            .await;
+        assert_eq!(refusal(&reader, "TABLE later").await, "0A000", "{test}");
+    }
+    let genuine = "CREATE VIEW genuine AS SELECT count(*) FROM doc WHERE path::citext LIKE 'u/%'";
+    answer(&admin, genuine).await;
+    assert_eq!(answer(&reader, "TABLE genuine").await, "2");
+}
