@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::cut_object::Parts;
 use crate::data_file::FileIndex;
 use crate::extent::{Blob, Extent};
-use crate::iceberg::{Manifest, Snapshot};
+use crate::iceberg::{Manifest, Snapshot, puffin};
 use crate::statistics::Statistics;
 
 /// Names a cut: when it was begun, in milliseconds since 1970, but always later than the cut before.
@@ -240,6 +240,12 @@ impl DataFile {
     pub fn keys(&self) -> impl Iterator<Item = &str> {
         let vector = self.deleted.iter().map(|vector| &*vector.blob.extent.key);
         std::iter::once(&*self.contents.key).chain(vector)
+    }
+
+    /// Whether its vector follows another in a Puffin file, where DuckDB [misreads it](puffin).
+    /// Only a lake that an older version wrote has those.
+    pub(crate) fn has_shared_vector(&self) -> bool {
+        self.deleted.as_ref().is_some_and(|vector| vector.blob.range.start > puffin::FIRST_OFFSET)
     }
 
     pub fn live_in(&self, stripe: u32) -> Option<LiveInStripe> {

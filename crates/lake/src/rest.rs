@@ -20,7 +20,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 
-use crate::cut::{Cut, Stamp};
+use crate::cut::{Cut, DataFile, Stamp};
 use crate::iceberg::Warehouse;
 use crate::reader::Lake;
 
@@ -35,6 +35,8 @@ const DEFAULT_WAREHOUSE: &str = "postgres";
 const HELD_BACK: &str = "tidemark.held-back-from";
 
 const LONG_HELD_BACK: &str = "some partition or heir has long been behind; read each of them";
+const SHARED_VECTORS: &str = "an older version wrote its deletion vectors in a form that DuckDB \
+    misreads; the next cut writes them again, and `tidemark checkpoint` makes one";
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
 
 struct Catalog {
@@ -181,6 +183,9 @@ async fn table(
         _ if is_held_back => missing("its first snapshot is still being written"),
         _ => missing(MISFIT),
     })?;
+    if groups.iter().any(|group| group.files.iter().any(DataFile::has_shared_vector)) {
+        return Err(unavailable(anyhow!("{schema}.{name}: {SHARED_VECTORS}")));
+    }
     (catalog.hold)(source.position);
     let position = source.cursor.position_of(found.id).unwrap_or_default();
     let mut metadata = snapshot.metadata(&groups, &catalog.warehouse, position);

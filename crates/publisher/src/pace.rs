@@ -1,7 +1,7 @@
 //! When the next cut is due.
 //!
-//! A cut costs a few files for each table that changed, however much it changed. So cuts are spaced
-//! by the files that they write, and a backlog makes the next one larger, never sooner.
+//! A cut costs a few files for each table that changed, and one for each data file that lost a row. So
+//! cuts are spaced by the files that they write, and a backlog makes the next one larger, never sooner.
 
 use std::time::Duration;
 

@@ -1,13 +1,19 @@
-//! Deletion vectors, and the Puffin file that holds those of one table and one cut.
+//! Deletion vectors, each in a Puffin file of its own.
+//!
+//! The format lets a file hold many. But DuckDB takes a vector from the start of whatever range of the
+//! file it has cached, and so applies the first one to other data files too.
 
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use roaring::RoaringBitmap;
-use serde_json::{Value, json};
+use serde_json::json;
 
 const FILE_MAGIC: &[u8; 4] = b"PFA1";
 const VECTOR_MAGIC: &[u8; 4] = &[0xD1, 0xD3, 0x39, 0x64];
+
+/// Where a file's first vector begins.
+pub const FIRST_OFFSET: u64 = FILE_MAGIC.len() as u64;
 
 /// The format has 64-bit row numbers. Ours fit in 32: there is one bitmap, and its high half is 0.
 const ONE_BITMAP_WITH_KEY_ZERO: &[u8; 12] = &[1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
@@ -15,46 +21,29 @@ const ONE_BITMAP_WITH_KEY_ZERO: &[u8; 12] = &[1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0
 /// Iceberg's reserved field id of a row's number in its file.
 const POSITION_FIELD: i32 = i32::MAX - 2;
 
-pub struct PuffinWriter {
-    contents: Vec<u8>,
-    blobs: Vec<Value>,
-}
-
-impl PuffinWriter {
-    pub fn new() -> PuffinWriter {
-        PuffinWriter { contents: FILE_MAGIC.to_vec(), blobs: Vec::new() }
-    }
-
-    /// Gives the vector's place in the file.
-    pub fn add_vector(&mut self, data_file_url: &str, deleted: &RoaringBitmap) -> Range<u64> {
-        let mut body = [&VECTOR_MAGIC[..], ONE_BITMAP_WITH_KEY_ZERO].concat();
-        deleted.serialize_into(&mut body).expect("writing into memory");
-        let start = self.contents.len() as u64;
-        self.contents.extend((body.len() as u32).to_be_bytes());
-        self.contents.extend(&body);
-        self.contents.extend(crc32fast::hash(&body).to_be_bytes());
-        let end = self.contents.len() as u64;
-        self.blobs.push(json!({
-            "type": "deletion-vector-v1",
-            "fields": [POSITION_FIELD],
-            "snapshot-id": -1,
-            "sequence-number": -1,
-            "offset": start,
-            "length": end - start,
-            "properties": {
-                "referenced-data-file": data_file_url,
-                "cardinality": deleted.len().to_string(),
-            },
-        }));
-        start..end
-    }
-
-    pub fn finish(self) -> Vec<u8> {
-        let footer = json!({"blobs": self.blobs, "properties": {"created-by": "Tidemark"}});
-        let footer = footer.to_string().into_bytes();
-        let (length, flags) = ((footer.len() as u32).to_le_bytes(), [0; 4]);
-        [&self.contents[..], FILE_MAGIC, &footer, &length, &flags, FILE_MAGIC].concat()
-    }
+/// A Puffin file, and the vector's place in it.
+pub fn write_vector(data_file_url: &str, deleted: &RoaringBitmap) -> (Vec<u8>, Range<u64>) {
+    let mut body = [&VECTOR_MAGIC[..], ONE_BITMAP_WITH_KEY_ZERO].concat();
+    deleted.serialize_into(&mut body).expect("writing into memory");
+    let (length, checksum) = (body.len() as u32, crc32fast::hash(&body));
+    let blob = [&length.to_be_bytes()[..], &body, &checksum.to_be_bytes()].concat();
+    let description = json!({
+        "type": "deletion-vector-v1",
+        "fields": [POSITION_FIELD],
+        "snapshot-id": -1,
+        "sequence-number": -1,
+        "offset": FIRST_OFFSET,
+        "length": blob.len(),
+        "properties": {
+            "referenced-data-file": data_file_url,
+            "cardinality": deleted.len().to_string(),
+        },
+    });
+    let footer = json!({"blobs": [description], "properties": {"created-by": "Tidemark"}});
+    let footer = footer.to_string().into_bytes();
+    let (length, flags) = ((footer.len() as u32).to_le_bytes(), [0; 4]);
+    let file = [&FILE_MAGIC[..], &blob, FILE_MAGIC, &footer, &length, &flags, FILE_MAGIC].concat();
+    (file, FIRST_OFFSET..FIRST_OFFSET + blob.len() as u64)
 }
 
 pub fn read_vector(blob: &[u8]) -> Result<RoaringBitmap> {

@@ -91,6 +91,19 @@ impl OlderFiles {
         self.require_found(ended.len(), found)
     }
 
+    /// Has each vector that [shares a file](DataFile::has_shared_vector) written again.
+    pub async fn renew_shared_vectors(&mut self, lake: &Lake) -> Result<()> {
+        let files = self.all().filter(|file| file.has_shared_vector() && !self.has_lost_rows(file));
+        let read = |file: DataFile| async move {
+            let deleted = RoaringBitmap::clone(&*lake.deleted_rows(&file).await?);
+            anyhow::Ok((file.contents.key, Remains { deleted, live: file.live }))
+        };
+        let reads = futures::stream::iter(Vec::from_iter(files.cloned())).map(read);
+        let renewed: Vec<_> = reads.buffer_unordered(LOOKUPS_AT_ONCE).try_collect().await?;
+        self.remains.extend(renewed);
+        Ok(())
+    }
+
     /// Puts files that have just the live rows of others in their place.
     pub fn replace(&mut self, files: &[DataFile], successors: Vec<DataFile>) {
         self.remains.extend(files.iter().map(|it| (it.contents.key.clone(), Remains::default())));

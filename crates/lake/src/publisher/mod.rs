@@ -149,7 +149,9 @@ pub struct Uploaded {
 }
 
 pub(crate) fn is_untidy(now: &rows::Table, written: &Table) -> bool {
-    now.columns != written.columns || !merge::due(written.files()).is_empty()
+    now.columns != written.columns
+        || written.files().any(DataFile::has_shared_vector)
+        || !merge::due(written.files()).is_empty()
 }
 
 impl Draft<'_> {

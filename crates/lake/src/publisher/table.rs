@@ -11,9 +11,8 @@ use super::files::{OlderFiles, Remains};
 use super::{Output, StripeImage, images, merge};
 use crate::cut::{DataFile, DeletionVector, Group, Listing, Table};
 use crate::data_file::FileWriter;
-use crate::extent::{Blob, Extent};
-use crate::iceberg::puffin::PuffinWriter;
-use crate::iceberg::{Content, Manifest, ManifestWriter, Schema, Snapshot};
+use crate::extent::Blob;
+use crate::iceberg::{Content, Manifest, ManifestWriter, Schema, Snapshot, puffin};
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 
@@ -143,6 +142,7 @@ impl TableDraft {
 
     pub async fn finish(mut self, output: &mut Output) -> Result<Arc<Table>> {
         self.delete_ended(&output.lake).await?;
+        self.older.renew_shared_vectors(&output.lake).await?;
         self.close_file(output).await?;
         let has_same_files = !self.is_reset && self.born.is_empty() && self.older.is_unchanged();
         let base = self.base.clone();
@@ -227,28 +227,21 @@ impl TableDraft {
         files: impl Iterator<Item = &DataFile>,
         output: &mut Output,
     ) -> Vec<DataFile> {
-        let mut puffin = PuffinWriter::new();
-        let (mut kept, mut vectors) = (Vec::new(), Vec::new());
+        let (directory, mut kept) = (format!("{}/data", self.directory), Vec::new());
         for mut file in files.cloned() {
             if let Some(Remains { mut deleted, live }) = self.older.take_remains(&file) {
                 if live.is_empty() {
                     continue;
                 }
                 deleted.optimize();
-                let range = puffin.add_vector(&output.warehouse.url(&file.contents.key), &deleted);
-                vectors.push((kept.len(), range, deleted.len()));
+                let url = output.warehouse.url(&file.contents.key);
+                let (contents, range) = puffin::write_vector(&url, &deleted);
+                let extent = output.upload_and_keep(&directory, "puffin", contents).await;
+                let (blob, rows) = (Blob { extent, range }, deleted.len());
+                file.deleted = Some(DeletionVector { blob, rows, added: output.stamp });
                 file.live = live;
             }
             kept.push(file);
-        }
-        if !vectors.is_empty() {
-            let directory = format!("{}/data", self.directory);
-            let extent: Extent =
-                output.upload_and_keep(&directory, "puffin", puffin.finish()).await;
-            for (index, range, rows) in vectors {
-                let blob = Blob { extent: extent.clone(), range };
-                kept[index].deleted = Some(DeletionVector { blob, rows, added: output.stamp });
-            }
         }
         kept
     }

@@ -1,12 +1,16 @@
-//! The head's protocol, with cuts that have no tables. Whole clusters test the tables.
+//! The head's protocol, with cuts that have no tables. Whole clusters test the tables, but for what
+//! only an older version writes.
 
+use arrow_array::{Int32Array, UInt64Array};
 use base::{Epoch, OtherEpoch};
 use futures::TryStreamExt;
 use node::config::StoreConfig;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use rows::{Batch, Column, HeapAddress};
 use tempfile::TempDir;
+use types::PgType;
 
 use super::*;
 use crate::CacheLimits;
@@ -178,4 +182,40 @@ async fn a_restore_goes_back_into_the_history_and_fences_the_publisher() {
     assert!(bucket.fresh_node().refresh().await.is_err_and(|error| error.is::<OtherEpoch>()));
     let head = StoredHead::default().refreshed(&*bucket.store).await.unwrap().head;
     assert_eq!((head.pages.len(), head.newest().map(|it| it.position)), (0, Some(Lsn(100))));
+}
+
+#[tokio::test]
+async fn a_vector_that_shares_its_file_is_written_again() {
+    let bucket = Bucket::new();
+    let publisher = bucket.claim(1).await.unwrap();
+    let mut output = publisher.draft(Lsn(10), Arc::default()).unwrap().output(Lane::Small);
+    let columns: Arc<[Column]> = [Column::new(1, "n", PgType::Int4)].into();
+    let (id, address) =
+        (TableId { database: 5, oid: 16384 }, |slot| HeapAddress { block: 0, slot });
+    let addresses = UInt64Array::from_iter_values((1..4).map(|slot| address(slot).to_bits()));
+    let values = Arc::new(Int32Array::from_iter_values(1..4));
+    let rows = Batch::new(columns.clone(), vec![values], addresses).unwrap();
+    let mut table = None;
+    for (ended, born) in [(vec![], rows.clone()), (vec![address(2)], rows.slice(0, 0))] {
+        let mut draft = TableDraft::new(id, columns.clone(), table, false);
+        draft.apply(Changes { table: id, ended, born }, &mut output).await.unwrap();
+        table = Some(draft.finish(&mut output).await.unwrap());
+        output.uploads.finish().await.unwrap();
+    }
+
+    let mut table = Arc::unwrap_or_clone(table.unwrap());
+    let file = &mut Arc::make_mut(&mut table.groups[0].files)[0];
+    let blob = &mut file.deleted.as_mut().unwrap().blob;
+    let vector = output.lake.cache.read_blob(blob).await.unwrap();
+    let shared = [b"PFA1", &vector[..], &vector[..]].concat();
+    blob.range = blob.range.end..shared.len() as u64;
+    blob.extent = output.upload_and_keep("lake/tables", "puffin", shared).await;
+    output.uploads.finish().await.unwrap();
+
+    let draft = TableDraft::new(id, columns, Some(table.into()), false);
+    let table = draft.finish(&mut output).await.unwrap();
+    output.uploads.finish().await.unwrap();
+    let file = table.files().next().unwrap();
+    assert_eq!(file.deleted.as_ref().unwrap().blob.range.start, 4);
+    assert_eq!(Vec::from_iter(&*output.lake.deleted_rows(file).await.unwrap()), [1]);
 }

@@ -28,7 +28,11 @@ async fn read(cluster: &Cluster) {
     cluster.hold_transcoder();
     cluster.psql("CREATE TABLE too_late (); DROP TABLE too_late").await;
     cluster.held_transcoder().await;
+    read_current(cluster).await;
+    cluster.release_transcoder();
+}
 
+async fn read_current(cluster: &Cluster) {
     let package = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut python = Command::new(package.join("../../scripts/python"));
     python
@@ -36,7 +40,6 @@ async fn read(cluster: &Cluster) {
         .arg(Cluster::binary())
         .arg(cluster.dir());
     run(&mut python).await;
-    cluster.release_transcoder();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -116,6 +119,35 @@ async fn a_parent_has_the_rows_of_its_partitions_and_heirs() {
         cluster.psql(change).await;
         check(&cluster).await;
         cluster.compact().await;
+    }
+}
+
+/// Each cut deletes from many files, and from each a number of rows that differs widely.
+#[tokio::test(flavor = "multi_thread")]
+async fn scattered_changes_over_many_files_and_cuts() {
+    let cluster = Cluster::start_with(&["--cut-interval", "1h"]).await;
+    let (client, mut rows) = (cluster.connect().await, 0);
+    let setup = "
+        CREATE TABLE t (id real, part smallint, version smallint) PARTITION BY HASH (id);
+        CREATE TABLE t0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+        CREATE TABLE t1 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+        SELECT setseed(0.5)";
+    client.batch_execute(setup).await.unwrap();
+    for (part, count) in [16000, 200, 1000, 60, 500, 2000].into_iter().enumerate() {
+        let change = format!(
+            "WITH shares AS MATERIALIZED (
+                SELECT p, CASE p WHEN 0 THEN 0.2 ELSE random() ^ 3 / 4 END AS share
+                FROM generate_series(0, {part}) p)
+             UPDATE t SET version = version + 1 FROM shares WHERE part = p AND random() < share;
+             DELETE FROM t WHERE random() < 0.02;
+             INSERT INTO t SELECT {rows} + n, {part}, 0 FROM generate_series(1, {count}) n"
+        );
+        client.batch_execute(&change).await.unwrap();
+        rows += count;
+        cluster.checkpoint().await;
+        if [2, 5].contains(&part) {
+            read_current(&cluster).await;
+        }
     }
 }
 
