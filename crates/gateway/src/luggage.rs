@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use bytes::{Buf, BufMut, BytesMut};
 use rustc_hash::{FxHashMap, FxHashSet};
 use shim::pooling::*;
+use tokio::time::Instant;
 
 use crate::protocol::{self, HEADER_BYTES, ProcessId, RoleId, violation};
 use crate::turns::Crowding;
@@ -76,6 +77,10 @@ impl Identity {
         self.0[Identity::ROLE_AT..] == other.0[Identity::ROLE_AT..]
     }
 
+    pub fn password_mark(&self) -> Vec<u8> {
+        self.0[Identity::PASSWORD].to_vec()
+    }
+
     pub fn with_password_of(&self, other: &Identity) -> Identity {
         let mut bytes = self.0.to_vec();
         bytes[Identity::PASSWORD].copy_from_slice(&other.0[Identity::PASSWORD]);
@@ -113,12 +118,26 @@ impl Definitions {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Likeness([u8; 8]);
 
+/// When it was made.
+#[derive(PartialEq, PartialOrd)]
+struct Moment(Instant);
+
+impl Default for Moment {
+    fn default() -> Moment {
+        Moment(Instant::now())
+    }
+}
+
 /// What a backend has of past sessions' luggage.
 #[derive(Default)]
 pub struct Furnishing {
     settings: Option<Arc<[u8]>>,
     /// Whose caches it has, unless they will serve nobody else.
     pub warm_for: Option<Likeness>,
+    /// Nothing in its caches is older.
+    fresh_since: Moment,
+    /// The mark of its sessions' password, if it was opened under another.
+    pub old_password: Option<Vec<u8>>,
     definitions: FxHashSet<DefinitionId>,
 }
 
@@ -126,6 +145,7 @@ pub struct Furnishing {
 pub struct Luggage {
     /// As the client was told it.
     pub process_id: ProcessId,
+    logged_in: Moment,
     libraries: Vec<u8>,
     settings: Arc<[u8]>,
     pub likeness: Likeness,
@@ -191,6 +211,13 @@ impl Luggage {
                 output.put_u32(section.len() as u32);
                 output.put_slice(section);
             };
+            if let Some(mark) = &furnishing.old_password {
+                put(SECTION_OLD_PASSWORD, mark);
+            }
+            if furnishing.fresh_since <= self.logged_in {
+                furnishing.fresh_since = Moment::default();
+                put(SECTION_NEWCOMER, &[]);
+            }
             put(SECTION_LIBRARIES, &self.libraries);
             if furnishing.settings.as_ref() != Some(&self.settings) {
                 furnishing.settings = Some(self.settings.clone());

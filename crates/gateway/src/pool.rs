@@ -39,6 +39,10 @@ struct Group {
     retry_at: Option<Instant>,
     /// The one that was used last is at the back, and is used next: its caches are warm.
     idle: VecDeque<(Instant, Backend)>,
+    /// Whether backends have been opened for it since its password was changed. The shim ends those
+    /// with the last that is from before, so one from before is put aside where no session can wear it out.
+    has_stand_ins: bool,
+    original: Option<Backend>,
 }
 
 /// A session's membership of its group.
@@ -71,6 +75,7 @@ impl Pool {
             self.groups.lock().retain(|_, group| {
                 let mut group = group.lock();
                 group.idle.retain_mut(|(_, backend)| backend.is_silent());
+                group.original.take_if(|backend| !backend.is_silent());
                 let old = group.idle.iter().filter(|(since, _)| since.elapsed() > IDLE_MAX).count();
                 let kept = (group.idle.len() - old).max(1);
                 group.shrink_to(kept);
@@ -182,10 +187,10 @@ impl Seat {
     }
 
     /// A session outlives its password and its role's right to log in, for as long as its group has
-    /// a backend. So terminating a role's backends throws out those who could not come back.
+    /// a backend. One that is counted here may have died unnoticed, so the shim has the last word.
     fn has_backend_left(&self) -> bool {
         let group = self.group.lock();
-        group.visiting + group.idle.len() > 0
+        group.visiting + group.idle.len() > 0 || group.original.is_some()
     }
 
     fn is_final(&self, refusal: &[u8]) -> bool {
@@ -199,7 +204,7 @@ impl Seat {
             && !passing.iter().any(|sqlstate| protocol::is_error(refusal, sqlstate))
     }
 
-    fn adopt(&mut self, backend: Backend, opened_as: Identity) -> Result<Backend, End> {
+    fn adopt(&mut self, mut backend: Backend, opened_as: Identity) -> Result<Backend, End> {
         let identity = opened_as.with_password_of(&self.identity);
         if !identity.is_same_login(&self.identity) {
             let text = "this session's role or database has been dropped or renamed";
@@ -209,10 +214,13 @@ impl Seat {
             let text = "this session's password has been changed or has expired; log in again";
             return Err(End::fatal(protocol::INVALID_AUTHORIZATION, text));
         }
+        backend.furnishing.old_password = (identity != opened_as).then(|| identity.password_mark());
         if identity != self.identity {
             *self = self.pool.join(identity);
         }
-        self.group.lock().visiting += 1;
+        let mut group = self.group.lock();
+        group.has_stand_ins |= backend.furnishing.old_password.is_some();
+        group.visiting += 1;
         self.is_visiting = true;
         Ok(backend)
     }
@@ -226,6 +234,11 @@ impl Seat {
         if backend.is_spent || (!was_visiting && group.idle.len() >= self.pool.turns.visits_max()) {
             return backend.retire();
         }
+        let is_original = backend.furnishing.old_password.is_none();
+        if group.has_stand_ins && is_original && group.original.is_none() {
+            group.original = Some(backend);
+            return;
+        }
         group.idle.push_back((Instant::now(), backend));
     }
 }
@@ -237,5 +250,8 @@ impl Drop for Seat {
         group.visiting -= usize::from(self.is_visiting);
         let absent = group.sessions - group.visiting;
         group.shrink_to(absent);
+        if group.sessions == 0 {
+            group.original.take().into_iter().for_each(Backend::retire);
+        }
     }
 }

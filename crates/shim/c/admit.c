@@ -138,6 +138,7 @@ void admit_init(void)
     }
     lobby_init();
     control_init();
+    passwords_init();
     signals_init();
     next_hook = ClientAuthentication_hook;
     ClientAuthentication_hook = on_authentication;

@@ -2,7 +2,8 @@
  * Keeps what a backend has compiled, planned or cached from sessions with other settings.
  *
  * It is dropped when a session moves in whose settings differ from any that it was made under, and
- * when a session changes a setting, however briefly, while what others made is still here.
+ * when a session changes a setting, however briefly, while what others made is still here. It is also
+ * dropped for a session that has logged in since: applications reconnect in order to be rid of it.
  *
  * No cache of PostgreSQL's is named here. Each has asked to be told when the catalogs that it was
  * made from change, so all are told that everything has. Only the copies of catalog rows and the
@@ -40,6 +41,16 @@ static bool has_foreign;
 static bool is_mixed;
 static TimestampTz reloaded_at;
 
+/* The same two for PL/pgSQL's functions alone, and the catalogs that they were compiled by. */
+static bool has_foreign_functions, has_outdated_functions;
+
+/* With the relations, all that a name in a function can stand for. */
+static const int NAMED[] = {AUTHOID,      CASTSOURCETARGET, COLLOID,     ENUMOID,   NAMESPACEOID,
+                            OPEROID,      PROCOID,          TSCONFIGOID, TSDICTOID, TYPEOID};
+
+/* Constants that are read off the clock. */
+static const char *const MOMENTS[] = {"'now", "'today", "'tomorrow", "'yesterday"};
+
 static void invalidate_users_relations(void)
 {
     HASH_SEQ_STATUS scan;
@@ -64,11 +75,38 @@ static void invalidate_compiled_functions(void)
 {
     HASH_SEQ_STATUS scan;
 
+    has_foreign_functions = has_outdated_functions = false;
     if (compiled_functions == NULL && (compiled_functions = find_table("PLpgSQL function hash")) == NULL)
         return;
     hash_seq_init(&scan, compiled_functions);
     for (CompiledFunction *entry; (entry = hash_seq_search(&scan)) != NULL;)
         entry->function->fn_xmin = InvalidTransactionId;
+}
+
+/* A session's own backend would compile a function at its first call, by the catalogs as they are then. */
+static void on_catalog_change(void)
+{
+    if (has_foreign_functions)
+        invalidate_compiled_functions();
+    has_outdated_functions = true;
+}
+
+static void on_relation_change(Datum unused pg_attribute_unused(), Oid relation pg_attribute_unused())
+{
+    on_catalog_change();
+}
+
+static void on_row_change(Datum unused pg_attribute_unused(), int catalog pg_attribute_unused(),
+                          uint32 hash pg_attribute_unused())
+{
+    on_catalog_change();
+}
+
+/* Called when an expression of a function is compiled. */
+void caches_note_expression(const char *text)
+{
+    for (size_t i = 0; i < lengthof(MOMENTS); i++)
+        has_outdated_functions |= strcasestr(text, MOMENTS[i]) != NULL;
 }
 
 /* PostgreSQL expects invalidations at any time, also in the middle of a statement. */
@@ -98,10 +136,12 @@ bool caches_are_mixed(void)
     return is_mixed || ConfigReloadPending || reloaded_at != PgReloadTime;
 }
 
-/* Called when a session moves in, with whether its settings are those of the last. */
+/* Called when a session moves in, with whether what suited the last one suits it. */
 void caches_resume(bool is_like_last)
 {
-    has_foreign = true;
+    has_foreign = has_foreign_functions = true;
+    if (has_outdated_functions)
+        invalidate_compiled_functions();
     if (!is_like_last || caches_are_mixed()) {
         need_transaction();
         caches_drop_foreign();
@@ -141,6 +181,9 @@ void caches_begin(void)
     relations = find_table("Relcache by OID");
     if (relations == NULL)
         elog(FATAL, "this PostgreSQL keeps its relations where Tidemark cannot see them");
+    CacheRegisterRelcacheCallback(on_relation_change, 0);
+    for (size_t i = 0; i < lengthof(NAMED); i++)
+        CacheRegisterSyscacheCallback(NAMED[i], on_row_change, 0);
     next_call_hook = fmgr_hook;
     fmgr_hook = on_call;
     next_lookup_hook = needs_fmgr_hook;

@@ -28,6 +28,9 @@ static enum { NOT_SHARED, LOGGING_IN, SHARED } stage;
 /* The client's, since it is read before any other can be opened. */
 static SSL *client_tls;
 
+/* Kept, so that a report with no sections needs no memory. */
+static StringInfoData report;
+
 static StringInfoData input;
 /* Of the message that is being handed over. */
 static size_t bytes_left;
@@ -174,11 +177,10 @@ bool exchange_has_decrypted_input(void)
 /* The count of messages lets the gateway see whether it has sent any that this does not cover. */
 static void report_session(void)
 {
-    StringInfoData report;
     const int flags_at = sizeof(uint64) + 1;
     bool may_leave;
 
-    initStringInfo(&report);
+    resetStringInfo(&report);
     pq_sendint64(&report, messages_taken);
     pq_sendbyte(&report, POOLING_VERSION);
     pq_sendbyte(&report, 0);
@@ -191,7 +193,6 @@ static void report_session(void)
         stage = may_leave ? SHARED : NOT_SHARED;
     if (stage == SHARED)
         socket_methods->putmessage(MESSAGE_SESSION, report.data, report.len);
-    pfree(report.data);
 }
 
 /* Clients know their own notifications by their process id, which the gateway has given out and fills in. */
@@ -244,6 +245,7 @@ void exchange_begin(void)
     MemoryContext outer = MemoryContextSwitchTo(TopMemoryContext);
 
     initStringInfo(&input);
+    initStringInfo(&report);
     MemoryContextSwitchTo(outer);
     socket_methods = PqCommMethods;
     filtering_methods = *socket_methods;

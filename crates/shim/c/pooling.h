@@ -47,6 +47,11 @@ void control_note_backend(void);
 void control_serve(void) pg_attribute_noreturn();
 PooledSession control_ask(int32 id, char verb);
 
+/* passwords.c */
+void passwords_init(void);
+void passwords_note_login(uint64 mark);
+void passwords_serve_old(uint64 mark);
+
 /* waits.c */
 bool waits_take_contention(void);
 
@@ -74,6 +79,7 @@ HTAB *find_table(const char *name);
 /* caches.c */
 void caches_begin(void);
 void caches_note_other_settings(void);
+void caches_note_expression(const char *text);
 bool caches_are_mixed(void);
 void caches_drop_foreign(void);
 void caches_resume(bool is_like_last);

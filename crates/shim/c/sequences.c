@@ -210,8 +210,9 @@ bool sequences_report(StringInfo report)
 
     if (table != NULL && !collect(table))
         return false;
+    is_restored = false;
     if (table != NULL || was_discarded)
         add_section(report, SECTION_SEQUENCES, &carried, sizeof(carried.latest) + carried_count * sizeof(Value));
-    is_restored = was_discarded = false;
+    was_discarded = false;
     return true;
 }

@@ -7,10 +7,12 @@
 #include "catalog/pg_authid.h"
 #include "catalog/pg_database.h"
 #include "libpq/libpq-be.h"
+#include "storage/bufmgr.h"
 #include "storage/proc.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
 #include "utils/memutils.h"
+#include "utils/resowner.h"
 #include "utils/syscache.h"
 
 static Opening opened;
@@ -155,14 +157,15 @@ bool session_holds_locks(void)
     return hash_get_num_entries(locks) > 0;
 }
 
-/* Between transactions, a portal is a held cursor. */
+/* Between transactions, a portal is a held cursor. A temporary table's buffers outlive its rollback. */
 static bool holds_something(void)
 {
     Oid temporary_schema, its_toast;
 
     GetTempNamespaceState(&temporary_schema, &its_toast);
-    return OidIsValid(temporary_schema) || session_holds_locks() || hash_get_num_entries(portals) > 0 ||
-           GetSessionUserId() != GetAuthenticatedUserId() || IdleSessionTimeout > 0;
+    return OidIsValid(temporary_schema) || NLocBuffer > 0 || session_holds_locks() ||
+           hash_get_num_entries(portals) > 0 || GetSessionUserId() != GetAuthenticatedUserId() ||
+           IdleSessionTimeout > 0 || ExitOnAnyError;
 }
 
 static bool report_state(StringInfo report)
@@ -175,8 +178,7 @@ static bool report_state(StringInfo report)
            sequences_report(report) && !is_pinned;
 }
 
-/* Called between transactions. Returns whether the session can go on in another backend. */
-bool session_report(StringInfo report)
+static bool report_all(StringInfo report)
 {
     bool may_leave;
 
@@ -184,6 +186,7 @@ bool session_report(StringInfo report)
         return report_state(report);
     has_reported = true;
     report_identity(report);
+    passwords_note_login(password);
     if (opened == OPENED_FOR_POOL) {
         /* It has no session yet, and the first will bring its own settings. */
         libraries_check();
@@ -193,6 +196,36 @@ bool session_report(StringInfo report)
         may_leave = report_state(report);
     }
     caches_begin();
+    return may_leave;
+}
+
+/*
+ * Called between transactions. Returns whether the session can go on in another backend.
+ *
+ * It raises no error, after which PostgreSQL would try its ReadyForQuery again for ever. A report that
+ * fails is emptied. Parts of it have been noted as sent, so the session can then never leave.
+ */
+bool session_report(StringInfo report)
+{
+    MemoryContext outer = CurrentMemoryContext;
+    const int header_bytes = report->len;
+    volatile bool may_leave = false;
+
+    PG_TRY();
+    {
+        may_leave = report_all(report);
+    }
+    PG_CATCH();
+    {
+        session_pin();
+        report->len = header_bytes;
+        AbortCurrentTransaction();
+        AtEOXact_HashTables(false);
+        CurrentResourceOwner = NULL;
+        MemoryContextSwitchTo(outer);
+        FlushErrorState();
+    }
+    PG_END_TRY();
     return may_leave;
 }
 
@@ -212,7 +245,7 @@ void session_resume(StringInfo sections)
 {
     MemoryContext outer = CurrentMemoryContext;
     StringInfoData statements = {0};
-    bool is_like_last = true;
+    bool is_like_last = true, is_newcomer = false;
 
     /* The client's next message is already here, and must not run in half a session. */
     ExitOnAnyError = true;
@@ -231,10 +264,14 @@ void session_resume(StringInfo sections)
             statements = section;
         else if (tag == SECTION_SEQUENCES)
             sequences_resume(&section);
+        else if (tag == SECTION_NEWCOMER)
+            is_newcomer = true;
+        else if (tag == SECTION_OLD_PASSWORD)
+            passwords_serve_old(pq_getmsgint64(&section));
         else
             elog(FATAL, "the gateway sent a section of the unknown kind %d", tag);
     }
-    caches_resume(is_like_last);
+    caches_resume(is_like_last && !is_newcomer);
     statements_resume(&statements);
     if (IsTransactionState())
         CommitTransactionCommand();

@@ -10,7 +10,7 @@
 
 /*
  * A custom setting such as app.user exists from its first use on, and cannot be removed. It is
- * hidden from later sessions under this name, which nobody can write and no library reserves.
+ * hidden from later sessions under this name, which no library reserves, and cannot be set meanwhile.
  */
 #define HIDDEN "\x01"
 #define HIDDEN_MAX 1000
@@ -27,7 +27,8 @@ static const char *const HARMLESS[] = {
 
 /* What a setting is when no session has a say. */
 typedef struct {
-    const struct config_generic *setting;
+    /* Loading a library frees the placeholders of its settings, so only the name lasts. */
+    const char *name;
     GucSource source;
     char *value;
 } Default;
@@ -111,7 +112,7 @@ static void remember_defaults(void)
         if (can_move(setting) && setting->reset_source != PGC_S_DEFAULT) {
             Default *remembered = palloc(sizeof(Default));
 
-            *remembered = (Default) {setting, setting->reset_source, value_of(setting, true)};
+            *remembered = (Default) {pstrdup(setting->name), setting->reset_source, value_of(setting, true)};
             defaults = lappend(defaults, remembered);
         }
     }
@@ -162,6 +163,17 @@ void settings_check_for_new(void)
 bool settings_are_worn(void)
 {
     return hidden_count > HIDDEN_MAX;
+}
+
+/* Found before anything is copied, since a value may take a gigabyte. */
+static bool is_too_long(const struct config_generic *setting)
+{
+    const struct config_string *text = (const struct config_string *) setting;
+
+    return setting->vartype == PGC_STRING &&
+           (strlen(setting->name) > SECTION_BYTES_MAX ||
+            (*text->variable != NULL && strlen(*text->variable) > SECTION_BYTES_MAX) ||
+            (text->reset_val != NULL && strlen(text->reset_val) > SECTION_BYTES_MAX));
 }
 
 static void describe(StringInfo section, struct config_generic *setting, bool after_reset)
@@ -235,6 +247,8 @@ bool settings_report(StringInfo report)
     initStringInfo(&section);
     for each_setting(setting) {
         if (can_move(setting)) {
+            if (section.len > SECTION_BYTES_MAX || is_too_long(setting))
+                return false;
             if (is_from_session(setting->reset_source) || is_invented(setting))
                 describe(&section, setting, true);
             if (setting->source == PGC_S_SESSION)
@@ -260,28 +274,20 @@ static void set(const char *name, const char *value, GucSource source)
 
 static void return_to_default(struct config_generic *setting)
 {
-    Default found = {setting, PGC_S_DEFAULT, NULL};
+    Default found = {setting->name, PGC_S_DEFAULT, NULL};
     ListCell *cell;
 
     if (strcmp(setting->name, "client_encoding") == 0)
-        found = (Default) {setting, PGC_S_DYNAMIC_DEFAULT, unconstify(char *, GetDatabaseEncodingName())};
+        found = (Default) {setting->name, PGC_S_DYNAMIC_DEFAULT, unconstify(char *, GetDatabaseEncodingName())};
     foreach (cell, defaults) {
-        if (((Default *) lfirst(cell))->setting == setting)
+        if (pg_strcasecmp(((Default *) lfirst(cell))->name, setting->name) == 0)
             found = *(Default *) lfirst(cell);
     }
     /* Or PostgreSQL would let the stronger source stand. */
     setting->source = setting->reset_source = PGC_S_DEFAULT;
-    set(setting->name, found.value, found.source);
-}
-
-static void rename_setting(struct config_generic *setting, const char *name)
-{
-    char *copy = strdup(name);
-
-    if (copy == NULL)
-        elog(FATAL, "out of memory");
-    free(unconstify(char *, setting->name));
-    setting->name = copy;
+    /* A library may refuse what was configured for it, as it would on being loaded. */
+    if (set_config_option(setting->name, found.value, PGC_SUSET, found.source, GUC_ACTION_SET, true, DEBUG1, false) == 0)
+        set(setting->name, NULL, PGC_S_DEFAULT);
 }
 
 /* The order in which PostgreSQL keeps its settings. */
@@ -292,48 +298,90 @@ static bool sorts_before(const char *a, const char *b)
     return *b != '\0' && (*a == '\0' || (char) pg_ascii_tolower(*a) < (char) pg_ascii_tolower(*b));
 }
 
-/* Those that it passes on its way to the front move one place back. */
-static void hide(struct config_generic **at)
+/* Where this name is or would be. Names that are not ASCII may come before the hidden ones. */
+static int place_of(const char *name, int count)
 {
-    struct config_generic *setting = *at;
+    struct config_generic **all = get_guc_variables();
+    int low = 0, high = count;
 
-    rename_setting(setting, HIDDEN);
-    for (; at > get_guc_variables() && sorts_before(HIDDEN, at[-1]->name); at--)
-        at[0] = at[-1];
-    *at = setting;
+    while (low < high) {
+        int middle = (low + high) / 2;
+
+        if (sorts_before(all[middle]->name, name))
+            low = middle + 1;
+        else
+            high = middle;
+    }
+    return low;
+}
+
+/* The place of a setting of this name, or -1. */
+static int find(const char *name)
+{
+    int count = GetNumConfigOptions(), place = place_of(name, count);
+
+    return place < count && !sorts_before(name, get_guc_variables()[place]->name) ? place : -1;
+}
+
+/* It changes the order of the settings, so nobody may be walking through them. */
+static void rename_setting(int from, const char *name, GucContext context)
+{
+    struct config_generic **all = get_guc_variables(), *setting = all[from];
+    int others = GetNumConfigOptions() - 1, to;
+    const char *value = *((struct config_string *) setting)->variable;
+    char *copy = strdup(name);
+
+    if (copy == NULL)
+        elog(FATAL, "out of memory");
+    if (value != NULL && value[0] != '\0')
+        elog(FATAL, "a custom setting still has the value of another session");
+    free(unconstify(char *, setting->name));
+    setting->name = copy;
+    setting->context = context;
+    memmove(all + from, all + from + 1, (others - from) * sizeof(*all));
+    to = place_of(name, others);
+    memmove(all + to + 1, all + to, (others - to) * sizeof(*all));
+    all[to] = setting;
+}
+
+static void hide(const struct config_generic *setting)
+{
+    int place = find(setting->name);
+
+    if (place < 0)
+        elog(FATAL, "this PostgreSQL keeps its settings in an order that Tidemark does not know");
+    rename_setting(place, HIDDEN, PGC_INTERNAL);
     hidden_count++;
 }
 
 /* Gives a hidden setting this name, unless there is one that has it. */
 static void reveal(const char *name)
 {
-    struct config_generic **all = get_guc_variables(), *spare;
-    int first = 0, place, count = GetNumConfigOptions();
-
-    for (place = 0; place < count && sorts_before(all[place]->name, name); place++)
-        ;
-    while (first < place && !is_hidden(all[first]))
-        first++;
-    if (first == place || (place < count && !sorts_before(name, all[place]->name)))
+    if (hidden_count == 0 || find(name) >= 0)
         return;
-    spare = all[first];
-    rename_setting(spare, name);
-    memmove(all + first, all + first + 1, (place - first - 1) * sizeof(*all));
-    all[place - 1] = spare;
+    rename_setting(find(HIDDEN), name, PGC_USERSET);
     hidden_count--;
 }
 
 static void remove_last_sessions(void)
 {
+    List *used = NIL;
+    ListCell *cell;
+
     for each_setting(setting) {
-        if (!can_move(setting))
-            continue;
+        if (can_move(setting) &&
+            (is_from_session(setting->reset_source) || setting->source == PGC_S_SESSION || is_invented(setting)))
+            used = lappend(used, setting);
+    }
+    foreach (cell, used) {
+        struct config_generic *setting = lfirst(cell);
+
         if (is_from_session(setting->reset_source))
             return_to_default(setting);
         else if (setting->source == PGC_S_SESSION)
             set(setting->name, NULL, PGC_S_SESSION);
         if (is_invented(setting))
-            hide(at);
+            hide(setting);
     }
     /* A reload passes over the settings that a login has overridden. */
     if (defaults_loaded_at != PgReloadTime) {

@@ -23,7 +23,7 @@
 
 /* A session with more stays where it is. */
 #define SESSION_STATEMENTS_MAX 1024
-#define SESSION_TEXT_BYTES_MAX (1 << 20)
+#define SESSION_BYTES_MAX (1 << 20)
 
 /* A backend that has met more is replaced. */
 #define DEFINITIONS_MAX 2048
@@ -65,6 +65,9 @@ static void on_analysis(ParseState *state, Query *query, JumbleState *jumble)
     /* A text is parsed again in each backend, and always by the standard. */
     if (!standard_conforming_strings)
         session_pin();
+    /* Only a procedural language has this hook. */
+    if (state->p_pre_columnref_hook != NULL)
+        caches_note_expression(state->p_sourcetext);
 }
 
 void statements_begin(void)
@@ -185,17 +188,27 @@ static Definition *report_definition(StringInfo report, const PreparedStatement 
     return enter(section.data, section.len);
 }
 
+/* Nearly that of its definition. */
+static size_t size_of(const CachedPlanSource *plan)
+{
+    size_t bytes = strlen(plan->query_string) + plan->num_params * sizeof(Oid);
+
+    for (int i = 0; plan->resultDesc && i < plan->resultDesc->natts; i++)
+        bytes += strlen(NameStr(TupleDescAttr(plan->resultDesc, i)->attname)) + 1 + 3 * sizeof(Oid);
+    return bytes;
+}
+
 static bool are_too_many(void)
 {
     HASH_SEQ_STATUS scan;
-    size_t text_bytes = 0;
+    size_t bytes = 0;
 
     if (hash_get_num_entries(prepared) > SESSION_STATEMENTS_MAX)
         return true;
     hash_seq_init(&scan, prepared);
     for (PreparedStatement *statement; (statement = hash_seq_search(&scan)) != NULL;)
-        text_bytes += strlen(statement->plansource->query_string);
-    return text_bytes > SESSION_TEXT_BYTES_MAX;
+        bytes += size_of(statement->plansource);
+    return bytes > SESSION_BYTES_MAX;
 }
 
 bool statements_report(StringInfo report)
@@ -325,7 +338,9 @@ static void remove_last_sessions(void)
         return;
     hash_seq_init(&scan, prepared);
     for (PreparedStatement *statement; (statement = hash_seq_search(&scan)) != NULL;) {
-        if (definition_of(statement->plansource)->plan != statement->plansource)
+        Definition *definition = definition_of(statement->plansource);
+
+        if (definition == NULL || definition->plan != statement->plansource)
             DropCachedPlan(statement->plansource);
         hash_search(prepared, statement->stmt_name, HASH_REMOVE, NULL);
     }

@@ -39,7 +39,7 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
-    pub const POOLING_VERSION: u8 = 3;
+    pub const POOLING_VERSION: u8 = 4;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
@@ -103,6 +103,11 @@ pub mod pooling {
     /// Empty, or a count in 32 bits, that many definitions' ids, and then their names.
     pub const SECTION_STATEMENTS: u8 = b'N';
     pub const SECTION_SEQUENCES: u8 = b'Q';
+    /// From the gateway only, and empty: the backend's caches may be older than the session.
+    pub const SECTION_NEWCOMER: u8 = b'W';
+    /// From the gateway only: the mark of the password that this backend's sessions logged in with,
+    /// if that is not its own.
+    pub const SECTION_OLD_PASSWORD: u8 = b'P';
     pub const DEFINITION_ID_BYTES: usize = 16;
 
     /// A pooled session is told a process id from here up, which is above any that Linux gives out.
@@ -226,6 +231,8 @@ pub fn c_header() -> String {
         SECTION_SEQUENCES,
         DEFINITION_ID_BYTES
     ) + &defines!(
+        SECTION_NEWCOMER,
+        SECTION_OLD_PASSWORD,
         GATEWAY_FOR_CONTROL,
         GATEWAY_CORE_PARAMETER,
         FLAG_CONTENDED,

@@ -6,6 +6,7 @@ mod epochs;
 mod following;
 mod generated;
 mod holding;
+mod moving;
 mod pooling;
 mod raw;
 mod security;

@@ -1,0 +1,217 @@
+//! State that is easy to get wrong when a session moves: it is carried exactly, or the session stays.
+
+use testkit::{Cluster, connect, wait_until};
+use tokio_postgres::Client;
+
+use crate::raw::{Raw, encode};
+use crate::stage::{Company, differences, start, transcript};
+use crate::{TIGHT, connect_many, log_in};
+
+async fn start_with(options: &[&str]) -> Cluster {
+    Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"], options].concat()).await
+}
+
+async fn ask(client: &Client, sql: &str) -> String {
+    let said = client.simple_query(sql).await.unwrap();
+    let last = said.iter().rev().find_map(|it| match it {
+        tokio_postgres::SimpleQueryMessage::Row(row) => Some(row.get(0).unwrap_or("NULL")),
+        _ => None,
+    });
+    last.unwrap_or_default().to_owned()
+}
+
+/// The lines are in the form of `conversations.txt`.
+async fn assert_same_answers(cluster: &Cluster, company: Company, lines: &[impl AsRef<str>]) {
+    let schema = "DROP SCHEMA IF EXISTS public, private CASCADE; CREATE SCHEMA public;
+        GRANT ALL ON SCHEMA public TO PUBLIC; CREATE SEQUENCE noise; GRANT ALL ON noise TO PUBLIC";
+    let lines: Vec<_> = lines.iter().map(AsRef::as_ref).collect();
+    let primary = cluster.leader().await.name;
+    let direct = transcript(cluster, &primary, schema, Company::None, &lines).await;
+    let pooled = transcript(cluster, "gateway-1", schema, company, &lines).await;
+    let differences = differences(&lines, &direct, &pooled);
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[tokio::test]
+async fn custom_settings_of_any_name_stay_with_their_session() {
+    let (cluster, _) = start().await;
+    let mut lines = vec!["b Q SELECT set_config('app.tenant', 'b', true)".to_owned()];
+    for count in [2, 3, 5, 8, 80, 180] {
+        let names = format!(
+            "FROM generate_series(1, {count}) i, unnest('{{é,прил,Z,_}}'::text[]) p, concat(p, '.v', i) name"
+        );
+        let show = format!(
+            "Q SELECT current_setting('app.tenant', true), array_agg(current_setting(name, true)) {names}"
+        );
+        lines.push(format!("a Q SELECT count(set_config(name, name, false)) {names}"));
+        lines.extend([format!("b {show}"), format!("a {show}")]);
+    }
+    // This is the name that other sessions' settings are hidden under.
+    lines.push(
+        "b Q DO $$BEGIN PERFORM set_config(chr(1), 'x', false); EXCEPTION WHEN OTHERS THEN END$$"
+            .into(),
+    );
+    lines.extend(["a Q SELECT 1", "b Q SELECT 1", "all are pooled"].map(String::from));
+    assert_same_answers(&cluster, Company::None, &lines).await;
+}
+
+#[tokio::test]
+async fn a_session_whose_report_fails_is_answered_and_keeps_its_state() {
+    let cluster = start_with(&["--set", "tidemark.process_memory_limit=256MB"]).await;
+    let (mut greedy, other) = (log_in(&cluster, "gateway-1").await, cluster.connect().await);
+    let is_error = |said: &[String]| said.iter().any(|it| it.starts_with('E'));
+    // No report is made while the cursor is open, and the first after it needs some megabytes.
+    greedy.query("DECLARE anchor CURSOR WITH HOLD FOR SELECT; SET app.who = 'me'").await;
+    for number in 0..3 {
+        let long = format!("PREPARE p{number} AS SELECT {number} /* {} */", "x".repeat(300_000));
+        assert!(!is_error(&greedy.query(&long).await));
+    }
+    greedy
+        .query("PREPARE spare AS SELECT repeat('x', 30000) WHERE random() < 0; EXECUTE spare")
+        .await;
+    let (mut bytes, mut number) = (16 << 20, 0);
+    while bytes >= 64 << 10 {
+        number += 1;
+        let plan = format!("SELECT repeat('x', {bytes}) WHERE random() < 0");
+        if is_error(&greedy.query(&format!("PREPARE q{number} AS {plan}; EXECUTE q{number}")).await)
+        {
+            bytes /= 2;
+        }
+    }
+    greedy.query("DEALLOCATE spare").await;
+    greedy.send(&encode("Q CLOSE anchor")).await;
+    assert_eq!(greedy.until(b'Z', 1).await, [r"C CLOSE CURSOR\x00", "Z I"]);
+    assert_eq!(ask(&other, "SELECT current_setting('app.who', true)").await, "NULL");
+    assert!(greedy.query("SHOW app.who").await[1].ends_with("me"));
+}
+
+#[tokio::test]
+async fn settings_that_are_too_large_to_copy_keep_a_session_where_it_is() {
+    let cluster = start_with(&["--set", "tidemark.process_memory_limit=256MB"]).await;
+    let mut session = log_in(&cluster, "gateway-1").await;
+    for number in 0..14 {
+        let set =
+            format!("SELECT length(set_config('app.v{number}', repeat('x', 10000000), false))");
+        assert_eq!(session.query(&set).await.len(), 4);
+    }
+    assert_eq!(
+        ask(&cluster.connect().await, "SELECT current_setting('app.v0', true)").await,
+        "NULL"
+    );
+    assert!(
+        session.query("SELECT length(current_setting('app.v0'))").await[1].ends_with("10000000")
+    );
+}
+
+#[tokio::test]
+async fn a_function_is_compiled_no_earlier_than_a_sessions_own_backend_would() {
+    let (cluster, _) = start().await;
+    let lines = [
+        "a Q CREATE TABLE account AS SELECT 0::numeric(12, 0) AS balance",
+        "a Q CREATE FUNCTION balance() RETURNS numeric LANGUAGE plpgsql AS
+             'DECLARE it account.balance%TYPE; BEGIN SELECT balance INTO it FROM account; RETURN it; END'",
+        "a Q CREATE FUNCTION stamp() RETURNS timestamptz LANGUAGE plpgsql AS $$BEGIN RETURN 'now'::timestamptz; END$$",
+        "a Q CREATE FUNCTION folded() RETURNS numeric IMMUTABLE LANGUAGE sql AS 'TABLE account'",
+        "a Q CREATE FUNCTION kept() RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN folded(); END'",
+        "b Q SELECT 1",
+        "c Q SELECT 1",
+        "d Q SELECT 1",
+        "a Q SELECT balance()",
+        "a Q ALTER TABLE account ALTER balance TYPE numeric(12, 2); UPDATE account SET balance = 19.49",
+        "b Q SELECT balance()",
+        "c Q ALTER TABLE account ALTER balance TYPE numeric(12, 4); UPDATE account SET balance = 1.2345; SELECT balance()",
+        "a Q SELECT 1",
+        "b Q SELECT stamp() = now()",
+        "c Q SELECT stamp() = now()",
+        "a Q SELECT kept()",
+        "a Q UPDATE account SET balance = 7",
+        // Someone sits in the backend that the login has brought.
+        "new logs in",
+        "d Q BEGIN",
+        "new Q SELECT kept()",
+        "d Q COMMIT",
+        "all are pooled",
+    ];
+    assert_same_answers(&cluster, Company::None, &lines).await;
+}
+
+#[tokio::test]
+async fn a_temporary_table_that_was_rolled_back_harms_no_other_session() {
+    let (cluster, _) = start().await;
+    let lines = [
+        "a Q SET temp_buffers = '64MB'",
+        "b Q SELECT 1",
+        "c Q BEGIN; CREATE TEMP TABLE scratch AS SELECT 1; ROLLBACK",
+        "b Q SET temp_buffers = '32MB'",
+        "a Q SELECT 1",
+        "c Q SET temp_buffers = '32MB'",
+    ];
+    assert_same_answers(&cluster, Company::None, &lines).await;
+}
+
+#[tokio::test]
+async fn a_librarys_setting_returns_to_what_is_configured() {
+    let set = ["pg_trgm.similarity_threshold=0.9", "pg_trgm.word_similarity_threshold=nonsense"];
+    let cluster = start_with(&["--set", set[0], "--set", set[1]]).await;
+    let lines = [
+        "a Q SET client_min_messages = error; CREATE EXTENSION pg_trgm",
+        "b logs in pg_trgm.similarity_threshold=0.1; pg_trgm.word_similarity_threshold=0.1; client_min_messages=error",
+        "b Q SELECT show_limit(), set_config('app.new', 'x', false)",
+        "a Q SELECT show_limit(), current_setting('pg_trgm.word_similarity_threshold'), current_setting('app.new', true)",
+    ];
+    assert_same_answers(&cluster, Company::None, &lines).await;
+}
+
+async fn log_in_as(cluster: &Cluster, user: &str, password: &str) -> Raw {
+    let address = format!("127.0.0.1:{}", cluster.port());
+    Raw::log_in(&address, password, &["user", user, "database", "postgres"]).await.0
+}
+
+#[tokio::test]
+async fn sessions_with_an_old_password_end_with_the_last_backend_from_before() {
+    let cluster = start_with(&[]).await;
+    let admin = connect(&cluster.url_of(&cluster.leader().await.name)).await;
+    admin.batch_execute("CREATE USER ann PASSWORD 'old'").await.unwrap();
+    let mut sessions = Vec::new();
+    for _ in 0..3 {
+        sessions.push(log_in_as(&cluster, "ann", "old").await);
+    }
+    let [stalled, quick, idle] = &mut sessions[..] else { unreachable!() };
+    let hers = "FROM pg_stat_activity WHERE usename = 'ann'";
+    let count = async |which| ask(&admin, &format!("SELECT count(*) {hers} AND {which}")).await;
+    let terminate = async |which| {
+        ask(&admin, &format!("SELECT pg_terminate_backend(pid, 60000) {hers} AND {which}")).await
+    };
+    // Its client does not read, so the gateway does not see its backend end.
+    stalled.send(&encode("Q SELECT repeat('x', 100000) FROM generate_series(1, 100000)")).await;
+    wait_until("it to stall", async || count("wait_event = 'ClientWrite'").await == "1").await;
+    admin.batch_execute("ALTER USER ann PASSWORD 'new'").await.unwrap();
+    terminate("state = 'idle'").await;
+
+    // This backend is opened after the administrator has listed those to terminate.
+    assert_eq!(quick.query("BEGIN").await.last().unwrap(), "Z T");
+    terminate("state = 'active'").await;
+    assert!(quick.query("SELECT 1").await[0].starts_with("E SFATAL"));
+    let said = idle.query("SELECT 1").await;
+    assert!(said[0].contains("28000"), "{said:?}");
+    wait_until("her backends to end", async || count("true").await == "0").await;
+}
+
+#[tokio::test]
+async fn the_pool_grows_and_shrinks_for_sessions_with_an_old_password() {
+    let cluster = start_with(&[]).await;
+    let admin = connect(&cluster.url_of(&cluster.leader().await.name)).await;
+    let mut sessions = connect_many(&cluster, 8).await;
+    admin.batch_execute("ALTER USER postgres PASSWORD 'new'").await.unwrap();
+    for sql in ["BEGIN", "COMMIT", "BEGIN"] {
+        for session in &sessions {
+            session.batch_execute(sql).await.unwrap();
+        }
+    }
+    // Each takes its backend with it.
+    sessions.truncate(1);
+    let open = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'";
+    wait_until("the others to leave", async || ask(&admin, open).await == "1").await;
+    sessions[0].batch_execute("COMMIT").await.unwrap();
+    sessions[0].batch_execute("SELECT 1").await.unwrap();
+}

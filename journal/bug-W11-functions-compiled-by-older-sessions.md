@@ -1,0 +1,17 @@
+# W11: a session ran PL/pgSQL that others had compiled long before
+
+**How it showed.** After `ALTER COLUMN TYPE` and a reconnect, 19.49 + 1 was stored as 20.00.
+
+**Cause.** Other sessions' caches were dropped only when settings differed. PL/pgSQL listens to no invalidation, and relies on reconnecting.
+
+**Fix.** Three rules, in `caches.c`:
+- All caches are dropped when a session moves in that logged in after they were last dropped by this rule. The gateway decides that, by its monotonic clock.
+- That is not enough: a session that logged in before the migration, and first calls the function after it, compiles afresh on its own backend. So a change of the catalogs also outdates other sessions' functions.
+- A function with `'now'`, `'today'`, `'tomorrow'` or `'yesterday'` in an expression serves no other session.
+
+A function that is declared `IMMUTABLE` and is not may still have been folded by another session, but not before this one logged in.
+
+**Test.** `gateway`: `moving::a_function_is_compiled_no_earlier_than_a_sessions_own_backend_would`, seen to fail on a6a0212. The script passes.
+
+**Cost.** A new session makes each backend that it meets plan everything again, once. Functions are compiled again after any DDL in the database, temporary tables and `ANALYZE` included. Unmeasured.
+The pooling protocol has a new version, so gateways and primaries must be upgraded together. No stored format changes.
