@@ -151,11 +151,34 @@ impl Owner {
     }
 }
 
+/// Tells the log up to a position from another of the same epoch, as a rollback that nobody noticed
+/// would write. Terms do not: both logs go on to the same next one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub log_end: LogEnd,
+    pub next_xid: u64,
+    /// The time in the last commit record.
+    pub last_commit_micros: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{what} at {position} is of another history than the safekeepers' log, and is not used: \
+     machines were rolled back, or a copy of them has run; dump what is needed from this cluster, \
+     and go on from the bucket with \"tidemark restore --to\""
+)]
+pub struct OtherHistory {
+    pub what: &'static str,
+    pub position: Lsn,
+}
+
 /// What a manifest, the lake's head and a cut each begin with. Their previous formats lack it, and
 /// are read as if they began with the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub owner: Option<Owner>,
+    /// Of the log that a manifest or a cut was made from. The head has none.
+    pub fingerprint: Option<Fingerprint>,
 }
 
 impl Origin {

@@ -89,6 +89,13 @@ impl FeedClient {
         Ok((diff.position, diff.catalog))
     }
 
+    /// Fails if the cursor is of another history than the log.
+    pub async fn confirm(&self, cursor: Cursor, at: &Target) -> Result<(), Error> {
+        let mut diff = self.diff(Request::only(BTreeSet::new(), cursor, at)).await?;
+        while diff.next().await?.is_some() {}
+        Ok(())
+    }
+
     /// Sends the tables whole if where they stand is no longer retained.
     pub async fn diff_or_whole(&self, request: Request) -> Result<Diff, Error> {
         match self.diff(request.clone()).await {
@@ -114,12 +121,15 @@ impl FeedClient {
             Known::AtEnd(catalog) => (Opening::NoCatalog, Some(catalog)),
             _ => (Opening::WholeCatalog, None),
         };
+        let fingerprint = from.fingerprint;
         let (from, scope, first) = (from.into(), scope.into(), Default::default());
-        let mut question = Question { from, to, is_step, scope, opening, first };
+        let mut question = Question { from, fingerprint, to, is_step, scope, opening, first };
 
         // The first shard chooses the position, and the others must follow.
         let (link, reply) = self.shards[0].ask(None, &question, OPENING_HEAD_START).await?;
-        let Reply::Opening { outline, catalog, age } = reply else { return Err(out_of_turn()) };
+        let Reply::Opening { outline, catalog, fingerprint, age } = reply else {
+            return Err(out_of_turn());
+        };
         let catalog = catalog.apply(known.unwrap_or_default());
         question.to = ReadAt::exactly(outline.position);
         (question.is_step, question.opening) = (false, Opening::None);
@@ -135,6 +145,7 @@ impl FeedClient {
         let streams = self.shards.iter().map(stream).collect();
         let mut cursor = Cursor::clone(&question.from);
         cursor.begin(&outline, &catalog);
+        cursor.fingerprint = Some(fingerprint);
         let Outline { position, reset, fulfilled, .. } = outline;
         Ok(Diff { position, age, catalog, reset, fulfilled, start: question.from, cursor, streams })
     }

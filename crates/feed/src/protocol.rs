@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::Fingerprint;
 use bytes::Bytes;
 use pageclient::protocol::Refusal;
 use pageclient::{Error, ReadAt};
@@ -16,7 +17,7 @@ use crate::born;
 
 /// A piece holds at least one row, and a row can have several values of a gigabyte.
 pub const PROTOCOL: wire::Protocol =
-    wire::Protocol { name: "feed", version: 2, frame_bytes_max: u32::MAX as usize };
+    wire::Protocol { name: "feed", version: 3, frame_bytes_max: u32::MAX as usize };
 
 /// How often a pageserver shows that it is still at work.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,6 +25,8 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
     pub from: Arc<Cursor>,
+    /// The cursor's. The question is refused if the log has another there.
+    pub fingerprint: Option<Fingerprint>,
     pub to: ReadAt,
     /// See [`crate::Request::is_step`].
     pub is_step: bool,
@@ -50,6 +53,7 @@ pub enum Reply {
     Opening {
         outline: Outline,
         catalog: CatalogUpdate,
+        fingerprint: Fingerprint,
         age: Duration,
     },
     Piece(EncodedPiece),

@@ -214,6 +214,7 @@ impl Lake {
             unfinished: root.unfinished,
             ..Cut::clone(&last)
         };
+        cut.cursor.fingerprint = root.origin.fingerprint;
         cut.parts.frame = Some(frame);
         for (index, section, blob) in sections {
             let old = last.parts.sections.get(index).into_iter().flat_map(|old| old.1.iter());

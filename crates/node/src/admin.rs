@@ -71,6 +71,9 @@ pub struct Status {
     /// From a pageserver, once it has looked: the furthest position of anything in the bucket.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bucket: Option<Lsn>,
+    /// From a pageserver: the bucket is of another history than the log, and must not be added to.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_forked: bool,
     /// How far the newest cut that the node knows of has every table that can be written.
     pub columnar: Option<Lsn>,
     /// A primary's postmaster.

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use base::Lsn;
+use base::{Fingerprint, Lsn};
 use pgformat::boot::BootState;
 use pgformat::state::{ClusterState, StateChange, Timestamp};
 use pgformat::wal::{self, LogEnd};
@@ -62,6 +62,11 @@ impl JournalEntry {
 impl Ledger {
     pub fn position(&self) -> Lsn {
         self.log_end.end
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        let (next_xid, last_commit_micros) = (self.state.next_xid().0, self.last_commit.0);
+        Fingerprint { log_end: self.log_end, next_xid, last_commit_micros }
     }
 
     /// Applies the records of a piece of the journal that begins at `start`, and breaks at `until`.

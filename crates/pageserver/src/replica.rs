@@ -145,7 +145,7 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
     shard.health.clear(Concern::Rebuild);
     tracing::info!("following the log from {}", ledger.position());
     let (ingest, ingest_failure) = Ingest::start(shard, ledger);
-    let (ingest, feed) = (Arc::new(ingest), Arc::new(Feed::new(&shard.config.cluster)));
+    let (ingest, feed) = (Arc::new(ingest), Arc::new(Feed::new(shard)));
     let imager = Imager::new(shard.clone(), ingest.clone(), feed.clone());
     let remote = Remote::new(shard.clone());
     let transcoder = Transcoder::new(shard.clone(), remote.tenure());

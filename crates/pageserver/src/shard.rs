@@ -15,6 +15,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::cache::Fetches;
 use crate::disk::Disk;
+use crate::feed::Ledgers;
 use crate::health::Health;
 use crate::layer::{Damage, Layer, LayerKind};
 use crate::layer_map::{Catalog, LayerMap};
@@ -45,6 +46,7 @@ pub struct Shard {
     /// All work on the directory, which must end before the next copy begins.
     pub work: TaskTracker,
     pub retention: Retention,
+    pub ledgers: Arc<Ledgers>,
     /// Keeps the uploader from deleting the layers that this replica has yet to fetch.
     holder: Holder,
     adopted: Mutex<Hold>,
@@ -89,6 +91,7 @@ impl Shard {
             shares,
             closing: CancellationToken::new(),
             work: TaskTracker::new(),
+            ledgers: Arc::default(),
             retention,
             adopted: Mutex::new(holder.following(layers.catalog.manifest.position)),
             holder,

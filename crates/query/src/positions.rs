@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use base::Lsn;
+use base::{Lsn, OtherHistory};
 use feed::{FeedClient, ReadAt};
 use lake::{Cut, Lake};
 use logclient::CommitRounds;
@@ -206,17 +206,31 @@ impl Positions {
     /// A snapshot that includes every commit that was acknowledged before this call.
     pub async fn latest(&self, deadline: Instant) -> Result<Arc<View>> {
         let asked_at = Instant::now();
-        let Ok(committed) = timeout_at(deadline, self.rounds.committed_position()).await else {
-            return Err(self.behind(None));
-        };
+        let held = self.available().map_or(Lsn::ZERO, |view| view.position);
+        let committed = self.committed_beyond(held, deadline).await?;
         self.wanted.send_if_modified(|wanted| {
             std::mem::replace(wanted, committed.max(*wanted)) < committed
         });
         let snapshot = self.reach(committed, deadline).await;
         let snapshot = snapshot.ok_or_else(|| self.behind(Some(committed)))?;
+        // The pageservers have vouched for any other, by taking a step to it.
+        if snapshot.position > committed && snapshot.position == snapshot.start.cut.position {
+            self.committed_beyond(snapshot.position, deadline).await?;
+        }
         let mut health = self.health.lock();
         (health.current_at, health.staleness) = (health.current_at.max(Some(asked_at)), None);
         Ok(snapshot)
+    }
+
+    /// How far the log is committed. It must include a position that this node had before it asked.
+    async fn committed_beyond(&self, held: Lsn, deadline: Instant) -> Result<Lsn> {
+        match timeout_at(deadline, self.rounds.committed_position()).await {
+            Ok(committed) if committed >= held => Ok(committed),
+            Ok(_) => {
+                Err(not_now(OtherHistory { what: "the columnar view", position: held }.to_string()))
+            }
+            Err(_) => Err(self.behind(None)),
+        }
     }
 
     /// For roles and privileges. It comes with the reason if it is not known to be the latest.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use base::Lsn;
+use base::{Fingerprint, Lsn};
 use pgformat::state::Xid;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,9 @@ pub struct Cursor {
     position: Option<Lsn>,
     pub(crate) unsettled: BTreeMap<TableId, Unsettled>,
     behind: BTreeMap<TableId, Lag>,
+    /// Of the log at the position, if known. Whoever stores or sends a cursor puts it alongside.
+    #[serde(skip)]
+    pub fingerprint: Option<Fingerprint>,
 }
 
 /// Where a table was left, and why.
@@ -76,7 +79,8 @@ impl Cursor {
     pub fn of(&self, table: TableId) -> Cursor {
         let unsettled = self.unsettled.get(&table).map(|unsettled| (table, unsettled.clone()));
         let (position, unsettled) = (self.position_of(table), unsettled.into_iter().collect());
-        Cursor { position, unsettled, behind: BTreeMap::new() }
+        let fingerprint = self.fingerprint.filter(|_| position == self.position);
+        Cursor { position, unsettled, behind: BTreeMap::new(), fingerprint }
     }
 
     /// Takes the table from wherever it is in `other`, which must not be past this position.
@@ -101,7 +105,7 @@ impl Cursor {
 
     /// Begins to move to the far end of a difference. It is there once every piece is recorded.
     pub fn begin(&mut self, outline: &Outline, catalog: &Catalog) {
-        self.position = Some(outline.position);
+        (self.position, self.fingerprint) = (Some(outline.position), None);
         let exists = |id: &TableId| catalog.table(*id).is_some_and(|it| it.file().is_some());
         self.behind.retain(|table, _| exists(table));
         self.unsettled.retain(|table, unsettled| {

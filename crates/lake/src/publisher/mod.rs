@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use base::Lsn;
+use base::{Lsn, Origin};
 use rows::{Catalog, Changes, Cursor, TableId};
 
 use crate::bucket::{InFlight, Uploads};
@@ -252,7 +252,7 @@ impl Draft<'_> {
         let complete_through = slowest.unwrap_or(position).max(base.complete_through);
         let (untidy, parts) = Default::default();
         let cut = Cut {
-            origin: next.origin,
+            origin: Origin { fingerprint: cursor.fingerprint, ..next.origin },
             position,
             stamp,
             complete_through,

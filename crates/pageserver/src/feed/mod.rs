@@ -13,10 +13,9 @@ mod work;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::Lsn;
+use base::{Fingerprint, Lsn, OtherHistory};
 use feed::protocol::{HEARTBEAT_INTERVAL, Opening, Question, Reply};
 use itertools::Either;
-use node::ClusterConfig;
 use pageclient::Stripe;
 use pageclient::protocol::Refusal;
 use rows::Snapshot;
@@ -32,7 +31,7 @@ use crate::metrics::{Counted, METRICS};
 use crate::read::{ReadError, Reader};
 use crate::replica::Replica;
 use crate::shard::Shard;
-use ledgers::Ledgers;
+pub use ledgers::Ledgers;
 use pages::PageSource;
 pub use piece::Decode;
 use shared::Shared;
@@ -45,7 +44,7 @@ const SMALL_BLOCKS_MAX: u64 = 8192;
 const STALL_MAX: Duration = Duration::from_secs(30);
 
 pub struct Feed {
-    ledgers: Ledgers,
+    ledgers: Arc<Ledgers>,
     catalogs: CatalogCache,
     pages: PageSource,
     shared: Shared,
@@ -53,9 +52,10 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn new(cluster: &ClusterConfig) -> Feed {
+    pub fn new(shard: &Shard) -> Feed {
+        let cluster = &shard.config.cluster;
         Feed {
-            ledgers: Ledgers::default(),
+            ledgers: shard.ledgers.clone(),
             catalogs: CatalogCache::default(),
             pages: PageSource::new(cluster),
             shared: Shared::new(Shares::of(cluster).cache / 2),
@@ -94,8 +94,14 @@ impl Feed {
         position: Lsn,
         shard: &Shard,
         reader: &mut Reader,
-    ) -> Result<(Plan, Option<CatalogUpdate>), ReadError> {
+    ) -> Result<(Plan, Option<(CatalogUpdate, Fingerprint)>), ReadError> {
         let from = question.from.position();
+        if let Some((position, theirs)) = from.zip(question.fingerprint)
+            && self.ledger(position, reader)?.fingerprint() != theirs
+        {
+            let other = OtherHistory { what: "the columnar view", position };
+            return Err(pageclient::Error::Failed(other.to_string()).into());
+        }
         let before = from.map(|from| self.snapshot(from, shard, reader)).transpose()?;
         let after = self.snapshot(position, shard, reader)?;
         let plan = Plan::new(&question.from, before.as_ref(), &after, &question.scope, |files| {
@@ -107,7 +113,8 @@ impl Feed {
             Opening::CatalogChanges => before.map(|before| before.catalog).unwrap_or_default(),
             Opening::NoCatalog => after.catalog.clone(),
         };
-        Ok((plan, Some(CatalogUpdate::new(&after.catalog, &known))))
+        let fingerprint = self.ledger(position, reader)?.fingerprint();
+        Ok((plan, Some((CatalogUpdate::new(&after.catalog, &known), fingerprint))))
     }
 }
 
@@ -183,7 +190,12 @@ async fn stream(
             Either::Right(tasks.map(Job::Compare))
         }
     });
-    let opening = catalog.map(|catalog| Reply::Opening { outline: plan.outline, catalog, age });
+    let opening = catalog.map(|(catalog, fingerprint)| Reply::Opening {
+        outline: plan.outline,
+        catalog,
+        fingerprint,
+        age,
+    });
     let work = Work { replica, is_large, is_shared: scope.foresees.is_some(), deadline };
     work.send(opening, jobs, first, replies).await
 }

@@ -4,6 +4,7 @@
 //! only chooses the moment to try, so a wrong guess costs time and nothing else.
 
 mod bucket;
+mod lineage;
 mod lists;
 mod publish;
 pub mod sweep;
@@ -18,7 +19,7 @@ use base::Lsn;
 use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::protocol::Refusal;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 pub use bucket::{Bucket, Deposed, Stored, Unreadable, manifest_path};
 pub use lists::{List, ListId, Root};
@@ -180,10 +181,12 @@ impl Remote {
             manifest.revision >= catalog.manifest.revision,
             "the bucket's manifest is older than one that was in it before; is this the right bucket?"
         );
-        if manifest.revision == catalog.manifest.revision {
+        if (manifest.revision, manifest.origin)
+            == (catalog.manifest.revision, catalog.manifest.origin)
+        {
             return Ok(true);
         }
-        if timeout(POLL_INTERVAL, shard.until_applied(manifest.position)).await.is_err() {
+        if !lineage::is_ours(shard, manifest).await? {
             if shard.is_backlog_full(&shard.layers()) {
                 shard.rebuild("the disk is full, and the bucket is ahead");
             }

@@ -8,14 +8,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base::{Epoch, Lsn};
 use futures::{StreamExt, TryStreamExt};
 use pgformat::wal::segment_start;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout};
 
-use super::{Checkpoint, POLL_INTERVAL, Stored};
+use super::{Checkpoint, Deposed, POLL_INTERVAL, Stored, lineage};
 use crate::health::Concern;
 use crate::layer::{self, Layer, LayerKind, Span};
 use crate::layer_map::{Catalog, LayerMap};
@@ -77,7 +77,7 @@ async fn round(shard: &Arc<Shard>, previous: Stored, with_snapshot: bool) -> Res
     settled.retain(|layer| layer.span.end <= tip.end);
     let oldest = previous.manifest.oldest();
     let new: Vec<_> = settled.iter().filter(|it| it.may_be_published(oldest)).cloned().collect();
-    let manifest = next_manifest(shard, &previous.manifest, &new, tip.end, cut);
+    let mut manifest = next_manifest(shard, &previous.manifest, &new, tip.end, cut);
     if settled.is_empty() && manifest.layers == previous.manifest.layers {
         return Ok(previous);
     }
@@ -90,7 +90,11 @@ async fn round(shard: &Arc<Shard>, previous: Stored, with_snapshot: bool) -> Res
         true => segment_start(layers.oldest()),
         false => previous.manifest.position,
     };
-    tokio::try_join!(upload_layers(shard, new_layers), upload_log(shard, log_start..tip.end))?;
+    tokio::try_join!(
+        upload_layers(shard, new_layers),
+        upload_log(shard, &previous, log_start..tip.end)
+    )?;
+    manifest.origin.fingerprint = Some(lineage::fingerprint(shard, tip.end).await?);
     let stored = shard.bucket.publish(&previous, manifest).await?;
 
     let manifest = stored.manifest.clone();
@@ -224,10 +228,12 @@ async fn upload_layers(shard: &Arc<Shard>, layers: Vec<Published>) -> Result<()>
 }
 
 /// Shard 0 archives the log. It reads it afresh, so that it does not matter who ingested it.
-async fn upload_log(shard: &Arc<Shard>, range: Range<Lsn>) -> Result<()> {
+async fn upload_log(shard: &Arc<Shard>, previous: &Stored, range: Range<Lsn>) -> Result<()> {
     if shard.number != 0 || range.is_empty() {
         return Ok(());
     }
+    // Runs count without a manifest, so none may be put in a bucket that another history has gone on in.
+    ensure!(shard.bucket.manifest(0).await?.manifest == previous.manifest, Deposed);
     let put = |path, bytes: Vec<u8>| async move {
         shard.bucket.put(&path, bytes.into()).await;
         Ok(())

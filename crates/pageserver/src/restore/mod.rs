@@ -128,6 +128,7 @@ impl Survey {
         let ends = layers.filter(|it| it.kind != LayerKind::Images).map(|layer| layer.span.end);
         let position = ends.filter(|end| *end <= position).max().unwrap_or(Lsn::ZERO);
         next.layers.retain(|published| published.layer.span.end <= position);
+        next.origin.fingerprint = next.origin.fingerprint.filter(|it| it.log_end.end == position);
         let (revision, generation) = (next.revision + 1, Generation(next.generation.0 + 1));
         Ok(Manifest { epoch, revision, generation, position, shards: self.cluster.shards, ..next })
     }

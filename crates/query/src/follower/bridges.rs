@@ -153,6 +153,9 @@ async fn read_bridge(
         None => Snapshot::of(cut),
     };
     if start.position == to {
+        if start.cursor.fingerprint.is_some() {
+            positions.feed.confirm(start.cursor.clone(), &start.target()).await?;
+        }
         return Ok(start);
     }
     let mut request = Request { known, ..Request::new(start.cursor.clone(), ReadAt::exactly(to)) };

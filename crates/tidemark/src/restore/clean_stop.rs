@@ -27,6 +27,7 @@ pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Resu
     let statuses = status::ask_all(cluster).await;
     let census = Census::take(cluster, Disks::read(dir, cluster).roster).await;
     ensure!(voters::can_commit(&census), "most safekeepers are not up");
+    ensure!(!statuses.iter().any(|it| it.is_forked), "the bucket is of another history");
     let nodes = || cluster.members.iter().zip(&statuses);
     let mut stores = nodes().filter(|(member, _)| member.role == Role::Store);
     ensure!(stores.all(|(_, status)| status.state != node::State::Down), "the store is down");

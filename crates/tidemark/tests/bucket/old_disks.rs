@@ -1,5 +1,7 @@
 //! Nodes that come back on old copies of their disks, beside a bucket that has gone on.
 
+use std::fs;
+
 use node::State;
 use testkit::{Cluster, wait_until};
 
@@ -94,4 +96,59 @@ async fn a_failover_does_not_wait_for_the_store_though_no_pageserver_has_read_it
     }
     cluster.failover().await;
     assert_eq!(cluster.psql(ROWS).await, "1");
+}
+
+/// As when machines come back with their memory, so that no election asks the bucket.
+#[tokio::test]
+async fn a_bucket_of_another_history_is_never_adopted() {
+    const HISTORIES: &str = "SELECT string_agg(DISTINCT history, ' ') || count(*) FROM t";
+    let insert = |history| format!("INSERT INTO t SELECT '{history}' FROM generate_series(1, 500)");
+    let cluster = Cluster::start().await;
+    let (nodes, bucket) = (cluster.dir().join("nodes"), bucket(&cluster));
+    let [old_nodes, old_bucket, other] = ["1", "2", "3"].map(|it| cluster.dir().join(it));
+    cluster.psql("CREATE TABLE t (history text)").await;
+    cluster.checkpoint().await;
+    cluster.down().await;
+    copy_dir(&nodes, &old_nodes).await;
+    copy_dir(&bucket, &old_bucket).await;
+
+    // It gets further in revisions and generations than the second history will have.
+    for _ in 0..2 {
+        cluster.up(&[]).await;
+        for _ in 0..2 {
+            cluster.psql(&insert("old")).await;
+            cluster.checkpoint().await;
+        }
+        cluster.down().await;
+    }
+    copy_dir(&bucket, &other).await;
+    copy_dir(&old_nodes, &nodes).await;
+    copy_dir(&old_bucket, &bucket).await;
+
+    cluster.up(&[]).await;
+    cluster.stop_node("store-1").await;
+    for _ in 0..10 {
+        cluster.psql(&insert("new")).await;
+    }
+    for name in ["pageserver-1", "pageserver-2", "query-1"] {
+        cluster.stop_node(name).await;
+    }
+    copy_dir(&other, &bucket).await;
+    let written =
+        || (files(&bucket.join("log")), fs::read(bucket.join("pages/0/manifest")).unwrap());
+    let before = written();
+    start_nodes(&cluster, &["store-1", "pageserver-1", "pageserver-2", "query-1"]).await;
+
+    for name in ["pageserver-1", "pageserver-2", "query-1"] {
+        let says_so = |problem: String| problem.contains("of another history");
+        let has_noticed = async || cluster.status_of(name).await.problem.is_some_and(says_so);
+        wait_until(&format!("{name} to notice"), has_noticed).await;
+    }
+    cluster.failover().await;
+    assert_eq!(cluster.psql(HISTORIES).await, "new5000");
+    let olap = cluster.connect_olap().await;
+    olap.batch_execute("SET tidemark.max_wait = '1s'").await.unwrap();
+    assert!(olap.simple_query(HISTORIES).await.is_err());
+    cluster.down().await;
+    assert!(written() == before, "the other history's bucket has been added to");
 }
