@@ -15,6 +15,7 @@ mod functions;
 mod introspection;
 mod lower;
 mod parser;
+mod physical;
 mod plan;
 mod query;
 mod session;
@@ -26,7 +27,8 @@ pub use encode::{Format, decode, encode};
 pub use error::from_datafusion;
 pub use functions::signature::{Signature, signatures};
 pub use introspection::Introspection;
-pub use query::{Description, Field, Plan, Query, configure};
+pub use physical::{explained, planner};
+pub use query::{Description, Field, Plan, Query};
 pub use session::{Backends, Session};
 pub use statement::{Statement, parse};
 

@@ -6,7 +6,6 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
-use datafusion::prelude::SessionConfig;
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::SelectStmt;
 use types::{Error, PgType, Result, SqlState, Value};
@@ -120,7 +119,7 @@ fn fields(bound: &Bound) -> Vec<Field> {
 }
 
 impl Plan {
-    /// `state` must have a configuration from [`configure`].
+    /// `state` must come from [`planner`](crate::planner).
     pub async fn physical(&self, state: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
         physical(&self.logical, state).await.map_err(from_planning)
     }
@@ -131,18 +130,4 @@ pub(crate) async fn physical(
     state: &SessionState,
 ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
     DefaultPhysicalPlanner::default().create_physical_plan(logical, state).await
-}
-
-/// The settings that our plans rely on.
-pub fn configure(mut config: SessionConfig) -> SessionConfig {
-    let options = config.options_mut();
-    // Scans bring their own partitions. A series or an array must keep its order, as in PostgreSQL.
-    options.optimizer.enable_round_robin_repartition = false;
-    // Our scans make no use of these filters, and a join can wait for ever to build one.
-    options.optimizer.enable_dynamic_filter_pushdown = false;
-    options.optimizer.enable_join_dynamic_filter_pushdown = false;
-    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
-    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-    options.execution.skip_physical_aggregate_schema_check = true;
-    config
 }

@@ -18,9 +18,9 @@ use std::time::Duration;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::DataFusionError;
 use datafusion::common::runtime::set_join_set_tracer;
+use datafusion::execution::SessionState;
 use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
-use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::prelude::SessionConfig;
 use futures::stream::{self, BoxStream};
@@ -114,8 +114,7 @@ impl Engine {
             .with_max_spill_merge_fan_in(merged_files);
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).build_arc()?;
         let planner = |threads| {
-            SessionStateBuilder::new()
-                .with_config(sql::configure(SessionConfig::new()).with_target_partitions(threads))
+            sql::planner(SessionConfig::new().with_target_partitions(threads))
                 .with_runtime_env(runtime.clone())
                 .with_physical_optimizer_rule(Arc::new(YieldAfterJoins))
                 .build()

@@ -106,7 +106,7 @@ impl Session {
         } else {
             DisplayableExecutionPlan::new(&*plan)
         };
-        lines.extend(shown.indent(false).to_string().lines().map(str::to_owned));
+        lines.extend(sql::explained(&shown.indent(false).to_string()));
         Ok(Rows::of_text("EXPLAIN", explain_columns(), vec![lines]))
     }
 

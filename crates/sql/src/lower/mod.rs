@@ -70,14 +70,8 @@ impl Lowering {
                 )?)
             }
             Node::Window(calls) => {
-                let (below, mut input) = (&rel.inputs[0], self.rel(&rel.inputs[0])?);
-                // DataFusion would move the sort below a join without the keys that are constant
-                // there, and then miss them when it checks its plan.
-                if has_join_on_top(below) {
-                    input = self.forget_constants(input, below, &below.columns())?;
-                }
-                let window =
-                    LogicalPlan::Window(Window::try_new(self.named(calls)?, input.into())?);
+                let input = self.input(rel)?;
+                let window = LogicalPlan::Window(Window::try_new(self.named(calls)?, input)?);
                 // DataFusion counts rows in unsigned integers.
                 self.reorder(window, &rel.columns(), &rel.columns())?
             }
@@ -301,38 +295,11 @@ impl Lowering {
             false,
         )?);
         // Only names are relied on, so the sides of a join may come in either order.
-        let mark = match kind {
-            JoinKind::Mark(mark) => mark,
-            JoinKind::Left => return self.forget_constants(join, rel, &rel.inputs[1].columns()),
-            JoinKind::Full => return self.forget_constants(join, rel, &rel.columns()),
-            _ => return Ok(join),
-        };
+        let JoinKind::Mark(mark) = kind else { return Ok(join) };
         let mut exprs: Vec<Expr> = join.schema().columns().into_iter().map(Expr::Column).collect();
         let marked = exprs.pop().map(|expr| expr.alias(self.name(mark.id)));
         exprs.extend(marked);
         project(join, exprs)
-    }
-
-    /// DataFusion takes a column that was constant before an outer join to be constant after it,
-    /// though it may now be null, and so leaves out sorts that are needed.
-    fn forget_constants(
-        &mut self,
-        join: LogicalPlan,
-        rel: &Rel,
-        optional: &[Column],
-    ) -> Result<LogicalPlan> {
-        let output = |(column, place): (Column, i64)| {
-            let value = if optional.contains(&column) {
-                scalar::unknowable(column.scalar(), place)
-            } else {
-                column.scalar()
-            };
-            Named { column, value }
-        };
-        project(
-            join,
-            self.named(&rel.columns().into_iter().zip(0..).map(output).collect::<Vec<_>>())?,
-        )
     }
 
     fn column(&mut self, id: Id) -> Expr {
@@ -342,11 +309,4 @@ impl Lowering {
 
 fn project(input: LogicalPlan, exprs: Vec<Expr>) -> Result<LogicalPlan> {
     Projection::try_new(exprs, Arc::new(input)).map(LogicalPlan::Projection)
-}
-
-fn has_join_on_top(rel: &Rel) -> bool {
-    match rel.node {
-        Node::Project(_) | Node::Filter(_) => has_join_on_top(&rel.inputs[0]),
-        _ => matches!(rel.node, Node::Join { .. }),
-    }
 }

@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, ListArray, new_null_array};
+use datafusion::arrow::array::{ArrayRef, ListArray};
 use datafusion::arrow::buffer::OffsetBuffer;
 use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue, internal_err};
@@ -202,24 +202,6 @@ impl Lowering {
         }
         Ok(expr.into())
     }
-}
-
-/// The same column, in an expression that DataFusion cannot prove to be constant, or equal to that
-/// of another `place`.
-pub(super) fn unknowable(column: Scalar, place: i64) -> Scalar {
-    let kernel = |call: &Call| Ok(new_null_array(&DataType::Boolean, call.rows));
-    let varying =
-        Callee::new("varying", kernel, Traits { total: true, volatile: true, strict: false });
-    let ty = column.ty.clone();
-    let arguments =
-        vec![column, Scalar::int8(place), Scalar::new(Op::Call(varying), vec![], PgType::Bool)];
-    let same = |call: &Call| match &call.arguments[0] {
-        column if column.len() == call.rows => Ok(column.clone()),
-        constant => ScalarValue::try_from_array(constant, 0)
-            .and_then(|it| it.to_array_of_size(call.rows))
-            .map_err(Error::internal),
-    };
-    Scalar::total("unknowable", same, arguments, ty)
 }
 
 fn operator(comparison: Comparison) -> Operator {

@@ -1,14 +1,18 @@
 //! This crate alone, over copies in memory of a PostgreSQL database's tables.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::{Constraint, Constraints};
 use datafusion::datasource::MemTable;
-use datafusion::physical_plan::collect;
+use datafusion::execution::SessionState;
+use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::FutureExt;
 use sql::{Catalog, Format, Part, Query, Relation, Session, Statement, TableColumn};
@@ -24,11 +28,56 @@ use types::{
 const BATCH_ROWS: usize = 100;
 const PARTITIONS: usize = 3;
 
+const SMALL_BATCH_ROWS: usize = 4;
+const CRAMPED_BYTES: usize = 300;
+
 pub struct Engine {
     pub session: Arc<Session>,
     relations: HashMap<(String, String), Relation>,
     definitions: Definitions,
     context: SessionContext,
+    threads: usize,
+    batch_rows: usize,
+    spills: AtomicUsize,
+}
+
+/// Makes whatever can spill do so once, as soon as it holds a few batches.
+#[derive(Debug, Default)]
+struct Cramped {
+    refused: Mutex<HashSet<usize>>,
+}
+
+impl MemoryPool for Cramped {
+    fn name(&self) -> &str {
+        "cramped"
+    }
+
+    fn grow(&self, _: &MemoryReservation, _: usize) {}
+
+    fn shrink(&self, _: &MemoryReservation, _: usize) {}
+
+    fn try_grow(&self, held: &MemoryReservation, bytes: usize) -> datafusion::common::Result<()> {
+        let is_full = held.consumer().can_spill() && held.size() > CRAMPED_BYTES && bytes > 0;
+        match is_full && self.refused.lock().unwrap().insert(held.consumer().id()) {
+            true => datafusion::common::resources_err!("{} must spill", held.consumer().name()),
+            false => Ok(()),
+        }
+    }
+
+    fn reserved(&self) -> usize {
+        0
+    }
+}
+
+impl std::fmt::Display for Cramped {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+fn spills(plan: &Arc<dyn ExecutionPlan>) -> usize {
+    let own = plan.metrics().and_then(|metrics| metrics.spill_count()).unwrap_or(0);
+    own + plan.children().into_iter().map(spills).sum::<usize>()
 }
 
 impl Catalog for Engine {
@@ -43,18 +92,45 @@ impl Catalog for Engine {
 
 impl Engine {
     pub fn new() -> Engine {
+        let config = SessionConfig::new().with_target_partitions(PARTITIONS);
+        Engine::with(sql::planner(config).build(), BATCH_ROWS)
+    }
+
+    /// It treats small tables as a node does large ones: it splits them and, if it is cramped,
+    /// splits joins too, and spills.
+    pub fn with_threads(threads: usize, is_cramped: bool) -> Engine {
+        let mut config = SessionConfig::new().with_target_partitions(threads);
+        let mut runtime = RuntimeEnvBuilder::new();
+        if is_cramped {
+            config = config.with_batch_size(4 * SMALL_BATCH_ROWS);
+            config.options_mut().optimizer.hash_join_single_partition_threshold = 0;
+            config.options_mut().optimizer.hash_join_single_partition_threshold_rows = 0;
+            runtime = runtime.with_memory_pool(Arc::new(Cramped::default()));
+        }
+        let planner = sql::planner(config).with_runtime_env(runtime.build_arc().unwrap());
+        Engine::with(planner.build(), SMALL_BATCH_ROWS)
+    }
+
+    /// How many files were spilled by the queries that it has answered.
+    pub fn spills(&self) -> usize {
+        self.spills.load(Relaxed)
+    }
+
+    fn with(state: SessionState, batch_rows: usize) -> Engine {
         let session = Session {
             search_path: vec!["public".to_owned()],
             user: "postgres".to_owned(),
             settings: [("server_version".to_owned(), "15".to_owned())].into(),
             ..Session::default()
         };
-        let config = sql::configure(SessionConfig::new().with_target_partitions(PARTITIONS));
         Engine {
             session: Arc::new(session),
             relations: HashMap::new(),
             definitions: Definitions::default(),
-            context: SessionContext::new_with_config(config),
+            threads: state.config().target_partitions(),
+            batch_rows,
+            spills: AtomicUsize::new(0),
+            context: SessionContext::new_with_state(state),
         }
     }
 
@@ -65,10 +141,11 @@ impl Engine {
     ) -> Result<(Vec<sql::Field>, Vec<RecordBatch>)> {
         let plan = query.plan(self, &self.session, parameters)?;
         let physical = plan.physical(&self.context.state()).await?;
-        Ok((
-            plan.columns,
-            collect(physical, self.context.task_ctx()).await.map_err(sql::from_datafusion)?,
-        ))
+        let batches = collect(physical.clone(), self.context.task_ctx())
+            .await
+            .map_err(sql::from_datafusion)?;
+        self.spills.fetch_add(spills(&physical), Relaxed);
+        Ok((plan.columns, batches))
     }
 
     /// Each value in the given format.
@@ -162,9 +239,10 @@ impl Engine {
             let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
             RecordBatch::try_new_with_options(schema.clone(), arrays.collect(), &options).unwrap()
         };
-        let mut partitions = vec![vec![]; rows.len().div_ceil(BATCH_ROWS).clamp(1, PARTITIONS)];
-        for (index, rows) in rows.chunks(BATCH_ROWS.max(rows.len() / 10)).enumerate() {
-            partitions[index % PARTITIONS].push(batch(rows));
+        let mut partitions =
+            vec![vec![]; rows.len().div_ceil(self.batch_rows).clamp(1, self.threads)];
+        for (index, rows) in rows.chunks(self.batch_rows.max(rows.len() / 10)).enumerate() {
+            partitions[index % self.threads].push(batch(rows));
         }
         let constraints = Constraints::new_unverified(Vec::from_iter(
             (!key.is_empty()).then_some(Constraint::PrimaryKey(key)),

@@ -2,7 +2,7 @@
 
 mod engine;
 mod functions;
-
+mod pipelines;
 mod wire;
 
 use node::genesis::{self, InitOptions};
