@@ -15,6 +15,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use base::Lsn;
 use node::ClusterConfig;
+use node::lobby::Visitor;
 use rows::{Database, TableKind};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -90,6 +91,7 @@ async fn admit(State(catalog): Shared, request: Request, next: Next) -> Result<R
         let message = "send the catalog's token, which `tidemark status --json` shows".into();
         return Err(Refusal(StatusCode::UNAUTHORIZED, "NotAuthorizedException", message));
     }
+    request.extensions().get::<Visitor>().inspect(|visitor| visitor.admit());
     if !matches!(*request.method(), Method::GET | Method::HEAD) {
         let message = "this catalog is read-only; write through PostgreSQL".into();
         return Err(Refusal(StatusCode::FORBIDDEN, "ForbiddenException", message));

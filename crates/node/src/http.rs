@@ -1,13 +1,12 @@
 //! HTTP between nodes, and to outsiders: plain on loopback, and inside TLS elsewhere.
 
 use std::error::Error;
-use std::io;
 use std::time::Duration;
 
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper::{Request, Response, header};
+use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpListener;
 use wire::{Tls, lobby};
@@ -32,8 +31,8 @@ pub fn client(tls: &Tls) -> reqwest::ClientBuilder {
     }
 }
 
-/// Serves for ever. Each request carries its connection's [`lobby::Visitor`] as an extension, and
-/// one that succeeds with credentials admits it.
+/// Serves for ever. Each request carries its connection's [`lobby::Visitor`] as an extension, for
+/// whatever checks its token or signature to admit. Nothing else takes it out of the lobby.
 pub async fn serve<S, B>(listener: TcpListener, tls: Tls, service: S)
 where
     S: Service<Request<Incoming>, Response = Response<B>> + Clone + Send + Sync + 'static,
@@ -50,16 +49,8 @@ where
                 Err(error) => return visitor.refuse(error),
             };
             let answer = service_fn(move |mut request: Request<Incoming>| {
-                let has_credentials = request.headers().contains_key(header::AUTHORIZATION);
                 request.extensions_mut().insert(visitor.clone());
-                let (answering, visitor) = (service.call(request), visitor.clone());
-                async move {
-                    let response = answering.await.map_err(io::Error::other)?;
-                    if has_credentials && response.status().is_success() {
-                        visitor.admit();
-                    }
-                    Ok::<_, io::Error>(response)
-                }
+                service.call(request)
             });
             let mut server = http1::Builder::new();
             server.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX);

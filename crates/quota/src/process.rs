@@ -59,7 +59,9 @@ pub fn limit_memory(bytes: usize) -> std::io::Result<()> {
     #[cfg(unwinding_allocation)]
     std::alloc::set_alloc_error_hook(|layout| {
         crate::checkpoint();
-        eprintln!("the system has no memory left for {} bytes", layout.size());
+        use std::io::Write;
+        let bytes = layout.size();
+        let _ = writeln!(std::io::stderr(), "the system has no memory left for {bytes} bytes");
     });
     Ok(())
 }

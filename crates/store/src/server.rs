@@ -11,10 +11,12 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use node::Tls;
 use node::config::StoreConfig;
+use node::lobby::Visitor;
 use prometheus::{IntCounterVec, register_int_counter_vec};
+use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::SimpleAuth;
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{Body, HttpError, HttpResponse, s3_error};
+use s3s::{Body, HttpError, HttpResponse, S3Result, s3_error};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -56,6 +58,7 @@ impl Server {
             uploads: Uploads::default(),
         });
         s3.set_auth(SimpleAuth::from_single(access_key, secret_key.reveal()));
+        s3.set_access(Signed);
         s3.set_route(ControlRoute(faults.clone()));
         Ok(Server { s3: s3.build(), tls: config.tls.clone(), faults })
     }
@@ -108,6 +111,18 @@ impl Server {
             tokio::time::sleep(delay).await;
         }
         let _ = self.faults().wait_for(|faults| !faults.stalled).await;
+    }
+}
+
+/// Refuses a request that has no valid signature, and takes any other's connection out of the lobby.
+struct Signed;
+
+#[async_trait::async_trait]
+impl S3Access for Signed {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
+        request.credentials().ok_or_else(|| s3_error!(AccessDenied, "Signature is required"))?;
+        request.extensions_mut().get::<Visitor>().inspect(|visitor| visitor.admit());
+        Ok(())
     }
 }
 

@@ -26,6 +26,7 @@ use anyhow::{Context, Result};
 use base::Lsn;
 use clap::error::ErrorKind;
 use clap::{Args, CommandFactory, Parser, Subcommand};
+use nix::sys::signal::{SigSet, Signal};
 use node::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -168,6 +169,8 @@ struct FaultOptions {
 fn main() -> ExitCode {
     abort_on_panic();
     let outcome = parse_arguments().and_then(|arguments| {
+        // A write past the limit on a file's size then fails, as on a full disk. Threads inherit this.
+        SigSet::from(Signal::SIGXFSZ).thread_block().context("cannot block SIGXFSZ")?;
         if let Command::Worker = arguments.command {
             return node::worker::serve(&Vec::from_iter(pageserver::jobs()));
         }
@@ -293,6 +296,8 @@ fn progress(text: impl std::fmt::Display) {
 fn start_logging(filter: &str) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| filter.into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // It would report a line that it cannot write to the same place, and panic when that fails too.
+    let log = log.log_internal_errors(false);
     match node::logs::are_json() {
         true => log.json().flatten_event(true).init(),
         false => log.with_ansi(std::io::stderr().is_terminal()).init(),

@@ -163,12 +163,9 @@ impl Machines {
         let log = self.cluster.dir().join(format!("logs/{}.log", member.name));
         let log = File::options().create(true).append(true).open(log)?;
         fs::create_dir_all(self.cluster.node_dir(&member.name))?;
-        let mut command = Command::new("sh");
+        let mut command = Command::new(Cluster::binary());
         self.hardware.install(&mut command, &member.name, self.cluster.dir())?;
-        // With that signal ignored, a write past the limit on a file's size fails as on a full disk.
         command
-            .args(["-c", r#"trap "" XFSZ; exec "$0" "$@""#])
-            .arg(Cluster::binary())
             .args([&member.role.to_string(), "--config"])
             .arg(self.cluster.config_file(&member.name))
             .arg("--own-session")

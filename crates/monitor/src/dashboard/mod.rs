@@ -12,8 +12,9 @@ use axum::extract::State as Shared;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use futures::future::join_all;
+use node::lobby::Visitor;
 use node::{ClusterConfig, Member, Role, Secret, State};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -65,10 +66,15 @@ fn token(cluster: &ClusterConfig) -> Secret {
     cluster.secret.derive("the dashboard's token")
 }
 
-async fn state(Shared(board): Shared<Arc<Board>>, headers: HeaderMap) -> Response {
+async fn state(
+    Shared(board): Shared<Arc<Board>>,
+    Extension(visitor): Extension<Visitor>,
+    headers: HeaderMap,
+) -> Response {
     if !node::admin::bears(&headers, &board.token) {
         return StatusCode::UNAUTHORIZED.into_response();
     }
+    visitor.admit();
     *board.last_viewed.lock() = Some(Instant::now());
     ([(header::CACHE_CONTROL, "no-store")], Json(board.newest.lock().clone())).into_response()
 }

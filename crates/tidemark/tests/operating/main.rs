@@ -4,5 +4,6 @@ mod deploying;
 mod examples;
 mod formats;
 mod importing;
+mod strain;
 mod trouble;
 mod watching;

@@ -1,0 +1,14 @@
+# C24: a node ended when it could not write its log
+
+**How it showed.** With a full disk of logs, one failover ended nearly every node. A limit on the size of files ended the query
+node.
+
+**Cause.** The logger reported a failed write with `eprintln!`, which panics. SIGXFSZ ends a process, and only the fault harness
+ignored it.
+
+**Fix.** The logger drops such a line, and `main` blocks the signal before there are threads. The harness no longer ignores it for
+the nodes, which makes it stricter. A safekeeper that cannot write the WAL still stops, as promised.
+
+**Test.** `operating/strain`: `no_node_ends_because_it_cannot_write_its_log`.
+
+**Cost.** Lines that cannot be written are lost.

@@ -1,0 +1,12 @@
+# S4: any `Authorization` header took a stranger out of the lobby
+
+**How it showed.** A flood of `GET /health` with that header used up the safekeepers' descriptors, and stopped commits.
+
+**Cause.** The HTTP server inferred a proof from the header and a successful answer.
+
+**Fix.** The server admits nobody. The four places that check a token or a signature do: status, the dashboard's state, the
+catalog and the store.
+
+**Test.** `operating/strain`: `only_a_token_that_was_checked_takes_a_connection_out_of_the_lobby`.
+
+**Cost.** None.
