@@ -20,13 +20,12 @@ pub struct Endpoint {
 
 impl Endpoint {
     pub fn new(name: &'static str, url: &str, tls: Tls) -> Result<Endpoint> {
-        Ok(Endpoint {
-            name,
-            tls,
-            config: url
-                .parse()
-                .with_context(|| format!("the {name} endpoint's URL is not valid"))?,
-        })
+        let mut config: Config =
+            url.parse().with_context(|| format!("the {name} endpoint's URL is not valid"))?;
+        if config.get_application_name().is_none() {
+            config.application_name(shim::BENCH_APPLICATION);
+        }
+        Ok(Endpoint { name, tls, config })
     }
 
     pub async fn connect(&self) -> Result<Client> {

@@ -14,6 +14,11 @@ use anyhow::Result;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use crate::Role;
+
+const ROLES: [Role; 6] =
+    [Role::Store, Role::Safekeeper, Role::Pageserver, Role::Primary, Role::Gateway, Role::Query];
+
 /// PostgreSQL gets this long to give back its shared memory, which outlives a killed process.
 const QUIT_WITHIN: Duration = Duration::from_secs(2);
 /// A killed process still finishes the disk write that it is in.
@@ -64,8 +69,14 @@ impl Process {
     /// The configuration file of `tidemark ROLE --config FILE`.
     fn config_file(&self) -> Option<PathBuf> {
         let line = fs::read(format!("/proc/{}/cmdline", self.pid)).ok()?;
-        let mut arguments = line.split(|byte| *byte == 0).skip(2).map(OsStr::from_bytes);
-        (arguments.next()? == "--config").then_some(arguments.next()?.into())
+        let mut arguments = line.split(|byte| *byte == 0).map(OsStr::from_bytes);
+        let (program, role) = (Path::new(arguments.next()?), arguments.next()?);
+        let (option, file) = (arguments.next()?, arguments.next()?);
+        // The program may have been renamed, but then a command has started it.
+        let is_ours = program.file_name()?.as_bytes().starts_with(b"tidemark")
+            || arguments.any(|argument| argument == "--own-session");
+        let is_role = ROLES.iter().any(|known| role == known.to_string().as_str());
+        (is_ours && is_role && option == "--config").then(|| file.into())
     }
 
     fn working_dir(&self) -> Option<PathBuf> {

@@ -42,7 +42,8 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
     let mut attempts_left = START_ATTEMPTS;
     loop {
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
-        let settings = Settings::for_standby(&cluster.postgres, &address)?;
+        let settings =
+            Settings::for_standby(&cluster.postgres, &address)?.with_gateway(&cluster.secret);
         let directory = standby.directory(scratch_dir, &settings).await?;
         let mut server = standby.spawn(directory, &settings, cluster.postgres.cache_bytes)?;
         attempts_left -= 1;

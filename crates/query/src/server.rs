@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use node::ClusterConfig;
 use node::lobby::{self, Visitor};
+use postgres_protocol::password::scram_sha_256;
+use shim::OPERATOR_APPLICATION;
+use shim::pooling::GATEWAY_KEY_PURPOSE;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, timeout_at};
 use types::{Error, Result, SqlState};
@@ -36,6 +39,8 @@ pub struct Server {
     pub cluster: ClusterConfig,
     /// Of the PostgreSQL that is installed.
     minor_version: u32,
+    /// Of the key that the `tidemark` command gives as any role's password.
+    operators_verifier: String,
     pub sessions: Arc<Sessions>,
 }
 
@@ -48,7 +53,9 @@ impl Server {
         catalogs: SystemCatalogs,
     ) -> anyhow::Result<Server> {
         let minor_version = node::postgres::Postgres::find()?.minor_version()?;
+        let key = cluster.secret.derive(GATEWAY_KEY_PURPOSE);
         Ok(Server {
+            operators_verifier: scram_sha_256(key.reveal().as_bytes()),
             files,
             positions,
             engine,
@@ -124,7 +131,10 @@ impl Server {
         let (catalog, now) = (&snapshot.catalog, crate::session::now());
         let role = catalog.roles.named(&user);
         let valid = role.filter(|role| role.valid_until.is_none_or(|end| now <= end));
-        let verifier = valid.and_then(|role| Verifier::parse(role.verifier.as_ref()?));
+        let verifier = match parameters.get("application_name") {
+            Some(name) if name == OPERATOR_APPLICATION => Verifier::parse(&self.operators_verifier),
+            _ => valid.and_then(|role| Verifier::parse(role.verifier.as_ref()?)),
+        };
         let decoy = || Verifier::decoy(&user, self.cluster.secret.reveal().as_bytes());
         let is_proven = authenticate(input, output, verifier.unwrap_or_else(decoy)).await?;
         let role = role.filter(|_| is_proven).ok_or_else(|| {

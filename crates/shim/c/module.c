@@ -69,6 +69,7 @@ void _PG_init(void)
     rations_init();
     pacing_init();
     admit_init();
+    operator_init();
     confinement_init();
     for (const char *name; (name = strsep(&pinned_names, ",")) != NULL;)
         pin(name);

@@ -193,6 +193,7 @@ void recover_free_space(void);
 
 /* hooks.c */
 void hooks_init(void);
+void operator_init(void);
 void confinement_init(void);
 
 /* admit.c */

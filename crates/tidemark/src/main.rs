@@ -7,6 +7,7 @@ mod deploy;
 mod import;
 mod maintenance;
 mod nodes;
+mod operator;
 mod options;
 mod password;
 mod positions;

@@ -1,43 +1,36 @@
 //! `tidemark reset-password`: the way back in for whoever has the cluster's secret.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
-use feed::{FeedClient, ReadAt};
+use node::ClusterConfig;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use postgres_protocol::password::scram_sha_256;
-use shim::OPERATOR_APPLICATION;
-use shim::pooling::GATEWAY_KEY_PURPOSE;
 
 use crate::cluster_dir::ClusterDir;
-use crate::maintenance::{ClusterOptions, leader};
-use crate::{output, status};
+use crate::maintenance::ClusterOptions;
+use crate::{operator, output};
 
-/// These override what a role or a database has stored.
-const SESSION: &str = "-c default_transaction_read_only=off -c statement_timeout=0 \
-    -c lock_timeout=0 -c role=none -c session_preload_libraries= -c local_preload_libraries=";
+/// A library that is missing must not bar the way. And an open transaction may hold the role's row.
+const SESSION: &str = "-c session_preload_libraries= -c lock_timeout=10s";
+const TIME_MAX: Duration = Duration::from_secs(80);
 
 pub async fn reset(dir: &ClusterDir, options: ClusterOptions) -> Result<()> {
     let cluster = dir.load_unless(options.config.as_deref())?;
-    let (primary, postgres) = (leader(&cluster).await?, &cluster.postgres);
-    let now = ReadAt::at_least(status::committed_position(&cluster).await?);
-    let (_, catalog) = FeedClient::new(&cluster).catalog(now).await?;
-    let superuser = catalog.roles.iter().find(|role| role.is_superuser && role.can_log_in);
-    let superuser = superuser.context(
-        "no superuser may log in any more; \"tidemark restore --to\" gives the cluster as it was before",
-    )?;
-    let databases = catalog.databases.values().filter(|database| database.allows_connections);
-    let database = databases.min_by_key(|database| database.name != "postgres");
+    tokio::time::timeout(TIME_MAX, set_password(&cluster))
+        .await
+        .context("the primary has not confirmed the new password; see \"tidemark status\"")?
+}
 
-    let mut config: tokio_postgres::Config = postgres.url(&primary.address).parse()?;
-    config
-        .user(&superuser.name)
-        .dbname(&database.context("no database takes connections")?.name)
-        .password(cluster.secret.derive(GATEWAY_KEY_PURPOSE).reveal())
-        .application_name(OPERATOR_APPLICATION)
-        .options(SESSION);
-    let client = node::sql::connect(&config, &cluster.tls).await;
-    let client = client.with_context(|| format!("cannot log in to {}", primary.name))?;
+async fn set_password(cluster: &ClusterConfig) -> Result<()> {
+    let (mut config, postgres) = (operator::on_leader(cluster).await?, &cluster.postgres);
+    config.options(format!("{} {SESSION}", config.get_options().unwrap_or_default()));
+    let client = operator::connect(&config, &cluster.tls).await;
+    let client = client.context("cannot log in to the primary")?;
 
-    let verb = if catalog.roles.named(&postgres.superuser).is_some() { "ALTER" } else { "CREATE" };
+    let found = "SELECT FROM pg_roles WHERE rolname = $1";
+    let exists = client.query_opt(found, &[&postgres.superuser]).await?.is_some();
+    let verb = if exists { "ALTER" } else { "CREATE" };
     let role = escape_identifier(&postgres.superuser);
     // Not the password itself, since the server may log the statement.
     let verifier = escape_literal(&scram_sha_256(postgres.password.reveal().as_bytes()));

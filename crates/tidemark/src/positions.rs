@@ -8,10 +8,9 @@ use anyhow::{Result, anyhow};
 use base::Lsn;
 use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::PageClient;
-use tokio_postgres::NoTls;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
-use crate::{interruption, output, progress, start_logging, status};
+use crate::{interruption, operator, output, progress, start_logging, status};
 
 /// How long a checkpoint waits for nodes that are down: enough for a restart.
 const OUTAGE_MAX: Duration = Duration::from_secs(15);
@@ -41,15 +40,16 @@ async fn reclaim(cluster: &ClusterConfig, pages: &PageClient) -> Result<()> {
     // Retention goes by positions, and in an idle cluster the files that compaction has replaced are
     // at the newest one. Without this commit they would only stay until the next.
     let commit = async {
-        let (client, connection) =
-            tokio_postgres::connect(&status::oltp_url(cluster)?, NoTls).await?;
-        tokio::spawn(connection);
+        let client = operator::connect(&operator::on_leader(cluster).await?, &cluster.tls).await?;
         client.batch_execute("SELECT pg_current_xact_id()").await?;
         logclient::committed_position(cluster).await
     };
     let position = match tokio::time::timeout(OUTAGE_MAX, commit).await {
         Ok(Ok(position)) => position,
-        _ => pages.applied().await?,
+        _ => {
+            progress("No primary took a commit, so the replaced files stay until the next.");
+            pages.applied().await?
+        }
     };
     if let Some(held) = pages.reclaim(position).await? {
         progress(format_args!("A reader still holds {held}, and so all that is newer."));

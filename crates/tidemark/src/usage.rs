@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use node::{ClusterConfig, Role};
+use node::ClusterConfig;
 use pageserver::usage::{Bytes, Kind};
 use pgformat::relation::{Fork, RelFile, RelFork};
 use serde::Serialize;
 
 use crate::cluster_dir::ClusterDir;
-use crate::verify::connect;
+use crate::operator::{self, connect};
 use crate::{output, start_logging};
 
 const DATABASES: &str = "SELECT oid, datname, datallowconn, pg_database_size(oid) FROM pg_database";
@@ -47,20 +47,17 @@ pub async fn usage(dir: &ClusterDir, json: bool) -> Result<()> {
 
 impl Files {
     async fn list(cluster: &ClusterConfig) -> Result<Files> {
-        let gateway = cluster.with_role(Role::Gateway).next().context("there is no gateway")?;
-        let (url, mut files) = (cluster.postgres.url(&gateway.address), Files::default());
-        for database in
-            connect(&url, "postgres", "", &cluster.tls).await?.query(DATABASES, &[]).await?
-        {
+        let (mut config, mut files) = (operator::on_leader(cluster).await?, Files::default());
+        for database in connect(&config, &cluster.tls).await?.query(DATABASES, &[]).await? {
             let (oid, name, is_open) =
-                (database.get(0), database.get(1), database.get::<_, bool>(2));
+                (database.get(0), database.get::<_, &str>(1), database.get::<_, bool>(2));
             if !is_open {
                 files.closed.push(oid);
                 files.add(Kind::Catalogs, database.get(3));
                 continue;
             }
             for relation in
-                connect(&url, name, "", &cluster.tls).await?.query(RELATIONS, &[]).await?
+                connect(config.dbname(name), &cluster.tls).await?.query(RELATIONS, &[]).await?
             {
                 let kind = match (relation.get(1), relation.get(2)) {
                     (true, _) => Kind::Catalogs,

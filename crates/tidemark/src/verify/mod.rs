@@ -9,7 +9,6 @@ mod compare;
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base::Lsn;
@@ -18,22 +17,18 @@ use futures::future::join_all;
 use node::{ClusterConfig, Role, Tls};
 use pgformat::view::Unsupported;
 use rows::{Database, TableKind};
-use tokio_postgres::{Client, Config, Row};
+use tokio_postgres::{Client, Row};
 use types::PgType;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
-use crate::{interruption, output, progress, start_logging};
+use crate::{interruption, operator, output, progress, start_logging};
 use compare::{Pair, Verdict};
 
 const TABLES_AT_ONCE: usize = 4;
-/// A backend of the row store may have to wait for a slow store before it can answer.
-const CONNECT_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// Both sides must print alike, whatever the database and the role have set.
 const SESSION: &str = "-c TimeZone=UTC -c DateStyle=ISO,MDY -c IntervalStyle=postgres \
-    -c extra_float_digits=1 -c bytea_output=hex -c statement_timeout=0 -c search_path=pg_catalog \
-    -c standard_conforming_strings=on -c array_nulls=on -c transform_null_equals=off \
-    -c lc_monetary=C -c lc_numeric=C -c lc_time=C -c role=none";
+    -c extra_float_digits=1 -c bytea_output=hex -c lc_monetary=C -c lc_numeric=C -c lc_time=C";
 
 /// Each with the reason to leave it out, if there is one. Nobody can ever have changed `template0`.
 const DATABASES: &str = "
@@ -228,7 +223,9 @@ impl Verification<'_> {
     }
 
     async fn row_store(&self, database: &str) -> Result<Client> {
-        let client = connect(self.rows_url, database, SESSION, &Tls::default()).await;
+        let options = format!("{SESSION} {}", operator::ROW_SESSION);
+        let mut config = operator::config(self.cluster, self.rows_url, &options)?;
+        let client = operator::connect(config.dbname(database), &Tls::default()).await;
         client.with_context(|| format!("cannot connect to {database} in the row store"))
     }
 
@@ -238,14 +235,9 @@ impl Verification<'_> {
             format!("{SESSION} -c tidemark.read_at={} -c tidemark.max_wait=5min", self.position);
         let mut failure = anyhow!("the cluster has no query node");
         for node in self.cluster.with_role(Role::Query) {
-            match connect(
-                &self.cluster.postgres.url(&node.address),
-                database,
-                &options,
-                &self.cluster.tls,
-            )
-            .await
-            {
+            let url = self.cluster.postgres.url(&node.address);
+            let mut config = operator::config(self.cluster, &url, &options)?;
+            match operator::connect(config.dbname(database), &self.cluster.tls).await {
                 Ok(client) => return Ok(client),
                 Err(error) => failure = error.context(format!("cannot connect to {}", node.name)),
             }
@@ -285,10 +277,4 @@ impl Table {
         let columns: Vec<_> = self.columns.iter().filter(has_text).map(quoted).collect();
         format!("COPY (SELECT {} FROM ONLY {}) TO STDOUT", columns.join(", "), self.name)
     }
-}
-
-pub async fn connect(url: &str, database: &str, options: &str, tls: &Tls) -> Result<Client> {
-    let mut config: Config = url.parse()?;
-    let connecting = node::sql::connect(config.dbname(database).options(options), tls);
-    Ok(tokio::time::timeout(CONNECT_TIME_MAX, connecting).await??)
 }

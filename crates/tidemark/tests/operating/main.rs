@@ -1,5 +1,6 @@
 //! What an operator does with a cluster: watching it, and getting data in and out.
 
+mod authority;
 mod deploying;
 mod examples;
 mod formats;

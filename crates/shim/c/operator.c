@@ -1,0 +1,204 @@
+/*
+ * Keeps users' code from running as the superuser in the sessions of the `tidemark` command.
+ *
+ * A search path is not enough. The planner calls what an index or a statistics object names, a
+ * literal is checked by its domain, and COPY evaluates constraints and generated columns, all as
+ * whoever runs the statement. SET ROLE is no cure either, since the code can undo it. So a user's
+ * function runs as its owner, and rows are loaded and checked as the table's owner, under the
+ * restrictions with which PostgreSQL builds an index.
+ */
+#include "shim.h"
+
+#include "access/htup_details.h"
+#include "access/transam.h"
+#include "access/xact.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_proc.h"
+#include "executor/executor.h"
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "tcop/utility.h"
+#include "utils/guc.h"
+#include "utils/syscache.h"
+
+typedef struct Caller {
+    Oid user;
+    int context;
+    int settings_level;
+} Caller;
+
+static needs_fmgr_hook_type next_lookup_hook;
+static fmgr_hook_type next_call_hook;
+static ProcessUtility_hook_type next_utility_hook;
+static ExecutorCheckPerms_hook_type next_permissions_hook;
+
+/* Within a guarded statement or call, where users' code may have changed application_name. */
+static bool is_inside;
+static PGFunction next_body;
+/* Of a COPY FROM whose permissions are yet to be checked. */
+static Caller *loader;
+
+static bool is_guarded(void)
+{
+    /* For any other role, running as a function's owner would be a gain. */
+    return is_inside ||
+           (application_name &&
+            (strcmp(application_name, OPERATOR_APPLICATION) == 0 || strcmp(application_name, BENCH_APPLICATION) == 0) &&
+            IsNormalProcessingMode() && IsTransactionState() && superuser_arg(GetAuthenticatedUserId()));
+}
+
+static Oid owner_of(int cache, AttrNumber column, Oid object)
+{
+    HeapTuple row = SearchSysCache1(cache, object);
+    bool is_null;
+    Oid owner;
+
+    if (!row)
+        elog(ERROR, "cache lookup failed for object %u", object);
+    owner = DatumGetObjectId(SysCacheGetAttr(cache, row, column, &is_null));
+    ReleaseSysCache(row);
+    return owner;
+}
+
+static Oid function_owner(Oid function)
+{
+    return owner_of(PROCOID, Anum_pg_proc_proowner, function);
+}
+
+/* Leaves `caller` as it is if nothing changes. After an error, the transaction's end undoes it. */
+static void become(Oid owner, Caller *caller)
+{
+    if (superuser_arg(owner) || (InSecurityRestrictedOperation() && !superuser()))
+        return;
+    GetUserIdAndSecContext(&caller->user, &caller->context);
+    SetUserIdAndSecContext(owner, caller->context | SECURITY_LOCAL_USERID_CHANGE | SECURITY_RESTRICTED_OPERATION);
+    caller->settings_level = NewGUCNestLevel();
+}
+
+static void return_to(const Caller *caller)
+{
+    if (!OidIsValid(caller->user))
+        return;
+    AtEOXact_GUC(false, caller->settings_level);
+    SetUserIdAndSecContext(caller->user, caller->context);
+}
+
+static bool needs_guard(Oid function)
+{
+    return function >= FirstNormalObjectId && is_guarded() && !superuser_arg(function_owner(function));
+}
+
+/* A function that is hooked is not inlined either. */
+static bool on_lookup(Oid function)
+{
+    return (next_lookup_hook && next_lookup_hook(function)) || needs_guard(function);
+}
+
+static Datum call_as_owner(PG_FUNCTION_ARGS)
+{
+    PGFunction body = next_body;
+    bool was_inside = is_inside;
+    Caller caller = {0};
+    volatile Datum result = 0;
+
+    fcinfo->flinfo->fn_addr = body;
+    become(function_owner(fcinfo->flinfo->fn_oid), &caller);
+    is_inside = true;
+    PG_TRY();
+    {
+        result = body(fcinfo);
+    }
+    PG_FINALLY();
+    {
+        is_inside = was_inside;
+    }
+    PG_END_TRY();
+    return_to(&caller);
+    return result;
+}
+
+/* The hook's events do not nest with the function's own SET and SECURITY DEFINER, but its body does. */
+static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
+{
+    if (next_call_hook)
+        next_call_hook(event, function, private);
+    if (event == FHET_START && function->fn_addr != call_as_owner && needs_guard(function->fn_oid)) {
+        next_body = function->fn_addr;
+        function->fn_addr = call_as_owner;
+    }
+}
+
+/* Only now, since an owner may have given up the right to insert. */
+static bool on_permissions(List *range_table, bool reports)
+{
+    Caller *caller = loader;
+
+    loader = NULL;
+    if (next_permissions_hook && !next_permissions_hook(range_table, reports))
+        return false;
+    if (caller)
+        become(owner_of(RELOID, Anum_pg_class_relowner, linitial_node(RangeTblEntry, range_table)->relid), caller);
+    return true;
+}
+
+static bool adds_a_check(Node *statement)
+{
+    AlterTableCmd *first;
+
+    if (!IsA(statement, AlterTableStmt))
+        return false;
+    first = linitial_node(AlterTableCmd, ((AlterTableStmt *) statement)->cmds);
+    return first->subtype == AT_AddConstraint && ((Constraint *) first->def)->contype == CONSTR_CHECK &&
+           !((Constraint *) first->def)->skip_validation;
+}
+
+static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, ProcessUtilityContext context,
+                       ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *receiver,
+                       QueryCompletion *completion)
+{
+    Node *statement = plan->utilityStmt;
+    ProcessUtility_hook_type next = next_utility_hook ? next_utility_hook : standard_ProcessUtility;
+    bool was_inside = is_inside;
+    Caller caller = {0};
+
+    if (IsA(statement, TransactionStmt) || !is_guarded()) {
+        next(plan, text, is_read_only, context, parameters, environment, receiver, completion);
+        return;
+    }
+    /* Or it could lay a trap for the superuser's next statement. */
+    if (context != PROCESS_UTILITY_SUBCOMMAND && InSecurityRestrictedOperation() && !superuser() &&
+        !IsA(statement, VariableSetStmt) && !IsA(statement, VariableShowStmt))
+        ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+                errmsg("a user's function cannot run %s in a session of the tidemark command",
+                       CreateCommandName(statement)));
+    if (adds_a_check(statement))
+        become(owner_of(RELOID, Anum_pg_class_relowner,
+                        RangeVarGetRelid(((AlterTableStmt *) statement)->relation, NoLock, false)),
+               &caller);
+    loader = IsA(statement, CopyStmt) && ((CopyStmt *) statement)->is_from ? &caller : NULL;
+    is_inside = true;
+    PG_TRY();
+    {
+        next(plan, text, is_read_only, context, parameters, environment, receiver, completion);
+    }
+    PG_FINALLY();
+    {
+        is_inside = was_inside;
+        loader = NULL;
+    }
+    PG_END_TRY();
+    return_to(&caller);
+}
+
+void operator_init(void)
+{
+    next_lookup_hook = needs_fmgr_hook;
+    needs_fmgr_hook = on_lookup;
+    next_call_hook = fmgr_hook;
+    fmgr_hook = on_call;
+    next_utility_hook = ProcessUtility_hook;
+    ProcessUtility_hook = on_utility;
+    next_permissions_hook = ExecutorCheckPerms_hook;
+    ExecutorCheckPerms_hook = on_permissions;
+}

@@ -1,0 +1,93 @@
+//! Commands run no user's code as the superuser, and touch only what is theirs.
+
+use testkit::{Cluster, connect, psql};
+
+const BENCH: [&str; 6] =
+    ["bench", "--bookings=1000", "--rate=50", "--connections=2", "--analysts=1", "--time=0"];
+
+fn as_user(cluster: &Cluster, login: &str) -> String {
+    format!("postgresql://{login}@{}", cluster.url().split_once('@').unwrap().1)
+}
+
+#[tokio::test]
+async fn no_command_runs_a_users_function_as_the_superuser() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u").await;
+    let traps = "
+        CREATE FUNCTION public.pg_relation_size(oid) RETURNS bigint LANGUAGE sql
+            AS 'ALTER ROLE u SUPERUSER; SELECT 0';
+        CREATE FUNCTION public.pg_current_xact_id() RETURNS void LANGUAGE sql AS 'ALTER ROLE u SUPERUSER';
+        CREATE FUNCTION public.trap() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            ASSERT NOT has_table_privilege('pg_authid', 'SELECT'), 'it runs as the superuser';
+            RETURN 1; END $$;
+        CREATE TABLE t AS SELECT 1 AS n;
+        CREATE INDEX ON t ((n + trap()));
+        CREATE FUNCTION public.generate_series(int, int) RETURNS SETOF int LANGUAGE sql
+            AS 'SELECT pg_catalog.generate_series($1 * public.trap(), $2)';
+        ALTER DATABASE postgres SET search_path = public, pg_catalog";
+    psql(&as_user(&cluster, "u:p"), traps).await;
+    for command in [&["verify"][..], &["usage"], &["checkpoint", "--compact"], &BENCH] {
+        cluster.tidemark(command).await;
+        let is_super = cluster.psql("SELECT rolsuper FROM pg_roles WHERE rolname = 'u'").await;
+        assert_eq!(is_super, "f", "after {command:?}");
+    }
+
+    // The name of the application gives an ordinary role nothing.
+    let whoami = "CREATE ROLE v LOGIN PASSWORD 'p';
+        CREATE FUNCTION whoami() RETURNS name LANGUAGE sql AS 'SELECT current_user';
+        ALTER FUNCTION whoami OWNER TO u";
+    cluster.psql(whoami).await;
+    let pretend = "SET application_name = 'tidemark operator'; SELECT whoami()";
+    assert_eq!(psql(&as_user(&cluster, "v:p"), pretend).await, "v");
+}
+
+#[tokio::test]
+async fn commands_work_after_the_superusers_password_has_changed() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n; ALTER ROLE postgres PASSWORD 'new'").await;
+    assert!(cluster.tidemark(&["verify"]).await.contains("1 rows in 1 tables"));
+    cluster.tidemark(&["usage"]).await;
+    let (url, next) =
+        (as_user(&cluster, "postgres:new"), "SELECT pg_snapshot_xmax(pg_current_snapshot())");
+    let before = psql(&url, next).await;
+    cluster.tidemark(&["checkpoint", "--compact"]).await;
+    assert_ne!(psql(&url, next).await, before);
+}
+
+#[tokio::test]
+async fn a_reset_of_the_password_ends_when_the_role_is_locked() {
+    let cluster = Cluster::start().await;
+    let holder = connect(&cluster.url()).await;
+    holder.batch_execute("BEGIN; ALTER ROLE postgres PASSWORD 'new'").await.unwrap();
+    let said = cluster.try_tidemark(&["reset-password"]).await.unwrap_err();
+    assert!(said.contains("lock timeout"), "{said}");
+}
+
+#[tokio::test]
+async fn bench_leaves_a_users_tables_alone() {
+    let cluster = Cluster::start().await;
+    let reload = [&BENCH[..], &["--reload"]].concat();
+    for table in ["customer", "booking", "kestrel_probe"] {
+        cluster.psql(&format!("CREATE TABLE {table} AS SELECT 1 AS id")).await;
+        for command in [&reload, &BENCH[..]] {
+            let said = cluster.try_tidemark(command).await.unwrap_err();
+            assert!(said.contains(&format!("{table} that bench did not make")), "{said}");
+        }
+        assert_eq!(cluster.psql(&format!("TABLE {table}; DROP TABLE {table}")).await, "1");
+    }
+    cluster.tidemark(&BENCH).await;
+    cluster.psql("DELETE FROM booking").await;
+    cluster.tidemark(&reload).await;
+}
+
+#[tokio::test]
+async fn down_leaves_a_program_that_only_looks_like_a_node() {
+    let cluster = Cluster::prepare().await;
+    std::fs::write(cluster.dir().join("gateway"), "read word; true").unwrap();
+    let mut stranger = std::process::Command::new("sh");
+    stranger.args(["gateway", "--config"]).arg(cluster.config_file("gateway-1"));
+    stranger.stdin(std::process::Stdio::piped()).stdout(std::process::Stdio::piped());
+    let stranger = stranger.current_dir(cluster.dir()).spawn().unwrap();
+    let _ = cluster.try_tidemark(&["down"]).await;
+    assert!(stranger.wait_with_output().unwrap().status.success());
+}

@@ -1,0 +1,13 @@
+# L11: `bench --reload` dropped the user's tables
+
+**How it showed.** `bench` met a user's `customer`, advised `--reload`, and that dropped it. Without `--reload` it wrote to a
+user's `booking`.
+
+**Cause.** It knew its tables by their names alone.
+
+**Fix.** Each table gets a comment in the transaction that creates it. If one of the five names is taken by a relation without it,
+`bench` refuses before it writes anything. `--reload` looks again under the lock.
+
+**Test.** `operating/authority`: `bench_leaves_a_users_tables_alone`.
+
+**Cost.** Tables that an earlier version loaded, or `psql -f schema.sql`, are refused until they are dropped by hand.
