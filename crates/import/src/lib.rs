@@ -4,6 +4,7 @@
 //! `pg_dump` decides what a schema is. Only the rows pass through here: side by side, in pieces
 //! that are small transactions, and leaving a digest against which the copy is read back.
 
+mod draft;
 mod roles;
 mod rows;
 mod server;
@@ -14,14 +15,17 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+use crate::draft::{Draft, Properties, require_empty};
 use crate::server::{Server, finish, quoted};
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Snapshot, Table};
+
+const VIEWS: &str = "SELECT format('%I.%I', schemaname, matviewname) AS name FROM pg_matviews";
 
 pub struct Import<'a> {
     pub source_url: &'a str,
-    /// A superuser's, for any database of the cluster.
+    /// The operator's, for any database of the cluster: its sessions run users' code only as its owner.
     pub cluster_url: &'a str,
-    /// An empty database to fill. By default, the one with the source's name, made if need be.
+    /// An empty database for the copy to replace. By default, the one with the source's name, made if need be.
     pub database: Option<&'a str>,
     /// How many pieces are copied, and indexes built, at once.
     pub jobs: usize,
@@ -42,75 +46,88 @@ struct Name {
     name: String,
 }
 
+/// A draft that is whole and checked.
+struct Filled {
+    imported: Imported,
+    source: Properties,
+    replaced: Option<Properties>,
+}
+
 impl Import<'_> {
-    /// If it fails, or `interrupted` completes, a database that it made is dropped again.
+    /// If it fails, or `interrupted` completes, the cluster's databases are as they were.
     pub async fn run(&self, interrupted: impl Future<Output = ()>) -> Result<Imported> {
         let cluster = Server::at(self.cluster_url, "the cluster")?;
-        let mut made = None;
-        let outcome = tokio::select! {
-            outcome = self.copy(&cluster, &mut made) => outcome,
-            () = interrupted => Err(anyhow::anyhow!("the import was interrupted")),
+        let draft = Draft::new(&cluster);
+        let outcome = async {
+            let Filled { imported, source, replaced } = tokio::select! {
+                outcome = self.fill(&cluster, &draft) => outcome?,
+                () = interrupted => anyhow::bail!("the import was interrupted"),
+            };
+            draft.publish(&imported.database, &source, replaced.as_ref()).await?;
+            Ok(imported)
         };
-        if let (Err(_), Some(name)) = (&outcome, made) {
-            let drop = format!("DROP DATABASE IF EXISTS {} WITH (FORCE)", quoted(&name));
-            if cluster.execute(&drop).await.is_err() {
-                (self.tell)(&format!("The database {name} is incomplete; drop it."));
-            }
+        let outcome = outcome.await;
+        if outcome.is_err() && draft.discard().await.is_err() {
+            (self.tell)(&format!("The next import drops what is left of {}.", draft.name));
         }
         outcome
     }
 
-    async fn copy(&self, cluster: &Server, made: &mut Option<String>) -> Result<Imported> {
+    async fn fill(&self, cluster: &Server, draft: &Draft<'_>) -> Result<Filled> {
         let source = Snapshot::take(Server::at(self.source_url, "the source")?).await?;
         let name = &self.database.unwrap_or(&source.database).to_owned();
-        let target = cluster.database(name).with_encoding_of(&source.server);
-        let exists = self.check_target(cluster, &target, name).await?;
+        let replaced = Properties::of(cluster, name, name).await?;
+        if replaced.is_some() {
+            require_empty(cluster, name).await?;
+            (self.tell)(&format!(
+                "The copy will replace the empty database {name}, and keep its settings, owner and grants."
+            ));
+        } else {
+            ensure!(self.database.is_none(), "the cluster has no database {name}; create it first");
+        }
+        let properties = Properties::of(&source.server, &source.database, name).await?;
+        let properties = properties.context("the source does not list its own database")?;
+        draft.discard_abandoned(self.tell).await?;
+        let _claim = draft.create(&properties).await?;
+        let target = cluster.database(&draft.name).with_encoding_of(&source.server);
 
         (self.tell)("Copying the roles and the schema.");
         let dump = tempfile::NamedTempFile::new_in(self.scratch)?;
         source.dump_all_but_rows(dump.path()).await?;
         roles::copy(&source.server, cluster, self.tell).await?;
-        let restore = async |server: &Server, options: &[&str]| {
-            let mut restore = server.command("pg_restore");
+        let restore = async |options: &[&str]| {
+            let mut restore = target.command("pg_restore");
             restore.args(["--exit-on-error", "--no-tablespaces"]).args(options).arg(dump.path());
             finish(restore.spawn()?).await.context("cannot restore the schema")
         };
-        if exists {
-            (self.tell)(&format!("The database {name} keeps its own settings, owner and grants."));
-            restore(&target, &["--section=pre-data"]).await?;
-        } else {
-            *made = Some(name.to_owned());
-            restore(cluster, &["--section=pre-data", "--create"]).await?;
-        }
+        restore(&["--section=pre-data"]).await?;
+        // The owner's code may need what pg_database_owner may do.
+        let owner = quoted(&replaced.as_ref().unwrap_or(&properties).owner);
+        cluster.execute(&format!("ALTER DATABASE {} OWNER TO {owner}", draft.name)).await?;
 
-        (self.tell)(&format!("Copying the rows of {} tables.", source.tables.len()));
-        let copy = rows::copy(&source, &target, self.jobs).await?;
-        let tables = source.release();
+        let tables = source.tables.len();
+        (self.tell)(&format!("Copying the rows of {tables} tables."));
+        // A view that relies on a primary key is made only after the key.
+        let views: Vec<Name> = target.query(VIEWS).await?;
+        let exists =
+            |table: &Table| !table.is_view || views.iter().any(|view| view.name == table.name);
+        let (early, late): (Vec<_>, Vec<_>) = source.tables.iter().cloned().partition(exists);
+        let mut copies = vec![rows::copy(&source, early, &target, self.jobs).await?];
+        // Dropping it lets the source vacuum, and change its tables, again.
+        let source = Some(source).filter(|_| !late.is_empty());
         (self.tell)("Building indexes and constraints.");
-        restore(&target, &["--section=data"]).await?;
-        restore(&target, &["--section=post-data", &format!("--jobs={}", self.jobs)]).await?;
+        restore(&["--section=data"]).await?;
+        restore(&["--section=post-data", &format!("--jobs={}", self.jobs)]).await?;
+        if let Some(source) = source {
+            copies.push(rows::copy(&source, late, &target, self.jobs).await?);
+        }
         target.execute("ANALYZE").await?;
         (self.tell)("Reading the rows back.");
-        let rows = copy.check(&tables, &target, self.jobs).await?;
-        Ok(Imported { database: name.to_owned(), tables: tables.len(), rows })
-    }
-
-    /// Says whether the database exists. One that does must be empty.
-    async fn check_target(&self, cluster: &Server, target: &Server, name: &str) -> Result<bool> {
-        let databases: Vec<Name> = cluster.query("SELECT datname AS name FROM pg_database").await?;
-        if databases.iter().all(|database| database.name != name) {
-            ensure!(self.database.is_none(), "the cluster has no database {name}; create it first");
-            return Ok(false);
+        let mut rows = 0;
+        for copy in copies {
+            rows += copy.check(&target, self.jobs).await?;
         }
-        let own = "SELECT oid::regclass AS name FROM pg_class \
-                   WHERE oid >= 16384 AND relpersistence <> 't' ORDER BY oid LIMIT 1";
-        match target.query::<Name>(own).await?.first() {
-            None => Ok(true),
-            Some(relation) => anyhow::bail!(
-                "the cluster's database {name} is not empty, for it has {}; \
-                 --database names another to import into",
-                relation.name
-            ),
-        }
+        let imported = Imported { database: name.to_owned(), tables, rows };
+        Ok(Filled { imported, source: properties, replaced })
     }
 }

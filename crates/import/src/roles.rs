@@ -1,37 +1,159 @@
 //! Copying the roles, on which the schema's owners and grants depend.
+//!
+//! Any role of the source chooses some of what is copied. So each statement is made whole from the
+//! catalogs, with every name and value quoted by the server, and is run whole or not at all.
 
-use anyhow::{Context, Result};
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::Name;
-use crate::server::{Server, finish, quoted};
+use crate::server::Server;
+
+/// Each stored setting, as the end of an `ALTER`. A list's elements must be given one by one.
+pub const SETTINGS: &str = r#"
+    SELECT setdatabase, setrole, n, format('SET %I TO %s', name, CASE
+        WHEN name IN ('search_path', 'temp_tablespaces') OR name LIKE '%\_preload\_libraries' THEN (
+            SELECT coalesce(string_agg(quote_literal(coalesce(
+                replace(part[1], '""', '"'),
+                CASE WHEN name LIKE '%libraries' THEN part[2] ELSE lower(part[2]) END)), ', ' ORDER BY k), '''''')
+            FROM regexp_matches(value, '"((?:[^"]|"")*)"|([^,\s"]+)', 'g') WITH ORDINALITY parts (part, k))
+        ELSE quote_literal(value) END) AS clause
+    FROM pg_db_role_setting, unnest(setconfig) WITH ORDINALITY entries (entry, n),
+         split_part(entry, '=', 1) name, substr(entry, length(name) + 2) value"#;
+
+/// Whether the role `r` may be taken for a superuser: it can become one, or is the operator's.
+pub const IS_TRUSTED: &str = "(r.rolsuper OR r.rolcreaterole OR r.rolname = session_user)";
+
+const ACCESS: &str = "
+    SELECT has_table_privilege('pg_authid', 'SELECT') AS reads_passwords,
+           to_regclass('pg_parameter_acl') IS NOT NULL AS has_grants_on_settings";
+
+const MEMBERSHIPS: &str = "
+    SELECT pg_get_userbyid(roleid) AS role, pg_get_userbyid(member) AS member,
+           format('GRANT %I TO %I%s;', pg_get_userbyid(roleid), pg_get_userbyid(member),
+                  CASE WHEN admin_option THEN ' WITH ADMIN OPTION' END) AS statement
+    FROM pg_auth_members";
+
+const GRANTS_ON_SETTINGS: &str = "
+    SELECT pg_get_userbyid(grantee) AS grantee,
+           format('GRANT %s ON PARAMETER %I TO %I%s;', privilege_type, parname, pg_get_userbyid(grantee),
+                  CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END) AS statement
+    FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee <> 0
+    UNION ALL
+    SELECT NULL, format('GRANT %s ON PARAMETER %I TO PUBLIC;', privilege_type, parname)
+    FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee = 0";
+
+/// With whether each can become a superuser.
+const PRESENT: &str = "
+    SELECT rolname AS name, EXISTS (SELECT FROM pg_roles mighty WHERE pg_has_role(r.oid, mighty.oid, 'MEMBER')
+                                    AND (mighty.rolsuper OR mighty.rolcreaterole)) AS is_mighty
+    FROM pg_roles r";
 
 #[derive(Deserialize)]
 struct Access {
     reads_passwords: bool,
+    has_grants_on_settings: bool,
+}
+
+#[derive(Deserialize)]
+struct Role {
+    name: String,
+    is_trusted: bool,
+    owns_something: bool,
+    has_md5_password: bool,
+    definition: String,
+    settings: String,
+}
+
+#[derive(Deserialize)]
+struct Membership {
+    role: String,
+    member: String,
+    statement: String,
+}
+
+#[derive(Deserialize)]
+struct Grant {
+    grantee: Option<String>,
+    statement: String,
+}
+
+#[derive(Deserialize)]
+struct Present {
+    name: String,
+    is_mighty: bool,
+}
+
+fn roles_query(reads_passwords: bool) -> String {
+    let (catalog, password) =
+        if reads_passwords { ("pg_authid", "rolpassword") } else { ("pg_roles", "NULL::text") };
+    let powers = [
+        ("rolsuper", "SUPERUSER"),
+        ("rolinherit", "INHERIT"),
+        ("rolcreaterole", "CREATEROLE"),
+        ("rolcreatedb", "CREATEDB"),
+        ("rolcanlogin", "LOGIN"),
+        ("rolreplication", "REPLICATION"),
+        ("rolbypassrls", "BYPASSRLS"),
+    ];
+    let power = |(column, word)| format!("CASE WHEN {column} THEN '{word}' ELSE 'NO{word}' END");
+    let powers = powers.map(power).join(", ");
+    format!(
+        "SELECT rolname AS name, {IS_TRUSTED} AS is_trusted,
+                EXISTS (SELECT FROM pg_shdepend JOIN pg_database d ON d.oid = dbid
+                        WHERE refobjid = r.oid AND deptype = 'o' AND datname = current_database()) AS owns_something,
+                coalesce({password} LIKE 'md5%', false) AS has_md5_password,
+                concat_ws(' ', 'CREATE ROLE', quote_ident(rolname), {powers}, 'CONNECTION LIMIT', rolconnlimit,
+                          'PASSWORD ' || quote_literal({password}), 'VALID UNTIL ' || quote_literal(rolvaliduntil),
+                          format('; COMMENT ON ROLE %I IS %L;', rolname, shobj_description(r.oid, 'pg_authid'))) AS definition,
+                array_to_string(array(SELECT format('ALTER ROLE %I %s;', rolname, clause) FROM ({SETTINGS}) setting
+                                      WHERE setrole = r.oid AND setdatabase = 0 ORDER BY n), ' ') AS settings
+         FROM {catalog} r WHERE rolname !~ '^pg_' ORDER BY r.oid"
+    )
 }
 
 /// A role that the cluster has already, such as its superuser, keeps its password and its powers.
 pub async fn copy(source: &Server, cluster: &Server, tell: &dyn Fn(&str)) -> Result<()> {
-    let access = "SELECT has_table_privilege('pg_authid', 'SELECT') AS reads_passwords";
-    let mut dump = source.command("pg_dumpall");
-    dump.args(["--roles-only", "--quote-all-identifiers"]);
-    if !source.query::<Access>(access).await?.iter().all(|access| access.reads_passwords) {
+    let access =
+        source.query::<Access>(ACCESS).await?.pop().context("the source gave no answer")?;
+    if !access.reads_passwords {
         tell("The source does not let this user read passwords, so the roles come without them.");
-        dump.arg("--no-role-passwords");
     }
-    let script = finish(dump.spawn()?).await.context("cannot read the source's roles")?;
-    let script = String::from_utf8(script)?;
+    let roles = source.query::<Role>(&roles_query(access.reads_passwords)).await;
+    let roles = roles.context("cannot read the source's roles")?;
+    let present = cluster.query::<Present>(PRESENT).await?;
+    let present: HashMap<_, _> = present.iter().map(|role| (&*role.name, role.is_mighty)).collect();
+    let new: Vec<_> = roles.iter().filter(|role| !present.contains_key(&*role.name)).collect();
+    let is_new = |name: &str| new.iter().any(|role| role.name == name);
 
-    let present: Vec<Name> = cluster.query("SELECT rolname AS name FROM pg_roles").await?;
-    let defines = |Name { name }| {
-        [format!("CREATE ROLE {};", quoted(&name)), format!("ALTER ROLE {} ", quoted(&name))]
-    };
-    let left_out: Vec<_> = present.into_iter().flat_map(defines).collect();
-    let is_wanted = |line: &&str| !left_out.iter().any(|start| line.starts_with(start));
-    let script: String = script.split_inclusive('\n').filter(is_wanted).collect();
-    if script.contains("PASSWORD 'md5") {
+    // A namesake in the cluster must not lend its powers to what an ordinary role has made, or to its members.
+    let gains = |role: &&Role| !role.is_trusted && present.get(&*role.name) == Some(&true);
+    let namesakes: Vec<_> = roles.iter().filter(gains).collect();
+    for Role { name, owns_something, .. } in &namesakes {
+        ensure!(
+            !owns_something,
+            "{name} is an ordinary role of the source, and what it owns would belong to an \
+             administrator of the cluster; rename one of the two"
+        );
+    }
+
+    let mut script: Vec<_> = new.iter().map(|role| role.definition.clone()).collect();
+    script.extend(new.iter().map(|role| role.settings.clone()));
+    for Membership { role, member, statement } in source.query(MEMBERSHIPS).await? {
+        if is_new(&member) && namesakes.iter().any(|namesake| namesake.name == role) {
+            tell(&format!("{member} is not made a member of {role}, which has more powers here."));
+        } else if is_new(&member) || is_new(&role) {
+            script.push(statement);
+        }
+    }
+    if access.has_grants_on_settings {
+        let grants = source.query::<Grant>(GRANTS_ON_SETTINGS).await?.into_iter();
+        let grants = grants.filter(|grant| grant.grantee.as_deref().is_none_or(is_new));
+        script.extend(grants.map(|grant| grant.statement));
+    }
+    if new.iter().any(|role| role.has_md5_password) {
         tell("Some roles have md5 passwords, and cannot log in until they are given new ones.");
     }
-    cluster.execute(&format!("BEGIN;\n{script}\nCOMMIT")).await.map(drop)
+    cluster.execute(&format!("BEGIN;\n{}\nCOMMIT", script.join("\n"))).await.map(drop)
 }

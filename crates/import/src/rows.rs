@@ -8,7 +8,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tokio::io::{AsyncBufReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::process::Child;
 
-use crate::server::{Server, finish};
+use crate::server::{Server, finish, literal};
 use crate::snapshot::{Snapshot, Table};
 
 /// Each piece is a transaction. A large one would pin the primary's cache, and hold up `latest`.
@@ -20,6 +20,8 @@ const BAR: &str = "{wide_bar} {percent:>3}%  {bytes} of {total_bytes}, {eta} lef
 pub struct Copy {
     /// Keyed afresh, so no difference can hide twice.
     hasher: RandomState,
+    encoding: String,
+    tables: Vec<Table>,
     digests: Vec<Digest>,
 }
 
@@ -36,39 +38,69 @@ impl Digest {
     }
 }
 
-pub async fn copy(source: &Snapshot, target: &Server, jobs: usize) -> Result<Copy> {
-    let (hasher, bar) = (RandomState::new(), bar(&source.tables));
-    let pieces = source.tables.iter().enumerate().flat_map(|(index, table)| {
-        let conditions = conditions(table, source.scans_page_ranges);
+pub async fn copy(
+    source: &Snapshot,
+    tables: Vec<Table>,
+    target: &Server,
+    jobs: usize,
+) -> Result<Copy> {
+    let (hasher, bar, encoding) = (RandomState::new(), bar(&tables), source.encoding.clone());
+    let pieces = tables.iter().enumerate().flat_map(|(index, table)| {
+        let conditions = conditions(table, source.scans_page_ranges && table.is_safe_to_plan);
         let bytes = table.bytes / conditions.len() as u64;
         conditions.into_iter().map(move |condition| (index, table, condition, bytes))
     });
     let copy_piece = async |(index, table, condition, bytes): (usize, &Table, String, u64)| {
-        let reader = source.read(&copy_out(table, &condition))?;
         let columns =
             if table.columns.is_empty() { String::new() } else { format!("({})", table.columns) };
-        let mut writer = target.psql(&[&format!("COPY {} {columns} FROM STDIN", table.name)])?;
+        let read = match table.is_safe_to_plan {
+            true => copy_out(table, &table.columns, &condition, &encoding),
+            false => format!("COPY {} {columns} TO STDOUT ENCODING '{encoding}'", table.name),
+        };
+        let reader = source.read(table, &read)?;
+        let write = format!("COPY {} {columns} FROM STDIN ENCODING '{encoding}'", table.name);
+        let mut writer = if table.is_view {
+            // Nothing fills a view but its query, so it is a table for the length of this transaction.
+            let make = |kind| {
+                let name = literal(&table.name);
+                format!(
+                    "UPDATE pg_class SET relkind = '{kind}', relispopulated = true WHERE oid = {name}::regclass"
+                )
+            };
+            target.psql(&["BEGIN", &make('r'), &write, &make('m'), "COMMIT"])?
+        } else {
+            target.psql(&[&write])?
+        };
         let input = writer.stdin.take().expect("it is a pipe");
         let passed = tokio::spawn(pass(reader, input, hasher.clone(), bar.clone(), bytes)).await?;
         // When the writer refuses a row, all that the reader knows is that a pipe broke.
         let digest = finish(writer).await.and(passed);
-        anyhow::Ok((index, digest.with_context(|| format!("cannot copy {}", table.name))?))
+        let mut digest = digest.with_context(|| format!("cannot copy {}", table.name))?;
+        if checked_columns(table) != table.columns {
+            let reader =
+                source.read(table, &copy_out(table, &table.all_columns, &condition, &encoding))?;
+            let read = pass(reader, tokio::io::sink(), hasher.clone(), bar.clone(), 0);
+            digest =
+                tokio::spawn(read).await?.with_context(|| format!("cannot read {}", table.name))?;
+        }
+        anyhow::Ok((index, digest))
     };
-    let mut digests = vec![Digest::default(); source.tables.len()];
+    let mut digests = vec![Digest::default(); tables.len()];
     let mut copied = stream::iter(pieces).map(copy_piece).buffer_unordered(jobs);
     while let Some((index, digest)) = copied.try_next().await? {
         digests[index].add(digest);
     }
     drop(copied);
-    Ok(Copy { hasher, digests })
+    Ok(Copy { hasher, encoding, tables, digests })
 }
 
 impl Copy {
     /// Gives the number of rows, if each table has just those that were read from the source.
-    pub async fn check(&self, tables: &[Table], target: &Server, jobs: usize) -> Result<u64> {
-        let bar = bar(tables);
+    pub async fn check(&self, target: &Server, jobs: usize) -> Result<u64> {
+        let bar = bar(&self.tables);
         let check = async |(table, sent): (&Table, &Digest)| {
-            let reader = target.psql(&[&copy_out(table, "true")])?;
+            let reader =
+                target.psql(&[&copy_out(table, checked_columns(table), "true", &self.encoding)])?;
             let read =
                 pass(reader, tokio::io::sink(), self.hasher.clone(), bar.clone(), table.bytes);
             let found = tokio::spawn(read).await?;
@@ -82,7 +114,7 @@ impl Copy {
             );
             Ok(found.rows)
         };
-        let checked = stream::iter(tables.iter().zip(&self.digests)).map(check);
+        let checked = stream::iter(self.tables.iter().zip(&self.digests)).map(check);
         checked.buffer_unordered(jobs).try_fold(0, async |sum, rows| Ok(sum + rows)).await
     }
 }
@@ -98,8 +130,16 @@ fn conditions(table: &Table, scans_page_ranges: bool) -> Vec<String> {
     (0..count).map(condition).collect()
 }
 
-fn copy_out(table: &Table, condition: &str) -> String {
-    format!("COPY (SELECT {} FROM ONLY {} WHERE {condition}) TO STDOUT", table.columns, table.name)
+/// Generated columns are computed anew, and so may differ. Only a query can read them.
+fn checked_columns(table: &Table) -> &str {
+    if table.is_safe_to_plan { &table.all_columns } else { &table.columns }
+}
+
+fn copy_out(table: &Table, columns: &str, condition: &str, encoding: &str) -> String {
+    let name = &table.name;
+    format!(
+        "COPY (SELECT {columns} FROM ONLY {name} WHERE {condition}) TO STDOUT ENCODING '{encoding}'"
+    )
 }
 
 /// Passes the reader's lines on, and moves the bar by `bytes` in all.

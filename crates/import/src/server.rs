@@ -1,13 +1,18 @@
 //! Running PostgreSQL's client programs against one database.
 
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use node::postgres::Postgres;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::de::DeserializeOwned;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
 use url::Url;
 
@@ -16,7 +21,9 @@ const SESSION: &str = "SET TimeZone = UTC; SET DateStyle = ISO, MDY; SET Interva
     SET extra_float_digits = 3; SET bytea_output = hex; SET xmloption = content; \
     SET lc_monetary = 'C'; SET search_path = pg_catalog; SET row_security = off; \
     SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
-    SET default_transaction_read_only = off; SET client_min_messages = warning";
+    SET default_transaction_read_only = off; SET client_min_messages = warning; \
+    SET standard_conforming_strings = on; SET array_nulls = on; SET transform_null_equals = off; \
+    SET constraint_exclusion = off; SET quote_all_identifiers = off";
 
 #[derive(Clone)]
 pub struct Server {
@@ -24,7 +31,8 @@ pub struct Server {
     pub title: &'static str,
     /// Without the password, since anyone can read a process's arguments.
     url: Url,
-    password: Option<String>,
+    /// A password file without a name, which ends with this process.
+    password: Option<Arc<File>>,
     pub encoding: &'static str,
     programs: PathBuf,
 }
@@ -49,7 +57,7 @@ impl Server {
         Ok(Server {
             title,
             url,
-            password,
+            password: password.as_deref().map(password_file).transpose()?,
             encoding: "UTF8",
             programs: Postgres::find()?.program(""),
         })
@@ -69,7 +77,10 @@ impl Server {
         let mut command = Command::new(self.programs.join(program));
         command.args(["--no-password", "--dbname", self.url.as_str()]);
         command.env("PGCLIENTENCODING", self.encoding).env("PGCONNECT_TIMEOUT", "30");
-        command.envs(self.password.iter().map(|password| ("PGPASSWORD", password)));
+        if let Some(file) = &self.password {
+            let path = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
+            command.env_remove("PGPASSWORD").env("PGPASSFILE", path);
+        }
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.kill_on_drop(true);
         command
@@ -99,9 +110,32 @@ impl Server {
     }
 }
 
+fn password_file(password: &str) -> Result<Arc<File>> {
+    let mut file = tempfile::tempfile()?;
+    file.set_permissions(PermissionsExt::from_mode(0o600))?;
+    writeln!(file, "*:*:*:*:{}", password.replace('\\', "\\\\").replace(':', "\\:"))?;
+    Ok(Arc::new(file))
+}
+
 /// A statement that gives the query's rows as one line of JSON.
 pub fn as_json(query: &str) -> String {
     format!("SELECT coalesce(jsonb_agg(answer), '[]') FROM ({query}) answer;\n")
+}
+
+/// Runs a script that gives one line of JSON, in a session that stays open.
+pub async fn ask<Row: DeserializeOwned>(
+    mut psql: Child,
+    script: &str,
+) -> Result<(Child, Vec<Row>)> {
+    let mut line = String::new();
+    if psql.stdin.as_mut().expect("it is a pipe").write_all(script.as_bytes()).await.is_ok() {
+        BufReader::new(psql.stdout.as_mut().expect("it is a pipe")).read_line(&mut line).await?;
+    }
+    if line.is_empty() {
+        finish(psql).await.context("a session failed")?;
+        anyhow::bail!("a session gave no answer");
+    }
+    Ok((psql, serde_json::from_str(&line)?))
 }
 
 /// Waits for a program. Gives the rest of its output, or fails with its complaint.
@@ -116,19 +150,28 @@ pub fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
+pub fn literal(text: &str) -> String {
+    format!("E'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn a_password_stays_out_of_the_arguments() {
+    fn a_password_stays_out_of_the_arguments_and_the_environment() {
         for url in [
             "postgresql://ann:a%40b@host/db?sslmode=require",
             "postgresql://ann@host/db?password=a%40b&sslmode=require",
         ] {
             let server = Server::at(url, "it").unwrap();
             assert_eq!(server.url.as_str(), "postgresql://ann@host/db?sslmode=require");
-            assert_eq!(server.password.as_deref(), Some("a@b"));
+            let command = server.command("psql");
+            let mut variables = command.as_std().get_envs();
+            assert!(variables.any(|variable| variable == ("PGPASSWORD".as_ref(), None)));
+            let (_, file) =
+                command.as_std().get_envs().find(|(name, _)| *name == "PGPASSFILE").unwrap();
+            assert_eq!(std::fs::read_to_string(file.unwrap()).unwrap(), "*:*:*:*:a@b\n");
         }
     }
 }

@@ -4,11 +4,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Child;
 
-use crate::server::{Server, as_json, finish};
+use crate::Name;
+use crate::roles::IS_TRUSTED;
+use crate::server::{Server, as_json, ask, finish};
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
@@ -20,20 +20,32 @@ const TABLES: &str = "
                SELECT quote_ident(attname) FROM pg_attribute a
                WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
                  AND coalesce(to_jsonb(a) ->> 'attgenerated', '') = '' ORDER BY attnum), ', ') AS columns,
+           array_to_string(array(
+               SELECT quote_ident(attname) FROM pg_attribute
+               WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ', ') AS all_columns,
+           relkind = 'm' AS is_view,
+           c.oid NOT IN (
+               SELECT own.refobjid FROM pg_depend own JOIN pg_depend used USING (classid, objid)
+               LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (used.refclassid, used.refobjid)
+               LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (used.refclassid, used.refobjid)
+               JOIN pg_roles r ON r.oid IN (proowner, oprowner)
+               WHERE own.classid IN ('pg_class'::regclass, to_regclass('pg_statistic_ext'))
+                 AND own.refclassid = 'pg_class'::regclass AND own.deptype = 'a'
+                 AND NOT rolsuper AND rolname <> session_user) AS is_safe_to_plan,
            pg_table_size(c.oid) AS bytes,
            pg_relation_size(c.oid) / current_setting('block_size')::int AS pages
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE relkind = 'r' AND relpersistence <> 't' AND c.oid >= 16384 AND nspname <> 'information_schema'
+    WHERE relkind IN ('r', 'm') AND relispopulated AND relpersistence <> 't' AND c.oid >= 16384 AND nspname <> 'information_schema'
       AND NOT EXISTS (SELECT FROM pg_depend
                       WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
     ORDER BY bytes DESC";
 
 const FACTS: &str = "
     SELECT pg_export_snapshot() AS id, current_database() AS database,
-           getdatabaseencoding() = 'SQL_ASCII' AS has_no_encoding,
+           getdatabaseencoding() AS encoding,
            current_setting('server_version_num')::int >= 140000 AS scans_page_ranges";
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Table {
     /// Quoted where it must be, with its schema.
     pub name: String,
@@ -41,6 +53,12 @@ pub struct Table {
     pattern: String,
     /// Those that are stored as given, separated by commas.
     pub columns: String,
+    /// With the generated ones.
+    pub all_columns: String,
+    /// A materialized one, whose rows need not be those that its query would give now.
+    pub is_view: bool,
+    /// The planner may call what an index or a statistics object names, as whoever runs the query.
+    pub is_safe_to_plan: bool,
     pub bytes: u64,
     pub pages: u64,
 }
@@ -49,7 +67,7 @@ pub struct Table {
 struct Facts {
     id: String,
     database: String,
-    has_no_encoding: bool,
+    encoding: String,
     scans_page_ranges: bool,
 }
 
@@ -58,6 +76,8 @@ pub struct Snapshot {
     pub database: String,
     pub tables: Vec<Table>,
     pub scans_page_ranges: bool,
+    /// Rows stay in it, since a conversion may merge characters.
+    pub encoding: String,
     id: String,
     _holder: Child,
 }
@@ -68,8 +88,8 @@ impl Snapshot {
         // come first, which takes knowing the tables before.
         let known: Vec<Table> = server.query(TABLES).await?;
         let lock = |table: &Table| format!("LOCK ONLY {} IN ACCESS SHARE MODE;\n", table.name);
-        let script =
-            format!("{BEGIN};\n{}{}", String::from_iter(known.iter().map(lock)), as_json(FACTS));
+        let locks = String::from_iter(known.iter().filter(|table| !table.is_view).map(lock));
+        let script = format!("{BEGIN};\n{locks}{}", as_json(FACTS));
         let (holder, mut facts) = ask::<Facts>(server.psql(&[])?, &script).await?;
         let facts = facts.pop().context("the source did not describe itself")?;
         let (holder, tables) = ask::<Table>(holder, &as_json(TABLES)).await?;
@@ -77,22 +97,45 @@ impl Snapshot {
         if let Some(new) = tables.iter().find(|table| !locked.contains(&table.name)) {
             anyhow::bail!("{} was created just as the import began; try again", new.name);
         }
-        if facts.has_no_encoding {
+        if let Some(view) = tables.iter().find(|table| table.is_view && !table.is_safe_to_plan) {
+            anyhow::bail!(
+                "reading {} would run a function that one of its indexes or statistics names; \
+                 import as that function's owner, or drop them for now",
+                view.name
+            );
+        }
+        if let Some(domain) = server.query::<Name>(&unsafe_domains()).await?.first() {
+            anyhow::bail!(
+                "the domain {} belongs to an ordinary role, and its check calls a volatile function \
+                 that would run as the cluster's superuser; drop that check for now",
+                domain.name
+            );
+        }
+        if facts.encoding == "SQL_ASCII" {
             server.encoding = "SQL_ASCII";
         }
-        let Facts { id, database, scans_page_ranges, .. } = facts;
-        Ok(Snapshot { server, database, tables, scans_page_ranges, id, _holder: holder })
+        let Facts { id, database, scans_page_ranges, encoding } = facts;
+        Ok(Snapshot { server, database, tables, scans_page_ranges, encoding, id, _holder: holder })
     }
 
-    /// A session that runs one statement in the snapshot.
-    pub fn read(&self, statement: &str) -> Result<Child> {
-        self.server.psql(&[BEGIN, &format!("SET TRANSACTION SNAPSHOT '{}'", self.id), statement])
+    /// A session that runs one statement about a table in the snapshot.
+    ///
+    /// It must not queue for the table: whoever is ahead of it waits for the snapshot's holder, which
+    /// waits for it, in a circle that PostgreSQL cannot see.
+    pub fn read(&self, table: &Table, statement: &str) -> Result<Child> {
+        let mut enter =
+            format!("SET TRANSACTION SNAPSHOT '{}'; SET lock_timeout = '1min';", self.id);
+        if !table.is_view {
+            enter += &format!("LOCK ONLY {} IN ACCESS SHARE MODE NOWAIT", table.name);
+        }
+        self.server.psql(&[BEGIN, &enter, statement])
     }
 
     /// The schema, sequences' values, large objects and extensions' rows.
     pub async fn dump_all_but_rows(&self, file: &Path) -> Result<()> {
         let mut dump = self.server.command("pg_dump");
         dump.args(["--format=custom", "--no-publications", "--no-subscriptions"]);
+        dump.arg("--lock-wait-timeout=10s");
         dump.args(["--snapshot", &self.id, "--file"]).arg(file);
         dump.args(
             self.tables.iter().map(|table| format!("--exclude-table-data={}", table.pattern)),
@@ -100,22 +143,17 @@ impl Snapshot {
         let dump = dump.spawn().context("cannot run pg_dump")?;
         finish(dump).await.context("cannot read the source's schema").map(drop)
     }
-
-    /// Lets the source vacuum, and change its tables, again.
-    pub fn release(self) -> Vec<Table> {
-        self.tables
-    }
 }
 
-/// Runs a script that gives one line of JSON, in a session that stays open.
-async fn ask<Row: DeserializeOwned>(mut psql: Child, script: &str) -> Result<(Child, Vec<Row>)> {
-    let mut line = String::new();
-    if psql.stdin.as_mut().expect("it is a pipe").write_all(script.as_bytes()).await.is_ok() {
-        BufReader::new(psql.stdout.as_mut().expect("it is a pipe")).read_line(&mut line).await?;
-    }
-    if line.is_empty() {
-        finish(psql).await.context("the source failed")?;
-        anyhow::bail!("the source gave no answer");
-    }
-    Ok((psql, serde_json::from_str(&line)?))
+/// A domain checks the literals in a schema as whoever restores it. Users' functions then run as their
+/// owners, but PostgreSQL's own do not, and those that have an effect or read any table are these.
+fn unsafe_domains() -> String {
+    format!(
+        "SELECT t.oid::regtype AS name
+         FROM pg_constraint JOIN pg_type t ON t.oid = contypid JOIN pg_roles r ON r.oid = typowner,
+              regexp_matches(conbin::text, ':(?:op)?funcid (\\d+)', 'g') called
+              JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_roles author ON author.oid = proowner
+         WHERE NOT {IS_TRUSTED} AND author.rolsuper AND p.oid <> 'clock_timestamp'::regproc
+           AND (provolatile = 'v' OR proname LIKE '%to\\_xml%')"
+    )
 }

@@ -6,13 +6,13 @@ use import::{Import, Imported};
 use node::Role;
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir};
-use crate::{interruption, output, progress, status, verify};
+use crate::{interruption, operator, output, progress, verify};
 
 #[derive(Args)]
 pub struct ImportOptions {
     /// The database to copy, on PostgreSQL 15 or older. PGPASSWORD or ~/.pgpass may give the password
     url: String,
-    /// An empty database of the cluster to fill [default: the one with the source's name]
+    /// An empty database of the cluster for the copy to replace [default: the one with the source's name]
     #[arg(long, value_name = "NAME")]
     database: Option<String>,
     /// How many connections to use on each side
@@ -25,7 +25,7 @@ pub async fn import(dir: &ClusterDir, options: ImportOptions) -> Result<()> {
     ensure_dir(&dir.scratch(), PASSABLE)?;
     let import = Import {
         source_url: &options.url,
-        cluster_url: &status::oltp_url(&cluster)?,
+        cluster_url: &operator::url(&operator::on_leader(&cluster).await?),
         database: options.database.as_deref(),
         jobs: options.jobs.into(),
         scratch: &dir.scratch(),

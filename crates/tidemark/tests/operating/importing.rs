@@ -2,7 +2,7 @@
 
 use node::genesis::{self, InitOptions};
 use testkit::stock::StockServer;
-use testkit::{Cluster, Ports, connect, postgres_program, psql, run};
+use testkit::{Cluster, Ports, connect, postgres_program, psql, run, wait_until};
 
 const PASSWORD: &str = "the-sources-password";
 
@@ -84,4 +84,135 @@ async fn an_import_that_fails_says_why_and_leaves_no_database() {
     psql(&source, &script).await;
     fails(&with_database(&source, "shop"), "cannot copy public.t: ERROR: new row").await;
     assert_eq!(cluster.psql("SELECT count(*) FROM pg_database WHERE datname = 'shop'").await, "0");
+}
+
+const DATABASES: &str =
+    "SELECT string_agg(datname, ' ' ORDER BY datname) FROM pg_database WHERE NOT datistemplate";
+
+/// An import of the source's `shop`, which has stopped at the first row of its table `first`. The
+/// check of that row waits for as long as the cluster has a role called `brake`.
+async fn halted_import(cluster: &Cluster, source: &str) -> tokio::process::Child {
+    cluster.psql("CREATE ROLE brake").await;
+    let mut import = cluster.command(&["import", "--jobs=1", &with_database(source, "shop")]);
+    let import = import.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let waits = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until("the import to halt", async || cluster.psql(waits).await == "1").await;
+    import
+}
+
+const HALTING_SHOP: &str = "CREATE DATABASE shop; \\connect shop
+    CREATE FUNCTION halt() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+        WHILE EXISTS (SELECT FROM pg_roles WHERE rolname = 'brake') LOOP PERFORM pg_sleep(0.05); END LOOP;
+        RETURN true; END $$;
+    CREATE TABLE first (n int CHECK (halt())); INSERT INTO first VALUES (1);
+    CREATE TABLE second (n int)";
+
+async fn complaint_of(import: tokio::process::Child) -> String {
+    let output = testkit::patiently("the import", import.wait_with_output()).await.unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test]
+async fn an_unfinished_import_is_out_of_sight_and_undoes_only_its_own_work() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, HALTING_SHOP).await;
+    let (shop, copy) = (with_database(&source, "shop"), with_database(&cluster.url(), "shop"));
+
+    // Somebody commits to a database of that name meanwhile: one that is new, and one that was empty.
+    for (before, meanwhile) in [("", "CREATE DATABASE shop"), ("CREATE DATABASE shop", "")] {
+        cluster.psql(before).await;
+        let import = halted_import(&cluster, &source).await;
+        cluster.psql(meanwhile).await;
+        psql(&copy, "CREATE TABLE mine AS SELECT 7 AS n").await;
+        cluster.psql("DROP ROLE brake").await;
+        complaint_of(import).await;
+        assert_eq!(psql(&copy, "TABLE mine").await, "7");
+        assert_eq!(cluster.psql(DATABASES).await, "postgres shop");
+        cluster.psql("DROP DATABASE shop WITH (FORCE)").await;
+    }
+
+    halted_import(&cluster, &source).await.kill().await.unwrap();
+    cluster.psql("DROP ROLE brake").await;
+    let sessions = "SELECT count(*) FROM pg_stat_activity WHERE datname LIKE 'tidemark%'";
+    wait_until("its sessions to end", async || cluster.psql(sessions).await == "0").await;
+    cluster.tidemark(&["import", &shop]).await;
+    assert_eq!(cluster.psql(DATABASES).await, "postgres shop");
+}
+
+#[tokio::test]
+async fn an_import_does_not_keep_the_sources_ddl_waiting_for_ever() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, HALTING_SHOP).await;
+    let (import, shop) = (halted_import(&cluster, &source).await, with_database(&source, "shop"));
+    let release = async {
+        let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        wait_until("the ALTER to wait", async || psql(&source, waiting).await == "1").await;
+        cluster.psql("DROP ROLE brake").await;
+        complaint_of(import).await
+    };
+    let (_, said) = tokio::join!(psql(&shop, "ALTER TABLE second ADD note text"), release);
+    assert!(said.contains("could not obtain lock"), "{said}");
+}
+
+#[tokio::test]
+async fn no_role_of_the_source_gains_by_an_import() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, include_str!("hostile_source.sql")).await;
+    cluster.psql("CREATE ROLE boss SUPERUSER").await;
+    let (shop, copy) = (with_database(&source, "shop"), with_database(&cluster.url(), "shop"));
+    psql(&source, "CREATE ROLE watched").await;
+    // The second time, the cluster has the roles already.
+    for _ in 0..2 {
+        cluster.psql("DROP DATABASE IF EXISTS shop WITH (FORCE)").await;
+        cluster.tidemark(&["import", &shop]).await;
+        let is_super = "SELECT rolsuper OR pg_has_role('u', 'boss', 'MEMBER') FROM pg_roles WHERE rolname = 'u'";
+        assert_eq!(cluster.psql(is_super).await, "f");
+    }
+    let settings = "SELECT rolconfig FROM pg_roles WHERE rolname = 'u'";
+    assert_eq!(psql(&copy, settings).await, psql(&source, settings).await);
+
+    cluster.psql("DROP DATABASE shop WITH (FORCE)").await;
+    psql(&shop, "SET ROLE u; CREATE DOMAIN sly AS int CHECK (lo_export(1, 'file') > 0)").await;
+    let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
+    assert!(said.contains("the domain public.sly"), "{said}");
+}
+
+#[tokio::test]
+async fn a_copy_answers_as_its_source_does() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let script = "
+        CREATE DATABASE ports TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'tr-TR';
+        CREATE DATABASE tokyo TEMPLATE template0 ENCODING 'EUC_JP' LOCALE 'C';
+        \\connect ports
+        CREATE TABLE port (name text PRIMARY KEY, code text GENERATED ALWAYS AS (upper(name)) STORED);
+        INSERT INTO port VALUES ('antwerp'), ('Busan');
+        CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM port;
+        CREATE MATERIALIZED VIEW keyed AS SELECT name, code FROM port GROUP BY name;
+        INSERT INTO port VALUES ('izmir'), ('Zeebrugge');
+        \\connect tokyo
+        CREATE TABLE sign AS SELECT convert_from(unnest(ARRAY['\\xadf0', '\\xa2e2']::bytea[]), 'EUC_JP') AS x";
+    psql(&source, script).await;
+
+    cluster.psql("ALTER DATABASE postgres SET work_mem = '7MB'").await;
+    let _idle = cluster.connect().await;
+    let ports = with_database(&source, "ports");
+    cluster.tidemark(&["import", &ports, "--database", "postgres"]).await;
+    let questions =
+        "SELECT * FROM port ORDER BY name; TABLE counted; SELECT * FROM keyed ORDER BY name";
+    let expected = psql(&ports, questions).await;
+    assert_eq!(psql(&cluster.url_of("query-1"), questions).await, expected);
+    cluster.failover().await;
+    assert_eq!(cluster.psql(questions).await, expected);
+    assert_eq!(cluster.psql("REFRESH MATERIALIZED VIEW counted; TABLE counted").await, "4");
+    assert_eq!(cluster.psql("SHOW work_mem").await, "7MB");
+
+    cluster.tidemark(&["import", &with_database(&source, "tokyo")]).await;
+    let distinct = "SELECT count(DISTINCT x) FROM sign";
+    assert_eq!(psql(&with_database(&cluster.url(), "tokyo"), distinct).await, "2");
+    assert_eq!(cluster.psql(DATABASES).await, "postgres tokyo");
 }

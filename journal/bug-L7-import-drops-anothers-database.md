@@ -1,0 +1,15 @@
+# L7: a failed import dropped a database that it had not made
+
+**How it showed.** A database of the same name appeared while the schema was dumped. The import failed to create it, and dropped
+it with its commits.
+
+**Cause.** The import took a name for its own before it had created anything under it.
+
+**Fix.** It fills a draft with a random name and a connection limit of 0, and renames that in one transaction once it is checked.
+A failure drops only the draft. An empty database of the name is renamed aside in the same transaction, looked at again when
+nobody can reach it any more, and dropped only if it is still empty.
+
+**Test.** `operating/importing`: `an_unfinished_import_is_out_of_sight_and_undoes_only_its_own_work`.
+
+**Cost.** Sessions in an empty database end when the copy replaces it. A database with functions, types or extensions no longer
+counts as empty.

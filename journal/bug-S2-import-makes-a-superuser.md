@@ -1,0 +1,18 @@
+# S2: `import` made an ordinary role of the source a superuser
+
+**How it showed.** A stored setting with a line break was run as SQL. A check, a domain or a generated column ran as the superuser
+too, while the schema and rows were loaded.
+
+**Cause.** pg_dumpall's script was filtered line by line; and all was restored by an unguarded superuser.
+
+**Fix.** Roles, memberships and settings are made into whole statements from the catalogs, quoted by the server. The sessions are
+guarded as in S1, and `COPY FROM` and `ADD CHECK` run as the table's owner. A domain that would call a volatile function of a
+superuser's is refused. An ordinary role of the source gains nothing from an administrator of the cluster who has its name. At the
+source, a table with a user's function in an index or a statistics object is read without the planner; one that is added during
+the import is not seen.
+
+**Test.** `operating/importing`: `no_role_of_the_source_gains_by_an_import`.
+
+**Cost.** Such a table is copied in one piece, without a comparison of its generated columns, and such a materialized view is
+refused. Security labels of roles and of the database are not copied. A membership between two roles that the cluster has already
+is left as it is.
