@@ -170,7 +170,7 @@ impl RowStore {
     async fn answer(&self, sample: &Sample) -> Result<Rows> {
         let server = primary::rows_at(&self.0.config, &self.0.scratch_dir, sample.position).await?;
         let answer = rows(
-            &Endpoint::new("row store", server.url(), Default::default())?.connect().await?,
+            &Endpoint::new("row store", server.url(), self.0.config.tls.clone())?.connect().await?,
             &sample.sql,
         )
         .await;

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use base::Lsn;
-use node::ClusterConfig;
 use node::postgres::Postgres;
+use node::{ClusterConfig, Secret};
 use pageclient::{Error, Hold, Holder, PageClient, ReadAt};
 use pgformat::boot::{BootState, Mode};
 use shim::Channel;
+use shim::pooling::GATEWAY_KEY_PURPOSE;
 
 use crate::directory::Directory;
 use crate::server::{self, Server, StartError};
@@ -39,17 +40,23 @@ pub async fn rows_at(cluster: &ClusterConfig, scratch_dir: &Path, position: Lsn)
     let (_hold, oldest) = (holder.lasting(position), holder.confirm().await);
     anyhow::ensure!(position >= oldest, Error::OutsideRetention { at: position, oldest });
     let standby = Standby::at(cluster, position).await?;
+    // The passwords of then may have been withdrawn. It takes only this one, which ends with it.
+    let (secret, mut login) = (Secret::generate(), cluster.postgres.clone());
+    login.password = secret.derive(GATEWAY_KEY_PURPOSE);
     let mut attempts_left = START_ATTEMPTS;
     loop {
         let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
-        let settings =
-            Settings::for_standby(&cluster.postgres, &address)?.with_gateway(&cluster.secret);
+        let mut settings =
+            Settings::for_standby(&cluster.postgres, &address)?.with_gateway(&secret);
+        if cluster.tls.is_required_at(&address) {
+            settings = settings.with_tls(&cluster.tls);
+        }
         let directory = standby.directory(scratch_dir, &settings).await?;
         let mut server = standby.spawn(directory, &settings, cluster.postgres.cache_bytes)?;
         attempts_left -= 1;
         match server.ready().await {
             Ok(()) => {
-                return Ok(RowsAt { server, url: cluster.postgres.url(&address), holder, _hold });
+                return Ok(RowsAt { server, url: login.url(&address), holder, _hold });
             }
             Err(StartError::Refused) if attempts_left > 0 => {}
             Err(error) => return Err(error.into()),

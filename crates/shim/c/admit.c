@@ -71,7 +71,10 @@ static bool gateway_proves_itself(void)
 /* Whoever has the key can be any role already. This lets an ordinary driver prove it. */
 static char *verifier_for(Port *port, const char **detail)
 {
-    if (gateway_key_bytes > 0 && port->application_name && strcmp(port->application_name, OPERATOR_APPLICATION) == 0)
+    bool is_operator = port->application_name && strcmp(port->application_name, OPERATOR_APPLICATION) == 0;
+
+    /* At an old position the roles' own passwords are old too. */
+    if (gateway_key_bytes > 0 && (is_operator || channel->read_only))
         return pg_be_scram_build_secret(pnstrdup((const char *) gateway_key, gateway_key_bytes));
     return get_role_password(port->user_name, detail);
 }

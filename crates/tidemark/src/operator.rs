@@ -32,13 +32,17 @@ pub const ROW_SESSION: &str = "-c lock_timeout=0 -c idle_session_timeout=0 \
     -c idle_in_transaction_session_timeout=0 -c local_preload_libraries= \
     -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed";
 
-/// For the server that `url` names. `options` are further settings, as `-c name=value`.
+/// For the node that `url` names. `options` are further settings, as `-c name=value`.
 pub fn config(cluster: &ClusterConfig, url: &str, options: &str) -> Result<Config> {
+    let mut config = with_password_in(url, options)?;
+    config.password(cluster.secret.derive(GATEWAY_KEY_PURPOSE).reveal());
+    Ok(config)
+}
+
+/// For the row store at an old position, which has a key of its own.
+pub fn with_password_in(url: &str, options: &str) -> Result<Config> {
     let mut config: Config = url.parse()?;
-    config
-        .password(cluster.secret.derive(GATEWAY_KEY_PURPOSE).reveal())
-        .application_name(OPERATOR_APPLICATION)
-        .options(format!("{SESSION} {options}"));
+    config.application_name(OPERATOR_APPLICATION).options(format!("{SESSION} {options}"));
     Ok(config)
 }
 

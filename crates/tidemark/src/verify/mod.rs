@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use base::Lsn;
 use feed::{FeedClient, ReadAt};
 use futures::future::join_all;
-use node::{ClusterConfig, Role, Tls};
+use node::{ClusterConfig, Role};
 use pgformat::view::Unsupported;
 use rows::{Database, TableKind};
 use tokio_postgres::{Client, Row};
@@ -224,8 +224,8 @@ impl Verification<'_> {
 
     async fn row_store(&self, database: &str) -> Result<Client> {
         let options = format!("{SESSION} {}", operator::ROW_SESSION);
-        let mut config = operator::config(self.cluster, self.rows_url, &options)?;
-        let client = operator::connect(config.dbname(database), &Tls::default()).await;
+        let mut config = operator::with_password_in(self.rows_url, &options)?;
+        let client = operator::connect(config.dbname(database), &self.cluster.tls).await;
         client.with_context(|| format!("cannot connect to {database} in the row store"))
     }
 

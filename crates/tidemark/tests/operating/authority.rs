@@ -91,3 +91,23 @@ async fn down_leaves_a_program_that_only_looks_like_a_node() {
     let _ = cluster.try_tidemark(&["down"]).await;
     assert!(stranger.wait_with_output().unwrap().status.success());
 }
+
+#[tokio::test]
+async fn an_old_position_takes_no_old_password() {
+    let cluster = Cluster::start_with(&["--tls-on-loopback"]).await;
+    cluster
+        .psql("CREATE ROLE former SUPERUSER LOGIN PASSWORD 'old'; CREATE TABLE t AS SELECT 1 AS n")
+        .await;
+    let position = cluster.position().await;
+    cluster.psql("DROP ROLE former").await;
+    let rows = cluster.rows_at(position).await;
+    assert_eq!(rows.psql("TABLE t").await, "1");
+    let former = format!("postgresql://former:old@{}", rows.url.split_once('@').unwrap().1);
+    let plain = format!("{}?sslmode=disable", rows.url);
+    for (url, why) in [(former, "password authentication failed"), (plain, "no encryption")] {
+        let mut psql = testkit::postgres_program("psql");
+        let said = testkit::try_run(psql.args(["--command=SELECT", &url])).await.unwrap_err();
+        assert!(said.contains(why), "{said}");
+    }
+    cluster.tidemark(&["verify"]).await;
+}
