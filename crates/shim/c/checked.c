@@ -2,11 +2,16 @@
  * Checksums for PostgreSQL's own files: commit status, multixacts, temporary files and the rest.
  *
  * Each has a file of sums, one for each block, that is named after its inode and so follows it
- * through a rename. PostgreSQL never reads a block while it is written, so there is no lock here.
+ * through a rename.
+ *
+ * A block and its sum change in two steps, and some readers take none of PostgreSQL's locks, such as
+ * pg_prewarm and pg_read_binary_file. So writers share a lock on the sums, and a reader that finds a
+ * mismatch looks again with that lock to itself.
  */
 #include "shim.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include "port/pg_crc32c.h"
@@ -42,6 +47,30 @@ static ssize_t read_block(int fd, int sums, char *block, off_t offset)
     return sum == sum_of(block, length) ? length : fail(EIO);
 }
 
+static int lock(int sums, int mode)
+{
+    while (flock(sums, mode) < 0)
+        if (errno != EINTR)
+            return -1;
+    return 0;
+}
+
+static ssize_t unlock(int sums, ssize_t result)
+{
+    int error = errno;
+
+    flock(sums, LOCK_UN);
+    errno = error;
+    return result;
+}
+
+static ssize_t read_settled_block(int fd, int sums, char *block, off_t offset)
+{
+    ssize_t length = read_block(fd, sums, block, offset);
+
+    return length >= 0 || lock(sums, LOCK_EX) < 0 ? length : unlock(sums, read_block(fd, sums, block, offset));
+}
+
 static bool write_sum(int sums, char *block, size_t length, off_t offset)
 {
     pg_crc32c sum = sum_of(block, length);
@@ -70,8 +99,7 @@ int checked_open_sums(int fd, int flags)
     if (fstat(fd, &file) < 0)
         return -1;
     sums_path(path, &file);
-    return openat(DIRECTORY_FD, path, O_RDWR | O_CREAT | O_CLOEXEC | (flags & (O_TRUNC | O_EXCL) ? O_TRUNC : 0),
-                  S_IRUSR | S_IWUSR);
+    return openat(DIRECTORY_FD, path, O_RDWR | O_CREAT | O_CLOEXEC | (flags & O_EXCL ? O_TRUNC : 0), S_IRUSR | S_IWUSR);
 }
 
 ssize_t checked_read(int fd, int sums, char *bytes, size_t length, off_t offset)
@@ -81,7 +109,7 @@ ssize_t checked_read(int fd, int sums, char *bytes, size_t length, off_t offset)
 
     while (done < length) {
         off_t skipped = (offset + done) % BLCKSZ;
-        ssize_t present = read_block(fd, sums, block.data, offset + done - skipped);
+        ssize_t present = read_settled_block(fd, sums, block.data, offset + done - skipped);
         size_t piece;
 
         if (present < 0)
@@ -95,7 +123,7 @@ ssize_t checked_read(int fd, int sums, char *bytes, size_t length, off_t offset)
     return done;
 }
 
-ssize_t checked_write(int fd, int sums, const char *bytes, size_t length, off_t offset)
+static ssize_t write_blocks(int fd, int sums, const char *bytes, size_t length, off_t offset)
 {
     PGAlignedBlock block;
 
@@ -105,17 +133,22 @@ ssize_t checked_write(int fd, int sums, const char *bytes, size_t length, off_t 
         piece = Min((size_t) (BLCKSZ - skipped), length - done);
         if (piece < BLCKSZ && read_block(fd, sums, block.data, offset + done - skipped) < 0)
             return -1;
+        /* Others change a free-space map's hints while it is written, so the copy is both summed and written. */
         memcpy(block.data + skipped, bytes + done, piece);
         errno = ENOSPC;
-        /* The sum goes first: another process may read a new block as soon as the file has grown. */
         if (!write_sum(sums, block.data, BLCKSZ, offset + done) ||
-            REAL(pwrite)(fd, bytes + done, piece, offset + done) != (ssize_t) piece)
+            REAL(pwrite)(fd, block.data + skipped, piece, offset + done) != (ssize_t) piece)
             return -1;
     }
     return length;
 }
 
-int checked_truncate(int fd, int sums, off_t size)
+ssize_t checked_write(int fd, int sums, const char *bytes, size_t length, off_t offset)
+{
+    return lock(sums, LOCK_SH) < 0 ? -1 : unlock(sums, write_blocks(fd, sums, bytes, length, offset));
+}
+
+static int truncate_blocks(int fd, int sums, off_t size)
 {
     PGAlignedBlock block;
     off_t kept = size % BLCKSZ;
@@ -125,6 +158,11 @@ int checked_truncate(int fd, int sums, off_t size)
     return REAL(ftruncate)(fd, size) < 0 ? -1 : REAL(ftruncate)(sums, sum_offset(size + BLCKSZ - 1));
 }
 
+int checked_truncate(int fd, int sums, off_t size)
+{
+    return lock(sums, LOCK_SH) < 0 ? -1 : unlock(sums, truncate_blocks(fd, sums, size));
+}
+
 /* For a file that is read through the C library's streams, which bypass the shim. */
 bool checked_is_intact(int fd, int sums)
 {
@@ -132,7 +170,7 @@ bool checked_is_intact(int fd, int sums)
     ssize_t length = BLCKSZ;
 
     for (off_t offset = 0; length > 0; offset += BLCKSZ)
-        length = read_block(fd, sums, block.data, offset);
+        length = read_settled_block(fd, sums, block.data, offset);
     return length == 0;
 }
 

@@ -57,12 +57,19 @@ static int open_log_segment(const char *path, int flags)
 /* Also for reading, since the sum of a block that is partly written needs the rest of it. */
 static int open_checked(const char *path, int flags, mode_t mode, int *sums)
 {
-    for (;;) {
+    /* A file is emptied only together with its sums. */
+    bool empties = flags & O_TRUNC;
+
+    for (flags &= ~O_TRUNC;;) {
         int fd = REAL(open)(path, flags & O_WRONLY ? (flags & ~O_ACCMODE) | O_RDWR : flags, mode);
 
         if (fd < 0)
             return -1;
         *sums = checked_open_sums(fd, flags);
+        if (*sums >= 0 && empties && checked_truncate(fd, *sums, 0) < 0) {
+            REAL(close)(*sums);
+            *sums = -1;
+        }
         /* It may have been replaced just now, and have lost its sums. */
         if (*sums >= 0 && !checked_drop_if_unlinked(fd))
             return fd;

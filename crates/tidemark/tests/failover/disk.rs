@@ -1,10 +1,11 @@
 //! A primary's disk can change or refuse anything, and that costs a failover at most.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use testkit::{Cluster, NodeStatus, try_connect, wait_until};
+use testkit::{Cluster, NodeStatus, run, try_connect, wait_until};
+use tokio::process::Command;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
@@ -97,6 +98,49 @@ async fn damage_to_any_file_that_is_read_again_ends_the_incarnation() {
         cluster.psql(&commit).await;
     }
     assert_eq!(cluster.psql("SELECT sum(n) FROM late").await, "3");
+}
+
+/// Gives the statement that writes a free-space map's file, and one that reads it.
+async fn restless_writer(cluster: &Cluster, dir: &Path, changes_meanwhile: bool) -> [String; 2] {
+    fs::set_permissions(dir, PermissionsExt::from_mode(0o755)).unwrap();
+    let library = dir.join("restless.so");
+    let headers = format!("-I/usr/include/postgresql/{}/server", pgformat::MAJOR_VERSION);
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/restless_writer.c");
+    let options = ["-shared", "-fPIC", "-pthread", &headers, source, "-o"];
+    run(Command::new("cc").args(options).arg(&library)).await;
+    let function = "write_restlessly(text, bool) RETURNS int LANGUAGE c";
+    cluster.psql(&format!("CREATE FUNCTION {function} AS '{}'", library.display())).await;
+    let path = "'base/5/999999_fsm'";
+    [
+        format!("SELECT write_restlessly({path}, {changes_meanwhile})"),
+        format!(
+            "SELECT count(pg_read_binary_file({path}, 0, n, true)) FROM generate_series(1, 99) n"
+        ),
+    ]
+}
+
+#[tokio::test]
+async fn a_page_that_changes_while_it_is_written_is_not_taken_for_damage() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let [write, _] = restless_writer(&cluster, dir.path(), true).await;
+    assert_eq!(cluster.psql(&write).await, "0");
+}
+
+#[tokio::test]
+async fn a_file_that_is_read_while_it_is_written_is_not_taken_for_damage() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let [write, read] = restless_writer(&cluster, dir.path(), false).await;
+    let reader = cluster.connect().await;
+    let reading = async {
+        loop {
+            reader.batch_execute(&read).await.unwrap();
+        }
+    };
+    tokio::select! {
+        failures = cluster.psql(&write) => assert_eq!(failures, "0"),
+        () = reading => {}
+    }
+    reader.batch_execute(&read).await.unwrap();
 }
 
 #[tokio::test]
