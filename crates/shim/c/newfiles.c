@@ -6,9 +6,11 @@
  */
 #include "shim.h"
 
+#include "access/htup_details.h"
 #include "access/transam.h"
 #include "access/xact.h"
 #include "access/xloginsert.h"
+#include "commands/sequence.h"
 #include "common/hashfn.h"
 #include "storage/bufmgr.h"
 #include "storage/smgr.h"
@@ -68,6 +70,39 @@ static void log_if_left_out(Relation relation, PageKey key)
     UnlockReleaseBuffer(buffer);
 }
 
+/*
+ * A sequence's row says how many more values the log covers. PostgreSQL copies that count into a new
+ * file, whose record covers none. Nobody else uses the file before the commit, so it is put right then.
+ */
+static void log_sequence(Relation sequence)
+{
+    Buffer buffer = ReadBuffer(sequence, 0);
+    Page page = BufferGetPage(buffer);
+    xl_seq_rec record = {.node = sequence->rd_node};
+    ItemId item = PageGetItemId(page, FirstOffsetNumber);
+    HeapTupleHeader tuple;
+    Form_pg_sequence_data row;
+    XLogRecPtr end;
+
+    LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE);
+    tuple = (HeapTupleHeader) PageGetItem(page, item);
+    row = (Form_pg_sequence_data) ((char *) tuple + tuple->t_hoff);
+    /* The first value is always logged. */
+    if (row->is_called) {
+        START_CRIT_SECTION();
+        row->log_cnt = 0;
+        MarkBufferDirty(buffer);
+        XLogBeginInsert();
+        XLogRegisterBuffer(0, buffer, REGBUF_WILL_INIT);
+        XLogRegisterData((char *) &record, sizeof(record));
+        XLogRegisterData((char *) tuple, ItemIdGetLength(item));
+        end = XLogInsert(RM_SEQ_ID, XLOG_SEQ_LOG);
+        PageSetLSN(page, end);
+        END_CRIT_SECTION();
+    }
+    UnlockReleaseBuffer(buffer);
+}
+
 static void log_what_was_left_out(PageKey key)
 {
     Oid oid = key.database == MyDatabaseId ? RelidByRelfilenode(InvalidOid, key.number) : InvalidOid;
@@ -76,6 +111,8 @@ static void log_what_was_left_out(PageKey key)
     /* It has been dropped or replaced again. */
     if (relation == NULL)
         return;
+    if (relation->rd_rel->relkind == RELKIND_SEQUENCE && RelationNeedsWAL(relation))
+        log_sequence(relation);
     if (relation->rd_rel->relam >= FirstNormalObjectId && (key.fork == INIT_FORKNUM || RelationNeedsWAL(relation))) {
         BlockNumber blocks = smgrnblocks(RelationGetSmgr(relation), key.fork);
 

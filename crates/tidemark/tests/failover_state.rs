@@ -170,6 +170,34 @@ async fn sequences_never_repeat_a_value_that_a_client_saw() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_sequence_that_got_a_new_file_does_not_repeat_a_value() -> Result<()> {
+    let cluster = Cluster::start().await;
+    let draw = "INSERT INTO t SELECT FROM generate_series(1, 10)";
+    let start = "ALTER SEQUENCE t_id_seq START 5";
+    let changes = [
+        ("UNLOGGED", "ALTER TABLE t SET LOGGED".to_owned()),
+        ("", "ALTER SEQUENCE t_id_seq SET UNLOGGED; ALTER SEQUENCE t_id_seq SET LOGGED".to_owned()),
+        ("", "ALTER TABLE t ALTER id SET START 5".to_owned()),
+        ("", format!("BEGIN; {start}; {draw}; SAVEPOINT s; {start}; ROLLBACK TO s; COMMIT")),
+        ("", format!("BEGIN; {start}; {draw}; PREPARE TRANSACTION 'p'; COMMIT PREPARED 'p'")),
+    ];
+    for (number, (kind, change)) in changes.iter().enumerate() {
+        let script = format!(
+            "CREATE SCHEMA s{number}; SET search_path = s{number};
+             CREATE {kind} TABLE t (id bigint GENERATED ALWAYS AS IDENTITY);
+             INSERT INTO t SELECT FROM generate_series(1, 100); {change}; {draw}"
+        );
+        cluster.psql(&script).await;
+    }
+    cluster.failover().await;
+    for (number, (_, change)) in changes.iter().enumerate() {
+        let is_new = format!("SELECT nextval('s{number}.t_id_seq') > max(id) FROM s{number}.t");
+        assert_eq!(cluster.psql(&is_new).await, "t", "{change}");
+    }
+    check_against_stock_recovery(&cluster).await
+}
+
+#[tokio::test]
 async fn databases_are_copied_and_dropped() -> Result<()> {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE DATABASE model").await;
