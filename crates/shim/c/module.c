@@ -65,6 +65,7 @@ void _PG_init(void)
     pins_init();
     commands_init();
     newfiles_init();
+    rewrites_init();
     hooks_init();
     rations_init();
     pacing_init();

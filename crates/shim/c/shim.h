@@ -209,6 +209,10 @@ void session_note_function(Oid function);
 void session_note_utility(struct Node *statement);
 void session_note_utility_end(void);
 
+/* rewrites.c */
+void rewrites_init(void);
+void rewrites_note_utility(struct Node *statement);
+
 /* sequences.c */
 void sequences_discard(void);
 

@@ -1,6 +1,6 @@
 //! What safety rests on cannot be changed, and what could not survive a failover is not accepted.
 
-use testkit::{Cluster, try_connect};
+use testkit::{Cluster, try_connect, wait_until};
 use tokio_postgres::error::SqlState;
 
 #[tokio::test]
@@ -101,4 +101,49 @@ async fn the_row_store_at_a_position_is_read_only() {
         client.batch_execute(statement).await.expect_err(statement);
     }
     assert_eq!(rows.psql("SELECT n FROM t").await, "1");
+}
+
+#[tokio::test]
+async fn a_rewrite_never_loses_a_row_whose_update_was_rolled_back() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n; CREATE INDEX by_n ON t (n)").await;
+    let (migration, admin) = (cluster.connect().await, cluster.connect().await);
+    let is_refused = |outcome: Result<(), tokio_postgres::Error>| {
+        outcome.is_err_and(|error| error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE))
+    };
+
+    // An open transaction alone is in nobody's way.
+    migration.batch_execute("BEGIN; ALTER TABLE t ADD b int").await.unwrap();
+    admin.batch_execute("VACUUM FULL pg_class, pg_attribute").await.unwrap();
+    migration.batch_execute("SAVEPOINT s; ALTER TABLE t ADD c int; ROLLBACK TO s").await.unwrap();
+    for rewrite in ["VACUUM FULL pg_class", "CLUSTER pg_class USING pg_class_oid_index"] {
+        assert!(is_refused(admin.batch_execute(rewrite).await), "{rewrite}");
+    }
+    migration.batch_execute("PREPARE TRANSACTION 'p'").await.unwrap();
+    assert!(is_refused(admin.batch_execute("VACUUM FULL pg_class").await));
+    cluster.psql("COMMIT PREPARED 'p'; VACUUM FULL pg_class").await;
+
+    let own = "BEGIN; INSERT INTO t VALUES (2); SAVEPOINT s; UPDATE t SET n = 3 WHERE n = 2;
+               ROLLBACK TO s; CLUSTER t USING by_n";
+    assert!(is_refused(migration.batch_execute(own).await));
+    migration.batch_execute("ROLLBACK TO s; COMMIT").await.unwrap();
+    assert_eq!(cluster.psql("CLUSTER t USING by_n; SELECT sum(n) FROM t").await, "3");
+
+    // The rewrite has begun, and waits for the catalog's TOAST table, when the rollback comes.
+    let grant = |what| format!("ALTER DEFAULT PRIVILEGES GRANT {what} ON TABLES TO PUBLIC");
+    cluster.psql(&grant("SELECT")).await;
+    migration.batch_execute(&format!("BEGIN; {}", grant("INSERT"))).await.unwrap();
+    let toast = "SELECT reltoastrelid::regclass FROM pg_class WHERE relname = 'pg_default_acl'";
+    let blocker = cluster.connect().await;
+    blocker.batch_execute(&format!("BEGIN; TABLE {}", cluster.psql(toast).await)).await.unwrap();
+    let roll_back = async {
+        let waits =
+            "SELECT count(*) FROM pg_locks WHERE NOT granted AND mode = 'AccessExclusiveLock'";
+        wait_until("the rewrite waits", async || cluster.psql(waits).await == "1").await;
+        migration.batch_execute("ROLLBACK").await.unwrap();
+        blocker.batch_execute("ROLLBACK").await.unwrap();
+    };
+    let (outcome, ()) = tokio::join!(admin.batch_execute("VACUUM FULL pg_default_acl"), roll_back);
+    assert!(is_refused(outcome));
+    assert_eq!(cluster.psql("VACUUM FULL; SELECT count(*) FROM pg_default_acl").await, "1");
 }

@@ -16,7 +16,6 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use testkit::{Cluster, PATIENCE, try_connect};
-use tokio::sync::{RwLock, RwLockReadGuard};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::{Client, Error};
@@ -38,8 +37,6 @@ struct Shared {
     successes: Mutex<BTreeMap<&'static str, usize>>,
     last_errors: Mutex<BTreeMap<&'static str, String>>,
     inside_transactions: Mutex<Vec<Lsn>>,
-    /// Shared by the statements that are running, or had by one that is marked `\solo`.
-    floor: RwLock<()>,
 }
 
 impl Churn {
@@ -51,8 +48,8 @@ impl Churn {
             let (symbol, text) = line.split_once(": ").expect("a rule");
             rules.entry(symbol).or_default().push(text);
         }
-        let (successes, last_errors, inside_transactions, floor) = Default::default();
-        let shared = Arc::new(Shared { rules, successes, last_errors, inside_transactions, floor });
+        let (successes, last_errors, inside_transactions) = Default::default();
+        let shared = Arc::new(Shared { rules, successes, last_errors, inside_transactions });
         let session = |_| run_session(cluster.url(), shared.clone());
         Churn { sessions: (0..sessions).map(session).collect(), shared }
     }
@@ -74,7 +71,6 @@ impl Churn {
 
     /// Gives positions at which a transaction had written and was still open.
     pub async fn stop(mut self) -> Vec<Lsn> {
-        let _no_solo = self.shared.floor.read().await;
         self.sessions.shutdown().await;
         std::mem::take(&mut self.shared.inside_transactions.lock().unwrap())
     }
@@ -83,8 +79,7 @@ impl Churn {
 async fn run_session(url: String, shared: Arc<Shared>) {
     loop {
         if let Ok(client) = try_connect(&url).await {
-            let mut session =
-                Session { client, shared: &shared, random: StdRng::from_os_rng(), floor: None };
+            let mut session = Session { client, shared: &shared, random: StdRng::from_os_rng() };
             let _ = session.client.batch_execute(SESSION_SETTINGS).await;
             while session.round().await.is_ok() {}
         }
@@ -96,30 +91,22 @@ struct Session<'a> {
     client: Client,
     shared: &'a Shared,
     random: StdRng,
-    /// Kept while a subtransaction may abort, and to the transaction's end once one has.
-    floor: Option<RwLockReadGuard<'a, ()>>,
 }
 
 impl Session<'_> {
     async fn round(&mut self) -> Result<(), Error> {
-        self.floor = None;
         if self.random.random_bool(0.3) {
             return self.attempt("alone").await.map(drop);
         }
-        self.execute("BEGIN").await?;
+        self.client.batch_execute("BEGIN").await?;
         for _ in 0..self.random.random_range(1..=5) {
             if self.random.random_bool(0.4) {
-                let has_rolled_back = self.floor.is_some();
-                if !has_rolled_back {
-                    self.floor = Some(self.shared.floor.read().await);
-                }
-                self.execute("SAVEPOINT s").await?;
+                self.client.batch_execute("SAVEPOINT s").await?;
                 let is_kept = self.attempt("step").await? && self.random.random_bool(0.6);
                 let end = if is_kept { "RELEASE s" } else { "ROLLBACK TO s" };
-                self.execute(end).await?;
-                self.floor.take_if(|_| is_kept && !has_rolled_back);
+                self.client.batch_execute(end).await?;
             } else if !self.attempt("step").await? {
-                return self.execute("ROLLBACK").await;
+                return self.client.batch_execute("ROLLBACK").await;
             }
         }
         let row = self.client.query_one("SELECT pg_current_wal_insert_lsn()::text", &[]).await?;
@@ -146,17 +133,7 @@ impl Session<'_> {
     }
 
     /// `COPY … FROM STDIN <<< a;b` copies two lines. `query \gexec` runs what the query gives.
-    /// During `statement \solo` the other sessions stand still. Their transactions stay open,
-    /// but for those that have rolled back to a savepoint, which end first.
     async fn execute(&self, statement: &str) -> Result<(), Error> {
-        if let Some(statement) = statement.strip_suffix(r"\solo") {
-            let _alone = self.shared.floor.write().await;
-            return self.client.batch_execute(statement).await;
-        }
-        let _among_others = match self.floor {
-            Some(_) => None,
-            None => Some(self.shared.floor.read().await),
-        };
         if let Some((statements, lines)) = statement.split_once(" <<< ") {
             let (before, copy) = statements.rsplit_once(';').unwrap_or(("", statements));
             self.client.batch_execute(before).await?;
