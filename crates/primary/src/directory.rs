@@ -49,6 +49,9 @@ impl Directory {
             let is_ignored = settings.ignore_stored && file.path == AUTO_CONF_PATH;
             self.write_file(&file.path, if is_ignored { &[] } else { &file.contents })?;
         }
+        if !settings.left_out.is_empty() {
+            self.write_file(shim::LEFT_OUT_FILE, &settings.left_out.concat())?;
+        }
         for (path, text) in settings.files() {
             self.write_file(path, text.as_bytes())?;
         }

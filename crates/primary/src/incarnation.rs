@@ -18,8 +18,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::directory::Directory;
 use crate::herald::Herald;
-use crate::server::{Server, StartError};
+use crate::rows_at::Standby;
+use crate::server::Server;
 use crate::settings::Settings;
+use crate::stored::{self, Trials};
 use crate::succession::Succession;
 use crate::throttle::Throttle;
 use crate::{metrics, pump};
@@ -47,8 +49,8 @@ pub struct Supervisor {
     herald: Herald,
     commit_thread: Handle,
     status: watch::Sender<Status>,
-    /// Set when PostgreSQL has refused to start with what ALTER SYSTEM had stored.
-    distrust_stored_settings: bool,
+    /// The last boot failed or left settings out, so the next tries what ALTER SYSTEM has stored first.
+    doubts_stored_settings: bool,
     boot_state_wait: Duration,
 }
 
@@ -82,7 +84,7 @@ impl Supervisor {
             herald: Herald::default(),
             commit_thread,
             status,
-            distrust_stored_settings: false,
+            doubts_stored_settings: false,
             boot_state_wait: BOOT_STATE_WAIT_MIN,
         })
     }
@@ -188,10 +190,17 @@ impl Supervisor {
         let mut settings = Settings::for_primary(&cluster.postgres, &self.config.me()?.address)?
             .with_tls(&cluster.tls)
             .with_gateway(&cluster.secret);
-        settings.ignore_stored = std::mem::take(&mut self.distrust_stored_settings);
-        let problem = settings.ignore_stored.then(|| {
-            "PostgreSQL did not start with the settings from ALTER SYSTEM, and runs without them".to_owned()
-        });
+        let stored = stored::lines(state.state.auto_conf());
+        let is_untried = !stored.is_empty() && !self.doubts_stored_settings;
+        if stored::are_all_ignored(cluster) {
+            settings.left_out = stored;
+        } else if !stored.is_empty() && self.doubts_stored_settings {
+            let (postgres, pages) = (Postgres::find()?, self.pages.clone());
+            let standby = Standby { postgres, pages, state, position: inherited.end };
+            let trials = Trials { config: &self.config, standby, settings: settings.for_trial() };
+            settings.left_out = trials.find_faulty().await;
+        }
+        let problem = stored::complaint(cluster, &settings.left_out);
         let directory = Directory::write(&self.config.dir, boot.directory, &settings).await?;
         // A page that the cache lacks is the same at every position since it was evicted. The upper
         // limit keeps a deposed primary from being handed its successor's pages.
@@ -211,11 +220,12 @@ impl Supervisor {
         let server = incarnation.server.insert(server);
         self.status.send_modify(|status| status.postmaster_pid = Some(server.pid()));
 
-        if let Err(error) = server.ready().await {
-            self.distrust_stored_settings =
-                matches!(error, StartError::Refused) && server.has_stored_settings();
-            return Err(error.into());
+        self.doubts_stored_settings = true;
+        server.ready().await?;
+        if is_untried && problem.is_none() {
+            stored::check_login(cluster, &self.config.me()?.address).await?;
         }
+        self.doubts_stored_settings = problem.is_some();
         incarnation.has_served = true;
         tracing::info!("leading, {:?} after the election", started.elapsed());
         metrics::BOOT_SECONDS.set(started.elapsed().as_secs_f64());

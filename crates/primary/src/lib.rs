@@ -12,6 +12,7 @@ mod pump;
 mod rows_at;
 mod server;
 mod settings;
+mod stored;
 mod succession;
 mod throttle;
 

@@ -115,11 +115,11 @@ impl Drop for PrivateRows {
 }
 
 /// What a boot at a position needs.
-struct Standby {
-    postgres: Postgres,
-    pages: PageClient,
-    state: BootState,
-    position: Lsn,
+pub(crate) struct Standby {
+    pub postgres: Postgres,
+    pub pages: PageClient,
+    pub state: BootState,
+    pub position: Lsn,
 }
 
 impl Standby {
@@ -131,12 +131,17 @@ impl Standby {
         Ok(Standby { postgres, pages, state, position })
     }
 
-    async fn directory(&self, parent: &Path, settings: &Settings) -> Result<Directory> {
+    pub async fn directory(&self, parent: &Path, settings: &Settings) -> Result<Directory> {
         let contents = self.state.boot(Mode::Standby, server::unix_seconds()).directory;
         Directory::write(parent, contents, settings).await
     }
 
-    fn spawn(&self, directory: Directory, settings: &Settings, cache_bytes: u64) -> Result<Server> {
+    pub fn spawn(
+        &self,
+        directory: Directory,
+        settings: &Settings,
+        cache_bytes: u64,
+    ) -> Result<Server> {
         let (channel, at) = (Channel::read_only(cache_bytes)?, ReadAt::exactly(self.position));
         Server::spawn(
             &self.postgres,

@@ -10,7 +10,6 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use node::postgres::Postgres;
 use pageclient::PageClient;
-use pgformat::directory::AUTO_CONF_PATH;
 use shim::{Channel, ShimDirectory};
 use tokio::net::UnixListener;
 use tokio::process::{Child, Command};
@@ -86,10 +85,6 @@ impl Server {
 
     pub fn pid(&self) -> u32 {
         self.pid.as_raw() as u32
-    }
-
-    pub fn has_stored_settings(&self) -> bool {
-        self.read(AUTO_CONF_PATH).lines().any(|line| !line.is_empty() && !line.starts_with('#'))
     }
 
     /// Returns once PostgreSQL accepts connections.

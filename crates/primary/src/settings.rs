@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use node::config::PostgresConfig;
 use node::{Secret, Tls};
 use shim::ShimDirectory;
@@ -89,6 +90,16 @@ const PRIVATE: &[(&str, &str)] = &[
     ("jit", "off"),
 ];
 
+const TRIAL: &[(&str, &str)] = &[
+    (LISTEN_ADDRESSES, ""),
+    (PORT, "5432"),
+    (SOCKET_DIRECTORIES, "/proc/self/cwd"),
+    ("hot_standby", "on"),
+    ("primary_conninfo", ""),
+    ("restore_command", ""),
+    ("promote_trigger_file", ""),
+];
+
 const ANYONE: &[&str] = &["host all all all"];
 const ENCRYPTED: &[&str] = &["hostssl all all all"];
 const ENCRYPTED_OR_LOCAL: &[&str] =
@@ -104,6 +115,8 @@ pub struct Settings {
     adjustable: Vec<(String, String)>,
     /// Leave out what ALTER SYSTEM has stored.
     pub ignore_stored: bool,
+    /// Lines that ALTER SYSTEM has stored, and that stay stored but take no effect.
+    pub left_out: Vec<Bytes>,
     /// The limit on each process's private memory.
     pub memory_bytes_max: Option<u64>,
     /// Who may connect, as the leading fields of the lines of `pg_hba.conf`.
@@ -150,6 +163,7 @@ impl Settings {
             pinned,
             adjustable: Vec::new(),
             ignore_stored: false,
+            left_out: Vec::new(),
             memory_bytes_max: None,
             admission: ANYONE,
             tls: Tls::default(),
@@ -186,6 +200,15 @@ impl Settings {
         settings.admission = OWN_SOCKET;
         PRIVATE.iter().for_each(|(name, value)| settings.set(name, value));
         Ok(settings)
+    }
+
+    /// The same settings, stored ones included, for a standby that listens only on a socket in its
+    /// own directory and calls nobody.
+    pub fn for_trial(&self) -> Settings {
+        let mut settings = Settings { admission: OWN_SOCKET, ..self.clone() };
+        settings.pinned.retain(|(name, _)| TRIAL.iter().all(|(own, _)| own != name));
+        settings.pinned.extend(TRIAL.iter().map(|&(name, value)| (name, value.to_owned())));
+        settings
     }
 
     /// Offers TLS with the endpoints' certificate, and insists on it where the gateway does.

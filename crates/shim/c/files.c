@@ -8,6 +8,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include "utils/guc.h"
+
 #define DESCRIPTORS_MAX 65536
 
 typedef struct {
@@ -132,11 +134,46 @@ int close(int fd)
     return REAL(close)(fd);
 }
 
+static bool has_line(FILE *file, const char *wanted)
+{
+    char *line = NULL;
+    size_t room = 0;
+    bool has = false;
+
+    for (rewind(file); !has && getline(&line, &room, file) > 0;)
+        has = strcmp(line, wanted) == 0;
+    free(line);
+    return has;
+}
+
+/* Takes `stored`, and gives its text with each line that the supervisor has left out blank. */
+static FILE *without_left_out(FILE *stored)
+{
+    FILE *left_out = fopen("/proc/self/fd/" CppAsString2(DIRECTORY_FD) "/" LEFT_OUT_FILE, "r"), *rest = NULL;
+    struct stat file;
+    char *line = NULL;
+    size_t room = 0;
+
+    if (left_out == NULL && errno == ENOENT)
+        return stored;
+    if (left_out != NULL && fstat(fileno(stored), &file) == 0 && (rest = fmemopen(NULL, file.st_size + 1, "w+")) != NULL) {
+        while (getline(&line, &room, stored) > 0)
+            fputs(has_line(left_out, line) ? "\n" : line, rest);
+        rewind(rest);
+    }
+    free(line);
+    if (left_out != NULL)
+        fclose(left_out);
+    fclose(stored);
+    return rest;
+}
+
 /* The real PG_VERSION names a version that no PostgreSQL accepts. */
 FILE *fopen(const char *path, const char *mode)
 {
     static char version[] = PG_MAJORVERSION "\n";
     int fd, sums;
+    FILE *stream;
 
     if (path[0] == '/' && strcmp(within_directory(path), "PG_VERSION") == 0)
         return fmemopen(version, strlen(version), "r");
@@ -148,7 +185,11 @@ FILE *fopen(const char *path, const char *mode)
         return NULL;
     insist(VITAL_FILE, checked_is_intact(fd, sums) ? 0 : -1);
     REAL(close)(sums);
-    return fdopen(fd, mode);
+    stream = fdopen(fd, mode);
+    /* ALTER SYSTEM edits the whole file, by a relative path. Settings are read by an absolute one. */
+    if (stream != NULL && path[0] == '/' && strcmp(within_directory(path), PG_AUTOCONF_FILENAME) == 0)
+        return without_left_out(stream);
+    return stream;
 }
 
 static PageKey page_at(PageKey first_page, off_t offset)

@@ -28,6 +28,7 @@ static const struct {
     {"global/pg_internal.init", VITAL_FILE},
     {"postgresql.conf", VITAL_FILE},
     {"postgresql.auto.conf", VITAL_FILE},
+    {LEFT_OUT_FILE, VITAL_FILE},
     {"pg_hba.conf", VITAL_FILE},
     {"pg_dynshmem/mmap.*", SHARED_MEMORY},
 };

@@ -21,6 +21,8 @@ pub const LIBRARY_FD: usize = 6;
 /// In the data directory.
 pub const PAGE_SOCKET: &str = "tidemark.pages";
 pub const CACHE_FILE: &str = "tidemark.cache";
+/// The lines of `postgresql.auto.conf` that stay in it, and are not to take effect.
+pub const LEFT_OUT_FILE: &str = "tidemark.left_out";
 pub const SUMS_DIRECTORY: &str = "tidemark.sums";
 
 /// A placeholder cannot be opened for reading, so a read that bypasses the shim fails.
@@ -208,6 +210,7 @@ pub fn c_header() -> String {
         LIBRARY_FD,
         PAGE_SOCKET,
         CACHE_FILE,
+        LEFT_OUT_FILE,
         SUMS_DIRECTORY,
         PLACEHOLDER_MODE,
         OPERATOR_APPLICATION,

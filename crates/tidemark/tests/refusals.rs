@@ -87,6 +87,53 @@ async fn a_stored_setting_that_postgresql_cannot_start_with_does_not_keep_the_cl
 }
 
 #[tokio::test]
+async fn only_the_stored_settings_that_keep_everybody_out_are_left_out_and_none_is_erased() {
+    let cluster = Cluster::start().await;
+    let script = r"
+        ALTER SYSTEM SET default_transaction_isolation = serializable;
+        ALTER SYSTEM SET max_files_per_process = 64;
+        ALTER SYSTEM SET session_preload_libraries = misspelt;
+        CREATE DATABASE old ENCODING LATIN1 LOCALE 'C' TEMPLATE template0;
+        \connect old
+        ALTER SYSTEM SET log_line_prefix = E'Z\xfcrich ';";
+    cluster.psql(script).await;
+    let left_out_after_failover = async || {
+        let leader = cluster.failover().await;
+        assert_eq!(cluster.psql("SHOW default_transaction_isolation").await, "serializable");
+        cluster.status_of(&leader.name).await.problem.unwrap_or_default()
+    };
+    let problem = left_out_after_failover().await;
+    assert!(problem.contains(": max_files_per_process, session_preload_libraries,"), "{problem}");
+
+    cluster.psql("ALTER SYSTEM RESET max_files_per_process").await;
+    let problem = left_out_after_failover().await;
+    assert!(problem.contains(": session_preload_libraries,"), "{problem}");
+
+    cluster.down().await;
+    cluster.up(&["--set", "tidemark.ignore_stored_settings=on"]).await;
+    assert_eq!(cluster.psql("SHOW default_transaction_isolation").await, "read committed");
+    cluster.psql("ALTER SYSTEM RESET session_preload_libraries").await;
+    cluster.down().await;
+    cluster.up(&["--set", "tidemark.ignore_stored_settings=off"]).await;
+    assert_eq!(cluster.psql("SHOW default_transaction_isolation").await, "serializable");
+}
+
+#[tokio::test]
+async fn a_start_that_fails_for_another_reason_costs_no_stored_setting() {
+    let cluster = Cluster::start().await;
+    cluster.psql("ALTER SYSTEM SET default_transaction_isolation = serializable").await;
+    let (old, config) = (cluster.leader().await, cluster.config());
+    let other = config.with_role(node::Role::Primary).find(|it| it.name != old.name).unwrap();
+    let squatter = std::net::TcpListener::bind(&other.address).unwrap();
+    cluster.kill(&old.name).await;
+    wait_until("a boot fails", async || cluster.log(&other.name).contains("refused to start"))
+        .await;
+    drop(squatter);
+    cluster.leader_after(&old).await;
+    assert_eq!(cluster.psql("SHOW default_transaction_isolation").await, "serializable");
+}
+
+#[tokio::test]
 async fn the_row_store_at_a_position_is_read_only() {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
