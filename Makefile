@@ -22,6 +22,25 @@ test: lint
 test-release: build
 	scripts/try-release
 
+# The scripts of the bugs that are still open, each of which is expected to fail. They need root.
+.PHONY: test-known-issues
+test-known-issues: build
+	@scripts/install-dependencies --faults
+	tests/bugs/expected-failures target/release/tidemark
+
+# The scripts of all bugs, mended or not, or of BUGS: BUGS="L1 W". They need root, and half an hour.
+.PHONY: test-bugs
+test-bugs: build
+	@scripts/install-dependencies --faults
+	tests/bugs/run target/release/tidemark $(BUGS)
+
+# Records what clients see while nodes fail under load, and judges it by tests/promises/PROMISES.md.
+# It needs root. ARGS picks the shape: ARGS="--shards 2 --retention 10 --disasters 2".
+.PHONY: check-promises
+check-promises: build
+	@scripts/install-dependencies --faults
+	tests/promises/check target/release/tidemark --seed $(SEED) --minutes $(MINUTES) $(ARGS)
+
 lint:
 	@scripts/install-dependencies --linters
 	cargo fmt --all --check
