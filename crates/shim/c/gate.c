@@ -8,6 +8,8 @@
 
 #include "access/xact.h"
 #include "access/xlog.h"
+#include "access/xlog_internal.h"
+#include "catalog/pg_control.h"
 #include "libpq/libpq-be.h"
 #include "libpq/pqsignal.h"
 #include "storage/lwlock.h"
@@ -90,6 +92,25 @@ void gate_note_sequence(void)
 }
 
 /*
+ * The next primary gives out again any id that the log lacks, and pg_xact_status would then answer for
+ * another transaction. The record is made by hand, since an error may interrupt the assembly of another.
+ */
+static void log_transaction_id(void)
+{
+    static TransactionId logged;
+    XLogRecord record = {.xl_tot_len = SizeOfXLogRecord, .xl_rmid = RM_XLOG_ID, .xl_info = XLOG_NOOP};
+    XLogRecData data = {.data = (char *) &record, .len = SizeOfXLogRecord};
+
+    record.xl_xid = GetTopTransactionIdIfAny();
+    if (!IsTransactionState() || !TransactionIdIsValid(record.xl_xid) || record.xl_xid == logged)
+        return;
+    INIT_CRC32C(record.xl_crc);
+    while (XLogInsertRecord(&data, InvalidXLogRecPtr, 0, 0, false) == InvalidXLogRecPtr)
+        ;
+    logged = record.xl_xid;
+}
+
+/*
  * A sequence's value is in use before its record is written, and that record may be another
  * transaction's. An identity column calls no function, but its row's record comes after it,
  * unless the value leaves in an error or a notice.
@@ -99,6 +120,7 @@ static void write_log_behind_values(void)
     /* Outside a critical section no lock of the log is held, and any other may be. */
     if (CritSectionCount > 0 || MyProc == NULL || !OidIsValid(MyDatabaseId))
         return;
+    log_transaction_id();
     if (used_sequence || CurrentMemoryContext == ErrorContext)
         ring_flush();
     else if (TransactionIdIsValid(GetTopTransactionIdIfAny()))

@@ -81,6 +81,24 @@ async fn open_transactions_vanish_and_their_ids_are_not_used_again() -> Result<(
 }
 
 #[tokio::test]
+async fn a_lost_transaction_whose_id_a_client_saw_is_never_called_committed() -> Result<()> {
+    let cluster = Cluster::start_with(&["--set", "autovacuum=off"]).await;
+    cluster.psql("CREATE TABLE t (n int)").await;
+    for way in
+        ["SELECT txid_current()", "INSERT INTO scratch VALUES (1) RETURNING xmin::text::int8"]
+    {
+        let open = cluster.connect().await;
+        open.batch_execute("CREATE TEMPORARY TABLE scratch (n int)").await?;
+        open.batch_execute("BEGIN").await?;
+        let id: i64 = open.query_one(way, &[]).await?.get(0);
+        cluster.failover().await;
+        cluster.psql(&"INSERT INTO t VALUES (1);".repeat(5)).await;
+        assert_eq!(cluster.psql(&format!("SELECT txid_status({id})")).await, "aborted", "{way}");
+    }
+    check_against_stock_recovery(&cluster).await
+}
+
+#[tokio::test]
 async fn foreign_keys_hold_through_multixacts() -> Result<()> {
     let cluster = Cluster::start().await;
     cluster
