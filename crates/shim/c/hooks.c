@@ -1,10 +1,12 @@
 /* PostgreSQL's hooks: every commit reaches the log, and what could not survive a failover is refused. */
 #include "shim.h"
 
+#include "access/htup_details.h"
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "access/xloginsert.h"
 #include "catalog/objectaccess.h"
+#include "catalog/pg_am.h"
 #include "catalog/pg_control.h"
 #include "commands/defrem.h"
 #include "nodes/makefuncs.h"
@@ -13,6 +15,9 @@
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
+#include "utils/rel.h"
+#include "utils/syscache.h"
+#include "utils/varlena.h"
 
 /* The pageservers know the record by this, and give the file to the next primary. */
 static const char AUTO_CONF_TAG[] = "tidemark.auto.conf";
@@ -26,6 +31,7 @@ static object_access_hook_type next_access_hook;
 static emit_log_hook_type next_log_hook;
 
 static bool is_preparing;
+static char *logging_methods;
 
 static void pg_attribute_noreturn() refuse(const char *what, const char *why)
 {
@@ -56,10 +62,42 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     }
 }
 
+static bool is_known_to_log(Form_pg_am method)
+{
+    List *names;
+    ListCell *cell;
+
+    if (method->amhandler < FirstNormalObjectId)
+        return true;
+    SplitIdentifierString(pstrdup(logging_methods), ',', &names);
+    foreach (cell, names)
+        if (strcmp(lfirst(cell), NameStr(method->amname)) == 0)
+            return true;
+    return false;
+}
+
+/* An unlogged relation too, since SET LOGGED does not come this way for its indexes. */
+static void check_access_method(Oid created)
+{
+    Relation relation = RelationIdGetRelation(created);
+    bool is_of_extension = relation->rd_rel->relam >= FirstNormalObjectId && !RelationUsesLocalBuffers(relation);
+    HeapTuple row = is_of_extension ? SearchSysCacheCopy1(AMOID, relation->rd_rel->relam) : NULL;
+    Form_pg_am method = row ? (Form_pg_am) GETSTRUCT(row) : NULL;
+
+    RelationClose(relation);
+    if (method != NULL && !is_known_to_log(method))
+        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+                errmsg("Tidemark does not know that the access method \"%s\" logs its changes", NameStr(method->amname)),
+                errdetail("What is not in the WAL is lost when a page leaves the cache, and at a failover."),
+                errhint("If it works on a standby, a superuser can add it to tidemark.logging_access_methods."));
+}
+
 static void on_object_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
 {
     if (next_access_hook)
         next_access_hook(access, class, object, part, argument);
+    if (access == OAT_POST_CREATE && class == RelationRelationId && part == 0)
+        check_access_method(object);
     if (access != OAT_FUNCTION_EXECUTE)
         return;
     session_note_function(object);
@@ -220,6 +258,9 @@ static void on_message(ErrorData *message)
 
 void hooks_init(void)
 {
+    DefineCustomStringVariable("tidemark.logging_access_methods", "Extensions' access methods that log all their changes.",
+                               NULL, &logging_methods, "bloom, rum, hnsw, ivfflat", PGC_SUSET, GUC_LIST_INPUT, NULL, NULL,
+                               NULL);
     RegisterXactCallback(on_transaction_event, NULL);
     next_utility_hook = ProcessUtility_hook;
     ProcessUtility_hook = on_utility;

@@ -4,6 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use testkit::{Cluster, run};
 use tokio::process::Command;
+use tokio_postgres::error::SqlState;
 
 use crate::{FILL, SUM, TINY};
 
@@ -25,6 +26,11 @@ async fn indexes_that_are_logged_late_or_never_are_whole() {
              AS OPERATOR 1 =, FUNCTION 1 hashint4(int);",
         library.display()
     );
+    let unknown = format!("{setup} CREATE TABLE t (b int); CREATE INDEX ON t USING careless (b)");
+    let refusal = cluster.connect().await.batch_execute(&unknown).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED), "{refusal:?}");
+    setup += "SET tidemark.logging_access_methods = rum, careless;";
+
     let fill = |table| {
         format!("INSERT INTO {table} SELECT n % 100, n % 50 FROM generate_series(1, 50000) n;")
     };
