@@ -1,6 +1,9 @@
 /* PostgreSQL's hooks: every commit reaches the log, and what could not survive a failover is refused. */
 #include "shim.h"
 
+#include <sys/mman.h>
+
+#include "access/detoast.h"
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "access/xlog.h"
@@ -14,6 +17,8 @@
 #include "storage/lwlock.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
+#include "utils/fmgrprotos.h"
+#include "utils/fmgrtab.h"
 #include "utils/guc.h"
 #include "utils/rel.h"
 #include "utils/syscache.h"
@@ -25,6 +30,9 @@ static const char AUTO_CONF_TAG[] = "tidemark.auto.conf";
 static const char NO_SERVER_FILES[] =
     "It would let data out before it is saved by a majority. Use the client's form, such as psql's \\copy.";
 static const char NO_REPLICATION[] = "The log is kept by the safekeepers and in the object store.";
+
+/* Each safekeeper and reader holds a record whole, and none takes one of 1 GB. */
+#define MESSAGE_MB_MAX 256
 
 static ProcessUtility_hook_type next_utility_hook;
 static object_access_hook_type next_access_hook;
@@ -124,6 +132,25 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
     case F_PG_PROMOTE:
         refuse("promotion", "The safekeepers choose the primary.");
     }
+}
+
+/* Text and bytea are stored alike, so this serves for both forms. */
+static Datum emit_bounded_message(PG_FUNCTION_ARGS)
+{
+    if (toast_raw_datum_size(PG_GETARG_DATUM(1)) + toast_raw_datum_size(PG_GETARG_DATUM(2)) > (Size) MESSAGE_MB_MAX << 20)
+        ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
+                errmsg("a logical message and its prefix can have at most %d MB", MESSAGE_MB_MAX));
+    return pg_logical_emit_message_bytea(fcinfo);
+}
+
+/* No hook sees the arguments of a built-in function. Every call finds it in this table, under whatever name. */
+static void replace_builtin(Oid function, PGFunction replacement)
+{
+    PGFunction *entry = (PGFunction *) &fmgr_builtins[fmgr_builtin_oid_index[function]].func;
+
+    if (mprotect((void *) TYPEALIGN_DOWN(getpagesize(), entry), getpagesize(), PROT_READ | PROT_WRITE) < 0)
+        elog(FATAL, "cannot replace the built-in function %u: %m", function);
+    *entry = replacement;
 }
 
 static bool creates_extension(Node *statement, const char *name)
@@ -261,6 +288,8 @@ void hooks_init(void)
     DefineCustomStringVariable("tidemark.logging_access_methods", "Extensions' access methods that log all their changes.",
                                NULL, &logging_methods, "bloom, rum, hnsw, ivfflat", PGC_SUSET, GUC_LIST_INPUT, NULL, NULL,
                                NULL);
+    replace_builtin(F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT, emit_bounded_message);
+    replace_builtin(F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA, emit_bounded_message);
     RegisterXactCallback(on_transaction_event, NULL);
     next_utility_hook = ProcessUtility_hook;
     ProcessUtility_hook = on_utility;

@@ -194,3 +194,16 @@ async fn a_rewrite_never_loses_a_row_whose_update_was_rolled_back() {
     assert!(is_refused(outcome));
     assert_eq!(cluster.psql("VACUUM FULL; SELECT count(*) FROM pg_default_acl").await, "1");
 }
+
+#[tokio::test]
+async fn a_message_that_is_too_long_for_the_log_fails_alone() {
+    let cluster = Cluster::start().await;
+    let client = cluster.connect().await;
+    let long = "repeat(repeat('x', 1024), 129 << 10)";
+    for content in [long, &format!("convert_to({long}, 'UTF8')")] {
+        let emit = format!("SELECT pg_logical_emit_message(false, {long}, {content})");
+        let error = client.batch_execute(&emit).await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED));
+    }
+    client.batch_execute("SELECT pg_logical_emit_message(true, 'a', 'b')").await.unwrap();
+}

@@ -1,0 +1,11 @@
+# C19: a superuser's message of over 1 GB ended the primary
+
+**How it showed.** `pg_logical_emit_message` wrote the record, the supervisor found its length impossible, and every session ended.
+
+**Cause.** PostgreSQL 15 has no bound on a record that it writes, and the hook that refuses the function to other roles sees no arguments.
+
+**Fix.** The shim puts its own function in PostgreSQL's table of built-in ones. It fails with 54000 beyond 256 MB, prefix included.
+
+**Test.** `refusals::a_message_that_is_too_long_for_the_log_fails_alone`.
+
+**Cost.** Messages between 256 MB and 1 GB are refused too. One page of that table stays writable.
