@@ -67,6 +67,7 @@ void _PG_init(void)
     newfiles_init();
     rewrites_init();
     hooks_init();
+    chains_init();
     rations_init();
     pacing_init();
     admit_init();

@@ -33,14 +33,6 @@ static const char *find_table_name(const char *name)
     return NULL;
 }
 
-/* PostgreSQL keeps a session's state in hash tables that are static, but that can be found by name. */
-HTAB *find_table(const char *name)
-{
-    const char *found = find_table_name(name);
-
-    return found ? (HTAB *) (found - table_name_offset) : NULL;
-}
-
 static void measure_table_name_offset(void)
 {
     HASHCTL shape = {.keysize = sizeof(int), .entrysize = sizeof(int)};
@@ -50,12 +42,21 @@ static void measure_table_name_offset(void)
     hash_destroy(sample);
 }
 
+/* PostgreSQL keeps a session's state in hash tables that are static, but that can be found by name. */
+HTAB *find_table(const char *name)
+{
+    const char *found = find_table_name(name);
+
+    if (table_name_offset == 0)
+        measure_table_name_offset();
+    return found ? (HTAB *) (found - table_name_offset) : NULL;
+}
+
 void session_begin(Opening opening, uint64 password_mark)
 {
     password = password_mark;
     opened = opening;
     is_shared = true;
-    measure_table_name_offset();
     portals = find_table("Portal hash");
     locks = find_table("LOCALLOCK hash");
     if (portals == NULL || locks == NULL)

@@ -196,6 +196,9 @@ void hooks_init(void);
 void operator_init(void);
 void confinement_init(void);
 
+/* chains.c */
+void chains_init(void);
+
 /* admit.c */
 void admit_init(void);
 

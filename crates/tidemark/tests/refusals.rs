@@ -207,3 +207,23 @@ async fn a_message_that_is_too_long_for_the_log_fails_alone() {
     }
     client.batch_execute("SELECT pg_logical_emit_message(true, 'a', 'b')").await.unwrap();
 }
+
+#[tokio::test]
+async fn prepared_statements_cannot_execute_each_other_in_a_circle_or_a_chain() {
+    let cluster = Cluster::start().await;
+    for url in [cluster.url(), cluster.url_of(&cluster.leader().await.name)] {
+        let client = testkit::connect(&url).await;
+        // The driver describes what it prepares, and numbers the names through the whole process.
+        client.batch_execute("PREPARE q AS SELECT 1").await.unwrap();
+        let link = client.prepare("EXECUTE q").await.unwrap();
+        assert_eq!(client.query_one(&link, &[]).await.unwrap().get::<_, i32>(0), 1);
+        let find = "SELECT name FROM pg_prepared_statements WHERE statement = 'EXECUTE q'";
+        let name: String = client.query_one(find, &[]).await.unwrap().get(0);
+        for way in ["", "EXPLAIN ANALYZE", "CREATE TABLE t AS"] {
+            let error = client.prepare(&format!("{way} EXECUTE {name}")).await.unwrap_err();
+            assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED), "{way}");
+        }
+        let error = client.prepare("EXECUTE itself").await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::INVALID_SQL_STATEMENT_NAME));
+    }
+}
