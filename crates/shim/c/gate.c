@@ -79,7 +79,8 @@ void exit_if_fenced(void)
  */
 void end_incarnation(const char *why)
 {
-    fprintf(stderr, "tidemark: this PostgreSQL must end: %s\n", why);
+    /* Not through stderr's stream, which says nothing while the disk is short. */
+    dprintf(STDERR_FILENO, "tidemark: this PostgreSQL must end: %s\n", why);
     channel->fenced = 1;
     say_farewell();
     raise(SIGKILL);

@@ -17,6 +17,7 @@
 #include "storage/proc.h"
 #include "storage/shmem.h"
 #include "utils/guc.h"
+#include "utils/memutils.h"
 
 #define MB ((uint64) 1 << 20)
 
@@ -33,6 +34,8 @@
 /* A lock takes this much in a prepared transaction's file. Other things take room too, hence a bound. */
 #define PREPARED_LOCK_BYTES 32
 #define PREPARED_LOCKS_MAX (4 << 20)
+
+#define NESTED_CONTEXTS_MAX 16
 
 static int disk_reserve_mb, memory_reserve_mb, process_memory_mb;
 static bool may_prepare;
@@ -181,6 +184,26 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
         growth_bytes = 0;
 }
 
+/*
+ * Out of memory, PostgreSQL prints its tree of memory contexts, indented, and cannot be interrupted.
+ * Each savepoint's is a child of the last one's, so n of them would take n squared bytes. Of one
+ * context's children it prints only a hundred. One that is moved up is at worst freed later.
+ */
+static void on_subtransaction_event(SubXactEvent event, SubTransactionId own pg_attribute_unused(),
+                                    SubTransactionId parent pg_attribute_unused(), void *unused pg_attribute_unused())
+{
+    if (event == SUBXACT_EVENT_START_SUB && GetCurrentTransactionNestLevel() % NESTED_CONTEXTS_MAX == 0)
+        MemoryContextSetParent(CurTransactionContext, TopTransactionContext);
+}
+
+/* That tree goes to the server's log through here, and past the hook for messages. */
+size_t fwrite(const void *items, size_t size, size_t count, FILE *stream)
+{
+    if (stream == stderr && MyBackendType == B_BACKEND && disk_is_short(1))
+        return count;
+    return REAL(fwrite)(items, size, count, stream);
+}
+
 static void raise_setting(const char *name, int value, long least)
 {
     if (value >= least)
@@ -235,6 +258,7 @@ void rations_init(void)
     DefineCustomBoolVariable("tidemark.prepare_transactions", "Lets roles that are no superusers prepare transactions.",
                              NULL, &may_prepare, false, PGC_SUSET, 0, NULL, NULL, NULL);
     RegisterXactCallback(on_transaction_event, NULL);
+    RegisterSubXactCallback(on_subtransaction_event, NULL);
     make_room_for_prepared();
     limit_process_memory();
 }

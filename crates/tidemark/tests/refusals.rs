@@ -227,3 +227,26 @@ async fn prepared_statements_cannot_execute_each_other_in_a_circle_or_a_chain() 
         assert_eq!(error.code(), Some(&SqlState::INVALID_SQL_STATEMENT_NAME));
     }
 }
+
+#[tokio::test]
+async fn savepoints_up_to_the_memory_limit_end_in_an_error_and_little_log() {
+    let cluster = Cluster::start_with(&["--set", "tidemark.process_memory_limit=128MB"]).await;
+    let leader = cluster.leader().await;
+    let run_out_of_memory = async || {
+        let (client, before) = (cluster.connect().await, cluster.log(&leader.name).len());
+        let savepoints = "SAVEPOINT s;".repeat(100);
+        let mut outcome = client.batch_execute("BEGIN").await;
+        while outcome.is_ok() {
+            outcome = client.batch_execute(&savepoints).await;
+        }
+        assert_eq!(outcome.unwrap_err().code(), Some(&SqlState::OUT_OF_MEMORY));
+        cluster.log(&leader.name).len() - before
+    };
+    assert!(run_out_of_memory().await < 1 << 20);
+
+    cluster
+        .psql("ALTER SYSTEM SET tidemark.disk_reserve = '1000TB'; SELECT pg_reload_conf()")
+        .await;
+    wait_until("nothing is logged", async || run_out_of_memory().await < 10_000).await;
+    assert_eq!(cluster.leader().await.name, leader.name);
+}
