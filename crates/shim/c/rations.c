@@ -13,6 +13,7 @@
 
 #include "access/twophase.h"
 #include "access/xact.h"
+#include "catalog/catalog.h"
 #include "storage/fd.h"
 #include "storage/proc.h"
 #include "storage/shmem.h"
@@ -158,6 +159,29 @@ void rations_watch(void)
         end_largest(private_bytes_of, LARGE_PROCESS_BYTES, "bytes of memory");
 }
 
+/* Only the strongest lock keeps readers out. */
+static bool shuts_a_catalog(void)
+{
+    bool shuts = false;
+
+    for (int partition = 0; partition < NUM_LOCK_PARTITIONS; partition++) {
+        SHM_QUEUE *head = &MyProc->myProcLocks[partition];
+
+        if (head->next == head)
+            continue;
+        LWLockAcquire(LockHashPartitionLockByIndex(partition), LW_SHARED);
+        for (SHM_QUEUE *link = head->next; link != head; link = link->next) {
+            PROCLOCK *held = (PROCLOCK *) ((char *) link - offsetof(PROCLOCK, procLink));
+            LOCKTAG *tag = &held->tag.myLock->tag;
+
+            shuts |= (held->holdMask & LOCKBIT_ON(AccessExclusiveLock)) && tag->locktag_type == LOCKTAG_RELATION &&
+                     IsCatalogRelationOid(tag->locktag_field2);
+        }
+        LWLockRelease(LockHashPartitionLockByIndex(partition));
+    }
+    return shuts;
+}
+
 /* A prepared transaction has no session to end, and outlives a failover. */
 static void check_before_preparing(void)
 {
@@ -166,6 +190,10 @@ static void check_before_preparing(void)
     if (!may_prepare && !superuser())
         ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE), errmsg("permission denied to prepare a transaction"),
                 errhint("A superuser can allow it with ALTER ROLE ... SET tidemark.prepare_transactions = on."));
+    if (shuts_a_catalog())
+        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+                errmsg("Tidemark does not support preparing a transaction that has locked a system catalog exclusively"),
+                errdetail("It could keep everybody from logging in to finish it, on every later primary too."));
     if (locks_in_table() <= lock_capacity() / 2)
         return;
     locks = locks_of(MyProc);

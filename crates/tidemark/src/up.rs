@@ -123,9 +123,10 @@ async fn await_answer(url: &str, tls: &Tls) {
     let query =
         async || node::sql::connect(&url.parse()?, tls).await?.batch_execute("SELECT").await;
     while let Err(error) = query().await {
-        // PostgreSQL's own verdict on a login, such as a password that its owner has changed,
-        // is an answer too.
-        if error.code().is_some_and(|code| matches!(&code.code()[..2], "28" | "3D")) {
+        // A verdict on the login or the query, such as on a password that its owner has changed or
+        // on a stored setting, is an answer too. These say that the endpoint cannot serve yet.
+        let not_yet = ["08", "57P", "58000", "58030", "XX"];
+        if error.code().is_some_and(|code| !not_yet.iter().any(|it| code.code().starts_with(it))) {
             return;
         }
         sleep(POLL_EVERY).await;

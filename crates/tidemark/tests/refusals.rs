@@ -66,6 +66,8 @@ async fn what_cannot_be_made_safe_is_refused() {
         "SELECT pg_backup_start('b')",
         "CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (connect = false)",
         "CREATE EXTENSION adminpack",
+        "BEGIN; LOCK pg_largeobject; PREPARE TRANSACTION 'table'",
+        "BEGIN; REINDEX INDEX pg_largeobject_loid_pn_index; PREPARE TRANSACTION 'index'",
     ] {
         let error = client.batch_execute(statement).await.expect_err(statement);
         assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED), "{statement}: {error:?}");
@@ -249,4 +251,18 @@ async fn savepoints_up_to_the_memory_limit_end_in_an_error_and_little_log() {
         .await;
     wait_until("nothing is logged", async || run_out_of_memory().await < 10_000).await;
     assert_eq!(cluster.leader().await.name, leader.name);
+}
+
+#[tokio::test]
+async fn a_cluster_comes_up_though_an_endpoint_refuses_the_superusers_query() {
+    let cluster = Cluster::start().await;
+    let elsewhere = format!("{}?dbname=template1", cluster.url());
+    for statement in [
+        "ALTER SYSTEM SET transform_null_equals = on",
+        "ALTER DATABASE postgres ALLOW_CONNECTIONS false",
+    ] {
+        testkit::psql(&elsewhere, statement).await;
+        cluster.down().await;
+        cluster.tidemark(&["up", "--detach"]).await;
+    }
 }
