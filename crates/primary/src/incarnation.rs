@@ -92,6 +92,7 @@ impl Supervisor {
     pub fn routes(&self) -> axum::Router {
         self.succession
             .routes()
+            .merge(crate::unlogged::routes(self.config.dir.clone()))
             .merge(self.herald.routes(self.config.cluster.epoch, self.commit_thread.clone()))
     }
 

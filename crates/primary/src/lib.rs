@@ -15,6 +15,7 @@ mod settings;
 mod stored;
 mod succession;
 mod throttle;
+mod unlogged;
 
 use anyhow::Result;
 use logclient::{Directory, signpost};
@@ -26,6 +27,7 @@ use incarnation::Supervisor;
 pub use rows_at::{PrivateRows, RowsAt, rows_at};
 pub use settings::check as check_settings;
 pub use succession::ask_for_handover;
+pub use unlogged::{UNLOGGED_ROWS_PATH, has_unlogged_rows};
 
 pub async fn run(config: NodeConfig) -> Result<()> {
     // Opened here, so that its work stays off the commit thread.

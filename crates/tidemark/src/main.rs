@@ -65,9 +65,11 @@ enum Command {
     Up(Box<UpOptions>),
     /// Stop every process of the cluster
     Down {
-        /// Do not first put the last of the log in the object store
+        /// Do not first put the last of the log in the object store, and discard unlogged tables' rows
         #[arg(long)]
         now: bool,
+        #[command(flatten)]
+        unlogged: maintenance::Unlogged,
     },
     /// Show the cluster's address and each node's state
     Status {
@@ -79,11 +81,19 @@ enum Command {
     #[command(subcommand)]
     Node(NodeCommand),
     /// Let a waiting primary take over. Sessions on the old one end
-    Handover(maintenance::ClusterOptions),
+    Handover {
+        #[command(flatten)]
+        options: maintenance::ClusterOptions,
+        #[command(flatten)]
+        unlogged: maintenance::Unlogged,
+    },
     /// Give the superuser the password in the cluster's configuration again
     ResetPassword(maintenance::ClusterOptions),
     /// Restart every node, one at a time, while the cluster runs
-    Restart,
+    Restart {
+        #[command(flatten)]
+        unlogged: maintenance::Unlogged,
+    },
     /// List, replace, add or remove safekeepers, while the cluster runs
     Safekeepers(safekeepers::Options),
     /// Wait until all that is committed is in the object store
@@ -147,7 +157,11 @@ enum NodeCommand {
     /// Start a node. A missing or empty directory is rebuilt from the others
     Start { name: String },
     /// Stop a node, even a paused one
-    Stop { name: String },
+    Stop {
+        name: String,
+        #[command(flatten)]
+        unlogged: maintenance::Unlogged,
+    },
 }
 
 #[derive(Args)]
@@ -213,13 +227,23 @@ async fn run(arguments: Arguments) -> Result<()> {
     let dir = || ClusterDir::at(&arguments.dir);
     match arguments.command {
         Command::Up(options) => up::up(&dir()?, &options).await,
-        Command::Down { now } => nodes::down(&dir()?, now).await,
+        Command::Down { now, unlogged } => {
+            if !now {
+                unlogged.check_stop(&dir()?, None).await?;
+            }
+            nodes::down(&dir()?, now).await
+        }
         Command::Status { json } => status::print(&dir()?, json).await,
         Command::Node(NodeCommand::Start { name }) => nodes::start(&dir()?, &name).await,
-        Command::Node(NodeCommand::Stop { name }) => nodes::stop(&dir()?, &name).await,
-        Command::Handover(options) => maintenance::handover(&dir()?, options).await,
+        Command::Node(NodeCommand::Stop { name, unlogged }) => {
+            unlogged.check_stop(&dir()?, Some(&name)).await?;
+            nodes::stop(&dir()?, &name).await
+        }
+        Command::Handover { options, unlogged } => {
+            maintenance::handover(&dir()?, options, unlogged).await
+        }
         Command::ResetPassword(options) => password::reset(&dir()?, options).await,
-        Command::Restart => maintenance::restart(&dir()?).await,
+        Command::Restart { unlogged } => maintenance::restart(&dir()?, unlogged).await,
         Command::Safekeepers(options) => safekeepers::run(&dir()?, options).await,
         Command::Checkpoint { compact } => positions::checkpoint(&dir()?, compact).await,
         Command::Restore(options) => restore::restore(&dir()?, options).await,

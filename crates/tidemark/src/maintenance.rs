@@ -14,6 +14,7 @@ use crate::nodes::{self, POLL_EVERY};
 use crate::{output, progress, status};
 
 const HANDOVER_WITHIN: Duration = Duration::from_secs(60);
+const UNLOGGED_ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
 /// How long a node that was restarted may get no further in catching up.
 const STALL_MAX: Duration = Duration::from_secs(120);
@@ -25,8 +26,61 @@ pub struct ClusterOptions {
     pub config: Option<PathBuf>,
 }
 
-pub async fn handover(dir: &ClusterDir, options: ClusterOptions) -> Result<()> {
-    output(hand_over(&dir.load_unless(options.config.as_deref())?).await?)
+#[derive(Args, Clone, Copy, Default)]
+pub struct Unlogged {
+    /// Go on although unlogged tables have rows, which end with the primary that leads
+    #[arg(long)]
+    discard_unlogged: bool,
+}
+
+impl Unlogged {
+    /// Fails if the leader has rows that would end with it. With a `name`, only if that node leads.
+    pub async fn check(
+        self,
+        dir: &ClusterDir,
+        cluster: &ClusterConfig,
+        name: Option<&str>,
+    ) -> Result<()> {
+        let is_meant = |member: &Member| name.is_none_or(|name| name == member.name);
+        if self.discard_unlogged || !cluster.with_role(Role::Primary).any(is_meant) {
+            return Ok(());
+        }
+        for (member, status) in ask_primaries(cluster).await {
+            let Some(pid) = status.postmaster_pid.filter(|_| is_meant(member)) else { continue };
+            let path = format!("{}/{pid}", primary::UNLOGGED_ROWS_PATH);
+            let request = node::admin::request(cluster, member, Default::default(), &path);
+            let answer = async {
+                request
+                    .timeout(UNLOGGED_ANSWER_WITHIN)
+                    .send()
+                    .await?
+                    .error_for_status()?
+                    .json()
+                    .await
+            };
+            // An older build has no such route.
+            let look = |_| primary::has_unlogged_rows(&dir.node_dir(&member.name), pid);
+            ensure!(
+                !answer.await.unwrap_or_else(look),
+                "unlogged tables have rows, which would end with {}; keep them with ALTER TABLE ... \
+                 SET LOGGED, empty them with TRUNCATE, or pass --discard-unlogged",
+                member.name
+            );
+        }
+        Ok(())
+    }
+
+    /// As [`Unlogged::check`]. A cluster whose file cannot be read can still be stopped.
+    pub async fn check_stop(self, dir: &ClusterDir, name: Option<&str>) -> Result<()> {
+        let Ok(cluster) = dir.load() else { return Ok(()) };
+        self.check(dir, &cluster, name).await
+    }
+}
+
+pub async fn handover(dir: &ClusterDir, options: ClusterOptions, unlogged: Unlogged) -> Result<()> {
+    let cluster = dir.load_unless(options.config.as_deref())?;
+    unlogged.check(dir, &cluster, None).await?;
+    output(hand_over(&cluster).await?)
 }
 
 pub async fn leader(cluster: &ClusterConfig) -> Result<&Member> {
@@ -81,8 +135,9 @@ fn leader_among<'a>(primaries: &[(&'a Member, Status)]) -> Option<(&'a Member, T
 }
 
 /// One node at a time, each with this program, so that it is also how a cluster is upgraded.
-pub async fn restart(dir: &ClusterDir) -> Result<()> {
+pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
     let cluster = dir.load()?;
+    unlogged.check(dir, &cluster, None).await?;
     let mut nodes: Vec<_> = cluster.members.iter().zip(status::ask_all(&cluster).await).collect();
     if let Some((member, _)) = nodes.iter().find(|(_, status)| status.state == State::Down) {
         bail!(
@@ -96,6 +151,7 @@ pub async fn restart(dir: &ClusterDir) -> Result<()> {
     // The leader is the last of the primaries, so one handover is enough.
     nodes.sort_by_key(|(member, status)| (member.role, status.state == State::Leading));
     for (member, _) in nodes {
+        unlogged.check(dir, &cluster, Some(&member.name)).await?;
         let primaries = ask_primaries(&cluster).await;
         if primaries.len() > 1
             && leader_among(&primaries).is_some_and(|it| it.0.name == member.name)

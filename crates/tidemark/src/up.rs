@@ -16,6 +16,7 @@ use quorum::Roster;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_dir::{ClusterDir, PASSABLE, ensure_dir, remove_dir};
+use crate::maintenance::Unlogged;
 use crate::nodes::{self, POLL_EVERY, Started};
 use crate::options::UpOptions;
 use crate::restore::voters;
@@ -50,8 +51,17 @@ pub async fn up(dir: &ClusterDir, options: &UpOptions) -> Result<()> {
         return Ok(());
     }
     progress("Interrupt this command to stop it.");
+    let told_to_stop = async {
+        interrupted.await;
+        let again = interruption()?;
+        if Unlogged::default().check_stop(dir, None).await.is_err() {
+            progress("Unlogged tables have rows. Interrupt again to discard them and stop.");
+            again.await;
+        }
+        anyhow::Ok(())
+    };
     tokio::select! {
-        () = interrupted => nodes::down(dir, false).await,
+        told = told_to_stop => told.and(nodes::down(dir, false).await),
         () = watch(dir, started) => Ok(()),
     }
 }

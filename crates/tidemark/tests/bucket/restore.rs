@@ -63,7 +63,7 @@ async fn after_a_clean_stop_the_bucket_alone_brings_back_the_same_database() {
     cluster.psql("UPDATE booking SET teu = teu WHERE id % 100 = 1").await;
     let (before, stopped_at) = (checksums(&cluster).await, cluster.position().await);
     cluster.tidemark(&["store-faults", "--latency", "2s..5s"]).await;
-    cluster.down().await;
+    cluster.tidemark(&["down", "--discard-unlogged"]).await;
     fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
 
     cluster.up(&["--store-latency", "2s..5s"]).await;

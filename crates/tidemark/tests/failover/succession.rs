@@ -122,3 +122,21 @@ async fn handovers_and_a_restart_of_every_node_lose_nothing() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_planned_stop_discards_no_unlogged_rows_unasked() {
+    let cluster = testkit::Cluster::start().await;
+    cluster.psql("CREATE UNLOGGED TABLE cart (id serial PRIMARY KEY)").await;
+    cluster.tidemark(&["handover"]).await;
+    cluster.psql("INSERT INTO cart DEFAULT VALUES").await;
+    let leader = cluster.leader().await;
+    for command in [&["handover"][..], &["restart"], &["down"], &["node", "stop", &leader.name]] {
+        let refusal = cluster.try_tidemark(command).await.unwrap_err();
+        assert!(refusal.contains("--discard-unlogged"), "{refusal}");
+    }
+    assert_eq!(cluster.psql("TABLE cart").await, "1");
+
+    cluster.tidemark(&["handover", "--discard-unlogged"]).await;
+    cluster.psql("INSERT INTO cart DEFAULT VALUES; TRUNCATE cart").await;
+    cluster.down().await;
+}
