@@ -192,6 +192,18 @@ mod tests {
     }
 
     #[test]
+    fn only_the_first_shard_says_how_far_the_log_is_in_the_store() {
+        let members = [0, 1].map(|shard| Member {
+            role: Role::Pageserver,
+            shard,
+            ..Member::safekeeper("pageserver", "", "")
+        });
+        let status = |at| Status { state: State::Up, archived: Some(Lsn(at)), ..Status::default() };
+        let survey = Survey::of(members.iter().zip([100, 200].map(status)).collect());
+        assert_eq!(survey.archived_lsn, Some(Lsn(100)));
+    }
+
+    #[test]
     fn lost_redundancy_is_told_from_an_outage() {
         assert_eq!(without(&[]), []);
         let warning = "safekeeper-2 is down. After one more failure, nothing can be committed.";

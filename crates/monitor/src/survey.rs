@@ -101,7 +101,9 @@ impl Survey {
                 ..status.clone()
             },
         };
-        let archived_lsn = statuses().filter_map(|status| status.archived).max();
+        // The other shards' manifests say nothing of the log.
+        let witnesses = answers.iter().filter(|(member, _)| member.shard == 0);
+        let archived_lsn = witnesses.filter_map(|(_, status)| status.archived).max();
         let columnar_lsn = statuses().filter_map(|status| status.columnar).max();
         let mut survey = Survey {
             term: statuses().filter_map(|status| status.term).max(),
