@@ -51,6 +51,16 @@ pub struct Lost {
     problem: &'static str,
 }
 
+/// Each answer was wrong in another way.
+const ERRATIC: &str = "damaged: its checksum is wrong, and it reads differently each time";
+
+impl Lost {
+    /// False if the bytes may only have been damaged on the way.
+    pub(crate) fn is_certain(&self) -> bool {
+        self.problem != ERRATIC
+    }
+}
+
 /// The store did not answer this time. Nothing is known to be wrong with the object.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -59,11 +69,12 @@ pub struct Unavailable(pub(crate) String);
 pub async fn fetch(store: &dyn ObjectStore, extent: &Extent) -> Result<Bytes> {
     let (path, lost) =
         (Path::from(&*extent.key), |problem| Lost { key: extent.key.clone(), problem });
+    let mut wrong = Vec::new();
     for _ in 0..FETCH_ATTEMPTS {
         METRICS.fetches.inc();
         match store.get_range(&path, extent.range()).await {
             Ok(contents) if extent.matches(&contents) => return Ok(contents),
-            Ok(_) => {}
+            Ok(contents) => wrong.push(crc32c::crc32c(&contents)),
             Err(object_store::Error::NotFound { .. }) => bail!(lost("missing")),
             Err(error) => {
                 let size = store.head(&path).await.map_or(u64::MAX, |object| object.size);
@@ -72,7 +83,8 @@ pub async fn fetch(store: &dyn ObjectStore, extent: &Extent) -> Result<Bytes> {
             }
         }
     }
-    bail!(lost("damaged: its checksum is wrong"))
+    wrong.dedup();
+    bail!(lost(if wrong.len() == 1 { "damaged: its checksum is wrong" } else { ERRATIC }))
 }
 
 /// Objects on their way to the bucket. Dropping it abandons them.

@@ -54,6 +54,10 @@ impl Lake {
 impl Kept {
     /// A name that is not understood is kept, as the head's is.
     pub fn includes(&self, key: &str) -> bool {
+        // Another cluster has its prefix below this one's.
+        if key.split('/').skip(1).any(|part| node::bucket::DIRECTORIES.contains(&part)) {
+            return true;
+        }
         let name = key.rsplit('/').next().unwrap_or(key);
         let number = name.split_once('-').filter(|(digits, _)| digits.len() == 16);
         let is_recent = match number.map(|(digits, _)| u64::from_str_radix(digits, 16)) {

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::bucket::RETRY_PAUSE;
 use crate::cut::Stamp;
 use crate::extent::Extent;
-use crate::sealed::{seal_root, unseal_root};
+use crate::sealed::{is_intact, seal_root, unseal_root};
 
-const KEY: &str = "lake/head";
+pub const KEY: &str = "lake/head";
 
 /// When the head lists this many cuts they move to a page of history, so that it stays small.
 pub const CUTS_PER_PAGE: usize = 256;
@@ -46,7 +46,23 @@ pub struct Entry {
     pub oldest_image: Lsn,
 }
 
+/// Bytes may be damaged on the way, so only the same wrong bytes so many times condemn the head.
+const READ_ATTEMPTS: usize = 3;
+
+/// Fails for a head that is as it was written, in a format that this version does not read.
+pub fn check_format(sealed: &[u8]) -> Result<()> {
+    if is_intact(sealed) {
+        unseal_root::<Head>(sealed).with_context(|| format!("cannot use {KEY}"))?;
+    }
+    Ok(())
+}
+
 impl Head {
+    /// Of two heads of one epoch, the later has the greater.
+    pub(crate) fn age(&self) -> (u64, u64, Option<Stamp>) {
+        (self.generation, self.claims, self.newest().map(|cut| cut.stamp))
+    }
+
     pub fn newest(&self) -> Option<&Entry> {
         self.recent.last()
     }
@@ -76,9 +92,44 @@ pub async fn newest_position(store: &dyn ObjectStore, epoch: Epoch) -> Result<Ls
     Ok(head.newest().filter(|_| head.epoch == epoch).map_or(Lsn::ZERO, |newest| newest.position))
 }
 
+/// The head is damaged, or gone after it had been seen. All that it said follows from the pages.
+#[derive(Debug, thiserror::Error)]
+#[error("{KEY} in the bucket is {}", if .0.is_some() { "damaged" } else { "missing" })]
+struct LostHead(Option<UpdateVersion>);
+
 impl StoredHead {
+    pub fn exists(&self) -> bool {
+        self.version.is_some()
+    }
+
+    /// For a writer: an empty head in place of one that is lost.
+    pub fn or_empty(read: Result<StoredHead>) -> Result<StoredHead> {
+        read.or_else(|error| {
+            Ok(StoredHead { version: error.downcast::<LostHead>()?.0, head: Arc::default() })
+        })
+    }
+
     /// The head as it is now. Nothing is downloaded if it is still this one.
     pub async fn refreshed(&self, store: &dyn ObjectStore) -> Result<StoredHead> {
+        let mut damaged = Vec::new();
+        while damaged.len() < READ_ATTEMPTS {
+            match self.read(store).await? {
+                Ok(found) => return Ok(found),
+                Err(answer) => damaged.push(answer),
+            }
+        }
+        damaged.dedup();
+        match &damaged[..] {
+            [(version, _)] => Err(LostHead(Some(version.clone())).into()),
+            _ => anyhow::bail!("cannot use {KEY}: its checksum is wrong"),
+        }
+    }
+
+    /// Gives the answer itself if its checksum is wrong.
+    async fn read(
+        &self,
+        store: &dyn ObjectStore,
+    ) -> Result<Result<StoredHead, (UpdateVersion, Bytes)>> {
         let if_none_match = self.version.as_ref().and_then(|version| version.e_tag.clone());
         let read = async {
             let options = GetOptions { if_none_match, ..GetOptions::default() };
@@ -87,12 +138,14 @@ impl StoredHead {
             Ok((UpdateVersion { e_tag, version }, found.bytes().await?))
         };
         match read.await {
+            Ok((version, bytes)) if !is_intact(&bytes) => Ok(Err((version, bytes))),
             Ok((version, bytes)) => {
                 let head = unseal_root(&bytes).with_context(|| format!("cannot use {KEY}"))?;
-                Ok(StoredHead { head: Arc::new(head), version: Some(version) })
+                Ok(Ok(StoredHead { head: Arc::new(head), version: Some(version) }))
             }
-            Err(object_store::Error::NotModified { .. }) => Ok(self.clone()),
-            Err(object_store::Error::NotFound { .. }) if self.version.is_none() => Ok(self.clone()),
+            Err(object_store::Error::NotModified { .. }) => Ok(Ok(self.clone())),
+            Err(object_store::Error::NotFound { .. }) if !self.exists() => Ok(Ok(self.clone())),
+            Err(object_store::Error::NotFound { .. }) => Err(LostHead(None).into()),
             Err(error) => Err(error).with_context(|| format!("cannot read {KEY} in the bucket")),
         }
     }
@@ -100,21 +153,30 @@ impl StoredHead {
     /// Puts `next` in place of this head. Gives what the bucket holds once the outcome is certain:
     /// `next`, or a head that someone else wrote.
     ///
-    /// An error may come after the write took effect, or before it does. So the same write is
-    /// repeated until this head is gone, after which no copy of it can succeed any more: no two
-    /// heads have the same bytes, and so none has this one's version.
+    /// An error may come after the write took effect, or before it does. So the write is repeated
+    /// until a later head is there, after which no copy of it can succeed any more: no two heads
+    /// have the same bytes, and so none has this one's version. This head may meanwhile have been
+    /// lost, or copied under another version, or have given way to an earlier one that was put back.
     pub async fn replace(&self, store: &dyn ObjectStore, next: Head) -> StoredHead {
-        let bytes = Bytes::from(seal_root(&next));
+        let (bytes, mut version) = (Bytes::from(seal_root(&next)), self.version.clone());
+        let is_no_later = |found: &Head| {
+            found.epoch == self.head.epoch
+                && found.origin.owner == self.head.origin.owner
+                && found.age() < self.head.age()
+                || [&*self.head, &Head::default()].contains(&found)
+        };
         loop {
-            let mode = self.version.clone().map_or(PutMode::Create, PutMode::Update);
+            let mode = version.clone().map_or(PutMode::Create, PutMode::Update);
             let error = match store.put_opts(&KEY.into(), bytes.clone().into(), mode.into()).await {
                 Ok(put) => return StoredHead { head: Arc::new(next), version: Some(put.into()) },
                 Err(error) => error,
             };
-            match self.refreshed(store).await {
-                Ok(found) if found.head != self.head => return found,
-                _ => tracing::warn!("cannot write {KEY} yet: {error}"),
+            match StoredHead::or_empty(self.refreshed(store).await) {
+                Ok(found) if is_no_later(&found.head) => version = found.version,
+                Ok(found) => return found,
+                Err(_) => {}
             }
+            tracing::warn!("cannot write {KEY} yet: {error}");
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }

@@ -32,7 +32,7 @@ pub use data_file::{ColumnChunk, FileReader, FileWriter, LiveRows, ROW_GROUP_ROW
 pub use digest::{Digest, StoredRows};
 pub use extent::Extent;
 pub use garbage::{DIRECTORY, Kept};
-pub use head::{Deposed, newest_position};
+pub use head::{Deposed, KEY as HEAD_KEY, check_format, newest_position};
 pub use iceberg::Warehouse;
 pub use publisher::{
     Draft, Lane, Mismatch, Publisher, StripeImage, TableWriter, Uploaded, Written, image_name,

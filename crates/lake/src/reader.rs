@@ -115,12 +115,12 @@ impl Lake {
     /// Answers may overtake each other, so the later of the two heads is kept, and given.
     pub(crate) fn note_head(&self, found: StoredHead) -> Result<StoredHead> {
         found.head.origin.check_owner("the lake", self.identity.owner)?;
-        self.identity.epoch.require("the lake", found.head.epoch)?;
-        let age = |it: &StoredHead| {
-            (it.head.generation, it.head.claims, it.head.newest().map(|cut| cut.stamp))
-        };
+        if found.exists() {
+            self.identity.epoch.require("the lake", found.head.epoch)?;
+        }
         let mut known = self.head.lock();
-        let later = known.take().filter(|known| age(known) > age(&found)).unwrap_or(found);
+        let later =
+            known.take().filter(|known| known.head.age() > found.head.age()).unwrap_or(found);
         Ok(known.insert(later).clone())
     }
 

@@ -18,7 +18,7 @@ pub async fn rewind(
     generation: u64,
     readable: RangeInclusive<Lsn>,
 ) -> Result<()> {
-    let mut stored = StoredHead::default().refreshed(store).await?;
+    let mut stored = StoredHead::or_empty(StoredHead::default().refreshed(store).await)?;
     loop {
         stored.head.origin.check_owner("the lake", owner)?;
         let head = rewound(store, &stored.head, &readable).await?;

@@ -11,9 +11,13 @@ use object_store::prefix::PrefixStore;
 use wire::Tls;
 
 use crate::config::StoreConfig;
+use crate::guarded::Guarded;
 
 /// The object that holds the database as it was created.
 pub const GENESIS: &str = "genesis";
+
+/// Below these, a cluster deletes what it does not need.
+pub const DIRECTORIES: [&str; 4] = ["epochs", "lake", "log", "pages"];
 
 /// The same as `object_store` gives a cloud.
 const REQUEST_WITHIN: Duration = Duration::from_secs(30);
@@ -34,7 +38,16 @@ impl HttpConnector for LocalConnector {
 /// The object that says where the safekeepers are, once they have been changed.
 pub const SAFEKEEPERS: &str = "safekeepers";
 
+/// Every request fails while the bucket is not the cluster's own: see [`crate::deed`].
 pub fn open(config: &StoreConfig) -> Result<Arc<dyn ObjectStore>> {
+    let store = open_unguarded(config)?;
+    Ok(match config.owner.filter(|_| config.local.is_none()) {
+        Some(owner) => Arc::new(Guarded::new(store, owner)),
+        None => store,
+    })
+}
+
+pub(crate) fn open_unguarded(config: &StoreConfig) -> Result<Arc<dyn ObjectStore>> {
     // The environment's credentials, endpoints and proxies are meant for a cloud.
     let mut builder = match config.local {
         Some(_) => AmazonS3Builder::new().with_http_connector(LocalConnector(config.tls.clone())),

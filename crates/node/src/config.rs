@@ -212,6 +212,9 @@ pub struct StoreConfig {
     /// The cluster's own, copied on loading: the local store is known by its certificates.
     #[serde(skip)]
     pub tls: Tls,
+    /// Copied on loading too. The bucket is used only while it is this cluster's.
+    #[serde(skip)]
+    pub owner: Option<Owner>,
     /// Present if a member of the cluster serves this bucket.
     pub local: Option<LocalStoreConfig>,
 }
@@ -290,7 +293,7 @@ impl NodeConfig {
         // The parser's full message quotes the line, which may hold a secret.
         let mut config: NodeConfig =
             toml::from_str(text).map_err(|error| anyhow::anyhow!("{}", error.message()))?;
-        config.cluster.use_tls(config.cluster.tls.clone());
+        config.cluster.inform_store();
         Ok(config)
     }
 
@@ -322,6 +325,12 @@ impl ClusterConfig {
             secret: self.secret.clone(),
             tls: self.tls.clone(),
         }
+    }
+
+    /// Copies into `store` what its part of the file does not say.
+    pub fn inform_store(&mut self) {
+        self.store.tls = self.tls.clone();
+        self.store.owner = Some(self.owner());
     }
 
     pub fn use_tls(&mut self, tls: Tls) {

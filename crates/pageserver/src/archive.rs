@@ -35,6 +35,7 @@ const DOWNLOADS_MAX: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
     pub path: Path,
+    pub epoch: Epoch,
     /// The part of it that is in the cluster's history. That may be none.
     pub range: Range<Lsn>,
 }
@@ -42,7 +43,7 @@ pub struct Run {
 impl Run {
     fn new(epoch: Epoch, range: Range<Lsn>) -> Run {
         let name = format!("{:016X}-{:016X}-{epoch}{SUFFIX}", range.start.0, range.end.0);
-        Run { path: Path::from(format!("{DIRECTORY}/{name}")), range }
+        Run { path: Path::from(format!("{DIRECTORY}/{name}")), epoch, range }
     }
 
     fn parse(path: &Path, restores: &Restores) -> Option<Run> {
@@ -50,11 +51,11 @@ impl Run {
         let mut position = || u64::from_str_radix(fields.next()?, 16).ok().map(Lsn);
         let (start, end) = (position()?, position()?);
         let epoch = Epoch(fields.next()?.parse().ok()?);
-        Some(Run { path: path.clone(), range: start..end.min(restores.end_of(epoch)) })
+        Some(Run { path: path.clone(), epoch, range: start..end.min(restores.end_of(epoch)) })
     }
 
     async fn read(&self, store: &dyn ObjectStore) -> Result<Vec<u8>> {
-        let Run { path, range } = self;
+        let Run { path, range, .. } = self;
         let compressed = async { store.get(path).await?.bytes().await }.await;
         let compressed = compressed.with_context(|| format!("cannot read {path} in the bucket"))?;
         let log = tokio::task::spawn_blocking(move || zstd::decode_all(&compressed[..])).await?;
@@ -126,7 +127,9 @@ fn compress(log: &[u8]) -> std::io::Result<Vec<u8>> {
 pub async fn list(store: &dyn ObjectStore) -> Result<Vec<Run>> {
     let directory = DIRECTORY.into();
     let objects = async { Ok(store.list(Some(&directory)).try_collect::<Vec<_>>().await?) };
-    let (objects, restores) = tokio::try_join!(objects, Restores::read(store))?;
+    let (mut objects, restores) = tokio::try_join!(objects, Restores::read(store))?;
+    // What lies deeper is not this cluster's.
+    objects.retain(|object| object.location.parts().count() == 2);
     for path in objects.iter().map(|object| &object.location) {
         let format = path.filename().and_then(|name| name.split('.').nth(1));
         let format = format.and_then(|it| it.strip_prefix('v')?.parse::<u32>().ok());

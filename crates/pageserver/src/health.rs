@@ -2,10 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use lake::Lake;
 use node::{State, Status};
 use parking_lot::Mutex;
+
+/// The store's client repeats a request for minutes before it gives an error.
+const STORE_SILENCE_MAX: Duration = Duration::from_secs(30);
 
 /// The most serious comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,19 +30,38 @@ pub struct Health {
     status: Mutex<Status>,
     problems: Mutex<BTreeMap<Concern, String>>,
     lake: Mutex<Weak<Lake>>,
+    /// When each of the requests to the store that are under way was begun.
+    requests: Mutex<Vec<Weak<Instant>>>,
 }
 
 impl Health {
     pub fn new() -> Health {
         let status = Status { state: State::CatchingUp, ..Status::default() };
-        Health { status: Mutex::new(status), problems: Mutex::default(), lake: Mutex::default() }
+        let (problems, lake, requests) = Default::default();
+        Health { status: Mutex::new(status), problems, lake, requests }
     }
 
     pub fn status(&self) -> Status {
         let problem = self.problems.lock().values().next().cloned();
+        let problem = problem.or_else(|| self.silence_of_store(Instant::now()));
         let mut status = Status { problem, ..self.status.lock().clone() };
         status.lost_objects.extend(self.lake.lock().upgrade().iter().flat_map(|lake| lake.lost()));
         status
+    }
+
+    /// A request to the store is under way until this is dropped.
+    pub fn begin_request(&self) -> Arc<Instant> {
+        let (began, mut requests) = (Arc::new(Instant::now()), self.requests.lock());
+        requests.retain(|request| request.strong_count() > 0);
+        requests.push(Arc::downgrade(&began));
+        began
+    }
+
+    pub fn silence_of_store(&self, now: Instant) -> Option<String> {
+        let waited = now - *self.requests.lock().iter().find_map(Weak::upgrade)?;
+        (waited > STORE_SILENCE_MAX).then(|| {
+            format!("the object store is failing: a request has waited for {} s", waited.as_secs())
+        })
     }
 
     /// The status names what this lake finds lost.

@@ -5,6 +5,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use node::deed::Directory;
 use s3s::dto::{self, ETag, ETagCondition, StreamingBlob, Timestamp};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tempfile::NamedTempFile;
@@ -23,6 +24,8 @@ pub struct Api {
     pub bucket_name: String,
     pub bucket: Arc<Bucket>,
     pub uploads: Uploads,
+    /// The bucket's, if it has an owner.
+    pub directory: Option<Arc<Directory>>,
 }
 
 impl From<bucket::Error> for S3Error {
@@ -31,6 +34,7 @@ impl From<bucket::Error> for S3Error {
             bucket::Error::NotFound => s3_error!(NoSuchKey),
             bucket::Error::ConditionFailed => s3_error!(PreconditionFailed),
             bucket::Error::UnusableKey(_) => s3_error!(InvalidArgument, "{error}"),
+            bucket::Error::NotOurs(_) => s3_error!(AccessDenied, "{error}"),
             bucket::Error::Io(error) => disk_error(error),
         }
     }
@@ -42,8 +46,25 @@ fn disk_error(error: io::Error) -> S3Error {
 }
 
 impl Api {
-    /// Runs `action` off the async threads. It runs to its end even if the client goes away.
+    /// Runs `action` if the directory is the cluster's, and gives its outcome if it still is.
     async fn on_bucket<T: Send + 'static>(
+        &self,
+        name: &str,
+        action: impl FnOnce(&Bucket) -> Result<T, bucket::Error> + Send + 'static,
+    ) -> S3Result<T> {
+        let directory = self.directory.clone();
+        let check = move || directory.iter().try_for_each(|it| it.check());
+        let guarded = move |bucket: &Bucket| {
+            check()?;
+            let outcome = action(bucket);
+            check()?;
+            outcome
+        };
+        self.on_any_directory(name, guarded).await
+    }
+
+    /// Runs `action` off the async threads. It runs to its end even if the client goes away.
+    async fn on_any_directory<T: Send + 'static>(
         &self,
         name: &str,
         action: impl FnOnce(&Bucket) -> Result<T, bucket::Error> + Send + 'static,
@@ -60,7 +81,7 @@ impl Api {
     }
 
     async fn receive(&self, name: &str, body: Option<StreamingBlob>) -> S3Result<NamedTempFile> {
-        let staged = self.on_bucket(name, |bucket| Ok(bucket.stage()?)).await?;
+        let staged = self.on_any_directory(name, |bucket| Ok(bucket.stage()?)).await?;
         let Some(mut body) = body else { return Ok(staged) };
         let file = tokio::fs::File::from_std(staged.as_file().try_clone().map_err(disk_error)?);
         let mut writer = BufWriter::with_capacity(CHUNK_BYTES, file);
@@ -128,9 +149,12 @@ impl S3 for Api {
         let input = request.input;
         let condition = write_condition(input.if_match, input.if_none_match)?;
         let staged = self.receive(&input.bucket, input.body).await?;
-        let version = self
-            .on_bucket(&input.bucket, move |bucket| bucket.publish(&input.key, staged, &condition))
-            .await?;
+        let is_claim = self.directory.as_ref().is_some_and(|it| it.is_claimed_by(&input.key));
+        let publish = move |bucket: &Bucket| bucket.publish(&input.key, staged, &condition);
+        let version = match is_claim {
+            true => self.on_any_directory(&input.bucket, publish).await?,
+            false => self.on_bucket(&input.bucket, publish).await?,
+        };
         Ok(S3Response::new(dto::PutObjectOutput { e_tag: e_tag(&version), ..Default::default() }))
     }
 

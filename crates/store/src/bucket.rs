@@ -21,6 +21,8 @@ pub enum Error {
     #[error("the key cannot be stored as a file: {0}")]
     UnusableKey(&'static str),
     #[error(transparent)]
+    NotOurs(#[from] node::deed::NotOurs),
+    #[error(transparent)]
     Io(#[from] io::Error),
 }
 

@@ -20,10 +20,13 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let listener = node::config::listen(&config.me()?.address).await?;
     let server = Server::open(&config.cluster.store, &config.dir)?;
     let faults = server.faults();
-    let status = move || Status {
-        state: State::Up,
-        problem: faults.borrow().stalled.then(|| "it was told to stall".to_owned()),
-        ..Status::default()
+    let directory = node::deed::Directory::of(&config.cluster.store).map(std::sync::Arc::new);
+    let status = move || {
+        let refusal = directory.as_ref().and_then(|it| {
+            Some(format!("it serves nothing from {}: {}", it.path().display(), it.check().err()?))
+        });
+        let stall = faults.borrow().stalled.then(|| "it was told to stall".to_owned());
+        Status { state: State::Up, problem: refusal.or(stall), ..Status::default() }
     };
     node::admin::serve(&config, status).await?;
     server.serve(listener).await;

@@ -11,6 +11,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use node::Tls;
 use node::config::StoreConfig;
+use node::deed::Directory;
 use node::lobby::Visitor;
 use prometheus::{IntCounterVec, register_int_counter_vec};
 use s3s::access::{S3Access, S3AccessContext};
@@ -56,6 +57,7 @@ impl Server {
             bucket_name: config.bucket.clone(),
             bucket: Arc::new(bucket),
             uploads: Uploads::default(),
+            directory: Directory::of(config).map(Arc::new),
         });
         s3.set_auth(SimpleAuth::from_single(access_key, secret_key.reveal()));
         s3.set_access(Signed);
@@ -83,6 +85,10 @@ impl Server {
     }
 
     async fn answer(&self, request: Request<Body>) -> Result<HttpResponse, HttpError> {
+        if is_form(&request) {
+            let refusal = s3_error!(NotImplemented, "forms are not taken").to_http_response();
+            return refusal.map_err(|error| HttpError::new(error.into()));
+        }
         if faults::is_control(request.uri()) {
             return self.s3.call(request).await;
         }
@@ -124,6 +130,13 @@ impl S3Access for Signed {
         request.extensions_mut().get::<Visitor>().inspect(|visitor| visitor.admit());
         Ok(())
     }
+}
+
+/// s3s would keep all of a form in memory before it asked who had sent it.
+fn is_form(request: &Request<Body>) -> bool {
+    let kinds = request.headers().get_all(hyper::header::CONTENT_TYPE).iter();
+    let mut kinds = kinds.map(|kind| String::from_utf8_lossy(kind.as_bytes()).to_lowercase());
+    request.method() == hyper::Method::POST && kinds.any(|kind| kind.contains("form-data"))
 }
 
 /// Keeps the set of metric labels finite.

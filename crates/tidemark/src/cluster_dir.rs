@@ -146,7 +146,7 @@ impl ClusterDir {
         let mut cluster: ClusterConfig = toml::from_str(&text).map_err(|error| {
             anyhow::anyhow!("{} is damaged: {}", path.display(), error.message())
         })?;
-        cluster.use_tls(cluster.tls.clone());
+        cluster.inform_store();
         // A cluster that was moved or copied must not reach back to where it was.
         if let Some(local) = &mut cluster.store.local {
             local.dir = self.bucket();

@@ -11,8 +11,7 @@ use anyhow::{Context, Result, ensure};
 use base::Mark;
 use bytes::Bytes;
 use node::{ClusterConfig, Role, Secret, processes};
-use object_store::path::Path as Key;
-use object_store::{ObjectStoreExt, PutMode};
+use object_store::ObjectStoreExt;
 use pgformat::genesis::Genesis;
 
 use crate::cluster_dir::{ClusterDir, PRIVATE, ensure_dir, remove_dir, write_private};
@@ -66,8 +65,8 @@ pub async fn begin(dir: &ClusterDir) -> Result<()> {
     remove_dir(&dir.bucket())
 }
 
-/// An earlier attempt may have put its genesis in a bucket that is not ours to empty. With the
-/// same one, this attempt knows that bucket for its own.
+/// An earlier attempt may have taken a bucket that is not ours to empty. With the same genesis and
+/// mark, this attempt knows that bucket for its own.
 pub fn make_or_reuse_genesis(dir: &ClusterDir, options: &UpOptions) -> Result<(Secret, Bytes)> {
     let (password_file, genesis_file) =
         (dir.creating().join("password"), dir.creating().join("genesis"));
@@ -98,20 +97,13 @@ pub fn saved_genesis(dir: &ClusterDir) -> Result<Bytes> {
     Ok(fs::read(dir.creating().join("genesis"))?.into())
 }
 
+/// The genesis comes last, since a deployment's nodes begin when they see it.
 pub async fn claim_bucket(cluster: &ClusterConfig, genesis: Bytes) -> Result<()> {
+    node::deed::claim(cluster).await?;
+    pageserver::restore::write_first_manifests(cluster).await?;
     let bucket = node::bucket::open(&cluster.store)?;
-    let (name, key) = (&cluster.store.bucket, Key::from(node::bucket::GENESIS));
-    match bucket.put_opts(&key, genesis.clone().into(), PutMode::Create.into()).await {
-        Ok(_) => Ok(()),
-        Err(object_store::Error::AlreadyExists { .. }) => {
-            let existing = async { bucket.get(&key).await?.bytes().await }.await;
-            let existing = existing.with_context(|| format!("cannot read the bucket {name}"))?;
-            ensure!(
-                existing == genesis,
-                "the bucket {name} already holds a cluster; give --store another prefix"
-            );
-            Ok(())
-        }
-        Err(error) => anyhow::bail!("cannot write to the bucket {name}: {error}"),
-    }
+    let written = bucket.put(&node::bucket::GENESIS.into(), genesis.into()).await;
+    written
+        .map(drop)
+        .with_context(|| format!("cannot write to the bucket {}", cluster.store.bucket))
 }

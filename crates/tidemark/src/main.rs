@@ -11,6 +11,7 @@ mod operator;
 mod options;
 mod password;
 mod positions;
+mod preflight;
 mod restore;
 mod role;
 mod safekeepers;

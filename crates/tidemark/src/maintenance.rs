@@ -136,7 +136,8 @@ fn leader_among<'a>(primaries: &[(&'a Member, Status)]) -> Option<(&'a Member, T
 
 /// One node at a time, each with this program, so that it is also how a cluster is upgraded.
 pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
-    let cluster = dir.load()?;
+    let mut cluster = dir.load()?;
+    crate::preflight::check(dir, &mut cluster).await?;
     unlogged.check(dir, &cluster, None).await?;
     let mut nodes: Vec<_> = cluster.members.iter().zip(status::ask_all(&cluster).await).collect();
     if let Some((member, _)) = nodes.iter().find(|(_, status)| status.state == State::Down) {

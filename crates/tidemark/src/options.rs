@@ -228,6 +228,7 @@ impl UpOptions {
         }
         move_ports(&mut cluster, PORT_BASE)?;
         self.adjust(&mut cluster)?;
+        cluster.inform_store();
         Ok(cluster)
     }
 

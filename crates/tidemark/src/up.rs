@@ -76,8 +76,9 @@ async fn bring_up(
     ensure_dir(dir.root(), PASSABLE)?;
     let lock = dir.lock().await?;
     let mut cluster = match dir.load_if_created()? {
-        Some(cluster) => {
+        Some(mut cluster) => {
             progress(format_args!("Resuming the cluster in {}.", dir.root().display()));
+            crate::preflight::check(dir, &mut cluster).await?;
             adjust(dir, options, cluster)?
         }
         None => {

@@ -12,12 +12,13 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base::{Lsn, Origin};
 use rows::{Catalog, Changes, Cursor, TableId};
 
-use crate::bucket::{InFlight, Uploads};
+use crate::bucket::{InFlight, Lost, Uploads};
 use crate::cut::{Cut, DataFile, Family, Stamp, Table, Unfinished};
 use crate::cut_object;
 use crate::extent::Extent;
@@ -57,29 +58,40 @@ fn lanes(bytes: u64) -> [InFlight; 3] {
 
 impl Publisher {
     /// Fences every earlier publisher. Fails with [`Deposed`] if a later one was first.
+    ///
+    /// If the head or the newest cut is lost, it begins with no cut, and so writes every table anew.
     pub async fn claim(
         lake: Arc<Lake>,
         warehouse: Warehouse,
         generation: u64,
     ) -> Result<Publisher> {
-        let mut head = lake.refreshed_head().await?;
-        loop {
+        let mut head = StoredHead::or_empty(lake.refreshed_head().await)?;
+        let mut lost_cut = None;
+        let newest = loop {
             ensure!(head.head.generation <= generation, Deposed(head.head.generation));
-            let origin = head.head.origin.owned_by(lake.identity.owner);
-            let claim = Head {
-                origin,
-                generation,
-                claims: head.head.claims + 1,
-                ..Head::clone(&head.head)
+            let (origin, epoch) =
+                (head.head.origin.owned_by(lake.identity.owner), lake.identity.epoch);
+            // Readers may remember the count of a head that has been lost.
+            let claims = match head.head.claims {
+                0 => Stamp::ago(Duration::ZERO).0,
+                claims => claims + 1,
             };
-            head = lake.note_head(head.replace(&*lake.store, claim.clone()).await)?;
-            if *head.head == claim {
-                break;
+            let mut claim = Head { origin, epoch, generation, claims, ..Head::clone(&head.head) };
+            if claim.newest() == lost_cut.as_ref() {
+                (claim.pages, claim.recent) = Default::default();
             }
-        }
-        let newest = match head.head.newest() {
-            Some(entry) => lake.cut(&entry.extent).await?,
-            None => Arc::default(),
+            head = lake.note_head(head.replace(&*lake.store, claim.clone()).await)?;
+            if *head.head != claim {
+                continue;
+            }
+            let Some(entry) = claim.newest() else { break Arc::default() };
+            match lake.cut(&entry.extent).await {
+                Err(error) if error.downcast_ref().is_some_and(Lost::is_certain) => {
+                    tracing::warn!("every table is written anew, since {error:#}");
+                    lost_cut = Some(entry.clone());
+                }
+                cut => break cut?,
+            }
         };
         Ok(Publisher { lake, warehouse, head, newest, lanes: lanes(u64::MAX) })
     }

@@ -22,7 +22,7 @@ use crate::health::{Concern, Health};
 use crate::layer::LayerId;
 use crate::manifest::{Generation, Manifest, Published};
 use crate::metrics::METRICS;
-use crate::sealed::{seal, seal_manifest, unseal, unseal_manifest};
+use crate::sealed::{is_intact, seal, seal_manifest, unseal, unseal_manifest};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -40,7 +40,7 @@ pub struct Bucket {
     known: Arc<Mutex<HashMap<u32, Stored>>>,
 }
 
-/// A manifest as it was in the bucket. Before the first is written, it is an empty one.
+/// A manifest as it was in the bucket. An empty one without a version stands for none.
 #[derive(Clone, Default)]
 pub struct Stored {
     pub manifest: Arc<Manifest>,
@@ -54,12 +54,35 @@ pub struct Stored {
 pub struct Unreadable {
     pub path: Path,
     pub problem: String,
+    /// If it is a manifest that is missing or damaged: what may be published over.
+    pub vacancy: Option<Vacancy>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Vacancy(Option<UpdateVersion>);
+
+impl Unreadable {
+    pub fn vacancy_of(error: &anyhow::Error) -> Option<Vacancy> {
+        error.downcast_ref::<Unreadable>()?.vacancy.clone()
+    }
+}
+
+impl From<Vacancy> for Stored {
+    fn from(Vacancy(version): Vacancy) -> Stored {
+        Stored { version, ..Stored::default() }
+    }
 }
 
 /// Someone else has written the manifest.
 #[derive(Debug, thiserror::Error)]
 #[error("another uploader has taken over")]
 pub struct Deposed;
+
+enum Found {
+    Same,
+    Other(UpdateVersion, Bytes),
+    Nothing,
+}
 
 impl Bucket {
     pub fn new(store: Arc<dyn ObjectStore>, shard: u32, health: Arc<Health>) -> Bucket {
@@ -84,7 +107,8 @@ impl Bucket {
     pub async fn list_layers(&self) -> Vec<(Path, Generation, LayerId)> {
         let parse = |path: Path| {
             let generation = Generation(path.parts().nth(2)?.as_ref().parse().ok()?);
-            let id = path.filename()?.parse().ok()?;
+            // What lies deeper is not this cluster's.
+            let id = path.filename().filter(|_| path.parts().count() == 4)?.parse().ok()?;
             Some((path, generation, id))
         };
         self.list(&format!("pages/{}", self.shard)).await.into_iter().filter_map(parse).collect()
@@ -99,6 +123,7 @@ impl Bucket {
             list_path(self.shard, ListId { revision: manifest.revision + 1, random: 0 });
         paths.retain(|path| {
             *path < first_unwritten
+                && path.parts().count() == first_unwritten.parts().count()
                 && lists.iter().all(|list| list_path(self.shard, list.id) != *path)
         });
         Ok(paths)
@@ -141,30 +166,58 @@ impl Bucket {
 
     /// The newest manifest of any shard. Fails only with [`Unreadable`].
     pub async fn manifest(&self, shard: u32) -> Result<Stored> {
+        let mut damaged = Vec::new();
         for _ in 1..READ_ATTEMPTS {
-            match self.read_manifest(shard).await {
+            match self.read_manifest(shard, &mut damaged).await {
                 Ok(stored) => return Ok(stored),
                 Err(error) => tracing::warn!("{error}"),
             }
         }
-        Ok(self.read_manifest(shard).await?)
+        Ok(self.read_manifest(shard, &mut damaged).await?)
     }
 
-    async fn read_manifest(&self, shard: u32) -> Result<Stored, Unreadable> {
+    /// `damaged` gathers the answers that were. Damage on the way is not the same each time.
+    async fn read_manifest(
+        &self,
+        shard: u32,
+        damaged: &mut Vec<Bytes>,
+    ) -> Result<Stored, Unreadable> {
         let (path, known) = (manifest_path(shard), self.known.lock().get(&shard).cloned());
         let known = known.unwrap_or_default();
         let if_none_match = known.version.as_ref().and_then(|version| version.e_tag.clone());
         let options = GetOptions { if_none_match, ..GetOptions::default() };
         let request = || async {
             let object = match self.store.get_opts(&path, options.clone()).await {
-                Err(Error::NotModified { .. } | Error::NotFound { .. }) => return Ok(None),
+                Err(Error::NotModified { .. }) => return Ok(Found::Same),
+                Err(Error::NotFound { .. }) => return Ok(Found::Nothing),
                 object => object?,
             };
             let meta = object.meta.clone();
             let version = UpdateVersion { e_tag: meta.e_tag, version: meta.version };
-            Ok(Some((version, object.bytes().await?)))
+            Ok(Found::Other(version, object.bytes().await?))
         };
-        let Some((version, bytes)) = self.insist(request).await else { return Ok(known) };
+        let lost = |how: &str, version| Unreadable {
+            path: path.clone(),
+            problem: format!(
+                "it is {how}; a pageserver of the shard that has its directory writes it again, or \
+                 else put its last version back"
+            ),
+            vacancy: Some(Vacancy(version)),
+        };
+        let (version, bytes) = match self.insist(request).await {
+            Found::Same => return Ok(known),
+            Found::Other(version, bytes) if is_intact(&bytes) => (version, bytes),
+            Found::Other(version, bytes) => {
+                let is_certain = *damaged == vec![bytes.clone(); READ_ATTEMPTS - 1];
+                damaged.push(bytes);
+                let lost = lost("damaged", Some(version));
+                return Err(Unreadable { vacancy: lost.vacancy.filter(|_| is_certain), ..lost });
+            }
+            Found::Nothing if known.version.is_none() && self.never_had_manifest(shard).await => {
+                return Ok(known);
+            }
+            Found::Nothing => return Err(lost("missing", None)),
+        };
         let ((), root): (_, Root) = parse(path, Some(bytes), unseal_manifest)?;
         let known = &known.lists;
         let read_list = |id: ListId| async move {
@@ -179,6 +232,23 @@ impl Bucket {
         let lists: Vec<_> =
             futures::stream::iter(reads).buffered(LIST_REQUESTS_MAX).try_collect().await?;
         Ok(self.remember(shard, root.into_manifest(&lists), version, lists))
+    }
+
+    /// A cluster is created with its manifests, unless its bucket was made without a deed. There,
+    /// a manifest comes before all else of its shard, and the first shard's before the log and the lake.
+    async fn never_had_manifest(&self, shard: u32) -> bool {
+        if self.get(&node::deed::KEY.into()).await.is_some() {
+            return false;
+        }
+        let own = format!("pages/{shard}");
+        let shared =
+            [crate::archive::DIRECTORY, lake::DIRECTORY].into_iter().filter(|_| shard == 0);
+        for directory in shared.chain([&*own]) {
+            if !self.list(directory).await.is_empty() {
+                return false;
+            }
+        }
+        true
     }
 
     fn remember(
@@ -206,6 +276,7 @@ impl Bucket {
             .await;
 
         let (path, bytes) = (manifest_path(self.shard), Bytes::from(seal_manifest(&root)));
+        let _request = self.health.begin_request();
         let mode = previous.version.clone().map_or(PutMode::Create, PutMode::Update);
         loop {
             match self.store.put_opts(&path, bytes.clone().into(), mode.clone().into()).await {
@@ -214,12 +285,23 @@ impl Bucket {
                 Err(error) => self.pause_after(&error).await,
             }
             // An error, even a failed condition, may follow a write of ours that succeeded.
-            let found = self.manifest(self.shard).await?;
+            let found = match self.manifest(self.shard).await {
+                Err(error) => match Unreadable::vacancy_of(&error) {
+                    Some(vacancy) if *previous.manifest == Manifest::default() => vacancy.into(),
+                    _ => return Err(error),
+                },
+                Ok(found) => found,
+            };
             if *found.manifest == manifest {
                 return Ok(found);
-            } else if found.manifest != previous.manifest {
+            }
+            // The same bytes under another version are a copy, in a bucket that may lack the
+            // objects that were uploaded for this manifest. The next turn uploads them again.
+            let tag = |it: &Stored| it.version.as_ref().map(|version| version.e_tag.clone());
+            if found.manifest != previous.manifest || tag(&found) != tag(previous) {
                 return Err(Deposed.into());
             }
+            tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -227,6 +309,7 @@ impl Bucket {
     where
         F: Future<Output = object_store::Result<T>>,
     {
+        let _request = self.health.begin_request();
         loop {
             match request().await {
                 Ok(answer) => {
@@ -260,12 +343,15 @@ fn parse<T>(
     unseal: fn(&[u8]) -> Result<T>,
 ) -> Result<T, Unreadable> {
     let value = bytes.map_or_else(|| Err(anyhow::anyhow!("it is missing")), |bytes| unseal(&bytes));
-    value.map_err(|error| Unreadable { path, problem: format!("{error:#}") })
+    value.map_err(|error| Unreadable { path, problem: format!("{error:#}"), vacancy: None })
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     use super::*;
     use crate::layer::LayerKind;
@@ -285,6 +371,36 @@ mod tests {
             // As when the store's answer to the first write was lost.
             previous = bucket.publish(&previous, by("first")).await.unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn a_manifest_that_is_not_found_is_an_empty_one_only_if_nothing_came_after_it() {
+        for (key, is_empty) in [
+            ("pages/1/manifest", true),
+            ("pages/0/1/layer", false),
+            ("log/run", false),
+            ("lake/head", false),
+            (node::deed::KEY, false),
+        ] {
+            let bucket = Bucket::new(Arc::new(InMemory::new()), 0, Arc::new(Health::new()));
+            bucket.put(&key.into(), Bytes::new()).await;
+            assert_eq!(bucket.manifest(0).await.is_ok(), is_empty, "{key}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_write_that_waits_is_a_problem_though_reads_are_answered() {
+        let slow =
+            ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..Default::default() };
+        let (store, health) = (ThrottledStore::new(InMemory::new(), slow), Arc::new(Health::new()));
+        let (bucket, path) = (Bucket::new(Arc::new(store), 0, health.clone()), Path::from("a"));
+        let in_a_minute = || health.silence_of_store(Instant::now() + Duration::from_secs(60));
+        let mut put = Box::pin(bucket.put(&path, Bytes::new()));
+        assert!(futures::poll!(&mut put).is_pending());
+        bucket.get(&path).await;
+        assert!(in_a_minute().is_some());
+        drop(put);
+        assert_eq!(in_a_minute(), None);
     }
 
     #[tokio::test]

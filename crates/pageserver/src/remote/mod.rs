@@ -7,6 +7,7 @@ mod bucket;
 mod lineage;
 mod lists;
 mod publish;
+mod put_back;
 pub mod sweep;
 mod trim;
 
@@ -14,7 +15,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use base::Lsn;
 use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::protocol::Refusal;
@@ -124,6 +125,7 @@ impl Remote {
             ended = publish::run(shard, claimed, checkpoints) => ended,
             ended = sweep::run(shard, generation, || sweep::layers(shard, generation), || shard.layers().oldest()) => ended,
             ended = trim::run(shard) => ended,
+            never = write_deed(shard) => match never {},
         }
     }
 
@@ -134,7 +136,7 @@ impl Remote {
         let mut silent_since: Option<Instant> = None;
         let mut progressed = Instant::now();
         loop {
-            let found = shard.bucket.manifest(shard.number).await?;
+            let found = self.read_or_put_back().await?;
             check_fit(&found.manifest, &shard.config.cluster)?;
             if found.manifest.revision != latest.manifest.revision {
                 (silent_since, progressed) = (None, Instant::now());
@@ -166,6 +168,33 @@ impl Remote {
         }
     }
 
+    /// A lost manifest is left to its uploader to write again, for as long as that is up.
+    async fn read_or_put_back(&self) -> Result<Stored> {
+        let (shard, mut heard_at) = (&self.shard, Instant::now());
+        loop {
+            let read = shard.bucket.manifest(shard.number).await;
+            let Err(error) = &read else { return read };
+            let Some(vacancy) = Unreadable::vacancy_of(error) else { return read };
+            let known = shard.layers().catalog.manifest.clone();
+            let other = self.uploader(&known).filter(|member| member.name != shard.config.name);
+            if let Some(member) = other
+                && status_of(shard, member).await.is_some_and(|status| status.state == State::Up)
+            {
+                heard_at = Instant::now();
+            }
+            if other.is_none() || heard_at.elapsed() > PATIENCE_MIN {
+                let why = format!(
+                    "{} is lost, and cannot be written from here",
+                    manifest_path(shard.number)
+                );
+                put_back::run(shard, vacancy.into()).await.context(why)?;
+            } else {
+                shard.health.report(Concern::Upload, error.to_string());
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
     /// Before anyone has claimed a shard, it is its first replica's.
     fn uploader(&self, manifest: &Manifest) -> Option<&Member> {
         replicas(&self.shard)
@@ -192,6 +221,10 @@ impl Remote {
             }
             return Ok(false);
         }
+        if manifest.position < catalog.manifest.position {
+            shard.rebuild("the manifest was lost, and another replica has put back an earlier one");
+            return Ok(false);
+        }
         if warm_up_first {
             // The older layers may take a new replica hours, and a takeover must not wait for those.
             let known = shard.layers();
@@ -216,6 +249,21 @@ impl Remote {
             .await?;
         Ok(true)
     }
+}
+
+/// For a bucket that has none. A deed says that every shard has had a manifest.
+async fn write_deed(shard: &Shard) -> Infallible {
+    while shard.bucket.get(&node::deed::KEY.into()).await.is_none() {
+        let manifests = all_manifests(shard).await;
+        if manifests.is_ok_and(|all| all.iter().all(|it| it.revision > 0))
+            && let Err(error) =
+                node::deed::write(shard.bucket.store(), shard.config.cluster.owner()).await
+        {
+            tracing::warn!("cannot write {} in the bucket: {error}", node::deed::KEY);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    std::future::pending().await
 }
 
 pub fn check_fit(manifest: &Manifest, cluster: &ClusterConfig) -> Result<()> {

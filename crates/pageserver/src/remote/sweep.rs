@@ -68,7 +68,7 @@ pub async fn layers(shard: &Shard, ours: Generation) -> Result<Vec<Path>> {
 /// What was found is garbage only if this replica was still the uploader when it looked. That is
 /// checked even with nothing to delete, which is how an idle uploader learns that it was deposed.
 pub async fn delete(shard: &Shard, ours: Generation, garbage: &[Path]) -> Result<()> {
-    if shard.bucket.manifest(shard.number).await?.manifest.generation != ours {
+    if super::manifest_of(shard, shard.number).await?.generation != ours {
         return Err(Deposed.into());
     }
     let hold = Hold::new(&shard.config.dir, &METRICS.transcoder_held);

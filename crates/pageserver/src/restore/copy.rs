@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use base::{LogEnd, Lsn};
 use futures::{StreamExt, TryStreamExt, stream};
 use node::ClusterConfig;
@@ -87,10 +87,13 @@ impl Survey {
         report: impl Fn(usize, usize),
     ) -> Result<()> {
         let (to, genesis) = (node::bucket::open(&cluster.store)?, node::bucket::GENESIS);
-        ensure!(
-            record::get(&*to, genesis).await?.is_none(),
-            "the new bucket already holds a cluster"
-        );
+        node::deed::claim(cluster).await?;
+        // No node has run on the bucket yet, so whatever it holds is from an attempt that was cut short.
+        for directory in node::bucket::DIRECTORIES {
+            let left = to.list(Some(&directory.into())).map_ok(|it| it.location).boxed();
+            let cleared = to.delete_stream(left).try_collect::<Vec<_>>().await;
+            cleared.context("cannot clear away an earlier attempt")?;
+        }
         let (mut manifests, mut paths) = (Vec::new(), BTreeSet::from([Path::from(genesis)]));
         for (number, (bucket, _)) in self.shards.iter().enumerate() {
             let mut manifest = self.manifest_at(number, position).await?;

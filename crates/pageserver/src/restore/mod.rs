@@ -15,7 +15,7 @@ use base::{Epoch, Identity, LogEnd, Lsn};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::{ClusterConfig, Role};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use pgformat::genesis::Genesis;
 
 use crate::disk::{Disk, Owner};
@@ -24,7 +24,8 @@ use crate::layer::LayerKind;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest};
 use crate::read::{ReadError, Reader, View};
-use crate::remote::{Bucket, Deposed, Stored};
+use crate::remote::{Bucket, Deposed, Root, Stored, manifest_path};
+use crate::sealed::seal_manifest;
 use crate::{archive, witness};
 pub use copy::Target;
 pub use record::{Restore, Restores, take_founders_ticket};
@@ -57,8 +58,10 @@ impl Survey {
         let shards = try_join_all((0..cluster.shards).map(read_shard));
         let (restores, genesis, shards) =
             tokio::try_join!(Restores::read(&*store), genesis_end(&*store, cluster), shards)?;
+        restores.require("the configuration", cluster.epoch)?;
         // After the manifests, so that it has all the log that they count on.
         let runs = archive::list(&*store).await?;
+        runs.iter().try_for_each(|run| restores.require(run.path.as_ref(), run.epoch))?;
         let published = shards.first().context("there is no shard")?.1.manifest.position;
         let published = published.max(genesis.end);
         let unbroken = archive::unbroken_runs(runs.clone(), published);
@@ -164,6 +167,22 @@ impl Survey {
             }
         }
     }
+}
+
+/// For a new cluster. From then on, a manifest that is not found has been lost.
+pub async fn write_first_manifests(cluster: &ClusterConfig) -> Result<()> {
+    let store = node::bucket::open(&cluster.store)?;
+    // An earlier attempt got to its end, and the cluster may have run since.
+    if store.head(&node::bucket::GENESIS.into()).await.is_ok() {
+        return Ok(());
+    }
+    let mut manifest = Manifest { shards: cluster.shards, ..Manifest::default() };
+    manifest.origin = manifest.origin.owned_by(cluster.owner());
+    let bytes = seal_manifest(&Root::new(&manifest, &[]).0);
+    let write = async |shard| {
+        record::put(&*store, manifest_path(shard).as_ref(), bytes.clone(), PutMode::Create).await
+    };
+    try_join_all((0..cluster.shards).map(write)).await.map(drop)
 }
 
 async fn genesis_end(store: &dyn ObjectStore, cluster: &ClusterConfig) -> Result<LogEnd> {

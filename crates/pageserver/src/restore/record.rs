@@ -49,6 +49,16 @@ impl Restores {
         self.last().map_or(Epoch::default(), |last| last.epoch)
     }
 
+    /// Fails if the record has been lost, as shown by `what`, which is of that epoch.
+    pub(crate) fn require(&self, what: &str, epoch: Epoch) -> Result<()> {
+        ensure!(
+            epoch <= self.epoch(),
+            "{what} is of epoch {epoch}, and {KEY} in the bucket is missing or older; put its last \
+             version back"
+        );
+        Ok(())
+    }
+
     /// How much of that epoch's log is part of the cluster's history.
     pub(crate) fn end_of(&self, epoch: Epoch) -> Lsn {
         let later = self.all.iter().filter(|restore| restore.epoch > epoch);
@@ -94,7 +104,12 @@ pub async fn get(store: &dyn ObjectStore, key: &str) -> Result<Option<(Bytes, Up
 }
 
 /// A conditional write. False if someone else's came first.
-async fn put(store: &dyn ObjectStore, key: &str, bytes: Vec<u8>, mode: PutMode) -> Result<bool> {
+pub async fn put(
+    store: &dyn ObjectStore,
+    key: &str,
+    bytes: Vec<u8>,
+    mode: PutMode,
+) -> Result<bool> {
     let outcome = store.put_opts(&key.into(), bytes.clone().into(), mode.into()).await;
     // An error, even a failed condition, may follow a write of ours that succeeded.
     if outcome.is_ok() || get(store, key).await?.is_some_and(|(found, _)| found == bytes) {

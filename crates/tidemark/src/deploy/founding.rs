@@ -6,7 +6,7 @@
 //! One that came late has rejoined and left its ticket, and may take it after losing its disk. That is
 //! harmless: a majority knows it by a later incarnation, so the founder counts as a disk rolled back.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use base::Epoch;
@@ -18,6 +18,7 @@ use safekeeper::Memory;
 use crate::restore::epoch::until_elected;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Formats the safekeeper's directory if it is a founder that has never been one.
 pub async fn enter(config: &NodeConfig) -> Result<()> {
@@ -51,12 +52,17 @@ pub async fn await_database(config: &NodeConfig) -> Result<()> {
 }
 
 async fn await_genesis(store: &dyn ObjectStore) -> Result<Genesis> {
+    let mut reported: Option<Instant> = None;
     loop {
         let read = async { store.get(&node::bucket::GENESIS.into()).await?.bytes().await };
         match read.await {
             Ok(encoded) => return Ok(Genesis::decode(&encoded)?),
             Err(object_store::Error::NotFound { .. }) => {}
-            Err(error) => tracing::warn!("cannot read the bucket: {error}"),
+            Err(_) if reported.is_some_and(|at| at.elapsed() < REPORT_INTERVAL) => {}
+            Err(error) => {
+                tracing::warn!("waiting for this cluster's database to be in the bucket: {error}");
+                reported = Some(Instant::now());
+            }
         }
         tokio::time::sleep(RETRY_PAUSE).await;
     }

@@ -20,9 +20,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Completes if the bucket has been restored behind this node's back. Nothing of the new epoch
 /// listens to such a node, but its peers from the old one would go on taking commits with it.
 pub async fn until_superseded(cluster: &ClusterConfig) -> anyhow::Error {
+    let Ok(store) = node::bucket::open(&cluster.store) else { return std::future::pending().await };
     loop {
-        let read = async { Restores::read(&*node::bucket::open(&cluster.store)?).await };
-        if let Ok(restores) = read.await
+        if let Ok(restores) = Restores::read(&*store).await
             && let Err(other) = cluster.epoch.require("the bucket", restores.epoch())
             && other.theirs > other.ours
         {

@@ -2,7 +2,9 @@
 
 mod cache;
 mod deletion;
+mod manifests;
 mod old_disks;
+mod owners;
 mod past;
 mod restore;
 mod roster;

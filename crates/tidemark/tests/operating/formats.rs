@@ -62,3 +62,17 @@ async fn a_later_format_is_refused_by_name() {
     let refusal = pageserver::archive::list(&*store).await.unwrap_err().to_string();
     assert!(names_it(&refusal, "log/"), "{refusal}");
 }
+
+#[tokio::test]
+async fn an_upgrade_that_could_not_read_the_lake_replaces_no_node() {
+    let cluster = Cluster::start().await;
+    cluster.checkpoint().await;
+    cluster.stop_node("store-1").await;
+    let head = cluster.dir().join("bucket/lake/head");
+    fs::write(&head, of_later_format(&fs::read(&head).unwrap())).unwrap();
+    cluster.start_node("store-1").await;
+    for command in [&["restart"][..], &["up", "--detach"]] {
+        let refusal = cluster.try_tidemark(command).await.unwrap_err();
+        assert!(names_it(&refusal, "lake/head") && !refusal.contains("Stopped"), "{refusal}");
+    }
+}

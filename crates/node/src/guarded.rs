@@ -1,0 +1,177 @@
+//! A store outside the cluster, which answers only while it has the cluster's [deed](crate::deed).
+//!
+//! The deed is looked for before a request, so that another cluster's bucket is left as it is. It
+//! is looked for again before a write, a listing or a "not found" is believed, since the request may
+//! have been repeated for minutes, and have been answered by whatever came up at that address.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use base::Owner;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use tokio::sync::Mutex;
+
+use crate::bucket::GENESIS;
+use crate::deed::{self, NotOurs};
+
+/// What is read has a checksum that its reader knows, or says whose it is.
+const BEFORE_READING: Duration = Duration::from_secs(60);
+const BEFORE_WRITING: Duration = Duration::from_secs(1);
+const NOW: Duration = Duration::ZERO;
+
+#[derive(Clone, Debug)]
+pub struct Guarded {
+    store: Arc<dyn ObjectStore>,
+    owner: Owner,
+    /// When the last look that found the bucket ours was begun.
+    confirmed: Arc<std::sync::Mutex<Option<Instant>>>,
+    /// Held while looking, so that one look serves all who wait. It has the last genesis's tag.
+    looking: Arc<Mutex<Option<Verdict>>>,
+}
+
+type Verdict = (Option<String>, Result<(), NotOurs>);
+
+impl Guarded {
+    pub fn new(store: Arc<dyn ObjectStore>, owner: Owner) -> Guarded {
+        Guarded { store, owner, confirmed: Arc::default(), looking: Arc::default() }
+    }
+
+    async fn confirm(&self, age_max: Duration) -> Result<()> {
+        let (asked, confirmed) =
+            (Instant::now(), || self.confirmed.lock().expect("nothing panics"));
+        let is_confirmed = || confirmed().is_some_and(|at| at + age_max > asked);
+        if is_confirmed() {
+            return Ok(());
+        }
+        let mut genesis = self.looking.lock().await;
+        if is_confirmed() {
+            return Ok(());
+        }
+        let began = Instant::now();
+        let verdict = self.look(&mut genesis).await?;
+        *confirmed() = verdict.is_ok().then_some(began);
+        verdict.map_err(|why| Error::Generic { store: "S3", source: why.into() })
+    }
+
+    async fn look(&self, genesis: &mut Option<Verdict>) -> Result<Result<(), NotOurs>> {
+        if let Some(found) = deed::get(&*self.store, deed::KEY).await? {
+            return Ok(deed::check_deed(&found, self.owner));
+        }
+        let tag = match self.store.head(&GENESIS.into()).await {
+            Err(Error::NotFound { .. }) => return Ok(Err(NotOurs::Empty)),
+            object => object?.e_tag,
+        };
+        if let Some((_, verdict)) = genesis.as_ref().filter(|(of, _)| *of == tag) {
+            return Ok(verdict.clone());
+        }
+        let object = self.store.get(&GENESIS.into()).await?;
+        let (tag, bytes) = (object.meta.e_tag.clone(), object.bytes().await?);
+        let verdict = deed::check_genesis(&bytes, self.owner);
+        // Bytes may be damaged on the way.
+        *genesis = (!matches!(verdict, Err(NotOurs::Genesis(_)))).then(|| (tag, verdict.clone()));
+        Ok(verdict)
+    }
+
+    /// Has no items, but perhaps an error.
+    fn confirming<T: Send + 'static>(&self, age_max: Duration) -> BoxStream<'static, Result<T>> {
+        let this = self.clone();
+        let confirm = async move { this.confirm(age_max).await.map(|()| stream::empty()) };
+        stream::once(confirm).try_flatten().boxed()
+    }
+}
+
+impl fmt::Display for Guarded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(&self.store, f)
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Guarded {
+    async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        self.confirm(BEFORE_WRITING).await?;
+        let put = self.store.put_opts(path, bytes, how).await?;
+        self.confirm(NOW).await.map(|()| put)
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.confirm(BEFORE_READING).await?;
+        let outcome = self.store.get_opts(path, options).await;
+        if let Err(Error::NotFound { .. }) = outcome {
+            self.confirm(NOW).await?;
+        }
+        outcome
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let this = self.clone();
+        let delete =
+            async move { this.confirm(NOW).await.map(|()| this.store.delete_stream(paths)) };
+        stream::once(delete).try_flatten().boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let before = self.confirming(BEFORE_READING);
+        before.chain(self.store.list(prefix)).chain(self.confirming(NOW)).boxed()
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let listing = self.store.list_with_delimiter(prefix).await?;
+        self.confirm(NOW).await.map(|()| listing)
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        Err(Error::NotSupported { source: "an object is written in one request".into() })
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.confirm(BEFORE_WRITING).await?;
+        self.store.copy_opts(from, to, options).await?;
+        self.confirm(NOW).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::Mark;
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_answer_is_believed_of_a_bucket_that_has_become_empty_or_a_copys() {
+        let (store, ours, key) = (Arc::new(InMemory::new()), Owner::default(), Path::from("a"));
+        let guarded = Guarded::new(store.clone(), ours);
+        for intruder in [None, Some(Owner { mark: Mark(1), ..ours })] {
+            assert!(deed::write(&*store, ours).await.unwrap());
+            guarded.put(&key, "ours".into()).await.unwrap();
+            assert!(matches!(guarded.get(&"b".into()).await, Err(Error::NotFound { .. })));
+
+            store.delete(&deed::KEY.into()).await.unwrap();
+            if let Some(intruder) = intruder {
+                deed::write(&*store, intruder).await.unwrap();
+            }
+            assert!(guarded.put(&"c".into(), "lost".into()).await.is_err());
+            assert!(matches!(guarded.get(&"b".into()).await, Err(Error::Generic { .. })));
+            assert!(guarded.list(None).try_collect::<Vec<_>>().await.is_err());
+            assert!(guarded.delete(&key).await.is_err());
+            assert!(guarded.put(&key, "other".into()).await.is_err());
+            assert_eq!(deed::get(&*store, "a").await.unwrap().unwrap(), "ours");
+            store.delete(&deed::KEY.into()).await.unwrap();
+        }
+    }
+}

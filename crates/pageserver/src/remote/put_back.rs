@@ -1,0 +1,78 @@
+//! Writes a manifest that the bucket has lost again, from this replica's catalog.
+//!
+//! The replica cannot know that its manifest was the last. So it shows that nothing is lost if it
+//! was not: all that it names is in the bucket, and the log after it is still on the safekeepers.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use logclient::LogReader;
+use object_store::path::Path;
+use tokio::time::timeout;
+
+use super::Stored;
+use crate::manifest::{Generation, Manifest};
+use crate::restore::Restores;
+use crate::shard::Shard;
+
+/// Revisions and generations go on from so much further, past any that this replica has not seen.
+const LEAP: u64 = 1 << 20;
+
+const SAFEKEEPERS_WITHIN: Duration = Duration::from_secs(10);
+
+pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
+    let (bucket, known) = (&shard.bucket, shard.layers().catalog.manifest.clone());
+    let cluster = &shard.config.cluster;
+    let restored = Restores::read(bucket.store()).await?.epoch();
+    cluster.epoch.require("the bucket", restored.max(cluster.epoch))?;
+    check_log(shard, &known).await?;
+
+    let (layers, lake) = tokio::join!(bucket.list_layers(), bucket.list(lake::DIRECTORY));
+    if let Some((path, ..)) = layers.iter().find(|(_, of, _)| *of > known.generation) {
+        bail!("{path} is of a later uploader");
+    }
+    let there: HashSet<Path> = layers.into_iter().map(|(path, ..)| path).chain(lake).collect();
+    for key in known.layers.iter().flat_map(|it| it.layer.lake_keys()) {
+        ensure!(there.contains(&Path::from(key)), "{key} is missing too");
+    }
+    for published in known.layers.iter().filter(|it| it.layer.table_part().is_none()) {
+        let (path, layer) = (bucket.layer_path(published), published.layer.clone());
+        if !there.contains(&path) {
+            let object = shard.blocking(move |shard| shard.disk.object(&layer)).await;
+            bucket
+                .put(&path, object.with_context(|| format!("{path} is missing too"))?.into())
+                .await;
+        }
+    }
+
+    let manifest = Manifest {
+        origin: known.origin.owned_by(cluster.owner()),
+        revision: known.revision + LEAP,
+        generation: Generation(known.generation.0 + LEAP),
+        uploader: shard.config.name.clone(),
+        shards: cluster.shards,
+        ..Manifest::clone(&known)
+    };
+    bucket.publish(&vacancy, manifest).await?;
+    tracing::warn!("wrote the manifest of shard {} again, at {}", shard.number, known.position);
+    Ok(())
+}
+
+async fn check_log(shard: &Shard, known: &Manifest) -> Result<()> {
+    let start = known.position.max(shard.layers().oldest());
+    let read = async {
+        if logclient::committed_position(&shard.config.cluster).await? > start {
+            LogReader::new(&shard.config, start).next().await?;
+        }
+        anyhow::Ok(())
+    };
+    match timeout(SAFEKEEPERS_WITHIN, read).await.context("they do not answer").flatten() {
+        // A restore needs the manifest when there are no safekeepers, and its writer has the last.
+        Err(error) if !error.is::<logclient::Trimmed>() && known.uploader == shard.config.name => {
+            Ok(())
+        }
+        outcome => outcome.with_context(|| format!("the safekeepers lack the log from {start}")),
+    }
+}

@@ -1,0 +1,140 @@
+//! The few objects that are replaced, when they are lost, damaged or copied.
+
+use std::fs;
+use std::path::Path;
+
+use node::Role;
+use testkit::{Cluster, wait_until};
+
+use crate::support::*;
+
+const MANIFEST: &str = "pages/0/manifest";
+const HEAD: &str = "lake/head";
+const COUNT: &str = "SELECT count(*) FROM t";
+
+async fn start() -> Cluster {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    cluster
+}
+
+/// With the store stopped, so that no write comes between.
+async fn change_bucket(cluster: &Cluster, change: impl AsyncFnOnce(&Path)) {
+    cluster.stop_node("store-1").await;
+    change(&bucket(cluster)).await;
+    cluster.start_node("store-1").await;
+}
+
+fn damage(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[10] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+async fn add_row(cluster: &Cluster) {
+    cluster.psql("INSERT INTO t VALUES (1)").await;
+    cluster.checkpoint().await;
+}
+
+async fn assert_the_bucket_alone_has(cluster: &Cluster, rows: &str) {
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(COUNT).await, rows);
+    assert_eq!(cluster.olap(COUNT).await, rows);
+}
+
+#[tokio::test]
+async fn a_restore_does_not_take_a_lost_manifest_or_record_for_an_empty_one() {
+    let cluster = start().await;
+    assert_the_bucket_alone_has(&cluster, "1").await;
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    for (lost, named) in [(MANIFEST, MANIFEST), ("pages", MANIFEST), ("epochs", "epochs/restores")]
+    {
+        let (path, aside) = (bucket(&cluster).join(lost), cluster.dir().join("aside"));
+        fs::rename(&path, &aside).unwrap();
+        let before = files(&bucket(&cluster));
+        assert_fails(cluster.try_tidemark(&["restore"]).await, named);
+        assert_fails(cluster.try_up(&[]).await, named);
+        assert_eq!(files(&bucket(&cluster)), before);
+        fs::rename(&aside, &path).unwrap();
+    }
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(COUNT).await, "1");
+}
+
+#[tokio::test]
+async fn a_lost_or_damaged_manifest_and_head_are_written_again() {
+    let cluster = start().await;
+    let lose = async |bucket: &Path| {
+        fs::remove_dir_all(bucket.join("pages")).unwrap();
+        fs::remove_file(bucket.join(HEAD)).unwrap();
+    };
+    change_bucket(&cluster, lose).await;
+    add_row(&cluster).await;
+    change_bucket(&cluster, async |it| {
+        [MANIFEST, HEAD].iter().for_each(|key| damage(&it.join(key)))
+    })
+    .await;
+    add_row(&cluster).await;
+    assert_the_bucket_alone_has(&cluster, "3").await;
+}
+
+#[tokio::test]
+async fn the_follower_writes_the_manifest_again_if_the_uploader_is_lost_with_it() {
+    let cluster = start().await;
+    let mut uploader = None;
+    for name in names(&cluster, Role::Pageserver) {
+        if cluster.metric(&name, "tidemark_pageserver_generation").await > 0.0 {
+            uploader = Some(name);
+        }
+    }
+    let uploader = uploader.unwrap();
+    let position = cluster.status_of(&uploader).await.archived;
+    for name in names(&cluster, Role::Pageserver) {
+        wait_until(&name, async || cluster.status_of(&name).await.archived >= position).await;
+    }
+    let lose = async |bucket: &Path| {
+        cluster.wipe(&uploader).await;
+        fs::remove_file(bucket.join(MANIFEST)).unwrap();
+    };
+    change_bucket(&cluster, lose).await;
+    cluster.start_node(&uploader).await;
+    add_row(&cluster).await;
+    assert_the_bucket_alone_has(&cluster, "2").await;
+}
+
+#[tokio::test]
+async fn uploads_go_on_when_the_store_has_been_moved() {
+    let cluster = start().await;
+    let move_it = async |bucket: &Path| {
+        let copy = cluster.dir().join("copy");
+        copy_dir(bucket, &copy).await;
+        fs::rename(bucket, cluster.dir().join("old")).unwrap();
+        fs::rename(copy, bucket).unwrap();
+    };
+    change_bucket(&cluster, move_it).await;
+    add_row(&cluster).await;
+}
+
+#[tokio::test]
+async fn the_lake_is_written_anew_if_its_head_or_its_cuts_are_lost() {
+    let cluster = start().await;
+    let losses: [fn(&Path); 2] = [
+        |bucket| fs::remove_dir_all(bucket.join("lake/cuts")).unwrap(),
+        |bucket| damage(&bucket.join(HEAD)),
+    ];
+    for lose in losses {
+        cluster.down().await;
+        lose(&bucket(&cluster));
+        for name in [Role::Pageserver, Role::Query].iter().flat_map(|it| names(&cluster, *it)) {
+            cluster.wipe(&name).await;
+        }
+        cluster.up(&[]).await;
+        add_row(&cluster).await;
+        cluster.verify().await;
+    }
+    assert_eq!(cluster.olap(COUNT).await, "3");
+}

@@ -1,0 +1,12 @@
+# B12: an interrupted `restore --to --store` could not be run again
+
+**How it showed.** The second attempt said that the new bucket already held a cluster.
+
+**Cause.** The first attempt had copied the genesis, and nothing said whose it was.
+
+**Fix.** The copy first writes its deed, with a mark that is kept in `creating/`. Another attempt into the same directory knows
+the bucket for its own, clears what the first left, and begins again. One into any other directory is refused.
+
+**Test.** `bucket/owners`: `a_copy_that_was_interrupted_can_be_made_again_and_is_then_nobody_elses`.
+
+**Cost.** The second attempt copies everything again.

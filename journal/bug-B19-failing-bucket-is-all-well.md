@@ -1,0 +1,11 @@
+# B19: "All is well" while the bucket took nothing
+
+**How it showed.** With an outside store stalled, no node reported a problem for three minutes.
+
+**Cause.** The store's client repeats a request for that long before it gives an error, and any answered read cleared the problem.
+
+**Fix.** A pageserver reports a problem for as long as any of its requests has been under way for more than 30 s.
+
+**Test.** `a_write_that_waits_is_a_problem_though_reads_are_answered`, in `remote/bucket.rs`.
+
+**Cost.** A listing that honestly takes more than 30 s is reported too.

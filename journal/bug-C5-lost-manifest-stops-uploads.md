@@ -1,0 +1,19 @@
+# C5: a lost or damaged manifest stopped all uploads
+
+**How it showed.** The uploader repeated its conditional write for ever, with no pause and no problem in the status.
+
+**Cause.** "Not found" was read as "unchanged", and nobody wrote a manifest again.
+
+**Fix.** The loss ends the uploader's turn and is reported. The uploader writes its own copy again, or the follower does if the
+uploader is not up for 3 s. It first shows that this loses nothing: the bucket is the cluster's own (or L13 would be worse) and
+not of a later epoch, no later generation has a layer there, all that the manifest names is there or is uploaded from its disk,
+and the safekeepers have not trimmed the log after it. Revision and generation leap by 2²⁰, past any that it has not seen. A
+replica that had a later manifest rebuilds. An intact manifest of another format is never replaced.
+
+**Test.** `bucket/manifests`: `a_lost_or_damaged_manifest_and_head_are_written_again`,
+`the_follower_writes_the_manifest_again_if_the_uploader_is_lost_with_it`.
+
+**Cost.** None until a manifest is lost. A lost list of a large manifest is an error that names it, and is not written again.
+
+A first version took three wrong checksums for damage. A store whose reads lie would then have had an intact manifest replaced, so
+it takes the same wrong bytes three times. The head and a cut (C6) are judged in the same way.

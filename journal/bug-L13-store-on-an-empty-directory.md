@@ -1,0 +1,19 @@
+# L13: a store on an empty directory lost commits
+
+**How it showed.** The store started once without its volume, and took a round's layers and log. When the volume was back the
+manifest named them, and the safekeepers trimmed.
+
+**Cause.** Nothing told the cluster's bucket from any other directory, and a manifest's write waited through the change.
+
+**Fix.** An answer counts only from a bucket that has the cluster's deed (W9). The local store looks for it before and after each
+request, and otherwise answers 403 and says why in its status. For any other store the client looks before a request, and again
+after each write, listing and "not found". `up` refuses at once. A round whose manifest is missing, or has another version, is
+given up and uploaded again.
+
+**Test.** `bucket/owners`: `a_store_on_an_empty_directory_takes_nothing`, and a unit test in `node/src/guarded.rs` for an outside
+store.
+
+**Cost.** Unmeasured. The local store looks at one file twice for each request. With an outside store a write, a listing and a
+"not found" take one more round trip, or two after a second without any; requests at the same time share them. Not covered: an
+outside store that is exchanged twice between a write and the look after it, and a store that comes up on an older copy of its own
+bucket, which is only noticed by its manifest.

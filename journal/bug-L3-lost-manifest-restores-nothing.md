@@ -1,0 +1,17 @@
+# L3: a lost manifest restored an empty database
+
+**How it showed.** With `pages/0/manifest` gone, `restore` succeeded at the first position, and the sweep then deleted the real
+database.
+
+**Cause.** "Not found" was read as the manifest of a shard that had never been claimed.
+
+**Fix.** A cluster is created with every shard's manifest, so in a bucket with a deed (W9) one that is not found is an error that
+names it. In a bucket without a deed it is empty only if nothing is under `pages/N/`, nor, for shard 0, under `log/` or `lake/`. A
+restore also refuses if the configuration or any archived log is of an epoch that `epochs/restores` lacks. That check was first in
+every listing of the log, and was moved: there it would have kept a cluster with intact safekeepers from electing.
+
+**Test.** `bucket/manifests`: `a_restore_does_not_take_a_lost_manifest_or_record_for_an_empty_one`, and a unit test in
+`remote/bucket.rs` for buckets without a deed.
+
+**Cost.** One more write for each shard at creation. If no pageserver has the manifest and the bucket keeps no versions, nothing
+rebuilds it from the layers: the cluster stays down, with its objects untouched.

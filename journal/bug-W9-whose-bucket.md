@@ -1,0 +1,22 @@
+# W9: no node checked whose bucket it had
+
+**How it showed.** On another cluster's bucket `latest` answered with that one's rows, and the pageserver took the bucket over. So
+did a second deployment with a copied layout.
+
+**Cause.** Only the genesis named its cluster, and it was compared only at creation and in a restore. A `restore --to` copy has
+the same one.
+
+**Fix.** A cluster has an owner: its id, and a random `mark` that no copy shares. The object `owner`, the deed, is the first thing
+written in a bucket, and every request is guarded by it (L13). Manifests, the head and cuts name the owner too, so the conditional
+write itself cannot replace another's. A configuration without a mark has one derived from its secret, and a bucket without a deed
+is known by its genesis until an uploader writes one.
+
+**Test.** `bucket/owners`: `the_bucket_of_a_copy_or_of_a_stranger_is_left_alone`,
+`a_second_deployment_on_the_same_bucket_only_waits`, `a_lost_deed_is_written_again_and_outlasts_a_change_of_the_secret`. By hand,
+a cluster of a6a0212 with two shards, cuts and images came up with all its rows and was given a deed: by `restart`, by `down` and
+`up`, and from the bucket alone.
+
+**Cost.** New formats: manifest and local catalog 2, head and a cut's root 3, the deed 1, and `mark` in the configuration. The
+previous ones are read, but a6a0212 reads none of the new, so there is no way back, and during a rolling upgrade its nodes stop
+following the manifest and the cuts until their turn. Two clusters of a6a0212 of which one is the other's copy, in the same epoch,
+cannot be told apart until the bucket's own has run this version once.
