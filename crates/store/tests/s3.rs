@@ -281,3 +281,22 @@ async fn latency_delays_requests_and_a_stall_holds_them_until_cleared() {
     store.set(FaultChange { clear: true, ..FaultChange::default() }).await;
     held.await.unwrap();
 }
+
+#[tokio::test]
+async fn a_strangers_form_is_refused_before_it_is_read() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let store = Fixture::start().await;
+    let address = store.config.endpoint.as_ref().unwrap().trim_start_matches("http://");
+    let mut stranger = tokio::net::TcpStream::connect(address).await.unwrap();
+    let endless = "POST /tidemark HTTP/1.1\nHost: x\nContent-Length: 1000000000\n\
+                   Content-Type: Multipart/Form-Data; boundary=b\n\n--b\n\
+                   Content-Disposition: form-data; name=\"key\"\n\nk\n--b\n\
+                   Content-Disposition: form-data; name=\"file\"; filename=\"f\"\n\
+                   Content-Type: a/b\n\nx";
+    stranger.write_all(endless.replace('\n', "\r\n").as_bytes()).await.unwrap();
+    let mut answer = [0; 12];
+    let answered = tokio::time::timeout(Duration::from_secs(60), stranger.read_exact(&mut answer));
+    answered.await.expect("it waits for the body").unwrap();
+    assert_eq!(&answer, b"HTTP/1.1 501");
+}
