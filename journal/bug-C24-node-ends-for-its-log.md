@@ -9,6 +9,9 @@ ignored it.
 **Fix.** The logger drops such a line, and `main` blocks the signal before there are threads. The harness no longer ignores it for
 the nodes, which makes it stricter. A safekeeper that cannot write the WAL still stops, as promised.
 
-**Test.** `operating/strain`: `no_node_ends_because_it_cannot_write_its_log`.
+A pageserver still ended when a layer met the limit. It now opens its directory again, as after a kill, until the write succeeds.
 
-**Cost.** Lines that cannot be written are lost.
+**Test.** `operating/strain`: `no_node_ends_because_it_cannot_write_its_log`, and
+`a_pageserver_waits_out_a_limit_on_the_size_of_files`.
+
+**Cost.** Lines that cannot be written are lost. Under the limit, a pageserver reads the same log again and again.

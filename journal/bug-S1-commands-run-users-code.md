@@ -1,7 +1,7 @@
 # S1: commands ran a tenant's function as the superuser
 
 **How it showed.** `usage` called a tenant's `pg_relation_size(oid)`, and `checkpoint --compact` the owner's
-`pg_current_xact_id()`. `verify` and `bench` did the like: the planner calls an immutable function that an index names, whatever
+`pg_current_xact_id()`. `verify` did the like: the planner calls an immutable function that an index names, whatever
 the search path.
 
 **Cause.** Each command connected in its own way, and PostgreSQL runs stored expressions as whoever runs the statement.

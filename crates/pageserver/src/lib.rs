@@ -36,6 +36,7 @@ pub mod usage;
 mod witness;
 mod workers;
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,7 +45,7 @@ use futures::FutureExt;
 use node::NodeConfig;
 use pageclient::protocol::PROTOCOL;
 
-use health::Health;
+use health::{Concern, Health};
 use remote::Bucket;
 use replica::{Serving, Source};
 pub use {read::Reader, replica::Replica, workers::jobs};
@@ -77,10 +78,24 @@ pub async fn run(config: NodeConfig) -> Result<()> {
 
     let mut source = Source::Disk;
     loop {
-        replica::live(&config, &bucket, &health, &serving, source).await?;
-        source = Source::Bucket;
+        match replica::live(&config, &bucket, &health, &serving, source).await {
+            Ok(()) => source = Source::Bucket,
+            // Its files are as a kill would have left them, and the limit may be lifted.
+            Err(error) if is_past_file_size_limit(&error) => {
+                health.report(
+                    Concern::Rebuild,
+                    format!("{error:#}; lift the limit on the size of files"),
+                );
+            }
+            Err(error) => return Err(error),
+        }
         tokio::time::sleep(REBUILD_PAUSE).await;
     }
+}
+
+fn is_past_file_size_limit(error: &anyhow::Error) -> bool {
+    let mut kinds = error.chain().filter_map(|cause| cause.downcast_ref().map(io::Error::kind));
+    kinds.any(|kind| kind == io::ErrorKind::FileTooLarge)
 }
 
 #[cfg(test)]

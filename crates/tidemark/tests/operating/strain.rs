@@ -1,7 +1,7 @@
 //! Nodes outlive files that cannot be written, and strangers who only claim to have a token.
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use testkit::{Cluster, patiently, psql, run};
+use testkit::{Cluster, patiently, psql, run, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::process::Command;
@@ -30,6 +30,35 @@ async fn no_node_ends_because_it_cannot_write_its_log() {
     for node in nodes {
         assert!(node::processes::Process::read(node.pids[0]).is_some(), "{} has ended", node.name);
     }
+}
+
+#[tokio::test]
+async fn a_pageserver_waits_out_a_limit_on_the_size_of_files() {
+    let cluster = Cluster::start_with(&["--replicas", "1", "--memory-table", "4MB"]).await;
+    cluster.checkpoint().await;
+    let status = cluster.status().await;
+    let pid = status.nodes.iter().find(|node| node.name == "pageserver-1").unwrap().pids[0];
+    let limit = async |pid: u32, bytes: &str| {
+        let options = [format!("--pid={pid}"), format!("--fsize={bytes}:")];
+        testkit::try_run(Command::new("prlimit").args(options)).await
+    };
+    // Its log stays within this, and a layer does not.
+    limit(pid, "500000").await.unwrap();
+    let is_alive = || node::processes::Process::read(pid).is_some();
+    let lift = async {
+        let has_met_it = async || cluster.log("pageserver-1").contains("lift the limit");
+        wait_until("a layer to fail", async || !is_alive() || has_met_it().await).await;
+        assert!(is_alive());
+        limit(pid, "unlimited").await.unwrap();
+        for child in cluster.processes("pageserver-1") {
+            let _ = limit(child.pid, "unlimited").await;
+        }
+    };
+    let fill = "CREATE TABLE t AS SELECT n, md5(n::text) FROM generate_series(1, 100000) n";
+    tokio::join!(cluster.psql(fill), lift);
+    cluster.checkpoint().await;
+    assert_eq!(cluster.olap("SELECT count(*) FROM t").await, "100000");
+    assert!(is_alive());
 }
 
 #[tokio::test]
