@@ -48,8 +48,6 @@ pub struct Backend {
     pub messages_sent: u64,
     /// The session that it served last, and which of that session's visits it was.
     pub last_visit: Option<(u64, u64)>,
-    /// Whether its unnamed statement is that session's.
-    pub has_unnamed: bool,
     /// Whether that session has something in it that cannot move.
     pub is_kept: bool,
     /// Whether it must not serve another session.
@@ -219,7 +217,6 @@ impl Backend {
             furnishing: Furnishing::default(),
             messages_sent: 0,
             last_visit: None,
-            has_unnamed: false,
             is_kept: false,
             is_spent: false,
             _open: Counted::new(&metrics::BACKENDS),

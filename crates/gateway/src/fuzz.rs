@@ -47,7 +47,7 @@ pub fn session(mut opening: &[u8], greeting: &[u8], pieces: &[&[u8]]) -> Option<
     let wait = Wait::default();
     let mut exchanges = pieces.as_chunks().0.iter();
     loop {
-        (backend.furnishing, backend.has_unnamed) = Default::default();
+        backend.furnishing = Default::default();
         luggage.unpack(&mut backend.furnishing, &mut backend.link.output);
         backend.messages_sent += 1;
         let mut relay = Relay::new(&mut client, &mut backend, &mut luggage, &pool, &wait);

@@ -21,6 +21,7 @@ mod relay;
 mod session;
 mod silence;
 mod turns;
+mod waiting;
 mod workers;
 
 use std::io;

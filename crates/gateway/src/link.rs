@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use base::Lsn;
 use bytes::{Buf, BytesMut};
+use futures::FutureExt;
 use node::Stream;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncWrite, Interest, Ready};
 use tokio::net::TcpStream;
+use tokio::task::unconstrained;
 
 use crate::gate::{Gate, Mark, Marks, Shut};
 use crate::metrics;
@@ -147,6 +149,13 @@ impl Link {
     pub fn is_silent(&mut self) -> bool {
         self.input.is_empty()
             && self.poll_fill(&mut Context::from_waker(Waker::noop())).is_pending()
+    }
+
+    /// Whether the peer has shut its side, though not all that it said before may have been read.
+    pub fn has_peer_left(&mut self) -> bool {
+        let readiness =
+            unconstrained(self.stream.socket().ready(Interest::READABLE)).now_or_never();
+        readiness.is_some_and(|it| it.is_err() || it.is_ok_and(Ready::is_read_closed))
     }
 
     /// One whole message, with its header.

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -14,8 +15,32 @@ use tokio::time::Instant;
 
 use crate::protocol::{self, HEADER_BYTES, ProcessId, RoleId, violation};
 use crate::turns::Crowding;
+use crate::waiting::Timeouts;
 
 type DefinitionId = [u8; DEFINITION_ID_BYTES];
+
+/// While all sessions' luggage is more, one that is not light keeps its backend, where the primary's limits apply.
+const CHARGED_BYTES_MAX: usize = 256 << 20;
+const LIGHT_BYTES: usize = 16 << 10;
+
+static CHARGED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// So many bytes count for as long as it lives.
+#[derive(Default)]
+struct Charge(usize);
+
+impl Charge {
+    fn new(bytes: usize) -> Charge {
+        CHARGED_BYTES.fetch_add(bytes, Relaxed);
+        Charge(bytes)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        CHARGED_BYTES.fetch_sub(self.0, Relaxed);
+    }
+}
 
 /// What the shim says before a ReadyForQuery outside a transaction.
 pub struct Report<'a> {
@@ -95,6 +120,7 @@ pub struct Definitions(FxHashMap<DefinitionId, Weak<Definition>>);
 struct Definition {
     id: DefinitionId,
     section: Box<[u8]>,
+    _charge: Charge,
 }
 
 impl Definitions {
@@ -102,7 +128,8 @@ impl Definitions {
         let id = *section.first_chunk().ok_or_else(|| malformed(()))?;
         let kept = self.0.entry(id).or_default();
         Ok(kept.upgrade().unwrap_or_else(|| {
-            let definition = Arc::new(Definition { id, section: section.into() });
+            let _charge = Charge::new(section.len());
+            let definition = Arc::new(Definition { id, section: section.into(), _charge });
             *kept = Arc::downgrade(&definition);
             definition
         }))
@@ -153,9 +180,13 @@ pub struct Luggage {
     statements: Vec<u8>,
     definitions: Vec<Arc<Definition>>,
     sequences: Vec<u8>,
-    /// The client's last Parse of the unnamed statement, which PostgreSQL keeps out of the shim's
-    /// reach. Empty if there is none.
-    pub unnamed: Vec<u8>,
+    unnamed: Vec<u8>,
+    parameters: Vec<u8>,
+    pub timeouts: Timeouts,
+    /// For all but the definitions.
+    charge: Charge,
+    /// There was no room for it, so the session keeps its backend for good.
+    pub is_given_up: bool,
 }
 
 impl Luggage {
@@ -167,8 +198,13 @@ impl Luggage {
         shared: &parking_lot::Mutex<Definitions>,
     ) -> io::Result<()> {
         let mut new = Vec::new();
+        self.timeouts = Timeouts::default();
         for &(tag, section) in &report.sections {
             match tag {
+                SECTION_TIMEOUTS => self.timeouts = Timeouts::parse(section).map_err(malformed)?,
+                _ if self.is_given_up => {}
+                SECTION_UNNAMED => self.unnamed = section.into(),
+                SECTION_PARAMETERS => section.clone_into(&mut self.parameters),
                 SECTION_LIBRARIES => section.clone_into(&mut self.libraries),
                 SECTION_SETTINGS => {
                     self.settings = section.into();
@@ -186,9 +222,28 @@ impl Luggage {
                 _ => {}
             }
         }
+        if !report.sections.is_empty() {
+            self.weigh();
+        }
         self.crowding.note(report.has(FLAG_CONTENDED));
         furnishing.warm_for = (!report.has(FLAG_MIXED)).then_some(self.likeness);
         Ok(())
+    }
+
+    fn weigh(&mut self) {
+        let sections = [&self.settings[..], &self.statements, &self.sequences, &self.unnamed];
+        let own_bytes = sections.iter().map(|it| it.len()).sum();
+        if own_bytes != self.charge.0 {
+            self.charge = Charge::new(own_bytes);
+        }
+        let shared_bytes = || self.definitions.iter().map(|it| it.section.len()).sum::<usize>();
+        if CHARGED_BYTES.load(Relaxed) > CHARGED_BYTES_MAX
+            && own_bytes + shared_bytes() > LIGHT_BYTES
+        {
+            let (process_id, crowding, timeouts) = (self.process_id, self.crowding, self.timeouts);
+            *self =
+                Luggage { process_id, crowding, timeouts, is_given_up: true, ..Luggage::default() };
+        }
     }
 
     fn name_statements(&mut self, section: &[u8], new: &[Arc<Definition>]) -> io::Result<()> {
@@ -199,7 +254,7 @@ impl Luggage {
         let ids = rest.as_chunks().0.get(..count).ok_or_else(|| malformed(()))?;
         let named = ids.iter().map(|id| known.get(id).map(|it| Arc::clone(it)));
         self.definitions = named.collect::<Option<_>>().ok_or_else(|| malformed(()))?;
-        section.clone_into(&mut self.statements);
+        self.statements = section.into();
         Ok(())
     }
 
@@ -230,6 +285,32 @@ impl Luggage {
             }
             put(SECTION_STATEMENTS, &self.statements);
             put(SECTION_SEQUENCES, &self.sequences);
+            put(SECTION_UNNAMED, &self.unnamed);
+            put(SECTION_PARAMETERS, &self.parameters);
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heavy_sessions_keep_their_backends_once_the_gateway_is_full() {
+        let shared = parking_lot::Mutex::default();
+        let session_with = |bytes| {
+            let (mut luggage, section) = (Luggage::default(), vec![0; bytes]);
+            let sections = vec![(SECTION_UNNAMED, &section[..])];
+            let report = Report { messages_taken: 0, flags: FLAG_MAY_LEAVE, sections };
+            luggage.pack(&report, &mut Furnishing::default(), &shared).unwrap();
+            luggage
+        };
+        let others = Charge::new(CHARGED_BYTES_MAX - 3 * LIGHT_BYTES);
+        let sessions =
+            [2 * LIGHT_BYTES, 2 * LIGHT_BYTES, LIGHT_BYTES, LIGHT_BYTES].map(session_with);
+        assert_eq!(sessions.each_ref().map(|it| it.is_given_up), [false, true, false, false]);
+        assert!(sessions[1].unnamed.is_empty());
+        drop(others);
+        assert!(!session_with(2 * LIGHT_BYTES).is_given_up);
     }
 }

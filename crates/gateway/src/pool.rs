@@ -20,6 +20,8 @@ const IDLE_MAX: Duration = Duration::from_secs(10);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// While no backend can be opened, how often at most to look for one that has come free.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// A login that takes longer may be waiting for a lock on a catalog, or on its database.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Pool {
     pub dialer: Arc<Dialer>,
@@ -37,6 +39,8 @@ struct Group {
     visiting: usize,
     /// After a refusal, one of them tries again for all, at this time.
     retry_at: Option<Instant>,
+    /// Each login that is stuck has a reference. The others wait for those without their turns.
+    stuck: Arc<()>,
     /// The one that was used last is at the back, and is used next: its caches are warm.
     idle: VecDeque<(Instant, Backend)>,
     /// Whether backends have been opened for it since its password was changed. The shim ends those
@@ -151,6 +155,7 @@ impl Seat {
         turn: &mut Turn<'_>,
     ) -> Result<Backend, End> {
         let (started, mut open_at) = (Instant::now(), Instant::now());
+        let mut has_lent_turn = false;
         loop {
             let leader = leaders.borrow_and_update().clone();
             let Some(leader) = leader.filter(|it| !it.gate.is_shut()) else {
@@ -160,7 +165,14 @@ impl Seat {
             if let Some(backend) = self.take_idle(&leader, likeness) {
                 return Ok(backend);
             }
-            let is_barred = !self.group.lock().claim_try();
+            let is_stuck = Arc::strong_count(&self.group.lock().stuck) > 1;
+            has_lent_turn |= is_stuck && !turn.is_parked();
+            // Or all of them would open backends at once.
+            if !is_stuck && std::mem::take(&mut has_lent_turn) {
+                turn.take_again().await;
+                continue;
+            }
+            let is_barred = is_stuck || !self.group.lock().claim_try();
             if is_barred {
                 turn.park();
             }
@@ -168,10 +180,17 @@ impl Seat {
                 sleep((started.elapsed() / 8).clamp(LOOK_EVERY, leader::RETRY_EVERY)).await;
                 continue;
             }
+            let get_stuck = async {
+                sleep(STUCK_AFTER).await;
+                turn.park();
+                let _stuck = self.group.lock().stuck.clone();
+                std::future::pending().await
+            };
             // On the heap, so that a session's task is small while it is not opening one.
             let opened = tokio::select! {
                 opened = Box::pin(first_of_tries(|| self.pool.dialer.open(&leader, &self.identity))) => opened,
                 _ = leaders.changed() => continue,
+                never = get_stuck => never,
             };
             let is_passing =
                 matches!(&opened, Err(End::Saying(refusal)) if !self.is_final(refusal));

@@ -127,6 +127,10 @@ impl End {
     pub fn fatal(sqlstate: &str, text: &str) -> End {
         End::Saying(fatal(sqlstate, text))
     }
+
+    pub fn terminated() -> End {
+        End::fatal(ADMIN_SHUTDOWN, "terminating connection due to administrator command")
+    }
 }
 
 impl From<io::Error> for End {

@@ -20,10 +20,6 @@ use crate::workers;
 
 /// Reading from one side stops while this much waits to be written to the other, held or not.
 const BACKLOG_BYTES_MAX: usize = 64 << 10;
-/// A session whose unnamed statement is longer stays where it is.
-const UNNAMED_BYTES_MAX: usize = 256 << 10;
-/// Enough of a Bind for its two names, since PostgreSQL reads no more than 63 bytes of each.
-const HEAD_BYTES: usize = 256;
 
 pub enum Event {
     /// The visit is over.
@@ -49,7 +45,6 @@ pub struct Relay<'a> {
     reply_bytes_left: usize,
     /// The count of messages after which the shim has let the visit end.
     ends_after: Option<u64>,
-    has_long_unnamed: bool,
     /// The backend has spoken before the visit began.
     has_early_replies: bool,
     is_ready_for_query: bool,
@@ -79,7 +74,6 @@ impl<'a> Relay<'a> {
             request_bytes_left: 0,
             reply_bytes_left: 0,
             ends_after: None,
-            has_long_unnamed: false,
             is_ready_for_query: true,
             is_waiting: false,
             is_parked: false,
@@ -165,31 +159,8 @@ impl<'a> Relay<'a> {
             let (input, output) = (&mut self.client.input, &mut self.backend.link.output);
             pass(input, output, &mut self.request_bytes_left);
             let Some(header) = Header::read(input)? else { return Ok(()) };
-            let is_unnamed_parse = header.kind == b'P' && input.get(HEADER_BYTES) == Some(&0);
-            let is_kept = is_unnamed_parse && header.bytes <= UNNAMED_BYTES_MAX;
-            let needed = if is_kept { header.bytes } else { header.bytes.min(HEAD_BYTES) };
-            let Some(head) = input.get(..needed) else { return Ok(()) };
-
-            let unnamed = &mut self.luggage.unnamed;
-            match (header.kind, &head[HEADER_BYTES..]) {
-                (kind @ (MESSAGE_SESSION | MESSAGE_PARSE_AGAIN), _) => {
-                    return Err(violation(&format!("invalid frontend message type {kind}")));
-                }
-                (b'P', [0, ..]) | (b'Q', _) | (b'C', b"S\0") => {
-                    unnamed.clear();
-                    unnamed.extend_from_slice(if is_kept { head } else { &[] });
-                    self.has_long_unnamed = is_unnamed_parse && !is_kept;
-                    self.backend.has_unnamed = true;
-                }
-                (kind, body) if !self.backend.has_unnamed && uses_unnamed(kind, body) => {
-                    if let Some((_, rest)) = unnamed.split_first() {
-                        output.extend_from_slice(&[MESSAGE_PARSE_AGAIN]);
-                        output.extend_from_slice(rest);
-                        self.backend.messages_sent += 1;
-                    }
-                    self.backend.has_unnamed = true;
-                }
-                _ => {}
+            if let kind @ (MESSAGE_SESSION | MESSAGE_CANCELLED) = header.kind {
+                return Err(violation(&format!("invalid frontend message type {kind}")));
             }
             self.backend.messages_sent += 1;
             self.debt.note_request(header.kind);
@@ -239,14 +210,9 @@ impl<'a> Relay<'a> {
             let report = Report::parse(message)?;
             self.luggage.pack(&report, &mut self.backend.furnishing, &self.pool.definitions)?;
             self.backend.is_spent |= report.has(FLAG_WORN);
-            if !report.has(FLAG_HOLDS_LOCKS) && !self.has_long_unnamed {
+            if !report.has(FLAG_HOLDS_LOCKS) {
                 self.ends_after = Some(report.messages_taken);
-                self.backend.is_kept = !report.has(FLAG_MAY_LEAVE);
-            }
-            if report.has(FLAG_UNNAMED_FAILED)
-                && report.messages_taken == self.backend.messages_sent
-            {
-                self.luggage.unnamed.clear();
+                self.backend.is_kept = !report.has(FLAG_MAY_LEAVE) || self.luggage.is_given_up;
             }
             input.advance(header.bytes);
         }
@@ -258,12 +224,6 @@ fn pass(input: &mut BytesMut, output: &mut BytesMut, bytes_left: &mut usize) {
     output.extend_from_slice(&input[..count]);
     input.advance(count);
     *bytes_left -= count;
-}
-
-/// A Bind names its portal, and then its statement.
-fn uses_unnamed(kind: u8, body: &[u8]) -> bool {
-    let binds_it = || body.split(|byte| *byte == 0).nth(1).is_some_and(<[u8]>::is_empty);
-    (kind == b'B' && binds_it()) || (kind == b'D' && body == b"S\0")
 }
 
 #[cfg(test)]

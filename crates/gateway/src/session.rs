@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
+use shim::pooling::MESSAGE_CANCELLED;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backend::{Backend, Welcome};
@@ -14,18 +14,19 @@ use crate::cancel::{Naming, Request};
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::link::Link;
 use crate::luggage::{Luggage, Report};
-use crate::pool::Pool;
+use crate::pool::{Pool, Seat};
 use crate::protocol::{self, End, ProcessId};
 use crate::relay::{Event, Relay};
 use crate::silence::Wait;
 use crate::turns::Turn;
+use crate::waiting::Waiting;
 use crate::{Gateway, cancel, metrics, workers};
 
 /// How often a visit is looked at. One that has waited so long for its client is parked.
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// In a crowd it is usual to wait for a transaction of many statements, and that is not being parked.
 const CROWD_PARKS_AFTER: Duration = Duration::from_millis(200);
-/// PostgreSQL ignores a cancel that overtakes its statement, as one that has queued with it could.
+/// PostgreSQL ignores a cancel that overtakes its statement.
 const CANCEL_NOT_BEFORE: Duration = Duration::from_millis(20);
 
 pub struct Session<'a> {
@@ -36,6 +37,12 @@ pub struct Session<'a> {
     cancels: cancel::Entry<'a>,
     luggage: Luggage,
     is_terminated: bool,
+}
+
+struct Admission<'a> {
+    turn: Turn<'a>,
+    backend: Option<Backend>,
+    is_cancelled: bool,
 }
 
 impl<'a> Session<'a> {
@@ -64,7 +71,7 @@ impl<'a> Session<'a> {
         };
 
         session.luggage.pack(&report, &mut backend.furnishing, &pool.definitions)?;
-        if keeps_backend {
+        if keeps_backend || session.luggage.is_given_up {
             loop {
                 session.stay_in(&mut backend).await?;
             }
@@ -78,20 +85,17 @@ impl<'a> Session<'a> {
             drop(turn);
             session.await_request().await?;
 
-            let admission = async {
-                let mut turn = session.take_turn().await;
-                let likeness = session.luggage.likeness;
-                let backend = seat.visit(&mut session.leaders, likeness, &mut turn).await?;
-                Ok((Some(turn), backend))
-            };
-            (turn, backend) = queue(gateway, admission).await?;
+            let admission = queue(gateway, session.admit(Some(&mut seat))).await?;
+            (turn, backend) = (Some(admission.turn), admission.backend.expect("it has a seat"));
             if backend.last_visit != Some(visit) {
                 if backend.furnishing.warm_for != Some(session.luggage.likeness) {
                     metrics::COLD_MOVES.inc();
                 }
                 session.luggage.unpack(&mut backend.furnishing, &mut backend.link.output);
                 backend.messages_sent += 1;
-                backend.has_unnamed = false;
+            }
+            if admission.is_cancelled {
+                cancel_next_request(&mut backend);
             }
             visit.1 += 1;
             session.visit(&mut backend, &mut turn).await?;
@@ -113,23 +117,50 @@ impl<'a> Session<'a> {
         };
         let has_request =
             request.transpose().inspect_err(|_| backend.link.try_send(protocol::TERMINATE))?;
-        let mut turn = match has_request {
-            Some(()) => Some(queue(self.gateway, self.take_turn().map(Ok)).await?),
-            None => None,
-        };
+        let mut turn = None;
+        if has_request.is_some() {
+            let admission = queue(self.gateway, self.admit(None)).await;
+            let admission =
+                admission.inspect_err(|_| backend.link.try_send(protocol::TERMINATE))?;
+            if admission.is_cancelled {
+                cancel_next_request(backend);
+            }
+            turn = Some(admission.turn);
+        }
         self.visit(backend, &mut turn).await
     }
 
-    async fn take_turn(&mut self) -> Turn<'a> {
-        self.gateway.crowd_turns.take_for(&mut self.luggage.crowding, &self.pool.turns).await
+    /// Waits for a turn, and then for a backend if the session has a `seat`.
+    async fn admit(&mut self, seat: Option<&mut Seat>) -> Result<Admission<'a>, End> {
+        let (gateway, pool, luggage) = (self.gateway, self.pool, &mut self.luggage);
+        let mut waiting = Waiting::new(self.client, &mut self.cancels.requests, luggage.timeouts);
+        let mut turn = tokio::select! {
+            biased;
+            turn = gateway.crowd_turns.take_for(&mut luggage.crowding, &pool.turns) => turn,
+            outcome = waiting.until_urgent() => outcome.map(|()| pool.turns.go_without())?,
+        };
+        let Some(seat) = seat else {
+            return Ok(Admission { turn, backend: None, is_cancelled: waiting.finish()? });
+        };
+        let backend = tokio::select! {
+            biased;
+            backend = seat.visit(&mut self.leaders, luggage.likeness, &mut turn) => backend?,
+            end = waiting.until_ended() => return Err(end),
+        };
+        match waiting.finish() {
+            Ok(is_cancelled) => Ok(Admission { turn, backend: Some(backend), is_cancelled }),
+            Err(end) => {
+                seat.leave(backend);
+                Err(end)
+            }
+        }
     }
 
     /// Sends the last reply, and waits for the next request.
     async fn await_request(&mut self) -> Result<(), End> {
         loop {
             if self.is_terminated {
-                let text = "terminating connection due to administrator command";
-                return Err(End::fatal(protocol::ADMIN_SHUTDOWN, text));
+                return Err(End::terminated());
             }
             let next_request = async {
                 self.client.send(&[]).await?;
@@ -222,6 +253,11 @@ impl<'a> Session<'a> {
             }
         }
     }
+}
+
+fn cancel_next_request(backend: &mut Backend) {
+    protocol::put_message(&mut backend.link.output, MESSAGE_CANCELLED, |_| {});
+    backend.messages_sent += 1;
 }
 
 /// Waits for a visit to begin, unless no primary leads for too long. The usual case needs no timer.

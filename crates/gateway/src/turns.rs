@@ -131,6 +131,12 @@ impl Turns {
         self.turn()
     }
 
+    /// For a request that cannot wait any longer. It is parked from the start.
+    pub fn go_without(&self) -> Turn<'_> {
+        let given_up = Some(Counted::new(&metrics::LONG_VISITS));
+        Turn { turns: self, shares: 0, is_overdue: false, given_up }
+    }
+
     fn turn(&self) -> Turn<'_> {
         Turn { turns: self, shares: SHARES, is_overdue: false, given_up: None }
     }
@@ -172,6 +178,11 @@ impl Turn<'_> {
     /// For the rest of the visit.
     pub fn park(&mut self) {
         self.give_up(false);
+    }
+
+    /// Queues for the turn that it has given back.
+    pub async fn take_again(&mut self) {
+        *self = self.turns.take().await;
     }
 
     pub fn is_parked(&self) -> bool {

@@ -8,17 +8,23 @@
 
 #include <sys/socket.h>
 
+#include "executor/executor.h"
 #include "libpq/libpq.h"
+#include "storage/proc.h"
 #include "utils/memutils.h"
 
 #define HEADER_BYTES 5
 #define READ_BYTES 16384
+#define NO_TIMEOUT_YET (-1)
 
 typedef struct ssl_st SSL;
 int SSL_read(SSL *tls, void *bytes, int room);
 int SSL_pending(const SSL *tls);
 
 static const char CLOSE_UNNAMED[] = {'C', 0, 0, 0, 6, 'S', 0};
+static const char PARSE_NOTHING_AND_SYNC[] = {'P', 0, 0, 0, 8, 0, 0, 0, 0, 'S', 0, 0, 0, 4};
+
+static ExecutorStart_hook_type next_start_hook;
 
 static const PQcommMethods *socket_methods;
 static PQcommMethods filtering_methods;
@@ -40,36 +46,76 @@ static bool is_mid_request;
 /* The types of the messages that must not reach the client just now. */
 static const char *muted = "";
 
-static bool may_have_unnamed, is_parsing_unnamed, unnamed_failed;
+static bool is_parsing_unnamed;
 
-static bool is_parsing_again;
-static Quoting sessions_quoting;
+/* A session moves in until its client's first message is handed over. Its timeout is out of force till then. */
+static bool is_moving_in, has_failed_to_move_in;
+static int sessions_timeout_ms;
+
+/* PostgreSQL throws away a cancel that comes before it has read the request. */
+static bool is_cancel_owed;
+
+/* In place of the message that has just been taken, which is longer. */
+static void hand_over_own(const char *messages, size_t length, const char *answers)
+{
+    bytes_left = length;
+    input.cursor -= length;
+    memcpy(input.data + input.cursor, messages, length);
+    muted = answers;
+}
 
 static void resume(char *message, size_t length)
 {
     StringInfoData sections = {.data = message + HEADER_BYTES, .len = length - HEADER_BYTES};
 
+    /* One that is here already was for the last session. */
+    QueryCancelPending = false;
+    HOLD_CANCEL_INTERRUPTS();
+    is_moving_in = true;
+
     muted = "NS";
     session_resume(&sections);
     muted = "";
+    parameters_tell();
     input.cursor += length;
-    unnamed_failed = false;
 
-    /* Only a message can make PostgreSQL drop the last session's unnamed statement. */
-    if (may_have_unnamed) {
-        bytes_left = sizeof(CLOSE_UNNAMED);
-        input.cursor -= bytes_left;
-        memcpy(input.data + input.cursor, CLOSE_UNNAMED, bytes_left);
-        muted = "3";
-        may_have_unnamed = false;
-    }
+    sessions_timeout_ms = StatementTimeout;
+    StatementTimeout = NO_TIMEOUT_YET;
+    is_parsing_unnamed = unnamed_is_due();
+    if (is_parsing_unnamed)
+        hand_over_own(PARSE_NOTHING_AND_SYNC, sizeof(PARSE_NOTHING_AND_SYNC), "1NZ");
+    else if (unnamed_exists())
+        hand_over_own(CLOSE_UNNAMED, sizeof(CLOSE_UNNAMED), "3");
 }
 
-static void finish_parsing_again(void)
+static void finish_moving_in(void)
 {
-    if (is_parsing_again)
-        quote_by(sessions_quoting);
-    is_parsing_again = false;
+    if (!is_moving_in)
+        return;
+    if (has_failed_to_move_in)
+        elog(FATAL, "this session could not be moved to another backend");
+    is_moving_in = false;
+    is_cancel_owed |= QueryCancelPending;
+    RESUME_CANCEL_INTERRUPTS();
+    /* Unless a reload has set it meanwhile. */
+    if (StatementTimeout == NO_TIMEOUT_YET)
+        StatementTimeout = sessions_timeout_ms;
+}
+
+/* Called before a statement does anything. */
+void exchange_cancel_if_owed(void)
+{
+    if (!is_cancel_owed || is_moving_in)
+        return;
+    is_cancel_owed = false;
+    QueryCancelPending = InterruptPending = true;
+    CHECK_FOR_INTERRUPTS();
+}
+
+static void on_executor_start(QueryDesc *query, int flags)
+{
+    exchange_cancel_if_owed();
+    (next_start_hook ? next_start_hook : standard_ExecutorStart)(query, flags);
 }
 
 /* Returns false if too little of the next message has arrived. */
@@ -79,6 +125,7 @@ static bool begin_message(void)
     size_t available = input.len - input.cursor, length;
     uint32 field;
 
+    is_mid_request |= available > 0;
     if (available < HEADER_BYTES)
         return false;
     memcpy(&field, message + 1, sizeof(field));
@@ -87,23 +134,19 @@ static bool begin_message(void)
         return false;
 
     messages_taken++;
-    is_mid_request = true;
     is_parsing_unnamed = false;
     muted = "";
-    finish_parsing_again();
+    finish_moving_in();
     if (message[0] == MESSAGE_SESSION) {
         resume(message, length);
         return true;
     }
-    if (message[0] == MESSAGE_PARSE_AGAIN) {
-        message[0] = 'P';
-        muted = "1N";
-        is_parsing_again = true;
-        sessions_quoting = quote_by_the_standard();
-    } else if (message[0] == 'P' && length > HEADER_BYTES && message[HEADER_BYTES] == '\0') {
-        is_parsing_unnamed = unnamed_failed = true;
+    if (message[0] == MESSAGE_CANCELLED) {
+        is_cancel_owed = true;
+        input.cursor += length;
+        return true;
     }
-    may_have_unnamed |= is_parsing_unnamed || muted[0] != '\0';
+    is_parsing_unnamed = message[0] == 'P' && length > HEADER_BYTES && message[HEADER_BYTES] == '\0';
     bytes_left = length;
     return true;
 }
@@ -162,7 +205,7 @@ SSL *exchange_tls(void)
     return client_tls;
 }
 
-/* Whether a message has come since the last ReadyForQuery. */
+/* Whether a message has begun since the last ReadyForQuery. */
 bool exchange_is_mid_request(void)
 {
     return is_mid_request;
@@ -184,10 +227,14 @@ static void report_session(void)
     pq_sendint64(&report, messages_taken);
     pq_sendbyte(&report, POOLING_VERSION);
     pq_sendbyte(&report, 0);
+    if (StatementTimeout > 0 || IdleSessionTimeout > 0) {
+        uint32 timeouts[] = {pg_hton32(StatementTimeout), pg_hton32(IdleSessionTimeout)};
+
+        add_section(&report, SECTION_TIMEOUTS, timeouts, sizeof(timeouts));
+    }
     may_leave = session_report(&report);
-    report.data[flags_at] = (may_leave ? FLAG_MAY_LEAVE : 0) | (unnamed_failed ? FLAG_UNNAMED_FAILED : 0) |
-                            (session_is_worn() ? FLAG_WORN : 0) | (caches_are_mixed() ? FLAG_MIXED : 0) |
-                            (waits_take_contention() ? FLAG_CONTENDED : 0) |
+    report.data[flags_at] = (may_leave ? FLAG_MAY_LEAVE : 0) | (session_is_worn() ? FLAG_WORN : 0) |
+                            (caches_are_mixed() ? FLAG_MIXED : 0) | (waits_take_contention() ? FLAG_CONTENDED : 0) |
                             (session_holds_locks() ? FLAG_HOLDS_LOCKS : 0);
     if (stage == LOGGING_IN)
         stage = may_leave ? SHARED : NOT_SHARED;
@@ -216,15 +263,17 @@ static bool is_from_this_backend(const char *notification)
 
 static int put_message(char type, const char *body, size_t length)
 {
-    if (type == 'E')
-        finish_parsing_again();
+    /* A message of ours has failed. */
+    if (type == 'E' && is_moving_in)
+        has_failed_to_move_in = true;
     if (type == '1' && is_parsing_unnamed)
-        unnamed_failed = false;
+        unnamed_note_parsed();
     if (muted[0] != '\0' && strchr(muted, type) != NULL)
         return 0;
     if (type == 'A' && stage == SHARED && is_from_this_backend(body) && !session_knows_backend())
         return put_own_notification(body, length);
     is_mid_request &= type != 'Z';
+    is_cancel_owed &= type != 'Z';
     if (type == 'Z' && body[0] == 'I' && stage != NOT_SHARED && input.cursor == input.len)
         report_session();
     return socket_methods->putmessage(type, body, length);
@@ -252,5 +301,7 @@ void exchange_begin(void)
     filtering_methods.putmessage = put_message;
     filtering_methods.flush = flush;
     PqCommMethods = &filtering_methods;
+    next_start_hook = ExecutorStart_hook;
+    ExecutorStart_hook = on_executor_start;
     stage = LOGGING_IN;
 }

@@ -15,6 +15,8 @@
 #include "storage/lwlock.h"
 #include "storage/proc.h"
 #include "utils/memutils.h"
+#include "utils/timeout.h"
+#include "utils/timestamp.h"
 
 /* The supervisor ends an incarnation that has no lease sooner than this, unless it is frozen. */
 #define LAPSE_NS_MAX (7 * NS_PER_SECOND)
@@ -155,6 +157,30 @@ static void wait_at_gate(XLogRecPtr needed)
     }
 }
 
+/* PostgreSQL starts its timer for idleness before the reply has left. MAX_TIMEOUTS if none runs. */
+static TimeoutId idle_timer(void)
+{
+    if (get_timeout_active(IDLE_IN_TRANSACTION_SESSION_TIMEOUT))
+        return IDLE_IN_TRANSACTION_SESSION_TIMEOUT;
+    return get_timeout_active(IDLE_SESSION_TIMEOUT) ? IDLE_SESSION_TIMEOUT : MAX_TIMEOUTS;
+}
+
+/* A client that waits for its reply is not idle. */
+static void wait_off_the_clock(XLogRecPtr needed)
+{
+    TimeoutId timer = idle_timer();
+    TimestampTz time_left;
+
+    if (timer == MAX_TIMEOUTS) {
+        wait_at_gate(needed);
+        return;
+    }
+    time_left = get_timeout_finish_time(timer) - GetCurrentTimestamp();
+    disable_timeout(timer, false);
+    wait_at_gate(needed);
+    enable_timeout_at(timer, GetCurrentTimestamp() + time_left);
+}
+
 static bool ends_with_ready_for_query(const char *bytes, size_t length)
 {
     return length >= 6 && memcmp(bytes + length - 6, "Z\0\0\0\5", 5) == 0;
@@ -198,12 +224,12 @@ static bool find_needed(bool is_for_client, const char *bytes, size_t length, XL
     return true;
 }
 
-/* For bytes that the gateway will hold. Only the lease is waited for here. */
+/* For bytes that the gateway will hold. Only the lease is waited for here, unless a timer must not run meanwhile. */
 bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed)
 {
     if (!find_needed(true, bytes, length, needed))
         return false;
-    wait_at_gate(InvalidXLogRecPtr);
+    wait_off_the_clock(idle_timer() == MAX_TIMEOUTS ? InvalidXLogRecPtr : *needed);
     if (*needed <= channel->open_to)
         *needed = InvalidXLogRecPtr;
     return true;
@@ -232,7 +258,7 @@ ssize_t send(int socket, const void *bytes, size_t length, int flags)
     if (IsUnderPostmaster && !channel->read_only) {
         if (!find_needed(socket == client_socket, bytes, length, &needed))
             return fail(EIO);
-        wait_at_gate(needed);
+        wait_off_the_clock(needed);
     }
     sent = REAL(send)(socket, bytes, length, flags);
     return socket == client_socket ? gate_note_sent(bytes, sent) : sent;

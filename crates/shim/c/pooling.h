@@ -19,6 +19,7 @@
      at < end && (setting = *at); at++)
 
 struct config_generic;
+struct CachedPlanSource;
 
 /* How a backend came to be. */
 typedef enum {
@@ -27,12 +28,6 @@ typedef enum {
     /* The gateway needs one more, for clients that have logged in before. */
     OPENED_FOR_POOL
 } Opening;
-
-/* The settings that decide how a text is parsed. */
-typedef struct {
-    bool is_standard;
-    int backslash_quote;
-} Quoting;
 
 /* What a gateway says of one of its sessions. */
 typedef struct {
@@ -62,6 +57,7 @@ void signals_init(void);
 struct ssl_st *exchange_tls(void);
 bool exchange_is_mid_request(void);
 bool exchange_has_decrypted_input(void);
+void exchange_cancel_if_owed(void);
 void exchange_begin(void);
 
 /* session.c */
@@ -110,13 +106,28 @@ void statements_define(StringInfo section);
 void statements_resume(StringInfo section);
 void statements_forget_costs(void);
 bool statements_are_worn(void);
-Quoting quote_by_the_standard(void);
-void quote_by(Quoting quoting);
+size_t statements_size_of(const struct CachedPlanSource *plan);
+void statements_write(StringInfo body, const struct CachedPlanSource *plan, bool from_sql);
+struct CachedPlanSource *statements_build(StringInfoData body);
+
+/* unnamed.c */
+void unnamed_begin(void);
+void unnamed_note_parsed(void);
+bool unnamed_report(StringInfo report);
+void unnamed_resume(StringInfo section);
+bool unnamed_is_due(void);
+bool unnamed_exists(void);
+
+/* parameters.c */
+void parameters_begin(void);
+void parameters_report(StringInfo report);
+void parameters_resume(StringInfo section);
+void parameters_tell(void);
 
 /* sequences.c */
 bool sequences_report(StringInfo report);
 void sequences_resume(StringInfo section);
-void sequences_restore(void);
+void sequences_restore(bool with_latest);
 
 #pragma GCC visibility pop
 

@@ -45,7 +45,8 @@ static struct {
 } carried;
 static int carried_count;
 
-static bool is_restored, was_discarded;
+/* currval needs only the values. To restore what lastval speaks of takes a lock on that sequence. */
+static bool has_values, is_restored, was_discarded;
 
 #define each_value(entry, table, scan) \
     (Entry *entry = (hash_seq_init(&scan, table), NULL); (entry = hash_seq_search(&scan)) != NULL;) if (entry->has_last)
@@ -103,19 +104,36 @@ static void make_latest(Entry *entry)
     XactReadOnly = was_read_only;
 }
 
-void sequences_restore(void)
+/* Takes back the values that were restored for currval, unless nextval has replaced them. */
+static void remove_values(HTAB *table)
+{
+    HASH_SEQ_STATUS scan;
+
+    if (has_values && table != NULL) {
+        for each_value(entry, table, scan)
+            entry->has_last = entry->increment != 0;
+    }
+    has_values = false;
+}
+
+void sequences_restore(bool with_latest)
 {
     HTAB *table = find_table(TABLE_NAME);
     HASH_SEQ_STATUS scan;
-    bool needs_latest = carried.latest != InvalidOid;
+    bool needs_latest = with_latest && carried.latest != InvalidOid;
 
-    if (is_restored || IsInParallelMode())
+    if (is_restored || (has_values && !with_latest) || IsInParallelMode())
         return;
+    remove_values(table);
     if (table != NULL) {
         for each_value(entry, table, scan)
             needs_latest = false;
     }
     needs_latest = needs_latest && touch(carried.latest);
+    for (int i = 0; i < carried_count && find_table(TABLE_NAME) == NULL; i++) {
+        if (ConditionalLockRelationOid(carried.values[i].sequence, RowExclusiveLock))
+            touch(carried.values[i].sequence);
+    }
     for (int i = 0; i < carried_count && find_table(TABLE_NAME) == NULL; i++)
         touch(carried.values[i].sequence);
     table = find_table(TABLE_NAME);
@@ -129,12 +147,14 @@ void sequences_restore(void)
             *entry = (Entry) {.sequence = sequence};
         if (!entry->has_last) {
             entry->has_last = true;
+            entry->increment = 0;
             entry->last = entry->cached = carried.values[i].last;
         }
         if (needs_latest && sequence == carried.latest)
             make_latest(entry);
     }
-    is_restored = true;
+    is_restored = with_latest;
+    has_values = !with_latest;
 }
 
 /* Asks lastval, with each sequence's own id for its value. False if that would wait or is interrupted. */
@@ -208,6 +228,7 @@ bool sequences_report(StringInfo report)
 {
     HTAB *table = find_table(TABLE_NAME);
 
+    remove_values(table);
     if (table != NULL && !collect(table))
         return false;
     is_restored = false;

@@ -63,6 +63,8 @@ void session_begin(Opening opening, uint64 password_mark)
         elog(FATAL, "this PostgreSQL keeps its cursors and locks where Tidemark cannot see them");
     settings_begin();
     statements_begin();
+    unnamed_begin();
+    parameters_begin();
     exchange_begin();
 }
 
@@ -84,7 +86,7 @@ void session_note_function(Oid function)
     case F_SETVAL_REGCLASS_INT8:
     case F_SETVAL_REGCLASS_INT8_BOOL:
         if (is_shared)
-            sequences_restore();
+            sequences_restore(function != F_CURRVAL);
         break;
     case F_PG_BACKEND_PID:
         knows_backend = true;
@@ -103,6 +105,7 @@ bool session_knows_backend(void)
 
 void session_note_utility(Node *statement)
 {
+    exchange_cancel_if_owed();
     if (IsA(statement, ListenStmt) || IsA(statement, LoadStmt))
         session_pin();
 }
@@ -175,8 +178,9 @@ static bool report_state(StringInfo report)
         return false;
     libraries_check();
     libraries_report(report);
+    parameters_report(report);
     return !is_pinned && !holds_something() && settings_report(report) && statements_report(report) &&
-           sequences_report(report) && !is_pinned;
+           unnamed_report(report) && sequences_report(report) && !is_pinned;
 }
 
 static bool report_all(StringInfo report)
@@ -265,6 +269,10 @@ void session_resume(StringInfo sections)
             statements = section;
         else if (tag == SECTION_SEQUENCES)
             sequences_resume(&section);
+        else if (tag == SECTION_UNNAMED)
+            unnamed_resume(&section);
+        else if (tag == SECTION_PARAMETERS)
+            parameters_resume(&section);
         else if (tag == SECTION_NEWCOMER)
             is_newcomer = true;
         else if (tag == SECTION_OLD_PASSWORD)
@@ -276,7 +284,7 @@ void session_resume(StringInfo sections)
     statements_resume(&statements);
     if (IsTransactionState())
         CommitTransactionCommand();
-    /* The client knows its own settings, so this goes nowhere. */
+    /* This goes nowhere: it compares with what another session was told. */
     ReportChangedGUCOptions();
     ExitOnAnyError = false;
     MemoryContextSwitchTo(outer);

@@ -38,6 +38,7 @@ typedef struct {
     const char *name, *value;
     GucSource source;
     GucContext context;
+    /* Its author. For "role" it is the role that is meant, whose name may change. */
     Oid role;
     bool is_custom;
 } Described;
@@ -57,10 +58,15 @@ static bool is_from_session(GucSource source)
     return source >= PGC_S_GLOBAL && source != PGC_S_OVERRIDE;
 }
 
+static bool is_role(const char *name)
+{
+    return strcmp(name, "role") == 0;
+}
+
 /* The others describe one transaction, or keep the session where it is. */
 static bool can_move(const struct config_generic *setting)
 {
-    return setting->context >= PGC_SUSET && (!(setting->flags & GUC_NO_RESET_ALL) || strcmp(setting->name, "role") == 0);
+    return setting->context >= PGC_SUSET && (!(setting->flags & GUC_NO_RESET_ALL) || is_role(setting->name));
 }
 
 static bool is_hidden(const struct config_generic *setting)
@@ -180,13 +186,17 @@ static void describe(StringInfo section, struct config_generic *setting, bool af
 {
     /* Whether its author may set a custom setting is decided when a library comes to define it. */
     bool is_checked = !(setting->flags & GUC_CUSTOM_PLACEHOLDER);
+    Oid role = is_checked ? BOOTSTRAP_SUPERUSERID : after_reset ? setting->reset_srole : setting->srole;
     char *value = value_of(setting, after_reset);
 
+    /* What its check hook has found begins with the role's oid. */
+    if (is_role(setting->name))
+        role = *(Oid *) (after_reset ? ((struct config_string *) setting)->reset_extra : setting->extra);
     appendBinaryStringInfo(section, setting->name, strlen(setting->name) + 1);
     appendBinaryStringInfo(section, value, strlen(value) + 1);
     pq_sendbyte(section, after_reset ? setting->reset_source : setting->source);
     pq_sendbyte(section, is_checked ? PGC_SUSET : after_reset ? setting->reset_scontext : setting->scontext);
-    pq_sendint32(section, is_checked ? BOOTSTRAP_SUPERUSERID : after_reset ? setting->reset_srole : setting->srole);
+    pq_sendint32(section, role);
     pfree(value);
 }
 
@@ -216,6 +226,8 @@ static StringInfoData those_that_count(StringInfoData entries)
             continue;
         appendBinaryStringInfo(&counted, setting.name, strlen(setting.name) + 1);
         appendBinaryStringInfo(&counted, setting.value, strlen(setting.value) + 1);
+        if (is_role(setting.name))
+            pq_sendint32(&counted, setting.role);
     }
     return counted;
 }
@@ -390,6 +402,30 @@ static void remove_last_sessions(void)
     }
 }
 
+static void apply(Described setting)
+{
+    bool has_value = setting.source != PGC_S_DEFAULT;
+    Oid user;
+    int security;
+
+    GetUserIdAndSecContext(&user, &security);
+    if (setting.is_custom) {
+        reveal(setting.name);
+    } else if (!is_role(setting.name)) {
+        /* What it names was open to the session then, perhaps under another role. */
+        SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, security);
+    } else {
+        if (OidIsValid(setting.role))
+            setting.value = GetUserNameFromId(setting.role, false);
+        setting.role = BOOTSTRAP_SUPERUSERID;
+    }
+    /* A library that is loaded here may refuse a custom value, as it would on being loaded there. */
+    set_config_option_ext(setting.name, setting.value, has_value ? setting.context : PGC_USERSET, setting.source,
+                          setting.role, GUC_ACTION_SET, has_value, setting.is_custom ? DEBUG1 : ERROR, false);
+    if (!is_role(setting.name))
+        SetUserIdAndSecContext(user, security);
+}
+
 /* Returns whether the caches that suited the last session suit this one. */
 bool settings_resume(StringInfo section)
 {
@@ -398,16 +434,8 @@ bool settings_resume(StringInfo section)
     is_resuming = true;
     need_transaction();
     remove_last_sessions();
-    while (section->cursor < section->len) {
-        Described setting = read_described(section);
-        bool has_value = setting.source != PGC_S_DEFAULT;
-
-        if (setting.is_custom)
-            reveal(setting.name);
-        /* A library that is loaded here may refuse a custom value, as it would on being loaded there. */
-        set_config_option_ext(setting.name, setting.value, has_value ? setting.context : PGC_USERSET, setting.source,
-                              setting.role, GUC_ACTION_SET, has_value, setting.is_custom ? DEBUG1 : ERROR, false);
-    }
+    while (section->cursor < section->len)
+        apply(read_described(section));
     resetStringInfo(&reported);
     appendBinaryStringInfo(&reported, section->data, section->len);
     changes_watch();

@@ -137,12 +137,10 @@ void statements_define(StringInfo section)
     enter(section->data, section->len);
 }
 
-static void write_body(StringInfo body, const PreparedStatement *statement)
+void statements_write(StringInfo body, const CachedPlanSource *plan, bool from_sql)
 {
-    const CachedPlanSource *plan = statement->plansource;
-
     appendBinaryStringInfo(body, plan->query_string, strlen(plan->query_string) + 1);
-    pq_sendbyte(body, statement->from_sql);
+    pq_sendbyte(body, from_sql);
     pq_sendint32(body, plan->raw_parse_tree ? plan->raw_parse_tree->stmt_location : 0);
     pq_sendint32(body, plan->num_params);
     for (int i = 0; i < plan->num_params; i++)
@@ -182,14 +180,14 @@ static Definition *report_definition(StringInfo report, const PreparedStatement 
 
     initStringInfo(&section);
     appendStringInfoSpaces(&section, DEFINITION_ID_BYTES);
-    write_body(&section, statement);
+    statements_write(&section, statement->plansource, statement->from_sql);
     write_id(&section);
     add_section(report, SECTION_DEFINITION, section.data, section.len);
     return enter(section.data, section.len);
 }
 
 /* Nearly that of its definition. */
-static size_t size_of(const CachedPlanSource *plan)
+size_t statements_size_of(const CachedPlanSource *plan)
 {
     size_t bytes = strlen(plan->query_string) + plan->num_params * sizeof(Oid);
 
@@ -207,7 +205,7 @@ static bool are_too_many(void)
         return true;
     hash_seq_init(&scan, prepared);
     for (PreparedStatement *statement; (statement = hash_seq_search(&scan)) != NULL;)
-        bytes += size_of(statement->plansource);
+        bytes += statements_size_of(statement->plansource);
     return bytes > SESSION_BYTES_MAX;
 }
 
@@ -243,29 +241,19 @@ bool statements_report(StringInfo report)
     return true;
 }
 
-/* A text that has been parsed once keeps its meaning, whatever has been SET since. */
-Quoting quote_by_the_standard(void)
-{
-    Quoting sessions = {standard_conforming_strings, backslash_quote};
-
-    quote_by((Quoting) {true, BACKSLASH_QUOTE_ON});
-    return sessions;
-}
-
-void quote_by(Quoting quoting)
-{
-    standard_conforming_strings = quoting.is_standard;
-    backslash_quote = quoting.backslash_quote;
-}
-
-/* For PREPARE, the text is all that was sent with it. */
+/* A text keeps its meaning, whatever has been SET since. For PREPARE, it is all that was sent with it. */
 static RawStmt *parse(const char *text, bool from_sql, int location)
 {
-    Quoting sessions = quote_by_the_standard();
-    List *statements = raw_parser(text, RAW_PARSE_DEFAULT);
+    bool was_standard = standard_conforming_strings;
+    int sessions_backslash_quote = backslash_quote;
+    List *statements;
     ListCell *cell;
 
-    quote_by(sessions);
+    standard_conforming_strings = true;
+    backslash_quote = BACKSLASH_QUOTE_ON;
+    statements = raw_parser(text, RAW_PARSE_DEFAULT);
+    standard_conforming_strings = was_standard;
+    backslash_quote = sessions_backslash_quote;
     foreach (cell, statements) {
         RawStmt *raw = lfirst(cell);
 
@@ -305,9 +293,8 @@ static bool needs_analysis(const CachedPlanSource *plan)
 }
 
 /* Takes no lock on any table, and fails on nothing that has happened to one. */
-static CachedPlanSource *build(const Definition *definition)
+CachedPlanSource *statements_build(StringInfoData body)
 {
-    StringInfoData body = {.data = definition->body, .len = definition->body_bytes};
     const char *text = pq_getmsgrawstring(&body);
     bool from_sql = pq_getmsgbyte(&body);
     RawStmt *raw = parse(text, from_sql, pq_getmsgint(&body, 4));
@@ -385,7 +372,7 @@ static PreparedStatement *enter_name(const char *name, Definition *definition, T
         return statement;
     }
     need_transaction();
-    plan = build(definition);
+    plan = statements_build((StringInfoData) {.data = definition->body, .len = definition->body_bytes});
     StorePreparedStatement(name, plan, false);
     label(plan, definition, GetCurrentTimestamp());
     if (prepared == NULL)

@@ -43,7 +43,7 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
-    pub const POOLING_VERSION: u8 = 4;
+    pub const POOLING_VERSION: u8 = 5;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
@@ -80,12 +80,10 @@ pub mod pooling {
     /// ReadyForQuery: the count of messages that it has taken in 64 bits, the version, the flags, and
     /// the sections that have changed. A section is a tag, a length in 32 bits, and its bytes.
     pub const MESSAGE_SESSION: u8 = b'~';
-    /// A Parse of the unnamed statement, which is not to be answered.
-    pub const MESSAGE_PARSE_AGAIN: u8 = b'^';
+    /// Empty. The request that follows was cancelled while it waited in the gateway.
+    pub const MESSAGE_CANCELLED: u8 = b'^';
 
     pub const FLAG_MAY_LEAVE: u8 = 1;
-    /// The last Parse of the unnamed statement did not succeed.
-    pub const FLAG_UNNAMED_FAILED: u8 = 2;
     /// The backend has gathered so much from past sessions that it should be replaced.
     pub const FLAG_WORN: u8 = 4;
     /// Its caches were filled under more than one set of settings, and will serve no other session.
@@ -107,6 +105,13 @@ pub mod pooling {
     /// Empty, or a count in 32 bits, that many definitions' ids, and then their names.
     pub const SECTION_STATEMENTS: u8 = b'N';
     pub const SECTION_SEQUENCES: u8 = b'Q';
+    /// A definition without an id, or empty if there is no unnamed statement.
+    pub const SECTION_UNNAMED: u8 = b'U';
+    /// What the client has been told by ParameterStatus.
+    pub const SECTION_PARAMETERS: u8 = b'R';
+    /// From the shim only, in every report unless both are 0: `statement_timeout` and
+    /// `idle_session_timeout` in milliseconds, 32 bits each.
+    pub const SECTION_TIMEOUTS: u8 = b'T';
     /// From the gateway only, and empty: the backend's caches may be older than the session.
     pub const SECTION_NEWCOMER: u8 = b'W';
     /// From the gateway only: the mark of the password that this backend's sessions logged in with,
@@ -223,9 +228,8 @@ pub fn c_header() -> String {
         GATEWAY_CHALLENGE,
         GATEWAY_KEY_FILE,
         MESSAGE_SESSION,
-        MESSAGE_PARSE_AGAIN,
+        MESSAGE_CANCELLED,
         FLAG_MAY_LEAVE,
-        FLAG_UNNAMED_FAILED,
         FLAG_WORN,
         FLAG_MIXED,
         SECTION_IDENTITY,
@@ -237,6 +241,9 @@ pub fn c_header() -> String {
         SECTION_SEQUENCES,
         DEFINITION_ID_BYTES
     ) + &defines!(
+        SECTION_UNNAMED,
+        SECTION_PARAMETERS,
+        SECTION_TIMEOUTS,
         SECTION_NEWCOMER,
         SECTION_OLD_PASSWORD,
         GATEWAY_FOR_CONTROL,

@@ -54,6 +54,22 @@ async fn backends_are_free_while_replies_are_held() {
     wait_for_held(&cluster, 0).await;
 }
 
+#[tokio::test]
+async fn a_session_is_not_idle_while_its_reply_is_held() {
+    let cluster = start(&[]).await;
+    let (leader, mut session) = (cluster.leader().await.name, log_in(&cluster, "gateway-1").await);
+    session.query("SET idle_in_transaction_session_timeout = 100").await;
+    freeze(&cluster, &SAFEKEEPERS[1..]).await;
+    session.send(&encode("Q BEGIN; INSERT INTO t VALUES (0); COMMIT; BEGIN; TABLE t")).await;
+    // Ten times the timeout.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(!cluster.log(&leader).contains("due to idle-in-transaction timeout"));
+
+    cluster.resume(SAFEKEEPERS[1]).await;
+    assert_eq!(session.until(b'Z', 1).await.last().unwrap(), "Z T");
+    assert!(session.until(b'E', 1).await[0].contains("25P03"));
+}
+
 /// A commit reaches no safekeeper, and the next term puts other records at its position and far beyond.
 async fn lose_a_held_commit(options: &[&str], is_gateway_frozen: bool) {
     let cluster = start(options).await;

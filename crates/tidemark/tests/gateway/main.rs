@@ -13,6 +13,7 @@ mod security;
 mod signals;
 mod silence;
 mod stage;
+mod waiting;
 
 use futures::future::join_all;
 use node::{Member, NodeConfig};

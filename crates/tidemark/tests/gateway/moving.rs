@@ -130,6 +130,10 @@ async fn a_function_is_compiled_no_earlier_than_a_sessions_own_backend_would() {
         "d Q BEGIN",
         "new Q SELECT kept()",
         "d Q COMMIT",
+        "a Q SELECT kept() * 0",
+        "a Q UPDATE account SET balance = 8",
+        // The pool has enough idle backends, so it closes the one that this login brings.
+        "newer Q SELECT kept()",
         "all are pooled",
     ];
     assert_same_answers(&cluster, Company::None, &lines).await;
@@ -214,4 +218,110 @@ async fn the_pool_grows_and_shrinks_for_sessions_with_an_old_password() {
     wait_until("the others to leave", async || ask(&admin, open).await == "1").await;
     sessions[0].batch_execute("COMMIT").await.unwrap();
     sessions[0].batch_execute("SELECT 1").await.unwrap();
+}
+
+#[tokio::test]
+async fn the_unnamed_statement_moves_as_postgresql_has_it() {
+    let (cluster, _) = start().await;
+    let lines = [
+        "b Q CREATE TABLE t AS SELECT 7 AS n",
+        "a P _ UPDATE t SET n = $1 | D _ | S",
+        "c P _ SELECT n FROM t | B _ | E | S",
+        "b Q ALTER TABLE t ALTER n TYPE real",
+        "a D _ | B _ 100 | E | S",
+        "a B _ 1.5 | E | S",
+        "c B _ | E | S",
+        "a P s SET client_encoding = latin1 | P _ SELECT length('é') | B s | E | S",
+        "a B _ | E | S",
+        "c P _ SELECT 1 | S",
+        "c P s nonsense | P _ SELECT 2 | C _ | S",
+        "c B _ | E | S",
+        "c P _ BEGIN | P end COMMIT | S",
+        "c B _ | E | B end | E | S",
+        "c P _ | S",
+        "c D _ | B _ | E | S",
+        "c P _ SHOW work_mem | S",
+        "c D _ | B _ | E | S",
+        "c Q VACUUM t",
+        "c B _ | E | S",
+        "all are pooled",
+    ];
+    assert_same_answers(&cluster, Company::Noisy, &lines).await;
+}
+
+#[tokio::test]
+async fn every_session_is_told_of_a_reload() {
+    let cluster = start_with(&[]).await;
+    let admin = connect(&cluster.url_of(&cluster.leader().await.name)).await;
+    let mut sessions = Vec::new();
+    for _ in 0..8 {
+        sessions.push(log_in(&cluster, "gateway-1").await);
+    }
+    admin.batch_execute("ALTER SYSTEM SET DateStyle = 'SQL, DMY'").await.unwrap();
+    admin.batch_execute("SELECT pg_reload_conf()").await.unwrap();
+    let mut heard = vec![Vec::new(); sessions.len()];
+    let is_new = |said: &[String]| said.iter().any(|it| it.starts_with('D') && it.ends_with("DMY"));
+    while !heard.iter().all(|said| is_new(said)) {
+        for (session, said) in sessions.iter_mut().zip(&mut heard) {
+            said.extend(session.query("SHOW DateStyle").await);
+        }
+    }
+    for mut said in heard {
+        said.retain(|it| it.starts_with('S'));
+        assert_eq!(said.last().map(String::as_str), Some(r"S DateStyle\x00SQL, DMY\x00"));
+    }
+}
+
+#[tokio::test]
+async fn a_session_keeps_its_role_and_what_that_let_it_set() {
+    let (cluster, _) = start().await;
+    cluster.psql("ALTER ROLE visitor NOINHERIT; CREATE ROLE another ROLE visitor").await;
+    let swap = "b Q ALTER ROLE other RENAME TO x; ALTER ROLE another RENAME TO other; ALTER ROLE x RENAME TO another";
+    let lines = [
+        "b Q CREATE SCHEMA private AUTHORIZATION other; CREATE TEXT SEARCH CONFIGURATION private.words (COPY = english)",
+        "a logs in user=visitor",
+        "a Q SET ROLE other; SET default_text_search_config = 'private.words'",
+        "a Q SELECT current_user",
+        swap,
+        "a Q SELECT current_user, has_schema_privilege('private', 'USAGE')",
+        swap,
+        "a Q RESET ROLE",
+        "a Q SHOW default_text_search_config",
+        "a Q SET exit_on_error = on",
+        "a Q SHOW exit_on_error",
+    ];
+    assert_same_answers(&cluster, Company::Noisy, &lines).await;
+}
+
+#[tokio::test]
+async fn currval_waits_for_no_other_sequence() {
+    let (cluster, _) = start().await;
+    let lines = [
+        "a Q CREATE SEQUENCE one; CREATE SEQUENCE two START 20; SET lock_timeout = '3s'",
+        "a Q SELECT nextval('two')",
+        "a Q SELECT nextval('one')",
+        "a Q SELECT nextval('two')",
+        "b Q BEGIN; ALTER SEQUENCE two RESTART",
+        "a Q SELECT currval('one')",
+        "b Q ROLLBACK",
+        "a Q SELECT currval('one'); SELECT lastval()",
+        "a Q SELECT currval('two'); SELECT nextval('one')",
+        "a Q SELECT currval('two'); SELECT lastval(); SELECT nextval('two')",
+        "a Q SELECT currval('two'); SELECT nextval('one'); SELECT lastval(), currval('two')",
+        "a Q SELECT lastval()",
+    ];
+    assert_same_answers(&cluster, Company::Noisy, &lines).await;
+}
+
+#[tokio::test]
+async fn statements_with_many_parameters_are_not_left_in_the_gateway() {
+    let cluster = start_with(&[]).await;
+    let (session, other) = (cluster.connect().await, cluster.connect().await);
+    let types = vec![tokio_postgres::types::Type::INT4; 30_000];
+    let mut statements = Vec::new();
+    for number in 0..10 {
+        statements.push(session.prepare_typed(&format!("SELECT {number}"), &types).await.unwrap());
+    }
+    let backend = "SELECT pid FROM pg_stat_activity WHERE query LIKE '%mine%' AND state = 'active'";
+    assert_ne!(ask(&session, backend).await, ask(&other, backend).await);
 }

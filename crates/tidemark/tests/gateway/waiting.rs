@@ -1,0 +1,139 @@
+//! A request that waits in the gateway can be ended like one that waits in PostgreSQL, and holds up nobody else.
+
+use futures::future::join_all;
+use testkit::{Cluster, connect, patiently, wait_until};
+use tokio_postgres::Client;
+
+use crate::raw::{Raw, encode};
+use crate::{TIGHT, gauge, log_in};
+
+/// They get a turn every two seconds.
+const BUSY: usize = 90;
+
+async fn start() -> (Cluster, Client) {
+    let cluster = Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await;
+    let admin = connect(&cluster.url_of(&cluster.leader().await.name)).await;
+    admin.batch_execute("CREATE TABLE t (who text)").await.unwrap();
+    (cluster, admin)
+}
+
+async fn count(admin: &Client, from: &str) -> usize {
+    let row = admin.query_one(&format!("SELECT count(*) FROM {from}"), &[]).await.unwrap();
+    row.get::<_, i64>(0) as usize
+}
+
+/// Returns when each has a turn or queues for one.
+async fn keep_busy(cluster: &Cluster, admin: &Client, busy: &mut [Raw]) {
+    let work =
+        "Q DO $$BEGIN WHILE NOT EXISTS (TABLE t) LOOP PERFORM pg_sleep(0.0005); END LOOP; END$$";
+    for session in &mut *busy {
+        session.send(&encode(work)).await;
+    }
+    let have_all_asked = async || {
+        let running = count(admin, "pg_stat_activity WHERE state = 'active' AND query LIKE 'DO%'");
+        running.await + gauge(cluster, "queued_sessions").await >= BUSY
+    };
+    wait_until("all to ask", have_all_asked).await;
+}
+
+async fn log_in_many(cluster: &Cluster, count: usize) -> Vec<Raw> {
+    join_all((0..count).map(|_| log_in(cluster, "gateway-1"))).await
+}
+
+async fn assert_error(session: &mut Raw, sqlstate: &str) {
+    let said = session.until(b'Z', 1).await;
+    assert!(said.iter().any(|it| it.starts_with('E') && it.contains(sqlstate)), "{said:?}");
+}
+
+#[tokio::test]
+async fn a_signal_reaches_a_request_that_queues() {
+    let (cluster, admin) = start().await;
+    let mut sessions = log_in_many(&cluster, BUSY + 1).await;
+    let (victim, busy) = sessions.split_first_mut().unwrap();
+    let id = victim.process_id;
+    let signal = async |verb| {
+        let row = admin.query_one(&format!("SELECT pg_{verb}_backend({id})"), &[]).await;
+        row.unwrap().get::<_, bool>(0)
+    };
+    wait_until("the gateway to be known", async || signal("cancel").await).await;
+    victim.send(&["P _ SELECT 1", "S"].map(encode).concat()).await;
+    victim.until(b'Z', 1).await;
+    keep_busy(&cluster, &admin, busy).await;
+
+    victim.send(&encode("Q INSERT INTO t VALUES ('cancelled')")).await;
+    // One that overtakes the request is too early.
+    let is_answered = async || signal("cancel").await && !victim.has_heard_nothing();
+    wait_until("the cancel", is_answered).await;
+    assert_error(victim, "57014").await;
+    victim.send(&encode("Q INSERT INTO t VALUES ('terminated')")).await;
+    assert!(signal("terminate").await);
+    assert_error(victim, "57P01").await;
+    assert_eq!(count(&admin, "t").await, 0);
+}
+
+#[tokio::test]
+async fn a_request_queues_no_longer_than_its_sessions_timeouts() {
+    let (cluster, admin) = start().await;
+    let mut sessions = log_in_many(&cluster, BUSY + 2).await;
+    let [hasty, wakeful, busy @ ..] = &mut sessions[..] else { unreachable!() };
+    wakeful.query("SET idle_session_timeout = '20s'").await;
+    hasty.query("SET statement_timeout = '200ms'").await;
+    keep_busy(&cluster, &admin, busy).await;
+
+    wakeful.send(&encode("Q SELECT 1")).await;
+    hasty.send(&encode("Q SELECT pg_sleep(1000)")).await;
+    assert_error(hasty, "57014").await;
+    assert!(gauge(&cluster, "queued_sessions").await > 1, "it has waited for its turn");
+    assert_eq!(wakeful.until(b'Z', 1).await.last().unwrap(), "Z I");
+}
+
+#[tokio::test]
+async fn a_request_is_dropped_if_its_client_gives_up_while_it_queues() {
+    let (cluster, admin) = start().await;
+    let mut sessions = log_in_many(&cluster, BUSY + 2).await;
+    let (mut leaver, mut clock) = (sessions.pop().unwrap(), sessions.pop().unwrap());
+    clock.query("SET statement_timeout = '1s'").await;
+    keep_busy(&cluster, &admin, &mut sessions).await;
+
+    leaver.send(&encode("Q INSERT INTO t VALUES ('gone')")).await;
+    // By the gateway's own clock, it has then waited for a while.
+    clock.query("SELECT 1").await;
+    let before = gauge(&cluster, "sessions").await;
+    drop(leaver);
+    wait_until("its session to end", async || gauge(&cluster, "sessions").await < before).await;
+    assert_eq!(count(&admin, "t").await, 0);
+}
+
+#[tokio::test]
+async fn a_lock_that_holds_up_logins_to_one_database_keeps_nobody_out_of_another() {
+    const TENANTS: usize = 12;
+    let (cluster, admin) = start().await;
+    admin.batch_execute("CREATE DATABASE tenant").await.unwrap();
+    let in_tenant =
+        |url: String| url.replace("/postgres", "/tenant").replacen("/tenant", "/postgres", 1);
+    let url = in_tenant(cluster.url());
+    let tenants = join_all((0..TENANTS).map(|_| connect(&url))).await;
+    let passer = cluster.connect().await;
+    let holder = connect(&in_tenant(cluster.url_of(&cluster.leader().await.name))).await;
+    holder.batch_execute("BEGIN; REINDEX TABLE pg_class").await.unwrap();
+
+    let waiting =
+        join_all(tenants.iter().map(|it| it.batch_execute("SELECT count(*) FROM pg_class")));
+    let passing = async {
+        let is_stuck = async || {
+            count(
+                &admin,
+                "pg_locks WHERE NOT granted AND pid NOT IN (SELECT pid FROM pg_stat_activity)",
+            )
+            .await
+                > 0
+        };
+        wait_until("a login to wait", is_stuck).await;
+        patiently("a turn", passer.batch_execute("SELECT 1")).await.unwrap();
+        holder.batch_execute("COMMIT").await.unwrap();
+    };
+    let (outcomes, ()) = tokio::join!(waiting, passing);
+    outcomes
+        .into_iter()
+        .for_each(|it| it.expect("another database got no turn until it was thrown out"));
+}

@@ -1,0 +1,13 @@
+# W29: five rare differences of a pooled session
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After two roles swapped names, a session was the other role | `SET ROLE` moved by name | It moves by oid. `SHOW role` then gives the new name, where PostgreSQL keeps the old |
+| FATAL for a setting that the session's role had allowed | It was checked again under whichever role was in force | PostgreSQL's own settings are put back as the superuser. Setting the role first would fail after `RESET ROLE` |
+| `currval('a')` waited for a lock on `b` | It also restored `lastval`, which locks that sequence | `currval` restores only the values, through a sequence that is not locked. It still waits if every sequence that the session has used is locked, and `setval` waits as before |
+| The unnamed statement was read in a later encoding | The gateway kept the client's bytes | [W13](bug-W13-the-unnamed-statement-changes-types.md) |
+| It was lost after a Parse that was skipped | The gateway acted on what was sent | The same |
+
+**Test.** `gateway`: `moving::a_session_keeps_its_role_and_what_that_let_it_set`, `moving::currval_waits_for_no_other_sequence` and `moving::the_unnamed_statement_moves_as_postgresql_has_it`, each seen to fail on a6a0212. The script passes.
+
+**Cost.** None expected beyond W13's; unmeasured.
