@@ -74,7 +74,7 @@ pub struct PostgresConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PageserverConfig {
-    /// The bound on a pageserver's layers on local disk.
+    /// The bound on a pageserver's directory: its layers, and its caches of the lake's files.
     pub disk_bytes: u64,
     /// The one limit on a pageserver's memory, with its workers and its publisher.
     pub memory_bytes: u64,
@@ -92,6 +92,26 @@ impl PageserverConfig {
     /// The part of [`Self::memory_bytes`] that is left for writing cuts.
     pub fn publisher_bytes(&self) -> u64 {
         self.memory_bytes / 4
+    }
+
+    /// The part of [`Self::disk_bytes`] for the lake's files that imaging reads back.
+    pub fn lake_cache_bytes(&self) -> u64 {
+        (self.disk_bytes / 8).min(2 << 30)
+    }
+
+    /// The part for deletion vectors, files' indexes, and the files that the publisher merges.
+    pub fn publisher_cache_bytes(&self) -> u64 {
+        self.lake_cache_bytes() / 2
+    }
+
+    /// The part for layers.
+    pub fn layer_bytes(&self) -> u64 {
+        self.disk_bytes - self.lake_cache_bytes() - self.publisher_cache_bytes()
+    }
+
+    /// How much of that is for layers that the bucket has too.
+    pub fn published_layer_bytes(&self) -> u64 {
+        self.layer_bytes() - self.disk_bytes / 16 * 3
     }
 }
 

@@ -104,7 +104,8 @@ fn locked<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }
 
-fn disk_of(dir: &Path) -> Option<Disk> {
+/// The file system that a directory is on.
+pub fn disk_of(dir: &Path) -> Option<Disk> {
     let found = dir.ancestors().find_map(|dir| nix::sys::statvfs::statvfs(dir).ok())?;
     let bytes = |blocks| blocks * found.fragment_size();
     Some(Disk { bytes: bytes(found.blocks()), free_bytes: bytes(found.blocks_available()) })

@@ -90,6 +90,18 @@ pub enum Question {
     },
 }
 
+impl Question {
+    pub fn is_for_the_uploader(&self) -> bool {
+        use Question::*;
+        match self {
+            Image { .. } | EnterImages | ImageToast | Expire { .. } | Sweep => true,
+            Checkpoint { compact, .. } => *compact,
+            Pages { .. } | BootState { .. } | Applied | PositionAt { .. } => false,
+            Hold(_) | Changed { .. } => false,
+        }
+    }
+}
+
 /// How long claims last that are not renewed, counted while the pageserver runs.
 pub const HOLD_LEASE: Duration = Duration::from_secs(15);
 

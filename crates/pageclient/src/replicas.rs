@@ -60,7 +60,7 @@ impl Replicas {
                 Err(Error::Failed(why)) => {
                     failure = format!("{}: {why}", self.replicas[index].name);
                     // Only the uploader can answer it, so the others would refuse for ever.
-                    if matches!(question, Question::Image { .. }) {
+                    if question.is_for_the_uploader() {
                         break;
                     }
                 }

@@ -54,6 +54,12 @@ impl Run {
         Some(Run { path: path.clone(), epoch, range: start..end.min(restores.end_of(epoch)) })
     }
 
+    pub(crate) fn is_intact(&self, object: &[u8]) -> bool {
+        let count = |mut log| std::io::copy(&mut log, &mut std::io::sink());
+        let length = zstd::Decoder::new(object).and_then(count);
+        length.is_ok_and(|length| length >= self.range.end.bytes_since(self.range.start))
+    }
+
     async fn read(&self, store: &dyn ObjectStore) -> Result<Vec<u8>> {
         let Run { path, range, .. } = self;
         let compressed = async { store.get(path).await?.bytes().await }.await;

@@ -110,7 +110,8 @@ impl Disk {
         for entry in fs::read_dir(&self.layers_dir)? {
             let entry = entry?;
             match known.get(&entry.path()) {
-                Some(layer) if layer.table_part().is_some() => self.admit(layer),
+                // One that was rebuilt may have another length.
+                Some(layer) if layer.kind == LayerKind::Images => self.admit(layer),
                 Some(layer) if entry.metadata()?.len() == layer.bytes => self.admit(layer),
                 _ => fs::remove_file(entry.path())?,
             }
@@ -125,6 +126,11 @@ impl Disk {
     /// Notes that a layer's file is here.
     pub fn admit(&self, layer: &Arc<Layer>) {
         self.insert(layer, false);
+    }
+
+    /// Likewise, for a layer that is, or is about to be, in the bucket before it is in the catalog.
+    pub fn admit_copy(&self, layer: &Arc<Layer>) {
+        self.insert(layer, true);
     }
 
     fn insert(&self, layer: &Arc<Layer>, was_fetched: bool) {
@@ -149,9 +155,14 @@ impl Disk {
         Ok(())
     }
 
-    pub fn store_rebuilt(&self, layer: &Arc<Layer>, pages: &[Page]) -> io::Result<()> {
+    /// With the pages of each of its stripes.
+    pub fn store_rebuilt<'a>(
+        &self,
+        layer: &Arc<Layer>,
+        pages: impl IntoIterator<Item = &'a [Page]>,
+    ) -> io::Result<()> {
         let mut writer = self.create_layer()?;
-        for share in &layer.stripes {
+        for (share, pages) in layer.stripes.iter().zip(pages) {
             let first = share.stripe.relation.page(share.blocks_start);
             writer.add_images(first, layer.span.end, pages)?;
         }
@@ -160,8 +171,21 @@ impl Disk {
         Ok(())
     }
 
+    pub fn store_snapshot(&self, layer: &Arc<Layer>, ledger: &[u8]) -> io::Result<()> {
+        let mut writer = self.create_layer()?;
+        writer.add_note(layer.span.end, layer.span.end, ledger)?;
+        writer.finish_as(layer)?;
+        self.insert(layer, true);
+        Ok(())
+    }
+
     pub fn has(&self, layer: &Layer) -> bool {
         self.files.lock().contains_key(&layer.id)
+    }
+
+    /// Of all the layers that are here.
+    pub fn bytes(&self) -> u64 {
+        self.files.lock().values().map(|file| file.layer.bytes).sum()
     }
 
     pub fn residents(&self) -> Vec<Residence> {

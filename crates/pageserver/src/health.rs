@@ -8,6 +8,8 @@ use lake::Lake;
 use node::{State, Status};
 use parking_lot::Mutex;
 
+use crate::repair::Losses;
+
 /// The store's client repeats a request for minutes before it gives an error.
 const STORE_SILENCE_MAX: Duration = Duration::from_secs(30);
 
@@ -18,15 +20,18 @@ pub enum Concern {
     History,
     RefusedImage,
     Rebuild,
+    FullDisk,
     Backlog,
     Upload,
     Store,
     Transcoding,
     Imaging,
     ImagingTables,
+    LostLog,
 }
 
 pub struct Health {
+    pub losses: Losses,
     status: Mutex<Status>,
     problems: Mutex<BTreeMap<Concern, String>>,
     lake: Mutex<Weak<Lake>>,
@@ -37,15 +42,19 @@ pub struct Health {
 impl Health {
     pub fn new() -> Health {
         let status = Status { state: State::CatchingUp, ..Status::default() };
-        let (problems, lake, requests) = Default::default();
-        Health { status: Mutex::new(status), problems, lake, requests }
+        let (losses, problems, lake, requests) = Default::default();
+        Health { losses, status: Mutex::new(status), problems, lake, requests }
     }
 
     pub fn status(&self) -> Status {
         let problem = self.problems.lock().values().next().cloned();
         let problem = problem.or_else(|| self.silence_of_store(Instant::now()));
+        let problem = problem.or_else(|| self.losses.problem());
         let mut status = Status { problem, ..self.status.lock().clone() };
         status.lost_objects.extend(self.lake.lock().upgrade().iter().flat_map(|lake| lake.lost()));
+        status.lost_objects.extend(self.losses.keys());
+        status.lost_objects.sort();
+        status.lost_objects.dedup();
         status
     }
 

@@ -59,6 +59,18 @@ impl JournalEntry {
     }
 }
 
+/// Of a piece of the journal that begins at `start`, the records that end by `position`.
+pub fn journal_up_to(start: Lsn, journal: &[u8], position: Lsn) -> Result<&[u8]> {
+    let (mut end, mut rest) = (start, journal);
+    while end < position && !rest.is_empty() {
+        let entry: JournalEntry;
+        (entry, rest) = postcard::take_from_bytes(rest)?;
+        end = end + entry.log_bytes;
+    }
+    ensure!(end <= position, "no record ends at {position}");
+    Ok(&journal[..journal.len() - rest.len()])
+}
+
 impl Ledger {
     pub fn position(&self) -> Lsn {
         self.log_end.end

@@ -6,6 +6,7 @@
 pub mod archive;
 mod cache;
 mod disk;
+mod eviction;
 mod feed;
 #[doc(hidden)]
 pub mod fuzz;
@@ -25,6 +26,7 @@ mod read_ahead;
 mod reclaim;
 mod relations;
 mod remote;
+mod repair;
 mod replica;
 pub mod restore;
 mod retention;
@@ -48,7 +50,7 @@ use pageclient::protocol::PROTOCOL;
 use health::{Concern, Health};
 use remote::Bucket;
 use replica::{Serving, Source};
-pub use {read::Reader, replica::Replica, workers::jobs};
+pub use {read::Reader, repair::missing_object, replica::Replica, workers::jobs};
 
 /// Between two rebuilds, should the first not have helped.
 const REBUILD_PAUSE: Duration = Duration::from_millis(500);
@@ -86,6 +88,10 @@ pub async fn run(config: NodeConfig) -> Result<()> {
                     Concern::Rebuild,
                     format!("{error:#}; lift the limit on the size of files"),
                 );
+            }
+            Err(error) if eviction::is_for_want_of_space(&error) => {
+                health.report(Concern::Rebuild, format!("its disk is full: {error:#}"));
+                eviction::empty_caches(&config, 0);
             }
             Err(error) => return Err(error),
         }

@@ -7,6 +7,7 @@ use pageclient::protocol::Refusal;
 use tokio::time::{Instant, sleep};
 
 use crate::remote::{self, not_the_uploader, sweep};
+use crate::repair;
 use crate::replica::Replica;
 
 /// A retention no longer than this is waited out. Only then can changes that were just imaged go.
@@ -56,5 +57,6 @@ pub async fn sweep(replica: &Replica) -> Result<(), Refusal> {
             tokio::try_join!(sweep::layers(shard, ours), replica.transcoder.garbage(ours))?;
         sweep::delete(shard, ours, &[layers, shared].concat()).await
     };
-    sweep.await.map_err(|error| Refusal::Unavailable(format!("{error:#}")))
+    let (swept, ()) = tokio::join!(sweep, repair::look_for_missing(shard));
+    swept.map_err(|error| Refusal::Unavailable(format!("{error:#}")))
 }

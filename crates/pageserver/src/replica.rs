@@ -23,15 +23,12 @@ use crate::metrics::METRICS;
 use crate::remote::{self, Bucket, Remote, Unreadable};
 use crate::shard::Shard;
 use crate::transcoder::Transcoder;
-use crate::{cache, genesis};
+use crate::{cache, eviction, genesis, repair};
 
 const TICK: Duration = Duration::from_millis(200);
 
 /// A client that still wants its answer asks again, so requests that were given up do not pile up.
 const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
-
-/// For deletion vectors, files' indexes, and the files that compaction reads back.
-const LAKE_DISK_BYTES: u64 = 2 << 30;
 
 /// The parts that requests are answered with.
 pub struct Replica {
@@ -79,6 +76,8 @@ pub async fn live(
     let number = config.me()?.shard;
     let owner = Owner { cluster: config.cluster.id, shard: number, shards: config.cluster.shards };
     let cache_bytes = Shares::of(&config.cluster).cache;
+    // They may be from a time when the bound was higher.
+    eviction::empty_caches(config, 100);
     let disk = Disk::open(&config.dir, owner, cache_bytes)?;
     // Layers from before a restore may hold changes that the cluster has given up.
     let catalog = disk.load_catalog()?.filter(|it| it.manifest.epoch == config.cluster.epoch);
@@ -98,8 +97,14 @@ pub async fn live(
     disk.take_stock(&layers).context("cannot list the local layers")?;
     let is_whole = layers.catalog.own.iter().all(|layer| disk.has(layer));
     let store = node::bucket::open(&config.cluster.store)?;
-    let limits = CacheLimits { disk_bytes: LAKE_DISK_BYTES, memory_bytes: cache_bytes };
-    let lake = Lake::open(store, config.cluster.identity(), &config.dir.join("lake"), limits)?;
+    let disk_bytes = config.cluster.pageserver.lake_cache_bytes();
+    let limits = CacheLimits { disk_bytes, memory_bytes: cache_bytes };
+    let lake = Lake::open(
+        store,
+        config.cluster.identity(),
+        &config.dir.join(eviction::LAKE_CACHE),
+        limits,
+    )?;
     health.watch(&lake);
     let (bucket, health) = (bucket.clone(), health.clone());
     let shard = Arc::new(Shard::new(config.clone(), number, disk, bucket, lake, health, layers));
@@ -147,14 +152,14 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
     let (ingest, ingest_failure) = Ingest::start(shard, ledger);
     let (ingest, feed) = (Arc::new(ingest), Arc::new(Feed::new(shard)));
     let imager = Imager::new(shard.clone(), ingest.clone(), feed.clone());
-    let remote = Remote::new(shard.clone());
+    let remote = Remote::new(shard.clone(), ingest.clone());
     let transcoder = Transcoder::new(shard.clone(), remote.tenure());
     let replica =
         Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed, transcoder });
 
     let warm = CancellationToken::new();
     let warm_up = async {
-        cache::warm_up(shard, &shard.layers(), |_| true).await;
+        cache::warm_up(shard, cache::cold_layers(shard, &shard.layers())).await;
         warm.cancel();
         std::future::pending().await
     };
@@ -175,8 +180,6 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
         loop {
             tokio::time::sleep(TICK).await;
             shard.retention.tick(shard.applied());
-            // Layers that were in use at the last eviction may be free by now.
-            shard.blocking(cache::evict).await;
         }
     };
     tokio::select! {
@@ -186,6 +189,8 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
         () = replica.imager.run(|| replica.remote.is_uploader()) => Ok(()),
         () = replica.remote.run() => Ok(()),
         () = replica.transcoder.run() => Ok(()),
+        () = eviction::run(shard) => Ok(()),
+        () = repair::run(shard, || replica.remote.is_uploader()) => Ok(()),
         () = warm_up => Ok(()),
         () = serve => Ok(()),
     }

@@ -15,6 +15,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::cache::Fetches;
 use crate::disk::Disk;
+use crate::eviction::{self, Eviction};
 use crate::feed::Ledgers;
 use crate::health::Health;
 use crate::layer::{Damage, Layer, LayerKind};
@@ -39,6 +40,7 @@ pub struct Shard {
     pub lake: Arc<Lake>,
     pub health: Arc<Health>,
     pub fetches: Fetches,
+    pub eviction: Eviction,
     pub shares: Shares,
     pub workers: Workers,
     /// Cancelled when this copy is given up, to be built again from the bucket.
@@ -87,6 +89,7 @@ impl Shard {
             lake,
             health,
             fetches: Fetches::new(&shares),
+            eviction: Eviction::default(),
             workers: Workers::new(&shares),
             shares,
             closing: CancellationToken::new(),
@@ -189,7 +192,8 @@ impl Shard {
         written.iter().for_each(|layer| self.disk.admit(layer));
 
         edit(&mut catalog);
-        self.disk.save_catalog(&catalog)?;
+        let forget = |_: &io::Error| written.iter().for_each(|layer| self.disk.remove(layer));
+        self.disk.save_catalog(&catalog).inspect_err(forget)?;
 
         let new = Arc::new(LayerMap::new(catalog));
         self.view.write().layers = new.clone();
@@ -198,7 +202,7 @@ impl Shard {
         for layer in old.layers().chain(&written).filter(|layer| !new.contains(layer.id)) {
             self.disk.remove(layer);
         }
-        crate::cache::evict(self);
+        eviction::wake(self);
         Ok(())
     }
 
@@ -218,7 +222,7 @@ impl Shard {
 
     /// Whether layers that cannot be evicted have filled the disk.
     pub fn is_backlog_full(&self, layers: &LayerMap) -> bool {
-        layers.own_bytes() > self.config.cluster.pageserver.disk_bytes
+        layers.own_bytes() > self.config.cluster.pageserver.layer_bytes()
     }
 
     /// Runs work that blocks.
@@ -264,6 +268,7 @@ impl Shard {
                     return Err(Refusal::Unavailable(error.to_string()));
                 }
                 Err(ReadError::Refused(error)) => return Err(error.into()),
+                Err(ReadError::Failed(error)) => return Err(crate::cache::unstored(error)),
                 Err(error) => return Err(Error::Failed(error.to_string()).into()),
             }
         }

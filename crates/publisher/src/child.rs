@@ -22,9 +22,6 @@ pub const THREAD: &str = "tables";
 /// Beyond those of large tables, so that small ones always find one.
 const SPARE_THREADS: usize = 4;
 
-/// For deletion vectors, files' indexes, and the files that are read back to be merged.
-const CACHE_DISK_BYTES: u64 = 1 << 30;
-
 /// Standard input is the socket to the pageserver.
 pub async fn run() -> Result<()> {
     let mut link = Link::new(std::io::stdin().as_fd().try_clone_to_owned()?.into())?;
@@ -35,12 +32,15 @@ pub async fn run() -> Result<()> {
     blame::start(&config.dir);
 
     let (store, cache) =
-        (node::bucket::open(&config.cluster.store)?, config.dir.join("publisher/cache"));
+        (node::bucket::open(&config.cluster.store)?, config.dir.join(crate::CACHE));
     let lake = Lake::open(
         store,
         config.cluster.identity(),
         &cache,
-        CacheLimits { disk_bytes: CACHE_DISK_BYTES, memory_bytes: shares.buffer_bytes },
+        CacheLimits {
+            disk_bytes: config.cluster.pageserver.publisher_cache_bytes(),
+            memory_bytes: shares.buffer_bytes,
+        },
     )?;
     let mut threads = tokio::runtime::Builder::new_multi_thread();
     // It is never shut down: the process ends with its work half done.

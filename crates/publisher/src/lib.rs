@@ -41,3 +41,6 @@ impl Shares {
         }
     }
 }
+
+/// Where it keeps the lake's files, in its pageserver's directory.
+pub const CACHE: &str = "publisher/cache";

@@ -67,6 +67,22 @@ impl Cluster {
         self.tidemark(&["checkpoint", "--compact"]).await;
     }
 
+    /// Until the layers beneath the images are gone. It takes a short retention.
+    pub async fn compact_until_expired(&self) {
+        self.compact().await;
+        let imaged = self.position().await.0 as f64;
+        let has_expired = async || {
+            self.compact().await;
+            let mut oldest = f64::MAX;
+            for name in self.pageservers() {
+                oldest =
+                    oldest.min(self.metric(&name, "tidemark_pageserver_oldest_position").await);
+            }
+            oldest >= imaged
+        };
+        wait_until("the layers beneath the images to expire", has_expired).await
+    }
+
     /// Empties every pageserver's disk, and waits until they have rebuilt some pages from Parquet.
     pub async fn rebuild_pageservers(&self) {
         let names = self.pageservers();

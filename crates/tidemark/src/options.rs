@@ -60,7 +60,7 @@ pub struct UpOptions {
     /// The bound on each primary's cache of pages on disk [default: 4GB]
     #[arg(long, value_name = "SIZE")]
     primary_cache: Option<ByteSize>,
-    /// The bound on each pageserver's layers on disk [default: 16GiB]
+    /// The bound on what each pageserver keeps on disk [default: 16GiB]
     #[arg(long, value_name = "SIZE")]
     pageserver_disk: Option<ByteSize>,
     /// The limit on each pageserver's memory, with all its processes; at least 2GB [default: 16GiB]

@@ -5,7 +5,7 @@
 
 mod choice;
 mod jobs;
-mod losses;
+pub mod losses;
 mod pages;
 mod stripe;
 mod tables;
@@ -31,7 +31,8 @@ use crate::metrics::METRICS;
 use crate::read::Reader;
 use crate::shard::Shard;
 use choice::{Candidate, Credit, Urgency};
-use tables::{Relations, TableImager, tables_by_file};
+pub use tables::tables_by_file;
+use tables::{Relations, TableImager};
 
 /// With this many change layers that are not published, no image is to be expected from the bucket.
 const BACKLOG_LAYERS: usize = 24;

@@ -2,21 +2,38 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
+use crate::eviction;
 use crate::health::Concern;
 use crate::layer::LayerKind;
 use crate::memtable::MemTable;
 use crate::shard::Shard;
 
+const FULL_DISK: &str =
+    "ingest is waiting: its disk is full; make room there, or lower --pageserver-disk";
+const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
+const ROOM_POLL: Duration = Duration::from_millis(20);
+
 pub fn run(shard: &Shard, tables: Receiver<Arc<MemTable>>, free_room: Receiver<()>) -> Result<()> {
     for table in tables {
-        wait_for_disk(shard);
-        if shard.closing.is_cancelled() {
-            break;
+        loop {
+            wait_for_disk(shard);
+            if shard.closing.is_cancelled() {
+                return Ok(());
+            }
+            match flush(shard, &table).context("cannot write a layer") {
+                Err(error) if eviction::is_for_want_of_space(&error) => {
+                    shard.health.report(Concern::FullDisk, FULL_DISK.into());
+                    eviction::empty_caches(&shard.config, 0);
+                    std::thread::sleep(FULL_DISK_PAUSE);
+                }
+                outcome => break outcome?,
+            }
         }
-        flush(shard, &table).context("cannot write a layer")?;
+        shard.health.clear(Concern::FullDisk);
         shard.end_table(&table);
         let _ = free_room.recv();
     }
@@ -31,12 +48,19 @@ fn flush(shard: &Shard, table: &MemTable) -> Result<()> {
 }
 
 fn wait_for_disk(shard: &Shard) {
-    if shard.is_backlog_full(&shard.layers()) {
+    // With nothing to publish no room might ever come, since what the bucket has lost stays here.
+    let is_full = || {
+        let layers = shard.layers();
+        shard.is_backlog_full(&layers)
+            || layers.own_changes().next().is_some() && eviction::is_full(shard, 0)
+    };
+    if is_full() {
         let problem =
             "ingest is waiting: layers that are not in the bucket yet have filled the disk";
         shard.health.report(Concern::Backlog, problem.into());
-        let room = shard.until_layers(|layers| !shard.is_backlog_full(layers));
-        tokio::runtime::Handle::current().block_on(shard.closing.run_until_cancelled(room));
+        while is_full() && !shard.closing.is_cancelled() {
+            std::thread::sleep(ROOM_POLL);
+        }
         shard.health.clear(Concern::Backlog);
     }
 }

@@ -12,6 +12,24 @@ pub fn merge<E>(inputs: &[Arc<LayerReader>], output: &mut LayerWriter) -> Result
 where
     E: From<Damage> + From<io::Error>,
 {
+    merge_entries::<E>(inputs, Lsn::MAX, output)?;
+    for input in inputs {
+        for note in input.notes() {
+            output.add_note(note.start, note.end, &input.read_note(note)?)?;
+        }
+    }
+    Ok(())
+}
+
+/// Without the notes, and without the entries that are later than `up_to`.
+pub fn merge_entries<E>(
+    inputs: &[Arc<LayerReader>],
+    up_to: Lsn,
+    output: &mut LayerWriter,
+) -> Result<(), E>
+where
+    E: From<Damage> + From<io::Error>,
+{
     let mut scans: Vec<Scan> = inputs.iter().map(|input| Scan::new(input.clone())).collect();
     let mut next_keys = BinaryHeap::new();
     for (number, scan) in scans.iter_mut().enumerate() {
@@ -24,13 +42,10 @@ where
                 next_keys.push(Reverse((entry.key, number)));
                 break;
             }
-            output.add(entry)?;
+            if entry.key.lsn <= up_to {
+                output.add(entry)?;
+            }
             scan.advance();
-        }
-    }
-    for input in inputs {
-        for note in input.notes() {
-            output.add_note(note.start, note.end, &input.read_note(note)?)?;
         }
     }
     Ok(())

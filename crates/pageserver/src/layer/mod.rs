@@ -30,7 +30,7 @@ use pgformat::relation::BlockNumber;
 use serde::{Deserialize, Serialize};
 
 pub use entry::{Entry, EntryKind, Key};
-pub use merge::merge;
+pub use merge::{merge, merge_entries};
 pub use reader::{Cursor, Damage, LayerReader, Scan};
 pub use table_part::TablePart;
 pub use writer::LayerWriter;

@@ -31,6 +31,10 @@ pub fn pack(layer: &Layer, mut scan: Scan) -> Result<Vec<u8>> {
     Ok(seal(&packed))
 }
 
+pub fn is_intact(layer: &Layer, object: &[u8]) -> bool {
+    unseal(object).is_ok_and(|packed: Packed| packed.layer == layer.id)
+}
+
 /// Writes the layer's entries again.
 pub fn unpack(layer: &Layer, object: &[u8], writer: &mut LayerWriter) -> Result<()> {
     let packed: Packed = unseal(object)?;

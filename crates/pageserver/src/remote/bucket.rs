@@ -129,6 +129,28 @@ impl Bucket {
         Ok(paths)
     }
 
+    /// Writes again those of the manifest's lists that are missing, and one of the others if it is
+    /// damaged. A reader that knows a list never asks for it, so nobody else would notice.
+    pub async fn put_back_lists(&self) {
+        let lists = self.known.lock().get(&self.shard).map(|it| it.lists.clone());
+        let Some(lists) = lists.filter(|lists| !lists.is_empty()) else { return };
+        let listed = self.list(&format!("pages/{}/lists", self.shard)).await;
+        let chosen = rand::random_range(0..lists.len());
+        for (number, List { id, layers }) in lists.iter().enumerate() {
+            let path = list_path(self.shard, *id);
+            if number == chosen || !listed.contains(&path) {
+                let Err(error) =
+                    parse::<Vec<Published>>(path.clone(), self.get(&path).await, unseal)
+                else {
+                    continue;
+                };
+                // If it has just become garbage, the next sweep finds it again.
+                tracing::warn!("{error}; writing it again");
+                self.put(&path, seal(layers).into()).await;
+            }
+        }
+    }
+
     pub async fn list(&self, directory: &str) -> Vec<Path> {
         let directory = &Path::from(directory);
         self.insist(|| self.store.list(Some(directory)).map_ok(|it| it.location).try_collect())
@@ -424,5 +446,10 @@ mod tests {
             }
         }
         assert!(!stored.lists.is_empty());
+
+        uploader.delete(&uploader.list("pages/0/lists").await).await;
+        assert!(open().manifest(0).await.is_err());
+        uploader.put_back_lists().await;
+        assert!(open().manifest(0).await.unwrap().manifest == stored.manifest);
     }
 }

@@ -11,6 +11,7 @@ mod put_back;
 pub mod sweep;
 mod trim;
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,17 +21,19 @@ use base::Lsn;
 use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::protocol::Refusal;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use bucket::{Bucket, Deposed, Stored, Unreadable, manifest_path};
 pub use lists::{List, ListId, Root};
 
 use crate::health::Concern;
-use crate::layer::Layer;
+use crate::ingest::Ingest;
+use crate::layer::LayerKind;
 use crate::layer_map::LayerMap;
-use crate::manifest::{Generation, Manifest};
+use crate::manifest::{Generation, Manifest, Published};
 use crate::metrics::METRICS;
 use crate::shard::Shard;
+use crate::{cache, eviction, repair};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,6 +45,9 @@ const PATIENCE_MIN: Duration = Duration::from_secs(3);
 /// Also how long an uploader that does answer may publish nothing while there is a backlog.
 const PATIENCE_MAX: Duration = Duration::from_secs(300);
 
+/// An uploader that has not put a lost layer back by then does not have it.
+const LOSS_PATIENCE: Duration = Duration::from_secs(30);
+
 const CHECKPOINTS_QUEUED_MAX: usize = 64;
 
 /// A wish that all up to `position` be published. Dropping it unanswered refuses it.
@@ -51,8 +57,17 @@ struct Checkpoint {
     done: oneshot::Sender<()>,
 }
 
+enum Adoption {
+    Done,
+    /// Ingest is not there yet.
+    Early,
+    /// These new layers are neither here nor in the bucket, so what they would replace must stay.
+    Lacking(Vec<Published>),
+}
+
 pub struct Remote {
     shard: Arc<Shard>,
+    ingest: Arc<Ingest>,
     /// There only while this replica is the uploader.
     tenure: watch::Sender<Option<Tenure>>,
 }
@@ -65,8 +80,8 @@ pub struct Tenure {
 }
 
 impl Remote {
-    pub fn new(shard: Arc<Shard>) -> Remote {
-        Remote { shard, tenure: watch::Sender::new(None) }
+    pub fn new(shard: Arc<Shard>, ingest: Arc<Ingest>) -> Remote {
+        Remote { shard, ingest, tenure: watch::Sender::new(None) }
     }
 
     pub fn tenure(&self) -> watch::Receiver<Option<Tenure>> {
@@ -106,15 +121,8 @@ impl Remote {
     async fn follow_then_upload(&self, patience: &mut Duration) -> Result<Infallible> {
         let shard = &self.shard;
         let previous = self.follow(patience).await?;
-        let generation = Generation(previous.manifest.generation.0 + 1);
-        let claim = Manifest {
-            origin: previous.manifest.origin.owned_by(shard.config.cluster.owner()),
-            revision: previous.manifest.revision + 1,
-            generation,
-            uploader: shard.config.name.clone(),
-            shards: shard.config.cluster.shards,
-            ..Manifest::clone(&previous.manifest)
-        };
+        let claim = self.claim_after(&previous.manifest);
+        let generation = claim.generation;
         let claimed = shard.bucket.publish(&previous, claim).await?;
         tracing::info!("uploading for shard {} in generation {}", shard.number, generation.0);
         METRICS.generation.set(generation.0 as i64);
@@ -135,6 +143,7 @@ impl Remote {
         let mut latest = Stored::default();
         let mut silent_since: Option<Instant> = None;
         let mut progressed = Instant::now();
+        let mut lacking_since: Option<Instant> = None;
         loop {
             let found = self.read_or_put_back().await?;
             check_fit(&found.manifest, &shard.config.cluster)?;
@@ -160,9 +169,22 @@ impl Remote {
             }
             let takes_over = is_ours
                 || silent_since.is_some_and(|since| since.elapsed() > *patience)
+                || lacking_since.is_some_and(|since| since.elapsed() > LOSS_PATIENCE)
                 || progressed.elapsed() > PATIENCE_MAX;
-            if self.adopt(&latest.manifest, !takes_over).await? && takes_over {
-                return Ok(latest);
+            match self.adopt(&latest.manifest, !takes_over).await? {
+                Adoption::Done if takes_over => return Ok(latest),
+                Adoption::Done => lacking_since = None,
+                Adoption::Early => {}
+                Adoption::Lacking(layers) => {
+                    if !layers.iter().all(|it| shard.health.losses.contains(it.layer.id)) {
+                        // There is a newer manifest, which does without them.
+                        lacking_since = None;
+                    } else if takes_over {
+                        self.claim_without(&latest, layers).await?;
+                    } else {
+                        lacking_since.get_or_insert_with(Instant::now);
+                    }
+                }
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -201,9 +223,8 @@ impl Remote {
             .find(|member| manifest.revision == 0 || member.name == manifest.uploader)
     }
 
-    /// Reads from the manifest's layers in place of own ones. False if ingest is not there yet,
-    /// or if the bucket has lost a new image, which the uploader must first write again.
-    async fn adopt(&self, manifest: &Arc<Manifest>, warm_up_first: bool) -> Result<bool> {
+    /// Reads from the manifest's layers in place of own ones.
+    async fn adopt(&self, manifest: &Arc<Manifest>, warm_up_first: bool) -> Result<Adoption> {
         let shard = &self.shard;
         let mut catalog = shard.layers().catalog.clone();
         ensure!(
@@ -213,41 +234,78 @@ impl Remote {
         if (manifest.revision, manifest.origin)
             == (catalog.manifest.revision, catalog.manifest.origin)
         {
-            return Ok(true);
+            return Ok(Adoption::Done);
         }
         if !lineage::is_ours(shard, manifest).await? {
-            if shard.is_backlog_full(&shard.layers()) {
+            let known = shard.layers();
+            let waits = || known.own_changes().next().is_some() && eviction::is_stuck(shard);
+            if shard.is_backlog_full(&known) || waits() {
                 shard.rebuild("the disk is full, and the bucket is ahead");
             }
-            return Ok(false);
+            return Ok(Adoption::Early);
         }
         if manifest.position < catalog.manifest.position {
             shard.rebuild("the manifest was lost, and another replica has put back an earlier one");
-            return Ok(false);
+            return Ok(Adoption::Early);
         }
-        if warm_up_first {
-            // The older layers may take a new replica hours, and a takeover must not wait for those.
-            let known = shard.layers();
-            catalog.adopt(manifest.clone());
-            let is_new = |layer: &Layer| !known.contains(layer.id);
-            let offered = LayerMap::new(catalog);
-            crate::cache::warm_up(shard, &offered, is_new).await;
-            // The layers that such an image would replace may be the last that give its pages.
-            let (lost, current) = (shard.lake.lost(), offered.current(&shard.view().lifetimes));
-            let is_lost = |layer: &Layer| {
-                let mut extents = layer.table_part().into_iter().flat_map(|part| &part.extents);
-                extents.any(|extent| lost.iter().any(|key| **key == *extent.key))
-            };
-            let mut needed = offered.layers().filter(|it| current.contains(&it.id) && is_new(it));
-            if needed.any(|layer| is_lost(layer) && !shard.disk.has(layer)) {
-                return Ok(false);
+        // The older layers may take a new replica hours, and a takeover must not wait for those.
+        let known = shard.layers();
+        let is_new = |it: &Published| !known.contains(it.layer.id) && !shard.disk.has(&it.layer);
+        catalog.adopt(manifest.clone());
+        let mut warmed = cache::cold_layers(shard, &LayerMap::new(catalog));
+        warmed.retain(|it| warm_up_first && is_new(it));
+        let ids: HashSet<_> = warmed.iter().map(|it| it.layer.id).collect();
+        let others = manifest.layers.iter().filter(|it| is_new(it) && !ids.contains(&it.layer.id));
+        let others = repair::unconfirmed(shard, others.cloned().collect());
+        let ((), mut absent) = tokio::join!(cache::warm_up(shard, warmed.clone()), others);
+        warmed.retain(is_new);
+        absent.extend(repair::unconfirmed(shard, warmed).await);
+
+        let mut lacking = Vec::new();
+        for published in absent {
+            let is_lost_image = published.layer.kind == LayerKind::Images
+                && shard.health.losses.contains(published.layer.id);
+            // Where it cannot be made, this replica has no such pages to keep. The shard still
+            // needs an uploader.
+            if !is_lost_image || !repair::remake(shard, &published.layer).await? && warm_up_first {
+                lacking.push(published);
             }
+        }
+        if !lacking.is_empty() {
+            return Ok(Adoption::Lacking(lacking));
         }
         let manifest = manifest.clone();
         shard
             .blocking(|shard| shard.change_layers(None, |catalog| catalog.adopt(manifest)))
             .await?;
-        Ok(true)
+        Ok(Adoption::Done)
+    }
+
+    /// Claims the shard with a manifest that has this replica's layers in place of the lost ones.
+    async fn claim_without(&self, previous: &Stored, lost: Vec<Published>) -> Result<()> {
+        let (shard, mut claim) = (&self.shard, self.claim_after(&previous.manifest));
+        if timeout(LOSS_PATIENCE, self.ingest.flush(claim.position)).await.is_err() {
+            return Ok(());
+        }
+        claim.layers.retain(|it| !lost.contains(it));
+        for Published { layer, .. } in &lost {
+            let layer = repair::stand_in(shard, layer).await?;
+            let published = Published { generation: claim.generation, layer };
+            repair::upload(shard, &published).await?;
+            claim.layers.push(published);
+        }
+        shard.bucket.publish(previous, claim).await.map(drop)
+    }
+
+    fn claim_after(&self, previous: &Manifest) -> Manifest {
+        Manifest {
+            origin: previous.origin.owned_by(self.shard.config.cluster.owner()),
+            revision: previous.revision + 1,
+            generation: Generation(previous.generation.0 + 1),
+            uploader: self.shard.config.name.clone(),
+            shards: self.shard.config.cluster.shards,
+            ..previous.clone()
+        }
     }
 }
 

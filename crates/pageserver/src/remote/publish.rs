@@ -3,6 +3,7 @@
 //! A round takes all that has gathered since the last, and merges it first. So the slower the
 //! store is, the larger the files.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,23 +12,27 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use base::{Epoch, Lsn};
 use futures::{StreamExt, TryStreamExt};
+use pageclient::protocol::Refusal;
 use pgformat::wal::segment_start;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout};
 
 use super::{Checkpoint, Deposed, POLL_INTERVAL, Stored, lineage};
 use crate::health::Concern;
-use crate::layer::{self, Layer, LayerKind, Span};
+use crate::layer::{self, Layer, LayerId, LayerKind, Span};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Manifest, Published};
 use crate::shard::Shard;
-use crate::{archive, read, retention};
+use crate::{archive, eviction, read, repair, retention};
 
 /// Between the starts of two rounds, unless a checkpoint waits or the retention is short.
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A long backlog is published in steps, so that a failure does not cost all of the work.
 const ROUND_CHANGE_BYTES_MAX: u64 = 2 << 30;
+
+/// What expiry would rely on is read for so long in one round, and the rest in the next.
+const ROUND_CHECK_TIME_MAX: Duration = Duration::from_secs(20);
 
 const LAYER_UPLOADS_MAX: usize = 64;
 
@@ -45,13 +50,14 @@ pub async fn run(
     shard.retention.take_over(stored.manifest.ages.clone(), stored.manifest.oldest());
     let mut next_round = Instant::now();
     let mut waiting: Vec<Checkpoint> = Vec::new();
+    let mut confirmed = HashSet::new();
     loop {
         waiting.extend(std::iter::from_fn(|| requests.try_recv().ok()));
         waiting.retain(|checkpoint| !checkpoint.done.is_closed());
         let with_snapshot = waiting.iter().any(|checkpoint| checkpoint.with_snapshot);
         if !waiting.is_empty() || Instant::now() >= next_round {
             next_round = Instant::now() + interval;
-            stored = round(shard, stored, with_snapshot).await?;
+            stored = round(shard, stored, with_snapshot, &mut confirmed).await?;
             shard.health.clear(Concern::Upload);
         }
         for checkpoint in waiting.extract_if(.., |it| it.position <= stored.manifest.position) {
@@ -66,7 +72,12 @@ pub async fn run(
     }
 }
 
-async fn round(shard: &Arc<Shard>, previous: Stored, with_snapshot: bool) -> Result<Stored> {
+async fn round(
+    shard: &Arc<Shard>,
+    previous: Stored,
+    with_snapshot: bool,
+    confirmed: &mut HashSet<LayerId>,
+) -> Result<Stored> {
     let tip = merge_backlog(shard).await?;
     if is_snapshot_due(shard, tip, with_snapshot) {
         snapshot(shard, tip).await?;
@@ -77,7 +88,8 @@ async fn round(shard: &Arc<Shard>, previous: Stored, with_snapshot: bool) -> Res
     settled.retain(|layer| layer.span.end <= tip.end);
     let oldest = previous.manifest.oldest();
     let new: Vec<_> = settled.iter().filter(|it| it.may_be_published(oldest)).cloned().collect();
-    let mut manifest = next_manifest(shard, &previous.manifest, &new, tip.end, cut);
+    let mut manifest =
+        next_manifest(shard, &previous.manifest, &new, tip.end, cut, confirmed).await;
     if settled.is_empty() && manifest.layers == previous.manifest.layers {
         return Ok(previous);
     }
@@ -126,7 +138,13 @@ async fn merge_backlog(shard: &Arc<Shard>) -> Result<Span> {
         }
     }
     for group in groups.into_iter().filter(|group| group.len() > 1) {
-        shard.read(move |shard, _| merge(shard, &group)).await?;
+        // For a moment it takes the room twice, and publishing is what makes room.
+        if !eviction::is_full(shard, bytes_of(&group)) {
+            match shard.read(move |shard, _| merge(shard, &group)).await {
+                Err(Refusal::Unavailable(why)) => tracing::warn!("cannot merge layers: {why}"),
+                outcome => outcome?,
+            }
+        }
     }
     Ok(tip)
 }
@@ -179,20 +197,39 @@ async fn oldest_cut_needed(shard: &Shard, tip: Lsn) -> Lsn {
 }
 
 /// The previous manifest with the new layers, less what no read from `cut` on needs.
-fn next_manifest(
-    shard: &Shard,
+async fn next_manifest(
+    shard: &Arc<Shard>,
     previous: &Arc<Manifest>,
     new: &[Arc<Layer>],
     position: Lsn,
     cut: Lsn,
+    confirmed: &mut HashSet<LayerId>,
 ) -> Manifest {
     let all = LayerMap::new(Catalog { manifest: previous.clone(), own: new.to_vec() });
     let lifetimes = shard.view().lifetimes;
-    let oldest = shard.retention.decide(cut, |limit| {
+    let choose = |limit: Lsn| {
         let limit = limit.min(shard.held_for_imaging());
         retention::oldest_position(&all, &lifetimes, limit, |stripe| shard.holds(stripe))
+    };
+    let wanted = choose(cut);
+    let mut needed = retention::needed_layers(&all, &lifetimes, wanted);
+    // These take the place of the layers that would go. Own files are put just before the manifest.
+    let heirs = all.layers().filter(|it| {
+        needed.contains(&it.id)
+            && all.oldest() < it.span.end
+            && it.span.end <= wanted
+            && !(all.is_own(it.id) && it.table_part().is_none())
     });
-    let needed = retention::needed_layers(&all, &lifetimes, oldest);
+    let generation = |layer: &Layer| all.generation(layer.id).unwrap_or(previous.generation);
+    let heirs = heirs.map(|it| Published { generation: generation(it), layer: it.clone() });
+    let is_safe = are_in_bucket(shard, heirs.collect(), confirmed).await;
+    let oldest = shard.retention.decide(cut, |limit| match is_safe && choose(limit) == wanted {
+        true => wanted,
+        false => all.oldest(),
+    });
+    if oldest != wanted {
+        needed = retention::needed_layers(&all, &lifetimes, oldest);
+    }
 
     let generation = previous.generation;
     let added = new.iter().map(|layer| Published { generation, layer: layer.clone() });
@@ -210,19 +247,37 @@ fn next_manifest(
     }
 }
 
+/// `confirmed` carries on a check that one round was too short for.
+async fn are_in_bucket(
+    shard: &Arc<Shard>,
+    mut layers: Vec<Published>,
+    confirmed: &mut HashSet<LayerId>,
+) -> bool {
+    if layers.iter().any(|it| shard.health.losses.contains(it.layer.id)) {
+        confirmed.clear();
+        return false;
+    }
+    layers.retain(|it| !confirmed.contains(&it.layer.id));
+    let check = |it: Published| async move {
+        repair::confirm(shard, &it).await.then_some(it.layer.id).ok_or(())
+    };
+    let checks = futures::stream::iter(layers).map(check).buffer_unordered(repair::CHECKS_MAX);
+    let checks = checks.try_for_each(|id| {
+        confirmed.insert(id);
+        std::future::ready(Ok(()))
+    });
+    let Ok(outcome) = timeout(ROUND_CHECK_TIME_MAX, checks).await else { return false };
+    confirmed.clear();
+    outcome.is_ok()
+}
+
 async fn upload_layers(shard: &Arc<Shard>, layers: Vec<Published>) -> Result<()> {
     // An object is held in memory while it is sent.
     let bytes_max = shard.shares.transfers;
     let room = &Semaphore::new(bytes_max as usize);
     let upload = |published: Published| async move {
         let _room = room.acquire_many(published.layer.bytes.min(bytes_max.into()) as u32).await;
-        let path = shard.bucket.layer_path(&published);
-        let read = shard.blocking(move |shard| shard.disk.object(&published.layer));
-        let bytes = read.await.inspect_err(|error| {
-            error.downcast_ref().into_iter().for_each(|it| shard.discard(it))
-        })?;
-        shard.bucket.put(&path, bytes.into()).await;
-        Ok(())
+        repair::upload(shard, &published).await
     };
     futures::stream::iter(layers).map(Ok).try_for_each_concurrent(LAYER_UPLOADS_MAX, upload).await
 }

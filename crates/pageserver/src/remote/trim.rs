@@ -1,9 +1,11 @@
 //! Tells the safekeepers how much log they may drop. Shard 0's uploader does so for all shards.
 //!
 //! The position comes only from manifests, and this replica's moves only by a conditional write
-//! that succeeded. A deposed uploader therefore cannot let anything be trimmed.
+//! that succeeded. A deposed uploader therefore cannot let anything be trimmed. The archived log is read
+//! back first, since it is about to be the only copy.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
@@ -12,20 +14,36 @@ use logclient::ArchiveReporter;
 use node::Role;
 
 use super::{POLL_INTERVAL, all_manifests, status_of};
+use crate::repair;
 use crate::shard::Shard;
 
 /// A replica that is catching up holds back this much log at most. Without that, a slow store
 /// could have the log after each manifest trimmed before the replica had loaded that manifest.
 const HELD_BACK_BYTES_MAX: u64 = 4 << 30;
 
-pub async fn run(shard: &Shard) -> Result<Infallible> {
+/// So much of the last uploader's log is read again, as it may not have come to that.
+const REREAD_BYTES: u64 = 1 << 30;
+
+pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
     if shard.number != 0 {
         return std::future::pending().await;
     }
     let safekeepers = ArchiveReporter::new(&shard.config);
+    let mut confirmed =
+        Lsn(shard.layers().catalog.manifest.position.0.saturating_sub(REREAD_BYTES));
     loop {
         let published =
             all_manifests(shard).await?.iter().map(|it| it.position).min().unwrap_or_default();
+        if confirmed < published {
+            match repair::confirm_log(shard, confirmed..published).await {
+                Ok(()) => confirmed = published,
+                Err(error) => {
+                    tracing::warn!("cannot check the archived log: {error:#}");
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                    continue;
+                }
+            }
+        }
         let pageservers = shard.config.cluster.with_role(Role::Pageserver);
         let statuses = join_all(pageservers.map(|member| status_of(shard, member))).await;
         let consumed = statuses.into_iter().flatten().map(|it| it.consumed.unwrap_or(Lsn::ZERO));

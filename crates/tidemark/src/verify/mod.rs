@@ -9,6 +9,7 @@ mod compare;
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base::Lsn;
@@ -25,6 +26,7 @@ use crate::{interruption, operator, output, progress, start_logging};
 use compare::{Pair, Verdict};
 
 const TABLES_AT_ONCE: usize = 4;
+const BUCKET_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// Both sides must print alike, whatever the database and the role have set.
 const SESSION: &str = "-c TimeZone=UTC -c DateStyle=ISO,MDY -c IntervalStyle=postgres \
@@ -96,6 +98,11 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
     progress(format_args!("Comparing the row store with the columnar tables at {position}."));
     ensure_dir(&dir.scratch(), PASSABLE)?;
     let scratch = tempfile::tempdir_in(dir.scratch())?;
+    // `import` asks about its own database alone, and a past position says nothing of the present.
+    let asks_bucket = at.is_none() && only.is_none();
+    let surveyed = cluster.clone();
+    let survey = asks_bucket
+        .then(|| tokio::spawn(async move { pageserver::missing_object(&surveyed).await }));
     let interruption = || anyhow!("interrupted before all tables were compared");
     let rows = tokio::select! {
         () = &mut interrupted => return Err(interruption()),
@@ -104,7 +111,7 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
     let (rows_url, findings) = (rows.url(), Mutex::default());
     let verification = Verification { cluster: &cluster, position, rows_url, findings };
     let outcome = tokio::select! {
-        () = interrupted => Err(interruption()),
+        () = &mut interrupted => Err(interruption()),
         outcome = verification.databases(only) => outcome,
     };
     let Findings { tables, rows: row_count, different, unchecked } =
@@ -116,6 +123,20 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
     ensure!(different.is_empty(), "the two views differ at {position} in {different}");
     if !unchecked.is_empty() {
         bail!("{tables} tables agree at {position}, but {unchecked} could not be compared");
+    }
+    if let Some(survey) = survey {
+        tokio::select! {
+            () = interrupted => return Err(interruption()),
+            () = tokio::time::sleep(BUCKET_WAIT_MAX) => progress(format_args!(
+                "The bucket is left out: it does not answer. Keep the pageservers' directories."
+            )),
+            missing = survey => if let Some(path) = missing?? {
+                bail!(
+                    "the two views agree, but {path} is missing from the bucket; keep the \
+                     pageservers' directories, from which it is put back, and try again"
+                );
+            },
+        }
     }
     output(format_args!("The two views agree at {position}: {row_count} rows in {tables} tables."))
 }

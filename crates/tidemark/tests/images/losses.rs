@@ -6,6 +6,9 @@ use testkit::{Cluster, wait_until};
 
 use crate::support::*;
 
+/// An image is made again for as long as the layers beneath it are retained.
+const FORGETFUL: [&str; 6] = ["--retention", "2s", "--lake-grace", "1s", "--cut-interval", "100ms"];
+
 fn flip_a_bit(path: &Path) {
     let mut bytes = std::fs::read(path).unwrap();
     let early = bytes.len() / 8;
@@ -29,7 +32,10 @@ async fn lose_objects(cluster: &Cluster, stopped: &[String]) -> Vec<(String, Str
     for (_, number) in cases() {
         cluster.psql(&noise(&format!("t{number}"), 500)).await;
     }
-    cluster.compact().await;
+    match stopped == pageservers(cluster) {
+        true => cluster.compact_until_expired().await,
+        false => cluster.compact().await,
+    }
     let mut victims = Vec::new();
     for ((_, is_skeleton), number) in cases() {
         let table = format!("t{number}");
@@ -53,7 +59,7 @@ async fn lose_objects(cluster: &Cluster, stopped: &[String]) -> Vec<(String, Str
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_no_replica_that_has_the_pages_the_error_names_the_object() {
-    let cluster = Cluster::start().await;
+    let cluster = Cluster::start_with(&FORGETFUL).await;
     cluster.psql(&noise("spared", 500)).await;
     let spared = cluster.psql(&summary("spared")).await;
     let victims = lose_objects(&cluster, &pageservers(&cluster)).await;
@@ -167,11 +173,14 @@ async fn rows_that_are_in_no_image_yet_are_written_again_when_an_analyst_misses_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_to_pages_that_are_lost_holds_back_only_their_table() {
-    let cluster = Cluster::start_with(&OFTEN).await;
+    let cluster = Cluster::start_with(&FORGETFUL).await;
     cluster.psql(&[noise("lost", 500), noise("spared", 500)].concat()).await;
-    cluster.compact().await;
+    cluster.compact_until_expired().await;
     let key = files(&cluster, "lost").await[0].contents.key.to_string();
     let skeleton = key.replace("/data/", "/skeletons/").replace(".parquet", ".skeleton");
+    for name in pageservers(&cluster) {
+        cluster.wipe(&name).await;
+    }
     remove(&object(&cluster, &skeleton).await);
     forget(&cluster, &pageservers(&cluster)).await;
 

@@ -57,6 +57,23 @@ async fn a_disk_smaller_than_the_data_evicts_and_fetches() {
 }
 
 #[tokio::test]
+async fn the_caches_of_the_lakes_files_count_towards_the_bound() {
+    const DISK_BYTES: u64 = 32_000_000;
+
+    let options = ["--pageserver-disk", &DISK_BYTES.to_string(), "--memory-table", "4MB"];
+    let cluster = Cluster::start_with(&options).await;
+    for _ in 0..4 {
+        cluster.psql("SET client_min_messages = error; DROP TABLE IF EXISTS filler").await;
+        write_megabytes(&cluster, 10).await;
+        cluster.compact().await;
+    }
+    for name in REPLICAS {
+        let on_disk = || files(&cluster.node_dir(name), "").into_values().sum::<u64>();
+        wait_until("the directory to be within its bound", async || on_disk() <= DISK_BYTES).await;
+    }
+}
+
+#[tokio::test]
 async fn retention_clears_what_no_readable_position_needs() {
     let cluster = start(&["--retention", "2s"]).await;
     let pages = PageClient::new(&cluster.config());

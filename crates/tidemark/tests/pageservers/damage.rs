@@ -80,6 +80,8 @@ async fn a_layer_damaged_in_the_bucket_is_an_error_that_names_it() {
     let (uploader, follower) = roles(&cluster).await;
     let expected = Fingerprint::of(&cluster, uploader, at).await;
 
+    // While it runs, it puts the layers back.
+    cluster.kill(uploader).await;
     damage(&bucket_dir(&cluster).await.join("pages"), "images");
     cluster.wipe(follower).await;
     cluster.start_node(follower).await;
@@ -89,6 +91,10 @@ async fn a_layer_damaged_in_the_bucket_is_an_error_that_names_it() {
     };
     assert!(error.contains("/images-") && error.contains("damaged"), "{error}");
 
+    cluster.start_node(uploader).await;
     let either = PageClient::new(&cluster.config());
     assert!(Fingerprint::take(&either, at).await.unwrap() == expected);
+    let is_mended = async || Fingerprint::take(&client_of(&cluster, follower), at).await.is_ok();
+    wait_until("the layers to be put back", is_mended).await;
+    expected.assert_served_by(&cluster, follower, at).await;
 }

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod damage;
+mod losses;
 mod replicas;
 mod support;
 mod uploads;

@@ -1,0 +1,163 @@
+//! Looks for losses that no read has met, and mends all that are known.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::StreamExt;
+use object_store::path::Path;
+use tokio::time::{sleep, timeout};
+
+use super::{confirm, log, paths, remake, unconfirmed, upload};
+use crate::layer::LayerId;
+use crate::manifest::Published;
+use crate::shard::Shard;
+use crate::{cache, imaging};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Each may have the pages of a layer in memory.
+const MENDED_AT_ONCE: usize = 8;
+
+/// A listing takes one request for so many objects, and is followed by this pause for each request.
+const LISTED_PER_REQUEST: usize = 1000;
+const LISTING_PAUSE: Duration = Duration::from_secs(10);
+
+/// The safekeepers may not answer for log that is old.
+const LOG_WAIT_MAX: Duration = Duration::from_secs(120);
+
+/// Every replica mends, since any may have the last copy. Only the uploader searches.
+pub async fn run(shard: &Arc<Shard>, is_uploader: impl Fn() -> bool) {
+    let is_uploader = &is_uploader;
+    tokio::join!(
+        keep_mending(shard),
+        keep_listing(is_uploader, || list_layers(shard)),
+        keep_listing(is_uploader, || list_images(shard)),
+        keep_listing(is_uploader, || list_log(shard)),
+        scrub(shard, is_uploader),
+    );
+}
+
+/// Does at once what the listings would do by themselves.
+pub async fn look_for_missing(shard: &Arc<Shard>) {
+    tokio::join!(list_layers(shard), list_images(shard), list_log(shard));
+}
+
+async fn keep_listing<F: Future<Output = usize>>(
+    is_uploader: impl Fn() -> bool,
+    list: impl Fn() -> F,
+) {
+    let mut listed: usize = 0;
+    loop {
+        sleep(LISTING_PAUSE * listed.div_ceil(LISTED_PER_REQUEST).max(1) as u32).await;
+        listed = if is_uploader() { list().await } else { 0 };
+    }
+}
+
+async fn list_layers(shard: &Arc<Shard>) -> usize {
+    let directory = format!("pages/{}", shard.number);
+    let (listed, ()) = tokio::join!(list(shard, &directory), shard.bucket.put_back_lists());
+    listed
+}
+
+async fn list_images(shard: &Arc<Shard>) -> usize {
+    list(shard, lake::DIRECTORY).await
+}
+
+async fn list_log(shard: &Arc<Shard>) -> usize {
+    let listed = timeout(LOG_WAIT_MAX, log::look_for_gaps(shard)).await;
+    let listed = listed.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    listed.inspect_err(|it| tracing::warn!("cannot check the archived log: {it:#}")).unwrap_or(0)
+}
+
+/// Mends the layers that should have an object in the directory, and have none.
+async fn list(shard: &Arc<Shard>, directory: &str) -> usize {
+    // Taken before the listing, so that all of its objects had been written by then.
+    let manifest = shard.layers().catalog.manifest.clone();
+    let listed: HashSet<_> = shard.bucket.list(directory).await.into_iter().collect();
+    let (directory, count) = (Path::from(directory), listed.len());
+    let find = move |shard: &Shard| {
+        let is_absent = |path: &Path| path.prefix_matches(&directory) && !listed.contains(path);
+        let suspects =
+            manifest.layers.iter().filter(|it| paths(&shard.bucket, it).iter().any(is_absent));
+        suspects.cloned().collect()
+    };
+    mend_all(shard, shard.blocking(find).await).await;
+    count
+}
+
+/// A listing does not show damage. This reads one layer in each interval between cuts, and leaves
+/// the images of tables to [`imaging::losses::scrub`].
+async fn scrub(shard: &Arc<Shard>, is_uploader: impl Fn() -> bool) {
+    // Ids are random, so every life of a replica begins somewhere else.
+    let mut last = LayerId::generate();
+    loop {
+        sleep(shard.config.cluster.pageserver.cut_interval).await;
+        let manifest = shard.layers().catalog.manifest.clone();
+        let files = manifest.layers.iter().filter(|it| it.layer.table_part().is_none());
+        let next = files.min_by_key(|it| (it.layer.id <= last, it.layer.id));
+        if let Some(next) = next.filter(|_| is_uploader()) {
+            last = next.layer.id;
+            confirm(shard, next).await;
+        }
+    }
+}
+
+async fn keep_mending(shard: &Arc<Shard>) {
+    let (losses, mut heard) = (&shard.health.losses, HashSet::new());
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let mut news = imaging::losses::reported(shard).await;
+        // A node goes on naming an object of the lake when it is no longer lost, or needed.
+        let old = std::mem::replace(&mut heard, news.clone());
+        news.retain(|key| !(key.starts_with(lake::DIRECTORY) && old.contains(key)));
+        let mut suspects = losses.take_due();
+        if suspects.is_empty() && news.is_empty() {
+            continue;
+        }
+        let find = move |shard: &Shard| {
+            let (view, losses) = (shard.view(), &shard.health.losses);
+            let current = view.layers.current(&view.lifetimes);
+            for (id, loss) in losses.0.lock().iter_mut() {
+                loss.is_replaced = loss.published.layer.table_part().is_some()
+                    && view.layers.contains(*id)
+                    && !current.contains(id);
+            }
+            let is_news = |it: &&Published| {
+                paths(&shard.bucket, it).iter().any(|path| news.contains(path.as_ref()))
+                    && !losses.contains(it.layer.id)
+            };
+            Vec::from_iter(view.layers.catalog.manifest.layers.iter().filter(is_news).cloned())
+        };
+        suspects.extend(shard.blocking(find).await);
+        mend_all(shard, suspects).await;
+    }
+}
+
+async fn mend_all(shard: &Arc<Shard>, suspects: Vec<Published>) {
+    let mut lost = unconfirmed(shard, suspects).await;
+    lost.retain(|it| shard.health.losses.contains(it.layer.id));
+    let mend = |published: Published| async move {
+        if let Err(error) = mend(shard, &published).await {
+            tracing::warn!("cannot put {} back: {error:#}", published.layer.file_name());
+        }
+    };
+    futures::stream::iter(lost).for_each_concurrent(MENDED_AT_ONCE, mend).await
+}
+
+/// A table's image cannot have its name again. With its pages here, the stripe is imaged anew.
+async fn mend(shard: &Arc<Shard>, published: &Published) -> Result<()> {
+    let layer = &published.layer;
+    if !shard.disk.has(layer) && !remake(shard, layer).await? || layer.table_part().is_some() {
+        return Ok(());
+    }
+    {
+        let _room = cache::room_to_check(shard, layer).await;
+        upload(shard, published).await?;
+    }
+    if confirm(shard, published).await {
+        tracing::info!("{} is in the bucket again", shard.bucket.layer_path(published));
+    }
+    Ok(())
+}

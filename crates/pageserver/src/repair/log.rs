@@ -1,0 +1,103 @@
+//! The archived log's only other copy is the safekeepers', until they are told to trim it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::Result;
+use base::{Epoch, Lsn};
+use parking_lot::Mutex;
+
+use super::READ_ATTEMPTS;
+use crate::archive::{self, Run};
+use crate::health::Concern;
+use crate::shard::Shard;
+
+/// Returns once the bucket has the log in `range` whole, or the safekeepers have none to add to it.
+pub async fn confirm_log(shard: &Arc<Shard>, range: Range<Lsn>) -> Result<()> {
+    let (runs, mut gaps) = list(shard).await?;
+    gaps.retain(|gap| gap.end > range.start);
+    for gap in gaps {
+        fill(shard, gap, None).await?;
+    }
+    for run in runs.iter().filter(|it| it.range.end > range.start && it.range.start < range.end) {
+        if !is_whole(shard, run).await {
+            fill(shard, run.range.clone(), Some(run)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Says how many objects it has listed.
+pub async fn look_for_gaps(shard: &Arc<Shard>) -> Result<usize> {
+    if shard.number != 0 {
+        return Ok(0);
+    }
+    let (runs, gaps) = list(shard).await?;
+    let mut is_whole = true;
+    for gap in gaps {
+        is_whole &= fill(shard, gap, None).await?;
+    }
+    if is_whole {
+        shard.health.clear(Concern::LostLog);
+    }
+    Ok(runs.len())
+}
+
+/// The runs, and what they lack of the log that is retained.
+async fn list(shard: &Shard) -> Result<(Vec<Run>, Vec<Range<Lsn>>)> {
+    let published = shard.layers().catalog.manifest.position;
+    let mut runs = archive::list(shard.bucket.store()).await?;
+    runs.retain(|run| !run.range.is_empty());
+    runs.sort_by_key(|run| run.range.start);
+    // Taken after the listing, and from the bucket, so that no run that has expired is missed.
+    let mut reached = shard.bucket.manifest(shard.number).await?.manifest.oldest();
+    // A copy that `restore --to` made has no log from before its layers end.
+    if shard.config.cluster.epoch > Epoch(0) {
+        reached = reached.max(runs.first().map_or(published, |run| run.range.start));
+    }
+    let mut gaps = Vec::new();
+    for run in runs.iter().map(|run| run.range.clone()).chain([published..published]) {
+        gaps.extend(Some(reached..run.start.min(published)).filter(|gap| !gap.is_empty()));
+        reached = reached.max(run.end);
+    }
+    Ok((runs, gaps))
+}
+
+async fn is_whole(shard: &Arc<Shard>, run: &Run) -> bool {
+    for _ in 0..READ_ATTEMPTS {
+        let Some(object) = shard.bucket.get(&run.path).await else {
+            return run.range.end <= shard.layers().oldest();
+        };
+        let run = run.clone();
+        if shard.blocking(move |_| run.is_intact(&object)).await {
+            return true;
+        }
+    }
+    false
+}
+
+/// False if the safekeepers have trimmed it.
+async fn fill(shard: &Shard, gap: Range<Lsn>, damaged: Option<&Run>) -> Result<bool> {
+    let Range { start, end } = gap;
+    let problem = format!(
+        "the bucket has lost the log from {start} to {end}, under {}/; a restore may not reach there",
+        archive::DIRECTORY
+    );
+    shard.health.report(Concern::LostLog, problem);
+    let stale = &Mutex::new(damaged.map(|run| run.path.clone()));
+    let put = |path, bytes: Vec<u8>| async move {
+        shard.bucket.put(&path, bytes.into()).await;
+        stale.lock().take_if(|stale| *stale == path);
+        Ok(())
+    };
+    match archive::upload_with(&shard.config, gap, put).await {
+        Err(error) if error.is::<logclient::Trimmed>() => return Ok(false),
+        outcome => outcome?,
+    }
+    // The new runs may end elsewhere, and a reader must not choose the damaged one.
+    let stale = stale.lock().take();
+    if let Some(stale) = stale {
+        shard.bucket.delete(&[stale]).await;
+    }
+    Ok(true)
+}

@@ -1,0 +1,133 @@
+//! Makes a lost layer again from the other layers that say the same.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pageclient::protocol::Refusal;
+use pageclient::{Error, PAGE_BYTES};
+
+use crate::cache;
+use crate::layer::{self, Layer, LayerKind, Span, StripeShare};
+use crate::layer_map::{Catalog, LayerMap};
+use crate::ledger::journal_up_to;
+use crate::manifest::Manifest;
+use crate::read::{self, Page, ReadError, Reader, View};
+use crate::shard::Shard;
+
+/// Writes the local file of an image or a snapshot from the layers beneath it. False if they are
+/// gone, as for changes they always are. It is boxed since it may fetch those layers, and a fetch may lead here.
+pub fn remake<'a>(
+    shard: &'a Arc<Shard>,
+    layer: &'a Arc<Layer>,
+) -> BoxFuture<'a, Result<bool, Refusal>> {
+    let image = layer.clone();
+    let write = move |shard: &Shard, reader: &mut Reader| {
+        let Some(view) = beneath(reader.view, &image) else { return Ok(None) };
+        let mut reader = Reader::new(&view, &shard.disk);
+        if image.kind == LayerKind::Snapshot {
+            // As the uploader makes it, so that it can be put back if the bytes come out the same.
+            let mut ledger = reader.ledger(image.span.end)?;
+            ledger.relations.lifetimes.forget_before(view.layers.oldest());
+            let note = postcard::to_stdvec(&ledger).map_err(anyhow::Error::from)?;
+            return Ok(Some(shard.disk.store_snapshot(&image, &note)));
+        }
+        let read = |share| read_share(&mut reader, &image, share);
+        let pages: Vec<_> = image.stripes.iter().map(read).collect::<Result<_, _>>()?;
+        Ok(Some(shard.disk.store_rebuilt(&image, pages.iter().map(Vec::as_slice))))
+    };
+    async move {
+        if layer.kind == LayerKind::Changes {
+            return Ok(false);
+        }
+        match shard.read(write).await {
+            Ok(Some(stored)) => stored.map(|()| true).map_err(|it| cache::unstored(it.into())),
+            Ok(None) => Ok(false),
+            Err(Refusal::Error(error)) => {
+                tracing::warn!("cannot make {} again: {error}", layer.file_name());
+                Ok(false)
+            }
+            Err(unavailable) => Err(unavailable),
+        }
+    }
+    .boxed()
+}
+
+/// A view that answers at the position of an image, or of a snapshot, without it.
+///
+/// Every position before the image's is readable without it, and every change layer after the oldest
+/// position is kept. But of an image at or before that, retention may have taken what lay beneath.
+fn beneath(view: &View, image: &Layer) -> Option<View> {
+    let at = image.span.end;
+    if !view.layers.contains(image.id) {
+        return Some(view.clone());
+    } else if at <= view.layers.oldest() {
+        return None;
+    }
+    // All of an image's parts go, or those that were left would stand for the whole stripe.
+    let stays = |layer: &Layer| layer.kind != image.kind || layer.span.end < at;
+    let Catalog { manifest, mut own } = view.layers.catalog.clone();
+    let mut manifest = Manifest::clone(&manifest);
+    manifest.layers.retain(|it| stays(&it.layer));
+    own.retain(|it| stays(it));
+    let layers = LayerMap::new(Catalog { manifest: manifest.into(), own }).into();
+    Some(View { layers, ..view.clone() })
+}
+
+fn read_share(
+    reader: &mut Reader,
+    image: &Layer,
+    share: &StripeShare,
+) -> Result<Vec<Page>, ReadError> {
+    let blocks = share.blocks_start..share.blocks_end;
+    let mut pages = vec![[0; PAGE_BYTES]; blocks.len()];
+    for (block, page) in blocks.zip(&mut pages) {
+        reader.page(share.stripe.relation.page(block), image.span.end, page)?;
+        if image.table_part().is_some() {
+            pgformat::heap::clear_free_space(page);
+        }
+    }
+    Ok(pages)
+}
+
+/// A new layer to take the place of a change layer or a snapshot that this replica has not adopted.
+/// It cannot be the same one, since no two replicas cut the log alike. Own layers must reach its end.
+pub async fn stand_in(shard: &Arc<Shard>, lost: &Layer) -> Result<Arc<Layer>, Refusal> {
+    let (kind, span) = (lost.kind, lost.span);
+    let write = move |shard: &Shard, reader: &mut Reader| {
+        let layer = match kind {
+            LayerKind::Snapshot => reader.ledger(span.end)?.write_snapshot(&shard.disk, span)?,
+            _ => own_changes(shard, &reader.view.layers, span)?,
+        };
+        shard.disk.admit_copy(&layer);
+        Ok(layer)
+    };
+    shard.read(write).await
+}
+
+/// It may begin earlier than the span, as layers may overlap, or later where adopted ones reach in.
+fn own_changes(shard: &Shard, layers: &LayerMap, span: Span) -> Result<Arc<Layer>, ReadError> {
+    let own = layers.changes_between(span.start, span.end).filter(|it| layers.is_own(it.id));
+    let own = Vec::from_iter(own);
+    let covered = span.start.max(layers.catalog.manifest.position);
+    let reached = own.iter().try_fold(None, |end, it| {
+        end.map_or(it.span.start <= covered, |end| it.span.start == end)
+            .then_some(Some(it.span.end))
+    });
+    if reached.flatten() < Some(span.end) {
+        let problem = format!("no layers here have the changes up to {}", span.end);
+        return Err(Error::Failed(problem).into());
+    }
+    let open = |layer: &&Arc<Layer>| read::open(&shard.disk, layer, own.iter().copied());
+    let inputs: Vec<_> = own.iter().map(open).collect::<Result<_, _>>()?;
+    let mut writer = shard.disk.create_layer()?;
+    layer::merge_entries::<ReadError>(&inputs, span.end, &mut writer)?;
+    for input in &inputs {
+        for note in input.notes().iter().filter(|note| note.start < span.end) {
+            let journal = input.read_note(note)?;
+            let journal = journal_up_to(note.start, &journal, span.end)?;
+            writer.add_note(note.start, note.end.min(span.end), journal)?;
+        }
+    }
+    Ok(writer.finish(LayerKind::Changes, Span { start: own[0].span.start, ..span })?.into())
+}

@@ -1,0 +1,23 @@
+# L4: a lost layer was never noticed or put back
+
+**How it showed.** One object under `pages/` was deleted while both replicas had the file. `verify` passed and the status was clean. With the
+directories emptied, as the runbook then allows, no primary could boot. Eviction did the same unasked.
+
+**Cause.** Only tables' images were scrubbed, a failed download told nobody, and nothing uploaded a published layer twice.
+
+**Fix.** [`repair`](../crates/pageserver/src/repair/README.md). The uploader compares listings with the manifest and scrubs every kind of layer.
+A loss is in the status, and any replica that has the file writes it again. Eviction reads the object back before it removes the file.
+Lists of the manifest come back from memory. Archived log is read back before the safekeepers may trim it, and copied from them again if it is lost.
+`verify` lists the bucket, and fails with the name of what is missing. If the store does not answer within 30 s of the comparison's end, it says that it left the bucket out.
+
+**Tests.** `pageservers/losses`: `layers_of_every_kind_are_put_back_though_nobody_reads_them`, `a_layer_that_is_damaged_in_the_bucket_is_not_evicted`,
+`a_loss_that_nobody_can_mend_is_named_and_fails_verify`, `archived_log_is_put_back_from_the_safekeepers`. For lists, the unit test of a large manifest.
+
+**A test that changed.** `a_layer_damaged_in_the_bucket_is_an_error_that_names_it` expected the error while the other replica had the layers, which now
+puts them back. That replica is now down until the error has been seen, and the test also requires the repair.
+
+**Cost**, not measured. One more read of an object for each eviction, of all archived log, and of one layer in each cut interval. Three listings every 10 s,
+or fewer for a large bucket. The safekeepers trim a few requests later. While the store is away nothing is evicted, so with a full cache ingest waits
+after 3/16 of `--pageserver-disk` in new layers, where it had all of it. No format or protocol changed.
+
+**Left.** An object that is lost after the last replica has checked and evicted it is only named. Change layers are not made again from the archived log.

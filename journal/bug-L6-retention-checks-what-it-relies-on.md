@@ -1,0 +1,18 @@
+# L6: retention deleted the layers from which a lost image could be made again
+
+**How it showed.** A table failed with the name of its lost image while the changes that it was made from were still in the bucket. A retention later they were gone.
+
+**Cause.** Reads always took the newest image, and retention trusted the manifest.
+
+**Fix.** A fetch that finds an image lost makes its pages from the layers beneath it, which are all there while the image is later than the oldest position.
+The image is then put back, or for a table made anew. A snapshot is made again likewise. The oldest position moves only after the layers that would stand in for older ones have been read back.
+Withdrawing the image from the manifest was considered. It would have had followers drop their copies of it for layers that nobody had checked.
+
+**Tests.** `pageservers/losses`: `a_lost_image_is_made_again_from_the_layers_beneath_it_before_they_expire`, `nothing_expires_in_favour_of_a_damaged_image`.
+
+**Tests that changed.** In `images/losses`, `with_no_replica_that_has_the_pages_the_error_names_the_object` and
+`a_change_to_pages_that_are_lost_holds_back_only_their_table` need a loss that cannot be mended, and theirs now can. They first let the layers beneath the images
+expire, and the second empties the replicas before the loss. What they require is the same.
+
+**Cost**, not measured. Each layer that outlives the retention is read once more. A round waits for that up to 20 s, and the next carries on.
+A loss that cannot be mended stops expiry until nothing needs that layer, and the status names it.
