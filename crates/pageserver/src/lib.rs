@@ -12,6 +12,7 @@ mod feed;
 pub mod fuzz;
 mod genesis;
 mod health;
+mod hindsight;
 mod imaging;
 mod ingest;
 mod layer;

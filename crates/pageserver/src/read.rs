@@ -17,6 +17,7 @@ use pgformat::state::Timestamp;
 use rustc_hash::FxHashMap;
 
 use crate::disk::Disk;
+use crate::hindsight::Hindsight;
 use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader};
 use crate::layer_map::{LayerMap, StripeLayers};
 use crate::ledger::{Ledger, Until};
@@ -207,6 +208,12 @@ impl<'a> Reader<'a> {
                 break;
             }
         }
+        let mut hindsight = Hindsight::new(time, ledger.position());
+        let horizon = hindsight.horizon(&self.view.layers).min(self.view.applied);
+        self.read_journal(ledger.position(), horizon, |start, journal| {
+            hindsight.see_journal(start, journal).map(ControlFlow::Continue)
+        })?;
+        hindsight.verdict()?;
         Ok(ledger)
     }
 
@@ -217,32 +224,43 @@ impl<'a> Reader<'a> {
     }
 
     fn replay(&self, ledger: &mut Ledger, until: Until) -> Result<(), ReadError> {
-        let at = until.position;
-        self.require_readable(ledger.position())?;
+        let after = ledger.position();
+        self.read_journal(after, until.position, |start, journal| {
+            ledger.replay(start, journal, until)
+        })
+    }
+
+    /// Visits the pieces of the journal that hold some of (after, at], each with its start.
+    fn read_journal(
+        &self,
+        mut after: Lsn,
+        at: Lsn,
+        mut visit: impl FnMut(Lsn, &[u8]) -> anyhow::Result<ControlFlow<()>>,
+    ) -> Result<(), ReadError> {
+        self.require_readable(after)?;
         self.require_readable(at)?;
-        let layers = self.view.layers.changes_between(ledger.position(), at);
+        let layers = self.view.layers.changes_between(after, at);
         for layer in layers.clone() {
             let reader = open(self.disk, layer, layers.clone())?;
             for note in reader.notes() {
-                if ledger.position() < note.end
-                    && note.start < at
-                    && ledger.replay(note.start, &reader.read_note(note)?, until)?.is_break()
-                {
-                    return Ok(());
+                if after < note.end && note.start < at {
+                    if visit(note.start, &reader.read_note(note)?)?.is_break() {
+                        return Ok(());
+                    }
+                    after = note.end;
                 }
             }
         }
         for table in self.view.tables.iter().rev() {
-            let mut replayed = ledger.position();
             // Each piece is copied, so that ingest does not wait while it is replayed.
             let next_piece = |after| table.read().journal_after(after).cloned();
-            while replayed < at
-                && let Some(piece) = next_piece(replayed).filter(|it| it.start < at)
+            while after < at
+                && let Some(piece) = next_piece(after).filter(|it| it.start < at)
             {
-                if ledger.replay(piece.start, &piece.bytes, until)?.is_break() {
+                if visit(piece.start, &piece.bytes)?.is_break() {
                     return Ok(());
                 }
-                replayed = piece.end;
+                after = piece.end;
             }
         }
         Ok(())

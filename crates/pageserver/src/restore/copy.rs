@@ -17,6 +17,7 @@ use pgformat::state::Timestamp;
 use pgformat::wal::Scanner;
 
 use super::{Survey, TRANSFERS_MAX, record};
+use crate::hindsight::Hindsight;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::ledger::Until;
 use crate::manifest::Manifest;
@@ -65,17 +66,25 @@ impl Survey {
     /// `None` if the archive ends first. For a time, that is unless it has a later commit.
     async fn find_in_log(&self, from: LogEnd, until: Until) -> Result<Option<Lsn>> {
         let (mut scanner, mut end) = (Scanner::new(self.cluster.id, from), from.end);
+        let mut hindsight = None;
         let mut pieces = Box::pin(archive::read(&*self.store, from.end..self.reach).await?);
         while let Some(piece) = pieces.try_next().await? {
             let mut bytes = &piece[..];
             while let Some(record) = scanner.next(&mut bytes)? {
-                if until.excludes(record.end, Timestamp::of_commit(&Record::parse(&record)?)) {
+                let commit = Timestamp::of_commit(&Record::parse(&record)?);
+                if record.end > until.position {
                     return Ok(Some(end));
+                } else if hindsight.is_some() || until.excludes(record.end, commit) {
+                    hindsight
+                        .get_or_insert(Hindsight::new(until.time, end))
+                        .see(record.end, commit);
+                } else {
+                    end = record.end;
                 }
-                end = record.end;
             }
         }
-        Ok(Some(end).filter(|end| *end == until.position))
+        hindsight.iter().try_for_each(Hindsight::verdict)?;
+        Ok(Some(end).filter(|end| hindsight.is_some() || *end == until.position))
     }
 
     /// `position` is one that [`Survey::position_of`] gave. `report` is told how many objects have

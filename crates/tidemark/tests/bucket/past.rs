@@ -1,6 +1,8 @@
 //! The database as it was at a position or a time: to read, or as a new cluster.
 
-use testkit::{Cluster, wait_until};
+use std::os::unix::fs::PermissionsExt;
+
+use testkit::{Cluster, run, wait_until};
 use tokio_postgres::error::SqlState;
 
 use crate::support::*;
@@ -67,6 +69,44 @@ async fn a_time_expires_with_its_position() {
 async fn restore(source: &Cluster, to: &str, copy: &Cluster) -> Result<String, String> {
     let (into, port) = (copy.dir().to_str().unwrap(), copy.port().to_string());
     source.try_tidemark(&["restore", "--to", to, "--into", into, "--port", &port]).await
+}
+
+#[tokio::test]
+async fn a_time_that_came_twice_is_refused_with_both_positions() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    std::fs::set_permissions(dir.path(), PermissionsExt::from_mode(0o755)).unwrap();
+    let (library, ahead) = (dir.path().join("clock.so"), dir.path().join("ahead"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/bucket/clock_ahead.c");
+    let names = [format!("-DAHEAD={ahead:?}"), format!("-DLIBRARY={library:?}")];
+    let mut cc = tokio::process::Command::new("cc");
+    run(cc.args(["-shared", "-fPIC", source]).args(names).arg("-o").arg(&library)).await;
+    cluster.down().await;
+    run(cluster.command(&["up", "--detach"]).env("LD_PRELOAD", &library)).await;
+
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let before = now(&cluster).await;
+    std::fs::write(&ahead, "").unwrap();
+    cluster.psql("INSERT INTO t VALUES (2)").await;
+    std::fs::remove_file(&ahead).unwrap();
+    cluster.psql("INSERT INTO t VALUES (3)").await;
+    let twice = now(&cluster).await;
+    cluster.psql("INSERT INTO t VALUES (4)").await;
+
+    // The commits are in memory, and then in layers.
+    for _ in 0..2 {
+        assert_eq!(rows_at_time(&cluster, "", &before).await, "1");
+        let analyst = cluster.connect_olap().await;
+        let asked =
+            analyst.simple_query(&format!("SET tidemark.read_at = '{twice}'; {ROWS}")).await;
+        let error = asked.expect_err("it names two positions");
+        let message = error.as_db_error().unwrap().message();
+        let positions = message.split([' ', ';']).filter(|it| it.parse::<base::Lsn>().is_ok());
+        let [early, late] = Vec::from_iter(positions)[..] else { panic!("{message}") };
+        assert_eq!(rows_at_time(&cluster, "", early).await, "1");
+        assert_eq!(rows_at_time(&cluster, "", late).await, "1 2 3");
+        cluster.checkpoint().await;
+    }
+    assert_fails(restore(&cluster, &twice, &cluster.prepare_another()).await, "set back");
 }
 
 #[tokio::test]

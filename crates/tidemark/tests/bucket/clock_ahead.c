@@ -1,0 +1,30 @@
+/* Puts PostgreSQL's clock an hour ahead for as long as the file AHEAD exists. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/time.h>
+#include <time.h>
+#include <unistd.h>
+
+int gettimeofday(struct timeval *restrict tv, void *restrict tz) {
+    struct timespec now;
+    int saved = errno;
+    clock_gettime(CLOCK_REALTIME, &now);
+    tv->tv_sec = now.tv_sec + (access(AHEAD, F_OK) == 0 ? 3600 : 0);
+    tv->tv_usec = now.tv_nsec / 1000;
+    errno = saved;
+    return 0;
+}
+
+/* Passes itself on to PostgreSQL, after the shim. */
+int execvp(const char *program, char *const arguments[]) {
+    static char line[4096];
+    for (char **entry = environ; *entry; entry++)
+        if (!strncmp(*entry, "LD_PRELOAD=/proc", 16)) {
+            snprintf(line, sizeof line, "%s:%s", *entry, LIBRARY);
+            *entry = line;
+        }
+    return ((int (*)(const char *, char *const[]))dlsym(RTLD_NEXT, "execvp"))(program, arguments);
+}

@@ -1,0 +1,15 @@
+# W17: one commit under a clock that was ahead hid later commits from a time
+
+**How it showed.** `read_at` a time, and `restore --to` it, left out 100 commits that were stamped before it, and said nothing.
+
+**Cause.** Both stopped at the first commit that is stamped later, and looked no further.
+
+**Fix.** They read on. If a commit that is stamped by that time follows one that is stamped over a second after it, the time is refused with both positions,
+either of which can be asked for. They read as far as the pageserver's own clock says that the time had not passed, or was itself set back, and at least to the end of the next layer.
+
+**Test.** `bucket/past`: `a_time_that_came_twice_is_refused_with_both_positions`.
+
+**Cost**, not measured. A time reads the journal of one or two more layers. A commit that stalls for over a second between its stamp and its record makes the times
+within that stall ambiguous too, and they are refused.
+
+**Left.** A clock that steps back by less than a second cannot be told from commits that overtake each other, and may hide that much.
