@@ -120,6 +120,12 @@ mod with_probes {
         replay(1103).await;
     }
 
+    /// Large updates on a small disk and a slow store. Eviction once took a bystander's layers.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn seed_840102() {
+        replay(840102).await;
+    }
+
     /// The leader hands over while its disk hangs. A backend once outlived its directory, and panicked.
     #[tokio::test(flavor = "multi_thread")]
     async fn seed_710301() {
