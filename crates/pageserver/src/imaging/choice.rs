@@ -89,6 +89,8 @@ pub struct Candidate {
     pub is_lost: bool,
     /// It is a TOAST relation's, and the table has been imaged since.
     is_outdated: bool,
+    /// It has no image, and reads through to the database that it was copied from.
+    pub is_copy: bool,
 }
 
 /// How a stripe's rows in the lake differ from those of its image.
@@ -114,6 +116,7 @@ impl Candidate {
             untidy: None,
             is_lost: false,
             is_outdated: false,
+            is_copy: false,
         }
     }
 
@@ -210,7 +213,7 @@ pub fn candidates(
                 SystemTime::UNIX_EPOCH,
             ));
             candidate.blocks_end = candidate.blocks_end.max(blocks);
-            candidate.since = SystemTime::UNIX_EPOCH;
+            (candidate.since, candidate.is_copy) = (SystemTime::UNIX_EPOCH, true);
         }
     }
     found.into_values().collect()

@@ -110,8 +110,10 @@ impl Imager {
 
         let tables = cut.as_deref().map(tables_by_file);
         let is_table = |stripe| tables.as_ref().is_none_or(|all| all.has(stripe));
+        // Until a copy has images nothing expires, and it may be dropped before its turn as rows comes.
+        let is_pressing = |it: &Candidate| it.is_copy && urgency != Urgency::All;
         let (mut stopgaps, others): (Vec<_>, _) =
-            candidates.into_iter().partition(|it| is_table(it.stripe));
+            candidates.into_iter().partition(|it| is_table(it.stripe) && !is_pressing(it));
 
         // Reads of a table must not get ever slower while it cannot be imaged as rows.
         let is_store_stalled = layers.own_changes().count() > BACKLOG_LAYERS;

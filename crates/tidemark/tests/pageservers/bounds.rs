@@ -117,6 +117,39 @@ async fn retention_clears_what_no_readable_position_needs() {
     }
 }
 
+/// A copy has far more tables than are imaged as rows in its life, and some copy always lives.
+#[tokio::test]
+async fn copies_that_come_and_go_do_not_stop_retention() {
+    let options =
+        ["--replicas", "1", "--retention", "4s", "--lake-grace", "1s", "--cut-interval", "1s"];
+    let cluster = Cluster::start_with(&options).await;
+    cluster.psql("CREATE DATABASE fixture").await;
+    let tables =
+        r"SELECT format('CREATE TABLE t%s AS SELECT 1', n) FROM generate_series(1, 80) n \gexec";
+    let server = cluster.url().rsplit_once('/').unwrap().0.to_owned();
+    testkit::psql(&format!("{server}/fixture"), tables).await;
+    let mut made = 0;
+    let mut turn_over = async || {
+        made += 1;
+        let script = format!(
+            "SET client_min_messages = error;
+             CREATE DATABASE copy{} TEMPLATE fixture STRATEGY FILE_COPY; DROP DATABASE IF EXISTS copy{made}",
+            made + 3
+        );
+        cluster.psql(&script).await;
+        cluster.checkpoint().await;
+    };
+    for _ in 0..3 {
+        turn_over().await;
+    }
+    let position = cluster.position().await;
+    let has_expired = async || {
+        turn_over().await;
+        metric(&cluster, REPLICAS[0], "oldest_position").await > position.0
+    };
+    wait_until("a position to expire", has_expired).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn while_ingest_lags_a_bulk_writer_waits_and_no_other() {
     let options = ["--replicas", "1", "--pageserver-disk", "16MB", "--memory-table", "1MB"];
