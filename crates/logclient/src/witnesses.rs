@@ -1,6 +1,6 @@
 //! Asks, for a candidate, how far the log was committed, in case the safekeepers that had it were
-//! rolled back. Pageservers answer for themselves and for the bucket, which they read when they
-//! start. So a failover makes no request to the store.
+//! rolled back. Query nodes answer for themselves, and pageservers also for the bucket, which they
+//! read when they start. So a failover makes no request to the store.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::proposer::Role;
 use crate::protocol::now;
 
-/// How long a pageserver that does not answer can hold up an election, and how often each is asked.
+/// How long a node that does not answer can hold up an election, and how often each is asked.
 const INTERVAL: Duration = Duration::from_millis(400);
 
 /// How often they are asked while the election waits for them.
@@ -27,7 +27,7 @@ const ANSWER_AGE_MAX: Duration = Duration::from_secs(5);
 /// Nodes that start together do not answer at the same moment, and that is worth no complaint.
 const QUIET_FOR: Duration = Duration::from_secs(2);
 
-/// The pageservers that answer are asked in either case.
+/// The pageservers and query nodes that answer are asked in either case.
 pub enum Witnesses {
     /// No ballot is opened until one of shard 0 has answered, without which nothing could boot. The
     /// function is told why the election waits, and when it no longer does.
@@ -39,7 +39,7 @@ pub enum Witnesses {
 /// What an operator is told when the safekeepers lack the log up to `seen`.
 pub fn rollback_found(seen: Lsn) -> String {
     format!(
-        "the bucket or a pageserver has the log up to {seen}, which the safekeepers that answer \
+        "the bucket or a node has the log up to {seen}, which the safekeepers that answer \
          lack, so a disk has been rolled back; start the other safekeepers, and if there are none, \
          run \"tidemark restore\""
     )
@@ -63,19 +63,19 @@ impl<'a> Hearing<'a> {
 
     /// Must come before the candidate is connected.
     pub async fn open(&self, role: &Mutex<Role>) {
-        let asking = join_all(self.pageservers().map(|pageserver| self.ask(pageserver, role)));
+        let asking = join_all(self.readers().map(|reader| self.ask(reader, role)));
         timeout(INTERVAL, asking).await.ok();
         self.update(role);
     }
 
     /// Never completes.
     pub async fn go_on(&self, role: &Mutex<Role>) {
-        let keep_asking = |pageserver| async move {
+        let keep_asking = |reader| async move {
             loop {
                 let is_awaited =
                     matches!(self.update(role), Some(Obstacle::NoReader | Obstacle::NoArchive));
                 let pause = if is_awaited { EAGER_INTERVAL } else { INTERVAL };
-                tokio::join!(sleep(pause), self.ask(pageserver, role));
+                tokio::join!(sleep(pause), self.ask(reader, role));
             }
         };
         let keep_announcing = async {
@@ -89,7 +89,7 @@ impl<'a> Hearing<'a> {
                 self.announce(obstacle.filter(|_| unhindered_at.elapsed() > QUIET_FOR));
             }
         };
-        tokio::join!(join_all(self.pageservers().map(keep_asking)), keep_announcing);
+        tokio::join!(join_all(self.readers().map(keep_asking)), keep_announcing);
     }
 
     pub fn announce(&self, obstacle: Option<Obstacle>) {
@@ -111,17 +111,17 @@ impl<'a> Hearing<'a> {
         }
     }
 
-    fn pageservers(&self) -> impl Iterator<Item = &'a Member> {
-        self.cluster.with_role(node::Role::Pageserver)
+    fn readers(&self) -> impl Iterator<Item = &'a Member> {
+        self.cluster.members.iter().filter(|member| member.role.is_witness())
     }
 
-    async fn ask(&self, pageserver: &Member, role: &Mutex<Role>) {
-        let answer = node::admin::status_of(self.cluster, pageserver, ANSWER_WAIT_MAX).await;
+    async fn ask(&self, reader: &Member, role: &Mutex<Role>) {
+        let answer = node::admin::status_of(self.cluster, reader, ANSWER_WAIT_MAX).await;
         let Ok(status) = answer else { return };
         if let (Some(seen), Role::Candidate(candidate)) = (status.seen(), &mut *role.lock()) {
             candidate.witness_consumed(status.term.unwrap_or_default(), seen);
         }
-        if pageserver.shard == 0 && status.consumed.is_some() {
+        if (reader.role, reader.shard) == (node::Role::Pageserver, 0) && status.consumed.is_some() {
             *self.reader.lock() = Some(Instant::now());
             if status.bucket.is_some() {
                 *self.archive.lock() = Some(Instant::now());

@@ -381,6 +381,13 @@ impl StoreConfig {
     }
 }
 
+impl Role {
+    /// Whether it reads the committed log, and so can tell that safekeepers have forgotten some.
+    pub fn is_witness(self) -> bool {
+        matches!(self, Role::Pageserver | Role::Query)
+    }
+}
+
 impl Member {
     pub fn safekeeper(name: &str, address: &str, admin_address: &str) -> Member {
         let [name, address, admin_address] = [name, address, admin_address].map(str::to_owned);

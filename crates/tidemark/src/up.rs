@@ -183,7 +183,7 @@ async fn await_failure(cluster: &ClusterConfig, started: &mut [Started]) -> anyh
     }
 }
 
-/// There is no point in waiting if every member has answered, and lacks what a pageserver has seen.
+/// There is no point in waiting if every member has answered, and lacks what a witness has seen.
 async fn find_rollback(cluster: &ClusterConfig, statuses: &[Status]) -> Option<anyhow::Error> {
     let seen = statuses.iter().filter_map(Status::seen).max()?;
     statuses.iter().filter_map(|status| status.flushed).max().filter(|flushed| *flushed < seen)?;

@@ -177,11 +177,12 @@ fn survivors<'a>(dir: &ClusterDir, cluster: &'a ClusterConfig) -> Vec<&'a Member
     cluster.with_role(Role::Safekeeper).filter(is_left).collect()
 }
 
-/// How far the bucket, and the pageservers that run, have seen the log committed.
+/// How far the bucket, and the readers that run, have seen the log committed.
 async fn seen_by_witnesses(survey: &Survey) -> Lsn {
     let cluster = &survey.cluster;
     let ask = |member| status::ask(cluster, member);
-    let statuses = join_all(cluster.with_role(Role::Pageserver).map(ask)).await;
+    let statuses =
+        join_all(cluster.members.iter().filter(|it| it.role.is_witness()).map(ask)).await;
     statuses.iter().flatten().filter_map(Status::seen).fold(survey.furthest().await, Lsn::max)
 }
 

@@ -152,3 +152,29 @@ async fn a_bucket_of_another_history_is_never_adopted() {
     cluster.down().await;
     assert!(written() == before, "the other history's bucket has been added to");
 }
+
+#[tokio::test]
+async fn a_query_node_is_a_witness_when_all_else_has_gone_back() {
+    let cluster = Cluster::start().await;
+    let others = cluster.config().members.into_iter().filter(|it| it.name != "query-1");
+    let others = Vec::from_iter(others.map(|it| it.name));
+    let homes = others.iter().map(|name| cluster.node_dir(name)).chain([bucket(&cluster)]);
+    let homes = Vec::from_iter(homes.map(|home| (home.with_extension("old"), home)));
+    cluster.down().await;
+    for (copy, home) in &homes {
+        copy_dir(home, copy).await;
+    }
+    cluster.up(&[]).await;
+    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
+    assert_eq!(cluster.olap(ROWS).await, "1000");
+    for name in &others {
+        cluster.stop_node(name).await;
+    }
+    for (copy, home) in &homes {
+        copy_dir(copy, home).await;
+    }
+
+    let again = ["store-1", "safekeeper-1", "safekeeper-2", "pageserver-1", "primary-1"];
+    start_nodes(&cluster, &again).await;
+    wait_for_refusal(&cluster, "a disk has been rolled back").await;
+}
