@@ -74,6 +74,9 @@ fn status(me: MemberId, store: &Store, chores: &Chores) -> Status {
             Some("it is being added, and votes once it has caught up")
         }
         Standing::Starting | Standing::Voting => None,
+        Standing::Rejoining if (1..=2).contains(&view.roster.voters().count()) => Some(
+            "its disk was empty, damaged or rolled back, and the others are no majority; run \"tidemark restore\"",
+        ),
         Standing::Rejoining => Some(
             "its disk was empty, damaged or rolled back; rejoining takes a primary and a majority without it",
         ),

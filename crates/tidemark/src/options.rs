@@ -157,6 +157,7 @@ impl UpOptions {
         id: ClusterId,
         password: Secret,
     ) -> Result<ClusterConfig> {
+        crate::safekeepers::check_count(self.safekeepers.unwrap_or(3) as usize)?;
         let shards = self.shards.unwrap_or(1);
         let replicas = self.replicas.unwrap_or(REPLICAS);
         let mut members = Vec::new();

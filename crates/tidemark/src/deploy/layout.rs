@@ -93,6 +93,7 @@ impl Layout {
         );
         let shards: BTreeSet<_> = cluster.with_role(Role::Pageserver).map(|it| it.shard).collect();
         if before.is_empty() {
+            crate::safekeepers::check_count(count(Role::Safekeeper))?;
             cluster.shards = shards.last().map_or(1, |last| last + 1);
             cluster.founders =
                 cluster.with_role(Role::Safekeeper).map(|it| it.name.clone()).collect();

@@ -3,6 +3,7 @@
 mod local;
 mod view;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -87,6 +88,12 @@ pub async fn run(dir: &ClusterDir, options: Options) -> Result<()> {
          \"tidemark safekeepers list\" shows which do",
     )?;
     let (mut change, more) = plan(options.action, &census)?;
+    let before = BTreeSet::from_iter(census.roster.goal().map(|seat| seat.id));
+    let mut after = &before - &BTreeSet::from_iter(change.remove.iter().copied());
+    after.extend(change.add.iter().map(|seat| seat.id));
+    if after.len() + more != before.len() {
+        check_count(after.len() + more)?;
+    }
     if let Some(local) = &local {
         change.add.extend(local.start_joiners(more, &census.roster, &change).await?);
     } else {
@@ -164,4 +171,10 @@ fn plan(action: Action, census: &Census) -> Result<(Change, usize)> {
 async fn check_newcomer(cluster: &ClusterConfig, new: &Seat) -> Result<()> {
     let answer = Link::to(cluster, new).poll(0, Gossip::default()).await;
     answer.map(drop).with_context(|| format!("start {} before it is added", new.name))
+}
+
+/// A majority of two is both, so either's loss stops the cluster, and an emptied one cannot rejoin.
+pub fn check_count(count: usize) -> Result<()> {
+    ensure!(count != 2, "two safekeepers cannot do without either of them; have three, or one");
+    Ok(())
 }

@@ -57,3 +57,14 @@ async fn files_from_before_two_replacements_give_up_nothing() {
     assert_eq!(cluster.psql(ROWS).await, "1");
     assert_eq!(cluster.config().epoch.0, 0);
 }
+
+#[tokio::test]
+async fn no_command_makes_a_roster_of_two() {
+    let cluster = Cluster::prepare().await;
+    assert_fails(cluster.try_up(&["--safekeepers", "2"]).await, "two safekeepers");
+    cluster.up(&[]).await;
+    for change in [["resize", "2"], ["remove", "safekeeper-3"]] {
+        let command = [&["safekeepers"], &change[..]].concat();
+        assert_fails(cluster.try_tidemark(&command).await, "two safekeepers");
+    }
+}
