@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shim::pooling::*;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::Gateway;
 use crate::cancel::Directory;
@@ -65,7 +65,7 @@ pub async fn keep_connected(gateway: Arc<Gateway>, mut questions: mpsc::Receiver
         let leader = leaders.borrow_and_update().clone();
         let attempt = async {
             if let Some(leader) = leader
-                && let Ok(Ok(link)) = timeout(OPEN_WITHIN, open(&gateway, &leader)).await
+                && let Some(link) = try_to_open(&gateway, &leader).await
             {
                 let Err(error) =
                     converse(link, leader.term, &gateway.cancels, &mut questions).await;
@@ -78,6 +78,14 @@ pub async fn keep_connected(gateway: Arc<Gateway>, mut questions: mpsc::Receiver
             Ok(()) = leaders.changed() => {}
         }
     }
+}
+
+/// A refusal, such as of a server that is full, shows that it can be reached.
+async fn try_to_open(gateway: &Gateway, leader: &Leader) -> Option<Link> {
+    let opened = timeout(OPEN_WITHIN, open(gateway, leader)).await.unwrap_or(Err(End::Quietly));
+    let mut since = leader.silent_since.lock();
+    *since = matches!(opened, Err(End::Quietly)).then(|| since.unwrap_or_else(Instant::now));
+    opened.ok()
 }
 
 async fn open(gateway: &Gateway, leader: &Leader) -> Result<Link, End> {

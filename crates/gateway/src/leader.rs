@@ -6,8 +6,10 @@ use std::time::Duration;
 use base::{Epoch, Term};
 use futures::StreamExt;
 use node::{ClusterConfig, Member, Role, State};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::gate::Gate;
 use crate::protocol::{CANNOT_CONNECT_NOW, End};
@@ -26,6 +28,11 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// quorum to tell its clients so itself.
 const PATIENCE_ROUNDS: u32 = 7;
 
+/// A leader whose PostgreSQL is out of reach for this long is not called, though its status is not.
+const POSTGRES_SILENCE_MAX: Duration = Duration::from_secs(10);
+/// A waiting primary's port cannot be tried. Without this, two that are out of reach would take turns.
+const NO_CALLS_AFTER_SILENCE: Duration = Duration::from_secs(60);
+
 /// One incarnation of a primary, for as long as the gateway follows it without a break.
 #[derive(Clone, Default)]
 pub struct Leader {
@@ -34,6 +41,8 @@ pub struct Leader {
     pub epoch: Epoch,
     pub term: Term,
     pub gate: Arc<Gate>,
+    /// Since when its PostgreSQL has said nothing to any attempt at a control connection.
+    pub silent_since: Arc<Mutex<Option<Instant>>>,
 }
 
 impl PartialEq for Leader {
@@ -55,7 +64,7 @@ pub type LeaderWatch = watch::Receiver<Option<Leader>>;
 pub fn follow(cluster: ClusterConfig, gate_thread: Handle) -> LeaderWatch {
     let (sender, receiver) = watch::channel(None::<Leader>);
     for primary in cluster.with_role(Role::Primary) {
-        tokio::spawn(keep_calling(cluster.clone(), primary.clone()));
+        tokio::spawn(keep_calling(cluster.clone(), primary.clone(), receiver.clone()));
     }
     tokio::spawn(async move {
         let primaries = cluster.with_role(Role::Primary);
@@ -104,14 +113,30 @@ impl Claim {
             epoch: cluster.epoch,
             term: self.term,
             gate,
+            silent_since: Arc::default(),
         })
     }
 }
 
 /// A leader that no gateway calls gives way to a primary that one does.
-async fn keep_calling(cluster: ClusterConfig, primary: Member) {
+async fn keep_calling(cluster: ClusterConfig, primary: Member, leaders: LeaderWatch) {
+    let mut call_from = Instant::now();
     loop {
-        node::admin::call_as_gateway(&cluster, &primary, ANSWER_WITHIN).await;
+        let leader = leaders.borrow().clone().filter(|leader| leader.name == primary.name);
+        match leader.map(|leader| (leader.term, *leader.silent_since.lock())) {
+            Some((_, None)) => call_from = Instant::now(),
+            // One that has died is called again as soon as it is back.
+            Some((term, Some(since))) if since.elapsed() > POSTGRES_SILENCE_MAX => {
+                let status = node::admin::status_of(&cluster, &primary, ANSWER_WITHIN).await;
+                if status.is_ok_and(|it| (it.state, it.term) == (State::Leading, Some(term))) {
+                    call_from = Instant::now() + NO_CALLS_AFTER_SILENCE;
+                }
+            }
+            _ => {}
+        }
+        if Instant::now() >= call_from {
+            node::admin::call_as_gateway(&cluster, &primary, ANSWER_WITHIN).await;
+        }
         tokio::time::sleep(CALL_EVERY).await;
     }
 }

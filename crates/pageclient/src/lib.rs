@@ -133,6 +133,11 @@ impl PageClient {
         )
     }
 
+    /// Returns once some replica of every shard has said, since this call, that it has applied `at`.
+    pub async fn until_applied(&self, at: Lsn) {
+        futures::future::join_all(self.shards.iter().map(|shard| shard.until_applied(at))).await;
+    }
+
     /// Returns once the bucket alone holds everything up to `at`. With `compact`, every changed
     /// stripe has also been imaged.
     pub async fn checkpoint(&self, at: Lsn, compact: bool) -> Result<(), Error> {

@@ -7,6 +7,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use base::Lsn;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use node::{ClusterConfig, Role};
@@ -74,9 +75,25 @@ impl Replicas {
         }
         Err(Error::Failed(failure))
     }
+
+    /// Each is asked for itself, since the one that answers first may be cut off from the log.
+    pub async fn until_applied(&self, position: Lsn) {
+        let mut replicas: FuturesUnordered<_> =
+            self.replicas.iter().map(|it| it.until_applied(position)).collect();
+        replicas.next().await;
+    }
 }
 
 impl Replica {
+    async fn until_applied(&self, position: Lsn) {
+        loop {
+            match self.others.ask(Question::Applied).await {
+                Ok(Answer::Position(applied)) if applied >= position => return,
+                _ => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
     /// Asks until the replica answers or reports an error.
     async fn insist(&self, question: &Question, refused: &Notify) -> Result<Answer, Error> {
         let is_read = matches!(question, Question::Pages { .. } | Question::Changed { .. });

@@ -74,10 +74,7 @@ impl Supervisor {
         let throttle = Throttle::start(pages.clone());
         Ok(Supervisor {
             postgres: Postgres::find()?,
-            succession: Succession::new(
-                logclient::Directory::of(&config.cluster),
-                throttle.clone(),
-            ),
+            succession: Succession::new(&config, pages.clone(), throttle.clone()),
             throttle,
             pages,
             config,
@@ -258,6 +255,7 @@ impl Supervisor {
                 postmaster_pid: Some(postmaster_pid),
                 problem: no_lease
                     .or_else(|| self.throttle.complaint(commit))
+                    .or_else(|| self.succession.fitness.complaint())
                     .or_else(|| problem.clone()),
                 ..Status::default()
             });

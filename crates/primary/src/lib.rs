@@ -4,6 +4,7 @@
 //! from nothing at the log's end and thrown away when the term is over. Then it waits again.
 
 mod directory;
+mod fitness;
 mod herald;
 mod incarnation;
 mod metrics;

@@ -116,6 +116,13 @@ impl Server {
                 Err(_) if !self.directory.path().exists() => {
                     return anyhow!("the data directory is gone");
                 }
+                // After a SIGTERM it takes no logins, and waits for ever for the sessions to leave.
+                Err(_)
+                    if self.read("postmaster.pid").lines().nth(7).map(str::trim)
+                        == Some("stopping") =>
+                {
+                    return anyhow!("PostgreSQL has been told to shut down");
+                }
                 Err(_) => stopped_looks = if self.is_stopped() { stopped_looks + 1 } else { 0 },
             }
         }

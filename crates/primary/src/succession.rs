@@ -11,13 +11,17 @@ use anyhow::anyhow;
 use axum::Router;
 use axum::routing::post;
 use base::Term;
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
 use logclient::{Directory, Leader, Messenger, Note};
-use node::ClusterConfig;
 use node::admin::GATEWAY_CALLS;
+use node::{ClusterConfig, NodeConfig};
+use pageclient::PageClient;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::fitness::Fitness;
 use crate::throttle::Throttle;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
@@ -38,7 +42,7 @@ enum Message {
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Reach {
-    /// A replica of every shard.
+    /// A replica of every shard that follows the log.
     pageservers: bool,
     gateway: bool,
 }
@@ -52,13 +56,22 @@ impl Reach {
 #[derive(Clone)]
 pub struct Succession {
     safekeepers: Directory,
+    pages: PageClient,
     throttle: Throttle,
+    pub fitness: Fitness,
     gateway_called: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Succession {
-    pub fn new(safekeepers: Directory, throttle: Throttle) -> Succession {
-        Succession { safekeepers, throttle, gateway_called: Arc::default() }
+    pub fn new(config: &NodeConfig, pages: PageClient, throttle: Throttle) -> Succession {
+        let safekeepers = Directory::of(&config.cluster);
+        let fitness = Fitness::watch(
+            config.dir.clone(),
+            safekeepers.clone(),
+            pages.clone(),
+            throttle.clone(),
+        );
+        Succession { safekeepers, pages, throttle, fitness, gateway_called: Arc::default() }
     }
 
     pub fn routes(&self) -> Router {
@@ -70,14 +83,16 @@ impl Succession {
     fn reach(&self) -> Reach {
         let gateway =
             self.gateway_called.lock().is_some_and(|at| at.elapsed() < GATEWAY_SILENCE_MAX);
-        Reach { pageservers: self.throttle.reaches_pageservers(), gateway }
+        let pageservers =
+            self.throttle.reaches_pageservers() && !self.fitness.pageservers_stand_still();
+        Reach { pageservers, gateway }
     }
 
     /// For a primary that waits.
     pub async fn keep_offering(&self) -> Infallible {
         let messenger = Messenger::start(&self.safekeepers);
         loop {
-            if self.safekeepers.census().is_confirmed() {
+            if self.safekeepers.census().is_confirmed() && !self.fitness.disk_hangs() {
                 messenger.send(Message::Offer(self.reach()).note());
             }
             sleep(REPEAT_INTERVAL).await;
@@ -88,12 +103,24 @@ impl Succession {
     pub async fn until_due(&self, leader: &Leader) -> anyhow::Error {
         let mut notes = leader.notes();
         let (mut stand_in, mut outdone) = (Spell::default(), Spell::default());
+        let (mut asked, mut caught_up) = (Spell::default(), Box::pin(Fuse::terminated()));
         loop {
-            let Ok(note) = notes.recv().await else { continue };
+            let note = tokio::select! {
+                note = notes.recv() => if let Ok(note) = note { note } else { continue },
+                () = &mut caught_up => {
+                    if asked.goes_on() && stand_in.goes_on() {
+                        return anyhow!("it was asked to hand over");
+                    }
+                    continue;
+                }
+            };
             let own = self.reach();
             match postcard::from_bytes(&note) {
                 Ok(Message::Offer(rival)) if rival.can_replace(own) => {
                     stand_in.extend();
+                    if self.fitness.disk_hangs() {
+                        return anyhow!("its disk hangs, and another primary's does not");
+                    }
                     if rival != own && outdone.extend() >= OUTDONE_FOR {
                         return match own.pageservers {
                             false => anyhow!(
@@ -107,8 +134,12 @@ impl Succession {
                 }
                 Ok(Message::HandOver(term)) if term == leader.term() && stand_in.goes_on() => {
                     let commit = leader.progress().borrow().commit;
-                    if self.throttle.lag_bytes(commit) <= HANDOVER_LAG_BYTES_MAX {
-                        return anyhow!("it was asked to hand over");
+                    asked.extend();
+                    // Pageservers that are close behind may have died, or be cut off from the log.
+                    if self.throttle.lag_bytes(commit) <= HANDOVER_LAG_BYTES_MAX
+                        && caught_up.is_terminated()
+                    {
+                        caught_up.set(self.pages.until_applied(commit).fuse());
                     }
                 }
                 Ok(_) | Err(_) => {}

@@ -97,6 +97,12 @@ impl Throttle {
         })
     }
 
+    /// Gives how far the pageservers have come, once that is beyond `position`.
+    pub async fn until_applied_beyond(&mut self, position: Lsn) -> Lsn {
+        let applied = self.applied.wait_for(|applied| *applied > Some(position)).await;
+        applied.ok().and_then(|applied| *applied).unwrap_or(position)
+    }
+
     pub fn reaches_pageservers(&self) -> bool {
         self.applied.borrow().is_some()
     }

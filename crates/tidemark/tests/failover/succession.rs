@@ -3,8 +3,10 @@
 use std::fs;
 use std::process::Stdio;
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use node::{NodeConfig, Role};
-use testkit::{Cluster, wait_until};
+use testkit::{Cluster, run, wait_until};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
@@ -18,11 +20,21 @@ async fn behind_relays(
     name: &str,
     is_far: impl Fn(&node::Member) -> bool,
 ) -> (Child, JoinSet<()>) {
+    behind_relays_to(cluster, name, is_far, 2).await
+}
+
+/// With one port of each, the way to their status stays open.
+async fn behind_relays_to(
+    cluster: &Cluster,
+    name: &str,
+    is_far: impl Fn(&node::Member) -> bool,
+    ports: usize,
+) -> (Child, JoinSet<()>) {
     cluster.stop_node(name).await;
     let file = cluster.config_file(name);
     let (mut config, mut relays) = (NodeConfig::load(&file).unwrap(), JoinSet::new());
     for member in config.cluster.members.iter_mut().filter(|member| is_far(member)) {
-        for address in [&mut member.address, &mut member.admin_address] {
+        for address in [&mut member.address, &mut member.admin_address].into_iter().take(ports) {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let target = std::mem::replace(address, listener.local_addr().unwrap().to_string());
             relays.spawn(relay(listener, target));
@@ -139,4 +151,72 @@ async fn a_planned_stop_discards_no_unlogged_rows_unasked() {
     cluster.tidemark(&["handover", "--discard-unlogged"]).await;
     cluster.psql("INSERT INTO cart DEFAULT VALUES; TRUNCATE cart").await;
     cluster.down().await;
+}
+
+#[tokio::test]
+async fn a_leader_does_not_hand_over_while_no_pageserver_follows_the_log() {
+    let cluster = Cluster::start().await;
+    let mut cut_off = Vec::new();
+    for name in ["pageserver-1", "pageserver-2"] {
+        cut_off.push(behind_relays(&cluster, name, |it| it.role == Role::Safekeeper).await);
+    }
+    let (leader, client) = (cluster.leader().await, cluster.connect().await);
+    client.batch_execute("CREATE TABLE t (n int); INSERT INTO t VALUES (1)").await.unwrap();
+    for (_, relays) in &mut cut_off {
+        relays.shutdown().await;
+    }
+    client.batch_execute("INSERT INTO t VALUES (2)").await.unwrap();
+
+    let mut handover = cluster.command(&["handover"]).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the leader says what is wrong", async || {
+        let status = cluster.status_of(&leader.name).await;
+        assert!(!cluster.log(&leader.name).contains("asked to hand over"));
+        status.problem.is_some_and(|it| it.contains("do not follow the log"))
+    })
+    .await;
+    handover.kill().await.unwrap();
+    client.batch_execute("INSERT INTO t VALUES (3)").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_leader_whose_postgres_no_gateway_reaches_gives_way() {
+    let cluster = Cluster::start().await;
+    make_leader(&cluster, "primary-1").await;
+    let (_gateway, relays) =
+        behind_relays_to(&cluster, "gateway-1", |it| it.name == "primary-1", 1).await;
+    drop(relays);
+    cluster.wait_for_state("primary-2", node::State::Leading).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_reaches_only_a_replica_without_the_log_gives_way() {
+    let cluster = Cluster::start().await;
+    let (_replica, log) =
+        behind_relays(&cluster, "pageserver-1", |it| it.role == Role::Safekeeper).await;
+    let (_primary, pages) =
+        behind_relays_to(&cluster, "primary-1", |it| it.name == "pageserver-2", 1).await;
+    make_leader(&cluster, "primary-1").await;
+    let client = cluster.connect().await;
+    client.batch_execute("CREATE TABLE t (n int); INSERT INTO t VALUES (1)").await.unwrap();
+    for mut relays in [log, pages] {
+        relays.shutdown().await;
+    }
+    client.batch_execute("INSERT INTO t VALUES (2)").await.unwrap();
+    cluster.wait_for_state("primary-2", node::State::Leading).await;
+}
+
+#[tokio::test]
+async fn a_leader_gives_way_when_its_postgres_is_shutting_down_or_its_disk_hangs() {
+    let cluster = Cluster::start().await;
+    let first = cluster.leader().await;
+    let _idle = testkit::connect(&cluster.url_of(&first.name)).await;
+    let postmaster = cluster.status_of(&first.name).await.postmaster_pid.unwrap();
+    kill(Pid::from_raw(postmaster as i32), Signal::SIGTERM).unwrap();
+    let second = cluster.leader_after(&first).await;
+
+    // Opening a pipe that nobody reads blocks, as a write to a disk that hangs does.
+    let [pipe, probe] = ["pipe", "probe"].map(|it| cluster.node_dir(&second.name).join(it));
+    run(Command::new("mkfifo").arg(&pipe)).await;
+    fs::rename(pipe, probe).unwrap();
+    assert_ne!(cluster.leader_after(&second).await.name, second.name);
 }

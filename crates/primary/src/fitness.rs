@@ -1,0 +1,94 @@
+//! Whether a primary could work, beyond who answers it. Its lease needs neither pages nor a disk.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use base::Lsn;
+use logclient::Directory;
+use pageclient::PageClient;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::throttle::Throttle;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Far longer than a busy machine takes.
+const STALL_MAX: Duration = Duration::from_secs(10);
+
+/// When the attempt that is under way began.
+type Probe = Mutex<Option<Instant>>;
+
+#[derive(Clone, Default)]
+pub struct Fitness {
+    disk: Arc<Probe>,
+    ingest: Arc<Probe>,
+}
+
+impl Fitness {
+    pub fn watch(
+        dir: PathBuf,
+        safekeepers: Directory,
+        pages: PageClient,
+        throttle: Throttle,
+    ) -> Fitness {
+        let fitness = Fitness::default();
+        let disk = Arc::downgrade(&fitness.disk);
+        // A thread of its own, which nothing waits for if it hangs.
+        std::thread::spawn(move || probe_disk(&disk, &dir.join("probe")));
+        tokio::spawn(probe_ingest(Arc::downgrade(&fitness.ingest), safekeepers, pages, throttle));
+        fitness
+    }
+
+    pub fn disk_hangs(&self) -> bool {
+        has_stalled(&self.disk)
+    }
+
+    /// Whether the replicas of some shard that it reaches are all behind the log, and stand still.
+    pub fn pageservers_stand_still(&self) -> bool {
+        has_stalled(&self.ingest)
+    }
+
+    pub fn complaint(&self) -> Option<String> {
+        match (self.disk_hangs(), self.pageservers_stand_still()) {
+            (true, _) => Some("its disk hangs".to_owned()),
+            (_, true) => Some("the pageservers that it reaches do not follow the log".to_owned()),
+            _ => None,
+        }
+    }
+}
+
+fn has_stalled(probe: &Probe) -> bool {
+    probe.lock().is_some_and(|began| began.elapsed() > STALL_MAX)
+}
+
+/// It does not sync, since PostgreSQL does not. An error is an answer, and is met by whoever writes.
+fn probe_disk(probe: &Weak<Probe>, path: &std::path::Path) {
+    while let Some(probe) = probe.upgrade() {
+        *probe.lock() = Some(Instant::now());
+        let _ = std::fs::write(path, b"\n");
+        *probe.lock() = None;
+        std::thread::sleep(PROBE_INTERVAL);
+    }
+}
+
+async fn probe_ingest(
+    probe: Weak<Probe>,
+    safekeepers: Directory,
+    pages: PageClient,
+    mut throttle: Throttle,
+) {
+    let mut furthest = Lsn::ZERO;
+    while let Some(probe) = probe.upgrade() {
+        let commit = safekeepers.census().reports.values().map(|it| it.commit.end).max();
+        *probe.lock() = Some(Instant::now());
+        tokio::select! {
+            biased;
+            applied = throttle.until_applied_beyond(furthest) => furthest = applied,
+            () = pages.until_applied(commit.unwrap_or_default()) => {}
+        }
+        *probe.lock() = None;
+        sleep(PROBE_INTERVAL).await;
+    }
+}

@@ -1,0 +1,16 @@
+# C8: a leader that could not work kept its lease
+
+**How it showed.** No commit for over a minute beside a healthy waiting primary, when the leader reached only a replica that was cut off from the log, when the gateway
+reached its status port but not PostgreSQL's, when its disk hung, or when its postmaster had been sent SIGTERM.
+
+**Cause.** Giving way was judged by who answers, and the lease needs neither pages nor a disk.
+
+**Fix.** `primary/src/fitness.rs` writes a small file each second, and watches whether some replica of each shard has the committed log or moves towards it. Ten seconds
+without either count as cut off, and show in the leader's status. A gateway stops calling a leader whose PostgreSQL has said nothing to its control connection's logins for ten seconds,
+and for a minute afterwards, so that two such primaries do not take turns. A postmaster that says "stopping" ends the incarnation.
+
+**Not covered.** A disk that takes writes into the kernel's cache and hangs only on reads, and a firewall that drops new connections but keeps the control connection.
+
+**Tests.** `failover/succession`: the three `a_leader_...gives_way...` tests.
+
+**Cost.** A wrong judgement costs a failover. No format or protocol changed.
