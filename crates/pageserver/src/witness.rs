@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::{Epoch, Lsn};
 use futures::future::join_all;
 use node::ClusterConfig;
-use object_store::ObjectStore;
+use object_store::{Error, ObjectStore};
 
 use crate::archive::{self, Run};
 use crate::health::{Concern, Health};
@@ -43,9 +43,12 @@ pub fn end_of(runs: &[Run]) -> Lsn {
 
 /// Zero if there is none that can be read.
 pub async fn newest_cut(store: &dyn ObjectStore, epoch: Epoch) -> Lsn {
+    let is_passing = |error: &Error| !matches!(error, Error::NotFound { .. });
     loop {
         match lake::newest_position(store, epoch).await {
-            Err(error) if error.is::<object_store::Error>() => tracing::warn!("{error:#}"),
+            Err(error) if error.downcast_ref().is_some_and(is_passing) => {
+                tracing::warn!("{error:#}")
+            }
             found => return found.unwrap_or_default(),
         }
         tokio::time::sleep(RETRY_PAUSE).await;

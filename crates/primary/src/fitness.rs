@@ -1,6 +1,8 @@
 //! Whether a primary could work, beyond who answers it. Its lease needs neither pages nor a disk.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -64,10 +66,13 @@ fn has_stalled(probe: &Probe) -> bool {
 }
 
 /// It does not sync, since PostgreSQL does not. An error is an answer, and is met by whoever writes.
-fn probe_disk(probe: &Weak<Probe>, path: &std::path::Path) {
+fn probe_disk(probe: &Weak<Probe>, path: &Path) {
+    let mut is_made = false;
     while let Some(probe) = probe.upgrade() {
         *probe.lock() = Some(Instant::now());
-        let _ = std::fs::write(path, b"\n");
+        // It is made only once, so as not to get in the way of whoever empties the directory.
+        let file = File::options().write(true).create(!is_made).truncate(true).open(path);
+        is_made |= file.and_then(|mut file| file.write_all(b"\n")).is_ok();
         *probe.lock() = None;
         std::thread::sleep(PROBE_INTERVAL);
     }

@@ -85,7 +85,8 @@ async fn restore_here(dir: &ClusterDir, dry_run: bool, started: &mut Vec<Started
         start_store(dir, &cluster, started).await?;
         seen = seen_by_witnesses(&Survey::take(&cluster).await?).await;
         let refusal = "most safekeepers still have their disks, so nothing is lost; \"tidemark up\" resumes the cluster";
-        ensure!(!is_all_here || Disks::read(dir, &cluster).flushed < seen, refusal);
+        let is_old = (Lsn(1)..seen).contains(&Disks::read(dir, &cluster).flushed);
+        ensure!(is_old || !is_all_here, refusal);
         let census = voters::census(&cluster, disks.roster.clone()).await;
         ensure!(!voters::can_commit(&census) || voters::lack(&census, seen), refusal);
         nodes::abandon(dir, started).await?;
