@@ -5,12 +5,12 @@ reached its status port but not PostgreSQL's, when its disk hung, or when its po
 
 **Cause.** Giving way was judged by who answers, and the lease needs neither pages nor a disk.
 
-**Fix.** `primary/src/fitness.rs` writes a small file each second, and watches whether some replica of each shard has the committed log or moves towards it. Ten seconds
+**Fix.** `primary/src/fitness.rs` writes a nameless file each second, and watches whether some replica of each shard has the committed log or moves towards it. Ten seconds
 without either count as cut off, and show in the leader's status. A gateway stops calling a leader whose PostgreSQL has said nothing to its control connection's logins for ten seconds,
 and for a minute afterwards, so that two such primaries do not take turns. A postmaster that says "stopping" ends the incarnation.
 
 **Not covered.** A disk that takes writes into the kernel's cache and hangs only on reads, and a firewall that drops new connections but keeps the control connection.
 
-**Tests.** `failover/succession`: the three `a_leader_...gives_way...` tests.
+**Tests.** `failover/succession`: the four `a_leader_..._gives_way` tests.
 
 **Cost.** A wrong judgement costs a failover. No format or protocol changed.

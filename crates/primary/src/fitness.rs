@@ -1,6 +1,5 @@
 //! Whether a primary could work, beyond who answers it. Its lease needs neither pages nor a disk.
 
-use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -38,7 +37,7 @@ impl Fitness {
         let fitness = Fitness::default();
         let disk = Arc::downgrade(&fitness.disk);
         // A thread of its own, which nothing waits for if it hangs.
-        std::thread::spawn(move || probe_disk(&disk, &dir.join("probe")));
+        std::thread::spawn(move || probe_disk(&disk, &dir));
         tokio::spawn(probe_ingest(Arc::downgrade(&fitness.ingest), safekeepers, pages, throttle));
         fitness
     }
@@ -66,13 +65,10 @@ fn has_stalled(probe: &Probe) -> bool {
 }
 
 /// It does not sync, since PostgreSQL does not. An error is an answer, and is met by whoever writes.
-fn probe_disk(probe: &Weak<Probe>, path: &Path) {
-    let mut is_made = false;
+fn probe_disk(probe: &Weak<Probe>, dir: &Path) {
     while let Some(probe) = probe.upgrade() {
         *probe.lock() = Some(Instant::now());
-        // It is made only once, so as not to get in the way of whoever empties the directory.
-        let file = File::options().write(true).create(!is_made).truncate(true).open(path);
-        is_made |= file.and_then(|mut file| file.write_all(b"\n")).is_ok();
+        let _ = tempfile::tempfile_in(dir).and_then(|mut file| file.write_all(b"\n"));
         *probe.lock() = None;
         std::thread::sleep(PROBE_INTERVAL);
     }

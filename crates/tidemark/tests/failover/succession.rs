@@ -206,17 +206,28 @@ async fn a_leader_that_reaches_only_a_replica_without_the_log_gives_way() {
 }
 
 #[tokio::test]
-async fn a_leader_gives_way_when_its_postgres_is_shutting_down_or_its_disk_hangs() {
+async fn a_leader_whose_postgres_is_shutting_down_gives_way() {
     let cluster = Cluster::start().await;
     let first = cluster.leader().await;
     let _idle = testkit::connect(&cluster.url_of(&first.name)).await;
     let postmaster = cluster.status_of(&first.name).await.postmaster_pid.unwrap();
     kill(Pid::from_raw(postmaster as i32), Signal::SIGTERM).unwrap();
-    let second = cluster.leader_after(&first).await;
+    cluster.leader_after(&first).await;
+}
 
-    // Opening a pipe that nobody reads blocks, as a write to a disk that hangs does.
-    let [pipe, probe] = ["pipe", "probe"].map(|it| cluster.node_dir(&second.name).join(it));
-    run(Command::new("mkfifo").arg(&pipe)).await;
-    fs::rename(pipe, probe).unwrap();
-    assert_ne!(cluster.leader_after(&second).await.name, second.name);
+#[tokio::test]
+async fn a_leader_whose_disk_hangs_gives_way() {
+    let cluster = Cluster::start().await;
+    let [library, hangs] = ["hanging_disk.so", "hangs"].map(|it| cluster.dir().join(it));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/hanging_disk.c");
+    run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
+    cluster.stop_node("primary-1").await;
+    let mut start = cluster.command(&["node", "start", "primary-1"]);
+    start.env("LD_PRELOAD", library).env("HANGS_WHILE", &hangs);
+    run(start.env("HANGING_DIR", cluster.node_dir("primary-1"))).await;
+    make_leader(&cluster, "primary-1").await;
+
+    fs::write(&hangs, "").unwrap();
+    cluster.wait_for_state("primary-2", node::State::Leading).await;
+    assert!(cluster.log("primary-1").contains("its disk hangs"));
 }
