@@ -114,11 +114,13 @@ impl Positions {
     }
 
     /// For a statement that has found some of its tables behind, and is not yet bound to `first`.
+    /// It does not go back beyond `floor`.
     pub async fn read_again(
         &self,
         choice: Choice,
         first: &Reading,
         tables: &BTreeSet<TableId>,
+        floor: Lsn,
         deadline: Instant,
     ) -> Result<Reading> {
         let view = match choice {
@@ -133,7 +135,7 @@ impl Positions {
                 let near = timeout_at(deadline, near).await.ok().and_then(|it| it.ok()?.clone());
                 near.ok_or_else(|| self.tables_behind(&first.view, tables, None))?
             }
-            Choice::Available => self.newest_with(&first.view, tables, deadline).await,
+            Choice::Available => self.newest_with(&first.view, tables, floor, deadline).await,
             Choice::AtTime(_) | Choice::Exactly(_) => first.view.clone(),
         };
         Ok(Reading::new(view, &self.holder))
@@ -144,11 +146,14 @@ impl Positions {
         &self,
         newest: &Arc<View>,
         tables: &BTreeSet<TableId>,
+        floor: Lsn,
         deadline: Instant,
     ) -> Arc<View> {
         let has_them = |view: &Arc<View>| {
             let has_it = |id| view.catalog.table(id).is_none() || view.snapshot_for(id).is_some();
-            view.position > Lsn::ZERO && tables.iter().copied().all(has_it)
+            view.position > Lsn::ZERO
+                && view.position >= floor
+                && tables.iter().copied().all(has_it)
         };
         let mut at_hand = Vec::from_iter(self.landmarks.lock().iter().map(|it| it.1.clone()));
         at_hand.push(self.view_of(newest.start.cut.clone()));
@@ -157,6 +162,9 @@ impl Positions {
         }
         let reached = tables.iter().filter_map(|table| newest.laggards.get(table));
         let reached = reached.map(|laggard| laggard.rows.position).min().unwrap_or(newest.position);
+        if reached < floor {
+            return newest.clone();
+        }
         let past = timeout_at(deadline, self.exactly(reached, deadline)).await;
         past.ok().and_then(Result::ok).unwrap_or_else(|| newest.clone())
     }

@@ -246,7 +246,7 @@ impl Session {
         }
         self.portals.clear();
         self.statements.clear();
-        self.last_read = None;
+        (self.last_read, self.seen) = Default::default();
         self.change_settings(false, Settings::reset_all)
     }
 

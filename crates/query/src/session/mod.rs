@@ -56,6 +56,8 @@ pub struct Session {
     statement_start: Option<(Instant, i64)>,
     /// The position that the last query read at, and how long it waited for that.
     last_read: Option<(Lsn, Duration)>,
+    /// The greatest position that it has read as the present. `available` never goes back from it.
+    seen: Lsn,
     /// After an error in the extended protocol, until the next Sync.
     is_skipping: bool,
 }
@@ -73,6 +75,7 @@ impl Session {
             portals: HashMap::new(),
             statement_start: None,
             last_read: None,
+            seen: Lsn::ZERO,
             is_skipping: false,
         }
     }

@@ -155,7 +155,7 @@ impl Session {
             let (positions, since) = (&server.positions, Instant::now());
             self.seat.occupant.activity.lock().wait = Some("Position");
             reading = match std::mem::take(&mut may_move) {
-                true => positions.read_again(choice, &first, &missing, deadline).await,
+                true => positions.read_again(choice, &first, &missing, self.seen, deadline).await,
                 false => positions.load(choice, &first, &missing, deadline).await.map(|()| first),
             };
             self.seat.occupant.activity.lock().wait = None;
@@ -163,6 +163,9 @@ impl Session {
         };
         if !is_fixed && choice == Choice::Latest {
             METRICS.wait_seconds.observe(wait.as_secs_f64());
+        }
+        if let (Ok((context, Ok(_), _)), Choice::Latest | Choice::Available) = (&outcome, choice) {
+            self.seen = self.seen.max(context.tables.reading.position());
         }
         METRICS.queries.inc_by(outcome.is_ok().into());
         outcome
