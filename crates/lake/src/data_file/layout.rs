@@ -18,6 +18,9 @@ use crate::iceberg::{ColumnFields, Field, Type};
 const NUMBER_DICTIONARY_BYTES: usize = 8 << 10;
 const TEXT_DICTIONARY_BYTES: usize = 256 << 10;
 
+/// The encoder takes a megabyte for each column before its first value.
+const DELTA_COLUMNS_MAX: usize = 64;
+
 /// Each field is one column of Parquet, lists too, so one number names both.
 pub struct Layout {
     fields: Vec<Field>,
@@ -64,12 +67,26 @@ impl Layout {
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_max_row_group_row_count(None)
             .set_dictionary_page_size_limit(TEXT_DICTIONARY_BYTES);
-        for column in schema.columns() {
+        let mut deltas = 0;
+        for (number, column) in (1..).zip(schema.columns()) {
             let path = || column.path().clone();
-            if matches!(column.physical_type(), Physical::INT32 | Physical::INT64) {
-                properties = properties
-                    .set_column_dictionary_page_size_limit(path(), NUMBER_DICTIONARY_BYTES)
-                    .set_column_encoding(path(), Encoding::DELTA_BINARY_PACKED);
+            match column.physical_type() {
+                Physical::INT32 | Physical::INT64 => {
+                    properties = properties
+                        .set_column_dictionary_page_size_limit(path(), NUMBER_DICTIONARY_BYTES);
+                    deltas += 1;
+                    let is_address = number == schema.num_columns();
+                    if deltas <= DELTA_COLUMNS_MAX || is_address {
+                        properties =
+                            properties.set_column_encoding(path(), Encoding::DELTA_BINARY_PACKED);
+                    }
+                }
+                // Parquet's bounds pass over NaN, and other engines would skip its rows by them.
+                Physical::FLOAT | Physical::DOUBLE => {
+                    properties =
+                        properties.set_column_statistics_enabled(path(), EnabledStatistics::None);
+                }
+                _ => {}
             }
         }
         Ok((schema, properties.build()))
