@@ -16,12 +16,12 @@ use axum::{Json, Router};
 use base::Lsn;
 use node::ClusterConfig;
 use node::lobby::Visitor;
-use rows::{Database, TableKind};
+use rows::{Database, TableId, TableKind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 
-use crate::cut::{Cut, DataFile, Stamp};
+use crate::cut::{Cut, DataFile, Family, Stamp};
 use crate::iceberg::Warehouse;
 use crate::reader::Lake;
 
@@ -36,6 +36,8 @@ const DEFAULT_WAREHOUSE: &str = "postgres";
 const HELD_BACK: &str = "tidemark.held-back-from";
 
 const LONG_HELD_BACK: &str = "some partition or heir has long been behind; read each of them";
+const RENAMED: &str = "it is still being written, and its last snapshot is from before it got this \
+    name or lost its heirs; try again";
 const SHARED_VECTORS: &str = "an older version wrote its deletion vectors in a form that DuckDB \
     misreads; the next cut writes them again, and `tidemark checkpoint` makes one";
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
@@ -190,6 +192,13 @@ async fn table(
     }
     (catalog.hold)(source.position);
     let position = source.cursor.position_of(found.id).unwrap_or_default();
+    if is_held_back {
+        // The name was looked up at the newest cut, and the rows are those of an earlier one.
+        let then = catalog.lake.cut_at_or_before(position).await.map_err(unavailable)?;
+        if then.position != position || identity(&then, found.id) != identity(&cut, found.id) {
+            return Err(unavailable(anyhow!("{schema}.{name}: {RENAMED}")));
+        }
+    }
     let mut metadata = snapshot.metadata(&groups, &catalog.warehouse, position);
     if is_held_back {
         metadata["snapshots"][0]["summary"][HELD_BACK] = cut.position.to_string().into();
@@ -197,6 +206,12 @@ async fn table(
     }
     let location = catalog.warehouse.url(&snapshot.metadata_key);
     Ok(Json(json!({"metadata-location": location, "metadata": metadata, "config": {}})))
+}
+
+/// What a table is asked for by, and whether that stands for other tables' rows too.
+fn identity(cut: &Cut, id: TableId) -> Option<([&str; 3], bool)> {
+    let (database, table) = (cut.catalog.databases.get(&id.database)?, cut.catalog.table(id)?);
+    Some(([&database.name, &table.schema, &table.name], Family::is_headed_by(table)))
 }
 
 impl Catalog {

@@ -14,6 +14,20 @@ impl Cluster {
     pub async fn forge_cut(
         &self,
         generation: u64,
+        falsify: impl FnMut(&Table, Changes) -> Vec<Changes>,
+    ) -> Lsn {
+        self.forge(generation, &[], falsify).await
+    }
+
+    /// Takes the publisher's place for good, with a cut that holds these tables back.
+    pub async fn forge_cut_without(&self, held_back: &[&str]) -> Lsn {
+        self.forge(u64::MAX, held_back, |_, changes| vec![changes]).await
+    }
+
+    async fn forge(
+        &self,
+        generation: u64,
+        held_back: &[&str],
         mut falsify: impl FnMut(&Table, Changes) -> Vec<Changes>,
     ) -> Lsn {
         let (config, cache) = (self.config(), tempfile::tempdir().unwrap());
@@ -40,12 +54,14 @@ impl Cluster {
                 writer.apply(changes).await.unwrap();
             }
         }
-        let mut written = Vec::new();
-        for writer in writers.into_values() {
-            written.push(writer.finish().await.unwrap());
+        let (mut written, mut cursor) = (Vec::new(), diff.into_cursor());
+        for (table, writer) in writers {
+            match held_back.contains(&&*catalog.table(table).unwrap().name) {
+                true => cursor.leave(table, &forger.newest().cursor, None),
+                false => written.push(writer.finish().await.unwrap()),
+            }
         }
-        let uploaded =
-            draft.finish(diff.into_cursor(), &mut written, None, Lsn::ZERO).await.unwrap();
+        let uploaded = draft.finish(cursor, &mut written, None, Lsn::ZERO).await.unwrap();
         forger.publish(uploaded).await.unwrap();
         position
     }

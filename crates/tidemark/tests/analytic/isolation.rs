@@ -105,6 +105,10 @@ async fn a_table_whose_tail_does_not_fit_waits_alone() {
     assert!(position(&reader, "SHOW tidemark.last_position").await < cluster.position().await);
     answer(&block, "COMMIT").await;
 
+    // A session that has seen a commit is never taken back before it.
+    assert_eq!(answer(&reader, "SELECT max(n) FROM small").await, "1");
+    assert_eq!(refusal(&reader, both).await, "57P03");
+
     cluster.release_transcoder();
     answer(&reader, "RESET tidemark.read_at").await;
     let is_back = async || attempt(&reader, both).await.is_ok_and(|it| it == "40000|1");
@@ -162,4 +166,40 @@ async fn a_step_is_computed_once_for_all_query_nodes() {
     // One node alone compares each page once or twice in a round.
     let pages = (compared().await - before) / 20.0 / 400.0;
     assert!((1.0..3.0).contains(&pages), "each page was compared {pages} times a round");
+}
+
+#[tokio::test]
+async fn a_held_back_table_is_not_served_under_a_name_that_was_anothers() {
+    let cluster = Cluster::start_with(&["--cut-interval", "200ms"]).await;
+    let setup = "
+        CREATE TABLE price AS SELECT 1 AS n; CREATE TABLE staging (n integer);
+        CREATE TABLE same (n integer);
+        CREATE TABLE parent (n integer); CREATE TABLE heir () INHERITS (parent);
+        INSERT INTO heir VALUES (1)";
+    cluster.psql(setup).await;
+    cluster.checkpoint().await;
+    let reload = "
+        INSERT INTO staging VALUES (2), (3); INSERT INTO same VALUES (4); INSERT INTO parent VALUES (5);
+        ALTER TABLE price RENAME TO old; ALTER TABLE staging RENAME TO price; DROP TABLE heir";
+    cluster.hold_transcoder();
+    cluster.psql("SELECT pg_current_xact_id()").await;
+    cluster.held_transcoder().await;
+    cluster.psql(reload).await;
+    cluster.forge_cut_without(&["price", "same", "parent"]).await;
+
+    let same = cluster.snapshot_summary("same").await.unwrap();
+    assert!(same["total-records"] == "0" && same["tidemark.held-back-from"].is_string(), "{same}");
+    for table in ["price", "parent"] {
+        assert!(cluster.snapshot_summary(table).await.unwrap_err().contains("try again"));
+    }
+}
+
+#[tokio::test]
+async fn the_widest_table_is_published_with_the_least_memory() {
+    let cluster = Cluster::start_with(&["--pageserver-memory", "2GB"]).await;
+    let column = |n| format!("c{n} {}", if n % 2 == 0 { "integer" } else { "numeric(10, 2)" });
+    let columns = Vec::from_iter((0..1600).map(column)).join(", ");
+    cluster.psql(&format!("CREATE TABLE wide ({columns}); INSERT INTO wide VALUES (1)")).await;
+    cluster.checkpoint().await;
+    assert_eq!(cluster.snapshot_summary("wide").await.unwrap()["total-records"], "1");
 }
