@@ -152,6 +152,25 @@ impl FileReader {
         live.map(|(row, address)| (row - own.start, address.to_bits())).collect()
     }
 
+    /// The rows whose value of a column is in its overflow field, deleted or not.
+    pub(crate) async fn overflowed_rows(&self, column: i16) -> Result<RoaringBitmap> {
+        const BATCH_ROWS: usize = 8192;
+        let own = self.index.columns.iter().position(|own| own.number == column);
+        let (field, mut rows) =
+            (own.and_then(|own| self.footer.places[own].overflow), RoaringBitmap::new());
+        for (row_group, statistics) in self.row_groups().iter().enumerate() {
+            let has_any = statistics.column(column).is_some_and(|it| it.overflowed > 0);
+            let Some(field) = field.filter(|_| has_any) else { continue };
+            let mut numbers = self.rows_of(row_group);
+            for batch in self.decoder(row_group, &[field], BATCH_ROWS).await? {
+                let texts = batch?.column(0).clone();
+                let numbered = (0..texts.len()).zip(&mut numbers);
+                rows.extend(numbered.filter(|(at, _)| texts.is_valid(*at)).map(|(_, row)| row));
+            }
+        }
+        Ok(rows)
+    }
+
     /// Each column of a row group, not decoded.
     pub(crate) async fn chunks(&self, row_group: usize) -> Result<Vec<ChunkBytes>> {
         let group = self.footer.metadata.metadata().row_group(row_group);

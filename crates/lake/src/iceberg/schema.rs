@@ -9,7 +9,7 @@ use types::disk::Withheld;
 use types::time::{UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS};
 use types::{PgType, Value, Zone, text};
 
-use crate::cut::{DataFile, Table};
+use crate::cut::Table;
 use crate::statistics::Bound;
 
 // A column's field id is its number in PostgreSQL, which is at most 1600. Others count from these.
@@ -140,12 +140,8 @@ impl Field {
     /// The fields of a data file with these columns. The last holds each row's heap address.
     pub fn of_file(columns: &[Column]) -> (Vec<ColumnFields>, Field) {
         let mut names: HashSet<_> = columns.iter().map(|column| column.name.clone()).collect();
-        let mut extra = |id, mut name: String, kind| {
-            while !names.insert(name.clone()) {
-                name.push('_');
-            }
-            Field { id, name, kind, default: None }
-        };
+        let mut extra =
+            |id, name, kind| Field { id, name: unused(name, &mut names), kind, default: None };
         let fields = |column: &Column| {
             let (id, name, kind) = (column.number.into(), &column.name, Type::of(&column.pg_type));
             let overflow = || extra(OVERFLOW_IDS + id, format!("{name}__overflow"), Type::String);
@@ -156,9 +152,9 @@ impl Field {
         (fields, extra(ADDRESS_ID, "tidemark_address".into(), Type::Long))
     }
 
-    fn to_json(&self) -> Json {
+    fn to_json(&self, name: &str) -> Json {
         let kind = self.kind.to_json(self.id);
-        let mut field = json!({"id": self.id, "name": self.name, "type": kind, "required": false});
+        let mut field = json!({"id": self.id, "name": name, "type": kind, "required": false});
         if let Some(default) = self.default.as_deref().and_then(|json| json.parse().ok()) {
             field["initial-default"] = default;
         }
@@ -175,13 +171,16 @@ pub struct Schema {
 impl Schema {
     pub const LAST_FIELD_ID: i32 = ADDRESS_ID;
 
-    /// The columns, then the overflow fields that some file uses. Addresses stay hidden.
-    pub fn new<'a>(
-        columns: &[Column],
-        files: impl Iterator<Item = &'a DataFile>,
-        previous: Option<&Schema>,
-    ) -> Schema {
-        Schema::with_defaults(columns, columns.iter().map(default), files, previous)
+    /// The columns, then the overflow fields of those in which a live row has `overflowed`.
+    /// Addresses stay hidden.
+    pub fn new(columns: &[Column], overflowed: &[i16], previous: Option<&Schema>) -> Schema {
+        let has_overflowed = |number| overflowed.contains(&number);
+        Schema::with_defaults(columns, columns.iter().map(default), has_overflowed, previous)
+    }
+
+    pub fn has_overflow(&self, column: impl Into<i32>) -> bool {
+        let id = OVERFLOW_IDS + column.into();
+        self.fields.iter().rev().take_while(|it| it.id > OVERFLOW_IDS).any(|it| it.id == id)
     }
 
     /// For the files of all `members` as one table with these columns. PostgreSQL matches columns by
@@ -204,24 +203,22 @@ impl Schema {
             (needed.len() <= 1).then(|| needed.pop().flatten())
         };
         let defaults = columns.iter().map(common_default).collect::<Option<Vec<_>>>()?;
-        let files = members.iter().flat_map(|member| member.files());
-        Some(Schema::with_defaults(columns, defaults.into_iter(), files, previous))
+        let has_overflowed =
+            |number| members.iter().any(|member| member.snapshot.schema.has_overflow(number));
+        Some(Schema::with_defaults(columns, defaults.into_iter(), has_overflowed, previous))
     }
 
-    fn with_defaults<'a>(
+    fn with_defaults(
         columns: &[Column],
         defaults: impl Iterator<Item = Option<Json>>,
-        files: impl Iterator<Item = &'a DataFile>,
+        has_overflowed: impl Fn(i16) -> bool,
         previous: Option<&Schema>,
     ) -> Schema {
-        let statistics = files.flat_map(|file| &file.statistics.columns);
-        let overflowed: HashSet<_> =
-            statistics.filter(|it| it.overflowed > 0).map(|it| it.number).collect();
         let (mut fields, mut overflows) = (Vec::new(), Vec::new());
         for ((column, own), default) in columns.iter().zip(Field::of_file(columns).0).zip(defaults)
         {
             fields.push(Field { default: default.map(|it| it.to_string()), ..own.value });
-            overflows.extend(own.overflow.filter(|_| overflowed.contains(&column.number)));
+            overflows.extend(own.overflow.filter(|_| has_overflowed(column.number)));
         }
         fields.extend(overflows);
         let id = previous.map_or(0, |it| it.id + i32::from(it.fields != fields));
@@ -237,10 +234,24 @@ impl Schema {
         old == new || new.iter().all(can_follow)
     }
 
+    /// A field that lacks some of its column's values does not go by the column's name. A query that
+    /// does not know of them then fails, where it would take them for nulls.
     pub fn to_json(&self) -> Json {
-        let fields: Vec<_> = self.fields.iter().map(Field::to_json).collect();
+        let mut names: HashSet<_> = self.fields.iter().map(|field| field.name.clone()).collect();
+        let to_json = |field: &Field| match self.has_overflow(field.id) {
+            true => field.to_json(&unused(format!("{}__partial", field.name), &mut names)),
+            false => field.to_json(&field.name),
+        };
+        let fields: Vec<_> = self.fields.iter().map(to_json).collect();
         json!({"type": "struct", "schema-id": self.id, "fields": fields})
     }
+}
+
+fn unused(mut name: String, names: &mut HashSet<String>) -> String {
+    while !names.insert(name.clone()) {
+        name.push('_');
+    }
+    name
 }
 
 /// Whether what a file holds for a value of type `old` is also what it would hold for type `new`.

@@ -1,6 +1,6 @@
 //! A table's snapshot, and the metadata file around it.
 //!
-//! The file names one snapshot and one schema, so it does not grow. Older states are reached
+//! The file has one snapshot to read and one schema, so it does not grow. Older states are reached
 //! through older cuts, each of which names its tables' metadata files.
 
 use base::Lsn;
@@ -9,6 +9,11 @@ use serde_json::{Value, json};
 
 use super::{Schema, Warehouse};
 use crate::cut::{DataFile, Group, Stamp};
+
+/// DuckDB takes a table to be empty before its first snapshot. So one more stands for all earlier
+/// times. Its manifest list does not exist, and the error names it.
+const PAST_ID: u64 = 1;
+const PAST_LIST: &str = "no-time-travel-here-set-tidemark.read_at-on-the-analytic-endpoint";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -66,8 +71,20 @@ impl Snapshot {
                     "total-position-deletes": total(|file| file.rows() - file.live_rows()),
                     "total-equality-deletes": "0",
                 },
+            }, {
+                "snapshot-id": PAST_ID,
+                "sequence-number": PAST_ID,
+                "timestamp-ms": PAST_ID,
+                "schema-id": self.schema.id,
+                "manifest-list": warehouse.url(&format!("{}/{PAST_LIST}", self.directory)),
+                "first-row-id": 0,
+                "added-rows": 0,
+                "summary": {"operation": "overwrite"},
             }],
-            "snapshot-log": [{"snapshot-id": id, "timestamp-ms": id}],
+            "snapshot-log": [
+                {"snapshot-id": PAST_ID, "timestamp-ms": PAST_ID},
+                {"snapshot-id": id, "timestamp-ms": id},
+            ],
             "metadata-log": [],
         })
     }

@@ -104,6 +104,33 @@ impl OlderFiles {
         Ok(())
     }
 
+    /// Whether a live row of these files, which may be new ones, has overflowed in the column.
+    pub async fn has_live_overflow(
+        &self,
+        mut files: Vec<&DataFile>,
+        column: i16,
+        lake: &Arc<Lake>,
+    ) -> Result<bool> {
+        let remains = |file: &DataFile| self.remains.get(&file.contents.key);
+        let overflowed =
+            |file: &DataFile| file.statistics.column(column).map_or(0, |it| it.overflowed);
+        files.retain(|it| overflowed(it) > 0 && remains(it).is_none_or(|it| !it.live.is_empty()));
+        let deleted_rows = |file: &DataFile| {
+            remains(file).map_or(file.rows() - file.live_rows(), |it| it.deleted.len())
+        };
+        if files.iter().any(|file| overflowed(file) > deleted_rows(file)) {
+            return Ok(true);
+        }
+        for file in files.into_iter().rev() {
+            let before = lake.deleted_rows(file).await?;
+            let deleted = remains(file).map_or(&*before, |it| &it.deleted);
+            if !lake.open_file(file).await?.overflowed_rows(column).await?.is_subset(deleted) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Puts files that have just the live rows of others in their place.
     pub fn replace(&mut self, files: &[DataFile], successors: Vec<DataFile>) {
         self.remains.extend(files.iter().map(|it| (it.contents.key.clone(), Remains::default())));

@@ -159,8 +159,16 @@ impl TableDraft {
             (file.added, file.first_row_id) = (output.stamp, self.next_row_id);
             self.next_row_id += file.rows();
         }
-        let files = kept.iter().flat_map(|group| group.files.iter()).chain(&added);
-        let schema = Schema::new(&self.columns, files, before.map(|before| &before.schema));
+        let (previous, mut overflowed) = (before.map(|before| &before.schema), Vec::new());
+        for number in self.columns.iter().map(|column| column.number) {
+            // Deleted rows do not come back, so files that had no such row need no second look.
+            let older = kept.iter().filter(|_| previous.is_some_and(|it| it.has_overflow(number)));
+            let files = Vec::from_iter(older.flat_map(|group| group.files.iter()).chain(&added));
+            if self.older.has_live_overflow(files, number, &output.lake).await? {
+                overflowed.push(number);
+            }
+        }
+        let schema = Schema::new(&self.columns, &overflowed, previous);
 
         // Compaction empties old groups. Those that have dwindled join the new files.
         let last = kept.len().saturating_sub(1);

@@ -20,7 +20,7 @@ import pyarrow as pa
 import requests
 from psycopg.sql import SQL, Identifier, Literal
 from pyiceberg.catalog.rest import RestCatalog
-from pyiceberg.expressions import AlwaysTrue, EqualTo
+from pyiceberg.expressions import AlwaysTrue, EqualTo, NotEqualTo
 
 TIDEMARK, DIR = sys.argv[1:3]
 STATUS = json.loads(subprocess.check_output([TIDEMARK, "status", "--json", "--dir", DIR]))
@@ -114,15 +114,19 @@ def printed(postgres, query):
     return Counter(map(row, range(result.ntuples)))
 
 
+def own_field(column, fields):
+    return f"{column}__partial" if f"{column}__overflow" in fields else column
+
+
 def as_postgres_prints(postgres, found, columns):
-    """An overflowed value is null in its own column, and text in another."""
+    """A column in which a value has overflowed is there as two, and neither has its name."""
     names = [name for name, _ in columns]
-    assert [name for name in found.column_names if not name.endswith("__overflow")] == names, found.column_names
+    fields = [own_field(name, found.column_names) for name in names]
+    assert [name for name in found.column_names if not name.endswith("__overflow")] == fields, found.column_names
     texts = []
-    for name in names:
-        overflow = f"{name}__overflow"
-        overflowed = found[overflow].to_pylist() if overflow in found.column_names else [None] * len(found)
-        pairs = list(zip(inputs(found[name]), overflowed))
+    for name, field in zip(names, fields):
+        overflowed = found[f"{name}__overflow"].to_pylist() if field != name else [None] * len(found)
+        pairs = list(zip(inputs(found[field]), overflowed))
         assert all(None in pair for pair in pairs), pairs
         texts.append([text if value is None else value for value, text in pairs])
     casts = SQL(", ").join(SQL(f"(row->>{at})::{kind}") for at, (_, kind) in enumerate(columns))
@@ -130,13 +134,18 @@ def as_postgres_prints(postgres, found, columns):
     return printed(postgres, SQL("SELECT {} FROM jsonb_array_elements({}) row").format(casts, rows))
 
 
-def equalities(postgres, table, columns):
-    """Filters at the ends of some columns' values, which make an engine trust the manifests' bounds."""
+def filters(postgres, table, columns, fields):
+    """Those that make an engine trust the bounds of manifests and of files: for PostgreSQL, DuckDB and pyiceberg."""
+    yield SQL("true"), SQL("true"), AlwaysTrue()
+    for column in [name for name, kind in columns if name.startswith("nan_")]:
+        condition = SQL("{} <> 1").format(Identifier(column))
+        yield condition, condition, NotEqualTo(column, 1.0)
     for kind, is_ordinary in FILTERED.items():
         for column in [name for name, its_kind in columns if its_kind == kind][:3]:
             ends = SQL(f"SELECT min(c), max(c) FROM (SELECT {{}} AS c FROM {{}}) _ WHERE {is_ordinary}")
             for value in set(postgres.execute(ends.format(Identifier(column), table)).fetchone()) - {None}:
-                yield SQL("{} = {}").format(Identifier(column), value), EqualTo(column, value)
+                field = own_field(column, fields)
+                yield *(SQL("{} = {}").format(Identifier(it), value) for it in [column, field]), EqualTo(field, value)
 
 
 def unpack_pglz(packed):
@@ -172,15 +181,24 @@ def differences(postgres, iceberg, duck, schema, name, oid):
         for found in [loaded.scan().to_arrow(), duck.sql("FROM lake.public.withheld").to_arrow_table()]:
             for column, _ in columns:
                 kinds = {text.split()[0] for text in found[f"{column}__overflow"].to_pylist()}
-                assert found[column].null_count == len(found) == 3 and kinds == {"\\stored", "\\compressed"}, found
+                assert found[f"{column}__partial"].null_count == len(found) == 3 and kinds == {"\\stored", "\\compressed"}, found
             texts = found["value__overflow"].to_pylist()
             expected = postgres.execute("SELECT value::text FROM withheld").fetchall()
             assert sorted(map(withheld_numeric, texts)) == sorted(text for (text,) in expected)
         return
-    for condition, expression in [(SQL("true"), AlwaysTrue()), *equalities(postgres, table, columns)]:
+    fields = loaded.schema().column_names
+    if overflows := tuple(field for field in fields if field.endswith("__overflow")):
+        found = loaded.scan(selected_fields=overflows).to_arrow()
+        yield from (f"{name}.{it} is not needed" for it in overflows if found[it].null_count == len(found))
+    try:
+        past = SQL("FROM {} AT (TIMESTAMP => TIMESTAMP '2020-01-01')").format(Identifier("lake", schema, name))
+        yield f"DuckDB reads {duck.sql(past.as_string()).fetchall()!s:.300} in the past of {name}"
+    except duckdb.Error as error:
+        assert "no-time-travel" in str(error), error
+    for condition, for_duck, expression in filters(postgres, table, columns, fields):
         query = SQL("SELECT * FROM {} WHERE {}")
         expected = printed(postgres, query.format(table, condition))
-        for_duck = query.format(Identifier("lake", schema, name), condition).as_string()
+        for_duck = query.format(Identifier("lake", schema, name), for_duck).as_string()
         for engine, scan in [("pyiceberg", loaded.scan(expression).to_arrow), ("DuckDB", duck.sql(for_duck).to_arrow_table)]:
             found = as_postgres_prints(postgres, scan(), columns)
             if found != expected:

@@ -122,6 +122,32 @@ async fn a_parent_has_the_rows_of_its_partitions_and_heirs() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_filter_finds_nan() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let setup = "
+        CREATE TABLE reading (nan_single real, nan_double float8);
+        INSERT INTO reading VALUES (1, 1), ('NaN', 'NaN'), (1, 1)";
+    cluster.psql(setup).await;
+    check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_column_has_its_name_again_once_no_live_row_overflows() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    for change in [
+        "CREATE TABLE tariff (id smallint, ends timestamp, price numeric(8, 2)) PARTITION BY LIST (id);
+         CREATE TABLE rest PARTITION OF tariff DEFAULT;
+         INSERT INTO tariff SELECT n, 'epoch', n FROM generate_series(1, 20) n;
+         INSERT INTO tariff VALUES (21, 'infinity', 1), (22, 'epoch', 'NaN'), (23, 'epoch', 1)",
+        "DELETE FROM tariff WHERE id IN (1, 2, 21)",
+        "UPDATE tariff SET price = 0, ends = '-infinity' WHERE id = 22",
+    ] {
+        cluster.psql(change).await;
+        check(&cluster).await;
+    }
+}
+
 /// Each cut deletes from many files, and from each a number of rows that differs widely.
 #[tokio::test(flavor = "multi_thread")]
 async fn scattered_changes_over_many_files_and_cuts() {
