@@ -94,11 +94,17 @@ impl Cut {
         self.unfinished.map_or(self.stamp, |it| Stamp(it.stamp.0.saturating_sub(1)))
     }
 
+    /// Where the rows of that snapshot are those of the table.
+    pub(crate) fn snapshot_position(&self, table: TableId) -> Option<Lsn> {
+        let members = self.families.get(&table).into_iter().flat_map(|family| &family.members);
+        members.chain([&table]).map(|id| self.cursor.position_of(*id)).min().flatten()
+    }
+
     /// What other engines read under a table's name: the rows that a query on it returns.
     pub(crate) fn snapshot(&self, table: &rows::Table) -> Option<(&Snapshot, Vec<&Group>)> {
         let (snapshot, members) = match Family::is_headed_by(table) {
             true => {
-                let family = self.families.get(&table.id).filter(|it| it.whole_at.is_none())?;
+                let family = self.families.get(&table.id).filter(|it| it.is_whole_in(self))?;
                 (&family.snapshot, &family.members[..])
             }
             false => (&self.tables.get(&table.id)?.snapshot, std::slice::from_ref(&table.id)),
@@ -114,13 +120,18 @@ pub struct Family {
     /// Those that have rows of their own.
     pub members: Vec<TableId>,
     pub snapshot: Snapshot,
-    /// While a member is held back: the last cut that had them all. Only there is the snapshot good.
+    /// While a member is held back: the last cut that had them all at one position, which may be this
+    /// one. Only there is the snapshot good.
     pub whole_at: Option<Stamp>,
 }
 
 impl Family {
     pub fn is_headed_by(table: &rows::Table) -> bool {
         table.kind == TableKind::Partitioned || !table.children.is_empty()
+    }
+
+    pub fn is_whole_in(&self, cut: &Cut) -> bool {
+        self.whole_at.is_none_or(|stamp| stamp == cut.stamp)
     }
 }
 

@@ -171,8 +171,9 @@ async fn table(
         return Err(missing(&format!("it cannot be published at present: {why}")));
     }
     let is_held_back = members.iter().any(|member| cut.is_held_back(member.id));
-    // A family's members are at one position only in the last cut that held none of them back.
+    // A family's members are not at one position in every cut.
     let source = match cut.families.get(&found.id).and_then(|family| family.whole_at) {
+        Some(stamp) if stamp == cut.stamp => cut.clone(),
         // The other half is for the hold to take effect.
         Some(stamp) if stamp < Stamp::ago(catalog.retention / 2) => {
             return Err(unavailable(anyhow!("{schema}.{name}: {LONG_HELD_BACK}")));
@@ -191,7 +192,7 @@ async fn table(
         return Err(unavailable(anyhow!("{schema}.{name}: {SHARED_VECTORS}")));
     }
     (catalog.hold)(source.position);
-    let position = source.cursor.position_of(found.id).unwrap_or_default();
+    let position = source.snapshot_position(found.id).unwrap_or_default();
     if is_held_back {
         // The name was looked up at the newest cut, and the rows are those of an earlier one.
         let then = catalog.lake.cut_at_or_before(position).await.map_err(unavailable)?;

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use crate::jobs::{Done, Jobs, Source};
 use crate::messages::{Offer, Orders, Published, Report};
 use crate::pace::Pace;
+use crate::parent::SUSPECT_REST_MIN;
 use crate::{Hold, Shares, Step, TICK};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(500);
@@ -105,9 +106,7 @@ impl Cuts {
 
     fn new(around: Surroundings, newest: &Cut, suspects: &BTreeMap<TableId, Duration>) -> Cuts {
         let (feed, mut cursor) = (FeedClient::new(&around.config), newest.cursor.clone());
-        for &table in suspects.keys() {
-            cursor.hold_back(table, Some("the publisher died while it was writing it".into()));
-        }
+        hold_back_suspects(&mut cursor, suspects);
         let cuts = Cuts {
             pace: Pace::new(around.config.pageserver.cut_interval),
             jobs: Jobs::new(
@@ -132,6 +131,7 @@ impl Cuts {
             let (orders, offer) =
                 (self.around.orders.borrow().clone(), self.around.offer.borrow().clone());
             self.around.report.send_modify(|report| report.offer = Some(offer.serial));
+            self.jobs.review();
             // Images and tables that were held back are news too, though they need no log.
             let has_images = offer.cut == newest.stamp && !offer.images.is_empty();
             let is_worth_trying = |(table, lag): (&TableId, &Lag)| {
@@ -163,6 +163,7 @@ impl Cuts {
         let mut changes =
             gather(&mut diff, Shares::of(&self.around.config).buffer_bytes as usize).await?;
         let start = std::mem::replace(&mut self.cursor, diff.into_cursor());
+        self.jobs.rounds.note_families(&target.catalog);
         self.jobs.retain(|table, _| self.cursor.behind().contains_key(&table));
 
         let mut draft = publisher.draft(target.position, target.catalog.clone())?;
@@ -277,6 +278,15 @@ impl Cuts {
     }
 }
 
+fn hold_back_suspects(cursor: &mut Cursor, suspects: &BTreeMap<TableId, Duration>) {
+    for (&table, &rest) in suspects {
+        // One death may have any cause, so a checkpoint waits for the second try.
+        let is_known = rest > SUSPECT_REST_MIN || cursor.failure(table).is_some();
+        let failure = is_known.then(|| "the publisher died while it was writing it".into());
+        cursor.hold_back(table, failure);
+    }
+}
+
 /// Reads all of the difference into memory. A table for which there is no room is left behind.
 async fn gather(diff: &mut Diff, bytes_max: usize) -> Result<BTreeMap<TableId, Vec<Changes>>> {
     let bytes_of = |it: &Changes| it.born.bytes() + size_of_val(&*it.ended);
@@ -291,4 +301,18 @@ async fn gather(diff: &mut Diff, bytes_max: usize) -> Result<BTreeMap<TableId, V
         }
     }
     Ok(all)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_death_makes_a_table_slow_and_a_second_makes_it_fail() {
+        let [once, twice] = [1, 2].map(|oid| TableId { database: 5, oid });
+        let mut cursor = Cursor::default();
+        let suspects = [(once, SUSPECT_REST_MIN), (twice, 3 * SUSPECT_REST_MIN)].into();
+        hold_back_suspects(&mut cursor, &suspects);
+        assert!(cursor.behind()[&once].failure.is_none() && cursor.failure(twice).is_some());
+    }
 }

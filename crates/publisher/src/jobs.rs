@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::blame;
+use crate::rounds::{Progress, Rounds};
 
 /// How long a cut waits for its tables. One that took longer the last time is not waited for.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -46,6 +47,7 @@ pub struct Jobs {
     running: BTreeMap<TableId, Job>,
     /// Of the tables whose last job failed or was slow.
     troubles: BTreeMap<TableId, Trouble>,
+    pub rounds: Rounds,
 }
 
 struct Job {
@@ -54,6 +56,12 @@ struct Job {
     unfinished: Unfinished,
     work: AbortOnDropHandle<(Result<Done>, Instant)>,
     outcome: Option<Result<(Result<Done>, Instant), JoinError>>,
+}
+
+impl Job {
+    fn is_done(&self, table: TableId, rounds: &Rounds) -> bool {
+        self.outcome.is_some() && rounds.may_take(table, self.target)
+    }
 }
 
 pub struct Done {
@@ -68,6 +76,20 @@ struct Trouble {
     until: Option<Instant>,
     /// Failures in a row that writing the table anew from its pages might get round.
     own_failures: u32,
+}
+
+impl Trouble {
+    fn has_failed(&self) -> bool {
+        !self.rest.is_zero()
+    }
+
+    /// What a second try or writing it anew may mend is no failure of the table's, and a checkpoint
+    /// waits for that.
+    fn may_pass(&self, error: &anyhow::Error) -> bool {
+        error.is::<Unavailable>()
+            || !self.has_failed() && !error.is::<Unreadable>()
+            || (error.is::<Mismatch>() || error.is::<Lost>()) && self.own_failures < 2
+    }
 }
 
 /// The pages cannot be read. Writing the table anew would only read more of them.
@@ -101,17 +123,41 @@ impl Jobs {
             overflow,
             running: BTreeMap::new(),
             troubles,
+            rounds: Rounds::default(),
         }
     }
 
-    /// Whether it has no job, and does not rest.
+    /// Finds out which jobs have ended, and which rounds are still worth waiting for.
+    pub fn review(&mut self) {
+        for job in self.running.values_mut() {
+            if job.outcome.is_none() && job.work.is_finished() {
+                job.outcome = tokio::task::unconstrained(&mut job.work).now_or_never();
+            }
+        }
+        let progress = |(table, job): (&TableId, &Job)| {
+            let progress = match (&job.outcome, self.troubles.get(table)) {
+                (Some(Ok((_, at))), _) => Progress::Ended(*at),
+                (Some(Err(_)), _) => return None,
+                (None, Some(trouble)) if trouble.has_failed() => return None,
+                (None, trouble) => {
+                    Progress::Running { since: job.began, was_slow: trouble.is_some() }
+                }
+            };
+            Some((*table, job.target, progress))
+        };
+        self.rounds.review(Instant::now(), self.running.iter().filter_map(progress));
+    }
+
+    /// Whether it has no job, does not rest, and does not wait for its family.
     pub fn may_start(&self, table: TableId) -> bool {
         let until = self.troubles.get(&table).and_then(|trouble| trouble.until);
-        !self.running.contains_key(&table) && until.is_none_or(|until| until <= Instant::now())
+        !self.running.contains_key(&table)
+            && self.rounds.may_start(table)
+            && until.is_none_or(|until| until <= Instant::now())
     }
 
     pub fn is_any_done(&self) -> bool {
-        self.running.values().any(|job| job.outcome.is_some() || job.work.is_finished())
+        self.running.iter().any(|(table, job)| job.is_done(*table, &self.rounds))
     }
 
     pub fn unfinished(&self) -> Option<Unfinished> {
@@ -180,13 +226,9 @@ impl Jobs {
 
     /// The jobs that have ended. An error is why the table fails, or `None` if only the store did.
     pub fn take_ended(&mut self) -> Vec<(TableId, Result<Done, Option<String>>)> {
-        let has_ended = |_: &TableId, job: &mut Job| {
-            if job.outcome.is_none() && job.work.is_finished() {
-                job.outcome = tokio::task::unconstrained(&mut job.work).now_or_never();
-            }
-            job.outcome.is_some()
-        };
-        let ended = Vec::from_iter(self.running.extract_if(.., has_ended));
+        self.review();
+        let is_done = |table: &TableId, job: &mut Job| job.is_done(*table, &self.rounds);
+        let ended = Vec::from_iter(self.running.extract_if(.., is_done));
         let judge = |(table, job): (TableId, Job)| {
             let (done, at) =
                 job.outcome?.unwrap_or_else(|error| (Err(explain(error)), Instant::now()));
@@ -218,9 +260,7 @@ impl Jobs {
             false if error.is::<Mismatch>() => 2,
             false => last.own_failures + 1,
         };
-        // What writing it anew will mend is no failure of the table's, and a checkpoint waits for that.
-        let is_passing = error.is::<Unavailable>()
-            || (error.is::<Mismatch>() || error.is::<Lost>()) && last.own_failures < 2;
+        let is_passing = last.may_pass(&error);
         let rest = (last.rest * 2).clamp(REST_MIN, REST_MAX).max(took * 4 * u32::from(!is_passing));
         let until = Some(Instant::now() + rest);
         self.troubles.insert(table, Trouble { is_slow, rest, until, own_failures });
@@ -259,4 +299,15 @@ async fn stream(
         return Err(anyhow::Error::msg(Unreadable(why.into())));
     }
     Ok(Done { written: writer.finish().await?, cursor })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_second_failure_is_the_tables() {
+        let (error, failed) = (anyhow!("why"), Trouble { rest: REST_MIN, ..Trouble::default() });
+        assert!(Trouble::default().may_pass(&error) && !failed.may_pass(&error));
+    }
 }

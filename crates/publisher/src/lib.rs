@@ -12,6 +12,7 @@ mod jobs;
 mod messages;
 mod pace;
 mod parent;
+mod rounds;
 
 use std::time::Duration;
 

@@ -21,7 +21,7 @@ pub const COMMAND: &str = "publisher";
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 
 /// A table that is suspected again rests four times as long, since each death costs the others a cut.
-const SUSPECT_REST_MIN: Duration = Duration::from_secs(2);
+pub(crate) const SUSPECT_REST_MIN: Duration = Duration::from_secs(2);
 const SUSPECT_REST_MAX: Duration = Duration::from_secs(3600);
 
 /// Returns once another pageserver has claimed the lake. Dropping it kills the publisher.
@@ -36,7 +36,14 @@ pub async fn supervise(
     loop {
         let rests = suspects.iter().map(|(table, (_, until))| (*table, *until - Instant::now()));
         let rests = rests.filter(|(_, rest)| !rest.is_zero()).collect();
-        let Err(error) = attend(config, generation, rests, &orders, &mut hear).await else {
+        let listen = |report: Report| {
+            let has_made_a_cut = report.published.is_some_and(|cut| cut.took.is_some());
+            if has_made_a_cut && report.slow.is_empty() && report.failing.is_empty() {
+                suspects.clear();
+            }
+            hear(report)
+        };
+        let Err(error) = attend(config, generation, rests, &orders, listen).await else {
             return;
         };
         hear(Report { problem: Some(format!("{error:#}")), ..Report::default() });

@@ -24,16 +24,27 @@ impl Cluster {
         self.forge(u64::MAX, held_back, |_, changes| vec![changes]).await
     }
 
+    /// How far the newest cut says that all is published, which is what a checkpoint waits for.
+    pub async fn complete_through(&self) -> Lsn {
+        let (lake, _cache) = self.lake();
+        lake.refresh().await.unwrap();
+        lake.complete_through().unwrap()
+    }
+
+    fn lake(&self) -> (std::sync::Arc<Lake>, tempfile::TempDir) {
+        let (config, cache) = (self.config(), tempfile::tempdir().unwrap());
+        let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 1 << 26 };
+        let store = node::bucket::open(&config.store).unwrap();
+        (Lake::open(store, config.identity(), cache.path(), limits).unwrap(), cache)
+    }
+
     async fn forge(
         &self,
         generation: u64,
         held_back: &[&str],
         mut falsify: impl FnMut(&Table, Changes) -> Vec<Changes>,
     ) -> Lsn {
-        let (config, cache) = (self.config(), tempfile::tempdir().unwrap());
-        let limits = CacheLimits { disk_bytes: 1 << 30, memory_bytes: 1 << 26 };
-        let store = node::bucket::open(&config.store).unwrap();
-        let lake = Lake::open(store, config.identity(), cache.path(), limits).unwrap();
+        let (config, (lake, _cache)) = (self.config(), self.lake());
         let mut forger =
             Publisher::claim(lake, Warehouse::new(&config.store), generation).await.unwrap();
 

@@ -27,6 +27,7 @@ use crate::iceberg::{Schema, Warehouse};
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 use crate::sealed::seal;
+use family::Families;
 pub use files::Mismatch;
 pub use images::{StripeImage, image_name};
 use merge::Merging;
@@ -238,11 +239,19 @@ impl Draft<'_> {
         }
 
         let (mut families, mut heads) = (BTreeMap::new(), Vec::new());
+        let mut writer = Families {
+            catalog: &catalog,
+            tables: &tables,
+            cursor: &cursor,
+            base,
+            earlier: BTreeMap::new(),
+            is_any_behind: false,
+        };
         for database in catalog.databases.values() {
             for parent in database.tables.values().filter(|table| Family::is_headed_by(table)) {
                 let family = if database.family(parent).iter().any(|it| touched.contains(&it.id)) {
                     heads.push(parent.id);
-                    family::write(database, parent, &tables, &cursor, base, &mut output).await?
+                    writer.write(parent.id, &mut output).await?
                 } else {
                     base.families.get(&parent.id).cloned()
                 };
@@ -261,7 +270,8 @@ impl Draft<'_> {
         }
         let slow = cursor.behind().values().filter(|lag| lag.failure.is_none());
         let slowest = slow.map(|lag| lag.position.unwrap_or_default()).min();
-        let complete_through = slowest.unwrap_or(position).max(base.complete_through);
+        let reached = if writer.is_any_behind { Lsn::ZERO } else { slowest.unwrap_or(position) };
+        let complete_through = reached.max(base.complete_through);
         let (untidy, parts) = Default::default();
         let cut = Cut {
             origin: Origin { fingerprint: cursor.fingerprint, ..next.origin },

@@ -203,3 +203,27 @@ async fn the_widest_table_is_published_with_the_least_memory() {
     cluster.checkpoint().await;
     assert_eq!(cluster.snapshot_summary("wide").await.unwrap()["total-records"], "1");
 }
+
+#[tokio::test]
+async fn nothing_counts_as_published_that_a_parent_lacks() {
+    let cluster = Cluster::start_with(&["--cut-interval", "200ms"]).await;
+    let setup = "
+        CREATE TABLE parent (n integer) PARTITION BY LIST (n);
+        CREATE TABLE one PARTITION OF parent FOR VALUES IN (1);
+        CREATE TABLE two PARTITION OF parent FOR VALUES IN (2)";
+    cluster.psql(setup).await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    cluster.psql("SELECT pg_current_xact_id()").await;
+    cluster.held_transcoder().await;
+
+    // Both partitions come to have the first rows, but never at one position.
+    let mut positions = Vec::new();
+    for held_back in ["one", "two"] {
+        cluster.psql("INSERT INTO parent VALUES (1), (2)").await;
+        positions.push(cluster.forge_cut_without(&[held_back]).await);
+    }
+    assert_eq!(cluster.snapshot_summary("one").await.unwrap()["total-records"], "2");
+    assert_eq!(cluster.snapshot_summary("parent").await.unwrap()["total-records"], "0");
+    assert!(cluster.complete_through().await < positions[0]);
+}
