@@ -32,6 +32,7 @@ impl Session {
                 self.set_config(calls, arguments, &parameters).await?
             }
             Statement::Execute { name, arguments } => {
+                self.check_no_long_chain(name)?;
                 let prepared = self.prepared(name)?;
                 let parameters = self.evaluate(arguments, &prepared.parameters).await?;
                 return self.open_prepared(&prepared, parameters).await;

@@ -13,6 +13,8 @@ use crate::protocol::backend::{Signal, TransactionStatus};
 use crate::protocol::frontend::{Bind, Formats, Target, violation};
 use crate::sessions::shortened;
 
+const EXECUTE_DEPTH_MAX: usize = 16;
+
 pub struct Prepared {
     /// `None` if the text was empty.
     statement: Option<Arc<Statement>>,
@@ -178,6 +180,19 @@ impl Session {
                 .error(format!("prepared statement \"{name}\" does not exist"))
         };
         self.statements.get(name).cloned().ok_or_else(missing)
+    }
+
+    /// A prepared statement may itself be an `EXECUTE`, also of one that leads back to it.
+    pub(super) fn check_no_long_chain(&self, name: &str) -> Result<()> {
+        let executed = |name: &&str| match self.statements.get(*name)?.statement.as_deref()? {
+            Statement::Execute { name, .. } => Some(name.as_str()),
+            _ => None,
+        };
+        match std::iter::successors(Some(name), executed).nth(EXECUTE_DEPTH_MAX) {
+            Some(_) => Err(SqlState::STATEMENT_TOO_COMPLEX
+                .error("prepared statements execute each other too deeply")),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn check_new_portal(&self, name: &str) -> Result<()> {

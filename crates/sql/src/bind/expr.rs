@@ -11,7 +11,6 @@ use crate::plan::{Collated, Comparison};
 
 /// The most that the wire protocol can carry.
 const PARAMETERS_MAX: usize = 65_535;
-const DIMENSIONS_MAX: usize = 6;
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &AstNode) -> Result<Scalar> {
@@ -274,13 +273,7 @@ impl Binder<'_> {
         let indices = steps.iter().filter_map(|step| {
             if let Some(Ast::AIndices(index)) = &step.node { Some(index) } else { None }
         });
-        if steps.len() > DIMENSIONS_MAX {
-            let message = format!(
-                "number of array dimensions ({}) exceeds the maximum allowed ({DIMENSIONS_MAX})",
-                steps.len()
-            );
-            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
-        }
+        array::check_dimensions(steps.len())?;
         let is_slice = indices.clone().any(|index| index.is_slice);
         let ty = array.ty.element().filter(|_| !is_slice).unwrap_or(&array.ty).clone();
         let mut arguments = vec![array];

@@ -67,6 +67,17 @@ fn each_pair(call: &Call, body: fn([Value; 2]) -> Result<Value>) -> Result<Array
     })
 }
 
+/// PostgreSQL's bound, on which all that recurses over dimensions relies.
+pub fn check_dimensions(count: usize) -> Result<()> {
+    const DIMENSIONS_MAX: usize = 6;
+    if count > DIMENSIONS_MAX {
+        return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(format!(
+            "number of array dimensions ({count}) exceeds the maximum allowed ({DIMENSIONS_MAX})"
+        )));
+    }
+    Ok(())
+}
+
 /// An array of one more dimension, whose rows are these arrays.
 pub fn stack(rows: Vec<Value>) -> Result<Array> {
     let outer = Dimension { length: rows.len() as i32, lower_bound: 1 };
@@ -80,6 +91,7 @@ pub fn stack(rows: Vec<Value>) -> Result<Array> {
         }
         elements.extend(row.elements);
     }
+    check_dimensions(1 + inner.as_ref().map_or(0, Vec::len))?;
     let dimensions =
         inner.filter(|inner| !inner.is_empty()).map(|inner| [vec![outer], inner].concat());
     Ok(Array { dimensions: dimensions.unwrap_or_default(), elements })

@@ -11,6 +11,7 @@ mod outages;
 mod past_privileges;
 mod positions;
 mod protocol;
+mod statements;
 mod styles;
 mod tools;
 mod verify;

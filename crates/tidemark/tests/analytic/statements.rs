@@ -1,0 +1,31 @@
+//! Statements whose answer depends on more than a query's own text.
+
+use testkit::Cluster;
+
+use crate::{answer, refusal};
+
+#[tokio::test]
+async fn statements_that_would_recurse_without_end_fail_by_themselves() {
+    let cluster = Cluster::start().await;
+    let reader = cluster.connect_olap().await;
+    assert_eq!(refusal(&reader, "SELECT ARRAY[[[[[[[1]]]]]]]").await, "54000");
+    let deepened = "WITH RECURSIVE r (a, n) AS
+        (SELECT ARRAY[1], 0 UNION ALL SELECT ARRAY[a], n + 1 FROM r WHERE n < 9) SELECT a FROM r";
+    assert_eq!(refusal(&reader, deepened).await, "54000");
+
+    // Only the protocol can prepare an EXECUTE, and this driver does not let us name a statement.
+    let cycle = "import sys, psycopg
+session = psycopg.connect(sys.argv[1], autocommit=True).pgconn
+session.prepare(b'q', b'SELECT 1'); session.prepare(b'p', b'EXECUTE q')
+session.exec_(b'DEALLOCATE q'); session.prepare(b'q', b'EXECUTE p')
+print(session.exec_(b'EXECUTE p').error_field(ord('C')).decode())";
+    let mut python =
+        tokio::process::Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/python"));
+    python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../..")).args([
+        "-c",
+        cycle,
+        &cluster.olap_url(),
+    ]);
+    assert_eq!(testkit::patiently("Python", testkit::run(&mut python)).await.trim(), "54001");
+    assert_eq!(answer(&reader, "SELECT 1").await, "1");
+}
