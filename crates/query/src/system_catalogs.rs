@@ -153,6 +153,20 @@ impl SystemCatalogs {
         Ok(visit)
     }
 
+    /// Their names. The catalog that is kept with each cut does not say which they are.
+    pub async fn generated_columns(
+        &self,
+        table: u32,
+        tables: &Tables,
+        session: &sql::Session,
+    ) -> Result<Vec<String>> {
+        let sql = "SELECT attname FROM pg_catalog.pg_attribute WHERE NOT attisdropped
+            AND attrelid OPERATOR(pg_catalog.=) $1 AND attgenerated OPERATOR(pg_catalog.<>) ''";
+        let visit = self.connect(sql, self.server_at(tables), tables, session).await?;
+        let rows = visit.client.query_typed(sql, &[(&table, Type::OID)]).await.map_err(relayed)?;
+        rows.iter().map(|row| row.try_get(0).map_err(relayed)).collect()
+    }
+
     /// What to tell the client of a query that our binder takes to be wrong. The binder knows only a part
     /// of SQL, so it is wrong only if PostgreSQL cannot prepare it either.
     pub async fn review(

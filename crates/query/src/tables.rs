@@ -153,8 +153,8 @@ impl Tables {
         Ok((&role.name, &self.database.name))
     }
 
-    pub fn has_table(&self, schema: &str, name: &str) -> bool {
-        self.database.table(schema, name).is_some()
+    pub fn table(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {
+        self.database.table(schema, name)
     }
 
     /// A view's names were looked up when it was made, and it is read with the rights that it lends.

@@ -30,7 +30,7 @@ pub use introspection::Introspection;
 pub use physical::{explained, planner};
 pub use query::{Description, Field, Plan, Query};
 pub use session::{Backends, Session};
-pub use statement::{Statement, parse};
+pub use statement::{CopiedTable, Statement, parse};
 
 /// Makes now what would be made at its first use, by a statement that may be stopped halfway.
 pub fn initialize() {

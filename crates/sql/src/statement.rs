@@ -2,10 +2,10 @@
 
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
-use types::{Error, PgType, Result};
+use types::{Error, PgType, Result, SqlState};
 
 use crate::bind::{
-    ast, builtin_name, child, incomplete, node_name, read_only, select_statement, type_name,
+    ast, builtin_name, child, incomplete, names, node_name, read_only, select_statement, type_name,
 };
 use crate::{CopyFormat, Field, Query, parser};
 
@@ -64,9 +64,11 @@ pub enum Statement {
         query: Query,
         analyze: bool,
     },
-    /// `COPY ... TO STDOUT`.
+    /// `COPY ... TO STDOUT`. If it names a table, the query only describes it: the columns are for
+    /// [`CopiedTable::query`] to choose.
     Copy {
         query: Query,
+        table: Option<Box<CopiedTable>>,
         format: CopyFormat,
     },
 }
@@ -178,21 +180,63 @@ fn copy_statement(copy: &pb::CopyStmt) -> Result<Statement> {
     if !copy.filename.is_empty() {
         return Err(Error::unsupported("COPY to anything but STDOUT"));
     }
-    let query = match &copy.relation {
+    let table = copy.relation.as_ref().map(|table| {
+        let listed = names(&copy.attlist).into_iter().map(str::to_owned).collect();
+        Box::new(CopiedTable { table: pb::RangeVar { inh: false, ..table.clone() }, listed })
+    });
+    let query = match &table {
         None => query(&copy.query)?,
-        Some(table) => {
-            let star = [node(Ast::AStar(pb::AStar {}))];
-            let names = if copy.attlist.is_empty() { &star[..] } else { &copy.attlist };
-            let column = |name: &AstNode| {
-                node(Ast::ColumnRef(pb::ColumnRef { fields: vec![name.clone()], location: 0 }))
-            };
-            select(
-                names.iter().map(column).collect(),
-                vec![node(Ast::RangeVar(pb::RangeVar { inh: false, ..table.clone() }))],
-            )
-        }
+        Some(table) if copy.attlist.is_empty() => table.select([node(Ast::AStar(pb::AStar {}))]),
+        Some(table) => table.select(copy.attlist.clone()),
     };
-    Ok(Statement::Copy { query, format: CopyFormat::new(&options(&copy.options)?)? })
+    Ok(Statement::Copy { query, table, format: CopyFormat::new(&options(&copy.options)?)? })
+}
+
+#[derive(Clone, Debug)]
+pub struct CopiedTable {
+    table: pb::RangeVar,
+    listed: Vec<String>,
+}
+
+impl CopiedTable {
+    /// Its schema, which is empty unless it was written, and its name.
+    pub fn name(&self) -> (&str, &str) {
+        (&self.table.schemaname, &self.table.relname)
+    }
+
+    /// A query that finds the table, and reads none of its columns.
+    pub fn probe(&self) -> Query {
+        self.select([])
+    }
+
+    /// What to copy from a table with these columns. Generated ones are left out, so that the rows
+    /// can be loaded again.
+    pub fn query(&self, columns: &[String], generated: &[String]) -> Result<Query> {
+        for (place, name) in self.listed.iter().enumerate() {
+            let (code, problem) = match () {
+                _ if !columns.contains(name) => (SqlState::UNDEFINED_COLUMN, "does not exist"),
+                _ if generated.contains(name) => {
+                    (SqlState::INVALID_COLUMN_REFERENCE, "is a generated column")
+                }
+                _ if self.listed[..place].contains(name) => {
+                    (SqlState::DUPLICATE_COLUMN, "specified more than once")
+                }
+                _ => continue,
+            };
+            return Err(code.error(format!("column \"{name}\" {problem}")));
+        }
+        let wanted = if self.listed.is_empty() { columns } else { &self.listed };
+        let copied = wanted.iter().filter(|name| !generated.contains(name));
+        Ok(self.select(copied.map(|name| node(Ast::String(pb::String { sval: name.clone() })))))
+    }
+
+    fn select(&self, names: impl IntoIterator<Item = AstNode>) -> Query {
+        let column = |name| node(Ast::ColumnRef(pb::ColumnRef { fields: vec![name], location: 0 }));
+        select(
+            names.into_iter().map(column).collect(),
+            vec![node(Ast::RangeVar(self.table.clone()))],
+        )
+    }
 }
 
 fn set_statement(set: &pb::VariableSetStmt) -> Result<Statement> {

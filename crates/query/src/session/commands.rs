@@ -129,8 +129,11 @@ impl Session {
                 self.portals.clear();
                 "CLOSE CURSOR ALL"
             }
-            Statement::Copy { query, format } => {
-                let mut rows = self.start_query(query, parameters).await?;
+            Statement::Copy { query, table, format } => {
+                let mut rows = match table {
+                    Some(table) => self.start_copy(table, query).await?,
+                    None => self.start_query(query, parameters).await?,
+                };
                 let count =
                     rows.copy(format, self.settings.zone().clone(), &mut self.output).await?;
                 return Ok(format!("COPY {count}"));

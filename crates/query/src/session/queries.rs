@@ -7,7 +7,8 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use futures::StreamExt;
 use quota::Holder;
-use sql::{Description, Field, Introspection, Query};
+use rows::TableKind;
+use sql::{CopiedTable, Description, Field, Introspection, Query};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -67,6 +68,44 @@ impl Session {
         parameters: &[(PgType, Value)],
     ) -> Result<Rows> {
         let (context, planned, _) = self.plan(query, parameters).await?;
+        self.start_planned(query, parameters, context, planned).await
+    }
+
+    /// `described` has the columns that were listed, or all, as a system catalog is copied.
+    pub(super) async fn start_copy(
+        &mut self,
+        copied: &CopiedTable,
+        described: &Query,
+    ) -> Result<Rows> {
+        let (context, probed, _) = self.plan(&copied.probe(), &[]).await?;
+        if probed.is_err() {
+            return self.start_planned(described, &[], context, probed).await;
+        }
+        let ((schema, name), Context { tables, session, .. }) = (copied.name(), &context);
+        let table = match schema {
+            "" => session.search_path.iter().find_map(|schema| tables.table(schema, name)),
+            _ => tables.table(schema, name),
+        };
+        let Some(table) = table.filter(|table| table.kind == TableKind::Table) else {
+            let message =
+                format!("cannot copy from \"{name}\", which is not a table: use COPY (SELECT ...)");
+            return Err(SqlState::WRONG_OBJECT_TYPE.error(message));
+        };
+        let columns: Vec<_> = table.columns.iter().map(|column| column.name.clone()).collect();
+        let generated =
+            self.server.catalogs.generated_columns(table.id.oid, tables, session).await?;
+        let planned = self.server.plan(&copied.query(&columns, &generated)?, &[], &context).await?;
+        let planned = planned.ok_or_else(|| Error::internal("the table to copy was not loaded"))?;
+        Ok(self.stream(planned, context.tables.reading, drop))
+    }
+
+    async fn start_planned(
+        &mut self,
+        query: &Query,
+        parameters: &[(PgType, Value)],
+        context: Context,
+        planned: Result<Planned>,
+    ) -> Result<Rows> {
         let refusal = match planned {
             Ok(planned) => return Ok(self.stream(planned, context.tables.reading, drop)),
             Err(refusal) => refusal,
@@ -251,7 +290,7 @@ impl Context {
             SqlState::UNDEFINED_OBJECT,
         ];
         let is_table = |name: &String| {
-            self.session.search_path.iter().any(|it| self.tables.has_table(it, name))
+            self.session.search_path.iter().any(|it| self.tables.table(it, name).is_some())
         };
         let query = unknown.contains(&refusal.code).then(|| query.as_introspection())??;
         (!query.unqualified.iter().any(is_table)).then_some(query)

@@ -165,7 +165,8 @@ fn copy_writes_postgresqls_bytes() {
             let text = format!("COPY edge ({COLUMNS}) TO STDOUT {options}");
             let expected: Vec<_> =
                 database.copy_out(&text).await.unwrap().try_collect().await.unwrap();
-            let Some(Statement::Copy { query, format }) = sql::parse(&text).unwrap().pop() else {
+            let Some(Statement::Copy { query, format, .. }) = sql::parse(&text).unwrap().pop()
+            else {
                 panic!("not COPY")
             };
             let (columns, batches) = engine.batches(&query, &[]).await.unwrap();

@@ -1,6 +1,9 @@
 //! Statements whose answer depends on more than a query's own text.
 
+use bytes::Bytes;
+use futures::TryStreamExt;
 use testkit::Cluster;
+use tokio_postgres::Client;
 
 use crate::{answer, refusal};
 
@@ -28,4 +31,27 @@ print(session.exec_(b'EXECUTE p').error_field(ord('C')).decode())";
     ]);
     assert_eq!(testkit::patiently("Python", testkit::run(&mut python)).await.trim(), "54001");
     assert_eq!(answer(&reader, "SELECT 1").await, "1");
+}
+
+#[tokio::test]
+async fn copy_of_a_table_has_postgresqls_columns() {
+    let cluster = Cluster::start().await;
+    let tables = "CREATE TABLE t (a int, twice int GENERATED ALWAYS AS (a * 2) STORED, c int);
+        INSERT INTO t (a, c) VALUES (1, 7); CREATE VIEW v AS TABLE t;
+        CREATE TABLE none (one int GENERATED ALWAYS AS (1) STORED); INSERT INTO none DEFAULT VALUES";
+    cluster.psql(tables).await;
+    let (oracle, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    let compare = async |what: &str| {
+        let copy = format!("COPY {what} TO STDOUT (FORMAT csv, HEADER)");
+        let copied = async |client: &Client| {
+            let lines = async { client.copy_out(&copy).await?.try_collect::<Vec<Bytes>>().await };
+            lines.await.map(|lines| lines.concat()).map_err(|error| error.code().cloned())
+        };
+        assert_eq!(copied(&reader).await, copied(&oracle).await, "{copy}");
+    };
+    for what in ["t", "public.t (c, a)", "t (twice)", "t (a, a)", "t (t)", "v", "none", "pg_am"] {
+        compare(what).await;
+    }
+    cluster.psql("ALTER TABLE t ALTER twice DROP EXPRESSION").await;
+    compare("t").await;
 }
