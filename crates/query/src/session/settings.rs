@@ -41,7 +41,9 @@ const ON: Kind = Kind::Only(&["on", "true", "yes", "1"]);
 const OFF: Kind = Kind::Only(&["off", "false", "no", "0"]);
 const C_LOCALE: Kind = Kind::Only(&["c", "c.utf-8", "c.utf8", "posix"]);
 
-/// Name, default and kind.
+/// Name, default and kind. Every setting of PostgreSQL's that changes what a query answers must be
+/// here, since a stored one that is not is taken to be for the primary alone. Those of text search
+/// and XML are not, as long as all their functions are refused.
 static KNOWN: &[(&str, &str, Kind)] = &[
     (READ_AT, "latest", Kind::Position),
     (MAX_WAIT, "5s", Kind::Time),
@@ -53,6 +55,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("TimeZone", "UTC", Kind::Zone),
     ("application_name", "", Kind::Text),
     ("array_nulls", "on", ON),
+    ("backslash_quote", "safe_encoding", Kind::Only(&["safe_encoding"])),
     ("bytea_output", "hex", Kind::Style),
     ("client_encoding", "UTF8", Kind::Style),
     ("client_min_messages", "notice", Kind::Text),
@@ -74,12 +77,15 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("lc_time", "C.UTF-8", C_LOCALE),
     ("max_identifier_length", "63", Kind::Fixed),
     ("max_index_keys", "32", Kind::Fixed),
+    ("quote_all_identifiers", "off", OFF),
+    ("restrict_nonsystem_relation_kind", "", Kind::Only(&[""])),
     ("role", "none", Kind::Only(&["none"])),
     ("server_encoding", "UTF8", Kind::Fixed),
     ("server_version", "", Kind::Fixed),
     ("server_version_num", "", Kind::Fixed),
     ("session_authorization", "", Kind::Only(&[])),
     ("standard_conforming_strings", "on", ON),
+    ("timezone_abbreviations", "Default", Kind::Only(&[])),
     ("transaction_deferrable", "off", Kind::Text),
     ("transaction_isolation", "repeatable read", Kind::Exceeded),
     ("transaction_read_only", "on", Kind::Exceeded),
@@ -140,6 +146,7 @@ pub struct Settings {
     zone: Zone,
     /// Stored settings that would change answers and cannot be honoured, each with its value.
     unhonoured: Arc<Values>,
+    unhonoured_at_login: Arc<Values>,
 }
 
 impl Settings {
@@ -175,6 +182,7 @@ impl Settings {
             at_login: Arc::default(),
             zone: Zone::utc(),
             unhonoured: Arc::default(),
+            unhonoured_at_login: Arc::default(),
         };
         for (name, value) in stored {
             match (settings.set(name, Some(value)), known(name)) {
@@ -190,12 +198,15 @@ impl Settings {
         for (name, value) in options.into_iter().chain(asked) {
             settings.set(&name, Some(&value))?;
         }
-        Ok(Settings { at_login: settings.values.clone(), ..settings })
+        let (at_login, unhonoured_at_login) =
+            (settings.values.clone(), settings.unhonoured.clone());
+        Ok(Settings { at_login, unhonoured_at_login, ..settings })
     }
 
     /// `None` resets it.
     pub fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         let key = name.to_lowercase();
+        let returning = self.unhonoured_at_login.get(&key).filter(|_| value.is_none()).cloned();
         let value = match value {
             Some(value) => checked(&key, value, self.values.get(&key), &self.zone)?,
             None => self.at_login.get(&key).cloned().unwrap_or_default(),
@@ -208,7 +219,9 @@ impl Settings {
             self.zone.style = style;
         }
         let value = restyle(&mut self.zone.style, &key, value)?;
-        if self.unhonoured.contains_key(&key) {
+        if let Some(stored) = returning {
+            Arc::make_mut(&mut self.unhonoured).insert(key.clone(), stored);
+        } else if self.unhonoured.contains_key(&key) {
             Arc::make_mut(&mut self.unhonoured).remove(&key);
         }
         Arc::make_mut(&mut self.values).insert(key, value);
@@ -237,9 +250,8 @@ impl Settings {
     pub fn reset_all(&mut self) -> Result<()> {
         self.restore(Settings { values: self.at_login.clone(), ..self.clone() });
         let printing = KNOWN.iter().filter(|(_, _, kind)| matches!(kind, Kind::Zone | Kind::Style));
-        let unhonoured = self.unhonoured.clone();
         printing.into_iter().try_for_each(|(name, _, _)| self.set(name, None))?;
-        self.unhonoured = unhonoured;
+        self.unhonoured = self.unhonoured_at_login.clone();
         Ok(())
     }
 

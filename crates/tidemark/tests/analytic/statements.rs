@@ -55,3 +55,24 @@ async fn copy_of_a_table_has_postgresqls_columns() {
     cluster.psql("ALTER TABLE t ALTER twice DROP EXPRESSION").await;
     compare("t").await;
 }
+
+#[tokio::test]
+async fn a_stored_setting_that_cannot_be_honoured_holds_again_after_a_reset() {
+    let cluster = Cluster::start().await;
+    for (name, stored, usual) in [
+        ("timezone_abbreviations", "'India'", "'Default'"),
+        ("quote_all_identifiers", "on", "off"),
+        ("backslash_quote", "off", "safe_encoding"),
+        ("array_nulls", "off", "on"),
+    ] {
+        cluster.psql(&format!("ALTER DATABASE postgres SET {name} = {stored}")).await;
+        let reader = cluster.connect_olap().await;
+        assert_eq!(refusal(&reader, "SELECT 1").await, "0A000", "{name}");
+        for reset in [&format!("RESET {name}"), "RESET ALL", "DISCARD ALL"] {
+            assert_eq!(answer(&reader, &format!("SET {name} = {usual}; SELECT 1")).await, "1");
+            answer(&reader, reset).await;
+            assert_eq!(refusal(&reader, "SELECT 1").await, "0A000", "{name}, after {reset}");
+        }
+        cluster.psql("ALTER DATABASE postgres RESET ALL").await;
+    }
+}
