@@ -78,8 +78,17 @@ const CLOSED_FUNCTION: &str = "
     WHERE proname ~ '^set_config$|_to_xml|^pg_(stat_|show_|is_in_|backend_|postmaster_|config|cursor|current_|prepared_)|^inet_(client|server)_|^txid_'
     LIMIT 1";
 
-const PASSED_SETTINGS: [&str; 6] =
-    ["bytea_output", "datestyle", "extra_float_digits", "intervalstyle", "search_path", "timezone"];
+/// With those that users make up.
+const PASSED_SETTINGS: [&str; 8] = [
+    "application_name",
+    "statement_timeout",
+    "bytea_output",
+    "datestyle",
+    "extra_float_digits",
+    "intervalstyle",
+    "search_path",
+    "timezone",
+];
 
 /// Started by whichever query comes first.
 type Server = Arc<OnceCell<PrivateRows>>;
@@ -224,10 +233,14 @@ impl SystemCatalogs {
         let (client, connection) = config.connect(NoTls).await.map_err(relayed)?;
         let connection = AbortOnDropHandle::new(tokio::spawn(connection));
 
-        let set =
-            |name| format!("set_config('{name}', {}, false)", literal(&session.settings[name]));
-        let settings = format!("SELECT {}", PASSED_SETTINGS.map(set).join(", "));
-        client.batch_execute(&settings).await.map_err(relayed)?;
+        let is_passed = |name: &str| {
+            PASSED_SETTINGS.contains(&name) || name.contains('.') && !name.starts_with("tidemark.")
+        };
+        let passed = session.settings.iter().filter(|(name, _)| is_passed(name));
+        let (names, values): (Vec<_>, Vec<_>) = passed.unzip();
+        let set = "SELECT set_config(name, value, false) FROM unnest($1, $2) given (name, value)";
+        let arguments = [(&names as _, Type::TEXT_ARRAY), (&values as _, Type::TEXT_ARRAY)];
+        client.query_typed(set, &arguments).await.map_err(relayed)?;
         let zone = session.zone.clone();
         Ok(Visit { sql, zone, client, _connection: connection, _server: server, _turn: turn })
     }

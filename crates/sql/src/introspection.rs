@@ -5,9 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use pg_query::NodeEnum as Ast;
+use pg_query::protobuf::SelectStmt;
 use serde_json::Value as Json;
 
 use crate::Query;
+use crate::bind::{ast, child, names};
+use crate::query::text_of;
 
 const SYSTEM_SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
 
@@ -43,7 +47,24 @@ impl Query {
         if !search.names_catalogs || search.names_other_schemas || !is_closed {
             return None;
         }
-        Some(Introspection { sql: self.text()?, ..search.found })
+        let mut tree = self.tree().clone();
+        name_truth_values(&mut tree);
+        Some(Introspection { sql: text_of(&tree)?, ..search.found })
+    }
+}
+
+/// `'t'::boolean` is written back as `true`, which would give its column another name.
+fn name_truth_values(select: &mut SelectStmt) {
+    select.larg.iter_mut().for_each(|first| name_truth_values(first));
+    for target in &mut select.target_list {
+        if let Some(Ast::ResTarget(target)) = &mut target.node
+            && let Ok(Ast::TypeCast(cast)) = child(&target.val).and_then(ast)
+            && let Ok(Ast::AConst(_)) = child(&cast.arg).and_then(ast)
+            && cast.type_name.as_ref().is_some_and(|ty| names(&ty.names).last() == Some(&"bool"))
+            && target.name.is_empty()
+        {
+            target.name = "bool".to_owned();
+        }
     }
 }
 

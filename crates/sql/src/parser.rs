@@ -37,6 +37,7 @@ pub fn parse(text: &str) -> Result<Vec<RawStmt>> {
         return Err(too_long());
     }
     check_numbers(text, &tokens)?;
+    check_escapes(text, &tokens)?;
     if depth(&tokens) > DEPTH_MAX {
         return Err(SqlState::STATEMENT_TOO_COMPLEX.error("the statement is nested too deeply"));
     }
@@ -71,6 +72,17 @@ fn check_numbers(text: &str, tokens: &[ScanToken]) -> Result<()> {
         Some(number) => Err(SqlState::SYNTAX_ERROR
             .error(format!("trailing junk after numeric literal at or near \"{number}\""))),
         None => Ok(()),
+    }
+}
+
+/// Refuses `E'\v'`, which is a `v` to our PostgreSQL and a vertical tab to the parser's.
+fn check_escapes(text: &str, tokens: &[ScanToken]) -> Result<()> {
+    let strings = tokens.iter().filter(|it| it.token() == Token::Sconst);
+    let strings = strings.filter_map(|it| text.get(it.start as usize..it.end as usize));
+    let has_escape = |string: &str| string.split(r"\\").any(|part| part.contains(r"\v"));
+    match strings.filter(|it| it.starts_with(['e', 'E'])).any(has_escape) {
+        true => Err(Error::unsupported(r"the escape \v in a string")),
+        false => Ok(()),
     }
 }
 

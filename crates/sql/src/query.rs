@@ -8,7 +8,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::SelectStmt;
-use types::{Error, PgType, Result, SqlState, Value};
+use types::{Error, PgType, Result, SqlState, Value, Zone};
 
 use crate::bind::{Binder, Bound};
 use crate::error::from_planning;
@@ -20,7 +20,19 @@ use crate::{Catalog, Session};
 const DEPARSING_BYTES_PER_BYTE: usize = 250;
 
 #[derive(Clone, Debug)]
-pub struct Query(Arc<SelectStmt>);
+pub struct Query(Arc<SelectStmt>, Purpose);
+
+/// What a query's meaning depends on, apart from its text and its session.
+#[derive(Clone, Debug)]
+enum Purpose {
+    Plain,
+    /// Its literals are read under the settings that it was prepared with.
+    Prepared(Zone),
+    /// Its columns are assigned to parameters of these types.
+    Arguments(Vec<PgType>),
+    /// Its columns are for what we take to be PostgreSQL's `set_config`.
+    SetConfig,
+}
 
 /// A column of a result.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +56,20 @@ pub struct Plan {
 
 impl Query {
     pub(crate) fn new(tree: SelectStmt) -> Query {
-        Query(Arc::new(tree))
+        Query(Arc::new(tree), Purpose::Plain)
+    }
+
+    pub fn prepared_in(self, zone: Zone) -> Query {
+        Query(self.0, Purpose::Prepared(zone))
+    }
+
+    /// The arguments of an `EXECUTE`, as the types that its statement takes.
+    pub fn assigned_to(self, types: Vec<PgType>) -> Query {
+        Query(self.0, Purpose::Arguments(types))
+    }
+
+    pub(crate) fn for_set_config(self) -> Query {
+        Query(self.0, Purpose::SetConfig)
     }
 
     pub(crate) fn tree(&self) -> &SelectStmt {
@@ -90,6 +115,12 @@ impl Query {
     }
 
     fn bind(&self, binder: &mut Binder) -> Result<Bound> {
+        match &self.1 {
+            Purpose::Plain => {}
+            Purpose::Prepared(zone) => binder.read_literals_in(zone),
+            Purpose::Arguments(types) => return binder.arguments_of_execute(&self.0, types),
+            Purpose::SetConfig => binder.check_no_rival("set_config")?,
+        }
         let mut bound = binder.subquery(&self.0)?;
         for field in &mut bound.fields {
             field.value = binder.with_row_type(field.value.clone())?;

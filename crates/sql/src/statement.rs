@@ -264,28 +264,44 @@ fn set_statement(set: &pb::VariableSetStmt) -> Result<Statement> {
 
 /// Anywhere else the call is refused, since it would change the statement that it is part of.
 fn set_config(tree: &pb::SelectStmt) -> Option<Statement> {
-    fn as_call(target: &AstNode) -> Option<(&str, &[AstNode])> {
+    fn as_call(target: &AstNode) -> Option<(&str, &pb::FuncCall)> {
         let Ast::ResTarget(target) = ast(target).ok()? else { return None };
         let Ast::FuncCall(call) = ast(target.val.as_ref()?).ok()? else { return None };
         let is_plain = call.args.len() == 3 && call.over.is_none() && call.agg_filter.is_none();
         let name = if target.name.is_empty() { "set_config" } else { &target.name };
-        (is_plain && builtin_name(&call.funcname).ok()? == "set_config")
-            .then_some((name, &call.args))
+        (is_plain && builtin_name(&call.funcname).ok()? == "set_config").then_some((name, call))
     }
     let (before, targets) =
         tree.target_list.split_at(tree.target_list.iter().position(|it| as_call(it).is_some())?);
     let (mut calls, mut target_list) = (vec![], before.to_vec());
-    for (name, arguments) in targets.iter().map(as_call).collect::<Option<Vec<_>>>()? {
+    let mut may_be_users = false;
+    for (name, call) in targets.iter().map(as_call).collect::<Option<Vec<_>>>()? {
+        // All arguments are computed before the first call, so none may depend on a setting.
+        if !calls.is_empty() && !call.args.iter().all(is_given) {
+            return None;
+        }
+        may_be_users |= call.funcname.len() == 1;
         calls.push(Field { name: name.to_owned(), ty: PgType::Text });
-        target_list.extend(arguments.iter().zip(["text", "text", "bool"]).map(cast).map(target));
+        target_list.extend(call.args.iter().zip(["text", "text", "bool"]).map(cast).map(target));
     }
     let bare =
         pb::SelectStmt { op: tree.op, limit_option: tree.limit_option, ..Default::default() };
     let is_bare = pb::SelectStmt { target_list: vec![], ..tree.clone() } == bare;
-    is_bare.then(|| Statement::SetConfig {
-        calls,
-        arguments: Query::new(pb::SelectStmt { target_list, ..bare }),
-    })
+    let arguments = Query::new(pb::SelectStmt { target_list, ..bare });
+    let arguments = if may_be_users { arguments.for_set_config() } else { arguments };
+    is_bare.then_some(Statement::SetConfig { calls, arguments })
+}
+
+/// A literal or a parameter, at most cast to a type that no setting bears on.
+fn is_given(value: &AstNode) -> bool {
+    match &value.node {
+        Some(Ast::TypeCast(cast)) => {
+            let ty = cast.type_name.as_ref().and_then(|ty| names(&ty.names).pop());
+            matches!(ty, Some("text" | "varchar" | "bool" | "int4" | "int8" | "uuid"))
+                && cast.arg.as_deref().is_some_and(is_given)
+        }
+        other => matches!(other, Some(Ast::AConst(_) | Ast::ParamRef(_))),
+    }
 }
 
 fn cast((value, ty): (&AstNode, &str)) -> AstNode {

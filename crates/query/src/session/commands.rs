@@ -174,32 +174,24 @@ impl Session {
 
     /// The arguments of an `EXECUTE`, as the types that its statement takes.
     async fn evaluate(&mut self, arguments: &Query, types: &[PgType]) -> Result<Parameters> {
-        let mut rows = self.start_query(arguments, &[]).await?;
+        let arguments = arguments.clone().assigned_to(types.to_vec());
+        let mut rows = self.start_query(&arguments, &[]).await?;
         if rows.columns.len() != types.len() {
             return Err(
                 SqlState::SYNTAX_ERROR.error("wrong number of parameters for prepared statement")
             );
         }
-        let (row, zone) = (rows.only_row().await?, self.settings.zone());
+        let row = rows.only_row().await?;
         let parameter = |(index, wanted): (usize, &PgType)| {
+            // Arguments that read the system catalogs come back without their casts.
             let given = &rows.columns[index].ty;
-            let value = match (row[index].clone(), given) {
-                (value, _) if value.is_null() || given.oid() == wanted.oid() => value,
-                // Where these can be assigned at all, their text means the same as they do.
-                (
-                    value,
-                    PgType::Text | PgType::Int2 | PgType::Int4 | PgType::Int8 | PgType::Numeric(_),
-                ) => {
-                    let text = types::text::to_string(&value, given, zone)?;
-                    sql::decode(Some(text.as_bytes()), wanted, Format::Text, zone)?
+            let is_for_catalogs = (given, wanted) == (&PgType::Text, &PgType::Unknown);
+            match row[index].is_null() || given.oid() == wanted.oid() || is_for_catalogs {
+                true => Ok((wanted.clone(), row[index].clone())),
+                false => {
+                    Err(Error::unsupported(format!("passing {given} as {wanted} without a cast")))
                 }
-                _ => {
-                    return Err(Error::unsupported(format!(
-                        "passing {given} as {wanted} without a cast"
-                    )));
-                }
-            };
-            Ok((wanted.clone(), value))
+            }
         };
         types.iter().enumerate().map(parameter).collect()
     }

@@ -75,6 +75,12 @@ impl Session {
             }
             _ => (Vec::new(), None),
         };
+        let statement = statement.map(|statement| match statement {
+            Statement::Query(query) => {
+                Statement::Query(query.prepared_in(self.settings.zone().clone()))
+            }
+            other => other,
+        });
         let text = self.seat.occupant.activity.lock().query.clone();
         let prepared = Prepared { statement: statement.map(Arc::new), text, parameters, columns };
         self.statements.insert(name, prepared.into());

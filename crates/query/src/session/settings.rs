@@ -1,6 +1,6 @@
 //! A session's settings. One that would change an answer is either honoured or refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -294,7 +294,10 @@ impl Settings {
 
     pub fn search_path(&self, user: &str) -> Vec<String> {
         let schemas = parse_names(&self.values[SEARCH_PATH]).into_iter();
-        schemas.map(|schema| if schema == "$user" { user.to_owned() } else { schema }).collect()
+        let mut seen = BTreeSet::new();
+        let schemas =
+            schemas.map(|schema| if schema == "$user" { user.to_owned() } else { schema });
+        schemas.filter(|schema| seen.insert(schema.clone())).collect()
     }
 
     /// `None` for zero.

@@ -34,6 +34,9 @@ impl Binder<'_> {
         if WRITING.contains(&name) {
             return Err(read_only(&format!("{name}()")));
         }
+        if !name.contains(char::is_alphabetic) {
+            return Err(Error::unsupported(format!("function \"{name}\"")));
+        }
         if call.func_variadic {
             return Err(Error::unsupported("VARIADIC"));
         }
@@ -50,6 +53,7 @@ impl Binder<'_> {
         if let (None, Some(ty), [_], true) =
             (TABLE.named(name), PgType::builtin_named(name), &arguments[..], is_only_builtin)
         {
+            check_is_plain(name, call)?;
             if is_row(&arguments[0].ty) {
                 let message = format!("function {name}({}) does not exist", arguments[0].ty);
                 return Err(SqlState::UNDEFINED_FUNCTION.error(message));
@@ -80,15 +84,7 @@ impl Binder<'_> {
         if let Body::Aggregate(definition) = resolved.function.body {
             return self.aggregate(call, resolved, definition, order);
         }
-        if call.agg_star
-            || call.agg_distinct
-            || call.agg_filter.is_some()
-            || call.over.is_some()
-            || !order.is_empty()
-        {
-            return Err(SqlState::WRONG_OBJECT_TYPE
-                .error(format!("{name} is not an aggregate or window function")));
-        }
+        check_is_plain(name, call)?;
         if name == "pg_typeof" {
             return self.type_of(resolved.arguments.remove(0));
         }
@@ -101,7 +97,9 @@ impl Binder<'_> {
         };
         let mut arguments =
             vec![Scalar::constant(Value::Int4(0), PgType::Int4); known.len().max(nodes.len())];
+        let (mut given, mut has_named) = (vec![], false);
         for (place, node) in nodes.iter().enumerate() {
+            let is_named = matches!(ast(node)?, Ast::NamedArgExpr(_));
             let (place, node) = match ast(node)? {
                 Ast::NamedArgExpr(named) => {
                     (known.iter().position(|name| *name == named.name), child(&named.arg)?)
@@ -111,6 +109,13 @@ impl Binder<'_> {
             let place = place.ok_or_else(|| {
                 SqlState::UNDEFINED_FUNCTION.error(format!("{function} has no such parameter"))
             })?;
+            if given.contains(&place) || has_named && !is_named {
+                return Err(Error::unsupported(format!(
+                    "an argument of {function} that is repeated, or has no name after one that has,"
+                )));
+            }
+            given.push(place);
+            has_named |= is_named;
             arguments[place] = self.expr(node)?;
         }
         Ok(arguments)
@@ -220,6 +225,19 @@ impl Binder<'_> {
             None => aggregate,
         }
     }
+}
+
+fn check_is_plain(name: &str, call: &pb::FuncCall) -> Result<()> {
+    if call.agg_star
+        || call.agg_distinct
+        || call.agg_filter.is_some()
+        || call.over.is_some()
+        || !call.agg_order.is_empty()
+    {
+        return Err(SqlState::WRONG_OBJECT_TYPE
+            .error(format!("{name} is not an aggregate or window function")));
+    }
+    Ok(())
 }
 
 /// A call, which for a set-returning function is an `Unnest` of its array.

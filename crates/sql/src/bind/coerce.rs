@@ -3,7 +3,7 @@
 use types::named::Kind;
 use types::{Error, PgType, Result, SqlState, Value};
 
-use super::Binder;
+use super::{Binder, Bound, pb};
 use crate::functions::{cast, decimal};
 use crate::plan::{Collated, Op, Scalar, fold::fold};
 
@@ -103,7 +103,7 @@ impl Binder<'_> {
                 if let PgType::Interval(Some(_)) = to {
                     value = cast::convert(value.relabel(PgType::INTERVAL), to)?;
                 }
-                fold(&mut value, self.session)?;
+                fold(&mut value, self.session_at_prepare.as_ref().unwrap_or(self.session))?;
                 Ok(value.value().map_or(value.clone(), |constant| literal(constant.clone(), to)))
             }
             _ => cast::convert(value, to),
@@ -119,6 +119,40 @@ impl Binder<'_> {
             return Err(SqlState::DATATYPE_MISMATCH.error(message));
         }
         self.cast(value, to)
+    }
+
+    /// One row, with the commonest of the casts that PostgreSQL makes in an assignment.
+    pub fn arguments_of_execute(
+        &mut self,
+        row: &pb::SelectStmt,
+        types: &[PgType],
+    ) -> Result<Bound> {
+        let mut bound = self.query(row)?;
+        let is_number = |ty: &PgType| {
+            use PgType::*;
+            matches!(ty, Int2 | Int4 | Int8 | Float4 | Float8 | Numeric(_))
+        };
+        for (field, wanted) in bound.fields.iter_mut().zip(types) {
+            // That is a type which only the system catalogs have, and they take it as text.
+            let wanted = if *wanted == PgType::Unknown { &PgType::Text } else { wanted };
+            let given = &field.value.ty;
+            if !(cast::is_implicit(given, wanted)
+                || is_number(given) && is_number(wanted)
+                || matches!(
+                    wanted,
+                    PgType::Text | PgType::Varchar(_) | PgType::Bpchar(_) | PgType::Name
+                ))
+            {
+                return Err(Error::unsupported(format!(
+                    "passing {given} as {wanted} without a cast"
+                )));
+            }
+            field.value = self.cast(field.value.clone(), wanted)?;
+        }
+        for field in &mut bound.fields {
+            field.value = self.settle(field.value.clone())?;
+        }
+        Ok(bound)
     }
 
     /// Makes it text if nothing has given it a type.

@@ -71,6 +71,9 @@ impl Binder<'_> {
             }
             Ast::AIndirection(access) => self.indirection(access),
             Ast::CollateClause(collate) => self.collate(collate),
+            Ast::GroupingFunc(grouping) if grouping.args.len() >= 32 => {
+                Err(SqlState("54023").error("GROUPING must have fewer than 32 arguments"))
+            }
             Ast::GroupingFunc(grouping) => {
                 Ok(Scalar::new(Op::Grouping, self.exprs(&grouping.args)?, PgType::Int4))
             }
@@ -111,6 +114,9 @@ impl Binder<'_> {
         let value = to_record(self.expr(child(&test.arg)?)?);
         let parts = match (&value.ty, &value.op) {
             (PgType::Record(_), Op::Call(callee)) if callee.name == "row" => value.args,
+            (PgType::Record(fields), _) if fields.is_empty() => {
+                return Err(Error::unsupported("IS NULL of a row of no fields"));
+            }
             (PgType::Record(fields), _) => {
                 let row = repeatable(value.clone(), "IS NULL of a row")?;
                 (0..fields.len()).map(|place| field_of(row.clone(), place)).collect()

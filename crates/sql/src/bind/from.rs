@@ -130,16 +130,18 @@ impl Binder<'_> {
         if !table.catalogname.is_empty() && table.catalogname != self.session.database {
             return Err(Error::unsupported("a reference to another database"));
         }
-        let mut found = self.schemas(&table.schemaname).into_iter().filter_map(|schema| {
-            self.catalog
-                .relation(schema, name)
-                .map(|found| Some((schema.to_owned(), found?)))
-                .transpose()
+        let system_catalog = || Error::unsupported(format!("system catalog \"{name}\""));
+        let mut found = self.schemas(&table.schemaname).into_iter().filter_map(|schema| match self
+            .catalog
+            .relation(schema, name)
+        {
+            Ok(None) if system_names::is_relation(schema, name) => Some(Err(system_catalog())),
+            found => found.map(|found| Some((schema.to_owned(), found?))).transpose(),
         });
         let Some((schema, relation)) = found.next().transpose()? else {
             let is_system = name.starts_with("pg_") || table.schemaname == "information_schema";
             return Err(match is_system {
-                true => Error::unsupported(format!("system catalog \"{name}\"")),
+                true => system_catalog(),
                 false => {
                     SqlState::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist"))
                 }

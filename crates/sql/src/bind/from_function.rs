@@ -141,16 +141,19 @@ impl Binder<'_> {
         let (Some(source), [argument]) = (json::record::source_type(name), &call.args[..]) else {
             return Err(refusal());
         };
+        if call.funcname.len() == 1 {
+            self.check_no_rival(name)?;
+        }
+        let json = self.expr(argument)?;
+        let json = self.coerce(json, &source, name)?;
         let column = |node| match ast(node)? {
             Ast::ColumnDef(column) if column.coll_clause.is_none() => {
-                let ty =
-                    type_name::builtin_type(column.type_name.as_ref().ok_or_else(incomplete)?)?;
-                Ok((column.colname.clone(), ty))
+                let ty = column.type_name.as_ref().ok_or_else(incomplete)?;
+                self.check_type_name(ty)?;
+                Ok((column.colname.clone(), type_name::builtin_type(ty)?))
             }
             _ => Err(refusal()),
         };
-        let json = self.expr(argument)?;
-        let json = self.coerce(json, &source, name)?;
         json::record::call(name, json, list.iter().map(column).collect::<Result<_>>()?)
     }
 }

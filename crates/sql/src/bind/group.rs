@@ -3,7 +3,7 @@
 use super::scope::{Field, Source};
 use super::*;
 use crate::functions::aggregate::Input;
-use crate::functions::compare;
+use crate::functions::{cast, compare};
 use crate::plan::{Column, Comparison, Named, Over, Rel, SortKey};
 
 /// Each set reads the input once more.
@@ -103,6 +103,9 @@ impl Grouping {
         if keys.iter().any(|key| key.value.columns().is_empty() && is_optional(key)) {
             return Err(Error::unsupported("a constant in only some grouping sets"));
         }
+        if self.sets.len() > 1 {
+            check_keys_are_distinct(&keys, &scalars)?;
+        }
         let own = input.columns();
         let (mut aggregates, mut groupings) = (vec![], vec![]);
         for scalar in scalars {
@@ -201,6 +204,47 @@ _ if !key.is_empty() && self.sets.iter().all(|set| key.iter().all(|key| set.cont
             ))),
         }
     }
+}
+
+/// PostgreSQL matches keys with expressions as they were written, and we with what they have
+/// become. Among grouping sets it matters which key is matched, so this refuses where that is in doubt.
+fn check_keys_are_distinct(keys: &[Named], scalars: &[&mut Scalar]) -> Result<()> {
+    fn has_inside(scalar: &Scalar, key: &Scalar) -> bool {
+        !matches!(scalar.op, Op::Aggregate(_) | Op::Grouping)
+            && scalar.args.iter().any(|arg| arg == key || has_inside(arg, key))
+    }
+    // A parameter is a constant by the time that the query runs, and may then equal another.
+    let shape = |key: &Scalar| {
+        let mut shape = key.clone();
+        shape.replace(&mut |part| {
+            matches!(part.op, Op::Parameter(_) | Op::Constant(_))
+                .then(|| Scalar::null(part.ty.plain()))
+        });
+        shape
+    };
+    for key in keys.iter().map(|key| &key.value) {
+        let mut others = keys.iter().map(|other| &other.value).filter(|other| *other != key);
+        let is_cast =
+            |from: &Scalar| cast::convert(from.clone(), &key.ty).is_ok_and(|it| it == *key);
+        let may_be_implied =
+            key.ty == PgType::Bool || key.op == Op::Case || key.args.first().is_some_and(is_cast);
+        if may_be_implied
+            && others.clone().any(|other| has_inside(key, other))
+            && scalars.iter().any(|scalar| has_inside(scalar, key))
+        {
+            return Err(Error::unsupported(
+                "an expression of a key of grouping sets that casts or tests another key",
+            ));
+        }
+        if key.has(|op| matches!(op, Op::Parameter(_)))
+            && others.any(|other| shape(other) == shape(key))
+        {
+            return Err(Error::unsupported(
+                "keys of grouping sets that differ only in a parameter",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A window that took its order from the input cannot keep it once the rows are grouped.

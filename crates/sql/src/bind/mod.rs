@@ -18,6 +18,7 @@ mod scope;
 mod select;
 mod set_operation;
 mod sublink;
+mod system_names;
 pub mod type_name;
 mod user_defined;
 mod window;
@@ -25,7 +26,7 @@ mod with;
 
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
-use types::{Definitions, Error, PgType, Result, SqlState, Value};
+use types::{Definitions, Error, PgType, Result, SqlState, Value, Zone};
 
 pub use query::Bound;
 
@@ -39,6 +40,8 @@ pub struct Binder<'a> {
     catalog: &'a dyn Catalog,
     definitions: &'a Definitions,
     session: &'a Session,
+    /// What literals are read under, if it is not the session as it is now.
+    session_at_prepare: Option<Session>,
     /// The types of `$1` and on, `Unknown` until a use settles them.
     pub parameter_types: Vec<PgType>,
     /// `None` while a statement is only described.
@@ -77,10 +80,16 @@ impl<'a> Binder<'a> {
             declared_types: vec![],
             row_types: vec![],
             subquery_names: Default::default(),
+            session_at_prepare: None,
             is_in_view: false,
             names_default_collation: false,
             depth: 0,
         }
+    }
+
+    pub fn read_literals_in(&mut self, zone: &Zone) {
+        let then = || Session { zone: zone.clone(), ..self.session.clone() };
+        self.session_at_prepare = (*zone != self.session.zone).then(then);
     }
 
     fn for_stored_sql<'b>(&self, catalog: &'b dyn Catalog) -> Binder<'b>

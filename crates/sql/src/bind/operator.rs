@@ -1,5 +1,7 @@
 //! Operators, and the constructs that stand for them: `IN`, `BETWEEN`, `ANY` and row comparisons.
 
+use std::slice::from_ref;
+
 use pb::AExprKind as Kind;
 use types::Array;
 
@@ -8,22 +10,45 @@ use crate::functions::sortable::sortable;
 use crate::functions::{Call, cast};
 use crate::plan::{Collated, Column, Comparison};
 
+const COMPARISONS: [&str; 6] = ["=", "<>", "<", "<=", ">", ">="];
+
 /// The one value of an operand, or the fields of `(a, b)`.
 pub type Operand = Vec<Scalar>;
 
 impl Binder<'_> {
-    pub(super) fn operand(&mut self, node: &AstNode) -> Result<Operand> {
+    /// Whether it is written as a row. A view's comparisons of rows were taken apart when it was
+    /// made, or are written without `ROW`.
+    fn is_row_constructor(&self, node: &AstNode) -> bool {
+        let Some(Ast::RowExpr(row)) = &node.node else { return false };
+        !self.is_in_view || row.row_format() == pb::CoercionForm::CoerceImplicitCast
+    }
+
+    /// Rows are compared field by field only if all are written as rows. Otherwise they are records,
+    /// whose nulls are equal.
+    fn are_rows(&self, subject: &AstNode, others: &[AstNode]) -> Result<bool> {
+        let rows = others.iter().filter(|node| self.is_row_constructor(node)).count();
+        match (self.is_row_constructor(subject), rows) {
+            (false, _) | (_, 0) => Ok(false),
+            _ if rows == others.len() => Ok(true),
+            _ => Err(Error::unsupported("comparing a row both with rows and with single values")),
+        }
+    }
+
+    pub(super) fn operand(&mut self, node: &AstNode, is_among_rows: bool) -> Result<Operand> {
         match ast(node)? {
-            Ast::RowExpr(row) if row.args.is_empty() => {
-                Err(Error::unsupported("an operator on a row of no fields"))
+            Ast::RowExpr(row)
+                if self.is_row_constructor(node) && (is_among_rows || row.args.len() != 1) =>
+            {
+                let fields = Some(self.row_fields(&row.args)?).filter(|all| !all.is_empty());
+                fields.ok_or_else(|| Error::unsupported("an operator on a row of no fields"))
             }
-            Ast::RowExpr(row) if row.args.len() > 1 => self.row_fields(&row.args),
             _ => Ok(vec![self.expr(node)?]),
         }
     }
 
-    fn repeated(&mut self, node: &AstNode, place: &str) -> Result<Operand> {
-        self.operand(node)?.into_iter().map(|value| repeatable(value, place)).collect()
+    fn repeated(&mut self, node: &AstNode, is_among_rows: bool, place: &str) -> Result<Operand> {
+        let operand = self.operand(node, is_among_rows)?;
+        operand.into_iter().map(|value| repeatable(value, place)).collect()
     }
 
     pub(super) fn operator_expr(&mut self, expr: &pb::AExpr) -> Result<Scalar> {
@@ -34,7 +59,10 @@ impl Binder<'_> {
         };
         match expr.kind() {
             Kind::AexprOp | Kind::AexprLike | Kind::AexprIlike | Kind::AexprSimilar => {
-                let (left, right) = (self.operand(left)?, self.operand(right)?);
+                let are_rows =
+                    COMPARISONS.contains(&name) && self.are_rows(left, from_ref(right))?;
+                let (left, right) = (self.operand(left, are_rows)?, self.operand(right, are_rows)?);
+                check_schema(&expr.name, left.iter().chain(&right))?;
                 self.apply(name, left, right)
             }
             Kind::AexprDistinct => Ok(self.not_distinct(left, right)?.negated()),
@@ -43,6 +71,7 @@ impl Binder<'_> {
             Kind::AexprIn => self.in_list(name, left, list(right)?),
             Kind::AexprOpAny | Kind::AexprOpAll => {
                 let (left, array) = (self.expr(left)?, self.expr(right)?);
+                check_schema(&expr.name, [&left, &array])?;
                 self.quantified(name, left, array, expr.kind() == Kind::AexprOpAny)
             }
             kind => self.between(kind, left, list(right)?),
@@ -82,7 +111,8 @@ impl Binder<'_> {
 
     fn not_distinct(&mut self, left: &AstNode, right: &AstNode) -> Result<Scalar> {
         let mut tests = vec![];
-        for mut pair in paired(self.operand(left)?, self.operand(right)?)? {
+        let are_rows = self.are_rows(left, from_ref(right))?;
+        for mut pair in paired(self.operand(left, are_rows)?, self.operand(right, are_rows)?)? {
             if let Some(null) = pair.iter().position(|side| *side == Scalar::null(PgType::Unknown))
             {
                 tests.push(pair.remove(1 - null).null_test());
@@ -107,8 +137,9 @@ impl Binder<'_> {
 
     fn between(&mut self, kind: Kind, subject: &AstNode, bounds: &[AstNode]) -> Result<Scalar> {
         let [low, high] = bounds else { return Err(incomplete()) };
-        let (subject, low, high) =
-            (self.repeated(subject, "BETWEEN")?, self.operand(low)?, self.operand(high)?);
+        let are_rows = self.are_rows(subject, bounds)?;
+        let subject = self.repeated(subject, are_rows, "BETWEEN")?;
+        let (low, high) = (self.operand(low, are_rows)?, self.operand(high, are_rows)?);
         let mut within = |low: &Operand, high: &Operand| -> Result<Scalar> {
             let above = self.apply(">=", subject.clone(), low.clone())?;
             Ok(Scalar::and(vec![above, self.apply("<=", subject.clone(), high.clone())?]))
@@ -125,16 +156,26 @@ impl Binder<'_> {
     }
 
     fn in_list(&mut self, name: &str, subject: &AstNode, items: &[AstNode]) -> Result<Scalar> {
-        let subject = self.repeated(subject, "IN")?;
-        let mut items = items.iter().map(|item| self.operand(item)).collect::<Result<Vec<_>>>()?;
+        let are_rows = self.are_rows(subject, items)?;
+        let subject = self.repeated(subject, are_rows, "IN")?;
+        let mut items =
+            items.iter().map(|item| self.operand(item, are_rows)).collect::<Result<Vec<_>>>()?;
         // Two or more items that read no column are first given one type, if they have one.
         let constants: Vec<&mut Scalar> =
             items.iter_mut().flatten().filter(|item| item.columns().is_empty()).collect();
         let types =
             subject.iter().map(|value| &value.ty).chain(constants.iter().map(|item| &item.ty));
-        if let (Ok(common), 1, 2..) =
-            (coerce::common_type(types, "IN"), subject.len(), constants.len())
+        if let (Ok(common), 1, 2.., false) =
+            (coerce::common_type(types, "IN"), subject.len(), constants.len(), are_rows)
         {
+            // They become one array, which has one collation.
+            let collated = |item: &Scalar| Collated::of(from_ref(item));
+            if constants.iter().any(|item| {
+                item.has(|op| matches!(op, Op::Collate { .. }))
+                    && constants.iter().any(|other| collated(other) != collated(item))
+            }) {
+                return Err(Error::unsupported("a list for IN whose items differ in collation"));
+            }
             for item in constants {
                 *item = self.cast(item.clone(), &common)?;
             }
@@ -199,6 +240,18 @@ impl Binder<'_> {
             vec![subject, array, name, Scalar::bool(any)],
             PgType::Bool,
         ))
+    }
+}
+
+/// Operators are chosen without regard to a schema, so the extension's would win.
+pub(super) fn check_schema<'a>(
+    name: &[AstNode],
+    operands: impl IntoIterator<Item = &'a Scalar>,
+) -> Result<()> {
+    let is_citext = |ty: &PgType| *ty.kind() == types::named::Kind::CaseInsensitive;
+    match name.len() > 1 && operands.into_iter().any(|operand| operand.ty.has_part(&is_citext)) {
+        true => Err(Error::unsupported("OPERATOR(pg_catalog. ...) of citext")),
+        false => Ok(()),
     }
 }
 

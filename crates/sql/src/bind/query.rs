@@ -4,7 +4,9 @@ use super::scope::{Field, Scope, Source};
 use super::*;
 use crate::functions::{Kernel, kernel};
 use crate::plan::subquery::has_subquery;
-use crate::plan::{Comparison, Direction, Named, Node, Over, Rel, SortKey, WindowFunction};
+use crate::plan::{
+    Comparison, Direction, JoinKind, Named, Node, Over, Rel, SortKey, WindowFunction,
+};
 
 /// A query's plan and its result columns, which are expressions over the plan.
 #[derive(Clone, Debug)]
@@ -97,6 +99,12 @@ impl Binder<'_> {
         self.scope().sources.push(Source { fields: fields.clone(), ..Source::default() });
         let mut order = vec![];
         for (key, direction) in self.order_by(&select.sort_clause, &fields)? {
+            if select.larg.is_some()
+                && !fields.iter().any(|field| field.value == key)
+                && !key.columns().is_empty()
+            {
+                return Err(Error::unsupported("an expression in the ORDER BY of a set operation"));
+            }
             let key = crate::functions::compare::order_key(only_plain(key, "this ORDER BY")?)?;
             order.push(SortKey { key, direction });
         }
@@ -158,8 +166,15 @@ impl Binder<'_> {
         ];
         let is_computed = |count: &Scalar| has_subquery(count) || !count.columns().is_empty();
         if counts.iter().any(is_computed) && select.limit_option() != pb::LimitOption::WithTies {
-            bound.rel = bound.rel.subqueries(&mut counts)?;
-            let [skip, fetch] = counts;
+            // The counts are checked even if there is no row to count.
+            let (once, mut checked) = (Rel::unit().subqueries(&mut counts)?, vec![]);
+            let [skip, fetch] = counts.map(|count| Named::intern(&mut checked, &count));
+            let presence = Named::fresh(Scalar::bool(true));
+            let is_row = presence.reference();
+            bound.rel = once
+                .project(checked)
+                .join(JoinKind::Left, bound.rel.extend(vec![presence]), vec![])
+                .filter(vec![is_row]);
             let number = Over::row_number(vec![], bound.order.clone());
             let within = kernel!(|call| (number: Int8, skip: Int8, fetch: Int8) {
                 number > skip && number - skip <= fetch

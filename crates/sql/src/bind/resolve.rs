@@ -133,6 +133,13 @@ impl Binder<'_> {
         for (argument, declared) in given.into_iter().zip(parameters(function)) {
             arguments.push(match declared {
                 _ if name == "pg_typeof" => argument,
+                // That gives a parameter no type, and the statement fails unless something else does.
+                Declared::Any
+                    if argument.ty == PgType::Unknown
+                        && matches!(argument.op, Op::Parameter(_)) =>
+                {
+                    argument.relabel(PgType::Text)
+                }
                 Declared::Any | Declared::NonArray | Declared::Record => self.settle(argument)?,
                 _ if knows_only_ascii => {
                     letters::only_ascii(self.cast(argument, &actual(declared)?)?)
@@ -235,7 +242,8 @@ fn is_surely_undefined(name: &str, types: &[&PgType]) -> bool {
 fn is_ambiguous_among_others(name: &str, types: &[&PgType]) -> bool {
     matches!(
         (name, types),
-        ("trunc", [PgType::Unknown]) | ("@>" | "<@" | "?|", [PgType::Unknown, PgType::Unknown])
+        ("trunc" | "array_agg", [PgType::Unknown])
+            | ("@>" | "<@" | "?|", [PgType::Unknown, PgType::Unknown])
     )
 }
 

@@ -133,7 +133,10 @@ impl Binder<'_> {
             ([], _) => return None,
             _ => self.source(path).ok()?,
         };
-        Some(source.where_present(source.table_oid.clone()?))
+        // As a constant it would not tell which query an aggregate of it belongs to.
+        let is_own = self.scopes.last()?.sources.iter().any(|own| std::ptr::eq(own, source));
+        let oid = source.table_oid.clone().filter(|oid| is_own || oid.value().is_none())?;
+        Some(source.where_present(oid))
     }
 
     pub(super) fn whole_row(&mut self, path: &[&str]) -> Result<Scalar> {

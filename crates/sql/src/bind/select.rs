@@ -100,8 +100,12 @@ impl Binder<'_> {
         let makes_sets_last = !is_distinct
             && (!sorted.is_empty() || distinct_on.is_empty() && !inherited.is_empty())
             && !outputs.iter().any(|output| is_set(output) && is_key(output));
+        // A volatile function is called for each row that they make.
+        let is_last =
+            |output: &Named| is_set(output) || output.value.is_volatile() && !is_key(output);
+        let makes_sets_last = makes_sets_last && outputs.iter().any(is_set);
         let mut sets: Vec<Named> =
-            outputs.extract_if(.., |it| makes_sets_last && is_set(it)).collect();
+            outputs.extract_if(.., |it| makes_sets_last && is_last(it)).collect();
         (rel, _) = unnest(rel, &mut outputs, false);
         rel = if sets.is_empty() { rel.project(outputs) } else { rel.extend(outputs) };
 

@@ -73,7 +73,9 @@ impl Binder<'_> {
         }
         if let Some(subject) = link.testexpr.as_deref() {
             let name = if link.oper_name.is_empty() { "=" } else { builtin_name(&link.oper_name)? };
-            let subject = self.operand(subject)?;
+            let subject = self.operand(subject, true)?;
+            let values = inner.fields.iter().map(|field| &field.value);
+            operator::check_schema(&link.oper_name, values.chain(&subject))?;
             return self.quantified_subquery(
                 name,
                 subject,

@@ -17,6 +17,7 @@ impl<'a> Binder<'a> {
             let oid = self.expr(argument)?;
             return self.relation_name(oid);
         }
+        self.check_type_name(name)?;
         let builtin = builtin(schema, own);
         let user_type = self.user_type(schema, own).filter(|_| builtin.is_none());
         let domain = user_type.and_then(|it| Some((it, it.domain.as_ref()?)));
@@ -45,10 +46,47 @@ impl<'a> Binder<'a> {
             }
             _ => self.expr(argument)?,
         };
+        // A parameter would take the domain's type, and be rejected where a cast cuts it short.
+        if domain.is_some()
+            && value.ty == PgType::Unknown
+            && matches!(value.op, Op::Parameter(_))
+            && ty != ty.plain()
+        {
+            return Err(Error::unsupported(
+                "a parameter of a domain that has a length or precision",
+            ));
+        }
         let value = self.cast(value, &ty)?;
         match domain {
             Some((user_type, domain)) => self.constrain(value, user_type, domain),
             None => Ok(value),
+        }
+    }
+
+    /// Refuses a name that is both PostgreSQL's and a user's, unless it leads to the one that we take.
+    pub(super) fn check_type_name(&self, name: &pb::TypeName) -> Result<()> {
+        let (schema, own) = split(name);
+        let is_users = |schema: &str| {
+            self.definitions.user_type(schema, own).is_some()
+                || self.catalog.row_type(schema, own).is_some()
+        };
+        let mut schemas = self.schemas(schema).into_iter();
+        let is_hidden = match schemas
+            .find(|schema| system_names::is_type(schema, own) || is_users(schema))
+        {
+            _ if self.is_in_view => false,
+            Some(first) if is_users(first) => {
+                builtin(schema, own).is_some() || self.definitions.user_type(first, own).is_none()
+            }
+            Some(_) => builtin(schema, own).is_none(),
+            None => false,
+        };
+        match &names(&name.names)[..] {
+            path @ [database, _, _, ..] if path.len() > 3 || *database != self.session.database => {
+                Err(Error::unsupported("a reference to another database"))
+            }
+            path if is_hidden => Err(Error::unsupported(format!("type \"{}\"", path.join(".")))),
+            _ => Ok(()),
         }
     }
 
@@ -129,6 +167,9 @@ fn finish(name: &pb::TypeName, found: Option<PgType>) -> Result<PgType> {
     let numbers = name.typmods.iter().map(|node| match ast(node)? {
         Ast::AConst(pb::AConst { val: Some(pb::a_const::Val::Ival(number)), .. }) => {
             Ok(number.ival)
+        }
+        Ast::AConst(pb::AConst { val: Some(pb::a_const::Val::Sval(text)), .. }) => {
+            text.sval.trim().parse().map_err(|_| invalid())
         }
         _ => Err(invalid()),
     });

@@ -49,6 +49,14 @@ impl<'a> Binder<'a> {
         rivals
     }
 
+    /// For a function that is known by its name alone.
+    pub fn check_no_rival(&self, name: &str) -> Result<()> {
+        match self.rivals(name, Syntax::Function).is_empty() {
+            true => Ok(()),
+            false => Err(Error::unsupported(format!("function {name}, which may be a user's,"))),
+        }
+    }
+
     /// Refuses a conversion that a user has defined.
     pub(super) fn check_cast(&self, from: &PgType, to: &PgType) -> Result<()> {
         if let (Some(from), Some(to)) = (from.element(), to.element()) {

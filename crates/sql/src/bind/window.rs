@@ -94,6 +94,16 @@ impl Binder<'_> {
                 )));
             }
         };
+        // What is left of a call that needs no window still has its collation, and its place.
+        let result = match result.has(|op| matches!(op, Op::Window(_))) {
+            true => result,
+            false => {
+                let always = over.apply(RowNumber, vec![], PgType::Int8).null_test().negated();
+                let is_text = result.is_collatable();
+                let result = always.only(result);
+                if is_text { result.collated_as(&arguments) } else { result }
+            }
+        };
         let ty = result.ty.plain();
         cast::convert(result, &ty)
     }

@@ -81,7 +81,11 @@ fn derive_one(operand: &Scalar) -> (Collated, bool) {
         _ => derive(&operand.args),
     };
     match (found, operand.ty.element().unwrap_or(&operand.ty)) {
-        ((Collated::Default, false), PgType::Name) => (Collation::unversioned("C").into(), false),
+        ((Collated::Default, false), PgType::Name)
+            if !operand.args.iter().any(Scalar::is_collatable) =>
+        {
+            (Collation::unversioned("C").into(), false)
+        }
         ((Collated::Default, _), PgType::Record(_)) => (Collated::Default, false),
         // One field's collation may hide another's.
         ((found, is_explicit), PgType::Record(_)) => {

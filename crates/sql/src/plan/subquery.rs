@@ -235,6 +235,7 @@ fn correlate(
     kind: &JoinKind,
 ) -> Result<(Rel, Vec<Scalar>)> {
     if tests_existence(kind)
+        && (parameters.is_empty() || !draws_anew(&inner))
         && let Some((rel, mut on)) = lift_conditions(inner.clone(), parameters)
     {
         let values = parameters.iter().map(|p| p.id).zip(arguments).collect();
@@ -250,6 +251,13 @@ fn correlate(
         return Ok((inner, vec![]));
     }
     through_domain(outer, inner, parameters, arguments, kind)
+}
+
+/// Whether it calls a volatile function each time that it is run.
+fn draws_anew(rel: &Rel) -> bool {
+    !matches!(rel.node, Node::Shared(_))
+        && (rel.node.scalars().into_iter().any(Scalar::is_volatile)
+            || rel.inputs.iter().any(draws_anew))
 }
 
 fn tests_existence(kind: &JoinKind) -> bool {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::TryStreamExt;
 use testkit::Cluster;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::{answer, refusal};
 
@@ -75,4 +75,38 @@ async fn a_stored_setting_that_cannot_be_honoured_holds_again_after_a_reset() {
         }
         cluster.psql("ALTER DATABASE postgres RESET ALL").await;
     }
+}
+
+/// The rows with their columns' names, or the SQLSTATE.
+async fn outcome(client: Client, sql: &str) -> Result<Vec<String>, String> {
+    let messages = testkit::patiently(sql, client.simple_query(sql)).await;
+    let line = |message: SimpleQueryMessage| match message {
+        SimpleQueryMessage::Row(row) => {
+            let fields =
+                row.columns().iter().enumerate().map(|(at, it)| (it.name(), row.try_get(at).ok()));
+            Some(format!("{:?}", fields.collect::<Vec<_>>()))
+        }
+        _ => None,
+    };
+    let messages = messages.map_err(|error| error.code().expect(sql).code().to_owned())?;
+    Ok(messages.into_iter().filter_map(line).collect())
+}
+
+#[tokio::test]
+async fn corners_of_sql_get_postgresqls_answer_or_are_refused() {
+    let cluster = Cluster::start().await;
+    cluster.psql(include_str!("corners_schema.sql")).await;
+    let (mut may_refuse, mut differences) = (true, vec![]);
+    for sql in include_str!("corners.sql").lines().skip(1) {
+        if sql.starts_with("--") {
+            may_refuse = false;
+            continue;
+        }
+        let expected = outcome(cluster.connect().await, sql).await;
+        let actual = outcome(cluster.connect_olap().await, sql).await;
+        if actual != expected && !(may_refuse && actual == Err("0A000".to_owned())) {
+            differences.push(format!("{sql}\n    {expected:?}\n    but we give {actual:?}"));
+        }
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
 }

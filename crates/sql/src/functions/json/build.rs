@@ -59,9 +59,11 @@ fn quote(text: String) -> String {
 
 fn write(call: &Call, value: &Value, ty: &PgType) -> Result<String> {
     let text = || {
-        // Dates are ISO's in JSON, whatever the session's style.
+        // Dates are ISO's in JSON whatever the session's style, but not inside a range.
         let mut zone = call.session.zone.clone();
-        zone.style.dates = Default::default();
+        if matches!(ty, PgType::Date | PgType::Timestamp(_) | PgType::Timestamptz(_)) {
+            zone.style.dates = Default::default();
+        }
         to_string(value, ty, &zone)
     };
     Ok(match (value, ty) {

@@ -17,6 +17,8 @@ struct Parts<'a> {
     is_afternoon: Option<bool>,
     zone: Option<WrittenZone<'a>>,
     is_before_christ: Option<bool>,
+    /// A `T` is between its date and its clock.
+    is_joined: bool,
 }
 
 struct WrittenDate<'a> {
@@ -52,6 +54,9 @@ pub fn parse(text: &str, ty: &PgType, session_zone: &Zone) -> Result<Value> {
         |days| i128::from(days) * i128::from(MICROS_PER_DAY) + i128::from(micros.unwrap_or(0));
     let timestamp = |micros| checked_timestamp(micros).map_err(|_| out_of_range("timestamp"));
     Ok(match (ty, days, micros) {
+        (PgType::Time(_) | PgType::TimeTz(_), ..) if parts.is_joined => {
+            return Err(unknown_spelling(text, ty));
+        }
         (PgType::Date, Some(days), _) => {
             Value::Int4(checked_date(days).map_err(|_| out_of_range("date"))?)
         }
@@ -105,7 +110,9 @@ impl<'a> Parts<'a> {
         let mut parts =
             Parts { date: scanner.attempt(|it| WrittenDate::read(it, order)), ..Parts::default() };
         let is_apart = !scanner.take_while(is_space).is_empty();
-        if parts.date.is_none() || is_apart || scanner.eat('T') || scanner.eat('t') {
+        parts.is_joined =
+            parts.date.is_some() && !is_apart && (scanner.eat('T') || scanner.eat('t'));
+        if parts.date.is_none() || is_apart || parts.is_joined {
             parts.clock = scanner.attempt(|scanner| Clock::read(scanner, false));
             (parts.clock.is_some() || is_apart).then_some(())?;
         } else if !scanner.0.is_empty() {
@@ -119,7 +126,15 @@ impl<'a> Parts<'a> {
                     parts.zone.replace(WrittenZone::read_offset(&mut scanner)?).is_some()
                 }
                 Some(first) if first.is_ascii_alphabetic() => {
-                    parts.add_word(scanner.take_while(|it| !is_space(it)))?
+                    // An offset may follow these directly. After other letters it is part of a zone's name.
+                    let is_mark =
+                        |it: &str| ["am", "pm", "ad", "bc"].contains(&&*it.to_ascii_lowercase());
+                    let mark = scanner.attempt(|it| {
+                        Some(it.letters())
+                            .filter(|word| is_mark(word) && it.0.starts_with(['+', '-']))
+                    });
+                    parts
+                        .add_word(mark.unwrap_or_else(|| scanner.take_while(|it| !is_space(it))))?
                 }
                 Some(_) => return None,
             };

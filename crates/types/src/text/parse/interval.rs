@@ -79,8 +79,9 @@ fn parse_fields(text: &str, modifier: Option<i32>) -> Result<Interval> {
         Some(rest) => read_iso(Scanner(rest)).map(|items| (items, false)),
         None => read(Scanner(text), modifier),
     };
-    let (items, is_ago) =
-        read.filter(|it| !it.0.is_empty()).ok_or_else(|| unknown_spelling(text, ty))?;
+    let (items, is_ago) = read
+        .filter(|it| !it.0.is_empty() || text == "PT")
+        .ok_or_else(|| unknown_spelling(text, ty))?;
     let overflow = || {
         let message = format!("interval field value out of range: \"{text}\"");
         SqlState::INTERVAL_FIELD_OVERFLOW.error(message)
