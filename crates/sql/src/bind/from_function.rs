@@ -11,7 +11,7 @@ use crate::functions::aggregate::{field_of, is_row};
 use crate::functions::named_cast::to_record;
 use crate::functions::{Call, TABLE, cast, json};
 use crate::lower::Series;
-use crate::plan::{Column, Named, Node, Rel, Scan};
+use crate::plan::{Column, Named, Node, Rel, Scan, SortKey};
 
 impl Binder<'_> {
     pub(super) fn table_function(&mut self, item: &pb::RangeFunction) -> Result<Item> {
@@ -84,9 +84,14 @@ impl Binder<'_> {
             arrays.push(Named::fresh(only_plain(array, "FROM")?));
             elements.push(Named { value: arrays[arrays.len() - 1].reference(), ..element });
         }
-        if item.ordinality {
-            let number = elements.push_mut(ordinality(&arrays));
-            fields.push(Field { name: "ordinality".to_owned(), value: number.column.scalar() });
+        // In a subquery it is run for all outer rows at once, and joins then mix their elements.
+        let is_correlated = self.scope().sources.is_empty()
+            && arrays.iter().any(|array| !array.value.columns().is_empty());
+        let mut order = vec![];
+        if item.ordinality || is_correlated {
+            let value = elements.push_mut(ordinality(&arrays)).column.scalar();
+            order.extend(is_correlated.then(|| SortKey::ascending(value.clone())));
+            fields.extend(item.ordinality.then(|| Field { name: "ordinality".to_owned(), value }));
         }
         let rel = match self.series(&arrays, &elements)? {
             Some(series) => series,
@@ -96,7 +101,7 @@ impl Binder<'_> {
                 Node::Unnest(elements).over([input.project(arrays)])
             }
         };
-        let bound = Bound { rel, fields, order: vec![] };
+        let bound = Bound { rel, fields, order };
         Item::new(bound.projected(), source, item.alias.as_ref())
     }
 

@@ -97,8 +97,12 @@ impl Binder<'_> {
                 .chain(&distinct_on)
                 .any(|key| key.reads_any(std::slice::from_ref(&output.column)))
         };
+        // The sets of a correlated subquery keep their order only by keys.
+        let own = rel.columns();
+        let has_order = !inherited.is_empty()
+            || outputs.iter().any(|it| is_set(it) && !it.value.reads_only(&own));
         let makes_sets_last = !is_distinct
-            && (!sorted.is_empty() || distinct_on.is_empty() && !inherited.is_empty())
+            && (!sorted.is_empty() || distinct_on.is_empty() && has_order)
             && !outputs.iter().any(|output| is_set(output) && is_key(output));
         // A volatile function is called for each row that they make.
         let is_last =

@@ -42,3 +42,10 @@ select case when c > 9 then (select ts from o) end from o
 select case when c > 1 then (select ts from o) end from o
 select sum(case when ts <> 0 then (select min(b.c / o.ts) from o b) end) from o
 select case when c = 1 then 5 between symmetric ts and (select sum(b.c / o.c) from o b) end from o
+
+-- A correlated subquery reads an array in its order, however many rows ask.
+create table lists as select i, array(select (i * 31 + j * 17) % 1009 from generate_series(1, 40) j) l from generate_series(1, 900) i
+select i, (select u from unnest(l) u limit 1), (select u from unnest(l) u where u > 500 limit 1 offset 2) from lists
+select i, (select unnest(l) limit 1 offset 3) from lists
+select i, array(select u from unnest(l) u where u % 2 = 0), array(select unnest(l)), (select string_agg(u::text, ',') from unnest(l) u) from lists
+select i, u, n from lists, lateral (select u, row_number() over () n from unnest(l) u limit 2) s
