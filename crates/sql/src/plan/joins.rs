@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use super::{Column, Comparison, Id, JoinKind, Node, Op, Rel, Scalar, filters};
 
 const UNKNOWN_ROWS: f64 = 1000.0;
+const ENDLESS_ROWS: f64 = 1e18;
 
 struct Part {
     rel: Rel,
@@ -143,6 +144,7 @@ impl Scalar {
 pub fn estimate_rows(rel: &Rel) -> f64 {
     let inputs: Vec<f64> = rel.inputs.iter().map(estimate_rows).collect();
     let selectivity = |condition: &Scalar| if is_equality(condition) { 0.05 } else { 0.35 };
+    let drops_rows = |node: &Node| !matches!(node, Node::Project(_) | Node::WorkTable { .. });
     let rows = match &rel.node {
         Node::Scan(scan) => {
             let rows = scan.source.statistics().and_then(|s| s.num_rows.get_value().copied());
@@ -159,6 +161,8 @@ pub fn estimate_rows(rel: &Rel) -> f64 {
         Node::Aggregate { .. } => inputs[0] / 10.0,
         Node::Limit { fetch: Some(fetch), .. } => inputs[0].min(*fetch as f64),
         Node::Unnest(_) => inputs[0] * 100.0,
+        // It must be the side of a join that is read bit by bit, so that a limit can end it.
+        Node::Recursive { distinct: false, .. } if !rel.inputs[1].any(&drops_rows) => ENDLESS_ROWS,
         Node::Union(_) => inputs.iter().sum(),
         _ => inputs.first().copied().unwrap_or(UNKNOWN_ROWS),
     };

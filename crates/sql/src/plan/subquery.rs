@@ -34,7 +34,12 @@ impl PartialEq for Subquery {
 }
 
 impl Subquery {
-    pub fn exists(rel: Rel) -> Scalar {
+    pub fn exists(mut rel: Rel) -> Scalar {
+        // A recursion may have no end but this one.
+        if rel.any(&|node| matches!(node, Node::Recursive { .. })) && rel.outer_columns().is_empty()
+        {
+            rel = Node::Limit { skip: 0, fetch: Some(1) }.over([rel]);
+        }
         Subquery::enclose(rel, Scalar::bool(true), true)
     }
 

@@ -40,6 +40,11 @@ with recursive r (k, a, b) as (values (0, 1, null::int), (0, null, 1), (0, 2, 2)
 
 -- A limit ends what would not end or would fail, and takes no room for rows that do not come.
 with recursive r (n) as (select 1 union all select n + 1 from r) select n from r where n > 4 limit 2
+with recursive r (n) as (select 1 union all select n + 1 from r) select exists (select from r where n = 5)
+with recursive r (n) as (select 1 union all select n + 1 from r) select n from r where n not in (select id from t) limit 1
+with recursive r (n) as (select 1 union all select n + 1 from r) select n from r where not exists (select from t where id = n) limit 1
+with recursive r (n) as (select 1 union all select n + 1 from r) select n from r left join t on id = n where id is null limit 1
+with recursive r (n) as (select 1 union all select n + 1 from r) select n from r join t on id = n where h = 0 limit 2
 select 10 / (5 - n) from generate_series(1, 10) n limit 2
 SELECT DISTINCT channel || id FROM web ORDER BY 1 LIMIT 2147483647
 
