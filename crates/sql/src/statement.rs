@@ -169,6 +169,8 @@ fn select(values: Vec<AstNode>, from_clause: Vec<AstNode>) -> Query {
     Query::new(pb::SelectStmt {
         target_list: values.into_iter().map(target).collect(),
         from_clause,
+        op: pb::SetOperation::SetopNone.into(),
+        limit_option: pb::LimitOption::Default.into(),
         ..Default::default()
     })
 }

@@ -52,12 +52,16 @@ SELECT 'a/b'::path;
 SELECT '1'::elsewhere.pg_catalog.int4;
 SELECT '2020-01-01T23:00:08Z'::time;
 SELECT ARRAY[[[[[[[1]]]]]]];
+SELECT a.k, ROW(a.*) = b FROM a JOIN b USING (k) ORDER BY 1;
+SELECT '2020-01-01 03:00 Mon+02'::timestamptz;
+SELECT '2020-01-01 03:00 jan+02'::timestamptz;
+SELECT '2020-01-01 03:00 pm3'::timestamptz;
 -- From here on a refusal will not do.
 SELECT a.k FROM a, b WHERE ROW(a.*) = ROW(b.*) ORDER BY 1;
 SELECT a.k FROM a, b WHERE ROW(a.*) <> ROW(b.k, b.x, b.s) ORDER BY 1;
 SELECT k, ROW(a.*) < ROW(2, 1, 'b'), ROW(x) = ROW(x), ROW(x) >= ROW(1), ROW(x) BETWEEN ROW(1) AND ROW(2) FROM a ORDER BY 1;
 SELECT k, ROW(a.*) IN (SELECT * FROM b), ROW(x) NOT IN (SELECT x FROM b WHERE k < 3), ROW(x) IN (ROW(1), ROW(NULL::int)) FROM a ORDER BY 1;
-SELECT a.k, a = b, ROW(a.*) = b, ROW(a.*) IS DISTINCT FROM ROW(b.*) FROM a JOIN b USING (k) ORDER BY 1;
+SELECT a.k, a = b, ROW(a.*) IS DISTINCT FROM ROW(b.*) FROM a JOIN b USING (k) ORDER BY 1;
 SELECT * FROM records ORDER BY k;
 SELECT count(DISTINCT u) FROM (SELECT gen_random_uuid() u, unnest(ARRAY[1, 2]) FROM a ORDER BY k) t;
 SELECT count(DISTINCT u) FROM (SELECT gen_random_uuid() u, unnest(ARRAY[1, 2]) FROM a ORDER BY 1) t;
@@ -65,6 +69,7 @@ SELECT count(DISTINCT u) FROM (SELECT random() u, unnest(ARRAY[1, 2]) FROM (SELE
 SELECT '2020-01-01 03:00 PM+02'::timestamptz, '2020-01-01 03:00 BC-02'::timestamptz, interval 'PT', 1::numeric('5');
 PREPARE p (int, text, numeric, date) AS SELECT $1, $2, $3, $4; EXECUTE p (2.0, true, 1.50, '2020-01-02');
 PREPARE p AS SELECT date '01/02/2020'; SET DateStyle = 'ISO, DMY'; EXECUTE p;
+SELECT '03:00 PM-02'::timetz, '2020-01-01 03:00 UTC+02'::timestamptz;
 SELECT set_config('a.b', '1', false), set_config('a.c', 2::text, false);
 SET app.tenant = '7'; SELECT current_setting('app.tenant', true) FROM pg_catalog.pg_am LIMIT 1;
 SET statement_timeout = '7h'; SELECT setting FROM pg_settings WHERE name = 'statement_timeout';

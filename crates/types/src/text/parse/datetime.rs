@@ -126,12 +126,12 @@ impl<'a> Parts<'a> {
                     parts.zone.replace(WrittenZone::read_offset(&mut scanner)?).is_some()
                 }
                 Some(first) if first.is_ascii_alphabetic() => {
-                    // An offset may follow these directly. After other letters it is part of a zone's name.
+                    // A plus may follow these directly. Any other sign is part of a zone's name.
                     let is_mark =
                         |it: &str| ["am", "pm", "ad", "bc"].contains(&&*it.to_ascii_lowercase());
                     let mark = scanner.attempt(|it| {
                         Some(it.letters())
-                            .filter(|word| is_mark(word) && it.0.starts_with(['+', '-']))
+                            .filter(|word| is_mark(word) && it.0.starts_with('+'))
                     });
                     parts
                         .add_word(mark.unwrap_or_else(|| scanner.take_while(|it| !is_space(it))))?
@@ -149,6 +149,7 @@ impl<'a> Parts<'a> {
                 self.clock.map(|_| self.is_afternoon.replace(half == "pm"))?.is_some()
             }
             era @ ("ad" | "bc") => self.is_before_christ.replace(era == "bc").is_some(),
+            other if begins_with_keyword(other) => return None,
             _ => self.zone.replace(WrittenZone::Named(word)).is_some(),
         })
     }
@@ -174,6 +175,20 @@ impl<'a> Parts<'a> {
         let date = CivilDate { year, month: date.month, day: date.day };
         date.is_valid().then(|| date.days())
     }
+}
+
+/// Before a plus or a digit, PostgreSQL takes its own words for what they mean, and others for a zone.
+fn begins_with_keyword(word: &str) -> bool {
+    const KEYWORDS: &str = "ad allballs am at bc d dow doy dst epoch h infinity isodow isoyear j jd
+        julian m mm now on pm s t today tomorrow y yesterday sun mon tue tues wed weds thu thur
+        thurs fri sat sunday monday tuesday wednesday thursday friday saturday sept";
+    let mut scanner = Scanner(word);
+    let letters = scanner.letters();
+    let is_month =
+        |month: &&str| [*month, &month[..3]].iter().any(|it| it.eq_ignore_ascii_case(letters));
+    scanner.0.starts_with(|it: char| it == '+' || it.is_ascii_digit())
+        && (KEYWORDS.split_ascii_whitespace().any(|it| it == letters)
+            || MONTH_NAMES.iter().any(is_month))
 }
 
 impl<'a> WrittenDate<'a> {
