@@ -130,8 +130,7 @@ impl<'a> Parts<'a> {
                     let is_mark =
                         |it: &str| ["am", "pm", "ad", "bc"].contains(&&*it.to_ascii_lowercase());
                     let mark = scanner.attempt(|it| {
-                        Some(it.letters())
-                            .filter(|word| is_mark(word) && it.0.starts_with('+'))
+                        Some(it.letters()).filter(|word| is_mark(word) && it.0.starts_with('+'))
                     });
                     parts
                         .add_word(mark.unwrap_or_else(|| scanner.take_while(|it| !is_space(it))))?
