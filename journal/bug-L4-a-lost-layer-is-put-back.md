@@ -21,3 +21,13 @@ or fewer for a large bucket. The safekeepers trim a few requests later. While th
 after 3/16 of `--pageserver-disk` in new layers, where it had all of it. No format or protocol changed.
 
 **Left.** An object that is lost after the last replica has checked and evicted it is only named. Change layers are not made again from the archived log.
+
+**Checked independently.** A script removed, cut short or flipped a bit in objects of random kinds (changes, images, snapshots, skeletons, Parquet, deletion vectors, log):
+while idle, under writes, across a restart of both replicas, before an adoption and before a takeover. Once `verify` passed it emptied the pageservers, and compared rows and indexes.
+In some 30 rounds, half of them with two shards, 24 MB of disk and a retention of 8 s, no row was lost. That, and reading, found two holes:
+
+- `verify` only listed the bucket, so it passed with an object that was damaged or cut short, and the runbook then lets the last copy go. It now reads every layer and the newest
+  images' data files, and `checkpoint --compact` does the same and mends what it finds. **Each therefore costs one read of all that the manifests name.**
+  Test: `verify_fails_for_damage_that_no_read_meets_until_compacting_has_mended_it`.
+- After each takeover the last 1 GiB of archived log was read again, run by run, and nothing was trimmed meanwhile: minutes to hours on a slow store. The check now begins where the
+  safekeepers were last told to trim, and reads eight runs at a time. Test: `trimming_does_not_wait_for_old_log_to_be_read_again_after_a_takeover`.

@@ -13,3 +13,7 @@ in 30 s, the follower takes over with a manifest in which new layers, cut from i
 
 **Cost**, not measured. A follower reads every new layer once, also those that it has no room to keep. An uploader's takeover waits for the layers that were
 published since the follower last adopted: usually none, or one request's time. Commits and a primary's failover do not wait for it.
+
+**Checked independently**, with the script of [L4](bug-L4-a-lost-layer-is-put-back.md). The follower was frozen while the uploader published, the new objects were removed, cut short
+or damaged, and the uploader's disk was emptied or left. Every round ended with all rows. Not tried: a follower that must rebuild because its log has been trimmed.
+By reading, that one still lets its own layers go unchecked.

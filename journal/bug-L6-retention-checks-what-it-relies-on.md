@@ -16,3 +16,7 @@ expire, and the second empties the replicas before the loss. What they require i
 
 **Cost**, not measured. Each layer that outlives the retention is read once more. A round waits for that up to 20 s, and the next carries on.
 A loss that cannot be mended stops expiry until nothing needs that layer, and the status names it.
+
+**Checked independently**, with the script of [L4](bug-L4-a-lost-layer-is-put-back.md) under a retention of 8 s, which lost nothing. Reading found that a round gave up its checks after 20 s,
+so that a layer that takes longer to read would have stopped all deletion. A round now stops beginning checks after 20 s or 2 GiB, and ends those that it has begun.
+Test: `a_round_ends_the_checks_that_it_has_begun_however_slow_they_are`, a unit test. It was not run against a store that slow.

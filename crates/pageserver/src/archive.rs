@@ -30,7 +30,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 
 /// A run is held in memory while it is sent or read, so these bound the memory.
 const UPLOADS_MAX: usize = 4;
-const DOWNLOADS_MAX: usize = 8;
+pub(crate) const DOWNLOADS_MAX: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {

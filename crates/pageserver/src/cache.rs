@@ -163,7 +163,7 @@ fn weight(shard: &Shard, layer: &Layer) -> u32 {
     object_bytes(layer).clamp(FETCH_BYTES_MIN.into(), warming_bytes(shard).into()) as u32
 }
 
-fn object_bytes(layer: &Layer) -> u64 {
+pub fn object_bytes(layer: &Layer) -> u64 {
     let extents = layer.table_part().into_iter().flat_map(|part| &part.extents);
     layer.bytes.max(extents.map(|it| it.bytes).sum())
 }

@@ -51,7 +51,7 @@ use pageclient::protocol::PROTOCOL;
 use health::{Concern, Health};
 use remote::Bucket;
 use replica::{Serving, Source};
-pub use {read::Reader, repair::missing_object, replica::Replica, workers::jobs};
+pub use {read::Reader, repair::lost_object, replica::Replica, workers::jobs};
 
 /// Between two rebuilds, should the first not have helped.
 const REBUILD_PAUSE: Duration = Duration::from_millis(500);

@@ -23,7 +23,7 @@ use crate::layer::{self, Layer, LayerId, LayerKind, Span};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Manifest, Published};
 use crate::shard::Shard;
-use crate::{archive, eviction, read, repair, retention};
+use crate::{archive, cache, eviction, read, repair, retention};
 
 /// Between the starts of two rounds, unless a checkpoint waits or the retention is short.
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
@@ -31,8 +31,9 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// A long backlog is published in steps, so that a failure does not cost all of the work.
 const ROUND_CHANGE_BYTES_MAX: u64 = 2 << 30;
 
-/// What expiry would rely on is read for so long in one round, and the rest in the next.
+/// Of what expiry would rely on, a round begins to read for so long and so much. The next carries on.
 const ROUND_CHECK_TIME_MAX: Duration = Duration::from_secs(20);
+const ROUND_CHECK_BYTES_MAX: u64 = 2 << 30;
 
 const LAYER_UPLOADS_MAX: usize = 64;
 
@@ -258,17 +259,34 @@ async fn are_in_bucket(
         return false;
     }
     layers.retain(|it| !confirmed.contains(&it.layer.id));
-    let check = |it: Published| async move {
-        repair::confirm(shard, &it).await.then_some(it.layer.id).ok_or(())
-    };
-    let checks = futures::stream::iter(layers).map(check).buffer_unordered(repair::CHECKS_MAX);
-    let checks = checks.try_for_each(|id| {
-        confirmed.insert(id);
-        std::future::ready(Ok(()))
+    let sized = layers.into_iter().map(|it| (cache::object_bytes(&it.layer), it));
+    let check =
+        |it: Published| async move { repair::confirm(shard, &it).await.then_some(it.layer.id) };
+    let (answers, is_all) = check_some(sized.collect(), check).await;
+    let is_whole = answers.iter().all(Option::is_some);
+    confirmed.extend(answers.into_iter().flatten());
+    if is_all || !is_whole {
+        confirmed.clear();
+    }
+    is_all && is_whole
+}
+
+/// One round's checks, and whether those were all. None is given up, or a layer that takes longer
+/// than a round would stop expiry for good.
+async fn check_some<T, F: Future>(
+    sized: Vec<(u64, T)>,
+    check: impl Fn(T) -> F,
+) -> (Vec<F::Output>, bool) {
+    let (count, began, mut begun_bytes) = (sized.len(), Instant::now(), 0);
+    let in_turn = sized.into_iter().map_while(move |(bytes, it)| {
+        let fits = began.elapsed() < ROUND_CHECK_TIME_MAX && begun_bytes < ROUND_CHECK_BYTES_MAX;
+        begun_bytes += bytes;
+        fits.then(|| check(it))
     });
-    let Ok(outcome) = timeout(ROUND_CHECK_TIME_MAX, checks).await else { return false };
-    confirmed.clear();
-    outcome.is_ok()
+    let answers: Vec<_> =
+        futures::stream::iter(in_turn).buffer_unordered(repair::CHECKS_MAX).collect().await;
+    let is_all = answers.len() == count;
+    (answers, is_all)
 }
 
 async fn upload_layers(shard: &Arc<Shard>, layers: Vec<Published>) -> Result<()> {
@@ -298,4 +316,19 @@ async fn upload_log(shard: &Arc<Shard>, previous: &Stored, range: Range<Lsn>) ->
 
 fn bytes_of(layers: &[Arc<Layer>]) -> u64 {
     layers.iter().map(|layer| layer.bytes).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_round_ends_the_checks_that_it_has_begun_however_slow_they_are() {
+        let slowly = |()| tokio::time::sleep(ROUND_CHECK_TIME_MAX + Duration::from_secs(1));
+        let check = |bytes, count| check_some(vec![(bytes, ()); count], slowly);
+        let (few, many, large) = tokio::join!(check(1, 3), check(1, 1000), check(4 << 30, 3));
+        assert_eq!(few, (vec![(); 3], true));
+        assert_eq!(many, (vec![(); repair::CHECKS_MAX], false));
+        assert_eq!(large, (vec![()], false));
+    }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use base::Lsn;
 use futures::future::join_all;
-use logclient::ArchiveReporter;
+use logclient::{ArchiveReporter, LogReader};
 use node::Role;
 
 use super::{POLL_INTERVAL, all_manifests, status_of};
@@ -21,16 +21,12 @@ use crate::shard::Shard;
 /// could have the log after each manifest trimmed before the replica had loaded that manifest.
 const HELD_BACK_BYTES_MAX: u64 = 4 << 30;
 
-/// So much of the last uploader's log is read again, as it may not have come to that.
-const REREAD_BYTES: u64 = 1 << 30;
-
 pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
     if shard.number != 0 {
         return std::future::pending().await;
     }
     let safekeepers = ArchiveReporter::new(&shard.config);
-    let mut confirmed =
-        Lsn(shard.layers().catalog.manifest.position.0.saturating_sub(REREAD_BYTES));
+    let mut confirmed = first_unchecked(shard).await;
     loop {
         let published =
             all_manifests(shard).await?.iter().map(|it| it.position).min().unwrap_or_default();
@@ -51,4 +47,16 @@ pub async fn run(shard: &Arc<Shard>) -> Result<Infallible> {
         safekeepers.report(consumed.fold(published, Lsn::min).max(floor));
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// The safekeepers know how far earlier uploaders came. If all have forgotten that, it is where their
+/// log begins, since nothing before it could be put back.
+async fn first_unchecked(shard: &Shard) -> Lsn {
+    let safekeepers = shard.config.cluster.with_role(Role::Safekeeper);
+    let statuses = join_all(safekeepers.map(|member| status_of(shard, member))).await;
+    if let Some(told) = statuses.into_iter().flatten().filter_map(|it| it.archived).max() {
+        return told;
+    }
+    let first = LogReader::new(&shard.config, Lsn::ZERO).next().await;
+    first.map_or_else(|trimmed| trimmed.start, |chunk| chunk.start)
 }

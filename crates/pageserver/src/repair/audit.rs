@@ -9,7 +9,7 @@ use futures::StreamExt;
 use object_store::path::Path;
 use tokio::time::{sleep, timeout};
 
-use super::{confirm, log, paths, remake, unconfirmed, upload};
+use super::{CHECKS_MAX, confirm, log, paths, remake, unconfirmed, upload};
 use crate::layer::LayerId;
 use crate::manifest::Published;
 use crate::shard::Shard;
@@ -39,9 +39,18 @@ pub async fn run(shard: &Arc<Shard>, is_uploader: impl Fn() -> bool) {
     );
 }
 
-/// Does at once what the listings would do by themselves.
-pub async fn look_for_missing(shard: &Arc<Shard>) {
-    tokio::join!(list_layers(shard), list_images(shard), list_log(shard));
+/// Does at once what the listings and the scrub would do by themselves.
+pub async fn look_for_losses(shard: &Arc<Shard>) {
+    let layers = shard.layers().catalog.manifest.layers.clone();
+    tokio::join!(mend_all(shard, layers.clone()), shard.bucket.put_back_lists(), list_log(shard));
+    // Pages do without some of a data file, and analysts do not. The lake remembers what is lost.
+    let read = |it: Published| async move {
+        if let Some(file) = it.layer.table_part().and_then(|part| part.data_file.as_ref()) {
+            let _room = cache::room_to_check(shard, &it.layer).await;
+            drop(shard.lake.fetch_uncached(&file.contents).await);
+        }
+    };
+    futures::stream::iter(layers).for_each_concurrent(CHECKS_MAX, read).await
 }
 
 async fn keep_listing<F: Future<Output = usize>>(

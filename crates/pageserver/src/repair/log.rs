@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use base::{Epoch, Lsn};
+use futures::StreamExt;
 use parking_lot::Mutex;
 
 use super::READ_ATTEMPTS;
@@ -14,15 +15,16 @@ use crate::shard::Shard;
 
 /// Returns once the bucket has the log in `range` whole, or the safekeepers have none to add to it.
 pub async fn confirm_log(shard: &Arc<Shard>, range: Range<Lsn>) -> Result<()> {
-    let (runs, mut gaps) = list(shard).await?;
+    let (mut runs, mut gaps) = list(shard).await?;
     gaps.retain(|gap| gap.end > range.start);
     for gap in gaps {
         fill(shard, gap, None).await?;
     }
-    for run in runs.iter().filter(|it| it.range.end > range.start && it.range.start < range.end) {
-        if !is_whole(shard, run).await {
-            fill(shard, run.range.clone(), Some(run)).await?;
-        }
+    runs.retain(|it| it.range.end > range.start && it.range.start < range.end);
+    let check = |run: Run| async move { (!is_whole(shard, &run).await).then_some(run) };
+    let checks = futures::stream::iter(runs).map(check).buffer_unordered(archive::DOWNLOADS_MAX);
+    for run in checks.filter_map(std::future::ready).collect::<Vec<_>>().await {
+        fill(shard, run.range.clone(), Some(&run)).await?;
     }
     Ok(())
 }

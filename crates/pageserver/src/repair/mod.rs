@@ -18,10 +18,10 @@ use futures::future::try_join_all;
 use object_store::path::Path;
 use parking_lot::Mutex;
 
-pub use audit::{look_for_missing, run};
+pub use audit::{look_for_losses, run};
 pub use log::confirm_log;
 pub use remake::{remake, stand_in};
-pub use survey::missing_object;
+pub use survey::lost_object;
 
 use crate::cache;
 use crate::layer::{Layer, LayerId, LayerKind, packed};

@@ -1,55 +1,81 @@
-//! Whether the bucket alone would do, as far as a listing shows. It takes no pageserver.
+//! Whether the bucket alone would do. It takes no pageserver.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
+use futures::StreamExt;
 use futures::future::try_join_all;
 use lake::{CacheLimits, Lake};
 use node::ClusterConfig;
-use object_store::path::Path;
+use tokio::sync::Semaphore;
 
-use super::paths;
+use super::{CHECKS_MAX, Fault, READ_ATTEMPTS, is_object_of};
+use crate::cache::object_bytes;
 use crate::health::Health;
 use crate::imaging::tables_by_file;
 use crate::layer::Layer;
 use crate::layer_map::{Catalog, LayerMap};
-use crate::remote::Bucket;
+use crate::manifest::Published;
+use crate::remote::{Bucket, Stored};
 
 const CACHE: CacheLimits = CacheLimits { disk_bytes: 64 << 20, memory_bytes: 64 << 20 };
 
-/// An object that a manifest names and the bucket lacks. Of a table's images only the newest count,
-/// since a lost one is not put back but replaced.
-pub async fn missing_object(cluster: &ClusterConfig) -> Result<Option<Path>> {
+const IN_MEMORY_BYTES_MAX: u32 = 256 << 20;
+
+/// Reads every layer that a manifest names, and says what is wrong with one that is lost. Of a
+/// table's images only the newest count, since a lost one is not put back but replaced.
+pub async fn lost_object(cluster: &ClusterConfig, progress: impl Fn()) -> Result<Option<String>> {
     let (store, cache) = (node::bucket::open(&cluster.store)?, tempfile::tempdir()?);
     let lake = Lake::open(store.clone(), cluster.identity(), cache.path(), CACHE)?;
-    let buckets =
-        (0..cluster.shards).map(|it| Bucket::new(store.clone(), it, Arc::new(Health::new())));
-    let buckets = Vec::from_iter(buckets);
-    let Some(first) = buckets.first() else { return Ok(None) };
-    let manifests =
-        || try_join_all(buckets.iter().zip(0..).map(|(it, number)| it.manifest(number)));
-    let (before, cut) = tokio::try_join!(manifests(), lake.cut_at_or_before(Lsn::MAX))?;
-    let (layers, images) = tokio::join!(first.list("pages"), first.list(lake::DIRECTORY));
-    let listed: HashSet<_> = layers.into_iter().chain(images).collect();
-
-    // What is named both before and after the listing was to be there all through it.
+    let cut = lake.cut_at_or_before(Lsn::MAX).await?;
     let tables = tables_by_file(&cut);
-    for ((bucket, before), after) in buckets.iter().zip(before).zip(manifests().await?) {
-        let after = LayerMap::new(Catalog { manifest: after.manifest, own: Vec::new() });
+    let needed = |stored: Stored| {
+        let map = LayerMap::new(Catalog { manifest: stored.manifest, own: Vec::new() });
         let is_newest = |part: &Layer| {
             let stripes = part.stripes.iter().map(|it| it.stripe).filter(|it| tables.has(*it));
-            let mut images = stripes.filter_map(|it| after.stripe(it)?.image(Lsn::ZERO, Lsn::MAX));
+            let mut images = stripes.filter_map(|it| map.stripe(it)?.image(Lsn::ZERO, Lsn::MAX));
             images.any(|image| image.layers().any(|it| it.id == part.id))
         };
-        let needed = before.manifest.layers.iter().filter(|it| {
-            after.contains(it.layer.id) && (it.layer.table_part().is_none() || is_newest(&it.layer))
-        });
-        let missing = needed.flat_map(|it| paths(bucket, it)).find(|it| !listed.contains(it));
-        if missing.is_some() {
-            return Ok(missing);
+        let mut layers = map.catalog.manifest.layers.clone();
+        layers.retain(|it| it.layer.table_part().is_none() || is_newest(&it.layer));
+        layers
+    };
+    let room = Semaphore::new(IN_MEMORY_BYTES_MAX as usize);
+    let (lake, room, needed, progress, store) = (&lake, &room, &needed, &progress, &store);
+    let survey = |number| async move {
+        let bucket = &Bucket::new(store.clone(), number, Arc::new(Health::new()));
+        let check = |it: Published| async move {
+            let bytes = object_bytes(&it.layer).min(IN_MEMORY_BYTES_MAX.into());
+            let _room = room.acquire_many(bytes as u32).await;
+            let fault = read(bucket, lake, &it).await.err();
+            progress();
+            Some((it, fault?))
+        };
+        let layers = futures::stream::iter(needed(bucket.manifest(number).await?));
+        let checks = layers.map(check).buffer_unordered(CHECKS_MAX);
+        let faults: Vec<_> = checks.filter_map(std::future::ready).collect().await;
+        if faults.is_empty() {
+            return anyhow::Ok(None);
+        }
+        // What is named both before and after was to be there all the while.
+        let after = needed(bucket.manifest(number).await?);
+        Ok(faults.into_iter().find(|(it, _)| after.contains(it)).map(|(_, fault)| fault.problem))
+    };
+    Ok(try_join_all((0..cluster.shards).map(survey)).await?.into_iter().flatten().next())
+}
+
+async fn read(bucket: &Bucket, lake: &Lake, published: &Published) -> Result<(), Fault> {
+    if let Some(part) = published.layer.table_part() {
+        try_join_all(part.all_extents().map(|extent| lake.fetch_uncached(extent))).await?;
+        return Ok(());
+    }
+    let path = bucket.layer_path(published);
+    for _ in 0..READ_ATTEMPTS {
+        let bytes = bucket.get(&path).await.ok_or_else(|| Fault::missing(&path))?;
+        if is_object_of(&published.layer, &bytes) {
+            return Ok(());
         }
     }
-    Ok(None)
+    Err(Fault::damaged(path))
 }

@@ -18,6 +18,8 @@ use futures::future::join_all;
 use node::{ClusterConfig, Role};
 use pgformat::view::Unsupported;
 use rows::{Database, TableKind};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 use tokio_postgres::{Client, Row};
 use types::PgType;
 
@@ -100,9 +102,12 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
     let scratch = tempfile::tempdir_in(dir.scratch())?;
     // `import` asks about its own database alone, and a past position says nothing of the present.
     let asks_bucket = at.is_none() && only.is_none();
-    let surveyed = cluster.clone();
-    let survey = asks_bucket
-        .then(|| tokio::spawn(async move { pageserver::missing_object(&surveyed).await }));
+    let (surveyed, has_read) = (cluster.clone(), Arc::new(Notify::new()));
+    let survey = asks_bucket.then(|| {
+        let has_read = has_read.clone();
+        let progress = move || has_read.notify_one();
+        tokio::spawn(async move { pageserver::lost_object(&surveyed, progress).await })
+    });
     let interruption = || anyhow!("interrupted before all tables were compared");
     let rows = tokio::select! {
         () = &mut interrupted => return Err(interruption()),
@@ -125,15 +130,17 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
         bail!("{tables} tables agree at {position}, but {unchecked} could not be compared");
     }
     if let Some(survey) = survey {
+        let silence =
+            async { while timeout(BUCKET_WAIT_MAX, has_read.notified()).await.is_ok() {} };
         tokio::select! {
             () = interrupted => return Err(interruption()),
-            () = tokio::time::sleep(BUCKET_WAIT_MAX) => progress(format_args!(
+            () = silence => progress(format_args!(
                 "The bucket is left out: it does not answer. Keep the pageservers' directories."
             )),
-            missing = survey => if let Some(path) = missing?? {
+            lost = survey => if let Some(problem) = lost?? {
                 bail!(
-                    "the two views agree, but {path} is missing from the bucket; keep the \
-                     pageservers' directories, from which it is put back, and try again"
+                    "the two views agree, but {problem}; keep the pageservers' directories, put it \
+                     back from them with `tidemark checkpoint --compact`, and try again"
                 );
             },
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
+use pageclient::PageClient;
 use testkit::{Cluster, wait_until};
 
 use crate::support::*;
@@ -99,6 +100,36 @@ async fn a_loss_that_nobody_can_mend_is_named_and_fails_verify() {
     assert!(error.contains(name), "{error}");
     let is_named = async || cluster.tidemark(&["status"]).await.contains(name);
     wait_until("the status to name the layer", is_named).await;
+}
+
+/// The runbook lets the pageservers' directories be emptied once `verify` has passed.
+#[tokio::test]
+async fn verify_fails_for_damage_that_no_read_meets_until_compacting_has_mended_it() {
+    let cluster = Cluster::start_with(&["--cut-interval", "1h"]).await;
+    cluster.psql(TABLE).await;
+    cluster.compact().await;
+    // No listing shows this, and in such a long interval no scrub comes by.
+    let images = files(&bucket_dir(&cluster).await.join("pages"), "images-");
+    images.keys().for_each(flip_a_bit);
+    let error = cluster.try_tidemark(&["verify"]).await.expect_err("layers are damaged");
+    assert!(error.contains("/images-") && error.contains("damaged"), "{error}");
+    cluster.compact().await;
+    cluster.verify().await;
+
+    // No page needs the end of a data file.
+    let cut_short = |path: &PathBuf| {
+        let bytes = fs::read(path).unwrap();
+        fs::write(path, &bytes[..bytes.len() - 1]).unwrap()
+    };
+    lake_objects(&cluster, "-image.parquet").await.iter().for_each(cut_short);
+    let error = cluster.try_tidemark(&["verify"]).await.expect_err("a data file is damaged");
+    assert!(error.contains("-image.parquet") && error.contains("damaged"), "{error}");
+    let is_mended = async || {
+        cluster.compact().await;
+        cluster.try_tidemark(&["verify"]).await.is_ok()
+    };
+    wait_until("a new image", is_mended).await;
+    assert_bucket_has_table(&cluster).await;
 }
 
 #[tokio::test]
@@ -223,6 +254,30 @@ async fn archived_log_is_put_back_from_the_safekeepers() {
     let lost = files(&log, "").into_keys().find(|path| !before.contains_key(path)).unwrap();
     fs::remove_file(&lost).unwrap();
     wait_until("the log to be put back", async || lost.exists()).await;
+}
+
+/// Read one by one, these runs would take over three minutes.
+#[tokio::test]
+async fn trimming_does_not_wait_for_old_log_to_be_read_again_after_a_takeover() {
+    let cluster = Cluster::start().await;
+    let log = bucket_dir(&cluster).await.join("log");
+    cluster.psql("CREATE TABLE t ()").await;
+    while files(&log, "").len() < 100 {
+        cluster.psql("INSERT INTO t DEFAULT VALUES").await;
+        let at = cluster.position().await;
+        PageClient::new(&cluster.config()).checkpoint(at, false).await.unwrap();
+    }
+    let may_trim_all = async || {
+        let position = cluster.position().await;
+        cluster.checkpoint().await;
+        let is_told = async || cluster.status_of("safekeeper-1").await.archived >= Some(position);
+        wait_until("the safekeepers to be told", is_told).await
+    };
+    may_trim_all().await;
+    cluster.kill(roles(&cluster).await.0).await;
+    cluster.tidemark(&["store-faults", "--latency", "2s..2s"]).await;
+    cluster.psql("INSERT INTO t DEFAULT VALUES").await;
+    may_trim_all().await;
 }
 
 #[tokio::test]

@@ -1,0 +1,18 @@
+# B1: on a small disk and a slow store, a large job stalls a bystander's `latest` (open)
+
+**How it shows.** With `--pageserver-disk 64MB` and a store that takes seconds, `latest` on a small table is refused while another is scanned or updated.
+
+**One cause.** Layers that could not go counted as excess, so eviction took all others, however small and hot.
+
+**What was done.** The overdraft no longer counts as excess, and the last used small layers keep an eighth of the bound.
+
+**Checked independently**, with a debug build on a machine with a load of about 100. `layers_evict_each_other.sh` passes, and so did one replay of seed 840102.
+`eviction_takes_a_bystanders_hot_layers.sh` still fails, though no small layer was seen to be fetched back, and so does `bulk_update_stalls_a_bystander.sh`.
+
+**Suspects**, from reading, and not traced:
+
+- A follower whose disk is full adopts new layers without keeping them, and lets its own go. The next step then waits for the store.
+- A change layer that was made here may be evicted as soon as it is published, since only fetched layers count as still being read.
+- One memory table is as large as the whole bound, so ingest waits for each upload, and bulk writers are slowed only once it lags.
+
+**Test.** The two scripts. `with_probes::seed_840102` takes six minutes and showed the bug only now and then, so it runs only with `--ignored`.
