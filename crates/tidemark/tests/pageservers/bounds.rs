@@ -120,12 +120,14 @@ async fn retention_clears_what_no_readable_position_needs() {
 /// A copy has far more tables than are imaged as rows in its life, and some copy always lives.
 #[tokio::test]
 async fn copies_that_come_and_go_do_not_stop_retention() {
+    const LIVING: u32 = 3;
+
     let options =
-        ["--replicas", "1", "--retention", "4s", "--lake-grace", "1s", "--cut-interval", "1s"];
+        ["--replicas", "1", "--retention", "12s", "--lake-grace", "1s", "--cut-interval", "200ms"];
     let cluster = Cluster::start_with(&options).await;
     cluster.psql("CREATE DATABASE fixture").await;
     let tables =
-        r"SELECT format('CREATE TABLE t%s AS SELECT 1', n) FROM generate_series(1, 80) n \gexec";
+        r"SELECT format('CREATE TABLE t%s AS SELECT 1', n) FROM generate_series(1, 40) n \gexec";
     let server = cluster.url().rsplit_once('/').unwrap().0.to_owned();
     testkit::psql(&format!("{server}/fixture"), tables).await;
     let mut made = 0;
@@ -134,12 +136,15 @@ async fn copies_that_come_and_go_do_not_stop_retention() {
         let script = format!(
             "SET client_min_messages = error;
              CREATE DATABASE copy{} TEMPLATE fixture STRATEGY FILE_COPY; DROP DATABASE IF EXISTS copy{made}",
-            made + 3
+            made + LIVING
         );
         cluster.psql(&script).await;
-        cluster.checkpoint().await;
+        // No checkpoint: a copy that is in a layer before it is in a cut is not known to have tables.
+        let made_at = Some(cluster.position().await);
+        let is_cut = async || cluster.status_of(REPLICAS[0]).await.columnar >= made_at;
+        wait_until("a cut with the copy", is_cut).await;
     };
-    for _ in 0..3 {
+    for _ in 0..LIVING {
         turn_over().await;
     }
     let position = cluster.position().await;
