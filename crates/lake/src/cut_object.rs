@@ -6,14 +6,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use base::{Lsn, Origin};
 use bytes::Bytes;
 use futures::future::try_join_all;
+use object_store::ObjectStoreExt;
 use rows::{Catalog, Cursor, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::bucket::{self, Lost};
 use crate::cut::{Cut, DataFile, Family, Listing, Stamp, Table, Unfinished};
 use crate::extent::{Blob, Extent};
 use crate::publisher::is_untidy;
@@ -52,9 +55,12 @@ pub struct Parts {
 }
 
 impl Parts {
+    fn blobs(&self) -> impl Iterator<Item = &Blob> {
+        self.frame.iter().map(|it| &it.0).chain(self.sections.iter().map(|it| &it.0))
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = &str> {
-        let blobs = self.frame.iter().map(|it| &it.0).chain(self.sections.iter().map(|it| &it.0));
-        blobs.map(|blob| &*blob.extent.key)
+        self.blobs().map(|blob| &*blob.extent.key)
     }
 }
 
@@ -234,6 +240,50 @@ impl Lake {
             *last = Arc::downgrade(&cut);
         }
         Ok(cut)
+    }
+
+    /// For the publisher, which has the newest cut in memory and would never miss its objects. Reads one
+    /// of them in each `interval`, and writes it again if it is lost. Completes if it has no copy of it.
+    pub async fn mend_cuts(self: Arc<Self>, interval: Duration) -> Lost {
+        let mut last = None;
+        loop {
+            tokio::time::sleep(interval).await;
+            let objects = self.objects_of_newest_cut().await.unwrap_or_default();
+            // The newest is left out of the turns, or on a busy cluster they would never begin again.
+            let older = &objects[..objects.len().saturating_sub(1)];
+            let next = older.iter().find(|it| Some(&it.key) > last.as_ref()).or(older.first());
+            last = next.map(|extent| extent.key.clone());
+            for extent in next.into_iter().chain(objects.last()) {
+                match self.mend(extent).await.map_err(|error| error.downcast()) {
+                    Ok(()) => {}
+                    Err(Ok(lost)) => return lost,
+                    Err(Err(error)) => tracing::warn!("cannot check {extent}: {error:#}"),
+                }
+            }
+        }
+    }
+
+    async fn mend(&self, extent: &Extent) -> Result<()> {
+        let Err(error) = bucket::fetch(&*self.store, extent).await else { return Ok(()) };
+        if error.downcast_ref().is_some_and(Lost::is_certain)
+            && self.objects_of_newest_cut().await.is_some_and(|all| all.contains(extent))
+        {
+            let contents = self.cache.read(extent, 0..extent.bytes).await?;
+            self.store.put(&(*extent.key).into(), contents.into()).await?;
+            tracing::warn!("{error}, and has been written again");
+        }
+        Ok(())
+    }
+
+    /// Oldest first. `None` if there is no cut that can be read.
+    async fn objects_of_newest_cut(&self) -> Option<Vec<Extent>> {
+        let own = self.find(|_| true).await.ok()??.extent;
+        let cut = self.cut(&own).await.ok()?;
+        let groups = cut.tables.values().flat_map(|table| &table.groups);
+        let listings = groups.filter_map(|group| group.listing.blob(&own).ok());
+        let blobs = listings.chain(cut.parts.blobs().cloned());
+        let all = blobs.map(|blob| blob.extent).chain([own.clone()]);
+        Some(BTreeMap::from_iter(all.map(|it| (it.key.clone(), it))).into_values().collect())
     }
 
     /// With its groups' files.

@@ -154,7 +154,7 @@ impl Lake {
     }
 
     /// The last cut that is early enough. It takes at most one page of history.
-    async fn find(&self, is_early: impl Fn(&Entry) -> bool) -> Result<Option<Entry>> {
+    pub(crate) async fn find(&self, is_early: impl Fn(&Entry) -> bool) -> Result<Option<Entry>> {
         let last =
             |entries: &[Entry]| entries[..entries.partition_point(&is_early)].last().cloned();
         let (known, expected) = (self.head.lock().clone(), *self.expected.lock());

@@ -1,8 +1,9 @@
 //! A store outside the cluster, which answers only while it has the cluster's [deed](crate::deed).
 //!
 //! The deed is looked for before a request, so that another cluster's bucket is left as it is. It
-//! is looked for again before a write, a listing or a "not found" is believed, since the request may
-//! have been repeated for minutes, and have been answered by whatever came up at that address.
+//! is looked for again before an answer is believed, since the request may have been repeated for
+//! minutes, and have been answered by whatever came up at that address. Only bytes whose checksum
+//! the reader knows need no second look.
 
 use std::fmt;
 use std::sync::Arc;
@@ -21,7 +22,6 @@ use tokio::sync::Mutex;
 use crate::bucket::GENESIS;
 use crate::deed::{self, NotOurs};
 
-/// What is read has a checksum that its reader knows, or says whose it is.
 const BEFORE_READING: Duration = Duration::from_secs(60);
 const BEFORE_WRITING: Duration = Duration::from_secs(1);
 const NOW: Duration = Duration::ZERO;
@@ -103,8 +103,11 @@ impl ObjectStore for Guarded {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.confirm(BEFORE_READING).await?;
+        // A layer, `pages/SHARD/GENERATION/NAME`, or an extent of the lake.
+        let is_layer = path.as_ref().starts_with("pages/") && path.parts().count() == 4;
+        let is_checked = is_layer || options.range.is_some();
         let outcome = self.store.get_opts(path, options).await;
-        if let Err(Error::NotFound { .. }) = outcome {
+        if matches!((&outcome, is_checked), (Err(Error::NotFound { .. }), _) | (Ok(_), false)) {
             self.confirm(NOW).await?;
         }
         outcome
@@ -172,6 +175,20 @@ mod tests {
             assert!(guarded.put(&key, "other".into()).await.is_err());
             assert_eq!(deed::get(&*store, "a").await.unwrap().unwrap(), "ours");
             store.delete(&deed::KEY.into()).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_copys_object_is_not_read_right_after_the_bucket_was_ours() {
+        for key in ["epochs/restores", "safekeepers", "pages/0/manifest", "lake/head", "log/run"] {
+            let (store, ours) = (Arc::new(InMemory::new()), Owner::default());
+            let guarded = Guarded::new(store.clone(), ours);
+            deed::write(&*store, ours).await.unwrap();
+            guarded.put(&key.into(), "ours".into()).await.unwrap();
+
+            store.delete(&deed::KEY.into()).await.unwrap();
+            deed::write(&*store, Owner { mark: Mark(1), ..ours }).await.unwrap();
+            assert!(guarded.get(&key.into()).await.is_err(), "{key}");
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
@@ -21,6 +22,8 @@ pub const THREAD: &str = "tables";
 
 /// Beyond those of large tables, so that small ones always find one.
 const SPARE_THREADS: usize = 4;
+
+const CHECK_INTERVAL_MIN: Duration = Duration::from_secs(1);
 
 /// Standard input is the socket to the pageserver.
 pub async fn run() -> Result<()> {
@@ -54,6 +57,8 @@ pub async fn run() -> Result<()> {
 
     let (orders, offer, report) =
         (watch::Sender::default(), watch::Sender::default(), watch::Sender::default());
+    let interval = config.cluster.pageserver.cut_interval.max(CHECK_INTERVAL_MIN);
+    let mending = tokio::spawn(lake.clone().mend_cuts(interval));
     let held = IntGauge::new("held", "held")?;
     let surroundings = Surroundings {
         hold: Hold::new(&config.dir, &held),
@@ -68,6 +73,10 @@ pub async fn run() -> Result<()> {
     let publishing = tokio::spawn(Cuts::publish_until_deposed(surroundings, generation, suspects));
 
     while let Ok(new) = link.receive::<Orders>().await {
+        if mending.is_finished() {
+            // The next publisher has no such cut in memory, and so writes every table anew.
+            return Err(mending.await?.into());
+        }
         orders.send_replace(new);
         let now = Report {
             lost_objects: lake.lost(),

@@ -124,6 +124,9 @@ impl Remote {
         let claim = self.claim_after(&previous.manifest);
         let generation = claim.generation;
         let claimed = shard.bucket.publish(&previous, claim).await?;
+        // Should the manifest be lost, this is how the replica knows this generation's objects for its own.
+        let manifest = claimed.manifest.clone();
+        shard.blocking(|shard| shard.change_layers(None, |it| it.manifest = manifest)).await?;
         tracing::info!("uploading for shard {} in generation {}", shard.number, generation.0);
         METRICS.generation.set(generation.0 as i64);
 
@@ -190,7 +193,8 @@ impl Remote {
         }
     }
 
-    /// A lost manifest is left to its uploader to write again, for as long as that is up.
+    /// A lost manifest is left to a replica that has a later one, or else to its uploader, for as
+    /// long as that answers.
     async fn read_or_put_back(&self) -> Result<Stored> {
         let (shard, mut heard_at) = (&self.shard, Instant::now());
         loop {
@@ -198,13 +202,20 @@ impl Remote {
             let Err(error) = &read else { return read };
             let Some(vacancy) = Unreadable::vacancy_of(error) else { return read };
             let known = shard.layers().catalog.manifest.clone();
-            let other = self.uploader(&known).filter(|member| member.name != shard.config.name);
-            if let Some(member) = other
-                && status_of(shard, member).await.is_some_and(|status| status.state == State::Up)
-            {
-                heard_at = Instant::now();
+            let uploader = self.uploader(&known).map(|member| &member.name);
+            for member in replicas(shard).filter(|member| member.name != shard.config.name) {
+                let status = status_of(shard, member).await.filter(|it| it.consumed.is_some());
+                let Some(Status { archived, state, .. }) = status else {
+                    continue;
+                };
+                let is_uploader = uploader == Some(&member.name) && state == State::Up;
+                if archived > Some(known.position)
+                    || archived == Some(known.position) && is_uploader
+                {
+                    heard_at = Instant::now();
+                }
             }
-            if other.is_none() || heard_at.elapsed() > PATIENCE_MIN {
+            if heard_at.elapsed() > PATIENCE_MIN {
                 let why = format!(
                     "{} is lost, and cannot be written from here",
                     manifest_path(shard.number)

@@ -88,7 +88,28 @@ impl Survey {
         }
     }
 
+    /// An early manifest that was put back after its log had expired would give up all that came
+    /// since, and the next sweep would delete it.
+    async fn check_manifest_is_last(&self) -> Result<()> {
+        let ((bucket, Stored { manifest, .. }), end) =
+            (&self.shards[0], witness::end_of(&self.runs));
+        if end == self.reach {
+            return Ok(());
+        }
+        let gives_up_all = self.reach == self.genesis.end && self.reach < end;
+        for (path, generation, _) in bucket.list_layers().await {
+            ensure!(
+                generation <= manifest.generation && !gives_up_all,
+                "{} is older than {path}, and the log from {} is missing; put its last version back",
+                manifest_path(0),
+                self.reach
+            );
+        }
+        Ok(())
+    }
+
     async fn try_to_restore(&self) -> Result<Restore> {
+        self.check_manifest_is_last().await?;
         // An attempt that was cut short, or another that is under way, may have written some.
         let epochs = self.shards.iter().map(|(_, stored)| stored.manifest.epoch);
         let epoch = Epoch(epochs.fold(self.cluster.epoch, Epoch::max).0 + 1);
@@ -187,7 +208,8 @@ pub async fn write_first_manifests(cluster: &ClusterConfig) -> Result<()> {
 
 async fn genesis_end(store: &dyn ObjectStore, cluster: &ClusterConfig) -> Result<LogEnd> {
     let bytes = record::get(store, node::bucket::GENESIS).await?;
-    let (bytes, _) = bytes.context("the bucket holds no database; check the configuration")?;
+    let (bytes, _) =
+        bytes.context("the bucket holds no database, or has lost its genesis; put that back")?;
     let genesis = Genesis::decode(&bytes)?;
     crate::genesis::check_owner(&genesis, cluster)?;
     Ok(genesis.log_end())

@@ -3,13 +3,14 @@
 use std::fs;
 use std::path::Path;
 
-use node::Role;
+use node::{Role, State};
 use testkit::{Cluster, wait_until};
 
 use crate::support::*;
 
 const MANIFEST: &str = "pages/0/manifest";
 const HEAD: &str = "lake/head";
+const GENERATION: &str = "tidemark_pageserver_generation";
 const COUNT: &str = "SELECT count(*) FROM t";
 
 async fn start() -> Cluster {
@@ -87,7 +88,7 @@ async fn the_follower_writes_the_manifest_again_if_the_uploader_is_lost_with_it(
     let cluster = start().await;
     let mut uploader = None;
     for name in names(&cluster, Role::Pageserver) {
-        if cluster.metric(&name, "tidemark_pageserver_generation").await > 0.0 {
+        if cluster.metric(&name, GENERATION).await > 0.0 {
             uploader = Some(name);
         }
     }
@@ -137,4 +138,65 @@ async fn the_lake_is_written_anew_if_its_head_or_its_cuts_are_lost() {
         cluster.verify().await;
     }
     assert_eq!(cluster.olap(COUNT).await, "3");
+}
+
+#[tokio::test]
+async fn a_cut_that_is_lost_under_a_running_publisher_is_written_again() {
+    let cluster = Cluster::start_with(&["--cut-interval", "1s"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    for has_copy in [true, false] {
+        add_row(&cluster).await;
+        let lose = async |bucket: &Path| {
+            fs::remove_dir_all(bucket.join("lake/cuts")).unwrap();
+            for name in names(&cluster, Role::Pageserver).iter().filter(|_| !has_copy) {
+                let cache = files(&cluster.node_dir(name).join("publisher/cache"));
+                cache.into_keys().for_each(|path| drop(fs::remove_file(path)));
+            }
+        };
+        change_bucket(&cluster, lose).await;
+        cluster.wipe("query-1").await;
+        cluster.start_node("query-1").await;
+        cluster.wait_for_state("query-1", State::Up).await;
+        assert_eq!(cluster.olap(COUNT).await, cluster.psql(COUNT).await);
+    }
+}
+
+#[tokio::test]
+async fn a_manifest_that_is_lost_just_after_a_claim_is_written_again() {
+    let cluster = Cluster::start_with(&["--shards", "2"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    let config = cluster.config();
+    let replicas = Vec::from_iter(config.with_role(Role::Pageserver).filter(|it| it.shard == 1));
+    for replica in &replicas {
+        cluster.stop_node(&replica.name).await;
+    }
+    cluster.start_node(&replicas[0].name).await;
+    let generation = async || cluster.metric(&replicas[0].name, GENERATION).await;
+    wait_until("a claim", async || generation().await > 0.0).await;
+    change_bucket(&cluster, async |it| fs::remove_file(it.join("pages/1/manifest")).unwrap()).await;
+    add_row(&cluster).await;
+    assert_the_bucket_alone_has(&cluster, "2").await;
+}
+
+#[tokio::test]
+async fn a_restore_does_not_go_back_to_a_first_manifest_whose_log_has_expired() {
+    let cluster = start().await;
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    let (root, aside) = (bucket(&cluster), cluster.dir().join("aside"));
+    fs::remove_file(root.join(MANIFEST)).unwrap();
+    fs::rename(root.join("genesis"), &aside).unwrap();
+    cluster.start_node("store-1").await;
+    pageserver::restore::write_first_manifests(&cluster.config()).await.unwrap();
+    fs::rename(&aside, root.join("genesis")).unwrap();
+
+    // With a gap at the start of the log, and then with no log.
+    let runs = Vec::from_iter(files(&root.join("log")).into_keys());
+    for expired in [&runs[..runs.len() - 1], &runs[runs.len() - 1..]] {
+        expired.iter().for_each(|run| fs::remove_file(run).unwrap());
+        let before = files(&root);
+        assert_fails(cluster.try_tidemark(&["restore"]).await, MANIFEST);
+        assert_eq!(files(&root), before);
+    }
 }
