@@ -70,6 +70,11 @@ impl Survey {
         Ok(Survey { cluster, reach, store, restores, genesis, shards, runs })
     }
 
+    /// Where the bucket's epoch began, if by a restore.
+    pub fn restored_to(&self) -> Option<Lsn> {
+        self.restores.last().map(|last| last.position)
+    }
+
     /// The furthest position of anything in the bucket. It may be beyond what a restore reaches.
     pub async fn furthest(&self) -> Lsn {
         let cut = witness::newest_cut(&*self.store, self.cluster.epoch).await;

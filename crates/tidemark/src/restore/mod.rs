@@ -83,7 +83,16 @@ async fn restore_here(dir: &ClusterDir, dry_run: bool, started: &mut Vec<Started
     if disks.may_have_majority(dir, &cluster) {
         // Nothing is stopped unless those disks are shown to be old ones, or their owners away.
         start_store(dir, &cluster, started).await?;
-        seen = seen_by_witnesses(&Survey::take(&cluster).await?).await;
+        let survey = Survey::take(&cluster).await?;
+        // The last restore may have been interrupted before it could say so. Nothing has run since.
+        let unused = clean_stop::position(dir)?.filter(|it| Some(*it) == survey.restored_to());
+        if let Some(position) = unused.filter(|_| survey.cluster.epoch == cluster.epoch) {
+            progress(format_args!(
+                "Restored to {position} already. \"tidemark up\" starts the cluster."
+            ));
+            return Ok(position);
+        }
+        seen = seen_by_witnesses(&survey).await;
         let refusal = "most safekeepers still have their disks, so nothing is lost; \"tidemark up\" resumes the cluster";
         let is_old = (Lsn(1)..seen).contains(&Disks::read(dir, &cluster).flushed);
         ensure!(is_old || !is_all_here, refusal);

@@ -200,3 +200,16 @@ async fn a_restore_does_not_go_back_to_a_first_manifest_whose_log_has_expired() 
         assert_eq!(files(&root), before);
     }
 }
+
+#[tokio::test]
+async fn a_restore_repeats_its_answer_until_the_cluster_has_run() {
+    let cluster = start().await;
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    let position = cluster.tidemark(&["restore"]).await;
+    assert_eq!(cluster.tidemark(&["restore"]).await, position);
+    cluster.up(&[]).await;
+    cluster.psql("INSERT INTO t VALUES (1)").await;
+    cluster.down().await;
+    assert_fails(cluster.try_tidemark(&["restore"]).await, "nothing is lost");
+}
