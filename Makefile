@@ -34,6 +34,11 @@ test-bugs: build
 	@scripts/install-dependencies --faults
 	tests/bugs/run target/release/tidemark $(BUGS)
 
+# A cluster of the older build OLD is taken to this one in each way that there is. About five minutes.
+.PHONY: test-upgrade
+test-upgrade: build
+	scripts/try-upgrade $(or $(OLD),$(error say where the older build is: make test-upgrade OLD=...)) target/release/tidemark $(WAYS)
+
 # Records what clients see while nodes fail under load, and judges it by tests/promises/PROMISES.md.
 # It needs root. ARGS picks the shape: ARGS="--shards 2 --retention 10 --disasters 2".
 .PHONY: check-promises

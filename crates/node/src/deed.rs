@@ -16,6 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use base::{ClusterId, Mark, OtherOwner, Owner};
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use pgformat::genesis::Genesis;
 use serde::{Deserialize, Serialize};
@@ -99,21 +100,23 @@ pub async fn claim(cluster: &ClusterConfig) -> Result<()> {
     let taken =
         || format!("the bucket {name} already holds a cluster; give --store another prefix");
     // The local store takes a deed only in a directory that is unused.
-    if config.local.is_none() && get(&*store, KEY).await.with_context(unreachable)?.is_none() {
-        ensure!(is_unused(&*store).await.with_context(unreachable)?, taken());
-        check_surroundings(config).await?;
+    if config.local.is_none() {
+        let looks = async { tokio::try_join!(get(&*store, KEY), is_unused(&*store)) };
+        let (deed, is_unused) = looks.await.with_context(unreachable)?;
+        if deed.is_none() {
+            ensure!(is_unused, taken());
+            check_surroundings(config).await?;
+        }
     }
     ensure!(write(&*store, cluster.owner()).await.with_context(unreachable)?, taken());
     Ok(())
 }
 
 async fn is_unused(store: &dyn ObjectStore) -> Result<bool, Error> {
-    for directory in DIRECTORIES {
-        if store.list(Some(&directory.into())).try_next().await?.is_some() {
-            return Ok(false);
-        }
-    }
-    Ok(get(store, GENESIS).await?.is_none())
+    let first = async |directory: &str| store.list(Some(&directory.into())).try_next().await;
+    let (firsts, genesis) =
+        tokio::try_join!(try_join_all(DIRECTORIES.map(first)), get(store, GENESIS))?;
+    Ok(firsts.iter().all(Option::is_none) && genesis.is_none())
 }
 
 /// Refuses a prefix among another cluster's objects. The credentials may not reach up to those.

@@ -1,11 +1,12 @@
 //! A store outside the cluster, which answers only while it has the cluster's [deed](crate::deed).
 //!
-//! The deed is looked for before a request, so that another cluster's bucket is left as it is. It
+//! The deed is looked for before a change, so that another cluster's bucket is left as it is. It
 //! is looked for again before an answer is believed, since the request may have been repeated for
 //! minutes, and have been answered by whatever came up at that address. Only bytes whose checksum
 //! the reader knows need no second look.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,16 +23,15 @@ use tokio::sync::Mutex;
 use crate::bucket::GENESIS;
 use crate::deed::{self, NotOurs};
 
-const BEFORE_READING: Duration = Duration::from_secs(60);
+/// Counted from the end of the last look, or on a slow store none would ever do.
 const BEFORE_WRITING: Duration = Duration::from_secs(1);
-const NOW: Duration = Duration::ZERO;
 
 #[derive(Clone, Debug)]
 pub struct Guarded {
     store: Arc<dyn ObjectStore>,
     owner: Owner,
-    /// When the last look that found the bucket ours was begun.
-    confirmed: Arc<std::sync::Mutex<Option<Instant>>>,
+    /// When the last look was, if it found the bucket ours.
+    confirmed: Arc<std::sync::Mutex<Option<Range<Instant>>>>,
     /// Held while looking, so that one look serves all who wait. It has the last genesis's tag.
     looking: Arc<Mutex<Option<Verdict>>>,
 }
@@ -43,10 +43,19 @@ impl Guarded {
         Guarded { store, owner, confirmed: Arc::default(), looking: Arc::default() }
     }
 
-    async fn confirm(&self, age_max: Duration) -> Result<()> {
-        let (asked, confirmed) =
-            (Instant::now(), || self.confirmed.lock().expect("nothing panics"));
-        let is_confirmed = || confirmed().is_some_and(|at| at + age_max > asked);
+    async fn before_writing(&self) -> Result<()> {
+        let asked = Instant::now();
+        self.confirm_unless(|look| look.end + BEFORE_WRITING > asked).await
+    }
+
+    async fn confirm(&self) -> Result<()> {
+        let asked = Instant::now();
+        self.confirm_unless(|look| look.start > asked).await
+    }
+
+    async fn confirm_unless(&self, will_do: impl Fn(&Range<Instant>) -> bool) -> Result<()> {
+        let confirmed = || self.confirmed.lock().expect("nothing panics");
+        let is_confirmed = || confirmed().as_ref().is_some_and(&will_do);
         if is_confirmed() {
             return Ok(());
         }
@@ -56,7 +65,7 @@ impl Guarded {
         }
         let began = Instant::now();
         let verdict = self.look(&mut genesis).await?;
-        *confirmed() = verdict.is_ok().then_some(began);
+        *confirmed() = verdict.is_ok().then(|| began..Instant::now());
         verdict.map_err(|why| Error::Generic { store: "S3", source: why.into() })
     }
 
@@ -78,13 +87,6 @@ impl Guarded {
         *genesis = (!matches!(verdict, Err(NotOurs::Genesis(_)))).then(|| (tag, verdict.clone()));
         Ok(verdict)
     }
-
-    /// Has no items, but perhaps an error.
-    fn confirming<T: Send + 'static>(&self, age_max: Duration) -> BoxStream<'static, Result<T>> {
-        let this = self.clone();
-        let confirm = async move { this.confirm(age_max).await.map(|()| stream::empty()) };
-        stream::once(confirm).try_flatten().boxed()
-    }
 }
 
 impl fmt::Display for Guarded {
@@ -96,19 +98,18 @@ impl fmt::Display for Guarded {
 #[async_trait::async_trait]
 impl ObjectStore for Guarded {
     async fn put_opts(&self, path: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
-        self.confirm(BEFORE_WRITING).await?;
+        self.before_writing().await?;
         let put = self.store.put_opts(path, bytes, how).await?;
-        self.confirm(NOW).await.map(|()| put)
+        self.confirm().await.map(|()| put)
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.confirm(BEFORE_READING).await?;
         // A layer, `pages/SHARD/GENERATION/NAME`, or an extent of the lake.
         let is_layer = path.as_ref().starts_with("pages/") && path.parts().count() == 4;
         let is_checked = is_layer || options.range.is_some();
         let outcome = self.store.get_opts(path, options).await;
         if matches!((&outcome, is_checked), (Err(Error::NotFound { .. }), _) | (Ok(_), false)) {
-            self.confirm(NOW).await?;
+            self.confirm().await?;
         }
         outcome
     }
@@ -118,19 +119,19 @@ impl ObjectStore for Guarded {
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
         let this = self.clone();
-        let delete =
-            async move { this.confirm(NOW).await.map(|()| this.store.delete_stream(paths)) };
+        let delete = async move { this.confirm().await.map(|()| this.store.delete_stream(paths)) };
         stream::once(delete).try_flatten().boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let before = self.confirming(BEFORE_READING);
-        before.chain(self.store.list(prefix)).chain(self.confirming(NOW)).boxed()
+        let this = self.clone();
+        let confirm = async move { this.confirm().await.map(|()| stream::empty()) };
+        self.store.list(prefix).chain(stream::once(confirm).try_flatten()).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let listing = self.store.list_with_delimiter(prefix).await?;
-        self.confirm(NOW).await.map(|()| listing)
+        self.confirm().await.map(|()| listing)
     }
 
     async fn put_multipart_opts(
@@ -142,9 +143,9 @@ impl ObjectStore for Guarded {
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
-        self.confirm(BEFORE_WRITING).await?;
+        self.before_writing().await?;
         self.store.copy_opts(from, to, options).await?;
-        self.confirm(NOW).await
+        self.confirm().await
     }
 }
 

@@ -131,9 +131,16 @@ fn compress(log: &[u8]) -> std::io::Result<Vec<u8>> {
 
 /// Every run in the bucket, in no order.
 pub async fn list(store: &dyn ObjectStore) -> Result<Vec<Run>> {
+    list_by(store, Restores::read(store)).await
+}
+
+pub(crate) async fn list_by(
+    store: &dyn ObjectStore,
+    restores: impl Future<Output = Result<Restores>>,
+) -> Result<Vec<Run>> {
     let directory = DIRECTORY.into();
     let objects = async { Ok(store.list(Some(&directory)).try_collect::<Vec<_>>().await?) };
-    let (mut objects, restores) = tokio::try_join!(objects, Restores::read(store))?;
+    let (mut objects, restores) = tokio::try_join!(objects, restores)?;
     // What lies deeper is not this cluster's.
     objects.retain(|object| object.location.parts().count() == 2);
     for path in objects.iter().map(|object| &object.location) {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use base::Lsn;
+use base::{Epoch, Lsn};
 use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::protocol::Refusal;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -32,10 +32,12 @@ use crate::layer::LayerKind;
 use crate::layer_map::LayerMap;
 use crate::manifest::{Generation, Manifest, Published};
 use crate::metrics::METRICS;
+use crate::restore::Restores;
 use crate::shard::Shard;
 use crate::{cache, eviction, repair};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const RECORDS_INTERVAL: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long the uploader may be silent. It doubles whenever this replica is deposed, or two that
@@ -136,7 +138,7 @@ impl Remote {
             ended = publish::run(shard, claimed, checkpoints) => ended,
             ended = sweep::run(shard, generation, || sweep::layers(shard, generation), || shard.layers().oldest()) => ended,
             ended = trim::run(shard) => ended,
-            never = write_deed(shard) => match never {},
+            never = keep_records(shard) => match never {},
         }
     }
 
@@ -213,6 +215,7 @@ impl Remote {
                     || archived == Some(known.position) && is_uploader
                 {
                     heard_at = Instant::now();
+                    shard.health.report(Concern::Upload, error.to_string());
                 }
             }
             if heard_at.elapsed() > PATIENCE_MIN {
@@ -222,7 +225,6 @@ impl Remote {
                 );
                 put_back::run(shard, vacancy.into()).await.context(why)?;
             } else {
-                shard.health.report(Concern::Upload, error.to_string());
                 sleep(POLL_INTERVAL).await;
             }
         }
@@ -320,19 +322,28 @@ impl Remote {
     }
 }
 
-/// For a bucket that has none. A deed says that every shard has had a manifest.
-async fn write_deed(shard: &Shard) -> Infallible {
-    while shard.bucket.get(&node::deed::KEY.into()).await.is_none() {
-        let manifests = all_manifests(shard).await;
-        if manifests.is_ok_and(|all| all.iter().all(|it| it.revision > 0))
-            && let Err(error) =
-                node::deed::write(shard.bucket.store(), shard.config.cluster.owner()).await
-        {
-            tracing::warn!("cannot write {} in the bucket: {error}", node::deed::KEY);
+/// Gives the bucket its deed and its record of restores, whenever it is without one.
+async fn keep_records(shard: &Shard) -> Infallible {
+    loop {
+        if let Err(error) = write_records(shard).await {
+            tracing::warn!("cannot mend the bucket's records: {error:#}");
         }
-        sleep(POLL_INTERVAL).await;
+        sleep(RECORDS_INTERVAL).await;
     }
-    std::future::pending().await
+}
+
+async fn write_records(shard: &Shard) -> Result<()> {
+    let (cluster, store) = (&shard.config.cluster, shard.bucket.store());
+    // A deed says that every shard has had a manifest.
+    if shard.bucket.get(&node::deed::KEY.into()).await.is_none()
+        && all_manifests(shard).await?.iter().all(|it| it.revision > 0)
+    {
+        node::deed::write(store, cluster.owner()).await?;
+    }
+    if shard.number == 0 && cluster.epoch > Epoch::default() {
+        Restores::mend(store, cluster.epoch, archived(shard).await?).await?;
+    }
+    Ok(())
 }
 
 pub fn check_fit(manifest: &Manifest, cluster: &ClusterConfig) -> Result<()> {

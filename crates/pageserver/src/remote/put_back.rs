@@ -33,17 +33,23 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     if let Some((path, ..)) = layers.iter().find(|(_, of, _)| *of > known.generation) {
         bail!("{path} is of a later uploader");
     }
+    // The last uploader's manifest names nothing that was swept. What it lacks is a loss like any other.
+    let is_last = known.uploader == shard.config.name;
+    let would_show_later = !layers.is_empty();
     let there: HashSet<Path> = layers.into_iter().map(|(path, ..)| path).chain(lake).collect();
     for key in known.layers.iter().flat_map(|it| it.layer.lake_keys()) {
-        ensure!(there.contains(&Path::from(key)), "{key} is missing too");
+        ensure!(
+            is_last && would_show_later || there.contains(&Path::from(key)),
+            "{key} is missing too"
+        );
     }
     for published in known.layers.iter().filter(|it| it.layer.table_part().is_none()) {
         let (path, layer) = (bucket.layer_path(published), published.layer.clone());
         if !there.contains(&path) {
-            let object = shard.blocking(move |shard| shard.disk.object(&layer)).await;
-            bucket
-                .put(&path, object.with_context(|| format!("{path} is missing too"))?.into())
-                .await;
+            match shard.blocking(move |shard| shard.disk.object(&layer)).await {
+                Ok(object) => bucket.put(&path, object.into()).await,
+                Err(_) => ensure!(is_last, "{path} is missing too"),
+            }
         }
     }
 

@@ -5,13 +5,16 @@
 //! epochs/N/NAME        that safekeeper has been made a founder of epoch N
 //! ```
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use base::{Epoch, LogEnd, Lsn};
 use bytes::Bytes;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
 
-use crate::sealed::{seal, unseal};
+use crate::archive;
+use crate::sealed::{is_intact, seal, unseal};
 
 const KEY: &str = "epochs/restores";
 
@@ -63,6 +66,41 @@ impl Restores {
     pub(crate) fn end_of(&self, epoch: Epoch) -> Lsn {
         let later = self.all.iter().filter(|restore| restore.epoch > epoch);
         later.map(|restore| restore.position).fold(Lsn::MAX, Lsn::min)
+    }
+
+    /// Writes the record again if it is lost, damaged or older than `epoch`, whose first shard has been
+    /// published up to `published`. It then says that each epoch began where its first run does. That is
+    /// no later than it did, or else where the retained log begins.
+    pub(crate) async fn mend(store: &dyn ObjectStore, epoch: Epoch, published: Lsn) -> Result<()> {
+        let found = get(store, KEY).await?;
+        if let Some((bytes, _)) = &found
+            && is_intact(bytes)
+            && unseal::<Vec<Restore>>(bytes)?.last().is_some_and(|last| last.epoch >= epoch)
+        {
+            return Ok(());
+        }
+        let mut starts = BTreeMap::from([(epoch, published)]);
+        for run in archive::list_by(store, async { Ok(Restores::default()) }).await? {
+            epoch.require("the bucket", run.epoch.max(epoch))?;
+            let start = starts.entry(run.epoch).or_insert(Lsn::MAX);
+            *start = run.range.start.min(*start);
+        }
+        starts.remove(&Epoch::default());
+        let restore = |(epoch, position)| Restore {
+            epoch,
+            position,
+            log_start: LogEnd::default(),
+            founders: Vec::new(),
+        };
+        let all = Vec::from_iter(starts.into_iter().map(restore));
+        // Damage on the way is not the same each time.
+        if get(store, KEY).await? == found {
+            let mode = found.map_or(PutMode::Create, |(_, version)| PutMode::Update(version));
+            if put(store, KEY, seal(&all), mode).await? {
+                tracing::warn!("{KEY} in the bucket was lost, and has been written again");
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn add(&self, store: &dyn ObjectStore, restore: Restore) -> Result<()> {

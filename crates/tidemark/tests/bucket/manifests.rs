@@ -33,6 +33,15 @@ fn damage(path: &Path) {
     fs::write(path, bytes).unwrap();
 }
 
+async fn uploader(cluster: &Cluster) -> String {
+    for name in names(cluster, Role::Pageserver) {
+        if cluster.metric(&name, GENERATION).await > 0.0 {
+            return name;
+        }
+    }
+    panic!("nobody uploads")
+}
+
 async fn add_row(cluster: &Cluster) {
     cluster.psql("INSERT INTO t VALUES (1)").await;
     cluster.checkpoint().await;
@@ -86,13 +95,7 @@ async fn a_lost_or_damaged_manifest_and_head_are_written_again() {
 #[tokio::test]
 async fn the_follower_writes_the_manifest_again_if_the_uploader_is_lost_with_it() {
     let cluster = start().await;
-    let mut uploader = None;
-    for name in names(&cluster, Role::Pageserver) {
-        if cluster.metric(&name, GENERATION).await > 0.0 {
-            uploader = Some(name);
-        }
-    }
-    let uploader = uploader.unwrap();
+    let uploader = uploader(&cluster).await;
     let position = cluster.status_of(&uploader).await.archived;
     for name in names(&cluster, Role::Pageserver) {
         wait_until(&name, async || cluster.status_of(&name).await.archived >= position).await;
@@ -212,4 +215,45 @@ async fn a_restore_repeats_its_answer_until_the_cluster_has_run() {
     cluster.psql("INSERT INTO t VALUES (1)").await;
     cluster.down().await;
     assert_fails(cluster.try_tidemark(&["restore"]).await, "nothing is lost");
+}
+
+#[tokio::test]
+async fn a_lost_or_damaged_record_of_restores_is_written_again() {
+    let cluster = start().await;
+    assert_the_bucket_alone_has(&cluster, "1").await;
+    let record = bucket(&cluster).join("epochs/restores");
+    fs::remove_file(&record).unwrap();
+    wait_until("the record", async || record.exists()).await;
+    add_row(&cluster).await;
+    assert_the_bucket_alone_has(&cluster, "2").await;
+
+    cluster.down().await;
+    damage(&record);
+    cluster.up(&[]).await;
+    add_row(&cluster).await;
+    assert_the_bucket_alone_has(&cluster, "3").await;
+}
+
+#[tokio::test]
+async fn an_earlier_uploader_does_not_put_its_manifest_in_place_of_a_later_one() {
+    let cluster = start().await;
+    let earlier = uploader(&cluster).await;
+    cluster.stop_node(&earlier).await;
+    // More than a segment, which the safekeepers trim.
+    cluster
+        .psql("CREATE TABLE wide AS SELECT repeat('x', 1000) FROM generate_series(1, 40000)")
+        .await;
+    add_row(&cluster).await;
+    cluster.down().await;
+    fs::remove_dir_all(bucket(&cluster).join("pages")).unwrap();
+
+    // With no safekeepers to ask, as after losing them.
+    let later = names(&cluster, Role::Pageserver).into_iter().find(|it| *it != earlier).unwrap();
+    for name in ["store-1", &earlier, &later] {
+        cluster.start_node(name).await;
+    }
+    wait_until("the manifest", async || bucket(&cluster).join(MANIFEST).exists()).await;
+    cluster.up(&[]).await;
+    add_row(&cluster).await;
+    assert_eq!(cluster.olap(COUNT).await, "3");
 }
