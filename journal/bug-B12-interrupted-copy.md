@@ -10,3 +10,7 @@ the bucket for its own, clears what the first left, and begins again. One into a
 **Test.** `bucket/owners`: `a_copy_that_was_interrupted_can_be_made_again_and_is_then_nobody_elses`.
 
 **Cost.** The second attempt copies everything again.
+
+**Checked independently.** The script `promises/interrupted_restore_is_refused` still failed: a `restore` that was killed after it
+had formatted the safekeepers was refused the second time. It now repeats its answer until a safekeeper has run
+(`a_restore_repeats_its_answer_until_the_cluster_has_run`).

@@ -12,3 +12,6 @@ round again, since a copy may lack what was uploaded after it was made. The head
 **Test.** `bucket/manifests`: `uploads_go_on_when_the_store_has_been_moved`.
 
 **Cost.** One round is uploaded twice after a move.
+
+**Checked independently.** Its test fails on a6a0212, and the script's three cases pass. The directory was also exchanged under a
+running store (L13). Nothing was found.

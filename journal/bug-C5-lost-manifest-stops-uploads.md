@@ -17,3 +17,11 @@ replica that had a later manifest rebuilds. An intact manifest of another format
 
 A first version took three wrong checksums for damage. A store whose reads lie would then have had an intact manifest replaced, so
 it takes the same wrong bytes three times. The head and a cut (C6) are judged in the same way.
+
+**Checked independently.** Each shard's manifest was deleted and emptied in turn. Two holes were mended. An uploader that had
+claimed and not yet published took its own new layers for a later uploader's, and stalled for good; it now notes its claim in its
+catalog (`a_manifest_that_is_lost_just_after_a_claim_is_written_again`). With all of `pages/` lost and no safekeeper up, an
+*earlier* uploader put its manifest back, and the cluster did not come up; a replica now waits 3 s, and leaves it to one that has a
+later manifest (`an_earlier_uploader_does_not_put_its_manifest_in_place_of_a_later_one`). The last uploader also writes it when a
+layer is lost besides, and leaves that to the repair of L4. `the_follower_writes_the_manifest_again…` passes on a6a0212 too: it
+guards what worked.

@@ -15,3 +15,11 @@ every listing of the log, and was moved: there it would have kept a cluster with
 
 **Cost.** One more write for each shard at creation. If no pageserver has the manifest and the bucket keeps no versions, nothing
 rebuilds it from the layers: the cluster stays down, with its objects untouched.
+
+**Checked independently.** The manifests of two shards were lost together with the safekeepers: `restore` refused, the pageservers
+wrote them again, and it then gave all rows. Two holes were mended. A *first* manifest put back after the start of the log had
+expired restored an empty database; a restore now refuses a manifest that is older than a layer when the log does not lead on from
+it (`a_restore_does_not_go_back_to_a_first_manifest_whose_log_has_expired`). A lost `epochs/restores` went unnoticed until a restore
+needed it, and a damaged one kept a restarted cluster from electing; the first shard's uploader now writes it again from the runs'
+names (`a_lost_or_damaged_record_of_restores_is_written_again`), at one read in 5 s. A lost or damaged `genesis` is not written
+again: the cluster runs, and `restore` refuses.

@@ -13,3 +13,6 @@ layers, lists and log count only at their own depth.
 `a_sweep_spares_a_neighbour_that_is_below_its_prefix`.
 
 **Cost.** A few more requests when a cluster is created.
+
+**Checked independently.** Its tests fail on a6a0212, and its script passes. Other nestings, either way round, were followed through
+the code of each sweep and not run. Nothing was found.

@@ -20,3 +20,9 @@ a cluster of a6a0212 with two shards, cuts and images came up with all its rows 
 previous ones are read, but a6a0212 reads none of the new, so there is no way back, and during a rolling upgrade its nodes stop
 following the manifest and the cuts until their turn. Two clusters of a6a0212 of which one is the other's copy, in the same epoch,
 cannot be told apart until the bucket's own has run this version once.
+
+**Checked independently.** A hole: for a minute after a look, whatever was read from an outside store was believed. When a `restore
+--to` copy's bucket took the place of its source's, every node read the copy's `epochs/restores` and stopped. Now only a layer or an
+extent of the lake, whose checksum is known, is believed without a look after it
+(`a_copys_object_is_not_read_right_after_the_bucket_was_ours`); in the same case the cluster went on, and the copy was unchanged.
+`make test-upgrade` takes a cluster of a6a0212 to this version in six ways.
