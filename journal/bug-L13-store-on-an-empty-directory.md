@@ -13,7 +13,7 @@ given up and uploaded again.
 **Test.** `bucket/owners`: `a_store_on_an_empty_directory_takes_nothing`, and a unit test in `node/src/guarded.rs` for an outside
 store.
 
-**Cost.** Unmeasured. The local store looks at one file twice for each request. With an outside store a write, a listing and a
+**Cost.** The local store looks at one file twice for each request. With an outside store a write, a listing and a
 "not found" take one more round trip, or two after a second without any; requests at the same time share them. Not covered: an
 outside store that is exchanged twice between a write and the look after it, and a store that comes up on an older copy of its own
 bucket, which is only noticed by its manifest.
@@ -21,5 +21,6 @@ bucket, which is only noticed by its manifest.
 **Checked independently.** The directory was exchanged for an empty one eight times under a running store, with two shards,
 compactions and sweeps. The store was also started on an older copy of its own bucket, which took four objects before the manifest
 gave it away. Each time all rows then came back from the bucket alone. A handover with an outside store down did not wait. With an
-outside store that takes 2 to 5 s a request, the first start took over 45 s against 12 s before. So reads no longer look before they
-ask, a look counts from its end, and a new cluster's checks go at once.
+outside store that takes 2 to 5 s a request, on a loaded machine, one run each: a first start took 51 s against 12 s on a6a0212, a
+checkpoint 57 s against 19, `down` 15 against 5, and `up` 22 against 5. That is after reads had stopped looking before they ask, and
+a new cluster's checks were made to go at once.
