@@ -6,7 +6,7 @@
 
 mod compare;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -54,17 +54,18 @@ const TABLES: &str = "
     WHERE c.relkind IN ('r', 'm', 'f') AND c.relpersistence <> 't' AND c.oid >= 16384
     ORDER BY c.relpages DESC, 2";
 
-/// Tables whose rows are those of others, each with its lasting partitions or heirs.
-const PARENTS: &str = "
-    SELECT c.oid, format('%I.%I', n.nspname, c.relname),
+/// All that a query can name, each with its columns and its lasting partitions or heirs.
+const RELATIONS: &str = "
+    SELECT c.oid, format('%I.%I', n.nspname, c.relname), n.nspname::text, c.relname::text,
+           array(SELECT attname::text FROM pg_attribute
+                 WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
            array(SELECT inhrelid FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid
-                 WHERE inhparent = c.oid AND NOT inhdetachpending AND child.relpersistence <> 't')
+                 WHERE inhparent = c.oid AND NOT inhdetachpending AND child.relpersistence <> 't'
+                 ORDER BY 1)
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-    WHERE (c.relkind = 'p' OR c.relkind = 'r' AND c.relhassubclass)
-        AND c.relpersistence <> 't' AND c.oid >= 16384";
+    WHERE c.relkind IN ('r', 'm', 'f', 'p', 'v', 'S') AND c.relpersistence <> 't' AND c.oid >= 16384";
 
 const LACKING: &str = "the columnar view lacks it";
-const LACKING_CHILD: &str = "the columnar view lacks one of its partitions or heirs";
 
 struct Verification<'a> {
     cluster: &'a ClusterConfig,
@@ -182,19 +183,25 @@ impl Verification<'_> {
     async fn database(&self, name: &str, name_now: &str, known: Option<&Database>) -> Result<()> {
         let mut queue = VecDeque::new();
         let client = self.row_store(name).await?;
-        for row in client.query(PARENTS, &[]).await? {
-            let (oid, children): (u32, Vec<u32>) = (row.try_get(0)?, row.try_get(2)?);
-            let title = format!("{name}.{}", row.try_get::<_, &str>(1)?);
-            match known.and_then(|database| database.tables.get(&oid)) {
-                Some(parent) if children.iter().all(|child| parent.children.contains(child)) => {}
-                Some(_) => self.give_up_on(&title, &anyhow!(LACKING_CHILD)),
-                None => self.give_up_on(&title, &anyhow!(LACKING)),
+        let all = known.into_iter().flat_map(|database| database.tables.values());
+        let mut unmatched = BTreeMap::from_iter(all.map(|table| (table.id.oid, &**table)));
+        let mut misdescribed = BTreeSet::new();
+        for row in client.query(RELATIONS, &[]).await? {
+            let oid: u32 = row.try_get(0)?;
+            if let Err(why) = check_description(unmatched.remove(&oid), &row) {
+                self.give_up_on(&format!("{name}.{}", row.try_get::<_, &str>(1)?), &why);
+                misdescribed.insert(oid);
             }
+        }
+        for table in unmatched.values() {
+            let title = format!("{name}.{}.{}", table.schema, table.name);
+            self.give_up_on(&title, &anyhow!("only the columnar view has it"));
         }
         for row in client.query(TABLES, &[]).await? {
             let table = Table::listed_in(&row)?;
             match row.try_get::<_, Option<_>>(3)?.or_else(|| table.excess(known)) {
                 Some(why) => leave_out(&format!("{name}.{}", table.name), why),
+                None if misdescribed.contains(&table.oid) => {}
                 None => queue.push_back(table),
             }
         }
@@ -274,6 +281,18 @@ impl Verification<'_> {
     }
 }
 
+/// Against a row of [`RELATIONS`]. Comparing rows would not find these differences.
+fn check_description(known: Option<&rows::Table>, row: &Row) -> Result<()> {
+    let known = known.context(LACKING)?;
+    let (schema, name): (&str, &str) = (row.try_get(2)?, row.try_get(3)?);
+    let (columns, children): (Vec<String>, Vec<u32>) = (row.try_get(4)?, row.try_get(5)?);
+    ensure!(known.schema == schema && known.name == name, "the columnar view has another name");
+    let names = known.columns.iter().map(|column| &column.name);
+    ensure!(names.eq(&columns), "the columnar view has other columns");
+    ensure!(known.children == children, "the columnar view has other partitions or heirs");
+    Ok(())
+}
+
 fn leave_out(title: &str, why: &str) {
     progress(format_args!("{title} is left out: {why}."));
 }
@@ -294,8 +313,10 @@ impl Table {
         let known = known.and_then(|database| database.tables.get(&self.oid));
         let has_text = |name: &&String| {
             let ty = known.and_then(|table| table.column(name)).map(|column| &column.pg_type);
-            let is_opaque =
-                ty.is_some_and(|ty| matches!(ty.element().unwrap_or(ty), PgType::Opaque(_)));
+            // One that has no name is a type that the columnar view lacks, and no excuse.
+            let is_opaque = ty.is_some_and(
+                |ty| matches!(ty.element().unwrap_or(ty), PgType::Opaque(it) if !it.name.is_empty()),
+            );
             if is_opaque {
                 leave_out(&format!("{title}.{name}"), "its type is not interpreted");
             }

@@ -123,3 +123,18 @@ async fn a_table_that_the_columnar_view_lacks_is_a_failure() {
         assert!(said.contains(&format!("999.{name} could not be compared: ")), "{name} in {said}");
     }
 }
+
+#[tokio::test]
+async fn a_type_or_a_view_that_the_columnar_view_lacks_is_a_failure() {
+    let cluster = Cluster::start().await;
+    let objects = "
+        CREATE TABLE other AS SELECT 1 AS n;
+        CREATE SCHEMA s; CREATE TYPE s.mood AS ENUM ('glad'); CREATE VIEW s.shown AS SELECT 2 AS n;
+        CREATE TABLE typed AS SELECT 3 AS n, 'glad'::s.mood;
+        SET allow_system_table_mods = on; ALTER SCHEMA s RENAME TO pg_temp_999";
+    cluster.psql(objects).await;
+    let said = cluster.try_tidemark(&["verify"]).await.unwrap_err();
+    for name in ["typed", "shown"] {
+        assert!(said.contains(&format!(".{name} could not be compared: ")), "{name} in {said}");
+    }
+}
