@@ -14,6 +14,7 @@ use pgformat::heap::HeapAddress;
 use roaring::RoaringBitmap;
 use rows::{Catalog, Column, Cursor, TableId, TableKind};
 use serde::{Deserialize, Serialize};
+use types::PgType;
 
 use crate::cut_object::Parts;
 use crate::data_file::FileIndex;
@@ -257,6 +258,15 @@ impl DataFile {
     /// Only a lake that an older version wrote has those.
     pub(crate) fn has_shared_vector(&self) -> bool {
         self.deleted.as_ref().is_some_and(|vector| vector.blob.range.start > puffin::FIRST_OFFSET)
+    }
+
+    /// Whether its footer has bounds of floats, by which other engines skip rows with NaN. Only an
+    /// older version wrote those.
+    pub(crate) fn may_hide_nan(&self, columns: &[Column]) -> bool {
+        let is_float = |column: &&Column| matches!(column.pg_type, PgType::Float4 | PgType::Float8);
+        let mut floats =
+            columns.iter().filter(is_float).filter_map(|it| self.statistics.column(it.number));
+        floats.any(|it| it.lower.is_none() && it.nulls < self.statistics.rows)
     }
 
     pub fn live_in(&self, stripe: u32) -> Option<LiveInStripe> {

@@ -91,6 +91,13 @@ impl ColumnStatistics {
     pub fn of(number: i16, values: &dyn Array, ty: &PgType, overflowed: u64) -> ColumnStatistics {
         let (lower, upper) =
             Bound::of(values, ty).filter(|_| Withheld::rows(values).is_empty()).unzip();
+        let (lower, upper) = match ty {
+            // They rule nothing out, and only tell this file from one that has bounds in its footer.
+            PgType::Float4 | PgType::Float8 => {
+                (Some(Bound::Integer(i128::MIN)), Some(Bound::Integer(i128::MAX)))
+            }
+            _ => (lower, upper),
+        };
         let next = |last: char| (last..=char::MAX).nth(1).map(String::from);
         ColumnStatistics {
             number,

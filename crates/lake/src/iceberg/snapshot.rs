@@ -74,7 +74,7 @@ impl Snapshot {
             }, {
                 "snapshot-id": PAST_ID,
                 "sequence-number": PAST_ID,
-                "timestamp-ms": PAST_ID,
+                "timestamp-ms": 0,
                 "schema-id": self.schema.id,
                 "manifest-list": warehouse.url(&format!("{}/{PAST_LIST}", self.directory)),
                 "first-row-id": 0,
@@ -82,7 +82,7 @@ impl Snapshot {
                 "summary": {"operation": "overwrite"},
             }],
             "snapshot-log": [
-                {"snapshot-id": PAST_ID, "timestamp-ms": PAST_ID},
+                {"snapshot-id": PAST_ID, "timestamp-ms": 0},
                 {"snapshot-id": id, "timestamp-ms": id},
             ],
             "metadata-log": [],

@@ -163,7 +163,7 @@ pub struct Uploaded {
 
 pub(crate) fn is_untidy(now: &rows::Table, written: &Table) -> bool {
     now.columns != written.columns
-        || written.files().any(DataFile::has_shared_vector)
+        || written.files().any(|file| file.has_shared_vector() || file.may_hide_nan(&now.columns))
         || !merge::due(written.files()).is_empty()
 }
 
@@ -303,10 +303,13 @@ impl Draft<'_> {
 }
 
 impl TableWriter {
-    /// Whether other engines would misread its files under its new columns. It must then be reset.
+    /// Whether other engines would misread its files, under its new columns. It must then be reset.
     pub fn is_outdated(&self) -> bool {
-        let base = self.base.as_ref();
-        base.is_some_and(|base| !Schema::can_evolve(&base.columns, &self.table.columns))
+        let columns = &self.table.columns;
+        self.base.as_ref().is_some_and(|base| {
+            !Schema::can_evolve(&base.columns, columns)
+                || base.files().any(|file| file.may_hide_nan(columns))
+        })
     }
 
     /// What the cuts that are published before it is done must say of it.

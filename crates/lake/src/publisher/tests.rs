@@ -1,7 +1,7 @@
 //! The head's protocol, with cuts that have no tables. Whole clusters test the tables, but for what
 //! only an older version writes.
 
-use arrow_array::{Int32Array, UInt64Array};
+use arrow_array::{Float64Array, Int32Array, UInt64Array};
 use base::{Epoch, OtherEpoch};
 use futures::TryStreamExt;
 use node::config::StoreConfig;
@@ -218,4 +218,24 @@ async fn a_vector_that_shares_its_file_is_written_again() {
     let file = table.files().next().unwrap();
     assert_eq!(file.deleted.as_ref().unwrap().blob.range.start, 4);
     assert_eq!(Vec::from_iter(&*output.lake.deleted_rows(file).await.unwrap()), [1]);
+}
+
+#[tokio::test]
+async fn only_an_older_versions_floats_are_written_anew() {
+    let bucket = Bucket::new();
+    let publisher = bucket.claim(1).await.unwrap();
+    let mut output = publisher.draft(Lsn(10), Arc::default()).unwrap().output(Lane::Small);
+    let columns: Arc<[Column]> = [Column::new(1, "v", PgType::Float8)].into();
+    let id = TableId { database: 5, oid: 16384 };
+    let mut draft = TableDraft::new(id, columns.clone(), None, false);
+    for (slot, value) in (1..).zip([None, Some(f64::NAN), None]) {
+        let addresses = UInt64Array::from(vec![HeapAddress { block: 0, slot }.to_bits()]);
+        let values = Arc::new(Float64Array::from(vec![value]));
+        let born = Batch::new(columns.clone(), vec![values], addresses).unwrap();
+        draft.apply(Changes { table: id, ended: vec![], born }, &mut output).await.unwrap();
+    }
+    let mut file = draft.finish(&mut output).await.unwrap().files().next().unwrap().clone();
+    assert!(!file.may_hide_nan(&columns));
+    Arc::make_mut(&mut file.statistics).columns[0].lower = None;
+    assert!(file.may_hide_nan(&columns));
 }
