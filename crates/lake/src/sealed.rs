@@ -7,8 +7,10 @@ use base::Origin;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Of pages of history, listings and file indexes, with the catalog inside them.
-const FORMAT: u16 = 2;
+/// Of pages of history, listings and file indexes, with the catalog inside them. In format 2 each
+/// use of a type has it in full.
+const FORMAT: u16 = 3;
+const OLDEST_FORMAT: u16 = 2;
 
 /// Of the head and of a cut's root. In format 2 they have no [`Origin`].
 const ROOT_FORMAT: u16 = 3;
@@ -61,7 +63,7 @@ fn open(sealed: &[u8], newest: u16) -> Result<(u16, Vec<u8>)> {
     let (format, compressed) = checked.split_first_chunk().context("it is cut short")?;
     let format = u16::from_le_bytes(*format);
     ensure!(
-        (FORMAT..=newest).contains(&format),
+        (OLDEST_FORMAT..=newest).contains(&format),
         "its format is {format}, and this version reads {newest}"
     );
     let mut plain = Vec::new();

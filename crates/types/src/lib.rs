@@ -12,6 +12,7 @@ pub mod named;
 mod numeric;
 pub mod objects;
 mod pg_type;
+mod sharing;
 pub mod text;
 pub mod time;
 mod value;
@@ -22,6 +23,7 @@ pub use error::{Error, Result, SqlState};
 pub use named::NamedType;
 pub use numeric::{DECIMAL_NAN, Numeric, Rounding, big_power_of_ten};
 pub use pg_type::{ArrayType, EnumType, NumericShape, PgType};
+pub use sharing::share;
 pub use time::{Interval, TimeTz, Zone};
 pub use value::{Array, Dimension, Value};
 

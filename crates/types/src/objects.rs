@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::sharing::once_each;
+
 type Oid = u32;
 
 const DIGIT_BITS: u32 = 4;
@@ -34,7 +36,6 @@ pub struct Objects<T> {
 }
 
 /// What makes one [`Objects`] of another. `None` removes.
-#[derive(Serialize, Deserialize)]
 pub struct Delta<T>(pub Vec<(Oid, Option<Arc<T>>)>);
 
 /// Every leaf is as deep as an oid has digits, and no branch is empty.
@@ -192,15 +193,28 @@ impl<T: Object + fmt::Debug> fmt::Debug for Objects<T> {
 
 impl<T: Object + Serialize> Serialize for Objects<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(Vec::from_iter(self.values().map(|object| &**object)))
+        once_each(|| serializer.collect_seq(Vec::from_iter(self.values().map(|object| &**object))))
     }
 }
 
 impl<'de, T: Object + Deserialize<'de>> Deserialize<'de> for Objects<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Objects<T>, D::Error> {
         let mut objects = Objects::default();
-        Vec::<T>::deserialize(deserializer)?.into_iter().for_each(|it| objects.insert(it));
+        let all = once_each(|| Vec::<T>::deserialize(deserializer))?;
+        all.into_iter().for_each(|it| objects.insert(it));
         Ok(objects)
+    }
+}
+
+impl<T: Serialize> Serialize for Delta<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        once_each(|| self.0.serialize(serializer))
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Delta<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Delta<T>, D::Error> {
+        once_each(|| Vec::deserialize(deserializer)).map(Delta)
     }
 }
 

@@ -46,13 +46,13 @@ pub enum PgType {
     /// Held as the text that it prints as, which loses nothing.
     Jsonb,
     /// Held as the label's oid, which outlives a renaming.
-    Enum(Arc<EnumType>),
+    Enum(#[serde(with = "crate::sharing")] Arc<EnumType>),
     /// The bytes of [`crate::Value::pack`].
     Array(Arc<ArrayType>),
     /// A row made by a query, held like an array.
     Record(Arc<[(String, PgType)]>),
     /// Held as its text: ranges, network addresses, composites.
-    Printed(Arc<NamedType>),
+    Printed(#[serde(with = "crate::sharing")] Arc<NamedType>),
     /// Held as its bytes on disk. A query that touches it fails.
     Opaque(Arc<NamedType>),
     /// A literal or parameter whose type is not settled yet. No column has it.

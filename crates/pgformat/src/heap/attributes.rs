@@ -11,7 +11,7 @@ const LENGTH_WORD_BYTES: usize = 4;
 const DIMENSIONS_MAX: u32 = 6;
 
 /// How much room a type's values take.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Layout {
     /// `None` if each value says how long it is.
     length: Option<u16>,

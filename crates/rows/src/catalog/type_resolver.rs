@@ -7,7 +7,7 @@ use pgformat::heap::Layout;
 use pgformat::relation::Oid;
 use types::disk::{Field, Form, Printer, Stored};
 use types::named::Kind;
-use types::{ArrayType, EnumType, NamedType, PgType};
+use types::{ArrayType, EnumType, NamedType, PgType, share};
 
 use super::builder::Builder;
 use super::definitions::{CITEXT, has_own_collation};
@@ -77,13 +77,13 @@ impl Walk<'_, '_, '_> {
         builder.pay_for(&row.name, depth)?;
         let printed = |form: Form, kind: Kind| {
             let (array_oid, name) = (row.array, row.name.clone());
-            let own = || PgType::Printed(Arc::new(NamedType { oid, array_oid, name, kind }));
+            let own = || PgType::Printed(share(NamedType { oid, array_oid, name, kind }));
             (PgType::builtin(oid, -1).unwrap_or_else(own), form)
         };
         let bound_type = || Some(builder.under(|rows| &rows.ranges, oid).next()?.bound_type);
         let (ty, form) = match (row.kind, builder.element(oid)) {
             (b'd', _) => return inner(row.base.0, row.base.1),
-            (b'e', _) => (PgType::Enum(builder.enum_type(row, depth)?.into()), Form::Plain),
+            (b'e', _) => (PgType::Enum(share(builder.enum_type(row, depth)?)), Form::Plain),
             (b'r', _) => {
                 let bound = inner(bound_type()?, -1)?;
                 let kind = Kind::Range(bound.ty.clone());
@@ -114,7 +114,7 @@ impl Walk<'_, '_, '_> {
                         .map(|(it, own)| (it.name.clone(), own.stored.ty.clone()))
                         .collect(),
                 };
-                printed(Form::Composite(stored), kind)
+                printed(Form::Composite(share(stored)), kind)
             }
             (b'b', Some(element)) if row.delimiter == b',' => {
                 let element = inner(element, modifier)?;

@@ -194,3 +194,35 @@ async fn temporary_objects_change_nothing_and_a_large_object_costs_only_itself()
     assert!(error.as_db_error().unwrap().message().contains("ALTER ROLE"), "{error:?}");
     cluster.checkpoint().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_type_is_kept_and_sent_once_however_many_objects_have_it() {
+    let cluster = Cluster::start().await;
+    let objects = "DO $$ BEGIN
+        EXECUTE format('CREATE TYPE code AS ENUM (%s)',
+            (SELECT string_agg(quote_literal(n), ',') FROM generate_series(1, 2000) n));
+        EXECUTE format('CREATE TYPE many AS (%s)',
+            (SELECT string_agg(format('f%s int', n), ',') FROM generate_series(1, 500) n));
+        FOR n IN 1..200 LOOP
+            EXECUTE format('CREATE FUNCTION f%s(code) RETURNS int RETURN 1;
+                CREATE FUNCTION g%1$s(many) RETURNS int RETURN 1;
+                CREATE DOMAIN d%1$s AS code; CREATE VIEW v%1$s AS SELECT NULL::code AS c', n);
+        END LOOP;
+        CREATE TABLE t AS SELECT '7'::code AS c;
+    END $$";
+    cluster.psql(objects).await;
+    let catalog = Follower::default().catch_up(&cluster).await;
+    let bytes = postcard::to_stdvec(&*catalog).unwrap();
+    assert!(bytes.len() < 500_000, "{}", bytes.len());
+    let again: Catalog = postcard::from_bytes(&bytes).unwrap();
+    assert!(again == *catalog);
+
+    let labels = |catalog: &Catalog, name| {
+        let table = catalog.database("postgres").unwrap().table("public", name).unwrap();
+        let PgType::Enum(labels) = &table.columns[0].pg_type else { panic!("{table:?}") };
+        Arc::as_ptr(labels)
+    };
+    assert_eq!(labels(&catalog, "t"), labels(&again, "v200"));
+    cluster.checkpoint().await;
+    cluster.verify().await;
+}

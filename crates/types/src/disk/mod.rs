@@ -10,6 +10,7 @@ mod unprint;
 mod withheld;
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use pgformat::heap::{Layout, Malformed};
 use pgformat::record::Reader;
@@ -31,7 +32,7 @@ type Result<T> = std::result::Result<T, Malformed>;
 const QUICK_DIGITS_MAX: usize = 1024;
 
 /// What a [`PgType`] does not say about the bytes of its values.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Form {
     /// The type says it all.
     Plain,
@@ -39,11 +40,11 @@ pub enum Form {
     Array(Box<Stored>),
     Range(Box<Stored>),
     Multirange(Box<Stored>),
-    Composite(Vec<Field>),
+    Composite(#[serde(deserialize_with = "crate::sharing::deserialize_part")] Arc<Vec<Field>>),
 }
 
 /// An attribute of a composite type, or of the table whose row type that is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Field {
     pub stored: Stored,
     pub is_dropped: bool,
@@ -53,7 +54,7 @@ pub struct Field {
 }
 
 /// A type, with all that it takes to find and read a value of it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stored {
     pub layout: Layout,
     pub ty: PgType,
