@@ -11,3 +11,6 @@ A table counts as failing only from the second death or error, or if its pages c
 **Test.** `analytic/isolation`: `nothing_counts_as_published_that_a_parent_lacks`. In the publisher: `one_death_makes_a_table_slow_and_a_second_makes_it_fail`, `only_a_second_failure_is_the_tables`.
 
 **Cost.** A checkpoint waits longer: for parents, and for a second try. It waits for as long as one partition takes over a minute at every cut while others are written too.
+
+**Checked independently.** On a store with 2 to 5 s of latency, a writer moved sums between 42 partitions on two levels and between heirs of two parents, with large inserts,
+partitions made and dropped, and a killed publisher. Seven checkpoints took 11 to 25 s. After each, pyiceberg found all three parents balanced, with all that was committed before it. None was then held back.

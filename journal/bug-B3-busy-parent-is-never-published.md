@@ -10,3 +10,5 @@ position, even if that is not the cut's. A round is given up when none of its jo
 **Test.** In the publisher: `partitions_move_together_unless_one_takes_long`. The whole case takes minutes, and is only in `tests/bugs`.
 
 **Cost.** A quick partition waits up to a minute for a slow one. `Family::whole_at` may now name its own cut; the stored form is the same.
+
+**Checked independently.** See [B2](bug-B2-checkpoint-returns-early.md).

@@ -10,3 +10,15 @@ whether or not the table changes. Until then the catalog answers 503 for it.
 **Test.** `exactness/outside`: `scattered_changes_over_many_files_and_cuts`. In the lake: `a_vector_that_shares_its_file_is_written_again`.
 
 **Cost.** A cut writes one object for each data file that has lost a row, where it wrote one for the table. Cuts are spaced by their objects, so they come less often.
+Under `tidemark bench --rate 500 --connections 50 --analysts 5 --bookings 2000000 --time 200s --seed 1`, one run each, the lake got this much a minute:
+
+| | Objects | Of them Puffin files | Cuts |
+|---|---|---|---|
+| a6a0212 | 73 | 9 | 3 |
+| Now | 69 | 25 | 2 |
+
+The full job was not measured. It has more files, and cuts come at least once a minute, so it may write more than 100.
+
+**Checked independently.** a6a0212 wrote plain, partitioned and inherited tables with random scattered changes, and DuckDB misread all six in the run that was counted. After the upgrade they were right within
+about a second, unasked, two that never changed again among them. Then came 51 rounds of such changes on one and two shards, with compactions, killed publishers and restarts, and up to 18 vectors in a snapshot.
+942 reads by pyiceberg, a new DuckDB and a long-lived one all equalled PostgreSQL's.

@@ -14,3 +14,6 @@ The catalog names the fields as it answers, so snapshots of a6a0212 are covered 
 `a_column_has_its_name_again_once_no_live_row_overflows`. `outside.py` expected the old names, and was changed.
 
 **Cost.** Queries that knew of `c__overflow` must say `c__partial` for `c`. One such value makes the whole column's name fail. The publisher's reading is unmeasured.
+
+**Checked independently.** Infinite and NaN defaults of added columns, renamed columns, heirs, names that collide, 24:00:00, compaction, tables of a6a0212, and odd rows that come and go among
+300,000: DuckDB was right or failed, and other columns stayed readable. A `numeric` without a precision is still a string, so its `max` goes by text.

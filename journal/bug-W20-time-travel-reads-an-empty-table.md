@@ -10,3 +10,6 @@ Listing the retained snapshots would not do: the time before the oldest would st
 **Test.** `exactness/outside` asks DuckDB for the past of every table that it reads, and wants that error.
 
 **Cost.** A tool that opens every snapshot of a table, as pyiceberg's `inspect.all_manifests` does, now fails.
+
+**Checked independently.** Times, snapshot ids and the metadata file by its path were right or failed, but for the very start of 1970, which read as empty. The snapshot is now dated 0.
+A time before 1970 still reads as empty.
