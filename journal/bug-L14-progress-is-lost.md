@@ -16,3 +16,5 @@ sector on each member at a loss of power stops nothing.
 **Cost.** One more write to the kernel's cache for each group of appends, and no sync; unmeasured. The first copy is where it was, in the
 same format, and the earlier version ignores the second. If a majority loses *both* copies, the cluster stays stopped until a restore,
 even if their logs are whole; those logs are then set aside, and used only as far as some member knows them to be committed.
+
+**Checked independently.** A `progress` that is whole but stale, after a real loss of power, beside a damaged record and a member that lagged, still lost a commit. That is U2, and is fixed there.

@@ -21,7 +21,7 @@ use crate::peers;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The most of `progress` that a loss of power takes with it.
+/// The most of the commit position and the peers' marks that a loss of power takes with it.
 const PROGRESS_SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Archived log that is kept, so that a reader which is slightly behind need not go to the store.

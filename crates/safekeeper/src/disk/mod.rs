@@ -5,7 +5,7 @@
 //! | `control` | the promise, the term history, the roster, the incarnations | before each vote, new leader or new roster |
 //! | `start` | where the log begins | when it is trimmed |
 //! | `wal/` | the log, as PostgreSQL's segment files | and synced before each acknowledgement |
-//! | `progress` | how far the log was synced and committed, and the peers' marks, twice | before each acknowledgement, and synced later |
+//! | `progress` | how far the log was synced and committed, and the peers' marks, twice | and synced after the log, before each acknowledgement |
 //! | `epoch-N/` | all of those, from before a restore | never again, and not read |
 
 mod files;
@@ -234,12 +234,17 @@ impl Disk {
         self.store.trim(start)
     }
 
-    /// Costs a write to the kernel's cache, which outlives this process, and no sync.
+    /// A longer log costs a sync, after the log's own. Nothing else could tell, after a loss of
+    /// power, a damaged record that was acknowledged from one that was never written whole.
     pub fn note_progress(&mut self, flushed: LogEnd, commit: Lsn, marks: &Marks) -> Result<()> {
         let noted = &self.progress;
         if (noted.flushed, noted.commit, &noted.marks) != (flushed, commit, marks) {
+            let has_grown = flushed != noted.flushed;
             self.progress = Progress { flushed, commit, marks: marks.clone() };
             self.write_progress()?;
+            if has_grown {
+                self.store.sync_progress()?;
+            }
         }
         Ok(())
     }

@@ -137,6 +137,13 @@ impl Group {
         if is_on { fs::write(path, "") } else { fs::remove_file(path) }.unwrap();
     }
 
+    /// Ends a member that has had the fault "power-will-fail". Its log was synced, as always.
+    pub fn lose_power(&mut self, member: usize) {
+        self.kill(member);
+        let synced = self.home(member).join("progress.synced");
+        fs::rename(synced, self.dir(member).join("progress")).unwrap();
+    }
+
     pub fn segment(&self, member: usize, at: Lsn) -> PathBuf {
         self.dir(member).join("wal").join(segment_name(at))
     }

@@ -148,3 +148,23 @@ async fn a_torn_sector_of_progress_on_every_member_loses_nothing() {
     let _leader = group.lead().await;
     group.assert_all_have(&written).await;
 }
+
+#[tokio::test]
+async fn damage_to_the_last_record_before_a_loss_of_power_is_not_taken_for_a_torn_tail() {
+    let mut group = Group::start(3).await;
+    group.kill(0);
+    group.set_disk_fault(0, "power-will-fail", true);
+    group.run(0);
+    let mut writer = group.lead().await;
+    group.wait_until_all_are_level().await;
+    group.kill(1);
+    let last = writer.end();
+    writer.commit(1, 1000).await;
+    group.lose_power(0);
+    group.kill(2);
+    let written = writer.written();
+    drop(writer);
+
+    group.flip_bit(0, last + 500);
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}

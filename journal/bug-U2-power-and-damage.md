@@ -1,0 +1,17 @@
+# U2: damage to the last records before a loss of power was taken for a torn tail
+
+**How it showed.** `tests/bugs/log/loss_of_power.sh` with `DAMAGE=1`. One safekeeper was away, a loop mount under all nodes was shut down without
+flushing, and a bit flipped in a late record of another. Those two elected a primary, and an acknowledged commit was gone.
+
+**Cause.** `progress` tells damage from a torn tail, and was synced only every half second.
+
+**Fix.** It is synced after the log and before the acknowledgement, whenever the log has grown.
+
+Two cheaper ways were considered and not built. With one sync for both, the disk after "synced, acknowledged, then damaged" can be the very disk after
+"torn, never acknowledged". A member could abstain whenever it finds a torn tail, but then an ordinary loss of power on all machines would stop the
+cluster until every one is back, and damage that leaves zeros would still pass.
+
+**Tests.** safekeeper `lost_memory`: `damage_to_the_last_record_before_a_loss_of_power_is_not_taken_for_a_torn_tail`. The script's other case, with no
+damage, is the test of real syncs that U12 asked for. It passed before the fix too.
+
+**Cost.** Each group of commits waits for two syncs in a row on a safekeeper, where it waited for one. The figures in `docs/benchmarks.md` are from before. No format changed.
