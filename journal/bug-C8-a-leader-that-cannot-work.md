@@ -14,3 +14,7 @@ and for a minute afterwards, so that two such primaries do not take turns. A pos
 **Tests.** `failover/succession`: the four `a_leader_..._gives_way` tests.
 
 **Cost.** A wrong judgement costs a failover. No format or protocol changed.
+
+**Checked independently.** A primary counted as fit until ten seconds had shown otherwise. So with all pageservers cut off from the log, one that had just started deposed a
+working leader, and could not boot. Now a waiting primary offers itself only if its disk has taken a write, and its pageservers have followed the log, in the last five seconds.
+The case is the end of `a_leader_does_not_hand_over_while_no_pageserver_follows_the_log`.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use base::Lsn;
-use logclient::Directory;
+use logclient::{Census, Directory};
 use pageclient::PageClient;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -18,8 +18,17 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Far longer than a busy machine takes.
 const STALL_MAX: Duration = Duration::from_secs(10);
 
-/// When the attempt that is under way began.
-type Probe = Mutex<Option<Instant>>;
+/// Well below that, so that a fault which all primaries share makes none look better than the leader.
+const PROOF_AGE_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Attempts {
+    /// Of the one that is under way.
+    began: Option<Instant>,
+    succeeded: Option<Instant>,
+}
+
+type Probe = Mutex<Attempts>;
 
 #[derive(Clone, Default)]
 pub struct Fitness {
@@ -51,6 +60,12 @@ impl Fitness {
         has_stalled(&self.ingest)
     }
 
+    /// To take over, it is not enough that nothing has been found wrong yet.
+    pub fn is_proven(&self) -> bool {
+        let is_recent = |at: Instant| at.elapsed() < PROOF_AGE_MAX;
+        [&self.disk, &self.ingest].iter().all(|it| it.lock().succeeded.is_some_and(is_recent))
+    }
+
     pub fn complaint(&self) -> Option<String> {
         match (self.disk_hangs(), self.pageservers_stand_still()) {
             (true, _) => Some("its disk hangs".to_owned()),
@@ -61,15 +76,15 @@ impl Fitness {
 }
 
 fn has_stalled(probe: &Probe) -> bool {
-    probe.lock().is_some_and(|began| began.elapsed() > STALL_MAX)
+    probe.lock().began.is_some_and(|began| began.elapsed() > STALL_MAX)
 }
 
 /// It does not sync, since PostgreSQL does not. An error is an answer, and is met by whoever writes.
 fn probe_disk(probe: &Weak<Probe>, dir: &Path) {
     while let Some(probe) = probe.upgrade() {
-        *probe.lock() = Some(Instant::now());
+        probe.lock().began = Some(Instant::now());
         let _ = tempfile::tempfile_in(dir).and_then(|mut file| file.write_all(b"\n"));
-        *probe.lock() = None;
+        *probe.lock() = Attempts { began: None, succeeded: Some(Instant::now()) };
         std::thread::sleep(PROBE_INTERVAL);
     }
 }
@@ -80,16 +95,17 @@ async fn probe_ingest(
     pages: PageClient,
     mut throttle: Throttle,
 ) {
-    let mut furthest = Lsn::ZERO;
+    let mut furthest = throttle.until_applied_beyond(Lsn::ZERO).await;
     while let Some(probe) = probe.upgrade() {
-        let commit = safekeepers.census().reports.values().map(|it| it.commit.end).max();
-        *probe.lock() = Some(Instant::now());
+        let census = safekeepers.census_when(Census::is_confirmed).await;
+        let commit = census.reports.values().map(|it| it.commit.end).max();
+        probe.lock().began = Some(Instant::now());
         tokio::select! {
             biased;
             applied = throttle.until_applied_beyond(furthest) => furthest = applied,
             () = pages.until_applied(commit.unwrap_or_default()) => {}
         }
-        *probe.lock() = None;
+        *probe.lock() = Attempts { began: None, succeeded: Some(Instant::now()) };
         sleep(PROBE_INTERVAL).await;
     }
 }

@@ -92,7 +92,7 @@ impl Succession {
     pub async fn keep_offering(&self) -> Infallible {
         let messenger = Messenger::start(&self.safekeepers);
         loop {
-            if self.safekeepers.census().is_confirmed() && !self.fitness.disk_hangs() {
+            if self.safekeepers.census().is_confirmed() && self.fitness.is_proven() {
                 messenger.send(Message::Offer(self.reach()).note());
             }
             sleep(REPEAT_INTERVAL).await;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -176,6 +177,14 @@ async fn a_leader_does_not_hand_over_while_no_pageserver_follows_the_log() {
     .await;
     handover.kill().await.unwrap();
     client.batch_execute("INSERT INTO t VALUES (3)").await.unwrap();
+
+    // One that has just started has yet to find that they stand still for it too.
+    let other = if leader.name == "primary-1" { "primary-2" } else { "primary-1" };
+    cluster.stop_node(other).await;
+    cluster.start_node(other).await;
+    // That nothing happens can only be shown by waiting. It would take two seconds.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert!(!cluster.log(&leader.name).contains("another primary does"));
 }
 
 #[tokio::test]
