@@ -12,3 +12,7 @@ if the safekeepers lack what that holds.
 **Test.** `bucket/old_disks`: `witnesses_that_start_late_are_waited_for`.
 
 **Cost.** With every pageserver of shard 0 down, no term is won. So a safekeeper that needs a leader in order to catch up or rejoin waits for one of them too.
+
+**Checked independently.** Only shard 0 was waited for. Another shard that has read further and starts late would strand the cluster in the same way. Now a pageserver of every
+shard must answer, as a boot needs them anyway: `a_shard_that_starts_late_is_waited_for`. With the store, a safekeeper, a pageserver, a primary and the query
+node away, restarted safekeepers still elect: `restarted_safekeepers_elect_without_the_store_if_a_pageserver_has_read_it`.

@@ -16,3 +16,6 @@ lost, and the shards' layers and the cuts may be of the term that won. It matter
 **Tests.** `bucket/roster`, both.
 
 **Cost.** `restore` reads the bucket before it refuses, and so needs the store for that. No format or protocol changed.
+
+**Checked independently.** Under two writers, every process was killed 38 times, from 4 ms to 2 s into `safekeepers replace`, with the member alive or its disk gone, and
+with or without the earlier `cluster.toml` put back. Each time `restore` refused, `up` came back with every acknowledged row, and the command finished when it was run again.

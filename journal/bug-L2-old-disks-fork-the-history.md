@@ -30,3 +30,8 @@ A term was considered and is no use: both histories elect the same next one. A r
 **Cost.** A cluster that was stopped altogether does not start while the store is away, and starts one round of requests later. Each upload of log
 waits for one more request. Each replica replays the journal up to each manifest. None of that was measured. The feed's protocol is version 3, so during
 an upgrade a query node refuses `latest` from when the pageservers have been restarted until it is. Manifests and cuts of earlier versions have no fingerprint, and are taken on trust.
+
+**Checked independently.** A pageserver listed the archived log only once. One that had been cut off since vouched for a bucket that had gone on, and old disks
+elected a primary: `a_pageserver_that_read_the_bucket_long_ago_reads_it_again`. Now an election that needs the bucket's word asks the pageservers to look again,
+unless they have in the last 3 s. That costs a round of requests after most safekeepers have restarted. If the store has not answered in 4 s, the earlier look counts,
+so that an outage of the store stops no cluster whose pageservers run. Such a rollback is then left to the fingerprints.

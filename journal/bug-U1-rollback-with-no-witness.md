@@ -14,3 +14,5 @@ safekeeper after a crash, and even that fails for a snapshot of them all. Only p
 
 **Not done.** Gateways are not asked. One that outlives the primary has heard its commit position, but keeps it only for that term and does not report it.
 It would be the only witness if it alone survived among all who saw the commits. There is no script for what is left.
+
+**Checked independently.** The bucket's word could be stale; see L2. It still can be, if the store does not answer for 4 s just then.

@@ -1,7 +1,8 @@
 //! Asks, for a candidate, how far the log was committed, in case the safekeepers that had it were
 //! rolled back. Query nodes answer for themselves, and pageservers also for the bucket, which they
-//! read when they start. So a failover makes no request to the store.
+//! read only if most safekeepers have restarted. So a failover makes no request to the store.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use base::{Lsn, Term};
@@ -29,7 +30,7 @@ const QUIET_FOR: Duration = Duration::from_secs(2);
 
 /// The pageservers and query nodes that answer are asked in either case.
 pub enum Witnesses {
-    /// No ballot is opened until one of shard 0 has answered, without which nothing could boot. The
+    /// No ballot is opened until each shard has answered, without which nothing could boot. The
     /// function is told why the election waits, and when it no longer does.
     Awaited(Box<dyn Fn(Option<String>) + Send + Sync>),
     /// The caller has read the bucket, and knows the log to have come this far.
@@ -49,16 +50,17 @@ pub fn rollback_found(seen: Lsn) -> String {
 pub(crate) struct Hearing<'a> {
     cluster: &'a ClusterConfig,
     witnesses: &'a Witnesses,
-    /// When a pageserver of shard 0 last told its position, and the bucket's too.
-    reader: Mutex<Option<Instant>>,
+    /// When a pageserver of each shard last told its position.
+    shards: Mutex<BTreeMap<u32, Instant>>,
+    /// When one last told the bucket's, having been asked to look again.
     archive: Mutex<Option<Instant>>,
-    announced: Mutex<Option<Obstacle>>,
+    announced: Mutex<Option<String>>,
 }
 
 impl<'a> Hearing<'a> {
     pub fn new(cluster: &'a ClusterConfig, witnesses: &'a Witnesses) -> Hearing<'a> {
-        let (reader, archive, announced) = Default::default();
-        Hearing { cluster, witnesses, reader, archive, announced }
+        let (shards, archive, announced) = Default::default();
+        Hearing { cluster, witnesses, shards, archive, announced }
     }
 
     /// Must come before the candidate is connected.
@@ -71,11 +73,15 @@ impl<'a> Hearing<'a> {
     /// Never completes.
     pub async fn go_on(&self, role: &Mutex<Role>) {
         let keep_asking = |reader| async move {
+            let mut next = Instant::now();
             loop {
                 let is_awaited =
                     matches!(self.update(role), Some(Obstacle::NoReader | Obstacle::NoArchive));
-                let pause = if is_awaited { EAGER_INTERVAL } else { INTERVAL };
-                tokio::join!(sleep(pause), self.ask(reader, role));
+                if is_awaited || Instant::now() >= next {
+                    next = Instant::now() + INTERVAL;
+                    self.ask(reader, role).await;
+                }
+                sleep(EAGER_INTERVAL).await;
             }
         };
         let keep_announcing = async {
@@ -93,18 +99,19 @@ impl<'a> Hearing<'a> {
     }
 
     pub fn announce(&self, obstacle: Option<Obstacle>) {
-        if std::mem::replace(&mut *self.announced.lock(), obstacle) == obstacle {
-            return;
-        }
         let problem = obstacle.map(|obstacle| match obstacle {
-            Obstacle::NoReader => {
-                "no primary is elected until a pageserver of shard 0 answers; start one".to_owned()
-            }
+            Obstacle::NoReader => format!(
+                "no primary is elected until a pageserver of shard {} answers; start one",
+                self.silent_shard().unwrap_or_default()
+            ),
             Obstacle::NoArchive => "most safekeepers have restarted, so no primary is elected until \
                 a pageserver has read in the bucket that their disks are not old ones; mend the store"
                 .to_owned(),
             Obstacle::MissingLog(seen) => rollback_found(seen),
         });
+        if std::mem::replace(&mut *self.announced.lock(), problem.clone()) == problem {
+            return;
+        }
         problem.iter().for_each(|problem| tracing::warn!("{problem}"));
         if let Witnesses::Awaited(tell) = self.witnesses {
             tell(problem);
@@ -115,15 +122,26 @@ impl<'a> Hearing<'a> {
         self.cluster.members.iter().filter(|member| member.role.is_witness())
     }
 
+    fn silent_shard(&self) -> Option<u32> {
+        let told = self.shards.lock();
+        (0..self.cluster.shards).find(|shard| !is_fresh(told.get(shard).copied()))
+    }
+
     async fn ask(&self, reader: &Member, role: &Mutex<Role>) {
+        let is_pageserver = reader.role == node::Role::Pageserver;
+        // It may have been cut off since it last looked. If the store is away, that look must do.
+        let looks = is_pageserver && self.update(role) == Some(Obstacle::NoArchive);
+        if looks {
+            node::admin::ask_to_look_at_bucket(self.cluster, reader, ANSWER_WAIT_MAX).await;
+        }
         let answer = node::admin::status_of(self.cluster, reader, ANSWER_WAIT_MAX).await;
         let Ok(status) = answer else { return };
         if let (Some(seen), Role::Candidate(candidate)) = (status.seen(), &mut *role.lock()) {
             candidate.witness_consumed(status.term.unwrap_or_default(), seen);
         }
-        if (reader.role, reader.shard) == (node::Role::Pageserver, 0) && status.consumed.is_some() {
-            *self.reader.lock() = Some(Instant::now());
-            if status.bucket.is_some() {
+        if is_pageserver && status.consumed.is_some() {
+            self.shards.lock().insert(reader.shard, Instant::now());
+            if looks && status.bucket.is_some() {
                 *self.archive.lock() = Some(Instant::now());
             }
         }
@@ -132,18 +150,21 @@ impl<'a> Hearing<'a> {
 
     /// Tells the candidate who has been heard.
     fn update(&self, role: &Mutex<Role>) -> Option<Obstacle> {
-        let is_fresh = |told: &Mutex<Option<Instant>>| {
-            told.lock().is_some_and(|at| at.elapsed() < ANSWER_AGE_MAX)
-        };
         let Role::Candidate(candidate) = &mut *role.lock() else { return None };
         match self.witnesses {
             Witnesses::Asked(seen) => candidate.witness_consumed(Term(0), *seen),
-            Witnesses::Awaited(_) if is_fresh(&self.archive) => {
+            Witnesses::Awaited(_) if self.silent_shard().is_some() => {
+                candidate.set_heard(Heard::Nobody)
+            }
+            Witnesses::Awaited(_) if is_fresh(*self.archive.lock()) => {
                 candidate.set_heard(Heard::ReaderAndArchive)
             }
-            Witnesses::Awaited(_) if is_fresh(&self.reader) => candidate.set_heard(Heard::Reader),
-            Witnesses::Awaited(_) => candidate.set_heard(Heard::Nobody),
+            Witnesses::Awaited(_) => candidate.set_heard(Heard::Reader),
         }
         candidate.obstacle(now())
     }
+}
+
+fn is_fresh(told: Option<Instant>) -> bool {
+    told.is_some_and(|at| at.elapsed() < ANSWER_AGE_MAX)
 }

@@ -29,6 +29,9 @@ use crate::vitals::{self, Disk, Timeline, Vitals};
 /// Where a gateway tells a primary, again and again, that it reaches it.
 pub const GATEWAY_CALLS: &str = "/gateway-calls";
 
+/// Where a pageserver is asked to bring [`Status::bucket`] up to date. It answers once it has.
+pub const LOOK_AT_BUCKET: &str = "/look-at-bucket";
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
@@ -249,6 +252,10 @@ pub async fn call_as_gateway(cluster: &ClusterConfig, primary: &Member, timeout:
     if status_of(cluster, primary, timeout).await.is_ok() {
         request(cluster, primary, Method::POST, GATEWAY_CALLS).timeout(timeout).send().await.ok();
     }
+}
+
+pub async fn ask_to_look_at_bucket(cluster: &ClusterConfig, pageserver: &Member, wait: Duration) {
+    request(cluster, pageserver, Method::POST, LOOK_AT_BUCKET).timeout(wait).send().await.ok();
 }
 
 /// Asks a member for its status.

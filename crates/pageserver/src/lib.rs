@@ -66,9 +66,8 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     // Listening first keeps a second process for this node away from its directory.
     let listener = node::config::listen(&me.address).await?;
     let reported = health.clone();
-    node::admin::serve(&config, move || reported.status()).await?;
-
-    tokio::spawn(witness::look(config.cluster.clone(), bucket.clone(), health.clone()));
+    let routes = witness::start(config.cluster.clone(), bucket.clone(), health.clone());
+    node::admin::serve_with(&config, move || reported.status(), routes).await?;
 
     let serving = Serving::default();
     let served = serving.subscribe();

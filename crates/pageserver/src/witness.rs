@@ -4,10 +4,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
+use axum::routing::post;
 use base::{Epoch, Lsn};
 use futures::future::join_all;
 use node::ClusterConfig;
+use node::admin::LOOK_AT_BUCKET;
 use object_store::{Error, ObjectStore};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use crate::archive::{self, Run};
 use crate::health::{Concern, Health};
@@ -15,8 +20,25 @@ use crate::remote::Bucket;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
+/// When all nodes start together, the election need not wait for a second look.
+const LOOK_AGE_MAX: Duration = Duration::from_secs(3);
+
+/// Looks now, and whenever a candidate asks.
+pub fn start(cluster: ClusterConfig, bucket: Bucket, health: Arc<Health>) -> Router {
+    let looked = Arc::new(Mutex::new(None::<Instant>));
+    let refresh = move || async move {
+        let mut looked = looked.lock().await;
+        if looked.is_none_or(|at| at.elapsed() > LOOK_AGE_MAX) {
+            look(cluster, bucket, health).await;
+            *looked = Some(Instant::now());
+        }
+    };
+    tokio::spawn(refresh.clone()());
+    Router::new().route(LOOK_AT_BUCKET, post(refresh))
+}
+
 /// Puts the bucket's position in the status, as soon as the store answers.
-pub async fn look(cluster: ClusterConfig, bucket: Bucket, health: Arc<Health>) {
+async fn look(cluster: ClusterConfig, bucket: Bucket, health: Arc<Health>) {
     let runs = async {
         loop {
             match archive::list(bucket.store()).await {

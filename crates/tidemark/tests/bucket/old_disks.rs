@@ -1,6 +1,7 @@
 //! Nodes that come back on old copies of their disks, beside a bucket that has gone on.
 
 use std::fs;
+use std::time::Duration;
 
 use node::State;
 use testkit::{Cluster, wait_until};
@@ -81,6 +82,62 @@ async fn witnesses_that_start_late_are_waited_for() {
 
     cluster.up(&[]).await;
     assert_eq!(cluster.psql(ROWS).await, "1000");
+}
+
+#[tokio::test]
+async fn a_shard_that_starts_late_is_waited_for() {
+    let cluster = Cluster::start_with(&["--shards", "2", "--replicas", "1"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.tidemark(&["down", "--now"]).await;
+
+    let early = ["store-1", "safekeeper-1", "safekeeper-2", "pageserver-1", "primary-1"];
+    start_nodes(&cluster, &early).await;
+    wait_for_refusal(&cluster, "until a pageserver of shard 1 answers").await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(ROWS).await, "1");
+}
+
+/// As one that was cut off from all the others, while they went on.
+#[tokio::test]
+async fn a_pageserver_that_read_the_bucket_long_ago_reads_it_again() {
+    let cluster = Cluster::start().await;
+    let (nodes, bucket) = (cluster.dir().join("nodes"), bucket(&cluster));
+    let [old_nodes, old_bucket, new_log] = ["1", "2", "3"].map(|it| cluster.dir().join(it));
+    cluster.down().await;
+    copy_dir(&nodes, &old_nodes).await;
+    copy_dir(&bucket, &old_bucket).await;
+    cluster.up(&[]).await;
+    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
+    cluster.down().await;
+    copy_dir(&bucket.join("log"), &new_log).await;
+    copy_dir(&old_nodes, &nodes).await;
+    copy_dir(&old_bucket, &bucket).await;
+
+    start_nodes(&cluster, &["store-1", "pageserver-1"]).await;
+    let has_looked = async || cluster.status_of("pageserver-1").await.bucket.is_some();
+    wait_until("it has read the bucket", has_looked).await;
+    cluster.stop_node("store-1").await;
+    copy_dir(&new_log, &bucket.join("log")).await;
+    // A look of the last three seconds is not repeated.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    start_nodes(&cluster, &["store-1", "safekeeper-1", "safekeeper-2", "primary-1"]).await;
+    wait_for_refusal(&cluster, "a disk has been rolled back").await;
+}
+
+#[tokio::test]
+async fn restarted_safekeepers_elect_without_the_store_if_a_pageserver_has_read_it() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let has_looked = async || cluster.status_of("pageserver-1").await.bucket.is_some();
+    wait_until("it has read the bucket", has_looked).await;
+    let again = ["safekeeper-1", "safekeeper-2", "primary-1"];
+    let away = ["store-1", "primary-2", "safekeeper-3", "pageserver-2", "query-1"];
+    for name in away.iter().chain(&again) {
+        cluster.stop_node(name).await;
+    }
+    start_nodes(&cluster, &again).await;
+    cluster.wait_for_state("primary-1", State::Leading).await;
+    assert_eq!(cluster.psql(ROWS).await, "1");
 }
 
 #[tokio::test]
