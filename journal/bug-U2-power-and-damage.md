@@ -14,4 +14,5 @@ cluster until every one is back, and damage that leaves zeros would still pass.
 **Tests.** safekeeper `lost_memory`: `damage_to_the_last_record_before_a_loss_of_power_is_not_taken_for_a_torn_tail`. The script's other case, with no
 damage, is the test of real syncs that U12 asked for. It passed before the fix too.
 
-**Cost.** Each group of commits waits for two syncs in a row on a safekeeper, where it waited for one. The figures in `docs/benchmarks.md` are from before. No format changed.
+**Cost.** Each group of commits waits for two syncs in a row on a safekeeper, where it waited for one. In two runs of each, of a debug build on one overloaded machine with one disk,
+a lone client's insert took 3.4 and 4.7 ms instead of 1.5 and 1.8, and 16 clients made 1,500 and 2,400 a second instead of 2,700 and 4,600. The figures in `docs/benchmarks.md` are from before. No format changed.
