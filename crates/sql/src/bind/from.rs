@@ -8,11 +8,50 @@ use super::scope::{Field, Source, find, visible_fields};
 use super::*;
 use crate::functions::kernel;
 use crate::plan::subquery::has_subquery;
-use crate::plan::{Column, JoinKind, Named, Node, Rel, Scan, SortKey};
+use crate::plan::{Column, JoinKind, Named, Node, Rel, Scan, SortKey, bounds, filters};
 use crate::{Part, Relation, Statement, TableColumn};
 
+/// Joins are made only once the `WHERE` is known, which keeps rows from the lateral items after them.
+pub struct Joined {
+    first: Rel,
+    joins: Vec<(pb::JoinType, Joined, Scalar)>,
+}
+
+impl Joined {
+    fn of(first: Rel) -> Joined {
+        Joined { first, joins: vec![] }
+    }
+
+    fn join(mut self, kind: pb::JoinType, right: Joined, on: Scalar) -> Joined {
+        self.joins.push((kind, right, on));
+        bounds::check_joins(self.joins.len());
+        self
+    }
+
+    /// Takes those of `conditions` that can be tested before a lateral item is run.
+    pub fn plan(self, conditions: &mut Vec<Scalar>) -> Result<Rel> {
+        use pb::JoinType::{JoinInner, JoinLeft};
+        // A row that a later outer join makes up must still be tested.
+        let last_to_add = self.joins.iter().rposition(|it| !matches!(it.0, JoinInner | JoinLeft));
+        let mut rel = self.first;
+        for (place, (kind, right, on)) in self.joins.into_iter().enumerate() {
+            let may_test = Some(place) > last_to_add;
+            let right = match may_test && kind == JoinInner {
+                true => right.plan(conditions)?,
+                false => right.plan(&mut vec![])?,
+            };
+            if may_test && !conditions.is_empty() && !right.outer_columns().is_empty() {
+                let own = filters::take_for(&rel, conditions);
+                rel = rel.filter(own);
+            }
+            rel = combine(kind, rel, right, on)?;
+        }
+        Ok(rel)
+    }
+}
+
 pub struct Item {
-    rel: Rel,
+    rel: Joined,
     sources: Vec<Source>,
     order: Vec<SortKey>,
 }
@@ -24,16 +63,16 @@ impl Item {
             rename(&mut source.fields, &alias.colnames, &alias.aliasname)?;
             (source.name, source.schema) = (Some(alias.aliasname.clone()), None);
         }
-        Ok(Item { rel: bound.rel, sources: vec![source], order: bound.order })
+        Ok(Item { rel: Joined::of(bound.rel), sources: vec![source], order: bound.order })
     }
 
     /// For a side of a join that may be missing from a row.
-    fn optional(mut self) -> Item {
+    fn optional(mut self) -> Result<Item> {
         let presence = Named::fresh(Scalar::bool(true));
         for source in &mut self.sources {
             source.presence.get_or_insert_with(|| presence.reference());
         }
-        Item { rel: self.rel.extend(vec![presence]), ..self }
+        Ok(Item { rel: Joined::of(self.rel.plan(&mut vec![])?.extend(vec![presence])), ..self })
     }
 }
 
@@ -51,18 +90,18 @@ pub fn rename(fields: &mut [Field], aliases: &[AstNode], table: &str) -> Result<
 }
 
 impl Binder<'_> {
-    pub(super) fn from(&mut self, nodes: &[AstNode]) -> Result<Rel> {
-        let mut all: Option<Rel> = None;
+    pub(super) fn from(&mut self, nodes: &[AstNode]) -> Result<Joined> {
+        let mut all: Option<Joined> = None;
         for node in nodes {
             let Item { rel, sources, order } = self.item(node)?;
             self.enter(sources)?;
             self.scope().order = if nodes.len() == 1 { order } else { vec![] };
             all = Some(match all {
-                Some(left) => left.lateral_join(JoinKind::Inner, rel, vec![])?,
+                Some(left) => left.join(pb::JoinType::JoinInner, rel, Scalar::and(vec![])),
                 None => rel,
             });
         }
-        Ok(all.unwrap_or_else(Rel::unit))
+        Ok(all.unwrap_or_else(|| Joined::of(Rel::unit())))
     }
 
     fn enter(&mut self, sources: Vec<Source>) -> Result<()> {
@@ -208,8 +247,8 @@ impl Binder<'_> {
         let kernel =
             kernel!(|call| (draw: Float8, percent: Float4) draw < f64::from(percent) / 100.0);
         let arguments = vec![self.function("random", vec![])?, percent];
-        let rel = item.rel.filter(vec![Scalar::total("is_drawn", kernel, arguments, PgType::Bool)]);
-        Ok(Item { rel, ..item })
+        let is_drawn = Scalar::total("is_drawn", kernel, arguments, PgType::Bool);
+        Ok(Item { rel: Joined::of(item.rel.plan(&mut vec![])?.filter(vec![is_drawn])), ..item })
     }
 
     fn view(&mut self, schema: &str, name: &str, sql: &str) -> Result<Bound> {
@@ -225,9 +264,9 @@ impl Binder<'_> {
         let lateral = [self.scope().sources.clone(), left.sources.clone()].concat();
         let mut right = self.seeing(lateral, |binder| binder.item(child(&join.rarg)?))?;
         match join.jointype() {
-            pb::JoinType::JoinLeft => right = right.optional(),
-            pb::JoinType::JoinRight => left = left.optional(),
-            pb::JoinType::JoinFull => (left, right) = (left.optional(), right.optional()),
+            pb::JoinType::JoinLeft => right = right.optional()?,
+            pb::JoinType::JoinRight => left = left.optional()?,
+            pb::JoinType::JoinFull => (left, right) = (left.optional()?, right.optional()?),
             _ => {}
         }
         let [mut left_fields, mut right_fields] =
@@ -265,7 +304,7 @@ impl Binder<'_> {
                 "JOIN conditions",
             )?);
         }
-        let mut rel = combine(join.jointype(), left.rel, right.rel, Scalar::and(conditions))?;
+        let mut rel = left.rel.join(join.jointype(), right.rel, Scalar::and(conditions));
         // An enclosing outer join must be able to make them null.
         let mut computed = vec![];
         for field in merged.iter_mut().filter(|field| !matches!(field.value.op, Op::Column(_))) {
@@ -273,7 +312,7 @@ impl Binder<'_> {
         }
         if !computed.is_empty() {
             self.scope().merged.extend(computed.clone());
-            rel = rel.extend(computed);
+            rel = Joined::of(rel.plan(&mut vec![])?.extend(computed));
         }
 
         sources.iter_mut().for_each(|source| source.joined = true);
@@ -284,9 +323,9 @@ impl Binder<'_> {
             ..Source::default()
         };
         sources.extend(join.join_using_alias.as_ref().map(named));
-        let bound =
-            Bound { rel, fields: [merged, left_fields, right_fields].concat(), order: vec![] };
-        let mut item = Item::new(bound, Source::default(), join.alias.as_ref())?;
+        let fields = [merged, left_fields, right_fields].concat();
+        let bound = Bound { rel: Rel::unit(), fields, order: vec![] };
+        let mut item = Item { rel, ..Item::new(bound, Source::default(), join.alias.as_ref())? };
         if join.alias.is_none() {
             item.sources.splice(0..0, sources);
         }

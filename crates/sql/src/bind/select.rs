@@ -6,11 +6,12 @@ use super::*;
 use crate::functions::aggregate::field_of;
 use crate::functions::compare;
 use crate::functions::named_cast::to_record;
+use crate::plan::subquery::has_subquery;
 use crate::plan::{Comparison, Direction, Named, Node, Over, Rel, SortKey};
 
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
-        let mut rel = self.from(&select.from_clause)?;
+        let from = self.from(&select.from_clause)?;
         if !self.scope().lent.is_empty() {
             return Err(SqlState::GROUPING_ERROR.error(
                 "aggregate functions are not allowed in FROM clause of their own query level",
@@ -30,9 +31,15 @@ impl Binder<'_> {
         let mut fields = self.targets(&select.target_list)?;
         check_width(fields.len(), "target lists")?;
         let known = self.scope().subqueries.take();
-        if let Some(condition) = &select.where_clause {
-            rel = rel.restrict(only_plain(self.condition(condition, "WHERE")?, "WHERE")?)?;
-        }
+        let mut rel = match &select.where_clause {
+            None => from.plan(&mut vec![])?,
+            Some(condition) => {
+                let all = only_plain(self.condition(condition, "WHERE")?, "WHERE")?.conjuncts();
+                let (nested, mut plain): (Vec<_>, _) = all.into_iter().partition(has_subquery);
+                let rel = from.plan(&mut plain)?;
+                rel.filter(plain).restrict(Scalar::and(nested))?
+            }
+        };
         self.scope().subqueries = known;
         let having = select
             .having_clause

@@ -33,7 +33,7 @@ pub fn meet(operator: Operator, config: &ConfigOptions) -> Result<Operator> {
     let inputs: Vec<_> = operator.children().into_iter().cloned().map(OpaqueExec::over).collect();
     if let Some(sort) = operator.downcast_ref::<SortExec>() {
         let (keys, fetch) = (sort.expr(), sort.fetch());
-        return Ok(merged(sorted(inputs[0].clone(), keys, fetch), keys, fetch));
+        return Ok(merged(inputs[0].clone(), keys, fetch));
     }
     // What it asks for depends on what it believes, so it must forget first.
     let operator = replace_children_if_necessary(operator, inputs.clone())?;
@@ -52,7 +52,7 @@ pub fn meet(operator: Operator, config: &ConfigOptions) -> Result<Operator> {
             input = Arc::new(RepartitionExec::try_new(input, by_hash)?);
         }
         given.push(match keys {
-            Some(keys) if wants_one => merged(sorted(input, &keys, None), &keys, None),
+            Some(keys) if wants_one => merged(input, &keys, None),
             Some(keys) => sorted(input, &keys, None),
             None if wants_one && is_split(&input) => Arc::new(CoalescePartitionsExec::new(input)),
             None => input,
@@ -72,7 +72,13 @@ fn sorted(input: Operator, keys: &LexOrdering, fetch: Option<usize>) -> Operator
     Arc::new(sort.with_fetch(fetch))
 }
 
-fn merged(sorted: Operator, keys: &LexOrdering, fetch: Option<usize>) -> Operator {
+/// All partitions as one.
+fn merged(mut input: Operator, keys: &LexOrdering, fetch: Option<usize>) -> Operator {
+    // A merge cannot make rows of no columns. Their keys are constants, so any order will do.
+    if input.schema().fields().is_empty() {
+        input = Arc::new(CoalescePartitionsExec::new(input));
+    }
+    let sorted = sorted(input, keys, fetch);
     match is_split(&sorted) {
         true => Arc::new(SortPreservingMergeExec::new(keys.clone(), sorted).with_fetch(fetch)),
         false => sorted,

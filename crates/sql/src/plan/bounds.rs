@@ -38,6 +38,12 @@ pub fn check_rel(rel: &Rel) {
     check_depth(rel, |it| &it.inputs, REL_DEPTH_MAX)
 }
 
+pub fn check_joins(count: usize) {
+    if count > REL_DEPTH_MAX {
+        resume_unwind(Box::new(TooComplex))
+    }
+}
+
 pub fn check_type(ty: &PgType) {
     let parts = Cell::new(0);
     if ty.has_part(&|_| parts.replace(parts.get() + 1) > TYPE_PARTS_MAX) {

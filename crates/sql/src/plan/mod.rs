@@ -5,7 +5,7 @@
 
 pub mod bounds;
 mod collation;
-mod filters;
+pub mod filters;
 pub mod fold;
 mod guard;
 mod joins;

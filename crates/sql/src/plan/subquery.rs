@@ -130,9 +130,17 @@ impl Rel {
 
     fn join_subqueries(self, calls: Vec<Guarded>) -> Result<Rel> {
         let correlated = calls.iter().any(|it| !it.call.value.args.is_empty());
-        let outer = if correlated { self.copyable() } else { self };
+        // A recursion's rows can be read only once, and a gate must not make a subquery correlated.
+        let may_gate = calls.iter().any(needs_gate)
+            && self.outer_columns().is_empty()
+            && !self.any(&|node| matches!(node, Node::WorkTable { .. }));
+        let outer = if correlated || may_gate { self.copyable() } else { self };
         let (mut joined, mut results) = (outer.clone(), vec![]);
-        for Guarded { call: Named { column, value }, guard } in calls {
+        for call in calls {
+            let is_gated = may_gate
+                && needs_gate(&call)
+                && call.guard.iter().all(|it| it.reads_only(&outer.columns()));
+            let Guarded { call: Named { column, value }, guard } = call;
             // Only the rows that need it ask for it. The others stay, without an answer.
             let is_narrowed = !guard.is_empty() && !value.args.is_empty();
             let asking = is_narrowed.then(|| outer.clone().filter(guard.clone()));
@@ -142,7 +150,11 @@ impl Rel {
             let (kind, inner) = if subquery.exists {
                 (JoinKind::Mark(column), subquery.rel.clone())
             } else {
-                let rel = subquery.rel.clone();
+                let mut rel = subquery.rel.clone();
+                if is_gated {
+                    let asking = outer.clone().filter(guard.clone()).project(vec![]);
+                    rel = gated(rel, &Node::Limit { skip: 0, fetch: Some(1) }.over([asking]));
+                }
                 let raw: Vec<Named> =
                     rel.columns().iter().map(|c| Named::fresh(c.scalar())).collect();
                 // It is finished after the join, so that it fails only if an outer row uses it.
@@ -215,6 +227,36 @@ impl Rel {
         }
         self.repeatable()
     }
+}
+
+/// Whether it is one of the operators that a select list becomes.
+fn is_of_select_list(node: &Node) -> bool {
+    use Node::*;
+    matches!(node, Project(_) | Aggregate { .. } | Window(_) | Sort(_) | Limit { .. })
+}
+
+/// Whether it is uncorrelated, and has a select list that may fail though no row needs it.
+fn needs_gate(Guarded { call, guard }: &Guarded) -> bool {
+    let Op::Subquery(subquery) = &call.value.op else { return false };
+    let mut list = std::iter::successors(Some(&subquery.rel), |rel| rel.inputs.first())
+        .take_while(|rel| is_of_select_list(&rel.node));
+    !guard.is_empty() && !subquery.exists && call.value.args.is_empty() && list.any(may_fail)
+}
+
+/// What may fail in its select list gets no rows unless `gate` has one.
+fn gated(mut rel: Rel, gate: &Rel) -> Rel {
+    if !is_of_select_list(&rel.node) {
+        return rel;
+    }
+    let mut input = gated(rel.inputs.remove(0), gate);
+    if may_fail(&rel) {
+        input = input.join(JoinKind::Inner, gate.clone(), vec![]);
+    }
+    rel.node.over([input])
+}
+
+fn may_fail(rel: &Rel) -> bool {
+    rel.node.scalars().into_iter().any(Scalar::may_fail)
 }
 
 /// Drops the alternatives of a filter that can only be null or false, as `IN` has one.

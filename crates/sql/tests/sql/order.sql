@@ -42,6 +42,21 @@ select case when c > 9 then (select ts from o) end from o
 select case when c > 1 then (select ts from o) end from o
 select sum(case when ts <> 0 then (select min(b.c / o.ts) from o b) end) from o
 select case when c = 1 then 5 between symmetric ts and (select sum(b.c / o.c) from o b) end from o
+select case when c > 0 then 1 else (select sum(10 / ts) from o) end from o
+select case when c > 1 then 1 else (select sum(10 / ts) from o) end from o
+select case when c > 1 then 1 else (select sum(10 / ts) from o where ts > 0) end from o
+select case when c > 9 then (select max(q) from (select 100 / count(ts + 1) q from o) n) end from o
+select coalesce(c, (select 10 / ts from o order by ts limit 1)) from o
+select c, coalesce(sum(ts), (select max(10 / ts) from o)), case c when 2 then (select count(10 / c) from o) end from o group by c
+
+-- Nor does a lateral item, for a row that the WHERE drops.
+create table docs (k int, j jsonb)
+insert into docs values (1, '1'), (2, '[1, 2]'), (3, '[]'), (4, null)
+select k, e from docs, jsonb_array_elements(j) e where jsonb_typeof(j) = 'array' and e <> '2'
+select k, e, c from docs join o on k = ts left join lateral jsonb_array_elements(j) e on true where jsonb_typeof(j) = 'array'
+select c, e from o, docs cross join lateral jsonb_array_elements(j) e where jsonb_typeof(j) = 'array' and k = ts
+select ts, q from o, lateral (select sum(k / ts) q from docs) s where ts <> 0
+select ts, k, n from docs cross join lateral generate_series(1, k) n right join o on k = ts where k is null
 
 -- A correlated subquery reads an array in its order, however many rows ask.
 create table lists as select i, array(select (i * 31 + j * 17) % 1009 from generate_series(1, 40) j) l from generate_series(1, 900) i

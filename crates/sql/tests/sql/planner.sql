@@ -38,6 +38,9 @@ SELECT id, sum(m) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND 2 FOLLOWING)
 -- Rows that differ only in where a null is have one hash.
 with recursive r (k, a, b) as (values (0, 1, null::int), (0, null, 1), (0, 2, 2), (0, 3, 3) union select * from r) select * from r
 
+-- Rows of no columns, in several partitions.
+select sum(distinct 0.00) from (select id from t union all select id from big) u
+
 -- A limit ends what would not end or would fail, and takes no room for rows that do not come.
 with recursive r (n) as (select 1 union all select n + 1 from r) select n from r where n > 4 limit 2
 with recursive r (n) as (select 1 union all select n + 1 from r) select exists (select from r where n = 5)
