@@ -141,10 +141,22 @@ impl Scalar {
     }
 }
 
+fn drops_rows(node: &Node) -> bool {
+    !matches!(node, Node::Project(_) | Node::WorkTable { .. })
+}
+
+/// Whether it has a recursion that neither ends by itself nor is under a limit.
+pub fn is_endless(rel: &Rel) -> bool {
+    match rel.node {
+        Node::Limit { fetch: Some(_), .. } => false,
+        Node::Recursive { distinct: false, .. } if !rel.inputs[1].any(&drops_rows) => true,
+        _ => rel.inputs.iter().any(is_endless),
+    }
+}
+
 pub fn estimate_rows(rel: &Rel) -> f64 {
     let inputs: Vec<f64> = rel.inputs.iter().map(estimate_rows).collect();
     let selectivity = |condition: &Scalar| if is_equality(condition) { 0.05 } else { 0.35 };
-    let drops_rows = |node: &Node| !matches!(node, Node::Project(_) | Node::WorkTable { .. });
     let rows = match &rel.node {
         Node::Scan(scan) => {
             let rows = scan.source.statistics().and_then(|s| s.num_rows.get_value().copied());
@@ -162,7 +174,7 @@ pub fn estimate_rows(rel: &Rel) -> f64 {
         Node::Limit { fetch: Some(fetch), .. } => inputs[0].min(*fetch as f64),
         Node::Unnest(_) => inputs[0] * 100.0,
         // It must be the side of a join that is read bit by bit, so that a limit can end it.
-        Node::Recursive { distinct: false, .. } if !rel.inputs[1].any(&drops_rows) => ENDLESS_ROWS,
+        Node::Recursive { .. } if !rel.inputs[1].any(&drops_rows) => ENDLESS_ROWS,
         Node::Union(_) => inputs.iter().sum(),
         _ => inputs.first().copied().unwrap_or(UNKNOWN_ROWS),
     };

@@ -133,6 +133,7 @@ impl Rel {
         // A recursion's rows can be read only once, and a gate must not make a subquery correlated.
         let may_gate = calls.iter().any(needs_gate)
             && self.outer_columns().is_empty()
+            && !joins::is_endless(&self)
             && !self.any(&|node| matches!(node, Node::WorkTable { .. }));
         let outer = if correlated || may_gate { self.copyable() } else { self };
         let (mut joined, mut results) = (outer.clone(), vec![]);
@@ -321,6 +322,11 @@ fn through_domain(
 ) -> Result<(Rel, Vec<Scalar>)> {
     if inner.any_scalar(&Scalar::is_volatile) {
         return Err(Error::unsupported("a volatile function in a correlated subquery"));
+    }
+    if joins::is_endless(outer) {
+        return Err(Error::unsupported(
+            "a correlated subquery for each row of an endless recursion",
+        ));
     }
     if outer.size() * inner.size() > 10 * Rel::SIZE_MAX {
         return Err(SqlState::STATEMENT_TOO_COMPLEX.error("too many correlated subqueries"));

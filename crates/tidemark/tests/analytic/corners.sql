@@ -56,6 +56,7 @@ SELECT a.k, ROW(a.*) = b FROM a JOIN b USING (k) ORDER BY 1;
 SELECT '2020-01-01 03:00 Mon+02'::timestamptz;
 SELECT '2020-01-01 03:00 jan+02'::timestamptz;
 SELECT '2020-01-01 03:00 pm3'::timestamptz;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, u FROM r, unnest(ARRAY[n, n]) u LIMIT 3;
 -- From here on a refusal will not do.
 SELECT a.k FROM a, b WHERE ROW(a.*) = ROW(b.*) ORDER BY 1;
 SELECT a.k FROM a, b WHERE ROW(a.*) <> ROW(b.k, b.x, b.s) ORDER BY 1;
