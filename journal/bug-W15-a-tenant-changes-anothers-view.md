@@ -19,3 +19,7 @@ Reading `pg_depend` would say exactly what is the extension's, but it is among t
 **Test.** `analytic/access`: `nothing_that_a_tenant_defines_changes_anothers_view`.
 
 **Cost.** None measured. No format changes.
+
+**Checked independently.** A view of 39 expressions kept PostgreSQL's answer, under three search paths, while a tenant defined tables, enums, composites, ranges, domains named
+as built-in types, collations named `C` and `default`, functions, aggregates, operators on `citext`, and implicit casts. Outside views, a tenant's implicit cast from `integer` still gets `array_agg` and `||` of
+integer arrays refused.

@@ -38,3 +38,8 @@ differences below a quarter mean nothing.
 | **20,000 rounds of a recursion** | **167** | **503** |
 
 A window under a limit is now computed for all rows, and rows that are already in order are sorted again. No format or protocol changed.
+
+**Checked independently.** Another generator, of everyday queries over six types with nulls and a partitioned table, compared rows and order on a whole cluster: pages, ties, grouping sets,
+windows, set operations, `DISTINCT ON`, outer, lateral and correlated joins, `WITH` and recursion. On a6a0212 it got 13 wrong answers in 760 queries. With the fix it got none in 8,800 on small tables,
+nor in 330 on 600,000 rows with 1.5 GB of memory. The four of those that ran out of time or memory did so on a6a0212 too. It found one new failure: XX000 for
+`sum(DISTINCT 0.00)` over a union, from a merge of rows that have no columns. That is mended, and in `planner.sql`.

@@ -10,3 +10,6 @@ Refusing every `SET` of it inside a savepoint would break drivers that put a sav
 **Test.** `analytic/positions`: `a_savepoint_does_not_bring_latest_back_at_an_old_position`.
 
 **Cost.** Such a block must be rolled back whole.
+
+**Checked independently.** Random sessions mixed savepoints, errors, `SET`, `SET LOCAL`, `set_config`, resets, chained commits and several statements in one message, beside a writer.
+Each of 1,392 reads was what `SHOW tidemark.read_at` said, and each block read one position. On a6a0212, 3 of 2,085 were not.

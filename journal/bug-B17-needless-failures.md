@@ -1,0 +1,14 @@
+# B17: queries failed that PostgreSQL answers
+
+**How it showed.** tests/bugs/sql/needless_failures.sql: divisions by zero behind a `CASE` or an `AND`, `FROM t, jsonb_array_elements(j) WHERE jsonb_typeof(j) = 'array'`,
+a refused `UNION ALL ... ORDER BY`, and a few literals.
+
+**Cause and fix.**
+- DataFusion's rules took expressions out of a join's condition, and made plans that failed their own check. They went with [W2](bug-W2-a-sort-moved-below-an-offset.md). The literals went with W25.
+- An uncorrelated subquery's aggregate or limit was computed whether or not a row needed it. What may fail in its select list now gets rows only if some outer row reaches its branch.
+  That is not done inside a correlated subquery or a recursion's step, where it can still fail needlessly.
+- A lateral item was run for a copy of the left side that the `WHERE` never reached. Joins are now made after the `WHERE` is bound, and its conditions on the left side come first.
+
+**Tests.** `crates/sql/tests/sql/order.sql` and `planner.sql`.
+
+**Cost.** For such a subquery the outer rows are computed again, up to the first that needs it. It was not measured.
