@@ -10,3 +10,5 @@ A session with `exit_on_error` also stays where it is: moving in borrowed that v
 **Test.** `gateway`: `moving::a_session_whose_report_fails_is_answered_and_keeps_its_state` and `moving::settings_that_are_too_large_to_copy_keep_a_session_where_it_is`, both seen to fail on a6a0212. The four scripts pass.
 
 **Cost.** A session that meets such an error, even a late cancel, is pooled no more. One `sigsetjmp` for each report; unmeasured.
+
+**Checked independently.** For 25 s, nine sessions with 60 prepared statements, two sequences and timeouts down to 1 ms moved under a storm of cancels, by key and by process id, and of reloads. In 11,572 answers none was wrong, no session ended, and nothing crashed.

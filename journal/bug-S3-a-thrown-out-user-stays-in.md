@@ -12,3 +12,5 @@ Refusing all such backends would have been simpler, but then the pool could not 
 **Test.** `gateway`: `moving::sessions_with_an_old_password_end_with_the_last_backend_from_before`, seen to fail on a6a0212. `moving::the_pool_grows_and_shrinks_for_sessions_with_an_old_password` guards the rotation. Both scripts pass.
 
 **Cost.** Availability: if all originals end for another reason before one has been put aside, sessions with the old password end, also inside a transaction. One idle backend for each worker and old password. A new section in the pooling protocol.
+
+**Checked independently.** 24 sessions, 16 of them busy, were thrown out after a new password, none, an expiry, `NOLOGIN`, a revoked `CONNECT`, and a new password with `SUPERUSER` or a connection limit; at once, and after half a second. None had ended before the round of `pg_terminate_backend`, and none wrote after it.

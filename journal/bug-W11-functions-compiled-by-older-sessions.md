@@ -7,7 +7,7 @@
 **Fix.** Three rules, in `caches.c`:
 - All caches are dropped when a session moves in that logged in after they were last dropped by this rule. The gateway decides that, by its monotonic clock.
 - That is not enough: a session that logged in before the migration, and first calls the function after it, compiles afresh on its own backend. So a change of the catalogs also outdates other sessions' functions.
-- A function with `'now'`, `'today'`, `'tomorrow'` or `'yesterday'` in an expression serves no other session.
+- Once a date or time has been read from `now`, `today`, `tomorrow` or `yesterday`, the functions there serve no other session.
 
 A function that is declared `IMMUTABLE` and is not may still have been folded by another session, but not before this one logged in.
 
@@ -15,3 +15,8 @@ A function that is declared `IMMUTABLE` and is not may still have been folded by
 
 **Cost.** A new session makes each backend that it meets plan everything again, once. Functions are compiled again after any DDL in the database, temporary tables and `ANALYZE` included. Unmeasured.
 The pooling protocol has a new version, so gateways and primaries must be upgraded together. No stored format changes.
+
+**Checked independently.** 26 cases, each for a session that was idle and for a new one, against a direct connection and stock PostgreSQL: changes of row types, domains, enums, casts, collations,
+views, partitions and text search, overloading, shadowing, triggers and procedures. New sessions were right in all. An idle one found two holes. The clock's words were looked for in the function's text, which missed
+`'[now,)'`, `'{now}'`, `$$now$$` and an inlined SQL function; the types' input functions now notice them. And PL/pgSQL kept another session's cast after `CREATE CAST` had replaced it; a change of casts now drops the plans.
+Both are in `moving::a_function_has_neither_the_moments_nor_the_casts_of_another_session`, seen to fail before. The falsely `IMMUTABLE` function still differs, as said above.

@@ -11,3 +11,5 @@ A hidden setting cannot be set, so `set_config(chr(1), …)` fails. Such session
 **Test.** `gateway`: `moving::custom_settings_of_any_name_stay_with_their_session`, seen to fail on a6a0212. Both scripts pass.
 
 **Cost.** None expected; unmeasured.
+
+**Checked independently.** 40 random runs of 150 steps by three sessions, against a direct connection and stock PostgreSQL, with custom names in four scripts and both cases, five client encodings, login options, rollbacks, `RESET ALL` and `DISCARD ALL`. None differed.

@@ -13,3 +13,5 @@ When the session moves in, the shim has an empty statement parsed and fills that
 
 **A hole in the fix.** The gateway now passes a request's header on before its body. The shim did not count that as a request begun, so a client that paused there was not parked and held its turn.
 `admission::clients_that_pause_at_the_start_of_a_request_keep_nobody_out` showed it. A request now begins with its first byte.
+
+**Checked independently.** 40 random runs of 150 steps by three sessions, against a direct connection and stock PostgreSQL, with Parse, Describe and Bind of the unnamed statement. None differed. 30 sessions of psycopg, or of asyncpg with and without its cache, still shared four backends.

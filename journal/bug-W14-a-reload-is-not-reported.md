@@ -9,3 +9,5 @@
 **Test.** `gateway`: `moving::every_session_is_told_of_a_reload`, seen to fail on a6a0212. The script passes.
 
 **Cost.** About 60 bytes more at each move; unmeasured. A new section in the pooling protocol.
+
+**Checked independently.** 40 random runs of 150 steps by three sessions, against a direct connection and stock PostgreSQL, with ParameterStatus compared after each step. None differed.

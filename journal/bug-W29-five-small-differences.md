@@ -11,3 +11,5 @@
 **Test.** `gateway`: `moving::a_session_keeps_its_role_and_what_that_let_it_set`, `moving::currval_waits_for_no_other_sequence` and `moving::the_unnamed_statement_moves_as_postgresql_has_it`, each seen to fail on a6a0212. The script passes.
 
 **Cost.** None expected beyond W13's; unmeasured.
+
+**Checked independently.** 40 random runs of 150 steps by three sessions, against a direct connection and stock PostgreSQL, with roles, the unnamed statement, `nextval`, `currval`, `lastval` and `setval`. None differed.

@@ -24,6 +24,7 @@ mod turns;
 mod waiting;
 mod workers;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -63,6 +64,8 @@ struct Gateway {
     own_backends: Semaphore,
     crowd_turns: CrowdTurns,
     logins: Arc<Lobby>,
+    /// Those who wait for a place in `logins`, by their numbers.
+    login_queue: parking_lot::Mutex<BTreeSet<u64>>,
     cancels: cancel::Directory,
     control: Control,
     sessions_numbered: AtomicU64,
@@ -107,6 +110,7 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
         own_backends: Semaphore::new(limits.own_backends as usize),
         crowd_turns: CrowdTurns::new(turns_each * workers.len()),
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
+        login_queue: Default::default(),
         cancels: cancel::Directory::new(place.unwrap_or_default()),
         control,
         sessions_numbered: AtomicU64::new(0),

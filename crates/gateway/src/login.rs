@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::FutureExt;
 use node::Stream;
 use node::lobby::Visitor;
 use shim::pooling::GATEWAY_FOR_LOGIN;
@@ -24,6 +25,11 @@ use crate::session::Session;
 const OPENING_WITHIN: Duration = Duration::from_secs(30);
 /// A client that has stopped reading is not waited for.
 const FAREWELL_WITHIN: Duration = Duration::from_secs(1);
+/// As long as PostgreSQL gives a login.
+const PLACE_WITHIN: Duration = Duration::from_secs(60);
+/// So many of those who wait for a place try for one, this often.
+const AT_THE_DOOR_MAX: usize = 64;
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// Serves one connection, to its end.
 pub async fn serve(
@@ -122,7 +128,9 @@ async fn log_in(
     let time_left = HOLD_MAX.saturating_sub(started.elapsed());
 
     // Each login takes one of PostgreSQL's connections before the client has proved anything.
-    let place = gateway.logins.enter(visitor.address()).await;
+    let crowded_out = || End::fatal(protocol::TOO_MANY_CONNECTIONS, "the login took too long");
+    let place = timeout(PLACE_WITHIN, take_place(gateway, visitor)).await;
+    let place = place.map_err(|_| crowded_out())?;
     let deadline = Instant::now() + time_left;
     let login = async {
         let reaching = reach_leader(gateway, &startup, &mut leaders);
@@ -134,8 +142,26 @@ async fn log_in(
             () = leader::replaced(&leader, &mut leaders) => Err(leader::none_leads()),
         }
     };
-    let crowded_out = || End::fatal(protocol::TOO_MANY_CONNECTIONS, "the login took too long");
     place.unless_thrown_out(login).await.ok_or_else(crowded_out)?
+}
+
+/// The newest go first, so that those who have come before and say nothing are not in their way.
+async fn take_place(gateway: &Gateway, visitor: &Visitor) -> Visitor {
+    struct Ticket<'a>(&'a Gateway, u64);
+    impl Drop for Ticket<'_> {
+        fn drop(&mut self) {
+            self.0.login_queue.lock().remove(&self.1);
+        }
+    }
+    let ticket = Ticket(gateway, gateway.next_session_number());
+    gateway.login_queue.lock().insert(ticket.1);
+    loop {
+        let has_turn = gateway.login_queue.lock().range(ticket.1..).nth(AT_THE_DOOR_MAX).is_none();
+        if has_turn && let Some(place) = gateway.logins.enter(visitor.address()).now_or_never() {
+            return place;
+        }
+        sleep(LOOK_EVERY).await;
+    }
 }
 
 /// Until a primary's first message is passed on, the client cannot tell how many were tried.

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::sleep;
 
 use crate::metrics::{self, Counted};
 
@@ -33,6 +34,8 @@ const CROWDING_VISITS: u8 = 16;
 const PRESUMED_VISITS: u8 = 8;
 /// After n such visits in a row, the next 2ⁿ are presumed to be like them.
 const PRESUMING_AFTER: RangeInclusive<u32> = 3..=7;
+/// A session that was never confirmed to be of a crowd waits no longer behind one, and then goes on without a turn.
+const BYSTANDER_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default)]
 pub struct Crowding {
@@ -40,12 +43,16 @@ pub struct Crowding {
     visits: u8,
     /// Its last visit met one, as was expected.
     is_confirmed: bool,
+    was_ever_confirmed: bool,
 }
 
 impl Crowding {
     pub fn note(&mut self, was_contended: bool) {
         self.is_confirmed = was_contended && self.is_expected();
-        self.visits = if was_contended { CROWDING_VISITS } else { self.visits.saturating_sub(1) };
+        self.was_ever_confirmed |= self.is_confirmed;
+        let is_cleared = !self.was_ever_confirmed && self.visits <= PRESUMED_VISITS;
+        let left = if is_cleared { 0 } else { self.visits.saturating_sub(1) };
+        self.visits = if was_contended { CROWDING_VISITS } else { left };
     }
 
     pub fn is_expected(self) -> bool {
@@ -82,6 +89,7 @@ impl CrowdTurns {
             biased;
             turn = self.for_all.take() => turn,
             turn = self.for_unconfirmed.take(), if !crowding.is_confirmed => turn,
+            () = async { sleep(BYSTANDER_WAIT_MAX).await }, if !crowding.was_ever_confirmed => own.go_without(),
         }
     }
 }
@@ -296,6 +304,19 @@ mod tests {
             crowd.take_for(&mut crowding, &own).now_or_never().is_some()
         };
         assert_eq!([true, true, false].map(&mut gets_a_turn_after), [true, false, true]);
+    }
+
+    #[tokio::test]
+    async fn a_session_that_has_never_met_a_crowd_does_not_wait_for_all_of_one() {
+        let (crowd, own) = (CrowdTurns::new(100), Turns::new(1));
+        let _all = (take_all(&crowd.for_all), take_all(&crowd.for_unconfirmed));
+        let mut crowding = Crowding::default();
+        own.books.lock().presumed = 1;
+        assert!(own.presume(&mut crowding));
+        let turn = crowd.take_for(&mut crowding, &own);
+        assert!(tokio::time::timeout(20 * BYSTANDER_WAIT_MAX, turn).await.is_ok());
+        crowding.note(false);
+        assert!(!crowding.is_expected());
     }
 
     #[test]

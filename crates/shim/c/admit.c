@@ -8,7 +8,6 @@
 
 #include <fcntl.h>
 
-#include "common/hashfn.h"
 #include "common/hmac.h"
 #include "common/sha2.h"
 #include "libpq/auth.h"
@@ -92,12 +91,6 @@ static void check_password(Port *port, char *verifier, const char *detail)
                 detail ? errdetail_log("%s", detail) : 0);
 }
 
-/* Changes when the password does, or expires. The verifier's salt keeps it from telling anything of the password. */
-static uint64 mark_of(const char *verifier)
-{
-    return verifier ? hash_bytes_extended((const unsigned char *) verifier, strlen(verifier), 0) : 0;
-}
-
 static void on_authentication(Port *port, int status)
 {
     const char *purpose = take_parameter(port, GATEWAY_PARAMETER);
@@ -126,7 +119,7 @@ static void on_authentication(Port *port, int status)
     if (next_hook)
         next_hook(port, status);
     if (purpose != NULL)
-        session_begin(is_for_pool ? OPENED_FOR_POOL : OPENED_BY_LOGIN, mark_of(verifier));
+        session_begin(is_for_pool ? OPENED_FOR_POOL : OPENED_BY_LOGIN, passwords_mark_of(verifier));
 }
 
 void admit_init(void)
@@ -143,6 +136,7 @@ void admit_init(void)
     control_init();
     passwords_init();
     signals_init();
+    caches_init();
     next_hook = ClientAuthentication_hook;
     ClientAuthentication_hook = on_authentication;
 }

@@ -17,6 +17,8 @@
 #include "plpgsql.h"
 #include "postmaster/interrupt.h"
 #include "storage/sinval.h"
+#include "utils/fmgroids.h"
+#include "utils/fmgrprotos.h"
 #include "utils/inval.h"
 #include "utils/plancache.h"
 #include "utils/syscache.h"
@@ -45,11 +47,11 @@ static TimestampTz reloaded_at;
 static bool has_foreign_functions, has_outdated_functions;
 
 /* With the relations, all that a name in a function can stand for. */
-static const int NAMED[] = {AUTHOID,      CASTSOURCETARGET, COLLOID,     ENUMOID,   NAMESPACEOID,
-                            OPEROID,      PROCOID,          TSCONFIGOID, TSDICTOID, TYPEOID};
+static const int NAMED[] = {AUTHMEMROLEMEM, AUTHOID, CASTSOURCETARGET, COLLOID,   ENUMOID, NAMESPACEOID,
+                            OPEROID,        PROCOID, TSCONFIGOID,      TSDICTOID, TYPEOID};
 
 /* Constants that are read off the clock. */
-static const char *const MOMENTS[] = {"'now", "'today", "'tomorrow", "'yesterday"};
+static const char *const MOMENTS[] = {"now", "today", "tomorrow", "yesterday"};
 
 static void invalidate_users_relations(void)
 {
@@ -96,17 +98,44 @@ static void on_relation_change(Datum unused pg_attribute_unused(), Oid relation 
     on_catalog_change();
 }
 
-static void on_row_change(Datum unused pg_attribute_unused(), int catalog pg_attribute_unused(),
-                          uint32 hash pg_attribute_unused())
+static void on_row_change(Datum unused pg_attribute_unused(), int catalog, uint32 hash pg_attribute_unused())
 {
+    /* PL/pgSQL keeps the casts of its assignments apart from the functions, among the plans. */
+    if (catalog == CASTSOURCETARGET)
+        ResetPlanCache();
     on_catalog_change();
 }
 
-/* Called when an expression of a function is compiled. */
-void caches_note_expression(const char *text)
+/* However it was written, and in whatever function or range, the constant may now be in a function's plan. */
+static void note_constant(const char *text)
 {
+    /* Each of the words has one of these, and most dates have none. */
+    if (strpbrk(text, "wWyY") == NULL)
+        return;
     for (size_t i = 0; i < lengthof(MOMENTS); i++)
         has_outdated_functions |= strcasestr(text, MOMENTS[i]) != NULL;
+}
+
+#define NOTING(input) \
+    static Datum noting_##input(PG_FUNCTION_ARGS) \
+    { \
+        note_constant(PG_GETARG_CSTRING(0)); \
+        return input(fcinfo); \
+    }
+
+NOTING(date_in)
+NOTING(time_in)
+NOTING(timetz_in)
+NOTING(timestamp_in)
+NOTING(timestamptz_in)
+
+void caches_init(void)
+{
+    replace_builtin(F_DATE_IN, noting_date_in);
+    replace_builtin(F_TIME_IN, noting_time_in);
+    replace_builtin(F_TIMETZ_IN, noting_timetz_in);
+    replace_builtin(F_TIMESTAMP_IN, noting_timestamp_in);
+    replace_builtin(F_TIMESTAMPTZ_IN, noting_timestamptz_in);
 }
 
 /* PostgreSQL expects invalidations at any time, also in the middle of a statement. */

@@ -144,7 +144,7 @@ static Datum emit_bounded_message(PG_FUNCTION_ARGS)
 }
 
 /* No hook sees the arguments of a built-in function. Every call finds it in this table, under whatever name. */
-static void replace_builtin(Oid function, PGFunction replacement)
+void replace_builtin(Oid function, PGFunction replacement)
 {
     PGFunction *entry = (PGFunction *) &fmgr_builtins[fmgr_builtin_oid_index[function]].func;
 

@@ -11,9 +11,15 @@
 
 #include <signal.h>
 
+#include "access/htup_details.h"
+#include "catalog/pg_authid.h"
+#include "common/hashfn.h"
+#include "libpq/crypt.h"
 #include "postmaster/postmaster.h"
 #include "storage/ipc.h"
 #include "storage/proc.h"
+#include "utils/acl.h"
+#include "utils/syscache.h"
 
 enum { ABSENT, ORIGINAL, STAND_IN };
 
@@ -88,4 +94,23 @@ void passwords_serve_old(uint64 mark)
     if (!has_original())
         ereport(FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
                 errmsg("this session's password has been changed or has expired; log in again"));
+}
+
+/* Changes when the password does, or expires. The verifier's salt keeps it from telling anything of the password. */
+uint64 passwords_mark_of(const char *verifier)
+{
+    return verifier ? hash_bytes_extended((const unsigned char *) verifier, strlen(verifier), 0) : 0;
+}
+
+/* Whether the sessions of the backend with this number could log in again. */
+bool passwords_still_admit(int backend)
+{
+    const Login *login = &logins[backend];
+    HeapTuple tuple = SearchSysCacheCopy1(AUTHOID, ObjectIdGetDatum(login->role));
+    Form_pg_authid role = tuple != NULL ? (Form_pg_authid) GETSTRUCT(tuple) : NULL;
+    const char *detail;
+
+    return role != NULL && role->rolcanlogin &&
+           passwords_mark_of(get_role_password(NameStr(role->rolname), &detail)) == login->mark &&
+           pg_database_aclcheck(login->database, login->role, ACL_CONNECT) == ACLCHECK_OK;
 }

@@ -46,12 +46,16 @@ PooledSession control_ask(int32 id, char verb);
 void passwords_init(void);
 void passwords_note_login(uint64 mark);
 void passwords_serve_old(uint64 mark);
+uint64 passwords_mark_of(const char *verifier);
+bool passwords_still_admit(int backend);
 
 /* waits.c */
 bool waits_take_contention(void);
 
 /* signals.c */
 void signals_init(void);
+void signals_note_move(void);
+void signals_note_function(Oid function);
 
 /* exchange.c */
 struct ssl_st *exchange_tls(void);
@@ -73,9 +77,9 @@ void add_section(StringInfo report, char tag, const void *bytes, size_t length);
 HTAB *find_table(const char *name);
 
 /* caches.c */
+void caches_init(void);
 void caches_begin(void);
 void caches_note_other_settings(void);
-void caches_note_expression(const char *text);
 bool caches_are_mixed(void);
 void caches_drop_foreign(void);
 void caches_resume(bool is_like_last);

@@ -76,6 +76,7 @@ void session_pin(void)
 
 void session_note_function(Oid function)
 {
+    signals_note_function(function);
     switch (function) {
     case F_SET_CONFIG:
         /* It may make a custom setting, which cannot be watched until the statement has ended. */
@@ -254,6 +255,7 @@ void session_resume(StringInfo sections)
 
     /* The client's next message is already here, and must not run in half a session. */
     ExitOnAnyError = true;
+    signals_note_move();
     while (sections->cursor < sections->len) {
         char tag = pq_getmsgbyte(sections);
         StringInfoData section = {.len = pq_getmsgint(sections, 4)};

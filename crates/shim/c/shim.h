@@ -192,7 +192,9 @@ bool is_unlogged(PageKey key);
 void recover_free_space(void);
 
 /* hooks.c */
+struct FunctionCallInfoBaseData;
 void hooks_init(void);
+void replace_builtin(Oid function, Datum (*replacement)(struct FunctionCallInfoBaseData *));
 void operator_init(void);
 void confinement_init(void);
 

@@ -65,9 +65,6 @@ static void on_analysis(ParseState *state, Query *query, JumbleState *jumble)
     /* A text is parsed again in each backend, and always by the standard. */
     if (!standard_conforming_strings)
         session_pin();
-    /* Only a procedural language has this hook. */
-    if (state->p_pre_columnref_hook != NULL)
-        caches_note_expression(state->p_sourcetext);
 }
 
 void statements_begin(void)

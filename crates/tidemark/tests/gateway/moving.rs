@@ -140,6 +140,40 @@ async fn a_function_is_compiled_no_earlier_than_a_sessions_own_backend_would() {
 }
 
 #[tokio::test]
+async fn a_function_has_neither_the_moments_nor_the_casts_of_another_session() {
+    let (cluster, _) = start().await;
+    let mut lines = [
+        "a Q CREATE FUNCTION inlined() RETURNS timestamptz LANGUAGE sql AS $$SELECT 'now'::timestamptz$$",
+        "a Q CREATE TYPE kind AS ENUM ('it')",
+        "a Q CREATE FUNCTION one(kind) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'",
+        "a Q CREATE FUNCTION two(kind) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END'",
+        "a Q CREATE FUNCTION assigned() RETURNS int LANGUAGE plpgsql AS
+             $$DECLARE n int; BEGIN SELECT 'it'::kind INTO n; RETURN n; END$$",
+        "a Q CREATE CAST (kind AS int) WITH FUNCTION one(kind) AS ASSIGNMENT",
+        "b Q DO 'BEGIN END'",
+        "a Q DO 'BEGIN END'",
+        "b Q SELECT 1",
+        "a Q SELECT assigned()",
+        "a Q DROP CAST (kind AS int); CREATE CAST (kind AS int) WITH FUNCTION two(kind) AS ASSIGNMENT",
+        "b Q SELECT assigned()",
+    ]
+    .map(String::from)
+    .to_vec();
+    let moments = ["lower('[now,)'::tstzrange)", "$$ NOW$$::timestamptz", "inlined()"];
+    for (n, moment) in moments.iter().enumerate() {
+        lines.extend([
+            format!("b Q CREATE FUNCTION f{n}() RETURNS bool LANGUAGE plpgsql AS $f$BEGIN RETURN {moment} = now(); END$f$"),
+            // The backend hears of the new function in these.
+            "a Q SELECT 1".into(),
+            "b Q SELECT 1".into(),
+            format!("a Q SELECT f{n}()"),
+            format!("b Q SELECT f{n}()"),
+        ]);
+    }
+    assert_same_answers(&cluster, Company::None, &lines).await;
+}
+
+#[tokio::test]
 async fn a_temporary_table_that_was_rolled_back_harms_no_other_session() {
     let (cluster, _) = start().await;
     let lines = [

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::raw::{message, startup};
-use crate::{TIGHT, sqlstate};
+use crate::{TIGHT, gauge, sqlstate};
 
 async fn send(address: &str, bytes: &[u8]) -> TcpStream {
     let mut stream = patiently(address, TcpStream::connect(address)).await.unwrap();
@@ -206,4 +206,23 @@ async fn a_flood_of_more_than_max_connections_on_a_primarys_port_keeps_nobody_ou
     busy.batch_execute("COMMIT").await.unwrap();
     assert_eq!(direct.execute("TABLE t", &[]).await.unwrap(), 3);
     assert_eq!(cluster.leader().await.pids, leader.pids);
+}
+
+#[tokio::test]
+async fn a_login_does_not_wait_behind_all_who_have_named_a_user_and_gone_silent() {
+    const STRANGERS: usize = 6 * 256;
+    let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
+    let cluster = Cluster::start_with(&["--query-nodes", "0"]).await;
+    let (address, packet) = (format!("127.0.0.1:{}", cluster.port()), startup(&["user", "nobody"]));
+    let mut strangers = Vec::new();
+    for _ in 0..STRANGERS {
+        strangers.push(send(&address, &packet).await);
+    }
+    wait_until("all to be in", async || gauge(&cluster, "sessions").await >= STRANGERS).await;
+
+    let answers = (0..24).map(async |_| send(&address, &packet).await.read_u8().await);
+    patiently("the answers", futures::future::join_all(answers)).await;
+    let unanswered = strangers.iter().filter(|it| it.try_read(&mut [0]).is_err()).count();
+    assert!(unanswered >= 256, "only {unanswered} were overtaken");
 }

@@ -93,3 +93,33 @@ async fn terminating_a_roles_backends_ends_the_sessions_that_could_not_log_in_ag
         assert_eq!(sqlstate(&error), "28000", "{change}");
     }
 }
+
+#[tokio::test]
+async fn a_listed_id_does_not_reach_the_next_session_in_that_backend() {
+    let cluster = Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await;
+    let admin = testkit::connect(&cluster.url_of(&cluster.leader().await.name)).await;
+    let password = cluster.config().postgres.password;
+    let create = format!("CREATE USER ann PASSWORD '{}'", password.reveal());
+    admin.batch_execute(&create).await.unwrap();
+    let mut sessions = [log_in(&cluster, "ann").await, log_in(&cluster, "ann").await];
+    let open = "SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction'";
+    let list = async || admin.query_one(open, &[]).await.unwrap().get::<_, i32>(0);
+    let [job, shop] = &mut sessions;
+
+    job.query("BEGIN").await;
+    let listed = list().await;
+    job.query("COMMIT").await;
+    shop.query("BEGIN").await;
+    for verb in ["cancel", "terminate"] {
+        assert!(!signal(&admin, verb, listed).await.unwrap());
+    }
+    assert_eq!(list().await, listed);
+    assert!(signal(&admin, "cancel", listed).await.unwrap());
+
+    // A user who is being thrown out cannot dodge.
+    shop.query("COMMIT").await;
+    admin.batch_execute("ALTER USER ann PASSWORD 'new'").await.unwrap();
+    job.query("BEGIN").await;
+    assert!(signal(&admin, "terminate", listed).await.unwrap());
+    assert_error(job.until(b'Z', 1).await, "57P01");
+}
