@@ -8,6 +8,7 @@
 
 **What is left.** Those 5 s. Until its request has run, a bystander cannot be told from a newcomer to the crowd, and presuming nothing would give each of the crowd a backend.
 
-**Test.** The unit test `turns::tests::a_session_that_has_never_met_a_crowd_does_not_wait_for_all_of_one`. The script passes.
+**Test.** The unit test `turns::tests::a_session_that_has_never_met_a_crowd_does_not_wait_for_all_of_one`. The script passes, with a longest wait of 7.8 s on a busy machine.
+`pool_collapses.sh` passed under a steady load from other work. It failed once, in a run that began on an idle machine that then became busy.
 
 **Cost.** A new crowd that takes over 5 s to pass its row gets up to a backend for each session, once.

@@ -13,3 +13,5 @@
 **Cost.** None expected beyond W13's; unmeasured.
 
 **Checked independently.** 40 random runs of 150 steps by three sessions, against a direct connection and stock PostgreSQL, with roles, the unnamed statement, `nextval`, `currval`, `lastval` and `setval`. None differed.
+A case written from the code found a new wrong answer: after `currval`, a `nextval` that failed at its sequence's end became what `lastval` spoke of. `currval` now restores that too unless the lock would have to be waited for, which leaves only the two at once.
+`moving::currval_waits_for_no_other_sequence` has the case, seen to fail before.

@@ -120,10 +120,13 @@ void sequences_restore(bool with_latest)
 {
     HTAB *table = find_table(TABLE_NAME);
     HASH_SEQ_STATUS scan;
-    bool needs_latest = with_latest && carried.latest != InvalidOid;
+    bool needs_latest;
 
     if (is_restored || (has_values && !with_latest) || IsInParallelMode())
         return;
+    /* Only if that would wait is it left out: a nextval that fails then looks like one that has given a value. */
+    with_latest = with_latest || carried.latest == InvalidOid || ConditionalLockRelationOid(carried.latest, RowExclusiveLock);
+    needs_latest = with_latest && carried.latest != InvalidOid;
     remove_values(table);
     if (table != NULL) {
         for each_value(entry, table, scan)

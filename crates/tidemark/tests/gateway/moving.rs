@@ -343,6 +343,9 @@ async fn currval_waits_for_no_other_sequence() {
         "a Q SELECT currval('two'); SELECT lastval(); SELECT nextval('two')",
         "a Q SELECT currval('two'); SELECT nextval('one'); SELECT lastval(), currval('two')",
         "a Q SELECT lastval()",
+        "a Q ALTER SEQUENCE two MAXVALUE 22",
+        "a Q SELECT currval('two'), nextval('two')",
+        "a Q SELECT lastval()",
     ];
     assert_same_answers(&cluster, Company::Noisy, &lines).await;
 }
