@@ -10,6 +10,7 @@ use node::NodeConfig;
 use node::clock::BootTime;
 use parking_lot::Mutex;
 use pgformat::wal::Encoder;
+use quorum::Time;
 use tokio::sync::{broadcast, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -28,6 +29,8 @@ pub struct Progress {
     pub commit: Lsn,
     /// Until then no other primary can win a term. A lease that has lapsed may be renewed.
     pub lease_until: BootTime,
+    /// See [`Leader::begin_round`].
+    pub answered_round: Time,
     /// The term is over: nothing more will be committed.
     pub deposed: bool,
 }
@@ -102,6 +105,11 @@ impl Leader {
     /// must bound how far it runs ahead of the commit position.
     pub fn append(&self, bytes: Bytes) {
         self.proposer.with_leader(|leader| leader.append(bytes));
+    }
+
+    /// If [`Progress::answered_round`] reaches the result, no other primary had won a term by now.
+    pub fn begin_round(&self) -> Time {
+        self.proposer.with_leader(quorum::Leader::begin_round).expect("it has won its term")
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {

@@ -20,6 +20,6 @@ pub use latest::{CommitRounds, committed_position};
 pub use leader::{Leader, Progress, campaign, campaign_with};
 pub use link::Link;
 pub use messenger::Messenger;
-pub use quorum::Note;
+pub use quorum::{Note, Time};
 pub use reader::{ArchiveReporter, Chunk, LogReader, Trimmed};
 pub use witnesses::{Witnesses, rollback_found};

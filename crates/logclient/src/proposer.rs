@@ -105,10 +105,12 @@ impl Proposer {
         let new = Progress {
             commit: leader.commit().unwrap_or(Lsn::ZERO),
             lease_until: BootTime(Duration::from_micros(leader.lease_until().0)),
+            answered_round: leader.answered_round(),
             deposed: leader.is_deposed(),
         };
         self.progress.send_if_modified(|old| {
             let is_news = (new.commit, new.deposed) != (old.commit, old.deposed)
+                || new.answered_round != old.answered_round
                 || new.lease_until > old.lease_until + TICK;
             if is_news {
                 *old = new;

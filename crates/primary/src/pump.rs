@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use base::{ClusterId, Lsn};
 use bytes::Bytes;
-use logclient::Leader;
+use logclient::{Leader, Time};
 use pgformat::wal::{LogEnd, Scanner};
 use shim::Channel;
 use tokio::sync::watch;
@@ -36,33 +36,77 @@ pub async fn run(
     let doorbell = channel.doorbell()?;
     let mut progress = leader.progress();
     let mut log = Outgoing::new(cluster, start);
+    let mut rounds = Rounds::default();
     loop {
         let now = *progress.borrow_and_update();
-        let open_to = log.open_to(now.commit);
+        if rounds.may_begin(now.answered_round)
+            && let Some(written) = channel.take_round()
+        {
+            rounds.under_way.push_back(Round { written, began: leader.begin_round() });
+        }
+        let safe_log = log.open_to(now.commit, now.answered_round);
+        let open_to = safe_log + rounds.count_over(safe_log, now.answered_round);
         channel.open_gate(open_to, now.lease_until);
         herald.send_if_modified(|told| std::mem::replace(told, open_to.max(*told)) < open_to);
         let uncommitted_bytes = log.sent().bytes_since(now.commit);
         metrics::UNCOMMITTED_BYTES.set(uncommitted_bytes as i64);
 
-        let more_log = async {
+        let may_drain = async {
             throttle.wait().await;
             if let Some(last) = log.waiting.back().filter(|_| log.waiting.len() >= GROUPS_MAX) {
                 sleep_until((last.sent_at + GROUP_SPACING).into()).await;
             }
-            doorbell.rung().await
+        };
+        let for_round = rounds.may_begin(now.answered_round);
+        let rung = async {
+            tokio::select! {
+                biased;
+                () = may_drain, if uncommitted_bytes < UNCOMMITTED_BYTES_MAX => {}
+                rung = doorbell.rung(false, for_round) => return rung,
+            }
+            doorbell.rung(true, for_round).await
         };
         tokio::select! {
             changed = progress.changed() => changed?,
-            rung = more_log, if uncommitted_bytes < UNCOMMITTED_BYTES_MAX => {
-                rung?;
+            has_log = rung => if has_log? {
                 let records = log.take_whole_records(|buffer| channel.drain(buffer))?;
-                if !records.is_empty() {
+                if records.is_empty() {
+                    log.hold_last_until(leader.begin_round());
+                } else {
                     metrics::LOG_BYTES.inc_by(records.len() as u64);
                     throttle.charge(records.len(), now.commit);
                     leader.append(records);
                 }
             }
         }
+    }
+}
+
+/// The rounds of heartbeats that replies have asked for. The gate takes each for one byte of log.
+#[derive(Default)]
+struct Rounds {
+    over: u64,
+    under_way: VecDeque<Round>,
+}
+
+struct Round {
+    written: Lsn,
+    began: Time,
+}
+
+impl Rounds {
+    /// One at a time, so that each serves all who have come meanwhile.
+    fn may_begin(&self, answered: Time) -> bool {
+        self.under_way.back().is_none_or(|last| last.began <= answered)
+    }
+
+    /// A round does not count before the log that was written when it began, or it would stand in for that.
+    fn count_over(&mut self, safe_log: Lsn, answered: Time) -> u64 {
+        let is_over = |round: &mut Round| round.began <= answered && round.written <= safe_log;
+        while self.under_way.pop_front_if(is_over).is_some() {
+            self.over += 1;
+        }
+        self.over
     }
 }
 
@@ -84,6 +128,7 @@ struct Batch {
     drained_to: Lsn,
     commits: u64,
     sent_at: Instant,
+    round: Time,
 }
 
 impl Outgoing {
@@ -109,7 +154,13 @@ impl Outgoing {
             commits += u64::from(record.is_commit());
         }
         let (whole_records_end, sent_at) = (self.sent(), Instant::now());
-        self.waiting.push_back(Batch { whole_records_end, drained_to, commits, sent_at });
+        self.waiting.push_back(Batch {
+            whole_records_end,
+            drained_to,
+            commits,
+            sent_at,
+            round: Time(0),
+        });
         Ok(match whole_records_end.bytes_since(sent_before) as usize {
             0 => Bytes::new(),
             length => {
@@ -119,9 +170,14 @@ impl Outgoing {
         })
     }
 
-    fn open_to(&mut self, commit: Lsn) -> Lsn {
-        while let Some(batch) = self.waiting.pop_front_if(|batch| batch.whole_records_end <= commit)
-        {
+    /// Log that opens the gate stands in for a round, so a piece that no safekeeper answers needs one.
+    fn hold_last_until(&mut self, round: Time) {
+        self.waiting.back_mut().expect("a batch has just been taken").round = round;
+    }
+
+    fn open_to(&mut self, commit: Lsn, answered: Time) -> Lsn {
+        let is_safe = |it: &mut Batch| it.whole_records_end <= commit && it.round <= answered;
+        while let Some(batch) = self.waiting.pop_front_if(is_safe) {
             self.open_to = batch.drained_to;
             if batch.commits > 0 {
                 metrics::COMMITS.inc_by(batch.commits);
@@ -156,14 +212,35 @@ mod tests {
         let halfway = first_end + 9000;
         let taken = log.take_whole_records(feed([&first, &second[..9000]].concat(), halfway));
         assert_eq!(taken.unwrap(), first);
-        assert_eq!(log.open_to(start.end), start.end);
-        assert_eq!(log.open_to(first_end), halfway);
+        assert_eq!(log.open_to(start.end, Time(0)), start.end);
+        assert_eq!(log.open_to(first_end, Time(0)), halfway);
 
         assert_eq!(
             log.take_whole_records(feed(second[9000..].to_vec(), second_end)).unwrap(),
             second
         );
-        assert_eq!(log.open_to(first_end), halfway);
-        assert_eq!(log.open_to(second_end), second_end);
+        assert_eq!(log.open_to(first_end, Time(0)), halfway);
+        assert_eq!(log.open_to(second_end, Time(0)), second_end);
+    }
+
+    #[test]
+    fn half_a_record_does_not_stand_in_for_a_round_nor_a_round_for_log() {
+        let start = LogEnd { end: Lsn(0x100_0100), last_record: Lsn(0x100_0028) };
+        let record = Encoder::new(ClusterId(1), start).noop(&[7; 20_000]);
+        let (mut log, halfway) = (Outgoing::new(ClusterId(1), start), start.end + 9000);
+        let drain = |buffer: &mut Vec<u8>| {
+            buffer.extend(&record[..9000]);
+            halfway
+        };
+        assert!(log.take_whole_records(drain).unwrap().is_empty());
+        log.hold_last_until(Time(5));
+        assert_eq!(log.open_to(start.end, Time(4)), start.end);
+        assert_eq!(log.open_to(start.end, Time(5)), halfway);
+
+        let mut rounds = Rounds::default();
+        rounds.under_way.push_back(Round { written: halfway, began: Time(6) });
+        assert_eq!(rounds.count_over(halfway, Time(5)), 0);
+        assert_eq!(rounds.count_over(start.end, Time(6)), 0);
+        assert_eq!(rounds.count_over(halfway, Time(6)), 1);
     }
 }

@@ -4,6 +4,7 @@
 //! connection can take one, so a slow member costs the others nothing.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use base::{LogEnd, Lsn, Term};
 use bytes::Bytes;
@@ -70,6 +71,10 @@ pub struct Leader {
     commit: Option<Lsn>,
     commit_moved: Time,
     lease_until: Time,
+    /// What messages give as the time of their sending. It grows with each round, if the clock does not.
+    stamp: Time,
+    last_round: Time,
+    answered_round: Time,
     majority_answered: Time,
     last_progress: Time,
     tenure: Tenure,
@@ -97,6 +102,9 @@ impl Leader {
             commit: None,
             commit_moved: now,
             lease_until: Time(0),
+            stamp: now,
+            last_round: Time(0),
+            answered_round: Time(0),
             majority_answered: now,
             last_progress: now,
             tenure: Tenure::Leading,
@@ -136,6 +144,24 @@ impl Leader {
         self.lease_until
     }
 
+    /// Sends heartbeats. If [`Leader::answered_round`] reaches the result, no later term had been won
+    /// before this call, whatever any clock does.
+    pub fn begin_round(&mut self) -> Time {
+        if !Rule::RoundBeginsAfterAsking.holds() {
+            return self.answered_round;
+        }
+        self.stamp = self.stamp + Duration::from_micros(1);
+        self.last_round = self.stamp;
+        for follower in self.followers.values_mut().filter(|follower| follower.follows) {
+            follower.next_heartbeat = Time(0);
+        }
+        self.last_round
+    }
+
+    pub fn answered_round(&self) -> Time {
+        self.answered_round
+    }
+
     /// Whether this term is over. It commits nothing more, and its lease is not renewed.
     pub fn is_deposed(&self) -> bool {
         self.tenure != Tenure::Leading
@@ -172,9 +198,10 @@ impl Leader {
             self.resign();
         }
         let (term, commit) = (self.term(), self.commit.unwrap_or_default());
+        self.stamp = self.stamp.max(now);
         let lead = Lead {
             term,
-            sent: now,
+            sent: self.stamp,
             claims_lease: self.claims_lease(now),
             witnessed: self.known.marks.of(member),
             roster: self.known.roster.edition(),
@@ -270,9 +297,9 @@ impl Leader {
         (follower.heard, follower.received) = (ack.heard, ack.received);
         if !follower.follows {
             (follower.follows, follower.next_heartbeat) = (true, now);
-            (follower.next, follower.rewound) = (ack.received, now);
+            (follower.next, follower.rewound) = (ack.received, now.max(self.stamp));
         } else if ack.gap_at.is_some_and(|sent| sent > follower.rewound) {
-            (follower.next, follower.rewound) = (ack.received, now);
+            (follower.next, follower.rewound) = (ack.received, now.max(self.stamp));
         }
         follower.next = follower.next.max(ack.received);
         let lease_from = match Rule::LeaseCountsFromAsking.holds() {
@@ -315,6 +342,7 @@ impl Leader {
     fn renew_lease(&mut self, now: Time) {
         if let Some(from) = self.leased_from() {
             self.lease_until = self.lease_until.max(from + self.timing.usable_lease());
+            self.answered_round = self.answered_round.max(from.min(self.last_round));
         }
         let was_claiming = self.claims_lease(now);
         let answered = self.of_majority(|credit| credit.answered).unwrap_or_default();
@@ -354,6 +382,6 @@ impl Leader {
         for member in roster.members() {
             self.followers.entry(member).or_default();
         }
-        (self.known.roster, self.roster_issued) = (roster, now);
+        (self.known.roster, self.roster_issued) = (roster, now.max(self.stamp));
     }
 }

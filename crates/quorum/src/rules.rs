@@ -15,6 +15,7 @@ pub enum Rule {
     NoVoteJustAfterStart,
     LeaseCountsFromAsking,
     LeaseAllowsForDrift,
+    RoundBeginsAfterAsking,
     RejoinerLearnsPromises,
     RejoinerCatchesUp,
     ForgottenVotesAreDiscarded,

@@ -186,9 +186,14 @@ static ssize_t hand_over(void *bytes, size_t room)
 
 ssize_t recv(int socket, void *bytes, size_t room, int flags)
 {
-    if (stage == SHARED && client_tls == NULL && socket == MyProcPort->sock)
-        return hand_over(bytes, room);
-    return REAL(recv)(socket, bytes, room, flags);
+    bool is_from_client = MyProcPort != NULL && socket == MyProcPort->sock;
+    bool is_handed_over = is_from_client && stage == SHARED && client_tls == NULL;
+    ssize_t count = is_handed_over ? hand_over(bytes, room) : REAL(recv)(socket, bytes, room, flags);
+
+    /* TLS reads through here too. */
+    if (is_from_client && count > 0)
+        gate_note_request();
+    return count;
 }
 
 int SSL_read(SSL *tls, void *bytes, int room)

@@ -28,6 +28,10 @@ static bool used_sequence;
 
 static int client_socket = -1;
 
+/* The log that had been handed over when the client last spoke, and whether no reply has been marked since. */
+static XLogRecPtr written_at_request = PG_UINT64_MAX;
+static bool is_request_new = true;
+
 /* Whether the client has only whole messages in the clear, so that one more would make sense to it. */
 static bool client_between_messages = true;
 
@@ -92,6 +96,12 @@ void end_incarnation(const char *why)
 void gate_note_sequence(void)
 {
     used_sequence = true;
+}
+
+void gate_note_request(void)
+{
+    written_at_request = channel->written;
+    is_request_new = true;
 }
 
 /*
@@ -204,6 +214,31 @@ static Exposure exposure_of(const char *bytes, size_t length)
     return strcmp(bytes + at + 5, "BEGIN") == 0 ? SHOWS_NOTHING : SHOWS_COMMITS;
 }
 
+/*
+ * A reply's mark is the log that it can reflect, plus the rounds of heartbeats that have begun. A majority must
+ * answer something that was sent after the request came: a record of its own, or else one more round.
+ * The count is read after the position, and the supervisor raises it before it reads that.
+ */
+static XLogRecPtr next_mark(void)
+{
+    static XLogRecPtr mark;
+    XLogRecPtr written = ring_publish(), own = Max(XactLastCommitEnd, XactLastRecEnd);
+    bool needs_round = is_request_new && !(written_at_request < own && own <= written);
+    uint64 rounds;
+
+    if (needs_round)
+        written = Max(written, channel->consumed);
+    pg_memory_barrier();
+    rounds = channel->rounds_begun + needs_round;
+    if (needs_round) {
+        raise_to(&channel->rounds_wanted, rounds);
+        ring_doorbell(DOORBELL_FOR_ROUND);
+    }
+    mark = Max(mark, written + rounds);
+    is_request_new = false;
+    return mark;
+}
+
 /* Finds the position that these bytes must wait for. Returns false if they must not leave at all. */
 static bool find_needed(bool is_for_client, const char *bytes, size_t length, XLogRecPtr *needed)
 {
@@ -220,7 +255,7 @@ static bool find_needed(bool is_for_client, const char *bytes, size_t length, XL
         take_leave();
     if (exposure == SHOWS_VALUES)
         write_log_behind_values();
-    *needed = exposure == SHOWS_NOTHING ? InvalidXLogRecPtr : ring_publish();
+    *needed = exposure == SHOWS_NOTHING ? InvalidXLogRecPtr : next_mark();
     return true;
 }
 

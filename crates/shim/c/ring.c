@@ -9,11 +9,11 @@
 /* Log that nobody waits for is handed over in pieces of about this size. */
 #define UNANNOUNCED_BYTES_MAX (128 * 1024)
 
-static void ring_doorbell(void)
+void ring_doorbell(uint64 reason)
 {
     const uint64 once = 1;
 
-    if (channel->doorbell_armed && atomic_exchange(&channel->doorbell_armed, 0))
+    if ((channel->doorbell_armed & reason) && atomic_exchange(&channel->doorbell_armed, 0))
         REAL(write)(DOORBELL_FD, &once, sizeof(once));
 }
 
@@ -21,7 +21,7 @@ static void wait_for_room(XLogRecPtr end)
 {
     for (uint64 consumed; end > (consumed = channel->consumed) + RING_BYTES;) {
         channel->ring_full = 1;
-        ring_doorbell();
+        ring_doorbell(DOORBELL_FOR_LOG);
         exit_if_fenced();
         wait_for_change(&channel->consumed, consumed, FUTEX_BITSET_MATCH_ANY);
     }
@@ -45,7 +45,7 @@ void ring_write(const char *bytes, size_t length, XLogRecPtr start)
                    page + XLOG_BLCKSZ - from);
     }
     if (channel->written > channel->consumed + UNANNOUNCED_BYTES_MAX)
-        ring_doorbell();
+        ring_doorbell(DOORBELL_FOR_LOG);
 }
 
 /* Hands the supervisor all that PostgreSQL counts as written, and returns that position. */
@@ -55,7 +55,7 @@ XLogRecPtr ring_publish(void)
 
     if (written > channel->consumed) {
         raise_to(&channel->written, written);
-        ring_doorbell();
+        ring_doorbell(DOORBELL_FOR_LOG);
     }
     return written;
 }

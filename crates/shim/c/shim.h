@@ -80,6 +80,7 @@ extern Channel *channel;
 void *map_zeros(size_t bytes);
 
 /* ring.c */
+void ring_doorbell(uint64 reason);
 void ring_write(const char *bytes, size_t length, XLogRecPtr start);
 XLogRecPtr ring_publish(void);
 XLogRecPtr ring_flush(void);
@@ -87,6 +88,7 @@ XLogRecPtr ring_flush(void);
 /* gate.c */
 void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits);
 void gate_note_sequence(void);
+void gate_note_request(void);
 bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed);
 ssize_t gate_note_sent(const char *bytes, ssize_t sent);
 void exit_if_fenced(void);

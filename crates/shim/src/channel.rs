@@ -16,7 +16,8 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use crate::layout::{
-    GATE_BIT_SHIFT, LISTED_FIELDS, LISTED_PATH_BYTES, RING_BYTES, RING_OFFSET, Word, Words,
+    DOORBELL_FOR_LOG, DOORBELL_FOR_ROUND, GATE_BIT_SHIFT, LISTED_FIELDS, LISTED_PATH_BYTES,
+    RING_BYTES, RING_OFFSET, Word, Words,
 };
 
 const ALL_WAITERS: u32 = u32::MAX;
@@ -111,7 +112,20 @@ impl Channel {
         Lsn(at)
     }
 
-    /// Lets out the replies that reflect no log past `position`, until `lease_until`.
+    /// If a reply wants a new round of heartbeats, counts one as begun, and gives the log that the
+    /// replies which it serves can reflect. The caller must then begin it.
+    pub fn take_round(&self) -> Option<Lsn> {
+        self.wants_round().then(|| {
+            self.words().rounds_begun.0.fetch_add(1, SeqCst);
+            self.written()
+        })
+    }
+
+    fn wants_round(&self) -> bool {
+        self.words().rounds_wanted.get() > self.words().rounds_begun.get()
+    }
+
+    /// Lets out the replies that are marked with at most `position`, until `lease_until`.
     pub fn open_gate(&self, position: Lsn, lease_until: BootTime) {
         let words = self.words();
         let old_position = words.open_to.0.fetch_max(position.0, SeqCst);
@@ -181,22 +195,25 @@ impl Channel {
     }
 }
 
-/// Tells the supervisor that there is something to drain.
+/// Tells the supervisor that there is something to drain, or that a round is wanted.
 pub struct Doorbell<'a> {
     channel: &'a Channel,
     fd: AsyncFd<BorrowedFd<'a>>,
 }
 
 impl Doorbell<'_> {
-    /// Returns once the ring has new bytes.
-    pub async fn rung(&self) -> io::Result<()> {
+    /// Returns once one of the two is there, and says whether it is log. Only one call may wait.
+    pub async fn rung(&self, for_log: bool, for_round: bool) -> io::Result<bool> {
         let words = self.channel.words();
+        let reasons =
+            u64::from(for_log) * DOORBELL_FOR_LOG + u64::from(for_round) * DOORBELL_FOR_ROUND;
         loop {
             // Armed before the look, so that a writer either is seen or rings.
-            words.doorbell_armed.set(1);
-            if words.written.get() > words.consumed.get() {
+            words.doorbell_armed.set(reasons);
+            let has_log = for_log && words.written.get() > words.consumed.get();
+            if has_log || for_round && self.channel.wants_round() {
                 words.doorbell_armed.set(0);
-                return Ok(());
+                return Ok(has_log);
             }
             // Each ring is a new edge, so the counter behind the descriptor never needs reading.
             self.fd.readable().await?.clear_ready();

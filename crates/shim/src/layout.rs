@@ -9,6 +9,10 @@ pub const RING_OFFSET: usize = 4096;
 /// A reply waits on one of a futex's 32 bits, chosen by its position shifted by this much.
 pub const GATE_BIT_SHIFT: usize = 11;
 
+/// What the doorbell can be rung for.
+pub const DOORBELL_FOR_LOG: u64 = 1;
+pub const DOORBELL_FOR_ROUND: u64 = 2;
+
 pub const REQUEST_PAGES_MAX: usize = 32;
 pub const REQUESTS_IN_FLIGHT_MAX: usize = 32;
 
@@ -166,9 +170,12 @@ channel_words! {
     paced_ms,
     /// 1 while a writer waits for room in the ring.
     ring_full,
-    /// 1 while the supervisor wants the doorbell rung when `written` moves.
+    /// What the supervisor wants the doorbell rung for.
     doorbell_armed,
-    /// Every whole record that ends at or before here is on a majority.
+    /// How many rounds of heartbeats the supervisor has begun, and how many the backends want.
+    rounds_begun,
+    rounds_wanted,
+    /// A position up to which every whole record is on a majority, plus the rounds that are over.
     open_to,
     /// On the boot clock. Nothing may leave after it.
     lease_until_ns,
@@ -212,6 +219,8 @@ pub fn c_header() -> String {
         DIRECTORY_FD,
         CHANNEL_FD,
         DOORBELL_FD,
+        DOORBELL_FOR_LOG,
+        DOORBELL_FOR_ROUND,
         LIBRARY_FD,
         PAGE_SOCKET,
         CACHE_FILE,

@@ -18,13 +18,21 @@ pub struct Checker {
     reigns: BTreeMap<Term, Reign>,
     /// All that any leader has ever called committed.
     pub committed: Vec<u8>,
+    /// Leases are not judged once a clock has jumped. All else is.
+    pub trusts_clocks: bool,
+    pub reads_answered: u64,
 }
 
 impl Checker {
     pub fn new() -> Checker {
         let log = FIRST_RECORD.to_vec();
         let genesis = Reign { log: log.clone(), committed: log.len(), lease_until: Time(0) };
-        Checker { reigns: BTreeMap::from([(Term(0), genesis)]), committed: log }
+        Checker {
+            reigns: BTreeMap::from([(Term(0), genesis)]),
+            committed: log,
+            trusts_clocks: true,
+            reads_answered: 0,
+        }
     }
 
     pub fn terms_won(&self) -> usize {
@@ -41,7 +49,7 @@ impl Checker {
         let log = self.reigns[&inherited.term].log[..offset(inherited.end)].to_vec();
         let must_have = self.committed_before(term);
         assert!(log.starts_with(must_have), "the leader of term {term} lacks committed log");
-        for (earlier, reign) in self.reigns.range(..term) {
+        for (earlier, reign) in self.reigns.range(..term).filter(|_| self.trusts_clocks) {
             assert!(reign.lease_until <= now, "term {term} began in the lease of term {earlier}");
         }
         self.reigns.insert(term, Reign { log, committed: 0, lease_until: Time(0) });
@@ -70,9 +78,18 @@ impl Checker {
 
     pub fn relies_on_lease(&mut self, now: Time, term: Term, until: Time) {
         self.reign(term).lease_until = until;
-        if let Some((later, _)) = self.reigns.range(term.next()..).next() {
+        if let Some((later, _)) = self.reigns.range(term.next()..).find(|_| self.trusts_clocks) {
             assert!(until <= now, "term {later} began in the lease of term {term}");
         }
+    }
+
+    pub fn newest_term(&self) -> Term {
+        *self.reigns.keys().next_back().unwrap()
+    }
+
+    pub fn answers_read(&mut self, term: Term, newest_when_asked: Term) {
+        assert!(term == newest_when_asked, "term {term} answers a stale read");
+        self.reads_answered += 1;
     }
 
     /// A member's log, which is kept from `start` on, must be the beginning of its leader's.

@@ -12,6 +12,7 @@ const TWO_LEADERS: &str = "has two leaders";
 const TWO_LEASES: &str = "began in the lease of";
 const DIVERGED: &str = "has another log";
 const STALE: &str = "the latest position is wrong";
+const STALE_READ: &str = "answers a stale read";
 const NOT_DURABLE: &str = "not on a majority's disks";
 
 fn assert_fails_without(rule: Rule, test: fn(), expected: &str) {
@@ -56,6 +57,7 @@ without! {
     NoVoteJustAfterStart: member_restarts_during_a_lease => TWO_LEASES,
     LeaseCountsFromAsking: acknowledgements_arrive_late => TWO_LEASES,
     LeaseAllowsForDrift: leader_with_a_slow_clock => TWO_LEASES,
+    RoundBeginsAfterAsking: leader_whose_clock_stood_still => STALE_READ,
     RejoinerLearnsPromises: wiped_member_has_voted_for_a_leader => LOST,
     RejoinerCatchesUp: wiped_member_and_a_laggard => LOST,
     ForgottenVotesAreDiscarded: wiped_member_has_voted_for_a_candidate => LOST,
@@ -75,4 +77,7 @@ fn the_random_search_also_finds_missing_rules_unaided() {
     assert_fails_without(Rule::TermOutranksLength, search, LOST);
     assert_fails_without(Rule::OnlyAgreedLogIsFetched, search, DIVERGED);
     assert_fails_without(Rule::NoVoteJustAfterStart, search, TWO_LEASES);
+    let search =
+        || (0..random::READING_SEEDS).for_each(|it| drop(random::run_reading_seed(it, false)));
+    assert_fails_without(Rule::RoundBeginsAfterAsking, search, STALE_READ);
 }

@@ -1,5 +1,6 @@
 //! A primary's process, around the real candidate and leader.
 
+use base::Term;
 use bytes::Bytes;
 
 use super::Record;
@@ -19,6 +20,8 @@ pub struct Primary {
     pub role: Role,
     /// The roster that the last reply was counted by.
     pub counted_by: Roster,
+    /// The round that each read waits for, and the newest term when it came.
+    pub reads: Vec<(Time, Term)>,
 }
 
 impl Primary {
@@ -64,6 +67,7 @@ impl Primary {
                 Role::Candidate(candidate) => candidate.next_request(now, member),
                 Role::Leader(leader) => leader.next_request(now, member),
             } {
+                assert!(requests.len() < 10_000, "its requests do not end");
                 requests.push((member.into(), Message::Request(request)));
             }
         }

@@ -17,6 +17,7 @@ use crate::{MemberId, Poll, Request};
 
 pub const SEEDS: u64 = 10_000;
 pub const CHANGING_SEEDS: u64 = 3_000;
+pub const READING_SEEDS: u64 = 2_000;
 const SPARES: usize = 3;
 const STORM_STEPS: usize = 400;
 const STEP: Duration = Duration::from_millis(30);
@@ -65,22 +66,28 @@ struct Storm {
     world: World,
     backups: Vec<Option<Disk>>,
     changes_members: bool,
+    has_readers: bool,
 }
 
 pub fn run_seed(seed: u64, trace: bool) -> World {
-    run_storm(seed, 0, trace)
+    run_storm(seed, 0, false, trace)
 }
 
 /// Besides, an operator keeps asking for other members, also in the middle of a change.
 pub fn run_changing_seed(seed: u64, trace: bool) -> World {
-    run_storm(seed, SPARES, trace)
+    run_storm(seed, SPARES, false, trace)
+}
+
+/// Besides, leaders are read from, while their clocks stand still and any others jump ahead.
+pub fn run_reading_seed(seed: u64, trace: bool) -> World {
+    run_storm(seed, if seed % 4 < 2 { 0 } else { SPARES }, true, trace)
 }
 
 /// Even seeds begin with three members, and odd ones with five.
-fn run_storm(seed: u64, spares: usize, trace: bool) -> World {
+fn run_storm(seed: u64, spares: usize, has_readers: bool, trace: bool) -> World {
     let size = if seed.is_multiple_of(2) { 3 } else { 5 };
     let (world, backups) = (World::with_spares(size, spares, seed), vec![None; size + spares]);
-    let mut storm = Storm { world, backups, changes_members: spares > 0 };
+    let mut storm = Storm { world, backups, changes_members: spares > 0, has_readers };
     storm.world.trace = trace;
     for node in storm.world.nodes() {
         let rate_percent = storm.world.dice.random_range(96..=104);
@@ -120,12 +127,30 @@ impl Storm {
                 members.truncate(self.world.dice.random_range(3..=5));
                 self.world.wish_for(&members);
             }
+            if self.has_readers {
+                self.read_beside_bad_clocks();
+            }
             if self.world.dice.random_bool(fault_rate) {
                 let fault = *faults.choose(&mut self.world.dice).unwrap();
                 self.inflict(fault);
             }
             let step = STEP.mul_f64(self.world.dice.random_range(0.0..2.0));
             self.world.run_for(step);
+        }
+    }
+
+    fn read_beside_bad_clocks(&mut self) {
+        let (node, world) = (self.any_node(), &mut self.world);
+        let duration = Duration::from_millis(world.dice.random_range(0..3000));
+        match (node, world.dice.random_bool(0.1)) {
+            (Node::Primary(_), true) => world.freeze(node, duration),
+            (_, true) => world.advance_clock(node, duration),
+            (_, false) => {}
+        }
+        for primary in (0..world.primaries.len()).map(Node::Primary) {
+            if world.is_running(primary) {
+                world.read(primary);
+            }
         }
     }
 
@@ -276,6 +301,13 @@ fn every_seed_keeps_one_history_and_recovers() {
 fn every_seed_keeps_one_history_while_the_members_change() {
     let changes = run_seeds(CHANGING_SEEDS, run_changing_seed);
     assert!(changes > 5, "the storms leave nothing to check");
+}
+
+#[test]
+fn no_seed_answers_a_stale_read_whatever_the_clocks_do() {
+    run_seeds(READING_SEEDS, run_reading_seed);
+    let reads: u64 = (0..20).map(|seed| run_reading_seed(seed, false).checker.reads_answered).sum();
+    assert!(reads > 200, "the storms leave nothing to check");
 }
 
 /// Gives the mean number of rosters in a storm.

@@ -408,3 +408,25 @@ pub fn rollback_seen_by_a_pageserver() {
     assert!(world.has(A, acknowledged));
     world.run_until("the analyst has an answer", |world| world.has_answer());
 }
+
+/// It wakes with most of its lease left, and to answers that were given before it froze.
+#[test]
+pub fn leader_whose_clock_stood_still() {
+    let mut world = World::led_by_p1();
+    world.read(P1);
+    world.run_for(LEASE / 1000);
+    assert_eq!(world.checker.reads_answered, 1, "a read waits for more than a round trip");
+
+    world.hold(|packet| packet.to == P1);
+    world.read(P1);
+    world.run_for(LEASE / 10);
+    world.freeze(P1, LEASE * 5);
+    world.elect(P2);
+    world.commit(P2);
+    world.run_until("it wakes", |world| world.is_running(P1));
+    assert!(world.has_won(P1));
+    world.read(P1);
+    world.release();
+    world.run_until("it learns otherwise", |world| !world.has_won(P1));
+    assert_eq!(world.checker.reads_answered, 2);
+}

@@ -112,6 +112,8 @@ pub struct Weather {
 struct Clock {
     boot: u64,
     rate_percent: u64,
+    missed: u64,
+    stands_until: Time,
 }
 
 type Filter = Box<dyn Fn(&Packet) -> bool>;
@@ -148,7 +150,12 @@ impl World {
     pub fn with_spares(founders: usize, spares: usize, seed: u64) -> World {
         let size = founders + spares;
         let founders = Roster::of_founders((0..founders).map(MemberId).map(seat));
-        let primary = |_| Primary { campaign: 0, role: Role::Down, counted_by: founders.clone() };
+        let primary = |_| Primary {
+            campaign: 0,
+            role: Role::Down,
+            counted_by: founders.clone(),
+            reads: Vec::new(),
+        };
         let mut world = World {
             dice: SmallRng::seed_from_u64(seed),
             weather: Weather::default(),
@@ -191,7 +198,7 @@ impl World {
     /// Only before anything has happened.
     pub fn set_clock_rate(&mut self, node: Node, rate_percent: u64) {
         let boot = self.clocks.get(&node).map_or(self.dice.random_range(1..1 << 40), |it| it.boot);
-        self.clocks.insert(node, Clock { boot, rate_percent });
+        self.clocks.insert(node, Clock { boot, rate_percent, missed: 0, stands_until: Time(0) });
     }
 
     pub fn start(&mut self, node: Node) {
@@ -220,6 +227,7 @@ impl World {
             Node::Primary(index) => {
                 self.primaries[index].role = Role::Down;
                 self.primaries[index].campaign += 1;
+                self.primaries[index].reads.clear();
             }
             Node::Analyst => self.question = None,
         }
@@ -244,6 +252,26 @@ impl World {
 
     pub fn pause(&mut self, node: Node, duration: Duration) {
         self.paused_until.insert(node, self.now + duration);
+    }
+
+    /// A pause that the node's clock does not show.
+    pub fn freeze(&mut self, node: Node, duration: Duration) {
+        self.checker.trusts_clocks = false;
+        let clock = self.clocks.get_mut(&node).unwrap();
+        if clock.stands_until <= self.now {
+            clock.missed += duration.as_micros() as u64;
+            clock.stands_until = self.now + duration;
+            self.pause(node, duration);
+        }
+    }
+
+    pub fn advance_clock(&mut self, node: Node, duration: Duration) {
+        self.checker.trusts_clocks = false;
+        self.clocks.get_mut(&node).unwrap().boot += duration.as_micros() as u64;
+    }
+
+    pub fn is_running(&self, node: Node) -> bool {
+        self.paused_until.get(&node).is_none_or(|until| *until <= self.now)
     }
 
     pub fn lose(&mut self, filter: impl Fn(&Packet) -> bool + 'static) {
@@ -281,6 +309,17 @@ impl World {
         let record = self.primaries[index].append(&mut self.checker)?;
         self.run_primary(index);
         Some(record)
+    }
+
+    pub fn read(&mut self, node: Node) {
+        let Node::Primary(index) = node else { panic!("{node:?} is no primary") };
+        let Primary { role, reads, .. } = &mut self.primaries[index];
+        if let Role::Leader(leader) = role
+            && leader.commit().is_some()
+        {
+            reads.push((leader.begin_round(), self.checker.newest_term()));
+            self.run_primary(index);
+        }
     }
 
     pub fn resign(&mut self, node: Node) {
@@ -374,12 +413,12 @@ impl World {
     // The machinery.
 
     fn time_of(&self, node: Node) -> Time {
-        let Clock { boot, rate_percent } = self.clocks[&node];
-        Time(boot + self.now.0 * rate_percent / 100)
+        let Clock { boot, rate_percent, missed, stands_until } = self.clocks[&node];
+        Time(boot + (self.now.max(stands_until).0 - missed) * rate_percent / 100)
     }
 
     fn true_time(&self, node: Node, time: Time) -> Time {
-        let Clock { boot, rate_percent } = self.clocks[&node];
+        let Clock { boot, rate_percent, .. } = self.clocks[&node];
         Time(time.0.saturating_sub(boot) * 100 / rate_percent)
     }
 
@@ -498,6 +537,12 @@ impl World {
         let now = self.time_of(node);
         let requests = self.primaries[index].requests(now, self.safekeepers.len());
         self.send(node, requests);
+        let Primary { role: Role::Leader(leader), reads, .. } = &mut self.primaries[index] else {
+            return;
+        };
+        for (_, newest) in reads.extract_if(.., |(round, _)| *round <= leader.answered_round()) {
+            self.checker.answers_read(leader.term(), newest);
+        }
         let Some(leader) = self.primaries[index].leader() else { return };
         let lease_until = self.true_time(node, leader.lease_until());
         self.checker.relies_on_lease(self.now, leader.term(), lease_until);

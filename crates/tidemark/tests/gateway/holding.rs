@@ -70,6 +70,35 @@ async fn a_session_is_not_idle_while_its_reply_is_held() {
     assert!(session.until(b'E', 1).await[0].contains("25P03"));
 }
 
+/// The primary cannot tell this from a pause that its clock has missed, in which another was elected.
+async fn read_within_the_lease(options: &[&str]) {
+    let cluster =
+        start(&[&["--primaries", "1", "--set", "autovacuum=off"], options].concat()).await;
+    let mut sessions = join_all(["primary-1", "gateway-1"].map(|it| log_in(&cluster, it))).await;
+    for session in &mut sessions {
+        session.query("INSERT INTO t VALUES (0)").await;
+    }
+    freeze(&cluster, &SAFEKEEPERS[1..]).await;
+    let read = "Q DO $$ BEGIN RAISE LOG 'there are % rows', (SELECT count(*) FROM t); END $$";
+    for (before, session) in sessions.iter_mut().enumerate() {
+        session.send(&encode(read)).await;
+        let count = || cluster.log("primary-1").matches("there are 2 rows").count();
+        wait_until("the read to be done", async || count() > before).await;
+    }
+    wait_for_held(&cluster, 1).await;
+    assert!(sessions.iter_mut().all(Raw::has_heard_nothing));
+
+    cluster.resume(SAFEKEEPERS[1]).await;
+    for session in &mut sessions {
+        assert_eq!(session.until(b'Z', 1).await, [r"C DO\x00", "Z I"]);
+    }
+}
+
+#[tokio::test]
+async fn a_lease_alone_lets_no_read_out() {
+    tokio::join!(read_within_the_lease(&[]), read_within_the_lease(&["--tls-on-loopback"]));
+}
+
 /// A commit reaches no safekeeper, and the next term puts other records at its position and far beyond.
 async fn lose_a_held_commit(options: &[&str], is_gateway_frozen: bool) {
     let cluster = start(options).await;
