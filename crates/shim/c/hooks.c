@@ -37,6 +37,7 @@ static const char NO_REPLICATION[] = "The log is kept by the safekeepers and in 
 static ProcessUtility_hook_type next_utility_hook;
 static object_access_hook_type next_access_hook;
 static emit_log_hook_type next_log_hook;
+static needs_fmgr_hook_type next_lookup_hook;
 
 static bool is_preparing;
 static char *logging_methods;
@@ -151,6 +152,13 @@ void replace_builtin(Oid function, PGFunction replacement)
     if (mprotect((void *) TYPEALIGN_DOWN(getpagesize(), entry), getpagesize(), PROT_READ | PROT_WRITE) < 0)
         elog(FATAL, "cannot replace the built-in function %u: %m", function);
     *entry = replacement;
+}
+
+/* Compiled expressions pass that table by, unless the function is said to need a hook. */
+static bool on_lookup(Oid function)
+{
+    return function == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT || function == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA ||
+           (next_lookup_hook != NULL && next_lookup_hook(function));
 }
 
 static bool creates_extension(Node *statement, const char *name)
@@ -290,6 +298,8 @@ void hooks_init(void)
                                NULL);
     replace_builtin(F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT, emit_bounded_message);
     replace_builtin(F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA, emit_bounded_message);
+    next_lookup_hook = needs_fmgr_hook;
+    needs_fmgr_hook = on_lookup;
     RegisterXactCallback(on_transaction_event, NULL);
     next_utility_hook = ProcessUtility_hook;
     ProcessUtility_hook = on_utility;

@@ -207,6 +207,10 @@ async fn a_message_that_is_too_long_for_the_log_fails_alone() {
         let error = client.batch_execute(&emit).await.unwrap_err();
         assert_eq!(error.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED));
     }
+    let compiled = format!("SELECT pg_logical_emit_message(false, {long}, {long})");
+    client.batch_execute("SET jit = on; SET jit_above_cost = 0").await.unwrap();
+    let error = client.batch_execute(&compiled).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED));
     client.batch_execute("SELECT pg_logical_emit_message(true, 'a', 'b')").await.unwrap();
 }
 
