@@ -17,6 +17,7 @@ typedef struct {
     bool is_rationed;
     int sums;
     XLogRecPtr log_start;
+    off_t segment_start;
     PageKey first_page;
     ReadAhead ahead;
 } OpenFile;
@@ -39,7 +40,7 @@ static OpenFile *checked_file(int fd)
  */
 ssize_t insist(FileKind kind, ssize_t result)
 {
-    if (result < 0 && kind != SCRATCH_FILE && (errno == EIO || errno == ENOSPC || errno == EDQUOT || errno == EROFS))
+    if (result < 0 && kind != SCRATCH_FILE && kind != SHARED_MEMORY && (errno == EIO || errno == ENOSPC || errno == EDQUOT || errno == EROFS))
         end_incarnation(errno == EIO ? "a file of its directory is damaged" : "its disk cannot be written");
     return result;
 }
@@ -111,6 +112,8 @@ int open(const char *path, int flags, ...)
     } else if (file.kind == SHARED_MEMORY && !IsUnderPostmaster && (flags & O_CREAT)) {
         /* A mapping cannot be checked. The postmaster's is inherited, so it needs no name. */
         return memfd_create("tidemark-segments", 0);
+    } else if (file.kind == SHARED_MEMORY) {
+        fd = segment_open(path, flags, mode, &file.segment_start);
     } else {
         return REAL(open)(path, flags, mode);
     }
@@ -306,11 +309,21 @@ ssize_t read(int fd, void *bytes, size_t length)
 
 ssize_t write(int fd, const void *bytes, size_t length)
 {
+    /* The zeros of a new segment. */
+    if (file_of_kind(fd, SHARED_MEMORY))
+        return length;
     if (file_of_kind(fd, PLACEHOLDER))
         return advance(fd, write_pages(fd, bytes, length, lseek(fd, 0, SEEK_CUR), true));
     if (checked_file(fd))
         return advance(fd, pwrite(fd, bytes, length, lseek(fd, 0, SEEK_CUR)));
     return REAL(write)(fd, bytes, length);
+}
+
+void *mmap(void *address, size_t bytes, int protection, int flags, int fd, off_t offset)
+{
+    if (file_of_kind(fd, SHARED_MEMORY))
+        return segment_map(fd, open_files[fd].segment_start, bytes);
+    return map_for_huge_pages(address, bytes, protection, flags, fd, offset);
 }
 
 int posix_fadvise(int fd, off_t offset, off_t length, int advice)
@@ -384,6 +397,8 @@ int unlink(const char *path)
     /* Emptied first, so that its pages are forgotten before its name can be used again. */
     if (is_placeholder(path, &first_page))
         return truncate(path, 0) < 0 ? -1 : REAL(unlink)(path);
+    if (IsUnderPostmaster && kind_of_own_file(path) == SHARED_MEMORY)
+        return segment_unlink(path);
     held = hold(path);
     return let_go(held, REAL(unlink)(path));
 }

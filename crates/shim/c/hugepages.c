@@ -31,7 +31,7 @@ static bool is_main_region(void *address, size_t bytes, int flags)
 }
 
 /* A huge page can be mapped only at an address that is a multiple of its size. */
-void *mmap(void *address, size_t bytes, int protection, int flags, int fd, off_t offset)
+void *map_for_huge_pages(void *address, size_t bytes, int protection, int flags, int fd, off_t offset)
 {
     char *room;
 

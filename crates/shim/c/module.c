@@ -62,6 +62,7 @@ void _PG_init(void)
 {
     cache_init();
     placeholders_init();
+    segments_init();
     pins_init();
     commands_init();
     newfiles_init();

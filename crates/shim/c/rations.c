@@ -117,7 +117,7 @@ static long private_bytes_of(PGPROC *process)
     return (resident - shared) * getpagesize();
 }
 
-static bool memory_is_short(void)
+static bool memory_is_short(int reserves)
 {
     FILE *file = fopen("/proc/meminfo", "r");
     uint64 available_kb;
@@ -126,9 +126,16 @@ static bool memory_is_short(void)
     if (file == NULL)
         return false;
     is_short = fscanf(file, "MemTotal: %*u kB MemFree: %*u kB MemAvailable: %lu", &available_kb) == 1 &&
-               available_kb / 1024 < (uint64) memory_reserve_mb;
+               available_kb / 1024 < (uint64) reserves * memory_reserve_mb;
     fclose(file);
     return is_short;
+}
+
+/* Segments are no process's own. Together they may have what one process may, and they stop before anyone is ended. */
+bool memory_admits_segments(uint64 total_bytes)
+{
+    return total_bytes <= LARGE_GROWTH_BYTES ||
+           ((process_memory_mb <= 0 || total_bytes <= process_memory_mb * MB) && !memory_is_short(2));
 }
 
 /* As pg_terminate_backend does. One that has not yet ended is found again, and so spares the next. */
@@ -155,7 +162,7 @@ void rations_watch(void)
 {
     if (locks_in_table() > lock_capacity())
         end_largest(locks_of, LARGE_LOCK_SHARES * max_locks_per_xact, "locks");
-    if (memory_is_short())
+    if (memory_is_short(1))
         end_largest(private_bytes_of, LARGE_PROCESS_BYTES, "bytes of memory");
 }
 

@@ -107,6 +107,7 @@ void placement_begin(int core);
 void placement_note_request(void);
 
 /* hugepages.c */
+void *map_for_huge_pages(void *address, size_t bytes, int protection, int flags, int fd, off_t offset);
 void hugepages_watch(void);
 
 /* cache.c */
@@ -172,6 +173,13 @@ void rations_watch(void);
 bool disk_is_short(int reserves);
 bool disk_admits_scratch(size_t bytes);
 bool disk_admits_pages(size_t bytes);
+bool memory_admits_segments(uint64 total_bytes);
+
+/* segments.c */
+void segments_init(void);
+int segment_open(const char *path, int flags, mode_t mode, off_t *start);
+void *segment_map(int fd, off_t start, size_t bytes);
+int segment_unlink(const char *path);
 
 /* checked.c */
 int checked_open_sums(int fd, int flags);

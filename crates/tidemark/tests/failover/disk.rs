@@ -144,6 +144,39 @@ async fn a_file_that_is_read_while_it_is_written_is_not_taken_for_damage() {
 }
 
 #[tokio::test]
+async fn parallel_queries_share_no_memory_through_the_disk() {
+    let limit = "tidemark.process_memory_limit=128MB";
+    let cluster =
+        Cluster::start_with(&["--set", "min_dynamic_shared_memory=0", "--set", limit]).await;
+    let (leader, client) = (cluster.leader().await, cluster.connect().await);
+    let setup = "
+        CREATE TABLE t AS SELECT generate_series(1, 100000) AS n, repeat('x', 1500) AS pad; ANALYZE t;
+        CREATE FUNCTION passes(int) RETURNS bool LANGUAGE plpgsql PARALLEL SAFE COST 1 AS
+            $$ BEGIN PERFORM pg_advisory_xact_lock_shared(1) WHERE $1 = 1; RETURN true; END $$;
+        SET parallel_setup_cost = 0; SET work_mem = '1GB'; SET enable_mergejoin = off; SET jit = off";
+    client.batch_execute(setup).await.unwrap();
+    let holder = cluster.connect().await;
+    holder.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+    let join = "SELECT count(*) FROM t a JOIN t b USING (n) WHERE passes((a.n + b.n) / 2)";
+    let damaging = async {
+        let waits = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+        wait_until("the table is hashed", async || cluster.psql(waits).await == "1").await;
+        assert!(damage(&data_directory(&leader), "pg_dynshmem") > 1 << 20);
+        drop(holder);
+    };
+    let (row, ()) = tokio::join!(client.query_one(join, &[]), damaging);
+    assert_eq!(row.unwrap().get::<_, i64>(0), 100_000);
+
+    let large = "SELECT count(*) FROM t a JOIN t b USING (n) WHERE a.pad >= b.pad";
+    let error = client.batch_execute(large).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::OUT_OF_MEMORY), "{error:?}");
+    // Each of these takes over half of the limit, so all is given back.
+    for _ in 0..3 {
+        client.batch_execute(&format!("{large} AND n <= 45000")).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_damaged_temporary_file_fails_only_its_statement() {
     let cluster = Cluster::start().await;
     let leader = cluster.leader().await;
