@@ -13,3 +13,5 @@ to itself. Only the second mismatch is damage.
 `a_file_that_is_read_while_it_is_written_is_not_taken_for_damage`.
 
 **Cost.** Two more system calls for each write to a checked file, temporary files included. Not measured. Reads cost the same.
+
+**Checked independently.** By reading: the page cache, the only other place that sums a buffer, already sums and writes one copy. No new case was run.

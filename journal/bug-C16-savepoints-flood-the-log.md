@@ -11,3 +11,5 @@ a backend's direct writes to `stderr` are dropped. A bound on savepoints was not
 **Test.** `refusals::savepoints_up_to_the_memory_limit_end_in_an_error_and_little_log`.
 
 **Cost.** Memory of a released savepoint that is 16 or more deep may stay until the transaction ends, though an outer one is rolled back. Not measured.
+
+**Checked independently.** 200 nested savepoints with writes and notifications, partly released and rolled back, and 100 nested exception blocks, left the right rows.

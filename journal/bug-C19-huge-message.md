@@ -9,3 +9,6 @@
 **Test.** `refusals::a_message_that_is_too_long_for_the_log_fails_alone`.
 
 **Cost.** Messages between 256 MB and 1 GB are refused too. One page of that table stays writable.
+
+**Checked independently.** Another name for the function was bounded too. A compiled expression (`jit_above_cost = 0`) was not: it calls the function by its
+symbol. Both forms now claim to need a hook, which sends that call through the table, and the test has the case. A superuser's own alias, compiled, would still pass it by.

@@ -16,3 +16,6 @@ A transaction that an earlier build has prepared keeps its locks.
 `a_cluster_comes_up_though_an_endpoint_refuses_the_superusers_query`.
 
 **Cost.** With stored settings, a failover takes one login longer, 3 s at most. Not measured.
+
+**Checked independently.** Eleven prepared transactions. Locks on catalogs by `CLUSTER`, `REINDEX`, a view and a released savepoint were refused. Ordinary DDL, roles, an
+extension and a weaker lock were prepared, and let others log in. A stored `idle_session_timeout` of 1 ms is not noticed, and needs the operator's setting.

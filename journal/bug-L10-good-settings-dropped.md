@@ -15,3 +15,7 @@ Trying again on the real port was not chosen: a port that comes free between two
 
 **Cost.** With stored settings, a boot after a failed one starts one more PostgreSQL, and a few for each faulty line. Not measured.
 Two lines that each fail without the other, beside a third that is faulty, may be left out too. They are named, and not erased.
+
+**Checked independently.** Five mixtures of good and bad settings: memory that cannot be had, pairs that fail only together, a log directory that cannot be made, a missing
+library, recovery targets. Each came up within 7 s with the good `work_mem`. Beside a real fault, a setting that only a standby or a socket would use (`recovery_target_timeline`,
+`unix_socket_group`) is left out and named too, which changes nothing.

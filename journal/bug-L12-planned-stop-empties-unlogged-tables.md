@@ -14,3 +14,6 @@ sent to the node itself, as by a service manager.
 **Test.** `failover/succession::a_planned_stop_discards_no_unlogged_rows_unasked`.
 
 **Cost.** Those commands can refuse. A primary has a new route, `/unlogged-rows`.
+
+**Checked independently.** `SET LOGGED`, `SET UNLOGGED`, a dropped table, and a database that takes no connections were each judged rightly. An unlogged sequence
+of its own does start again after a handover, with no refusal. `bucket/restore` stops a cluster that has unlogged rows, and now says so.

@@ -15,3 +15,6 @@ Nor was waiting, with a lock that keeps the other transaction from going on.
 aborts and savepoints again, as they did before journal 24.
 
 **Cost.** A catalog is read once more when it is rewritten (not measured), and the rewrite can fail and must then be run again.
+
+**Checked independently.** Rewrites of `pg_proc`, `pg_authid`, `pg_attribute` and `pg_description`, by `VACUUM FULL` and some by `CLUSTER`, beside an open and beside a prepared
+transaction that had rolled back a second update: each was refused, and worked afterwards. Eight ways to rewrite a user's table after savepoints, exception blocks and row locks kept the row.

@@ -12,3 +12,6 @@ the file sooner. In PostgreSQL 15's `sequence.c`, every other writer of the row 
 **Test.** `failover_state::a_sequence_that_got_a_new_file_does_not_repeat_a_value`, by five routes.
 
 **Cost.** One small record of an existing kind for such a transaction. Not measured.
+
+**Checked independently.** Seventeen other routes, then a handover: `TRUNCATE RESTART IDENTITY` (also rolled back, and in a savepoint), changes of type, cache and increment, `RESTART`,
+`setval`, a procedure that commits, a prepared transaction that is rolled back or is committed by the next primary. Also a copied database. No committed value came again.

@@ -11,3 +11,6 @@ A subtransaction's own id that no record has, and another session's id in `pg_st
 **Test.** `failover_state::a_lost_transaction_whose_id_a_client_saw_is_never_called_committed`.
 
 **Cost.** 24 bytes of log, of an existing kind, for each transaction that gets rows back after it has written. If it had logged nothing, that reply now waits for a majority. Not measured.
+
+**Checked independently.** Ids that were shown in a savepoint, in a serializable transaction and in an error's text were `aborted` after a handover, and a bare
+`SELECT txid_current()` was `committed`.
