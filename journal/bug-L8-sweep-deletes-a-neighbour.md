@@ -14,5 +14,6 @@ layers, lists and log count only at their own depth.
 
 **Cost.** A few more requests when a cluster is created.
 
-**Checked independently.** Its tests fail on a6a0212, and its script passes. Other nestings, either way round, were followed through
-the code of each sweep and not run. Nothing was found.
+**Checked independently.** Clusters of a6a0212 were made at `log`, `pages/0`, `pages/0/1` and `lake/cuts` below one of this version,
+which then compacted, swept and was restored. Each came back from its objects alone. A new cluster whose `lake/` would have been an
+existing one's prefix was refused. Nothing was found.
