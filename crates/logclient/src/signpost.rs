@@ -34,7 +34,7 @@ pub(crate) async fn read(cluster: &ClusterConfig) -> Vec<Seat> {
     roster.seats().iter().map(|(seat, _)| seat.clone()).collect()
 }
 
-/// The roster that is listed for this epoch. It is empty if the members have never changed.
+/// The roster that is listed for this epoch. It may be empty if the members have never changed.
 pub async fn roster(cluster: &ClusterConfig) -> Result<Roster> {
     let read = load(&node::bucket::open(&cluster.store)?).await;
     let (listed, _) = read.context("cannot read the list of safekeepers in the bucket")?;

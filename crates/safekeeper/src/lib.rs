@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use base::{LogEnd, Lsn};
-use logclient::protocol::member_id;
+use logclient::protocol::{configured_seats, member_id};
 use node::{NodeConfig, State, Status};
-use quorum::{Duty, MemberId, Standing};
+use quorum::{Duty, MemberId, Seat, Standing};
 use tokio::task::{JoinSet, spawn_blocking};
 
 #[doc(hidden)]
@@ -24,7 +24,8 @@ use crate::janitor::{Chores, Janitor};
 
 /// Makes a voting member of a new cluster, whose log begins with `bytes` at the segment `start`.
 pub fn format(config: &NodeConfig, start: Lsn, bytes: impl AsRef<[u8]>) -> Result<()> {
-    found(config, LogEnd { end: start, last_record: Lsn::ZERO }, std::iter::once(Ok(bytes)))
+    let start = LogEnd { end: start, last_record: Lsn::ZERO };
+    found(config, configured_seats(&config.cluster), start, std::iter::once(Ok(bytes)))
 }
 
 /// Makes a voting member that has promised nothing, with this committed log after `start`. That is
@@ -33,10 +34,11 @@ pub fn format(config: &NodeConfig, start: Lsn, bytes: impl AsRef<[u8]>) -> Resul
 /// Nothing else makes one: a safekeeper that finds its directory empty takes itself for wiped.
 pub fn found(
     config: &NodeConfig,
+    founders: Vec<Seat>,
     start: LogEnd,
     log: impl Iterator<Item = Result<impl AsRef<[u8]>>>,
 ) -> Result<()> {
-    Disk::format(config, start, log)
+    Disk::format(config, founders, start, log)
         .with_context(|| format!("cannot create {} in {}", config.name, config.dir.display()))
 }
 

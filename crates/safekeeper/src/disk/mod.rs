@@ -21,10 +21,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use base::{ClusterId, Epoch, LogEnd, Lsn};
-use logclient::protocol::configured_seats;
 use node::NodeConfig;
 use pgformat::wal::{LOG_PAGE_BYTES, ScanError, page_header, segment_start};
-use quorum::{Marks, Recovered, Roster, Saved};
+use quorum::{Marks, Recovered, Roster, Saved, Seat};
 use serde::{Deserialize, Serialize};
 
 pub use store::{BATCH_BYTES, Records, Store, Unreadable, View};
@@ -77,6 +76,7 @@ pub struct Disk {
 impl Disk {
     pub fn format(
         config: &NodeConfig,
+        founders: Vec<Seat>,
         start: LogEnd,
         log: impl Iterator<Item = Result<impl AsRef<[u8]>>>,
     ) -> Result<()> {
@@ -92,7 +92,7 @@ impl Disk {
         ensure!(flushed.end == received, "the log's first bytes end inside a record");
         disk.note_progress(flushed, flushed.end, &disk.progress.marks.clone())?;
         disk.store.sync_progress()?;
-        disk.save(Saved::founder(Roster::of_founders(configured_seats(&config.cluster))))
+        disk.save(Saved::founder(Roster::of_founders(founders)))
     }
 
     pub fn open(config: &NodeConfig) -> Result<(Disk, Recovered)> {

@@ -6,9 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use base::{Epoch, Term};
 use futures::StreamExt;
-use node::{ClusterConfig, NodeConfig, Role};
+use logclient::protocol::configured_seats;
+use logclient::signpost;
+use node::{ClusterConfig, NodeConfig};
 use pageserver::archive;
 use pageserver::restore::{Restore, Restores};
+use quorum::Seat;
 use safekeeper::Memory;
 use tokio::time::sleep;
 
@@ -66,8 +69,14 @@ pub async fn until_elected(cluster: &ClusterConfig) {
 pub async fn found(config: &NodeConfig, restore: &Restore) -> Result<()> {
     safekeeper::set_aside_old_epoch(config)?;
     let store = node::bucket::open(&config.cluster.store)?;
-    let safekeepers = config.cluster.with_role(Role::Safekeeper).map(|member| &member.name);
-    if !safekeepers.eq(&restore.founders) || !restore.admit_founder(&*store, &config.name).await? {
+    let are_founders = |seats: &[Seat]| seats.iter().map(|it| &it.name).eq(&restore.founders);
+    let mut founders = configured_seats(&config.cluster);
+    if !are_founders(&founders) {
+        // A change of members leaves each node with the file that it had.
+        let listed = signpost::roster(&config.cluster).await?;
+        founders = listed.seats().iter().map(|(seat, _)| seat.clone()).collect();
+    }
+    if !are_founders(&founders) || !restore.admit_founder(&*store, &config.name).await? {
         return Ok(());
     }
     let (config, restore) = (config.clone(), restore.clone());
@@ -76,7 +85,7 @@ pub async fn found(config: &NodeConfig, restore: &Restore) -> Result<()> {
         let log = archive::read(&*store, restore.log_start.end..restore.position);
         let mut log = Box::pin(runtime.block_on(log)?);
         let pieces = std::iter::from_fn(|| runtime.block_on(log.next()));
-        safekeeper::found(&config, restore.log_start, pieces)
+        safekeeper::found(&config, founders, restore.log_start, pieces)
     };
     tokio::task::spawn_blocking(format).await?
 }

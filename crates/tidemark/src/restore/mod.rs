@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use base::Lsn;
 use clap::Args;
 use futures::future::{join_all, try_join_all};
+use logclient::protocol::configured_seats;
 use logclient::{Directory, signpost};
 use node::{ClusterConfig, Member, NodeConfig, Role, Status, processes};
 use pageserver::archive;
@@ -65,10 +66,18 @@ async fn restore_elsewhere(cluster: &ClusterConfig, dry_run: bool) -> Result<Lsn
     if dry_run {
         return Ok(reach);
     }
+    let founders = Roster::of_founders(configured_seats(cluster));
+    let members = founders.members().filter(|it| roster.duty(*it).is_some());
+    ensure!(
+        !roster.has_ever_changed() || members.count() >= founders.majority(),
+        "this file is from before most safekeepers were replaced; use one that names those of now, \
+         at whatever addresses: {roster}"
+    );
     let Restore { epoch, position, .. } = salvage(survey, reach, &roster).await?.restore().await?;
+    signpost::write(&ClusterConfig { epoch, ..cluster.clone() }, &founders).await?;
     progress(format_args!(
-        "Restored to {position}. Set \"epoch = {epoch}\" under [cluster] in every node's \
-         configuration, and start them all. Nodes without it stop."
+        "Restored to {position}, to go on with {founders}. Set \"epoch = {epoch}\" under [cluster] \
+         in every node's configuration, and start them all. Nodes without it stop."
     ));
     Ok(position)
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use node::Member;
+use node::{Member, Role};
 use testkit::Cluster;
 
 use crate::support::*;
@@ -56,6 +56,42 @@ async fn files_from_before_two_replacements_give_up_nothing() {
     cluster.up(&[]).await;
     assert_eq!(cluster.psql(ROWS).await, "1");
     assert_eq!(cluster.config().epoch.0, 0);
+}
+
+/// As on separate machines, where a replacement leaves the nodes with different files.
+#[tokio::test]
+async fn a_restore_by_an_older_file_is_founded_by_safekeepers_with_newer_ones() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let file = |replaced: &str| cluster.dir().join(format!("before-{replaced}.toml"));
+    for name in ["safekeeper-2", "safekeeper-3"] {
+        // A node's file is written as it starts.
+        cluster.stop_node("query-1").await;
+        cluster.start_node("query-1").await;
+        fs::copy(cluster.config_file("query-1"), file(name)).unwrap();
+        cluster.tidemark(&["safekeepers", "replace", name]).await;
+    }
+    cluster.checkpoint().await;
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    cluster.start_node("store-1").await;
+
+    let restore = async |replaced| {
+        cluster.try_tidemark(&["restore", "--config", file(replaced).to_str().unwrap()]).await
+    };
+    assert_fails(restore("safekeeper-2").await, "before most safekeepers were replaced");
+    restore("safekeeper-3").await.unwrap();
+    let cluster_file = cluster.dir().join("cluster.toml");
+    let edited = fs::read_to_string(&cluster_file).unwrap().replace("\nepoch = 0", "\nepoch = 1");
+    fs::write(cluster_file, edited).unwrap();
+    let others = [Role::Pageserver, Role::Primary, Role::Gateway, Role::Query];
+    let others = others.into_iter().flat_map(|role| names(&cluster, role));
+    for name in ["safekeeper-1", "safekeeper-4"].map(String::from).into_iter().chain(others) {
+        cluster.start_node(&name).await;
+    }
+    cluster.leader().await;
+    cluster.psql("INSERT INTO t VALUES (2)").await;
+    assert_eq!(cluster.olap("SELECT sum(n) FROM t").await, "3");
 }
 
 #[tokio::test]

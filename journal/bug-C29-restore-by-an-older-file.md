@@ -1,0 +1,17 @@
+# C29: a restore with a file from before a replacement left a cluster that never started
+
+**How it showed.** In the promise check, seed 2701. A safekeeper had been replaced, all disks were lost, and `restore --config` was given
+another node's file, as the documents allow. It succeeded. Then every safekeeper waited to rejoin, for ever, and the status said to wait.
+
+**Cause.** The founders are those of the command's file, and a safekeeper founded only if its own file had the same list, since the record
+of a restore has names and no addresses. On separate machines the files differ after any replacement.
+
+**Fix.** The command lists the founders, with their addresses, in the bucket's list of safekeepers. One whose file differs takes them from there.
+A file most of whose safekeepers have been replaced is refused. Going on with the newest roster instead was rejected: a file that
+names new machines on purpose cannot be told from an old one.
+
+**Test.** `bucket/roster`: `a_restore_by_an_older_file_is_founded_by_safekeepers_with_newer_ones`, and
+`promises/restore_with_a_file_from_before_a_replacement`.
+
+**Cost.** No format changes. After a restore by a file that is one replacement old, the cluster has two voters of three, and the
+status says so, until the replacement is repeated.
