@@ -1,6 +1,7 @@
-//! Whether the leader has rows in unlogged tables, which end with its incarnation.
+//! Whether the leader has rows in unlogged tables, or has used unlogged sequences, which end with its incarnation.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use axum::Router;
@@ -26,10 +27,13 @@ pub fn has_unlogged_rows(node_dir: &Path, postmaster_pid: u32) -> bool {
         lock.lines().next() == Some(&postmaster_pid.to_string())
     };
     let bytes = |path: &str| fs::metadata(path).map(|file| file.len()).ok();
+    let is_used = |path: &str| {
+        fs::metadata(path).is_ok_and(|file| file.mode() & 0o777 == shim::USED_SEQUENCE_MODE)
+    };
     let is_init_fork_of_rows = |file: PathBuf| {
         let file = file.to_string_lossy();
         let main = file.strip_suffix("_init");
-        main.is_some_and(|main| bytes(&file) == Some(0) && bytes(main) > Some(0))
+        main.is_some_and(|main| bytes(&file) == Some(0) && bytes(main) > Some(0) || is_used(&file))
     };
     let databases =
         entries(node_dir.to_owned()).filter(is_current).flat_map(|it| entries(it.join("base")));

@@ -11,15 +11,19 @@
 #include "catalog/objectaccess.h"
 #include "catalog/pg_am.h"
 #include "catalog/pg_control.h"
+#include "catalog/pg_language.h"
+#include "catalog/pg_proc.h"
 #include "commands/defrem.h"
 #include "nodes/makefuncs.h"
 #include "storage/fd.h"
 #include "storage/lwlock.h"
 #include "tcop/utility.h"
+#include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
 #include "utils/fmgrtab.h"
 #include "utils/guc.h"
+#include "utils/memutils.h"
 #include "utils/rel.h"
 #include "utils/syscache.h"
 #include "utils/varlena.h"
@@ -39,7 +43,8 @@ static object_access_hook_type next_access_hook;
 static emit_log_hook_type next_log_hook;
 static needs_fmgr_hook_type next_lookup_hook;
 
-static bool is_preparing;
+static bool is_preparing, has_set_sequence;
+static List *replaced_builtins;
 static char *logging_methods;
 
 static void pg_attribute_noreturn() refuse(const char *what, const char *why)
@@ -58,6 +63,11 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     if (event == XACT_EVENT_PRE_COMMIT) {
         ForceSyncCommit();
         recover_free_space();
+    }
+
+    if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE || event == XACT_EVENT_ABORT) {
+        sequences_mark_unlogged(has_set_sequence);
+        has_set_sequence = false;
     }
 
     /* Rows with an identity column's values may be waiting to leave with the reply to ROLLBACK. */
@@ -116,6 +126,9 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
     case F_LASTVAL:
         gate_note_sequence();
         break;
+    case F_SETVAL_REGCLASS_INT8_BOOL:
+        has_set_sequence = true;
+        break;
     case F_LO_EXPORT:
         refuse("lo_export on the server", NO_SERVER_FILES);
     case F_PG_BACKUP_START:
@@ -148,16 +161,37 @@ static Datum emit_bounded_message(PG_FUNCTION_ARGS)
 void replace_builtin(Oid function, PGFunction replacement)
 {
     PGFunction *entry = (PGFunction *) &fmgr_builtins[fmgr_builtin_oid_index[function]].func;
+    MemoryContext outer = MemoryContextSwitchTo(TopMemoryContext);
 
     if (mprotect((void *) TYPEALIGN_DOWN(getpagesize(), entry), getpagesize(), PROT_READ | PROT_WRITE) < 0)
         elog(FATAL, "cannot replace the built-in function %u: %m", function);
     *entry = replacement;
+    replaced_builtins = lappend_oid(replaced_builtins, function);
+    MemoryContextSwitchTo(outer);
+}
+
+/* The built-in function that this one is, under whatever name. */
+static Oid builtin_behind(Oid function)
+{
+    HeapTuple row = function < FirstNormalObjectId ? NULL : SearchSysCache1(PROCOID, function);
+    bool is_null;
+
+    if (row == NULL)
+        return function;
+    if (((Form_pg_proc) GETSTRUCT(row))->prolang == INTERNALlanguageId) {
+        char *name = TextDatumGetCString(SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &is_null));
+
+        function = fmgr_internal_function(name);
+        pfree(name);
+    }
+    ReleaseSysCache(row);
+    return function;
 }
 
 /* Compiled expressions pass that table by, unless the function is said to need a hook. */
 static bool on_lookup(Oid function)
 {
-    return function == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_TEXT || function == F_PG_LOGICAL_EMIT_MESSAGE_BOOL_TEXT_BYTEA ||
+    return list_member_oid(replaced_builtins, builtin_behind(function)) ||
            (next_lookup_hook != NULL && next_lookup_hook(function));
 }
 

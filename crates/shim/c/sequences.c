@@ -7,10 +7,13 @@
  */
 #include "pooling.h"
 
+#include <sys/stat.h>
+
 #include "access/xact.h"
 #include "catalog/pg_authid.h"
 #include "commands/sequence.h"
 #include "storage/lmgr.h"
+#include "storage/proc.h"
 #include "utils/fmgrprotos.h"
 #include "utils/syscache.h"
 
@@ -63,6 +66,27 @@ void sequences_discard(void)
     carried.latest = InvalidOid;
     carried_count = 0;
     was_discarded = true;
+}
+
+/*
+ * Tells the supervisor that a planned stop would take an unlogged sequence back, by the mode of its init fork.
+ * No other sequence has that file. A transaction that aborts has given up its id already, so then all count.
+ */
+void sequences_mark_unlogged(bool may_lack_value)
+{
+    HTAB *table = find_table(TABLE_NAME);
+    HASH_SEQ_STATUS scan;
+    char path[MAXPGPATH];
+
+    if (table == NULL)
+        return;
+    hash_seq_init(&scan, table);
+    for (Entry *entry; (entry = hash_seq_search(&scan)) != NULL;) {
+        if ((entry->has_last || may_lack_value) && (entry->locked_in == MyProc->lxid || !IsTransactionState())) {
+            snprintf(path, sizeof(path), "base/%u/%u_init", MyDatabaseId, entry->file);
+            chmod(path, USED_SEQUENCE_MODE);
+        }
+    }
 }
 
 /* Whether the session may use a sequence was checked when it did, and is checked again when it asks. */

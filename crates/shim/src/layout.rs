@@ -31,6 +31,8 @@ pub const SUMS_DIRECTORY: &str = "tidemark.sums";
 
 /// A placeholder cannot be opened for reading, so a read that bypasses the shim fails.
 pub const PLACEHOLDER_MODE: u32 = 0o200;
+/// That of an unlogged sequence's init fork, once the sequence has been used.
+pub const USED_SEQUENCE_MODE: u32 = 0o300;
 
 /// After the ring, each placeholder of the boot has these fields, 32 bits each, and its path with
 /// zeros after it. They are in order of the first two. The state is the shim's, and starts as 0.
@@ -227,6 +229,7 @@ pub fn c_header() -> String {
         LEFT_OUT_FILE,
         SUMS_DIRECTORY,
         PLACEHOLDER_MODE,
+        USED_SEQUENCE_MODE,
         OPERATOR_APPLICATION,
         BENCH_APPLICATION,
         PINNED_VARIABLE

@@ -28,7 +28,7 @@ pub struct ClusterOptions {
 
 #[derive(Args, Clone, Copy, Default)]
 pub struct Unlogged {
-    /// Go on although unlogged tables have rows, which end with the primary that leads
+    /// Go on although unlogged tables have rows or unlogged sequences values, which end with the primary that leads
     #[arg(long)]
     discard_unlogged: bool,
 }
@@ -62,8 +62,9 @@ impl Unlogged {
             let look = |_| primary::has_unlogged_rows(&dir.node_dir(&member.name), pid);
             ensure!(
                 !answer.await.unwrap_or_else(look),
-                "unlogged tables have rows, which would end with {}; keep them with ALTER TABLE ... \
-                 SET LOGGED, empty them with TRUNCATE, or pass --discard-unlogged",
+                "unlogged tables have rows or unlogged sequences have been used, and that would end \
+                 with {}; keep them with ALTER TABLE or ALTER SEQUENCE ... SET LOGGED, empty them with \
+                 TRUNCATE ... RESTART IDENTITY or ALTER SEQUENCE ... RESTART, or pass --discard-unlogged",
                 member.name
             );
         }

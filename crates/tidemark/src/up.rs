@@ -55,7 +55,9 @@ pub async fn up(dir: &ClusterDir, options: &UpOptions) -> Result<()> {
         interrupted.await;
         let again = interruption()?;
         if Unlogged::default().check_stop(dir, None).await.is_err() {
-            progress("Unlogged tables have rows. Interrupt again to discard them and stop.");
+            progress(
+                "Unlogged tables or sequences hold data. Interrupt again to discard it and stop.",
+            );
             again.await;
         }
         anyhow::Ok(())

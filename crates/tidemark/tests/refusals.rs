@@ -207,10 +207,15 @@ async fn a_message_that_is_too_long_for_the_log_fails_alone() {
         let error = client.batch_execute(&emit).await.unwrap_err();
         assert_eq!(error.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED));
     }
-    let compiled = format!("SELECT pg_logical_emit_message(false, {long}, {long})");
+    let alias = "CREATE FUNCTION alias(bool, text, text) RETURNS pg_lsn STRICT
+                 LANGUAGE internal AS 'pg_logical_emit_message_text'";
+    client.batch_execute(alias).await.unwrap();
     client.batch_execute("SET jit = on; SET jit_above_cost = 0").await.unwrap();
-    let error = client.batch_execute(&compiled).await.unwrap_err();
-    assert_eq!(error.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED));
+    for name in ["pg_logical_emit_message", "alias"] {
+        let compiled = format!("SELECT {name}(false, {long}, {long})");
+        let error = client.batch_execute(&compiled).await.expect_err(name);
+        assert_eq!(error.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED));
+    }
     client.batch_execute("SELECT pg_logical_emit_message(true, 'a', 'b')").await.unwrap();
 }
 

@@ -150,8 +150,30 @@ async fn a_planned_stop_discards_no_unlogged_rows_unasked() {
     assert_eq!(cluster.psql("TABLE cart").await, "1");
 
     cluster.tidemark(&["handover", "--discard-unlogged"]).await;
-    cluster.psql("INSERT INTO cart DEFAULT VALUES; TRUNCATE cart").await;
+    cluster.psql("INSERT INTO cart DEFAULT VALUES; TRUNCATE cart RESTART IDENTITY").await;
     cluster.down().await;
+}
+
+#[tokio::test]
+async fn a_planned_stop_takes_no_unlogged_sequence_back_unasked() {
+    let cluster = testkit::Cluster::start().await;
+    let create = "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME s));
+                  ALTER SEQUENCE s SET UNLOGGED";
+    cluster.psql(create).await;
+    cluster.tidemark(&["handover"]).await;
+    for statement in [
+        "SELECT nextval('s')",
+        "BEGIN; SELECT nextval('s'); ROLLBACK",
+        "SELECT setval('s', 7, false)",
+        "INSERT INTO t DEFAULT VALUES",
+    ] {
+        cluster.psql(&format!("ALTER SEQUENCE s RESTART; {statement}")).await;
+        let refusal = cluster.try_tidemark(&["handover"]).await.expect_err(statement);
+        assert!(refusal.contains("--discard-unlogged"), "{refusal}");
+    }
+    cluster.psql("ALTER SEQUENCE s SET LOGGED").await;
+    cluster.tidemark(&["handover"]).await;
+    assert_eq!(cluster.psql("SELECT nextval('s') > max(id) FROM t").await, "t");
 }
 
 #[tokio::test]

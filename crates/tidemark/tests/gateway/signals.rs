@@ -54,6 +54,10 @@ async fn a_signal_reaches_the_session_that_it_names_and_no_other() {
     assert!(signal(&bob, "cancel", id).await.unwrap());
     assert_error(session.until(b'Z', 1).await, "57014");
 
+    let compiling = testkit::connect(&cluster.url_of(&cluster.leader().await.name)).await;
+    compiling.batch_execute("SET jit = on; SET jit_above_cost = 0").await.unwrap();
+    assert!(signal(&compiling, "cancel", id).await.unwrap());
+
     // Another session is in the backend that this one used last.
     ann.batch_execute("BEGIN").await.unwrap();
     assert!(signal(&direct, "terminate", id).await.unwrap());
