@@ -14,4 +14,7 @@ to itself. Only the second mismatch is damage.
 
 **Cost.** Two more system calls for each write to a checked file, temporary files included. Not measured. Reads cost the same.
 
-**Checked independently.** By reading: the page cache, the only other place that sums a buffer, already sums and writes one copy. No new case was run.
+**Checked independently.** By reading: the page cache, the only other place that sums a buffer, already sums and writes one copy.
+Then 75 s of inserts, deletes, row locks, sorts, vacuums and checkpoints with 1 MB of buffers and an 8 MB cache, on a logged, an unlogged and a temporary table with
+hash, GIN, BRIN and bloom indexes, beside unlocked reads of their free-space and visibility maps, `pg_xact` and `pg_control`. No error came, and amcheck and index
+searches agreed. Three bytes changed in `pg_xact`, and in a free-space map, each still ended the primary.

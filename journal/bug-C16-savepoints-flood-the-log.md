@@ -13,3 +13,4 @@ a backend's direct writes to `stderr` are dropped. A bound on savepoints was not
 **Cost.** Memory of a released savepoint that is 16 or more deep may stay until the transaction ends, though an outer one is rolled back. Not measured.
 
 **Checked independently.** 200 nested savepoints with writes and notifications, partly released and rolled back, and 100 nested exception blocks, left the right rows.
+The test was seen to fail on a6a0212, by the size of the log.

@@ -11,3 +11,6 @@ itself one, or if the session already has two in a row. No chain can then pass t
 **Test.** `refusals::prepared_statements_cannot_execute_each_other_in_a_circle_or_a_chain`. The script has the circle itself.
 
 **Cost.** Such a Parse looks at each of the session's prepared statements (not measured), and reports a missing one before the Execute would.
+
+**Checked independently.** Nine attempts: circles of one to four made by deallocating a target, a chain grown at its tail 200 times, links through
+`EXPLAIN CREATE TABLE AS`, a name that is cut to 63 bytes, an aborted transaction, and a circle through a function. Each ended in an error, and the term went on.

@@ -11,4 +11,6 @@
 **Cost.** Messages between 256 MB and 1 GB are refused too. One page of that table stays writable.
 
 **Checked independently.** Another name for the function was bounded too. A compiled expression (`jit_above_cost = 0`) was not: it calls the function by its
-symbol. Both forms now claim to need a hook, which sends that call through the table, and the test has the case. A superuser's own alias, compiled, would still pass it by.
+symbol. Both forms now claim to need a hook, which sends that call through the table, and the test has the case. A superuser's own alias, compiled, still passed it by.
+So did compiled calls of the other functions that the shim replaces: `pg_cancel_backend` did not find a pooled session. Now every replaced function claims the hook,
+under any name, at the cost of a look at the catalog's cache when a user's function is looked up. The test and `gateway/signals` have the cases, and failed before.

@@ -18,4 +18,6 @@ A transaction that an earlier build has prepared keeps its locks.
 **Cost.** With stored settings, a failover takes one login longer, 3 s at most. Not measured.
 
 **Checked independently.** Eleven prepared transactions. Locks on catalogs by `CLUSTER`, `REINDEX`, a view and a released savepoint were refused. Ordinary DDL, roles, an
-extension and a weaker lock were prepared, and let others log in. A stored `idle_session_timeout` of 1 ms is not noticed, and needs the operator's setting.
+extension and a weaker lock were prepared, and let others log in. A stored `idle_session_timeout` of 1 ms was not noticed, and cut off nearly every
+client that paused for 5 ms. The trial login now waits 20 ms and then speaks, which a failover with stored settings pays too:
+`a_stored_timeout_that_leaves_no_time_for_a_first_request_is_left_out`, which failed before. Until the next boot, `options=-c idle_session_timeout=0` gets in.

@@ -8,7 +8,7 @@
 `down --now` is a crash by request, and implies it. A foreground `up` asks for a second interrupt. The leader judges by its placeholders' sizes
 (`primary/src/unlogged.rs`), so no login, lock or database that takes no connections is in the way. Keeping the rows would mean logging them, and was not tried.
 
-Not covered: the first rows of an empty table that come between the check and the stop, an unlogged sequence that no table with rows uses, and a signal
+Not covered: the first rows of an empty table that come between the check and the stop, a sequence's first values in a transaction that is still open, and a signal
 sent to the node itself, as by a service manager.
 
 **Test.** `failover/succession::a_planned_stop_discards_no_unlogged_rows_unasked`.
@@ -16,4 +16,7 @@ sent to the node itself, as by a service manager.
 **Cost.** Those commands can refuse. A primary has a new route, `/unlogged-rows`.
 
 **Checked independently.** `SET LOGGED`, `SET UNLOGGED`, a dropped table, and a database that takes no connections were each judged rightly. An unlogged sequence
-of its own does start again after a handover, with no refusal. `bucket/restore` stops a cluster that has unlogged rows, and now says so.
+of its own did start again after a handover, with no refusal. Now a transaction that has used one marks its init fork's mode as it ends, and the same commands refuse until it
+is logged, restarted or dropped. So an emptied table needs `RESTART IDENTITY`. That costs one system call for each sequence that a transaction uses, not measured.
+The test is `a_planned_stop_takes_no_unlogged_sequence_back_unasked`, which failed before. `bucket/restore` stops a cluster that has unlogged rows, and now says so.
+A second look found that test as strict as before: the option only skips the refusal.

@@ -11,3 +11,7 @@ nobody reads. POSIX segments were not chosen: they outlive a kill, and container
 
 **Cost.** Segments take memory, as on a stock server. A query fails with 53200 if all of them together would pass `tidemark.process_memory_limit`, or leave less
 than twice the memory's reserve. So does one that needs a segment under a limit on the size of files (`ulimit -f`), by reading. Speed was not measured.
+
+**Checked independently.** A parallel join with a hash table of 283 MB, the same in batches, and a parallel index build gave the right rows. The file in memory
+went back to 1 MB after each, and after a cancel, an error, and the termination of the workers or of their leader. After `kill -9` of a worker nobody held the old file.
+Under a limit of 128 MB, a like join failed alone for lack of memory, and then ran with the default `work_mem`.

@@ -11,3 +11,7 @@ relation is created, so it holds for constraints, `LIKE`, partitions and a resto
 **Test.** `cache/extensions`, which is refused its careless index first, and then allows it and goes on as before.
 
 **Cost.** Other extensions' types must be named before they are used.
+
+**Checked independently.** Bloom's handler under another name was refused concurrently, on a materialized view, on a partitioned table, and by `LIKE` of a
+temporary table. An ordinary role could not extend the list. Bloom itself and the heap under another name were let in. An index that was let in for one session can be
+reindexed and truncated by others, but a change of its column's type is refused until the method is named for good.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use node::{ClusterConfig, NodeConfig, Tls};
 use shim::pooling::GATEWAY_KEY_PURPOSE;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::Config;
 
 use crate::rows_at::Standby;
@@ -22,6 +22,9 @@ const IGNORE_ALL: &str = "tidemark.ignore_stored_settings";
 
 /// A login that takes longer is not held against the settings: pages may be slow to come.
 const LOGIN_WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// A session that is ended as idle sooner than this is of no use to a client across a network.
+const FIRST_REQUEST_AFTER: Duration = Duration::from_millis(20);
 
 const TRIAL_CACHE_BYTES: u64 = 64 << 20;
 
@@ -57,9 +60,12 @@ pub async fn check_login(cluster: &ClusterConfig, address: &str) -> Result<()> {
 }
 
 async fn log_in(login: &Config, tls: &Tls) -> Result<()> {
-    let Ok(Err(error)) = timeout(LOGIN_WAIT_MAX, node::sql::connect(login, tls)).await else {
-        return Ok(());
+    let visit = async {
+        let client = node::sql::connect(login, tls).await?;
+        sleep(FIRST_REQUEST_AFTER).await;
+        client.check_connection().await
     };
+    let Ok(Err(error)) = timeout(LOGIN_WAIT_MAX, visit).await else { return Ok(()) };
     match error.as_db_error().map(|error| (error, error.code().code())) {
         // These are about the role, the database, a crowd or the pageservers.
         Some((_, "28000" | "28P01" | "3D000" | "42501" | "55000" | "53300" | "58030")) => Ok(()),

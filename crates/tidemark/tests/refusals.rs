@@ -121,6 +121,17 @@ async fn only_the_stored_settings_that_keep_everybody_out_are_left_out_and_none_
 }
 
 #[tokio::test]
+async fn a_stored_timeout_that_leaves_no_time_for_a_first_request_is_left_out() {
+    let cluster = Cluster::start().await;
+    for (stored, in_force) in [("1h", "1h"), ("1ms", "0")] {
+        cluster.psql(&format!("ALTER SYSTEM SET idle_session_timeout = '{stored}'")).await;
+        let problem = cluster.status_of(&cluster.failover().await.name).await.problem;
+        assert_eq!(problem.is_some_and(|it| it.contains("idle_session_timeout")), in_force == "0");
+        assert_eq!(cluster.psql("SHOW idle_session_timeout").await, in_force);
+    }
+}
+
+#[tokio::test]
 async fn a_start_that_fails_for_another_reason_costs_no_stored_setting() {
     let cluster = Cluster::start().await;
     cluster.psql("ALTER SYSTEM SET default_transaction_isolation = serializable").await;
