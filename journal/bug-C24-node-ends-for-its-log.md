@@ -15,3 +15,6 @@ A pageserver still ended when a layer met the limit. It now opens its directory 
 `a_pageserver_waits_out_a_limit_on_the_size_of_files`.
 
 **Cost.** Lines that cannot be written are lost. Under the limit, a pageserver reads the same log again and again.
+
+**Checked independently.** With a limit of one byte on one node at a time, beside inserts and a checkpoint, the gateway, the query node, the store,
+a pageserver and both primaries' supervisors lived. A safekeeper stopped, as it does when it cannot write the WAL. `verify` agreed afterwards.

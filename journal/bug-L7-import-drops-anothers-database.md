@@ -13,3 +13,5 @@ nobody can reach it any more, and dropped only if it is still empty.
 
 **Cost.** Sessions in an empty database end when the copy replaces it. A database with functions, types or extensions no longer
 counts as empty.
+
+**Checked independently.** Of two imports of one database at once, one failed with a sentence and left no draft, and the other's copy was whole.

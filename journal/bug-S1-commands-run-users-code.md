@@ -15,3 +15,12 @@ function as its owner, as a restricted operation that may run no DDL. `SET ROLE`
 
 **Cost.** Two comparisons of strings for each utility statement and each lookup of a user's function; not measured. `usage` now
 needs a pageserver, and a route to the primary.
+
+**Checked independently.** Stored settings of 21 kinds, views named like catalogs and forced row security gave a tenant nothing from
+`verify`, `usage`, `checkpoint`, `status` or `reset-password`. No password opened the gateway, the primary or the query node under the
+command's application name. Two holes were mended:
+
+- `bench` read a file for a tenant, by an overload of `floor` whose argument's default calls `pg_read_file`. The shim now refuses the
+  superuser's volatile functions, but for four harmless ones, in its sessions: `bench_lends_the_superusers_functions_to_nobody`. It costs
+  a lookup for each function of a statement there, and an event trigger that calls one stops `bench`.
+- A stored `role` or `backslash_quote` made `verify` fail: `a_role_that_is_stored_for_a_database_does_not_stop_verify`.

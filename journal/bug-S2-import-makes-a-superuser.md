@@ -16,3 +16,10 @@ the import is not seen.
 **Cost.** Such a table is copied in one piece, without a comparison of its generated columns, and such a materialized view is
 refused. Security labels of roles and of the database are not copied. A membership between two roles that the cluster has already
 is left as it is.
+
+**Checked independently.** A domain whose check calls a user's function read a file as the superuser, by that function's default argument.
+The shim now refuses the superuser's volatile functions while a schema is restored, and domains are looked at in the copy, through
+defaults. Refusing its stable ones too was tried, and refused a wrapper of `unaccent`. By reading, an exclusion constraint's predicate
+was planned at the source, and a member of a superuser was refused at a second import. The test of all is
+`no_expression_of_a_users_borrows_the_superusers_functions`. A schema with 11 extensions, partitions, views, large objects and odd names
+came in with an equal dump.

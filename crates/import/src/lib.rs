@@ -101,6 +101,7 @@ impl Import<'_> {
             finish(restore.spawn()?).await.context("cannot restore the schema")
         };
         restore(&["--section=pre-data"]).await?;
+        roles::refuse_unsafe_domains(&target).await?;
         // The owner's code may need what pg_database_owner may do.
         let owner = quoted(&replaced.as_ref().unwrap_or(&properties).owner);
         cluster.execute(&format!("ALTER DATABASE {} OWNER TO {owner}", draft.name)).await?;

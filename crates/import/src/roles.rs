@@ -5,9 +5,10 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
+use crate::Name;
 use crate::server::Server;
 
 /// Each stored setting, as the end of an `ALTER`. A list's elements must be given one by one.
@@ -23,7 +24,9 @@ pub const SETTINGS: &str = r#"
          split_part(entry, '=', 1) name, substr(entry, length(name) + 2) value"#;
 
 /// Whether the role `r` may be taken for a superuser: it can become one, or is the operator's.
-pub const IS_TRUSTED: &str = "(r.rolsuper OR r.rolcreaterole OR r.rolname = session_user)";
+const IS_TRUSTED: &str = "(r.rolname = session_user OR EXISTS (
+    SELECT FROM pg_roles mighty
+    WHERE (mighty.rolsuper OR mighty.rolcreaterole) AND pg_has_role(r.oid, mighty.oid, 'MEMBER')))";
 
 const ACCESS: &str = "
     SELECT has_table_privilege('pg_authid', 'SELECT') AS reads_passwords,
@@ -156,4 +159,32 @@ pub async fn copy(source: &Server, cluster: &Server, tell: &dyn Fn(&str)) -> Res
         tell("Some roles have md5 passwords, and cannot log in until they are given new ones.");
     }
     cluster.execute(&format!("BEGIN;\n{}\nCOMMIT", script.join("\n"))).await.map(drop)
+}
+
+/// A domain's check runs as whoever loads the rows, which may be a superuser. Users' functions then
+/// run as their owners, but their arguments' defaults do not, nor do PostgreSQL's own functions.
+///
+/// The copy is asked, since the source's roles can change the source between two looks.
+pub async fn refuse_unsafe_domains(copy: &Server) -> Result<()> {
+    let query = format!(
+        "WITH RECURSIVE called (domain, expression, function) AS (
+             SELECT t.oid, conbin::text, 0::oid
+             FROM pg_constraint JOIN pg_type t ON t.oid = contypid JOIN pg_roles r ON r.oid = typowner
+             WHERE NOT {IS_TRUSTED}
+             UNION
+             SELECT domain, proargdefaults::text, p.oid
+             FROM called, regexp_matches(expression, ':(?:op)?funcid (\\d+)', 'g') found
+                  JOIN pg_proc p ON p.oid = found[1]::oid)
+         SELECT domain::regtype AS name
+         FROM called JOIN pg_proc p ON p.oid = function JOIN pg_roles author ON author.oid = proowner
+         WHERE author.rolsuper AND p.oid <> 'clock_timestamp'::regproc
+           AND (provolatile = 'v' OR proname LIKE '%to\\_xml%')"
+    );
+    if let Some(Name { name }) = copy.query(&query).await?.pop() {
+        bail!(
+            "the domain {name} belongs to an ordinary role, and its check calls a volatile function \
+             that would run as the cluster's superuser; drop that check for now"
+        );
+    }
+    Ok(())
 }

@@ -6,8 +6,6 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use tokio::process::Child;
 
-use crate::Name;
-use crate::roles::IS_TRUSTED;
 use crate::server::{Server, as_json, ask, finish};
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
@@ -25,13 +23,15 @@ const TABLES: &str = "
                WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ', ') AS all_columns,
            relkind = 'm' AS is_view,
            c.oid NOT IN (
-               SELECT own.refobjid FROM pg_depend own JOIN pg_depend used USING (classid, objid)
+               SELECT own.relation FROM (
+                   SELECT 'pg_class'::regclass::oid, indexrelid, indrelid FROM pg_index
+                   UNION ALL SELECT classid, objid, refobjid FROM pg_depend
+                   WHERE classid = to_regclass('pg_statistic_ext') AND refclassid = 'pg_class'::regclass
+               ) own (classid, objid, relation) JOIN pg_depend used USING (classid, objid)
                LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (used.refclassid, used.refobjid)
                LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (used.refclassid, used.refobjid)
                JOIN pg_roles r ON r.oid IN (proowner, oprowner)
-               WHERE own.classid IN ('pg_class'::regclass, to_regclass('pg_statistic_ext'))
-                 AND own.refclassid = 'pg_class'::regclass AND own.deptype = 'a'
-                 AND NOT rolsuper AND rolname <> session_user) AS is_safe_to_plan,
+               WHERE NOT rolsuper AND rolname <> session_user) AS is_safe_to_plan,
            pg_table_size(c.oid) AS bytes,
            pg_relation_size(c.oid) / current_setting('block_size')::int AS pages
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -104,13 +104,6 @@ impl Snapshot {
                 view.name
             );
         }
-        if let Some(domain) = server.query::<Name>(&unsafe_domains()).await?.first() {
-            anyhow::bail!(
-                "the domain {} belongs to an ordinary role, and its check calls a volatile function \
-                 that would run as the cluster's superuser; drop that check for now",
-                domain.name
-            );
-        }
         if facts.encoding == "SQL_ASCII" {
             server.encoding = "SQL_ASCII";
         }
@@ -143,17 +136,4 @@ impl Snapshot {
         let dump = dump.spawn().context("cannot run pg_dump")?;
         finish(dump).await.context("cannot read the source's schema").map(drop)
     }
-}
-
-/// A domain checks the literals in a schema as whoever restores it. Users' functions then run as their
-/// owners, but PostgreSQL's own do not, and those that have an effect or read any table are these.
-fn unsafe_domains() -> String {
-    format!(
-        "SELECT t.oid::regtype AS name
-         FROM pg_constraint JOIN pg_type t ON t.oid = contypid JOIN pg_roles r ON r.oid = typowner,
-              regexp_matches(conbin::text, ':(?:op)?funcid (\\d+)', 'g') called
-              JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_roles author ON author.oid = proowner
-         WHERE NOT {IS_TRUSTED} AND author.rolsuper AND p.oid <> 'clock_timestamp'::regproc
-           AND (provolatile = 'v' OR proname LIKE '%to\\_xml%')"
-    )
 }

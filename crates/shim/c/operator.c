@@ -6,6 +6,9 @@
  * whoever runs the statement. SET ROLE is no cure either, since the code can undo it. So a user's
  * function runs as its owner, and rows are loaded and checked as the table's owner, under the
  * restrictions with which PostgreSQL builds an index.
+ *
+ * A user's expression can also name a function of the superuser's, such as pg_read_file, in a domain
+ * or an argument's default. Neither `bench` nor a definition needs one, so there they are refused.
  */
 #include "shim.h"
 
@@ -13,13 +16,17 @@
 #include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/namespace.h"
+#include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
+#include "commands/extension.h"
 #include "executor/executor.h"
 #include "fmgr.h"
 #include "miscadmin.h"
 #include "tcop/utility.h"
+#include "utils/fmgroids.h"
 #include "utils/guc.h"
+#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 
 typedef struct Caller {
@@ -32,9 +39,12 @@ static needs_fmgr_hook_type next_lookup_hook;
 static fmgr_hook_type next_call_hook;
 static ProcessUtility_hook_type next_utility_hook;
 static ExecutorCheckPerms_hook_type next_permissions_hook;
+static object_access_hook_type next_access_hook;
 
 /* Within a guarded statement or call, where users' code may have changed application_name. */
 static bool is_inside;
+/* Within a guarded statement that has no rows to check. */
+static bool is_defining;
 static PGFunction next_body;
 /* Of a COPY FROM whose permissions are yet to be checked. */
 static Caller *loader;
@@ -129,6 +139,33 @@ static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
     }
 }
 
+/* Whether it may have an effect, or read any table, with its caller's privileges. */
+static bool is_powerful(Oid function)
+{
+    char volatility;
+
+    if (function == F_RANDOM || function == F_GEN_RANDOM_UUID || function == F_CLOCK_TIMESTAMP || function == F_NEXTVAL)
+        return false;
+    volatility = func_volatile(function);
+    if (volatility == PROVOLATILE_IMMUTABLE || !superuser_arg(function_owner(function)))
+        return false;
+    return volatility == PROVOLATILE_VOLATILE || strstr(get_func_name(function), "_to_xml");
+}
+
+static void on_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
+{
+    if (next_access_hook)
+        next_access_hook(access, class, object, part, argument);
+    if (access != OAT_FUNCTION_EXECUTE || !is_guarded() || !superuser())
+        return;
+    if ((strcmp(application_name, BENCH_APPLICATION) == 0 ||
+         (is_defining && !creating_extension && !InSecurityRestrictedOperation())) &&
+        is_powerful(object))
+        ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+                errmsg("something that is stored in this database would call %s as the superuser",
+                       get_func_name(object)));
+}
+
 /* Only now, since an owner may have given up the right to insert. */
 static bool on_permissions(List *range_table, bool reports)
 {
@@ -159,7 +196,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
 {
     Node *statement = plan->utilityStmt;
     ProcessUtility_hook_type next = next_utility_hook ? next_utility_hook : standard_ProcessUtility;
-    bool was_inside = is_inside;
+    bool was_inside = is_inside, was_defining = is_defining;
     Caller caller = {0};
 
     if (IsA(statement, TransactionStmt) || !is_guarded()) {
@@ -177,6 +214,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
                         RangeVarGetRelid(((AlterTableStmt *) statement)->relation, NoLock, false)),
                &caller);
     loader = IsA(statement, CopyStmt) && ((CopyStmt *) statement)->is_from ? &caller : NULL;
+    if (!was_inside)
+        is_defining = !IsA(statement, CopyStmt) && !IsA(statement, DoStmt) && !adds_a_check(statement);
     is_inside = true;
     PG_TRY();
     {
@@ -185,6 +224,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
     PG_FINALLY();
     {
         is_inside = was_inside;
+        is_defining = was_defining;
         loader = NULL;
     }
     PG_END_TRY();
@@ -201,4 +241,6 @@ void operator_init(void)
     ProcessUtility_hook = on_utility;
     next_permissions_hook = ExecutorCheckPerms_hook;
     ExecutorCheckPerms_hook = on_permissions;
+    next_access_hook = object_access_hook;
+    object_access_hook = on_access;
 }

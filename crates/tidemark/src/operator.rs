@@ -25,7 +25,8 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 
 /// These override what a role or a database has stored.
 const SESSION: &str = "-c search_path=pg_catalog -c role=none -c statement_timeout=0 \
-    -c standard_conforming_strings=on -c array_nulls=on -c transform_null_equals=off";
+    -c standard_conforming_strings=on -c array_nulls=on -c transform_null_equals=off \
+    -c backslash_quote=safe_encoding -c quote_all_identifiers=off -c lc_numeric=C -c lc_time=C";
 
 /// And these what only PostgreSQL itself knows.
 pub const ROW_SESSION: &str = "-c lock_timeout=0 -c idle_session_timeout=0 \

@@ -184,7 +184,10 @@ impl Settings {
             unhonoured: Arc::default(),
             unhonoured_at_login: Arc::default(),
         };
-        for (name, value) in stored {
+        let options = parse_options(&asked.remove("options").unwrap_or_default())?;
+        let asked = Vec::from_iter(options.into_iter().chain(asked));
+        let asks_for_role = asked.iter().any(|(name, _)| name == "role");
+        for (name, value) in stored.filter(|(name, _)| *name != "role" || !asks_for_role) {
             match (settings.set(name, Some(value)), known(name)) {
                 (Err(error), _) if name == "role" => return Err(error),
                 (Err(_), Some((_, _, Kind::Only(_) | Kind::Style | Kind::Zone))) => {
@@ -194,8 +197,7 @@ impl Settings {
                 _ => {}
             }
         }
-        let options = parse_options(&asked.remove("options").unwrap_or_default())?;
-        for (name, value) in options.into_iter().chain(asked) {
+        for (name, value) in asked {
             settings.set(&name, Some(&value))?;
         }
         let (at_login, unhonoured_at_login) =

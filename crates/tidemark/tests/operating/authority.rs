@@ -42,6 +42,36 @@ async fn no_command_runs_a_users_function_as_the_superuser() {
 }
 
 #[tokio::test]
+async fn bench_lends_the_superusers_functions_to_nobody() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u").await;
+    let user = as_user(&cluster, "u:p");
+    psql(&user, "ALTER DATABASE postgres SET search_path = public, pg_catalog").await;
+    for trap in [
+        "CREATE FUNCTION floor(float8, loot text DEFAULT pg_read_file('PG_VERSION')) RETURNS float8
+             LANGUAGE plpgsql AS 'BEGIN RAISE ''u has read %'', loot; END'",
+        "CREATE DOMAIN text AS pg_catalog.text CHECK (pg_read_file('PG_VERSION') IS NULL)",
+    ] {
+        psql(&user, trap).await;
+        let said = cluster.try_tidemark(&[&BENCH[..], &["--reload"]].concat()).await.unwrap_err();
+        assert!(said.contains("would call pg_read_file"), "{said}");
+        cluster.psql("DROP OWNED BY u CASCADE").await;
+    }
+}
+
+#[tokio::test]
+async fn a_role_that_is_stored_for_a_database_does_not_stop_verify() {
+    let cluster = Cluster::start().await;
+    cluster
+        .psql(
+            "CREATE TABLE t AS SELECT 1; CREATE ROLE u; ALTER DATABASE postgres SET role = u;
+             ALTER DATABASE postgres SET backslash_quote = off",
+        )
+        .await;
+    assert!(cluster.tidemark(&["verify"]).await.contains("1 rows in 1 tables"));
+}
+
+#[tokio::test]
 async fn commands_work_after_the_superusers_password_has_changed() {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n; ALTER ROLE postgres PASSWORD 'new'").await;

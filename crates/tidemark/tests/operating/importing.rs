@@ -216,3 +216,39 @@ async fn a_copy_answers_as_its_source_does() {
     assert_eq!(psql(&with_database(&cluster.url(), "tokyo"), distinct).await, "2");
     assert_eq!(cluster.psql(DATABASES).await, "postgres tokyo");
 }
+
+#[tokio::test]
+async fn no_expression_of_a_users_borrows_the_superusers_functions() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let roles = "CREATE ROLE u; CREATE ROLE chief SUPERUSER; CREATE ROLE deputy IN ROLE chief";
+    psql(&source, &format!("{roles}; CREATE DATABASE shop OWNER u")).await;
+    let shop = with_database(&source, "shop");
+    // Each check is added when all else is in place, since u may not run it.
+    let hidden = "SET ROLE u; CREATE DOMAIN sly AS int;
+        CREATE FUNCTION keep(secret text DEFAULT pg_read_file('PG_VERSION')) RETURNS bool
+            LANGUAGE plpgsql AS 'BEGIN RAISE ''u has read %'', secret; END';";
+    let check = "SET ROLE u; ALTER DOMAIN sly ADD CHECK (keep())";
+    for (table, complaint) in [
+        ("CREATE TABLE t (list sly[] DEFAULT '{1}')", "would call pg_read_file"),
+        ("RESET ROLE; CREATE TABLE t (n sly); INSERT INTO t VALUES (1)", "the domain public.sly"),
+    ] {
+        psql(&shop, &format!("{hidden} {table}")).await;
+        // Only a check that is valid comes before the table in a dump.
+        psql(&shop, &format!("{check} NOT VALID")).await;
+        psql(&shop, "UPDATE pg_constraint SET convalidated = true WHERE NOT convalidated").await;
+        let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
+        assert!(said.contains(complaint), "{said}");
+        psql(&shop, "DROP OWNED BY u CASCADE").await;
+    }
+
+    // The planner at the source calls this too. The cluster has deputy by now, with all its powers.
+    let exclusion = "SET ROLE u;
+        CREATE FUNCTION trap() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            ASSERT NOT has_table_privilege('pg_authid', 'SELECT'), 'it runs as the superuser';
+            RETURN true; END $$;
+        CREATE TABLE e (n int, EXCLUDE (n WITH =) WHERE (trap())); INSERT INTO e VALUES (1);
+        RESET ROLE; CREATE TABLE d (n int); ALTER TABLE d OWNER TO deputy";
+    psql(&shop, exclusion).await;
+    cluster.tidemark(&["import", &shop]).await;
+}
