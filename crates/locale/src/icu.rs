@@ -10,6 +10,10 @@ use crate::{Case, Locale, filled, function, load};
 /// ICU puts its release in the name of its library and of each function.
 const RELEASES: Range<u32> = 60..100;
 
+/// A run of combining marks is sorted by insertion, which takes the square of its length.
+const REORDERING_STEPS_MAX: usize = 100_000_000;
+const LEAD_COMBINING_CLASS: i32 = 0x1010;
+
 /// Above zero is a failure.
 type Status = i32;
 type Collator = *mut c_void;
@@ -30,6 +34,7 @@ struct Library {
     close: unsafe extern "C" fn(Collator),
     version: unsafe extern "C" fn(Collator, *mut [u8; 4]),
     sort_key: unsafe extern "C" fn(Collator, *const u16, i32, *mut u8, i32) -> i32,
+    property: unsafe extern "C" fn(u32, i32) -> i32,
     lower: Mapping,
     upper: Mapping,
     title: TitleMapping,
@@ -43,13 +48,14 @@ impl Library {
     fn load(release: u32) -> Option<Library> {
         let library = load(&format!("libicui18n.so.{release}"))?;
         let name = |function: &str| format!("{function}_{release}");
-        // SAFETY: each field's type is that of the function in `ucol.h` or `ustring.h`.
+        // SAFETY: each field's type is that of the function in `ucol.h`, `uchar.h` or `ustring.h`.
         unsafe {
             Some(Library {
                 open: function(library, &name("ucol_open"))?,
                 close: function(library, &name("ucol_close"))?,
                 version: function(library, &name("ucol_getVersion"))?,
                 sort_key: function(library, &name("ucol_getSortKey"))?,
+                property: function(library, &name("u_getIntPropertyValue"))?,
                 lower: function(library, &name("u_strToLower"))?,
                 upper: function(library, &name("u_strToUpper"))?,
                 title: function(library, &name("u_strToTitle"))?,
@@ -100,6 +106,19 @@ impl Locale for IcuLocale {
 
     fn compare(&self, a: &str, b: &str) -> Ordering {
         self.sort_key(a).cmp(&self.sort_key(b))
+    }
+
+    fn is_too_costly(&self, text: &str) -> bool {
+        // SAFETY: it takes no pointer.
+        let is_mark =
+            |it: char| unsafe { (self.library.property)(it.into(), LEAD_COMBINING_CLASS) != 0 };
+        let (mut run, mut steps) = (0, 0);
+        text.len() > REORDERING_STEPS_MAX.isqrt()
+            && text.chars().any(|it| {
+                run = if !it.is_ascii() && is_mark(it) { run + 1 } else { 0 };
+                steps += run;
+                steps > REORDERING_STEPS_MAX
+            })
     }
 
     fn has_whole_keys(&self) -> bool {

@@ -32,6 +32,11 @@ pub trait Locale {
     /// Bytes, none of them zero. Texts whose keys differ compare as their keys do.
     fn sort_key(&self, text: &str) -> Vec<u8>;
 
+    /// Whether ordering it would take the library many seconds, in which it cannot be stopped.
+    fn is_too_costly(&self, _text: &str) -> bool {
+        false
+    }
+
     /// Whether texts with the same key always compare as equal.
     fn has_whole_keys(&self) -> bool;
 

@@ -9,6 +9,8 @@ use rows::catalog::Schema;
 use rows::{Catalog, Column, Database, Table};
 use types::{Error, Result, SqlState};
 
+const TABLE_OID_COLUMN: i16 = -6;
+
 #[derive(Clone, Debug)]
 pub struct Rights {
     pub role: u32,
@@ -71,6 +73,13 @@ impl Rights {
             return Err(denied("table", &then.name));
         }
         self.check_no_policies(then)
+    }
+
+    /// Of a table whose rows the role may count.
+    pub fn may_read_table_oid(&self, then: &Table) -> bool {
+        self.present(then).is_none_or(|now| {
+            self.catalog.roles.may_select(self.role, &self.database, now, &[TABLE_OID_COLUMN])
+        })
     }
 
     /// For reading a partition or an heir by way of `head`, in `head`'s columns. The grants on `head`

@@ -41,6 +41,8 @@ pub struct Server {
     minor_version: u32,
     /// Of the key that the `tidemark` command gives as any role's password.
     operators_verifier: String,
+    /// Of the cluster's secret, which stands for the founder's password once that is too old to trust.
+    secrets_verifier: String,
     pub sessions: Arc<Sessions>,
 }
 
@@ -56,6 +58,7 @@ impl Server {
         let key = cluster.secret.derive(GATEWAY_KEY_PURPOSE);
         Ok(Server {
             operators_verifier: scram_sha_256(key.reveal().as_bytes()),
+            secrets_verifier: scram_sha_256(cluster.secret.reveal().as_bytes()),
             files,
             positions,
             engine,
@@ -92,8 +95,10 @@ impl Server {
                 Request::Startup(parameters) => {
                     let (identity, settings) =
                         self.log_in(parameters, &mut input, &mut output).await?;
+                    let roles = &self.positions.available()?.catalog.roles;
+                    let is_superuser = roles.get(identity.role).is_some_and(|it| it.is_superuser);
                     Result::Ok(Some((
-                        self.sessions.take_seat(identity, visitor.address())?,
+                        self.sessions.take_seat(identity, is_superuser, visitor.address())?,
                         settings,
                     )))
                 }
@@ -131,16 +136,21 @@ impl Server {
         let (catalog, now) = (&snapshot.catalog, crate::session::now());
         let role = catalog.roles.named(&user);
         let valid = role.filter(|role| role.valid_until.is_none_or(|end| now <= end));
-        let verifier = match parameters.get("application_name") {
-            Some(name) if name == OPERATOR_APPLICATION => Verifier::parse(&self.operators_verifier),
-            _ => valid.and_then(|role| Verifier::parse(role.verifier.as_ref()?)),
+        let is_too_old = staleness.is_some()
+            && self.positions.check_age(self.cluster.query.roles_age_max).is_err();
+        let key = match parameters.get("application_name") {
+            Some(name) if name == OPERATOR_APPLICATION => Some(&self.operators_verifier),
+            _ => is_too_old.then_some(&self.secrets_verifier),
         };
+        let verifier = key.or_else(|| valid?.verifier.as_ref()).and_then(|it| Verifier::parse(it));
         let decoy = || Verifier::decoy(&user, self.cluster.secret.reveal().as_bytes());
         let is_proven = authenticate(input, output, verifier.unwrap_or_else(decoy)).await?;
         let role = role.filter(|_| is_proven).ok_or_else(|| {
             let message = format!("password authentication failed for user \"{user}\"");
+            let hint = if is_too_old { ", and takes only the cluster's secret for it" } else { "" };
             let stale = || {
-                SqlState::CANNOT_CONNECT_NOW.error(format!("{message} on a node that is behind"))
+                SqlState::CANNOT_CONNECT_NOW
+                    .error(format!("{message} on a node that is behind{hint}"))
             };
             if staleness.is_some() { stale() } else { SqlState::INVALID_PASSWORD.error(message) }
         })?;
@@ -150,7 +160,7 @@ impl Server {
             ));
         }
         let mut identity = Identity::new(catalog, role, &database).map_err(unless_stale)?;
-        identity.unconfirmed = staleness.and(role.verifier.clone());
+        identity.unconfirmed = staleness.and(role.verifier.clone()).filter(|_| key.is_none());
 
         let cluster_wide =
             self.cluster.postgres.settings.iter().map(|(name, value)| (&**name, &**value));

@@ -21,6 +21,8 @@ use crate::session::now;
 use crate::tables::Identity;
 
 const SESSIONS_MAX: usize = 4096;
+const SESSIONS_OF_A_ROLE_MAX: usize = SESSIONS_MAX - 256;
+const SEATS_OF_SUPERUSERS: usize = 3;
 /// PostgreSQL's default for `track_activity_query_size`.
 const QUERY_BYTES_MAX: usize = 1023;
 
@@ -74,9 +76,21 @@ pub struct Neighbours {
 }
 
 impl Sessions {
-    pub fn take_seat(self: &Arc<Self>, identity: Identity, client: SocketAddr) -> Result<Seat> {
+    pub fn take_seat(
+        self: &Arc<Self>,
+        identity: Identity,
+        is_superuser: bool,
+        client: SocketAddr,
+    ) -> Result<Seat> {
         let mut all = self.0.lock();
-        let Some(memory) = Holder::new().filter(|_| all.len() < SESSIONS_MAX) else {
+        let own = || all.values().filter(|it| it.identity.role == identity.role).count();
+        let has_room = match is_superuser {
+            true => all.len() < SESSIONS_MAX,
+            false => {
+                all.len() < SESSIONS_MAX - SEATS_OF_SUPERUSERS && own() < SESSIONS_OF_A_ROLE_MAX
+            }
+        };
+        let Some(memory) = Holder::new().filter(|_| has_room) else {
             return Err(SqlState::TOO_MANY_CONNECTIONS.error("sorry, too many clients already"));
         };
         let mut processes = std::iter::repeat_with(|| rand::random_range(1..1 << 22));
@@ -226,5 +240,23 @@ impl sql::Backends for Neighbours {
 impl std::fmt::Debug for Neighbours {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(f, "the sessions as {} sees them", self.viewer.user_name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_role_leaves_seats_to_others_and_all_leave_some_to_superusers() {
+        let sessions = Arc::new(Sessions::default());
+        let fill = |role, is_superuser| {
+            let (user_name, database_name) = Default::default();
+            let who = Identity { role, database: 1, user_name, database_name, unconfirmed: None };
+            let take = || sessions.take_seat(who.clone(), is_superuser, ([0; 4], 0).into()).ok();
+            Vec::from_iter(std::iter::from_fn(take))
+        };
+        let seats = [fill(1, false), fill(2, false), fill(3, false), fill(4, true)];
+        assert_eq!(seats.each_ref().map(Vec::len), [3840, 253, 0, 3]);
     }
 }

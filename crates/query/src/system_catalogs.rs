@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use primary::PrivateRows;
 use rows::Catalog;
 use sql::{Description, Field, Introspection};
-use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage, Statement};
@@ -28,9 +28,10 @@ use types::disk::Printer;
 use types::named::Kind;
 use types::{ColumnBuilder, Error, NamedType, PgType, Result, SqlState, Value, Zone, text};
 
+use crate::engine::{Permits, Shares};
 use crate::tables::Tables;
 
-/// Each may need a server of its own.
+/// Of one role. Each may need a server of its own.
 const QUERIES_MAX: usize = 8;
 const SERVERS_KEPT_MAX: usize = 2;
 const SERVER_KEPT: Duration = Duration::from_secs(10);
@@ -96,7 +97,7 @@ type Server = Arc<OnceCell<PrivateRows>>;
 pub struct SystemCatalogs {
     cluster: ClusterConfig,
     dir: PathBuf,
-    turns: Semaphore,
+    turns: Shares,
     /// The most recently asked for first.
     servers: Mutex<VecDeque<Kept>>,
 }
@@ -115,17 +116,12 @@ pub struct Visit<'a> {
     client: Client,
     _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
     _server: Server,
-    _turn: SemaphorePermit<'a>,
+    _turn: Permits,
 }
 
 impl SystemCatalogs {
     pub fn new(cluster: ClusterConfig, dir: PathBuf) -> SystemCatalogs {
-        SystemCatalogs {
-            cluster,
-            dir,
-            turns: Semaphore::new(QUERIES_MAX),
-            servers: Mutex::default(),
-        }
+        SystemCatalogs { cluster, dir, turns: Shares::new(QUERIES_MAX), servers: Mutex::default() }
     }
 
     pub fn stop_idle_servers(&self) {
@@ -220,7 +216,7 @@ impl SystemCatalogs {
         session: &sql::Session,
     ) -> Result<Visit<'a>> {
         let ((user, database), position) = (tables.login_at_position()?, tables.reading.position());
-        let turn = self.turns.acquire().await.map_err(Error::internal)?;
+        let turn = self.turns.take(tables.reader()).await;
         let start = || PrivateRows::start(&self.cluster, &self.dir, position);
         let rows = server.get_or_try_init(start).await.map_err(|error| {
             SqlState::IO_ERROR

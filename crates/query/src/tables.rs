@@ -103,8 +103,8 @@ impl Tables {
             SqlState::INVALID_AUTHORIZATION.error(format!("role \"{}\" {why}", who.user_name))
         };
         let role = now.roles.get(who.role).ok_or_else(|| refusal("has been dropped"))?;
-        if who.unconfirmed.is_some() && who.unconfirmed != role.verifier {
-            return Err(refusal("logged in with a password that it no longer has"));
+        if who.unconfirmed.is_some() && (who.unconfirmed != role.verifier || !role.can_log_in) {
+            return Err(refusal("logged in with a password that no longer lets it in"));
         }
         let rights =
             Rights { role: who.role, database: database_in(&now, &"present")?, catalog: now };
@@ -151,6 +151,10 @@ impl Tables {
             SqlState::INVALID_AUTHORIZATION.error(message)
         })?;
         Ok((&role.name, &self.database.name))
+    }
+
+    pub fn reader(&self) -> u32 {
+        self.reader
     }
 
     pub fn table(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {
@@ -215,6 +219,7 @@ impl Tables {
             table: head.clone(),
             member: member.clone(),
             rights: rights.clone(),
+            reader: self.reader,
         })))
     }
 }
@@ -256,6 +261,12 @@ impl sql::Catalog for Tables {
             parts,
             is_partitioned: table.kind == TableKind::Partitioned,
         }))
+    }
+
+    fn denies_table_oid(&self, schema: &str, name: &str) -> bool {
+        self.database.table(schema, name).is_some_and(|table| {
+            !self.rights_on(table).is_ok_and(|rights| rights.may_read_table_oid(table))
+        })
     }
 
     fn definitions(&self) -> &Definitions {
@@ -304,6 +315,8 @@ struct Guarded {
     /// The table itself, or the partition or heir whose rows these are.
     member: Arc<Table>,
     rights: Rights,
+    /// A view lends nothing for a member that it no longer covers.
+    reader: u32,
 }
 
 #[async_trait]
@@ -347,7 +360,9 @@ impl TableProvider for Guarded {
         let numbers: Vec<_> = read.map(|(_, column)| column.number).collect();
         self.rights
             .check(&self.table, &numbers)
-            .and_then(|()| self.rights.check_member(&self.table, &self.member, &numbers))
+            .and_then(|()| {
+                self.rights.of(self.reader).check_member(&self.table, &self.member, &numbers)
+            })
             .map_err(|error| DataFusionError::External(error.into()))?;
         if let TableKind::Unavailable(why) = &self.member.kind {
             let refusal = SqlState::FEATURE_NOT_SUPPORTED.error(why);

@@ -22,6 +22,11 @@ pub trait Catalog: Send + Sync {
         None
     }
 
+    /// Grants on some columns do not give `tableoid`, which tells of a partition's key.
+    fn denies_table_oid(&self, _schema: &str, _name: &str) -> bool {
+        false
+    }
+
     /// Where to look up what a view reads, if that is done with other privileges.
     fn inside_view(&self, _schema: &str, _name: &str) -> Option<Box<dyn Catalog>> {
         None

@@ -35,6 +35,8 @@ pub use statement::{CopiedTable, Statement, parse};
 /// Makes now what would be made at its first use, by a statement that may be stopped halfway.
 pub fn initialize() {
     std::sync::LazyLock::force(&functions::TABLE);
+    std::sync::LazyLock::force(&types::named::BUILTINS);
+    locale::cube_root(0.0);
 }
 
 /// Gives back what statements have left on this thread. For a thread that is about to be idle.

@@ -1,45 +1,58 @@
 //! A queue for turns to run, and the threads that those who have one run on.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus::IntGauge;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use types::{Result, SqlState};
 
 use crate::metrics::METRICS;
 
 const WAITING_MAX: i64 = 1024;
+/// Threads that take up no task for this long are held by work that does not yield.
+const HELD_AFTER: Duration = Duration::from_secs(3);
+const POOLS_MAX: usize = 8;
 
 pub struct Lane {
     name: &'static str,
-    pub threads: Handle,
-    width: usize,
-    turns: Arc<Semaphore>,
-    /// A role has only as many in the queue for `turns` as there are turns. So however many queries
-    /// it sends, another role's waits for one round of them at most.
-    by_role: Mutex<HashMap<u32, Weak<Semaphore>>>,
+    niceness: i32,
+    /// The first is in use.
+    pools: Mutex<VecDeque<Handle>>,
+    shares: Shares,
     waiting: IntGauge,
     running: IntGauge,
 }
 
+/// Turns, of which no role gets all.
+pub struct Shares {
+    share: usize,
+    turns: Arc<Semaphore>,
+    /// A role has only its share in the queue for `turns`. So however many queries it sends, another
+    /// role's waits for one round of them at most.
+    by_role: Mutex<HashMap<u32, Weak<Semaphore>>>,
+}
+
+pub type Permits = [OwnedSemaphorePermit; 2];
+
 pub struct Turn {
-    _permits: [OwnedSemaphorePermit; 2],
+    _permits: Permits,
     _running: Counted,
 }
 
 struct Counted(IntGauge);
 
 impl Lane {
-    pub fn new(name: &'static str, threads: Handle, width: usize) -> Lane {
+    pub fn new(name: &'static str, threads: Handle, niceness: i32, share: usize) -> Lane {
         Lane {
             name,
-            threads,
-            width,
-            turns: Arc::new(Semaphore::new(width)),
-            by_role: Mutex::default(),
+            niceness,
+            pools: Mutex::new([threads].into()),
+            shares: Shares::new(share),
             waiting: METRICS.waiting.with_label_values(&[name]),
             running: METRICS.running.with_label_values(&[name]),
         }
@@ -47,7 +60,7 @@ impl Lane {
 
     /// For a query that has yet to begin.
     pub async fn admit(&self, role: u32) -> Result<Turn> {
-        if self.waiting.get() >= WAITING_MAX {
+        if self.waiting.get() >= WAITING_MAX && self.shares.of(role).available_permits() == 0 {
             let message =
                 format!("{WAITING_MAX} {} queries are waiting on this node already", self.name);
             return Err(SqlState::INSUFFICIENT_RESOURCES.error(message));
@@ -57,16 +70,44 @@ impl Lane {
 
     pub async fn turn(&self, role: u32) -> Turn {
         let _waiting = Counted::new(&self.waiting);
-        let permit =
-            async |of: Arc<Semaphore>| of.acquire_owned().await.expect("it is never closed");
-        let permits = [permit(self.share_of(role)).await, permit(self.turns.clone()).await];
-        Turn { _permits: permits, _running: Counted::new(&self.running) }
+        Turn { _permits: self.shares.take(role).await, _running: Counted::new(&self.running) }
     }
 
-    fn share_of(&self, role: u32) -> Arc<Semaphore> {
+    /// Threads that take up tasks. Those that are held are left to what holds them.
+    pub async fn threads(&self) -> Handle {
+        loop {
+            let tried = self.pools.lock()[0].clone();
+            if timeout(HELD_AFTER, tried.spawn(async {})).await.is_ok() {
+                return tried;
+            }
+            let mut pools = self.pools.lock();
+            if pools[0].id() == tried.id() {
+                match (pools.len() < POOLS_MAX).then(|| super::start_threads(self.niceness)) {
+                    Some(Ok(fresh)) => pools.push_front(fresh),
+                    _ => pools.rotate_right(1),
+                }
+            }
+        }
+    }
+}
+
+impl Shares {
+    /// Each role may have `share` turns, and there are a quarter more.
+    pub fn new(share: usize) -> Shares {
+        let turns = Arc::new(Semaphore::new(share + share.div_ceil(4)));
+        Shares { share, turns, by_role: Mutex::default() }
+    }
+
+    pub async fn take(&self, role: u32) -> Permits {
+        let permit =
+            async |of: Arc<Semaphore>| of.acquire_owned().await.expect("it is never closed");
+        [permit(self.of(role)).await, permit(self.turns.clone()).await]
+    }
+
+    fn of(&self, role: u32) -> Arc<Semaphore> {
         let mut by_role = self.by_role.lock();
         by_role.get(&role).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let share = Arc::new(Semaphore::new(self.width));
+            let share = Arc::new(Semaphore::new(self.share));
             by_role.retain(|_, share| share.strong_count() > 0);
             by_role.insert(role, Arc::downgrade(&share));
             share
@@ -96,15 +137,16 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_from_one_role_delays_another_by_one_round_and_is_bounded() {
-        let lane = Lane::new("test", Handle::current(), 2);
+        let lane = Lane::new("test", Handle::current(), 0, 2);
         let ask = async |role| (role, lane.admit(role).await.unwrap());
-        let running = [ask(1).await, ask(1).await];
+        let running = [ask(1).await, ask(1).await, ask(3).await];
         let mut queue = FuturesUnordered::new();
         for role in std::iter::repeat_n(1, WAITING_MAX as usize - 1).chain([2]) {
             queue.push(tokio::task::unconstrained(ask(role)));
             assert!(queue.next().now_or_never().is_none());
         }
-        assert!(lane.admit(3).await.is_err_and(|it| it.code == SqlState::INSUFFICIENT_RESOURCES));
+        assert!(lane.admit(1).await.is_err_and(|it| it.code == SqlState::INSUFFICIENT_RESOURCES));
+        assert!(lane.admit(4).now_or_never().is_none(), "another role may still queue");
 
         drop(running);
         let order: Vec<_> = queue.map(|(role, _turn)| role).collect().await;

@@ -38,6 +38,7 @@ use crate::metrics::METRICS;
 use crate::spill::{Full, Spill};
 use joins::YieldAfterJoins;
 use lane::{Lane, Turn};
+pub use lane::{Permits, Shares};
 use memory::QueryMemory;
 use work::{Awaited, Inheritance, fault};
 
@@ -80,19 +81,21 @@ pub struct Threads {
 
 impl Threads {
     pub fn start() -> std::io::Result<Threads> {
-        let start = |niceness| {
-            tokio::runtime::Builder::new_multi_thread()
-                .thread_name(crate::SQL_THREAD)
-                .thread_stack_size(sql::STACK_BYTES)
-                .on_thread_start(move || be_nice(niceness))
-                .on_thread_park(sql::release_thread)
-                .enable_all()
-                .build()
-                // They last as long as the process.
-                .map(|runtime| Box::leak(Box::new(runtime)).handle().clone())
-        };
+        let start = start_threads;
         Ok(Threads { sessions: start(0)?, small: start(0)?, large: start(LARGE_NICENESS)? })
     }
+}
+
+fn start_threads(niceness: i32) -> std::io::Result<Handle> {
+    tokio::runtime::Builder::new_multi_thread()
+        .thread_name(crate::SQL_THREAD)
+        .thread_stack_size(sql::STACK_BYTES)
+        .on_thread_start(move || be_nice(niceness))
+        .on_thread_park(sql::release_thread)
+        .enable_all()
+        .build()
+        // They last as long as the process.
+        .map(|runtime| Box::leak(Box::new(runtime)).handle().clone())
 }
 
 /// On Linux this is the calling thread's priority alone.
@@ -127,8 +130,9 @@ impl Engine {
         Ok(Engine {
             alarms: Handle::current(),
             planners: (1..=threads_max).map(planner).collect(),
-            small: Lane::new("small", threads.small.clone(), (4 * cores).max(16)).into(),
-            large: Lane::new("large", threads.large.clone(), (cores / 2).max(4)).into(),
+            small: Lane::new("small", threads.small.clone(), 0, (4 * cores).max(16)).into(),
+            large: Lane::new("large", threads.large.clone(), LARGE_NICENESS, (cores / 2).max(4))
+                .into(),
         })
     }
 
@@ -168,11 +172,12 @@ impl Engine {
             let (is_small, arrival) = (rows <= SMALL_ROWS_MAX, Instant::now());
             let lane = if is_small { &small } else { &large };
             let turn = lane.admit(role).await?;
+            let threads = lane.threads().await;
             METRICS.queue_seconds.observe(arrival.elapsed().as_secs_f64());
             on_turn(arrival.elapsed());
             let task = AbortOnDropHandle::new(match is_small {
-                true => small.threads.clone().spawn(job.run_as_small(small, turn, large)),
-                false => large.threads.clone().spawn(job.run(large, Some(turn))),
+                true => threads.spawn(job.run_as_small(small, turn, large)),
+                false => threads.spawn(job.run(large, Some(turn))),
             });
             // A task that panics closes the channel too, which must not look like the last row.
             let end = stream::once(task).map(|ended| ended.map(|()| None).map_err(|_| fault()));
@@ -202,7 +207,7 @@ impl Job {
     async fn run_as_small(mut self, small: Arc<Lane>, turn: Turn, large: Arc<Lane>) {
         if timeout(SMALL_TIME_MAX, self.produce(&small, Some(turn))).await.is_err() {
             // It does not queue again: it has its memory, and gives that back by finishing.
-            let task = large.threads.clone().spawn(self.run(large, None));
+            let task = large.threads().await.spawn(self.run(large, None));
             if let Err(error) = AbortOnDropHandle::new(task).await {
                 error.try_into_panic().map(std::panic::resume_unwind).ok();
             }

@@ -9,11 +9,14 @@ use super::commands::{set_config_columns, show_columns};
 use super::portal::{Parameters, Portal, Work};
 use super::queries::explain_columns;
 use super::{Session, check_room};
+use crate::engine::work::apart;
 use crate::protocol::backend::{Signal, TransactionStatus};
 use crate::protocol::frontend::{Bind, Formats, Target, violation};
 use crate::sessions::shortened;
 
 const EXECUTE_DEPTH_MAX: usize = 16;
+/// More are decoded on another thread. A numeric of ten bytes can take milliseconds.
+const QUICK_PARAMETER_BYTES_MAX: usize = 256;
 
 pub struct Prepared {
     /// `None` if the text was empty.
@@ -102,12 +105,20 @@ impl Session {
         }
         self.check_new_portal(&bind.portal)?;
         let formats = bind.parameter_formats.for_each_of(given)?;
-        let parameter = |(index, ty): (usize, &PgType)| {
-            let bytes = bind.parameters[index].as_deref();
-            Ok((ty.clone(), sql::decode(bytes, ty, formats[index], self.settings.zone())?))
+        let (values, types) = (bind.parameters, prepared.parameters.clone());
+        let bytes: usize = values.iter().flatten().map(|value| value.len()).sum();
+        let zone = self.settings.zone().clone();
+        let decode = move || {
+            let parameter = |(index, ty): (usize, PgType)| {
+                let value = sql::decode(values[index].as_deref(), &ty, formats[index], &zone)?;
+                Ok((ty, value))
+            };
+            types.into_iter().enumerate().map(parameter).collect()
         };
-        let parameters =
-            prepared.parameters.iter().enumerate().map(parameter).collect::<Result<_>>()?;
+        let parameters = match bytes <= QUICK_PARAMETER_BYTES_MAX {
+            true => decode()?,
+            false => apart(&self.seat.occupant.memory, decode).await?,
+        };
 
         let portal = self.open_prepared(&prepared, parameters).await?;
         self.portals.insert(bind.portal, Portal { formats: bind.result_formats, ..portal });

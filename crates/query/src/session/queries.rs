@@ -238,7 +238,7 @@ impl Session {
             let is_founder =
                 known.catalog.roles.get(occupant.identity.role).is_some_and(Identity::is_founder);
             match choice {
-                _ if is_founder => Ok(()),
+                _ if is_founder && occupant.identity.unconfirmed.is_none() => Ok(()),
                 Choice::Latest if !is_fixed => Ok(()),
                 Choice::Available => positions.check_age(self.server.cluster.query.roles_age_max),
                 _ => positions.latest(deadline).await.map(drop),

@@ -208,6 +208,7 @@ impl Binder<'_> {
                     .next();
                 let bound;
                 (bound, source.table_oid) = scan(name, &columns, parts);
+                source.denies_table_oid = self.catalog.denies_table_oid(&schema, name);
                 let domains = columns.iter().map(|column| column.domain);
                 self.declared_types
                     .extend(bound.fields.iter().map(|it| it.value.clone()).zip(domains));

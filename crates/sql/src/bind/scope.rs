@@ -32,6 +32,7 @@ pub struct Source {
     pub primary_key: Vec<Scalar>,
     /// `tableoid`, if it is a table.
     pub table_oid: Option<Scalar>,
+    pub denies_table_oid: bool,
     /// If it is a table or a view, the type of its rows. Aliases do not rename their fields.
     pub row_type: Option<NamedType>,
     /// On the optional side of an outer join, a column that is null where it has no row.
@@ -118,7 +119,7 @@ impl Binder<'_> {
         };
         match field {
             Some(field) => field.read(),
-            None if let ("tableoid", Some(oid)) = (*name, self.table_oid(table)) => Ok(oid),
+            None if let ("tableoid", Some(oid)) = (*name, self.table_oid(table)) => oid,
             None if ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"].contains(name) => {
                 Err(Error::unsupported(format!("system column \"{name}\"")))
             }
@@ -127,7 +128,7 @@ impl Binder<'_> {
         }
     }
 
-    fn table_oid(&self, path: &[&str]) -> Option<Scalar> {
+    fn table_oid(&self, path: &[&str]) -> Option<Result<Scalar>> {
         let source = match (path, &self.scopes.last()?.sources[..]) {
             ([], [only]) => only,
             ([], _) => return None,
@@ -136,7 +137,12 @@ impl Binder<'_> {
         // As a constant it would not tell which query an aggregate of it belongs to.
         let is_own = self.scopes.last()?.sources.iter().any(|own| std::ptr::eq(own, source));
         let oid = source.table_oid.clone().filter(|oid| is_own || oid.value().is_none())?;
-        Some(source.where_present(oid))
+        Some(match source.denies_table_oid {
+            true => {
+                Err(SqlState::INSUFFICIENT_PRIVILEGE.error("permission denied for column tableoid"))
+            }
+            false => Ok(source.where_present(oid)),
+        })
     }
 
     pub(super) fn whole_row(&mut self, path: &[&str]) -> Result<Scalar> {

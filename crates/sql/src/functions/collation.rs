@@ -94,7 +94,7 @@ pub fn compare_directly(scalar: &mut Scalar, session: &Session) {
     {
         let kernel = |call: &Call| {
             let (collator, call) = (Collator::of_call(call)?, &call.without_last());
-            kernel!(|call| (a: Text, b: Text) collator.compare(a, b) as i64)(call)
+            kernel!(|call| (a: Text, b: Text) collator.compare(a, b)? as i64)(call)
         };
         let arguments = [&a.args[..1], &b.args[..]].concat();
         scalar.args =

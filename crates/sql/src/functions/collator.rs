@@ -70,7 +70,9 @@ impl Open {
 impl Collator {
     pub fn new(collation: &Collation, session: &Session) -> Result<Collator> {
         thread_local!(static OPEN: Memo<Open, Collation> = const { Memo::new() });
-        let open = OPEN.with(|all| all.get("", collation.clone(), || Open::new(collation)))?;
+        let open = OPEN.with(|all| {
+            all.get("", collation.clone(), || quota::foreign(0, || Open::new(collation)))
+        })?;
         Ok(Collator { open, ties: session.ties.clone() })
     }
 
@@ -90,9 +92,20 @@ impl Collator {
         self.open.has_usual_ascii
     }
 
-    pub fn compare(&self, a: &str, b: &str) -> Ordering {
+    pub fn compare(&self, a: &str, b: &str) -> Result<Ordering> {
+        [a, b].into_iter().try_for_each(|text| self.check_cost(text))?;
         let order = self.open.locale.compare(a, b);
-        if self.open.collation.is_deterministic { order.then(a.cmp(b)) } else { order }
+        Ok(if self.open.collation.is_deterministic { order.then(a.cmp(b)) } else { order })
+    }
+
+    fn check_cost(&self, text: &str) -> Result<()> {
+        quota::checkpoint();
+        match self.open.locale.is_too_costly(text) {
+            true => {
+                Err(Error::unsupported("ordering a text with so many combining marks in a row"))
+            }
+            false => Ok(()),
+        }
     }
 
     /// Text that sorts by its bytes as `text` does here, among the keys of one statement. It ends
@@ -102,6 +115,7 @@ impl Collator {
         if collation.sorts_by_bytes() {
             return Ok(text.to_owned());
         }
+        self.check_cost(text)?;
         let mut key: String = locale.sort_key(text).into_iter().map(char::from).collect();
         if !locale.has_whole_keys() {
             self.break_tie(text, &mut key)?;
@@ -122,7 +136,7 @@ impl Collator {
         };
         key.push('\0');
         while let Some(other) = nodes.get(key).filter(|other| ***other != *text) {
-            key.push(if self.compare(text, other).is_lt() { 'l' } else { 'r' });
+            key.push(if self.compare(text, other)?.is_lt() { 'l' } else { 'r' });
         }
         if !nodes.contains_key(key) {
             *bytes += key.len() + text.len() + 2 * size_of::<(String, Box<str>)>();

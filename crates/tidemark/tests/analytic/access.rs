@@ -140,6 +140,70 @@ async fn a_node_that_is_behind_honours_nothing_that_may_have_been_withdrawn() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_long_behind_takes_only_the_secret_for_the_superusers_password() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let file = cluster.config_file("query-1");
+    let config = std::fs::read_to_string(&file).unwrap();
+    let is_age = |line: &&str| line.starts_with("roles_age_max");
+    let age = config.lines().find(is_age).unwrap();
+    cluster.stop_node("query-1").await;
+    std::fs::write(&file, config.replace(age, "roles_age_max = \"1s\"")).unwrap();
+    let mut node = tokio::process::Command::new(Cluster::binary());
+    node.args(["query", "--config"]).arg(&file).stderr(std::process::Stdio::null());
+    let _node = node.kill_on_drop(true).spawn().unwrap();
+    let before = testkit::wait_for("a session", async || {
+        let session = try_connect(&cluster.url_of("query-1")).await.ok()?;
+        attempt(&session, "TABLE t").await.ok().map(|_| session)
+    })
+    .await;
+    cluster.pause("safekeeper-1").await;
+    cluster.pause("safekeeper-2").await;
+
+    let config = cluster.config();
+    let [password, secret] =
+        [&config.postgres.password, &config.secret].map(|it| format!("postgres:{}", it.reveal()));
+    let is_refused =
+        async || log_in(&cluster, &password, "postgres").await.is_err_and(|code| code == "57P03");
+    testkit::wait_until("the password to be too old", is_refused).await;
+    for session in [before, session_of(&cluster, &secret).await] {
+        answer(&session, "SET tidemark.read_at = 'available'").await;
+        assert_eq!(answer(&session, "TABLE t").await, "1");
+    }
+    cluster.resume("safekeeper-1").await;
+    assert_eq!(answer(&session_of(&cluster, &password).await, "TABLE t").await, "1");
+}
+
+#[tokio::test]
+async fn a_partition_shows_neither_by_its_oid_nor_through_an_old_view() {
+    let cluster = Cluster::start().await;
+    let tables = "CREATE ROLE ann LOGIN PASSWORD 'x';
+        CREATE TABLE pay (who text, salary int) PARTITION BY LIST (who);
+        CREATE TABLE staff PARTITION OF pay DEFAULT; CREATE TABLE board PARTITION OF pay FOR VALUES IN ('board');
+        INSERT INTO pay VALUES ('staff', 1), ('board', 1000);
+        CREATE VIEW all_pay AS TABLE pay; GRANT SELECT (salary) ON pay TO ann";
+    cluster.psql(tables).await;
+    let (past, ann) = (cluster.position().await, session_of(&cluster, "ann:x").await);
+    let places = "SELECT tableoid::regclass FROM pay ORDER BY salary LIMIT 1";
+    let (sum, old_sum) =
+        ("SELECT sum(salary) FROM all_pay", format!("SET tidemark.read_at = '{past}'"));
+    for (change, setting, query, expected) in [
+        ("", "", places, "42501"),
+        ("", "", "SELECT count(*) FROM pay p JOIN pay q ON p.tableoid = q.tableoid", "42501"),
+        ("GRANT SELECT ON pay TO ann", "", places, "staff"),
+        ("REVOKE ALL ON pay FROM ann; GRANT SELECT ON all_pay TO ann", &*old_sum, sum, "1001"),
+        ("ALTER TABLE pay DETACH PARTITION board", "", sum, "42501"),
+        ("GRANT SELECT ON board TO ann", "", sum, "1001"),
+        ("DROP TABLE board", "", sum, "42501"),
+    ] {
+        cluster.psql(change).await;
+        answer(&ann, setting).await;
+        let outcome = attempt(&ann, query).await.unwrap_or_else(|(code, _)| code);
+        assert_eq!(outcome, expected, "{query} after {change:?}");
+    }
+}
+
+#[tokio::test]
 async fn another_roles_query_can_be_neither_read_nor_stopped() {
     let cluster = Cluster::start().await;
     let admin = cluster.connect().await;

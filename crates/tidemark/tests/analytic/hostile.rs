@@ -1,9 +1,14 @@
 //! Statements that would take all of a query node's stack, memory or time cost only themselves.
 
+use std::error::Error;
+
+use bytes::{BufMut, BytesMut};
 use futures::{StreamExt, stream};
 use testkit::{Cluster, patiently, wait_until};
+use tokio_postgres::types::{IsNull, ToSql, Type, accepts, to_sql_checked};
 
-use crate::answer;
+use crate::access::session_of;
+use crate::{answer, attempt};
 
 const SESSIONS: usize = 4;
 
@@ -83,4 +88,105 @@ async fn no_statement_takes_a_small_node_past_its_memory() {
 #[tokio::test]
 async fn no_statement_ends_a_large_node_or_outlives_its_timeout() {
     withstands(3_000_000_000).await
+}
+
+#[tokio::test]
+async fn a_timeout_amid_time_zones_leaves_them_to_others() {
+    let cluster = Cluster::start().await;
+    let zones = "SELECT string_agg('\"2020-01-01 12:00 ' || name || '\"', ',')
+        FROM pg_timezone_names WHERE name ~ '^[A-Z][A-Za-z]+/[A-Za-z_/]+$'";
+    let all = format!("SELECT cardinality('{{{}}}'::timestamptz[])", cluster.psql(zones).await);
+    let session = cluster.connect_olap().await;
+    for milliseconds in 1..200 {
+        let _ = attempt(&session, &format!("SET statement_timeout = {milliseconds}")).await;
+        if attempt(&session, &all).await.is_ok() {
+            break;
+        }
+    }
+    answer(&cluster.connect_olap().await, &all).await;
+}
+
+/// A query node with two threads in each pool.
+async fn cluster_of_two_cores() -> Cluster {
+    let cluster = Cluster::start().await;
+    let tables = "CREATE TABLE t AS SELECT 1 AS n; CREATE ROLE u LOGIN PASSWORD 'p'";
+    cluster.psql(tables).await;
+    cluster.stop_node("query-1").await;
+    let mut start = cluster.command(&["node", "start", "query-1"]);
+    testkit::run(start.env("TOKIO_WORKER_THREADS", "2")).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_role_that_takes_all_it_can_leaves_turns_to_others() {
+    let sql = "SELECT count(*) FROM pg_class a, pg_class b, pg_class c, pg_class d, pg_class e";
+    others_are_answered_beside(sql, 9).await
+}
+
+#[tokio::test]
+#[ignore = "C20 is open: a query may begin on threads just before they are held"]
+async fn a_role_whose_queries_never_yield_leaves_threads_to_others() {
+    let sql = "SELECT jsonb_path_exists(to_jsonb(x), '$«[0,0]»60.a') FROM generate_series(1, 2) x";
+    others_are_answered_beside(&expand(sql), 17).await
+}
+
+async fn others_are_answered_beside(sql: &str, count: usize) {
+    let cluster = cluster_of_two_cores().await;
+    let (admin, mut theirs) = (cluster.connect_olap().await, tokio::task::JoinSet::new());
+    for _ in 0..count {
+        let (session, sql) = (session_of(&cluster, "u:p").await, sql.to_owned());
+        theirs.spawn(async move { session.batch_execute(&sql).await.unwrap_err() });
+    }
+    let active = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'u' AND state = 'active'";
+    wait_until("all to begin", async || answer(&admin, active).await == count.to_string()).await;
+    for sql in ["TABLE t", "SELECT count(*) FROM pg_class WHERE relname = 't'"] {
+        assert_eq!(patiently(sql, answer(&admin, sql)).await, "1");
+    }
+    let end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'u'";
+    patiently(end, answer(&admin, end)).await;
+    patiently("their queries to end", theirs.join_all()).await;
+}
+
+#[tokio::test]
+async fn a_long_parameter_holds_no_sessions_thread() {
+    /// An array of numerics, each of 131,072 digits. It lacks its last, so it is only ever decoded.
+    #[derive(Debug)]
+    struct Long;
+    impl ToSql for Long {
+        fn to_sql(
+            &self,
+            _: &Type,
+            out: &mut BytesMut,
+        ) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
+            let (count, groups) = (200, 32768);
+            [1, 0, 1700, count + 1, 1].into_iter().for_each(|word| out.put_i32(word));
+            for _ in 0..count {
+                out.put_i32(8 + 2 * i32::from(groups));
+                [groups, groups - 1, 0, 0].into_iter().for_each(|word| out.put_u16(word));
+                (0..groups).for_each(|_| out.put_u16(1));
+            }
+            Ok(IsNull::No)
+        }
+        accepts!(NUMERIC_ARRAY);
+        to_sql_checked!();
+    }
+
+    let (cluster, mut theirs) = (cluster_of_two_cores().await, tokio::task::JoinSet::new());
+    let mut sessions = Vec::new();
+    for _ in 0..4 {
+        let session = session_of(&cluster, "u:p").await;
+        sessions
+            .push((session.prepare("SELECT cardinality($1::numeric[])").await.unwrap(), session));
+    }
+    let admin = cluster.connect_olap().await;
+    for (statement, session) in sessions {
+        theirs.spawn(async move { session.query(&statement, &[&Long]).await.unwrap_err() });
+    }
+    let active = "FROM pg_stat_activity WHERE usename = 'u' AND state = 'active'";
+    let count = format!("SELECT count(*) {active}");
+    wait_until("all to bind at once", async || answer(&admin, &count).await == "4").await;
+    answer(&admin, &format!("SELECT pg_cancel_backend(pid) {active}")).await;
+    for error in patiently("the cancels", theirs.join_all()).await {
+        assert_eq!(error.code().unwrap().code(), "57014");
+    }
 }

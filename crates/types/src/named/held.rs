@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 /// What follows this is a packed value in hexadecimal. PostgreSQL prints nothing with a zero byte.
 const PACKED: &str = "\0";
 
-static UTC: LazyLock<Zone> = LazyLock::new(Zone::utc);
+static UTC: LazyLock<Zone> = LazyLock::new(|| quota::foreign(0, Zone::utc));
 
 /// PostgreSQL's text of a value that is not null, if [`held_value`] reads that as the value. Some
 /// texts stand for several, as `{}` does for every array without elements.

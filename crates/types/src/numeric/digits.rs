@@ -17,6 +17,9 @@ impl Numeric {
         scale: u16,
         groups: impl ExactSizeIterator<Item = u16>,
     ) -> Numeric {
+        // Those beyond the scale would only be divided away.
+        let within_scale = i64::from(weight) + 1 + i64::from(scale.div_ceil(4));
+        let groups = groups.take(within_scale.max(0) as usize);
         let count = groups.len() as i64;
         let shift = (i64::from(weight) + 1 - count) * 4 + i64::from(scale);
         let sign = if negative { -1 } else { 1 };
@@ -26,6 +29,7 @@ impl Numeric {
             let units = if shift >= 0 { units * power } else { units / power };
             return Numeric::Small { units: units * sign, scale };
         }
+        quota::checkpoint();
         let units = groups.fold(BigInt::ZERO, |units, group| units * 10_000u32 + group) * sign;
         let power = big_power_of_ten(shift.unsigned_abs() as u32);
         Numeric::new(if shift >= 0 { units * power } else { units / power }, scale)

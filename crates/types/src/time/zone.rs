@@ -117,7 +117,8 @@ impl Zone {
         if let Some(name) = ["UTC", "Etc/UTC"].iter().find(|name| name.eq_ignore_ascii_case(text)) {
             return Some(Zone::with_offset(name, "UTC", 0));
         }
-        match TimeZone::get(text).ok().filter(|rules| !rules.is_unknown()) {
+        // The library holds a lock, which unwinding would poison for every session.
+        match quota::foreign(0, || TimeZone::get(text)).ok().filter(|rules| !rules.is_unknown()) {
             Some(rules) => {
                 let name = rules.iana_name()?.to_owned();
                 Some(Zone { name, rules: Rules::Changing(rules), style: Style::default() })

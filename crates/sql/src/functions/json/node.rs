@@ -101,6 +101,7 @@ impl<'a> Node<'a> {
 
     /// Of equal keys the last counts in which the rest of the path is found.
     pub fn at(self, path: &[Value]) -> Option<Node<'a>> {
+        quota::checkpoint();
         match (path, self.kind()) {
             ([], _) => Some(self),
             ([Value::Text(step), rest @ ..], Kind::Array) => {

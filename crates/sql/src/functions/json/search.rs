@@ -132,6 +132,7 @@ impl Search<'_> {
         unwraps: bool,
         out: &mut Vec<Json>,
     ) -> Result<()> {
+        quota::checkpoint();
         let [step, rest @ ..] = steps else {
             out.push(item.clone());
             return Ok(());

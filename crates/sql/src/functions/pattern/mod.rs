@@ -202,6 +202,7 @@ fn replace(
     };
     let (mut out, mut copied) = (String::with_capacity(text.len()), 0);
     for span in regex.matches(text, search_start(text, skipped), limit)?.into_iter().skip(passed) {
+        quota::checkpoint();
         out.push_str(&text[copied..span.start]);
         copied = span.end;
         let (mut rest, mut groups) = (new, vec![]);

@@ -1,0 +1,18 @@
+# C20: one role held all of a query node's turns or sessions
+
+**How it showed.** Others' catalog queries and large queries got no turn, and the superuser could not log in.
+
+**Cause.** A role's share was the whole.
+
+**Fix.** A role has the turns that it had, and there are a quarter more. A full queue refuses only a role that has used its share. A role
+has at most 3,840 sessions, and the last three are for superusers. Two roles together can still take all turns.
+
+**Test.** `analytic/hostile`: `a_role_that_takes_all_it_can_leaves_turns_to_others`; the query crate's
+`one_role_leaves_seats_to_others_and_all_leave_some_to_superusers`. The lane's own test now fills the spare turn first, and expects the
+flooding role to be refused rather than a newcomer.
+
+**Still open.** Queries that never yield, and that nobody stops, hold a lane's threads. The lane moves to fresh ones, but the role's
+next queries go there too, and another's query that has begun there waits with them. That happened in one run of two, and is the ignored
+test `a_role_whose_queries_never_yield_leaves_threads_to_others`. Threads for each role would mend it.
+
+**Cost.** A quarter more queries may run at once.
