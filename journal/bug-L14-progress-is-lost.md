@@ -18,3 +18,6 @@ same format, and the earlier version ignores the second. If a majority loses *bo
 even if their logs are whole; those logs are then set aside, and used only as far as some member knows them to be committed.
 
 **Checked independently.** A `progress` that is whole but stale, after a real loss of power, beside a damaged record and a member that lagged, still lost a commit. That is U2, and is fixed there.
+
+With the second copy and the saving of `rejoining` taken out again, both tests above fail. A `progress` with one copy, as a6a0212 wrote it, still tells damage:
+`progress_with_one_copy_as_earlier_versions_wrote_it_still_tells_damage`.

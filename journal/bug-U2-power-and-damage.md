@@ -16,3 +16,8 @@ damage, is the test of real syncs that U12 asked for. It passed before the fix t
 
 **Cost.** Each group of commits waits for two syncs in a row on a safekeeper, where it waited for one. In two runs of each, of a debug build on one overloaded machine with one disk,
 a lone client's insert took 3.4 and 4.7 ms instead of 1.5 and 1.8, and 16 clients made 1,500 and 2,400 a second instead of 2,700 and 4,600. The figures in `docs/benchmarks.md` are from before. No format changed.
+
+**Checked independently.** The janitor synced `progress` through the engine's descriptor, and the kernel reports a failed write once for each. If the janitor was told, the engine's sync
+succeeded, and it acknowledged before the process ended. Each now has its own: `disk_faults`, `a_failed_write_of_progress_is_not_missed_though_the_janitor_meets_it_first`, with that rule of the kernel imitated.
+The tests of failed syncs, a full disk and torn tails pass. By reading only: a cut by a new term syncs `progress` first, and a hung sync holds the acknowledgement as the log's does.
+Both copies are written before one sync, so a disk that tears two sectors at once makes its member rejoin. That loses nothing.

@@ -202,6 +202,6 @@ pub async fn sync_progress(store: Arc<Store>) -> Result<()> {
     loop {
         sleep(PROGRESS_SYNC_INTERVAL).await;
         let store = store.clone();
-        spawn_blocking(move || store.sync_progress()).await??;
+        spawn_blocking(move || store.sync_progress_as_janitor()).await??;
     }
 }

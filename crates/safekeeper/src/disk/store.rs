@@ -52,6 +52,8 @@ pub struct Store {
     pub(super) cluster: ClusterId,
     pub(super) segments: Segments,
     pub(super) progress: NamedFile,
+    /// The kernel reports a failed write once for each opening, and the engine must not miss it.
+    progress_for_janitor: NamedFile,
     start_path: PathBuf,
     view: watch::Sender<View>,
     /// Held while segments are created, cut, patched or retired.
@@ -70,6 +72,7 @@ impl Store {
             cluster: config.cluster.id,
             segments: Segments::open(config.cluster.id, &config.dir)?,
             progress: NamedFile::open(&config.dir.join("progress"))?,
+            progress_for_janitor: NamedFile::open(&config.dir.join("progress"))?,
             start_path,
             view: watch::Sender::new(View {
                 start,
@@ -222,8 +225,12 @@ impl Store {
         Ok(())
     }
 
-    pub fn sync_progress(&self) -> Result<()> {
+    pub(super) fn sync_progress(&self) -> Result<()> {
         self.progress.sync()
+    }
+
+    pub fn sync_progress_as_janitor(&self) -> Result<()> {
+        self.progress_for_janitor.sync()
     }
 }
 

@@ -45,6 +45,20 @@ async fn a_full_disk_stops_the_member_before_it_acknowledges() {
 }
 
 #[tokio::test]
+async fn a_failed_write_of_progress_is_not_missed_though_the_janitor_meets_it_first() {
+    let mut group = Group::start(3).await;
+    let mut writer = group.lead().await;
+    writer.commit(1, 100).await;
+    group.wait_until_all_are_level().await;
+    group.kill(1);
+    let before = writer.end();
+    group.set_disk_fault(0, "progress-is-lost", true);
+    writer.append(1, 100);
+    writer.wait_until_lease_lapses().await;
+    assert_eq!(writer.committed(), before);
+}
+
+#[tokio::test]
 async fn a_member_that_cannot_sync_what_it_finds_does_not_start() {
     let mut group = Group::start(3).await;
     group.kill(0);

@@ -150,6 +150,18 @@ async fn a_torn_sector_of_progress_on_every_member_loses_nothing() {
 }
 
 #[tokio::test]
+async fn progress_with_one_copy_as_earlier_versions_wrote_it_still_tells_damage() {
+    let mut group = Group::start(3).await;
+    let written = commit_without_member_1(&mut group).await;
+    for member in 0..3 {
+        let file = File::options().write(true).open(group.dir(member).join("progress"));
+        file.unwrap().set_len(4096).unwrap();
+    }
+    group.flip_bit(0, written.start + 5000);
+    assert_member_2_is_waited_for(&mut group, &written).await;
+}
+
+#[tokio::test]
 async fn damage_to_the_last_record_before_a_loss_of_power_is_not_taken_for_a_torn_tail() {
     let mut group = Group::start(3).await;
     group.kill(0);
