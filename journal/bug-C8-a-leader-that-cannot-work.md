@@ -18,3 +18,9 @@ and for a minute afterwards, so that two such primaries do not take turns. A pos
 **Checked independently.** A primary counted as fit until ten seconds had shown otherwise. So with all pageservers cut off from the log, one that had just started deposed a
 working leader, and could not boot. Now a waiting primary offers itself only if its disk has taken a write, and its pageservers have followed the log, in the last five seconds.
 The case is the end of `a_leader_does_not_hand_over_while_no_pageserver_follows_the_log`.
+
+**Checked independently, again.** A write that had taken any time, or had failed, counted as proof. So a leader gave way to a primary whose disk was full, or took six seconds for each write,
+and two with very slow disks could have taken turns. Now a write must succeed, and counts from when it began: `a_leader_does_not_give_way_to_a_primary_whose_disk_is_slow` and `..._is_full`.
+Such a primary is still elected when the leader dies, since the proof only governs offers.
+On an idle cluster, on a machine with a load of 130, with a replica frozen, then dead beside a frozen query node, and then with no store either, a handover took
+0.4 to 0.8 s, and the first commit after a leader was killed 1.4 to 1.5 s.

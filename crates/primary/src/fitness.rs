@@ -1,6 +1,6 @@
 //! Whether a primary could work, beyond who answers it. Its lease needs neither pages nor a disk.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -79,12 +79,16 @@ fn has_stalled(probe: &Probe) -> bool {
     probe.lock().began.is_some_and(|began| began.elapsed() > STALL_MAX)
 }
 
-/// It does not sync, since PostgreSQL does not. An error is an answer, and is met by whoever writes.
+/// It does not sync, since PostgreSQL does not. An error is no stall, and is met by whoever writes.
+/// A success counts from when it began, or two primaries with slow disks would depose each other.
 fn probe_disk(probe: &Weak<Probe>, dir: &Path) {
     while let Some(probe) = probe.upgrade() {
-        probe.lock().began = Some(Instant::now());
-        let _ = tempfile::tempfile_in(dir).and_then(|mut file| file.write_all(b"\n"));
-        *probe.lock() = Attempts { began: None, succeeded: Some(Instant::now()) };
+        let began = Instant::now();
+        probe.lock().began = Some(began);
+        let written = tempfile::tempfile_in(dir).and_then(|mut file| file.write_all(b"\n"));
+        // The first boot makes the directory.
+        let has_failed = written.is_err_and(|error| error.kind() != ErrorKind::NotFound);
+        *probe.lock() = Attempts { began: None, succeeded: (!has_failed).then_some(began) };
         std::thread::sleep(PROBE_INTERVAL);
     }
 }

@@ -1,6 +1,7 @@
 //! A primary gives way when it is asked to, or when another could serve and it cannot.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -246,19 +247,59 @@ async fn a_leader_whose_postgres_is_shutting_down_gives_way() {
     cluster.leader_after(&first).await;
 }
 
+/// Gives the files that make its disk hang, and full, as `hanging_disk.c` says.
+async fn with_faulty_disk(cluster: &Cluster, name: &str) -> [PathBuf; 2] {
+    let [library, hangs, full] =
+        ["so", "hangs", "full"].map(|it| cluster.dir().join(name).with_extension(it));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/hanging_disk.c");
+    run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
+    cluster.stop_node(name).await;
+    let mut start = cluster.command(&["node", "start", name]);
+    start.env("LD_PRELOAD", library).env("HANGS_WHILE", &hangs).env("FULL_WHILE", &full);
+    run(start.env("HANGING_DIR", cluster.node_dir(name))).await;
+    [hangs, full]
+}
+
 #[tokio::test]
 async fn a_leader_whose_disk_hangs_gives_way() {
     let cluster = Cluster::start().await;
-    let [library, hangs] = ["hanging_disk.so", "hangs"].map(|it| cluster.dir().join(it));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/hanging_disk.c");
-    run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
-    cluster.stop_node("primary-1").await;
-    let mut start = cluster.command(&["node", "start", "primary-1"]);
-    start.env("LD_PRELOAD", library).env("HANGS_WHILE", &hangs);
-    run(start.env("HANGING_DIR", cluster.node_dir("primary-1"))).await;
+    let [hangs, _] = with_faulty_disk(&cluster, "primary-1").await;
     make_leader(&cluster, "primary-1").await;
 
     fs::write(&hangs, "").unwrap();
     cluster.wait_for_state("primary-2", node::State::Leading).await;
     assert!(cluster.log("primary-1").contains("its disk hangs"));
+}
+
+/// With `is_full`, the other's disk takes no write. Without, it takes six seconds for each.
+async fn stays_until_the_others_disk_is_well(is_full: bool) {
+    let cluster = Cluster::start().await;
+    let [hangs, _] = with_faulty_disk(&cluster, "primary-1").await;
+    let [slow, full] = with_faulty_disk(&cluster, "primary-2").await;
+    make_leader(&cluster, "primary-1").await;
+
+    let fault = if is_full { full } else { slow };
+    fs::write(&fault, [0; 6]).unwrap();
+    fs::write(&hangs, "").unwrap();
+    let has_given_way = || cluster.log("primary-1").contains("another primary's does not");
+    wait_until("the leader says what is wrong", async || {
+        assert!(!has_given_way());
+        cluster.status_of("primary-1").await.problem.is_some_and(|it| it.contains("disk hangs"))
+    })
+    .await;
+    // That nothing happens can only be shown by waiting.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert!(!has_given_way());
+    fs::remove_file(fault).unwrap();
+    cluster.wait_for_state("primary-2", node::State::Leading).await;
+}
+
+#[tokio::test]
+async fn a_leader_does_not_give_way_to_a_primary_whose_disk_is_slow() {
+    stays_until_the_others_disk_is_well(false).await;
+}
+
+#[tokio::test]
+async fn a_leader_does_not_give_way_to_a_primary_whose_disk_is_full() {
+    stays_until_the_others_disk_is_well(true).await;
 }
