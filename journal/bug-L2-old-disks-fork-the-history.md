@@ -33,5 +33,14 @@ an upgrade a query node refuses `latest` from when the pageservers have been res
 
 **Checked independently.** A pageserver listed the archived log only once. One that had been cut off since vouched for a bucket that had gone on, and old disks
 elected a primary: `a_pageserver_that_read_the_bucket_long_ago_reads_it_again`. Now an election that needs the bucket's word asks the pageservers to look again,
-unless they have in the last 3 s. That costs a round of requests after most safekeepers have restarted. If the store has not answered in 4 s, the earlier look counts,
-so that an outage of the store stops no cluster whose pageservers run. Such a rollback is then left to the fingerprints.
+unless they have in the last 3 s. That costs a round of requests after most safekeepers have restarted.
+
+**Checked independently, again.**
+
+- If the store was silent for 4 s, any pageserver's earlier look counted, and old disks elected a primary. Now earlier looks count only if *every* pageserver answers with one:
+  only they add to the bucket, and each has read whatever it added since. The test above now starts the store late. The cost: with most safekeepers restarted, no leader, the store away
+  *and* a pageserver down or restarted, nobody is elected until the store is back. An ordinary failover asks no more than it did.
+- A look now outlasts the request for it, or a slow store would never be heard: `a_store_that_is_slower_than_the_request_to_look_is_still_heard`.
+- When only a cut was ahead of old disks, a `restore` that was cut short had rewound it, and the next said that nothing is lost, though the old epoch was fenced. Now a later epoch
+  in a manifest or in the record of restores is reason enough: `a_restore_over_old_disks_can_be_run_again_after_it_has_rewound_the_cuts`. It puts back what a finished restore wrote last, and kills none.
+- `a_bucket_of_another_history_is_never_adopted` fails on a6a0212.

@@ -91,7 +91,8 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     let status = move || {
         let term = known.borrow().as_ref().map(|leader| leader.term);
         let problem = term.is_none().then(|| "no primary leads".to_owned());
-        Status { state: State::Up, term, problem, ..Status::default() }
+        let acknowledged = Some(leader::furthest_commit());
+        Status { state: State::Up, term, problem, acknowledged, ..Status::default() }
     };
     node::admin::serve_with_outsiders(&config, status, axum::Router::new(), pages).await?;
 

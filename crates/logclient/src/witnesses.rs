@@ -1,6 +1,6 @@
 //! Asks, for a candidate, how far the log was committed, in case the safekeepers that had it were
-//! rolled back. Query nodes answer for themselves, and pageservers also for the bucket, which they
-//! read only if most safekeepers have restarted. So a failover makes no request to the store.
+//! rolled back. Query nodes and gateways answer for themselves, and pageservers also for the bucket,
+//! which they read only if most safekeepers have restarted. So a failover makes no request to the store.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,10 +28,10 @@ const ANSWER_AGE_MAX: Duration = Duration::from_secs(5);
 /// Nodes that start together do not answer at the same moment, and that is worth no complaint.
 const QUIET_FOR: Duration = Duration::from_secs(2);
 
-/// The pageservers and query nodes that answer are asked in either case.
+/// The pageservers, query nodes and gateways that answer are asked in either case.
 pub enum Witnesses {
-    /// No ballot is opened until each shard has answered, without which nothing could boot. The
-    /// function is told why the election waits, and when it no longer does.
+    /// No ballot is opened until shard 0 has answered, without which nothing could boot, and after a
+    /// restart of most safekeepers until all have. The function is told why the election waits, and when it no longer does.
     Awaited(Box<dyn Fn(Option<String>) + Send + Sync>),
     /// The caller has read the bucket, and knows the log to have come this far.
     Asked(Lsn),
@@ -52,15 +52,17 @@ pub(crate) struct Hearing<'a> {
     witnesses: &'a Witnesses,
     /// When a pageserver of each shard last told its position.
     shards: Mutex<BTreeMap<u32, Instant>>,
-    /// When one last told the bucket's, having been asked to look again.
+    /// When one last told the bucket's, having looked again.
     archive: Mutex<Option<Instant>>,
+    /// When each last told the bucket's as it saw it earlier, because the store does not answer.
+    earlier_looks: Mutex<BTreeMap<&'a str, Instant>>,
     announced: Mutex<Option<String>>,
 }
 
 impl<'a> Hearing<'a> {
     pub fn new(cluster: &'a ClusterConfig, witnesses: &'a Witnesses) -> Hearing<'a> {
-        let (shards, archive, announced) = Default::default();
-        Hearing { cluster, witnesses, shards, archive, announced }
+        let (shards, archive, earlier_looks, announced) = Default::default();
+        Hearing { cluster, witnesses, shards, archive, earlier_looks, announced }
     }
 
     /// Must come before the candidate is connected.
@@ -100,13 +102,13 @@ impl<'a> Hearing<'a> {
 
     pub fn announce(&self, obstacle: Option<Obstacle>) {
         let problem = obstacle.map(|obstacle| match obstacle {
-            Obstacle::NoReader => format!(
+            Obstacle::NoArchive if self.silent_shard().is_none() => "most safekeepers have restarted, so no primary is elected until \
+                a pageserver has read in the bucket that their disks are not old ones; mend the store"
+                .to_owned(),
+            Obstacle::NoReader | Obstacle::NoArchive => format!(
                 "no primary is elected until a pageserver of shard {} answers; start one",
                 self.silent_shard().unwrap_or_default()
             ),
-            Obstacle::NoArchive => "most safekeepers have restarted, so no primary is elected until \
-                a pageserver has read in the bucket that their disks are not old ones; mend the store"
-                .to_owned(),
             Obstacle::MissingLog(seen) => rollback_found(seen),
         });
         if std::mem::replace(&mut *self.announced.lock(), problem.clone()) == problem {
@@ -127,22 +129,35 @@ impl<'a> Hearing<'a> {
         (0..self.cluster.shards).find(|shard| !is_fresh(told.get(shard).copied()))
     }
 
-    async fn ask(&self, reader: &Member, role: &Mutex<Role>) {
+    /// An earlier look may be from before its pageserver was cut off. But only pageservers add to the
+    /// bucket, so between all of them they know: each has looked since its start, and has read what it wrote since.
+    fn has_heard_bucket(&self) -> bool {
+        let looks = self.earlier_looks.lock();
+        let mut pageservers = self.cluster.with_role(node::Role::Pageserver);
+        is_fresh(*self.archive.lock())
+            || pageservers.all(|it| is_fresh(looks.get(it.name.as_str()).copied()))
+    }
+
+    async fn ask(&self, reader: &'a Member, role: &Mutex<Role>) {
         let is_pageserver = reader.role == node::Role::Pageserver;
-        // It may have been cut off since it last looked. If the store is away, that look must do.
-        let looks = is_pageserver && self.update(role) == Some(Obstacle::NoArchive);
-        if looks {
-            node::admin::ask_to_look_at_bucket(self.cluster, reader, ANSWER_WAIT_MAX).await;
-        }
+        let looks = is_pageserver
+            && self.update(role) == Some(Obstacle::NoArchive)
+            && self.silent_shard().is_none();
+        let has_looked = looks
+            && node::admin::ask_to_look_at_bucket(self.cluster, reader, ANSWER_WAIT_MAX).await;
         let answer = node::admin::status_of(self.cluster, reader, ANSWER_WAIT_MAX).await;
         let Ok(status) = answer else { return };
         if let (Some(seen), Role::Candidate(candidate)) = (status.seen(), &mut *role.lock()) {
-            candidate.witness_consumed(status.term.unwrap_or_default(), seen);
+            // A gateway's is the term that it follows, which may have committed nothing.
+            let term = status.term.filter(|_| reader.role != node::Role::Gateway);
+            candidate.witness_consumed(term.unwrap_or_default(), seen);
         }
         if is_pageserver && status.consumed.is_some() {
             self.shards.lock().insert(reader.shard, Instant::now());
-            if looks && status.bucket.is_some() {
+            if has_looked && status.bucket.is_some() {
                 *self.archive.lock() = Some(Instant::now());
+            } else if looks && status.bucket.is_some() {
+                self.earlier_looks.lock().insert(&reader.name, Instant::now());
             }
         }
         self.update(role);
@@ -153,10 +168,10 @@ impl<'a> Hearing<'a> {
         let Role::Candidate(candidate) = &mut *role.lock() else { return None };
         match self.witnesses {
             Witnesses::Asked(seen) => candidate.witness_consumed(Term(0), *seen),
-            Witnesses::Awaited(_) if self.silent_shard().is_some() => {
+            Witnesses::Awaited(_) if self.silent_shard() == Some(0) => {
                 candidate.set_heard(Heard::Nobody)
             }
-            Witnesses::Awaited(_) if is_fresh(*self.archive.lock()) => {
+            Witnesses::Awaited(_) if self.silent_shard().is_none() && self.has_heard_bucket() => {
                 candidate.set_heard(Heard::ReaderAndArchive)
             }
             Witnesses::Awaited(_) => candidate.set_heard(Heard::Reader),

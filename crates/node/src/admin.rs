@@ -74,6 +74,9 @@ pub struct Status {
     /// From a pageserver, once it has looked: the furthest position of anything in the bucket.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bucket: Option<Lsn>,
+    /// From a gateway: the furthest that any primary has told it that the log is committed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub acknowledged: Option<Lsn>,
     /// From a pageserver: the bucket is of another history than the log, and must not be added to.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_forked: bool,
@@ -103,7 +106,7 @@ impl Status {
 
     /// How far the node can witness that the log was committed, should the safekeepers forget.
     pub fn seen(&self) -> Option<Lsn> {
-        self.consumed.max(self.bucket)
+        self.consumed.max(self.bucket).max(self.acknowledged)
     }
 
     pub fn is_serving(&self) -> bool {
@@ -254,8 +257,14 @@ pub async fn call_as_gateway(cluster: &ClusterConfig, primary: &Member, timeout:
     }
 }
 
-pub async fn ask_to_look_at_bucket(cluster: &ClusterConfig, pageserver: &Member, wait: Duration) {
-    request(cluster, pageserver, Method::POST, LOOK_AT_BUCKET).timeout(wait).send().await.ok();
+/// Whether it has looked.
+pub async fn ask_to_look_at_bucket(
+    cluster: &ClusterConfig,
+    pageserver: &Member,
+    wait: Duration,
+) -> bool {
+    let answer = request(cluster, pageserver, Method::POST, LOOK_AT_BUCKET).timeout(wait).send();
+    answer.await.is_ok_and(|it| it.status().is_success())
 }
 
 /// Asks a member for its status.

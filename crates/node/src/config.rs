@@ -382,9 +382,9 @@ impl StoreConfig {
 }
 
 impl Role {
-    /// Whether it reads the committed log, and so can tell that safekeepers have forgotten some.
+    /// Whether it learns what is committed, and so can tell that safekeepers have forgotten some.
     pub fn is_witness(self) -> bool {
-        matches!(self, Role::Pageserver | Role::Query)
+        matches!(self, Role::Pageserver | Role::Query | Role::Gateway)
     }
 }
 

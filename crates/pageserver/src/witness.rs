@@ -27,10 +27,14 @@ const LOOK_AGE_MAX: Duration = Duration::from_secs(3);
 pub fn start(cluster: ClusterConfig, bucket: Bucket, health: Arc<Health>) -> Router {
     let looked = Arc::new(Mutex::new(None::<Instant>));
     let refresh = move || async move {
-        let mut looked = looked.lock().await;
+        let mut looked = looked.lock_owned().await;
         if looked.is_none_or(|at| at.elapsed() > LOOK_AGE_MAX) {
-            look(cluster, bucket, health).await;
-            *looked = Some(Instant::now());
+            // A slow store's answer outlasts the request, and serves the next.
+            let looking = tokio::spawn(async move {
+                look(cluster, bucket, health).await;
+                *looked = Some(Instant::now());
+            });
+            looking.await.expect("a look does not panic");
         }
     };
     tokio::spawn(refresh.clone()());

@@ -75,6 +75,12 @@ impl Survey {
         self.restores.last().map(|last| last.position)
     }
 
+    /// Later than the bucket's if a restore was cut short. No earlier epoch can run any more.
+    pub fn newest_epoch(&self) -> Epoch {
+        let epochs = self.shards.iter().map(|(_, stored)| stored.manifest.epoch);
+        epochs.fold(self.cluster.epoch, Epoch::max)
+    }
+
     /// The furthest position of anything in the bucket. It may be beyond what a restore reaches.
     pub async fn furthest(&self) -> Lsn {
         let cut = witness::newest_cut(&*self.store, self.cluster.epoch).await;
@@ -116,8 +122,7 @@ impl Survey {
     async fn try_to_restore(&self) -> Result<Restore> {
         self.check_manifest_is_last().await?;
         // An attempt that was cut short, or another that is under way, may have written some.
-        let epochs = self.shards.iter().map(|(_, stored)| stored.manifest.epoch);
-        let epoch = Epoch(epochs.fold(self.cluster.epoch, Epoch::max).0 + 1);
+        let epoch = Epoch(self.newest_epoch().0 + 1);
         let rewound = |number| self.rewound(number, epoch, self.reach);
         let manifests: Vec<_> = (0..self.shards.len()).map(rewound).collect::<Result<_>>()?;
 

@@ -103,10 +103,14 @@ async fn restore_here(dir: &ClusterDir, dry_run: bool, started: &mut Vec<Started
         }
         seen = seen_by_witnesses(&survey).await;
         let refusal = "most safekeepers still have their disks, so nothing is lost; \"tidemark up\" resumes the cluster";
-        let is_old = (Lsn(1)..seen).contains(&Disks::read(dir, &cluster).flushed);
-        ensure!(is_old || !is_all_here, refusal);
-        let census = voters::census(&cluster, disks.roster.clone()).await;
-        ensure!(!voters::can_commit(&census) || voters::lack(&census, seen), refusal);
+        let flushed = Disks::read(dir, &cluster).flushed;
+        // A restore that was cut short has fenced these disks, and rewound what showed them to be old.
+        let is_fenced = flushed > Lsn::ZERO && survey.newest_epoch() > cluster.epoch;
+        if !is_fenced {
+            ensure!((Lsn(1)..seen).contains(&flushed) || !is_all_here, refusal);
+            let census = voters::census(&cluster, disks.roster.clone()).await;
+            ensure!(!voters::can_commit(&census) || voters::lack(&census, seen), refusal);
+        }
         nodes::abandon(dir, started).await?;
     }
     if !dry_run {
@@ -212,7 +216,7 @@ async fn reach_with_survivors(survey: &Survey, roster: Roster, seen: Lsn) -> Res
     let (listed, witnessed) = tokio::join!(signpost::roster(cluster), seen_by_witnesses(survey));
     let roster = std::cmp::max_by_key(roster, listed?, Roster::edition);
     let (census, seen) = (voters::census(cluster, roster).await, seen.max(witnessed));
-    if voters::can_commit(&census) {
+    if voters::can_commit(&census) && survey.newest_epoch() == cluster.epoch {
         ensure!(
             voters::lack(&census, seen),
             "most safekeepers are up, so nothing is lost and there is nothing to restore"

@@ -1,6 +1,7 @@
 //! Nodes that come back on old copies of their disks, beside a bucket that has gone on.
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use node::State;
@@ -97,6 +98,24 @@ async fn a_shard_that_starts_late_is_waited_for() {
     assert_eq!(cluster.psql(ROWS).await, "1");
 }
 
+#[tokio::test]
+async fn a_failover_does_not_wait_for_a_shard_that_no_boot_needs() {
+    let cluster = Cluster::start_with(&["--shards", "2", "--replicas", "1"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.wait_until_whole().await;
+    let leader = cluster.leader().await;
+    let other = if leader.name == "primary-1" { "primary-2" } else { "primary-1" };
+    for name in [other, "pageserver-2", &leader.name] {
+        cluster.stop_node(name).await;
+    }
+    let terms = || cluster.log(other).matches("won term").count();
+    let before = terms();
+    cluster.start_node(other).await;
+    wait_until("a term is won", async || terms() > before).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(ROWS).await, "1");
+}
+
 /// As one that was cut off from all the others, while they went on.
 #[tokio::test]
 async fn a_pageserver_that_read_the_bucket_long_ago_reads_it_again() {
@@ -120,24 +139,84 @@ async fn a_pageserver_that_read_the_bucket_long_ago_reads_it_again() {
     copy_dir(&new_log, &bucket.join("log")).await;
     // A look of the last three seconds is not repeated.
     tokio::time::sleep(Duration::from_secs(3)).await;
-    start_nodes(&cluster, &["store-1", "safekeeper-1", "safekeeper-2", "primary-1"]).await;
+    start_nodes(&cluster, &["safekeeper-1", "safekeeper-2", "primary-1"]).await;
+    wait_for_refusal(&cluster, "mend the store").await;
+    // Longer than the pageserver is given to look. That nothing happens can only be shown by waiting.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.start_node("store-1").await;
     wait_for_refusal(&cluster, "a disk has been rolled back").await;
 }
 
 #[tokio::test]
-async fn restarted_safekeepers_elect_without_the_store_if_a_pageserver_has_read_it() {
+async fn restarted_safekeepers_elect_without_the_store_if_every_pageserver_has_read_it() {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
-    let has_looked = async || cluster.status_of("pageserver-1").await.bucket.is_some();
-    wait_until("it has read the bucket", has_looked).await;
+    for name in ["pageserver-1", "pageserver-2"] {
+        let has_looked = async || cluster.status_of(name).await.bucket.is_some();
+        wait_until("it has read the bucket", has_looked).await;
+    }
     let again = ["safekeeper-1", "safekeeper-2", "primary-1"];
-    let away = ["store-1", "primary-2", "safekeeper-3", "pageserver-2", "query-1"];
+    let away = ["store-1", "primary-2", "safekeeper-3", "query-1"];
     for name in away.iter().chain(&again) {
         cluster.stop_node(name).await;
     }
     start_nodes(&cluster, &again).await;
     cluster.wait_for_state("primary-1", State::Leading).await;
     assert_eq!(cluster.psql(ROWS).await, "1");
+}
+
+#[tokio::test]
+async fn a_store_that_is_slower_than_the_request_to_look_is_still_heard() {
+    let cluster = Cluster::start().await;
+    let again = ["safekeeper-1", "safekeeper-2", "primary-1"];
+    for name in ["primary-2", "safekeeper-3", "pageserver-2"].iter().chain(&again) {
+        cluster.stop_node(name).await;
+    }
+    cluster.tidemark(&["store-faults", "--latency", "4100ms..4200ms"]).await;
+    // A look of the last three seconds is not repeated.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let terms = || cluster.log("primary-1").matches("won term").count();
+    let before = terms();
+    start_nodes(&cluster, &again).await;
+    wait_until("a term is won", async || terms() > before).await;
+    cluster.tidemark(&["down", "--now"]).await;
+}
+
+#[tokio::test]
+async fn a_restore_over_old_disks_can_be_run_again_after_it_has_rewound_the_cuts() {
+    let cluster = Cluster::start().await;
+    let behind = ["nodes", "bucket/log", "bucket/pages"].map(|it| cluster.dir().join(it));
+    let copy_of = |home: &Path| cluster.dir().join(home.file_name().unwrap()).with_extension("old");
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.checkpoint().await;
+    cluster.down().await;
+    for home in &behind {
+        copy_dir(home, &copy_of(home)).await;
+    }
+    cluster.up(&[]).await;
+    cluster.psql("INSERT INTO t SELECT generate_series(2, 1000)").await;
+    cluster.checkpoint().await;
+    cluster.tidemark(&["down", "--now"]).await;
+    for home in &behind {
+        copy_dir(&copy_of(home), home).await;
+    }
+
+    // As if it had been cut short before its record in the bucket, and then just after it.
+    let file = cluster.dir().join("cluster.toml");
+    let configuration = fs::read(&file).unwrap();
+    for is_recorded in [false, true] {
+        cluster.tidemark(&["restore"]).await;
+        if !is_recorded {
+            fs::remove_dir_all(bucket(&cluster).join("epochs")).unwrap();
+        }
+        fs::write(&file, &configuration).unwrap();
+        fs::remove_file(cluster.dir().join("stopped")).unwrap();
+        copy_dir(&copy_of(&behind[0]), &behind[0]).await;
+    }
+    cluster.tidemark(&["restore"]).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(ROWS).await, "1");
+    cluster.verify().await;
 }
 
 #[tokio::test]
@@ -212,8 +291,17 @@ async fn a_bucket_of_another_history_is_never_adopted() {
 
 #[tokio::test]
 async fn a_query_node_is_a_witness_when_all_else_has_gone_back() {
+    is_the_only_witness("query-1").await;
+}
+
+#[tokio::test]
+async fn a_gateway_is_a_witness_when_all_else_has_gone_back() {
+    is_the_only_witness("gateway-1").await;
+}
+
+async fn is_the_only_witness(witness: &str) {
     let cluster = Cluster::start().await;
-    let others = cluster.config().members.into_iter().filter(|it| it.name != "query-1");
+    let others = cluster.config().members.into_iter().filter(|it| it.name != witness);
     let others = Vec::from_iter(others.map(|it| it.name));
     let homes = others.iter().map(|name| cluster.node_dir(name)).chain([bucket(&cluster)]);
     let homes = Vec::from_iter(homes.map(|home| (home.with_extension("old"), home)));
@@ -224,6 +312,8 @@ async fn a_query_node_is_a_witness_when_all_else_has_gone_back() {
     cluster.up(&[]).await;
     cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
     assert_eq!(cluster.olap(ROWS).await, "1000");
+    let read = cluster.status_of("query-1").await.consumed;
+    wait_until("it has heard", async || cluster.status_of(witness).await.seen() >= read).await;
     for name in &others {
         cluster.stop_node(name).await;
     }
