@@ -30,7 +30,10 @@ def relation(rng, depth):
         case 1: return f"SELECT * FROM ({text}) s WHERE {x} {rng.choice(['% 3 = 1', '< 20', '> 5', 'IS NULL', '= 2'])}", key
         case 2:
             three = [f"s.{x}", rng.choice(["count(*)", f"count(DISTINCT {y})"]), rng.choice(["sum", "min", "max"]) + f"({z})"]
-            return select(three, f" GROUP BY s.{x}", f"s.{x}") if rng.random() < 0.7 else select(three, f" GROUP BY ROLLUP (s.{x})")
+            if rng.random() < 0.7:
+                return select(three, f" GROUP BY s.{x}", f"s.{x}")
+            text += " OFFSET 0"  # Or PostgreSQL 15 takes a column that a filter below has fixed for constant, and does not sort the total's NULL.
+            return select(three, f" GROUP BY ROLLUP (s.{x})")
         case 3 | 4:
             frame = rng.choice(["", " ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING", " ROWS BETWEEN CURRENT ROW AND 2 FOLLOWING"])
             function = rng.choice([f"sum({z})", f"max({z})", f"min({y})", "rank()", "row_number()", f"lag({z})", f"count({z})"])
