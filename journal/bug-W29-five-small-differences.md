@@ -4,7 +4,7 @@
 |---|---|---|
 | After two roles swapped names, a session was the other role | `SET ROLE` moved by name | It moves by oid. `SHOW role` then gives the new name, where PostgreSQL keeps the old |
 | FATAL for a setting that the session's role had allowed | It was checked again under whichever role was in force | PostgreSQL's own settings are put back as the superuser. Setting the role first would fail after `RESET ROLE` |
-| `currval('a')` waited for a lock on `b` | It also restored `lastval`, which locks that sequence | `currval` restores only the values, through a sequence that is not locked. It still waits if every sequence that the session has used is locked, and `setval` waits as before |
+| `currval('a')` waited for a lock on `b` | It also restored `lastval`, which locks that sequence | `currval` is lent its one value for the call, and restores nothing. `setval` waits as before |
 | The unnamed statement was read in a later encoding | The gateway kept the client's bytes | [W13](bug-W13-the-unnamed-statement-changes-types.md) |
 | It was lost after a Parse that was skipped | The gateway acted on what was sent | The same |
 
@@ -13,5 +13,8 @@
 **Cost.** None expected beyond W13's; unmeasured.
 
 **Checked independently.** 40 random runs of 150 steps by three sessions, against a direct connection and stock PostgreSQL, with roles, the unnamed statement, `nextval`, `currval`, `lastval` and `setval`. None differed.
-A case written from the code found a new wrong answer: after `currval`, a `nextval` that failed at its sequence's end became what `lastval` spoke of. `currval` now restores that too unless the lock would have to be waited for, which leaves only the two at once.
+A case written from the code found a new wrong answer: after `currval`, a `nextval` that failed at its sequence's end became what `lastval` spoke of. The first mend restored that too unless the lock would have to be waited for, which left the two at once.
 `moving::currval_waits_for_no_other_sequence` has the case, seen to fail before.
+
+**Checked independently, again.** A failed `nextval` while `lastval`'s sequence was locked did give the wrong answer. The half-restored state is now gone: the shim stands in for `currval`,
+also in compiled expressions. The same test has the case, seen to fail before, and the script passes. That change has had no independent check.

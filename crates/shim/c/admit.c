@@ -137,6 +137,7 @@ void admit_init(void)
     passwords_init();
     signals_init();
     caches_init();
+    sequences_init();
     next_hook = ClientAuthentication_hook;
     ClientAuthentication_hook = on_authentication;
 }

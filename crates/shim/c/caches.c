@@ -12,14 +12,19 @@
  */
 #include "pooling.h"
 
+#include "access/htup_details.h"
 #include "access/transam.h"
+#include "catalog/pg_language.h"
+#include "catalog/pg_proc.h"
 #include "fmgr.h"
+#include "optimizer/planner.h"
 #include "plpgsql.h"
 #include "postmaster/interrupt.h"
 #include "storage/sinval.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
 #include "utils/inval.h"
+#include "utils/memutils.h"
 #include "utils/plancache.h"
 #include "utils/syscache.h"
 #include "utils/timestamp.h"
@@ -34,6 +39,7 @@ typedef struct {
 
 static fmgr_hook_type next_call_hook;
 static needs_fmgr_hook_type next_lookup_hook;
+static planner_hook_type next_planner;
 
 static HTAB *relations, *compiled_functions;
 
@@ -45,6 +51,9 @@ static TimestampTz reloaded_at;
 
 /* The same two for PL/pgSQL's functions alone, and the catalogs that they were compiled by. */
 static bool has_foreign_functions, has_outdated_functions;
+
+/* Whether a plan here may hold the result of a user's function, which is IMMUTABLE only by its author's word. */
+static bool is_planning, has_folded;
 
 /* With the relations, all that a name in a function can stand for. */
 static const int NAMED[] = {AUTHMEMROLEMEM, AUTHOID, CASTSOURCETARGET, COLLOID,   ENUMOID, NAMESPACEOID,
@@ -129,8 +138,49 @@ NOTING(timetz_in)
 NOTING(timestamp_in)
 NOTING(timestamptz_in)
 
+static PlannedStmt *on_planning(Query *query, const char *text, int options, ParamListInfo parameters)
+{
+    const bool was_planning = is_planning;
+    PlannedStmt *plan;
+
+    is_planning = true;
+    PG_TRY();
+    {
+        plan = (next_planner ? next_planner : standard_planner)(query, text, options, parameters);
+    }
+    PG_FINALLY();
+    {
+        is_planning = was_planning;
+    }
+    PG_END_TRY();
+    return plan;
+}
+
+/* Called when a function is about to run. A domain's checks are folded without the planner, and kept with the type. */
+void caches_note_function(Oid function)
+{
+    MemoryContext owner = CurrentMemoryContext->parent;
+    bool is_for_domain;
+    HeapTuple tuple;
+    Form_pg_proc row;
+
+    if (function < FirstNormalObjectId)
+        return;
+    is_for_domain = owner != NULL && strcmp(owner->name, "Domain constraints") == 0;
+    if (!(is_planning || is_for_domain) || (tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function))) == NULL)
+        return;
+    row = (Form_pg_proc) GETSTRUCT(tuple);
+    if (row->provolatile == PROVOLATILE_IMMUTABLE && row->prolang != ClanguageId && row->prolang != INTERNALlanguageId) {
+        has_folded = true;
+        is_mixed |= is_for_domain;
+    }
+    ReleaseSysCache(tuple);
+}
+
 void caches_init(void)
 {
+    next_planner = planner_hook;
+    planner_hook = on_planning;
     replace_builtin(F_DATE_IN, noting_date_in);
     replace_builtin(F_TIME_IN, noting_time_in);
     replace_builtin(F_TIMETZ_IN, noting_timetz_in);
@@ -171,6 +221,9 @@ void caches_resume(bool is_like_last)
     has_foreign = has_foreign_functions = true;
     if (has_outdated_functions)
         invalidate_compiled_functions();
+    if (has_folded)
+        ResetPlanCache();
+    has_folded = false;
     if (!is_like_last || caches_are_mixed()) {
         need_transaction();
         caches_drop_foreign();

@@ -80,6 +80,7 @@ HTAB *find_table(const char *name);
 void caches_init(void);
 void caches_begin(void);
 void caches_note_other_settings(void);
+void caches_note_function(Oid function);
 bool caches_are_mixed(void);
 void caches_drop_foreign(void);
 void caches_resume(bool is_like_last);
@@ -131,7 +132,8 @@ void parameters_tell(void);
 /* sequences.c */
 bool sequences_report(StringInfo report);
 void sequences_resume(StringInfo section);
-void sequences_restore(bool with_latest);
+void sequences_init(void);
+void sequences_restore(void);
 
 #pragma GCC visibility pop
 

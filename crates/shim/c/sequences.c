@@ -3,7 +3,7 @@
  *
  * Every insert into a table with a serial column changes that, and few sessions ever ask. So
  * PostgreSQL's own record is emptied into ours after each transaction, and filled again only when
- * a function that needs it is about to run.
+ * a function that needs it is about to run. That locks lastval's sequence, so currval does without.
  */
 #include "pooling.h"
 
@@ -14,6 +14,7 @@
 #include "commands/sequence.h"
 #include "storage/lmgr.h"
 #include "storage/proc.h"
+#include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
 #include "utils/syscache.h"
 
@@ -48,8 +49,7 @@ static struct {
 } carried;
 static int carried_count;
 
-/* currval needs only the values. To restore what lastval speaks of takes a lock on that sequence. */
-static bool has_values, is_restored, was_discarded;
+static bool is_restored, was_discarded;
 
 #define each_value(entry, table, scan) \
     (Entry *entry = (hash_seq_init(&scan, table), NULL); (entry = hash_seq_search(&scan)) != NULL;) if (entry->has_last)
@@ -87,6 +87,15 @@ void sequences_mark_unlogged(bool may_lack_value)
             chmod(path, USED_SEQUENCE_MODE);
         }
     }
+}
+
+static int place_of(Oid sequence)
+{
+    int at = 0;
+
+    while (at < carried_count && carried.values[at].sequence != sequence)
+        at++;
+    return at;
 }
 
 /* Whether the session may use a sequence was checked when it did, and is checked again when it asks. */
@@ -128,30 +137,46 @@ static void make_latest(Entry *entry)
     XactReadOnly = was_read_only;
 }
 
-/* Takes back the values that were restored for currval, unless nextval has replaced them. */
-static void remove_values(HTAB *table)
+/* Lends PostgreSQL the one value, and leaves no trace of it. */
+static Datum carried_currval(PG_FUNCTION_ARGS)
 {
-    HASH_SEQ_STATUS scan;
+    Oid sequence = PG_GETARG_OID(0);
+    int at = place_of(sequence);
+    Entry *entry;
+    Datum result;
 
-    if (has_values && table != NULL) {
-        for each_value(entry, table, scan)
-            entry->has_last = entry->increment != 0;
+    if (at == carried_count || !touch(sequence))
+        return currval_oid(fcinfo);
+    entry = hash_search(find_table(TABLE_NAME), &sequence, HASH_FIND, NULL);
+    if (entry->has_last)
+        return currval_oid(fcinfo);
+    entry->has_last = true;
+    entry->last = entry->cached = carried.values[at].last;
+    PG_TRY();
+    {
+        result = currval_oid(fcinfo);
     }
-    has_values = false;
+    PG_FINALLY();
+    {
+        entry->has_last = false;
+    }
+    PG_END_TRY();
+    return result;
 }
 
-void sequences_restore(bool with_latest)
+void sequences_init(void)
+{
+    replace_builtin(F_CURRVAL, carried_currval);
+}
+
+void sequences_restore(void)
 {
     HTAB *table = find_table(TABLE_NAME);
     HASH_SEQ_STATUS scan;
-    bool needs_latest;
+    bool needs_latest = carried.latest != InvalidOid;
 
-    if (is_restored || (has_values && !with_latest) || IsInParallelMode())
+    if (is_restored || IsInParallelMode())
         return;
-    /* Only if that would wait is it left out: a nextval that fails then looks like one that has given a value. */
-    with_latest = with_latest || carried.latest == InvalidOid || ConditionalLockRelationOid(carried.latest, RowExclusiveLock);
-    needs_latest = with_latest && carried.latest != InvalidOid;
-    remove_values(table);
     if (table != NULL) {
         for each_value(entry, table, scan)
             needs_latest = false;
@@ -174,14 +199,12 @@ void sequences_restore(bool with_latest)
             *entry = (Entry) {.sequence = sequence};
         if (!entry->has_last) {
             entry->has_last = true;
-            entry->increment = 0;
             entry->last = entry->cached = carried.values[i].last;
         }
         if (needs_latest && sequence == carried.latest)
             make_latest(entry);
     }
-    is_restored = with_latest;
-    has_values = !with_latest;
+    is_restored = true;
 }
 
 /* Asks lastval, with each sequence's own id for its value. False if that would wait or is interrupted. */
@@ -219,10 +242,8 @@ static bool find_latest(HTAB *table)
 
 static bool carry(const Entry *entry)
 {
-    int at = 0;
+    int at = place_of(entry->sequence);
 
-    while (at < carried_count && carried.values[at].sequence != entry->sequence)
-        at++;
     if (at == SEQUENCES_MAX)
         return false;
     carried.values[at] = (Value) {entry->sequence, entry->last};
@@ -255,7 +276,6 @@ bool sequences_report(StringInfo report)
 {
     HTAB *table = find_table(TABLE_NAME);
 
-    remove_values(table);
     if (table != NULL && !collect(table))
         return false;
     is_restored = false;

@@ -77,17 +77,17 @@ void session_pin(void)
 void session_note_function(Oid function)
 {
     signals_note_function(function);
+    caches_note_function(function);
     switch (function) {
     case F_SET_CONFIG:
         /* It may make a custom setting, which cannot be watched until the statement has ended. */
         caches_drop_foreign();
         break;
-    case F_CURRVAL:
     case F_LASTVAL:
     case F_SETVAL_REGCLASS_INT8:
     case F_SETVAL_REGCLASS_INT8_BOOL:
         if (is_shared)
-            sequences_restore(function != F_CURRVAL);
+            sequences_restore();
         break;
     case F_PG_BACKEND_PID:
         knows_backend = true;

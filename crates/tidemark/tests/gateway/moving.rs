@@ -346,8 +346,38 @@ async fn currval_waits_for_no_other_sequence() {
         "a Q ALTER SEQUENCE two MAXVALUE 22",
         "a Q SELECT currval('two'), nextval('two')",
         "a Q SELECT lastval()",
+        "b Q BEGIN; ALTER SEQUENCE one RESTART",
+        "a Q SELECT currval('two'), nextval('two')",
+        "b Q ROLLBACK",
+        "a Q SELECT lastval()",
+        "a Q SET jit = on; SET jit_above_cost = 0",
+        "a Q SELECT currval('one'), currval('two')",
     ];
     assert_same_answers(&cluster, Company::Noisy, &lines).await;
+}
+
+#[tokio::test]
+async fn a_session_is_not_given_what_an_immutable_function_told_another() {
+    let (cluster, _) = start().await;
+    let mut lines = [
+        "a Q CREATE TABLE rates AS SELECT 1 AS rate",
+        "a Q CREATE FUNCTION rate(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT rate FROM rates'",
+        "a Q CREATE FUNCTION simple() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN rate(0); END'",
+        "a Q CREATE FUNCTION queried() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT rate(0) FROM rates); END'",
+        "a Q CREATE DOMAIN capped AS int CHECK (VALUE <= rate(0))",
+    ]
+    .map(String::from)
+    .to_vec();
+    for value in ["simple()", "queried()", "rate::capped FROM rates"] {
+        lines.extend([
+            "b Q SELECT 1".into(),
+            "a Q SELECT 1".into(),
+            format!("a Q SELECT {value}"),
+            "a Q UPDATE rates SET rate = rate + 1".into(),
+            format!("b Q SELECT {value}"),
+        ]);
+    }
+    assert_same_answers(&cluster, Company::None, &lines).await;
 }
 
 #[tokio::test]
