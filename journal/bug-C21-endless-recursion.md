@@ -13,5 +13,9 @@
 **Checked independently.** Windows, scalar subqueries, cross joins and two limits over such a recursion ended. With `UNION` in place of `UNION ALL` it did not, which is
 mended. Nor did a correlated subquery or lateral function for each of its rows, which needs all those rows first, and is now refused at once.
 
-**Still open.** A step with a condition that never fails (`WHERE n > 0`) under such a join, and a `LIMIT` whose count is a subquery, run until they are cancelled.
+**Checked independently, again.** Correlated subqueries over a recursion that ends by a condition, by `UNION` or under a limit were not refused. A statement that was taken out of `planner.sql` does not end on PostgreSQL
+while its table is unanalysed, and ends here. A step that reads no table now counts as 100,000 rows, so a smaller table is the side that is held, and a computed `LIMIT` of an endless recursion is refused. Both are in `corners.sql`,
+and neither has had an independent check.
+
+**Still open.** A condition that never fails (`WHERE n > 0`) beside a larger table, and such a condition or `UNION` under a computed `LIMIT`, run until they are cancelled: `sql/recursion_that_may_end_never_returns.sh`.
 Taking every recursion for the largest input would hold the table in memory in everyday walks of a tree.

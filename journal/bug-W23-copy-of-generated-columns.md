@@ -13,4 +13,5 @@ are generated, so the system catalogs are asked at the statement's position.
 
 **Checked independently.** `COPY` of a system catalog ended the query node of a debug build: the made-up `SELECT` had two fields unset, on which
 the code that writes it back as SQL asserts. That is mended, and in the test. A partition, a parent and a child with inherited generated columns, quoted names,
-a list of columns and a materialized view were as on PostgreSQL. `COPY pg_views` gives the rows, where PostgreSQL rejects a view.
+a list of columns and a materialized view were as on PostgreSQL. `COPY pg_views` gave the rows, where PostgreSQL rejects a view.
+The system's views are now rejected with 42809 too, which the test has.

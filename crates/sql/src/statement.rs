@@ -206,6 +206,15 @@ impl CopiedTable {
         (&self.table.schemaname, &self.table.relname)
     }
 
+    /// Whether it names one of PostgreSQL's own views, unless a user's table hides that.
+    pub fn is_system_view(&self) -> bool {
+        let (schema, name) = self.name();
+        crate::bind::system_names::is_view(
+            if schema.is_empty() { "pg_catalog" } else { schema },
+            name,
+        )
+    }
+
     /// A query that finds the table, and reads none of its columns.
     pub fn probe(&self) -> Query {
         self.select([])

@@ -78,7 +78,7 @@ impl Session {
         described: &Query,
     ) -> Result<Rows> {
         let (context, probed, _) = self.plan(&copied.probe(), &[]).await?;
-        if probed.is_err() {
+        if probed.is_err() && !copied.is_system_view() {
             return self.start_planned(described, &[], context, probed).await;
         }
         let ((schema, name), Context { tables, session, .. }) = (copied.name(), &context);
@@ -86,7 +86,8 @@ impl Session {
             "" => session.search_path.iter().find_map(|schema| tables.table(schema, name)),
             _ => tables.table(schema, name),
         };
-        let Some(table) = table.filter(|table| table.kind == TableKind::Table) else {
+        let Some(table) = table.filter(|table| probed.is_ok() && table.kind == TableKind::Table)
+        else {
             let message =
                 format!("cannot copy from \"{name}\", which is not a table: use COPY (SELECT ...)");
             return Err(SqlState::WRONG_OBJECT_TYPE.error(message));

@@ -34,12 +34,17 @@ impl Joined {
         // A row that a later outer join makes up must still be tested.
         let last_to_add = self.joins.iter().rposition(|it| !matches!(it.0, JoinInner | JoinLeft));
         let mut rel = self.first;
-        for (place, (kind, right, on)) in self.joins.into_iter().enumerate() {
+        for (place, (kind, right, mut on)) in self.joins.into_iter().enumerate() {
             let may_test = Some(place) > last_to_add;
             let right = match may_test && kind == JoinInner {
                 true => right.plan(conditions)?,
                 false => right.plan(&mut vec![])?,
             };
+            if kind == JoinInner && !has_subquery(&on) && !right.outer_columns().is_empty() {
+                let mut parts = on.conjuncts();
+                let own = filters::take_for(&rel, &mut parts);
+                (rel, on) = (rel.filter(own), Scalar::and(parts));
+            }
             if may_test && !conditions.is_empty() && !right.outer_columns().is_empty() {
                 let own = filters::take_for(&rel, conditions);
                 rel = rel.filter(own);

@@ -18,7 +18,7 @@ mod scope;
 mod select;
 mod set_operation;
 mod sublink;
-mod system_names;
+pub mod system_names;
 pub mod type_name;
 mod user_defined;
 mod window;

@@ -166,6 +166,11 @@ impl Binder<'_> {
         ];
         let is_computed = |count: &Scalar| has_subquery(count) || !count.columns().is_empty();
         if counts.iter().any(is_computed) && select.limit_option() != pb::LimitOption::WithTies {
+            if select.limit_count.is_some() && crate::plan::is_endless(&bound.rel) {
+                return Err(Error::unsupported(
+                    "a computed LIMIT or OFFSET of an endless recursion",
+                ));
+            }
             // The counts are checked even if there is no row to count.
             let (once, mut checked) = (Rel::unit().subqueries(&mut counts)?, vec![]);
             let [skip, fetch] = counts.map(|count| Named::intern(&mut checked, &count));

@@ -6,6 +6,8 @@ use super::{Column, Comparison, Id, JoinKind, Node, Op, Rel, Scalar, filters};
 
 const UNKNOWN_ROWS: f64 = 1000.0;
 const ENDLESS_ROWS: f64 = 1e18;
+/// A table of so many rows is cheap to hold, if the recursion beside it turns out to be short.
+const PERHAPS_ENDLESS_ROWS: f64 = 1e5;
 
 struct Part {
     rel: Rel,
@@ -175,6 +177,9 @@ pub fn estimate_rows(rel: &Rel) -> f64 {
         Node::Unnest(_) => inputs[0] * 100.0,
         // It must be the side of a join that is read bit by bit, so that a limit can end it.
         Node::Recursive { .. } if !rel.inputs[1].any(&drops_rows) => ENDLESS_ROWS,
+        Node::Recursive { .. } if !rel.inputs[1].any(&|it| matches!(it, Node::Scan(_))) => {
+            inputs[0].max(PERHAPS_ENDLESS_ROWS)
+        }
         Node::Union(_) => inputs.iter().sum(),
         _ => inputs.first().copied().unwrap_or(UNKNOWN_ROWS),
     };

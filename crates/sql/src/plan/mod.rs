@@ -22,7 +22,7 @@ use datafusion::catalog::TableProvider;
 use types::{Result, Value};
 
 pub use collation::Collated;
-pub use joins::estimate_rows;
+pub use joins::{estimate_rows, is_endless};
 pub use scalar::*;
 pub use window::*;
 

@@ -57,7 +57,10 @@ SELECT '2020-01-01 03:00 Mon+02'::timestamptz;
 SELECT '2020-01-01 03:00 jan+02'::timestamptz;
 SELECT '2020-01-01 03:00 pm3'::timestamptz;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, u FROM r, unnest(ARRAY[n, n]) u LIMIT 3;
+SET statement_timeout = '60s'; WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r LIMIT (SELECT 3);
 -- From here on a refusal will not do.
+SELECT id, e FROM item JOIN LATERAL jsonb_array_elements(j) e ON jsonb_typeof(j) = 'array' AND e <> '2' ORDER BY 1;
+SET statement_timeout = '60s'; WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0) SELECT n FROM r WHERE n NOT IN (SELECT k FROM a) LIMIT 1;
 SELECT a.k FROM a, b WHERE ROW(a.*) = ROW(b.*) ORDER BY 1;
 SELECT a.k FROM a, b WHERE ROW(a.*) <> ROW(b.k, b.x, b.s) ORDER BY 1;
 SELECT k, ROW(a.*) < ROW(2, 1, 'b'), ROW(x) = ROW(x), ROW(x) >= ROW(1), ROW(x) BETWEEN ROW(1) AND ROW(2) FROM a ORDER BY 1;

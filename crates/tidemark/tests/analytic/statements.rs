@@ -52,6 +52,9 @@ async fn copy_of_a_table_has_postgresqls_columns() {
     for what in ["t", "public.t (c, a)", "t (twice)", "t (a, a)", "t (t)", "v", "none", "pg_am"] {
         compare(what).await;
     }
+    for what in ["pg_views", "pg_catalog.pg_roles (rolname)", "information_schema.tables"] {
+        compare(what).await;
+    }
     cluster.psql("ALTER TABLE t ALTER twice DROP EXPRESSION").await;
     compare("t").await;
 }
