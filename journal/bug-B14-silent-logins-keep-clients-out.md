@@ -11,3 +11,6 @@
 **Test.** `gateway`: `security::a_login_does_not_wait_behind_all_who_have_named_a_user_and_gone_silent`, seen to fail without the fix. The script passes.
 
 **Cost.** In a burst of more than 256 logins the order is reversed, and one that has had no place for a minute gets 53300.
+
+**Checked independently.** 2,000 honest logins at once, a thread for each, all succeeded in 12 s on a busy machine. From a single thread, 746 of 2,000 were closed during the TLS handshake, which is before
+this queue; that was not tried on a6a0212. Beside 200 silent logins a second, three of nine honest ones got in within 15 s: `security/flood_of_logins_keeps_clients_out.sh`.

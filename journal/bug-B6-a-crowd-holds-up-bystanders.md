@@ -12,3 +12,6 @@
 `pool_collapses.sh` passed under a steady load from other work. It failed once, in a run that began on an idle machine that then became busy.
 
 **Cost.** A new crowd that takes over 5 s to pass its row gets up to a backend for each session, once.
+
+**Checked independently.** 800 sessions at a row of 20 ms took 750 backends. 600 at such a row with `max_connections = 350` all committed, and new logins got 53300 meanwhile, as they did on a6a0212.
+On a busy machine the script passed with a longest wait of 10.0 s, which is at its limit. `gateway/crowd_delays_bystanders.sh` shows the wait that is left.

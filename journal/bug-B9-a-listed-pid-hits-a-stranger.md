@@ -14,3 +14,6 @@ Showing the made-up id in the views was considered and not tried: every view and
 **Test.** `gateway`: `signals::a_listed_id_does_not_reach_the_next_session_in_that_backend`, seen to fail without the fix. The script passes.
 
 **Cost.** A pid that another role has read, or that is from the log, can be refused for up to 10 s. One look at the clock for each move; unmeasured.
+
+**Checked independently.** A busy session was cancelled and terminated, by a pooled and by a direct operator, beside four others that kept moving: by a listed id, in one statement, in a loop that commits,
+by the driver's id and by `pg_backend_pid()`. None of 26 signals was refused. A stranger is still hit once the role has read the views again: `gateway/stale_pid_hits_a_stranger.sh`.

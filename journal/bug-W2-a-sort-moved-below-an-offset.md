@@ -43,3 +43,6 @@ A window under a limit is now computed for all rows, and rows that are already i
 windows, set operations, `DISTINCT ON`, outer, lateral and correlated joins, `WITH` and recursion. On a6a0212 it got 13 wrong answers in 760 queries. With the fix it got none in 8,800 on small tables,
 nor in 330 on 600,000 rows with 1.5 GB of memory. The four of those that ran out of time or memory did so on a6a0212 too. It found one new failure: XX000 for
 `sum(DISTINCT 0.00)` over a union, from a merge of rows that have no columns. That is mended, and in `planner.sql`.
+
+**Checked independently, with spills.** Five queries of the kinds of W2 and W4 to W7 ran on 600,000 wide rows with 400 MB for the node. `EXPLAIN ANALYZE` showed their sorts and aggregates spilling, up to 60 times, and all
+gave PostgreSQL's rows in its order. One sort was above a join; the join itself did not spill. A sort under an `OFFSET` in a subquery can run out of memory (53200), as on a6a0212. W3's kind did so once and was right once, with no spill seen. W8 was not tried.

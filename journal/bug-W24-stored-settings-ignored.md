@@ -11,4 +11,5 @@ any value but the usual one. `RESET`, `RESET ALL` and `DISCARD ALL` bring back t
 
 **Cost.** Under such a stored value a session must set its own before it can query.
 
-**Checked independently.** The change was read, and its test and script were run. No new cases were tried.
+**Checked independently.** Thirteen settings were stored for the database and for all roles, and asked about plainly, after `SET LOCAL ... TO DEFAULT`, after `set_config` with NULL, and in a query on the catalogs.
+Each answer was PostgreSQL's or 0A000. The refusal also came back after `ROLLBACK`, `ROLLBACK TO`, the end of a `SET LOCAL`, and for a statement prepared before `RESET ALL`. `SHOW` gives the usual value, not the stored one, while queries are refused.

@@ -15,3 +15,5 @@ other, and `E'\v'`.
 **Checked independently.** The first fix made `03:00 PM-02` wrong, which had been right: after a minus, PostgreSQL takes `PM` for a zone's name. `Mon+02`,
 `jan+02` and `pm3` were still read as zones. The first is mended, the others are refused, and all are in the test. `ROW(a.*) = b`, a written row against
 a whole one, is refused as it was.
+
+**Checked independently, again.** 26 words in a zone's place, such as `EST5EDT`, `Sat+1`, `MAY3` and `dst+1`, got PostgreSQL's answer or 0A000, and everyday names were not refused. a6a0212 does refuse `ROW(a.*) = b`, so the test may allow that.

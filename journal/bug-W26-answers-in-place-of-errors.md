@@ -9,7 +9,8 @@
 
 **Still open.** `array_agg` of a domain's values is described as an array of the base type. The values are right. Expressions do not keep their domains, and
 the catalog of a cut lacks the oid of a domain's array type, so a fix changes both. Refusing whatever may be of a domain, as `pg_typeof` does, would refuse
-`array_agg` of any integer once one domain of integers exists. No fix was built.
+`array_agg` of any integer once one domain of integers exists. Refusing only a domain's own column would refuse an everyday `array_agg(email)`
+whose values are right. No fix was built. `sql/array_of_a_domain_has_another_type.sh` shows it, also for `ARRAY[...]` and `ARRAY(SELECT ...)`.
 
 **Test.** `analytic/statements`: `corners_of_sql_get_postgresqls_answer_or_are_refused`, and `copy_of_a_table_has_postgresqls_columns`.
 
