@@ -13,3 +13,6 @@ moves to fresh ones, up to eight sets. Such a loop still keeps its core and its 
 fresh threads is not enough: see C20.
 
 **Cost.** One more change of threads for each query, and for each long Bind; not measured.
+
+**Checked independently.** 1,500 random binary numerics, with digits beyond their scale, were read as PostgreSQL reads them. So were long array
+parameters, one of them malformed, and 50,000 phrases of decomposed Vietnamese were compared under ICU as there.

@@ -12,7 +12,10 @@ has at most 3,840 sessions, and the last three are for superusers. Two roles tog
 flooding role to be refused rather than a newcomer.
 
 **Still open.** Queries that never yield, and that nobody stops, hold a lane's threads. The lane moves to fresh ones, but the role's
-next queries go there too, and another's query that has begun there waits with them. That happened in one run of two, and is the ignored
-test `a_role_whose_queries_never_yield_leaves_threads_to_others`. Threads for each role would mend it.
+next queries go there too, and another's query that has begun there waits with them.
+`tests/bugs/security/queries_that_never_yield_hold_threads.sh` shows it with an open cursor, without a race. Threads for each role would mend it.
 
 **Cost.** A quarter more queries may run at once.
+
+**Checked independently.** 300 sessions of one ordinary role sent 900 queries at once, and all were answered. By reading, the lane's test is as strict
+about order as before. The queue's bound is now 1,024 and a share for each further role, so it is the number of sessions that bounds it.

@@ -18,3 +18,6 @@ A pageserver still ended when a layer met the limit. It now opens its directory 
 
 **Checked independently.** With a limit of one byte on one node at a time, beside inserts and a checkpoint, the gateway, the query node, the store,
 a pageserver and both primaries' supervisors lived. A safekeeper stopped, as it does when it cannot write the WAL. `verify` agreed afterwards.
+
+With every log a link to `/dev/full`, the cluster came up, five roles were killed and started, a failover followed, and `verify` agreed. A query
+node whose log was a closed pipe went on answering.

@@ -11,3 +11,7 @@ user's `booking`.
 **Test.** `operating/authority`: `bench_leaves_a_users_tables_alone`.
 
 **Cost.** Tables that an earlier version loaded, or `psql -f schema.sql`, are refused until they are dropped by hand.
+
+**Checked independently.** `--reload` left alone a view, a sequence, a materialized view, a partitioned table and a type with one of the names, a
+table in a schema that comes first in the path, a copy made with `LIKE ... INCLUDING ALL`, and a user's heir of `customer`. But the mark can be
+forged: a tenant's `security_invoker` view with that comment made `bench` update a table that the tenant could not touch. That is mended under S1.

@@ -15,3 +15,6 @@ nobody can reach it any more, and dropped only if it is still empty.
 counts as empty.
 
 **Checked independently.** Of two imports of one database at once, one failed with a sentence and left no draft, and the other's copy was whole.
+
+With the import paused before its end, the empty target got a table, or a large object, or was dropped and made again with a table; and a
+database of the name appeared before a SIGTERM. Each time the import failed, dropped its draft, and left the user's database.

@@ -24,3 +24,15 @@ command's application name. Two holes were mended:
   superuser's volatile functions, but for four harmless ones, in its sessions: `bench_lends_the_superusers_functions_to_nobody`. It costs
   a lookup for each function of a statement there, and an event trigger that calls one stops `bench`.
 - A stored `role` or `backslash_quote` made `verify` fail: `a_role_that_is_stored_for_a_database_does_not_stop_verify`.
+
+**Checked independently, again.** Three more holes, all in `bench`, and all mended in the shim:
+
+- A tenant's `security_invoker` view with the mark of L11 changed another's table. `bench` now uses no user's view.
+- With `role` stored for the database, an argument's default called `set_config` to shed the guard and that role, and the tenant became a superuser
+  (with `--oltp`; the analytic endpoint refuses such a role). The guard now holds under any role.
+- A default read other sessions' statements by `pg_stat_get_backend_activity`, which is only stable.
+
+The test is `bench_lends_its_privileges_by_no_view_statistic_or_stored_role`. A default can still read a setting that only superusers see; none of
+a new cluster's holds a secret.
+Tables, a column and a database with quotes, line breaks, HTML and connection options in their names did not disturb `verify`, `usage`, `checkpoint`,
+`status` or the dashboard's state.

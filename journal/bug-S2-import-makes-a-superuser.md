@@ -23,3 +23,7 @@ defaults. Refusing its stable ones too was tried, and refused a wrapper of `unac
 was planned at the source, and a member of a superuser was refused at a second import. The test of all is
 `no_expression_of_a_users_borrows_the_superusers_functions`. A schema with 11 extensions, partitions, views, large objects and odd names
 came in with an equal dump.
+
+**Checked independently, again.** The draft's owner lifted its connection limit during the import, replaced a table by a view, and read a file
+as the superuser when the rows were read back. Only a superuser may now alter a draft:
+`the_owner_of_a_database_that_is_being_imported_cannot_open_it`.

@@ -10,3 +10,6 @@ catalog and the store.
 **Test.** `operating/strain`: `only_a_token_that_was_checked_takes_a_connection_out_of_the_lobby`.
 
 **Cost.** None.
+
+**Checked independently.** Each port of one node of each role got 120 connections: three methods, eight paths, and empty, doubled and upgrade headers,
+and forged S3 signatures of both versions. Every one that stayed open was still counted in the lobby.

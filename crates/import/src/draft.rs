@@ -11,6 +11,7 @@ use crate::Name;
 use crate::roles::SETTINGS;
 use crate::server::{Server, as_json, ask, literal, quoted};
 
+/// The shim lets only a superuser alter a database that is named so.
 const PREFIX: &str = "tidemark_import_";
 /// A client may log in to the empty database again before it has been renamed.
 const ATTEMPTS: u32 = 5;

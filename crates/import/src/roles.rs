@@ -178,7 +178,7 @@ pub async fn refuse_unsafe_domains(copy: &Server) -> Result<()> {
          SELECT domain::regtype AS name
          FROM called JOIN pg_proc p ON p.oid = function JOIN pg_roles author ON author.oid = proowner
          WHERE author.rolsuper AND p.oid <> 'clock_timestamp'::regproc
-           AND (provolatile = 'v' OR proname LIKE '%to\\_xml%')"
+           AND (provolatile = 'v' OR proname ~ 'to_xml|pg_stat_get_')"
     );
     if let Some(Name { name }) = copy.query(&query).await?.pop() {
         bail!(

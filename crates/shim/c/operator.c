@@ -18,7 +18,9 @@
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
+#include "catalog/pg_database.h"
 #include "catalog/pg_proc.h"
+#include "commands/dbcommands.h"
 #include "commands/extension.h"
 #include "executor/executor.h"
 #include "fmgr.h"
@@ -28,6 +30,9 @@
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
+
+/* As in the import crate's draft.rs. */
+#define DRAFT_PREFIX "tidemark_import_"
 
 typedef struct Caller {
     Oid user;
@@ -149,21 +154,55 @@ static bool is_powerful(Oid function)
     volatility = func_volatile(function);
     if (volatility == PROVOLATILE_IMMUTABLE || !superuser_arg(function_owner(function)))
         return false;
-    return volatility == PROVOLATILE_VOLATILE || strstr(get_func_name(function), "_to_xml");
+    return volatility == PROVOLATILE_VOLATILE || strstr(get_func_name(function), "_to_xml") ||
+           strstr(get_func_name(function), "pg_stat_get_");
+}
+
+/* Under a role that is stored for the database too, since an expression could set that back. */
+static bool is_bench_unrestricted(void)
+{
+    return is_guarded() && strcmp(application_name, BENCH_APPLICATION) == 0 &&
+           (superuser() || !InSecurityRestrictedOperation());
+}
+
+static bool is_draft(Oid database)
+{
+    const char *name = get_database_name(database);
+
+    return name && strncmp(name, DRAFT_PREFIX, strlen(DRAFT_PREFIX)) == 0;
 }
 
 static void on_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
 {
     if (next_access_hook)
         next_access_hook(access, class, object, part, argument);
-    if (access != OAT_FUNCTION_EXECUTE || !is_guarded() || !superuser())
+    /* Or its owner could lift its connection limit, and lay traps in it. */
+    if (access == OAT_POST_ALTER && class == DatabaseRelationId && !superuser() && is_draft(object))
+        ereport(ERROR, errcode(ERRCODE_OBJECT_IN_USE), errmsg("this database is being imported"));
+    if (access != OAT_FUNCTION_EXECUTE || !is_guarded())
         return;
-    if ((strcmp(application_name, BENCH_APPLICATION) == 0 ||
-         (is_defining && !creating_extension && !InSecurityRestrictedOperation())) &&
+    if ((is_bench_unrestricted() ||
+         (is_defining && superuser() && !creating_extension && !InSecurityRestrictedOperation())) &&
         is_powerful(object))
         ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
                 errmsg("something that is stored in this database would call %s as the superuser",
                        get_func_name(object)));
+}
+
+/* With security_invoker, one would read or change any table. A rule can bring it in. */
+static void refuse_users_views(List *range_table)
+{
+    ListCell *cell;
+
+    foreach (cell, range_table) {
+        RangeTblEntry *entry = lfirst(cell);
+
+        if (entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_VIEW &&
+            !superuser_arg(owner_of(RELOID, Anum_pg_class_relowner, entry->relid)))
+            ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+                    errmsg("something that is stored in this database would use the view %s as the superuser",
+                           get_rel_name(entry->relid)));
+    }
 }
 
 /* Only now, since an owner may have given up the right to insert. */
@@ -174,6 +213,8 @@ static bool on_permissions(List *range_table, bool reports)
     loader = NULL;
     if (next_permissions_hook && !next_permissions_hook(range_table, reports))
         return false;
+    if (is_bench_unrestricted())
+        refuse_users_views(range_table);
     if (caller)
         become(owner_of(RELOID, Anum_pg_class_relowner, linitial_node(RangeTblEntry, range_table)->relid), caller);
     return true;

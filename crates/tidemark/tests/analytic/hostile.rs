@@ -120,22 +120,12 @@ async fn cluster_of_two_cores() -> Cluster {
 #[tokio::test]
 async fn a_role_that_takes_all_it_can_leaves_turns_to_others() {
     let sql = "SELECT count(*) FROM pg_class a, pg_class b, pg_class c, pg_class d, pg_class e";
-    others_are_answered_beside(sql, 9).await
-}
-
-#[tokio::test]
-#[ignore = "C20 is open: a query may begin on threads just before they are held"]
-async fn a_role_whose_queries_never_yield_leaves_threads_to_others() {
-    let sql = "SELECT jsonb_path_exists(to_jsonb(x), '$«[0,0]»60.a') FROM generate_series(1, 2) x";
-    others_are_answered_beside(&expand(sql), 17).await
-}
-
-async fn others_are_answered_beside(sql: &str, count: usize) {
+    let count = 9;
     let cluster = cluster_of_two_cores().await;
     let (admin, mut theirs) = (cluster.connect_olap().await, tokio::task::JoinSet::new());
     for _ in 0..count {
-        let (session, sql) = (session_of(&cluster, "u:p").await, sql.to_owned());
-        theirs.spawn(async move { session.batch_execute(&sql).await.unwrap_err() });
+        let session = session_of(&cluster, "u:p").await;
+        theirs.spawn(async move { session.batch_execute(sql).await.unwrap_err() });
     }
     let active = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'u' AND state = 'active'";
     wait_until("all to begin", async || answer(&admin, active).await == count.to_string()).await;

@@ -60,6 +60,51 @@ async fn bench_lends_the_superusers_functions_to_nobody() {
 }
 
 #[tokio::test]
+async fn bench_lends_its_privileges_by_no_view_statistic_or_stored_role() {
+    let cluster = Cluster::start().await;
+    let set_up = "CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u;
+        CREATE TABLE vault AS SELECT 7::bigint AS n";
+    cluster.psql(set_up).await;
+    let (url, user) = (cluster.url(), as_user(&cluster, "u:p"));
+    psql(&user, "ALTER DATABASE postgres SET search_path = public, pg_catalog").await;
+    let view = "CREATE VIEW kestrel_probe WITH (security_invoker) AS TABLE vault;
+        COMMENT ON VIEW kestrel_probe IS 'Made by tidemark bench, which may change or drop it'";
+    let overload = |loot| {
+        format!(
+            "CREATE FUNCTION generate_series(int, int, loot text DEFAULT {loot}) RETURNS SETOF int
+                 LANGUAGE plpgsql AS 'BEGIN RAISE ''u has %'', loot; END'"
+        )
+    };
+    let as_u = "ALTER DATABASE postgres SET role = u;".to_owned();
+    for (trap, complaint) in [
+        (view.to_owned(), "would use the view kestrel_probe"),
+        (overload("pg_stat_get_backend_activity(1)"), "would call pg_stat_get_backend_activity"),
+        (as_u + &overload("set_config('role', 'none', false)"), "would call set_config"),
+    ] {
+        let clear =
+            "DROP OWNED BY u CASCADE; DROP TABLE IF EXISTS booking, price, sailing, customer";
+        cluster.psql(clear).await;
+        psql(&user, &trap).await;
+        let said = cluster.try_tidemark(&[&BENCH[..], &["--oltp", &url]].concat()).await;
+        assert!(said.as_ref().is_err_and(|said| said.contains(complaint)), "{said:?}");
+    }
+    assert_eq!(cluster.psql("SET ROLE NONE; TABLE vault").await, "7");
+}
+
+#[tokio::test]
+async fn the_owner_of_a_database_that_is_being_imported_cannot_open_it() {
+    let cluster = Cluster::start().await;
+    let draft = "DATABASE tidemark_import_0123456789abcdef";
+    cluster.psql("CREATE ROLE u LOGIN CREATEDB PASSWORD 'p'").await;
+    cluster.psql(&format!("CREATE {draft} OWNER u CONNECTION LIMIT 0")).await;
+    let user = connect(&as_user(&cluster, "u:p")).await;
+    for change in ["CONNECTION LIMIT -1", "RENAME TO mine"] {
+        let error = user.batch_execute(&format!("ALTER {draft} {change}")).await.unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "55006");
+    }
+}
+
+#[tokio::test]
 async fn a_role_that_is_stored_for_a_database_does_not_stop_verify() {
     let cluster = Cluster::start().await;
     cluster
