@@ -67,7 +67,11 @@ impl Strike<'_> {
     /// by then be waiting for a page. All is then put back, and it begins again.
     pub(super) async fn lone_witness(&mut self) -> Result<()> {
         let began = Instant::now();
-        while !self.try_lone_witness().await? {
+        let machines = self.machines;
+        let with_role = |role| Vec::from_iter(machines.config.with_role(role));
+        // A gateway would be a second witness. Primaries dial it for nothing else.
+        let asking = || links(&with_role(Role::Primary), &with_role(Role::Gateway));
+        while !machines.network.trouble(asking(), Trouble::Reset, self.try_lone_witness()).await? {
             ensure!(began.elapsed() < testkit::PATIENCE, "no commit without the pageservers");
             self.await_commit().await?;
             persist(async || self.machines.ensure_whole(None).await).await?;
