@@ -34,7 +34,7 @@ use crate::manifest::{Generation, Manifest, Published};
 use crate::metrics::METRICS;
 use crate::restore::Restores;
 use crate::shard::Shard;
-use crate::{cache, eviction, repair};
+use crate::{archive, cache, eviction, repair};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RECORDS_INTERVAL: Duration = Duration::from_secs(5);
@@ -341,7 +341,9 @@ async fn write_records(shard: &Shard) -> Result<()> {
         node::deed::write(store, cluster.owner()).await?;
     }
     if shard.number == 0 && cluster.epoch > Epoch::default() {
-        Restores::mend(store, cluster.epoch, archived(shard).await?).await?;
+        let published = archived(shard).await?;
+        let rest = archive::upload(store, &shard.config, published..shard.applied().max(published));
+        Restores::mend(store, cluster.epoch, published, rest).await?;
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use logclient::LogReader;
 use object_store::path::Path;
 use tokio::time::timeout;
 
-use super::Stored;
+use super::{Stored, replicas, status_of};
 use crate::manifest::{Generation, Manifest};
 use crate::restore::Restores;
 use crate::shard::Shard;
@@ -27,7 +27,7 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     let cluster = &shard.config.cluster;
     let restored = Restores::read(bucket.store()).await?.epoch();
     cluster.epoch.require("the bucket", restored.max(cluster.epoch))?;
-    check_log(shard, &known).await?;
+    let has_log = check_log(shard, &known).await?;
 
     let (layers, lake) = tokio::join!(bucket.list_layers(), bucket.list(lake::DIRECTORY));
     if let Some((path, ..)) = layers.iter().find(|(_, of, _)| *of > known.generation) {
@@ -36,6 +36,16 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     // The last uploader's manifest names nothing that was swept. What it lacks is a loss like any other.
     let is_last = known.uploader == shard.config.name;
     let would_show_later = !layers.is_empty();
+    // Otherwise nothing but another replica can say that it has taken over since.
+    if !has_log && !would_show_later {
+        for member in replicas(shard).filter(|member| member.name != shard.config.name) {
+            ensure!(
+                status_of(shard, member).await.is_some_and(|it| it.archived <= Some(known.position)),
+                "{} may have a later one; start it, with an empty directory if that is lost",
+                member.name
+            );
+        }
+    }
     let there: HashSet<Path> = layers.into_iter().map(|(path, ..)| path).chain(lake).collect();
     for key in known.layers.iter().flat_map(|it| it.layer.lake_keys()) {
         ensure!(
@@ -66,18 +76,19 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     Ok(())
 }
 
-async fn check_log(shard: &Shard, known: &Manifest) -> Result<()> {
+/// False if the safekeepers cannot be asked.
+async fn check_log(shard: &Shard, known: &Manifest) -> Result<bool> {
     let start = known.position.max(shard.layers().oldest());
     let read = async {
         if logclient::committed_position(&shard.config.cluster).await? > start {
             LogReader::new(&shard.config, start).next().await?;
         }
-        anyhow::Ok(())
+        anyhow::Ok(true)
     };
     match timeout(SAFEKEEPERS_WITHIN, read).await.context("they do not answer").flatten() {
         // A restore needs the manifest when there are no safekeepers, and its writer has the last.
         Err(error) if !error.is::<logclient::Trimmed>() && known.uploader == shard.config.name => {
-            Ok(())
+            Ok(false)
         }
         outcome => outcome.with_context(|| format!("the safekeepers lack the log from {start}")),
     }

@@ -95,7 +95,7 @@ impl Survey {
         cluster: &ClusterConfig,
         report: impl Fn(usize, usize),
     ) -> Result<()> {
-        let (to, genesis) = (node::bucket::open(&cluster.store)?, node::bucket::GENESIS);
+        let to = node::bucket::open(&cluster.store)?;
         node::deed::claim(cluster).await?;
         // No node has run on the bucket yet, so whatever it holds is from an attempt that was cut short.
         for directory in node::bucket::DIRECTORIES {
@@ -103,7 +103,8 @@ impl Survey {
             let cleared = to.delete_stream(left).try_collect::<Vec<_>>().await;
             cleared.context("cannot clear away an earlier attempt")?;
         }
-        let (mut manifests, mut paths) = (Vec::new(), BTreeSet::from([Path::from(genesis)]));
+        let genesis = (self.genesis.end > Lsn::ZERO).then(|| Path::from(node::bucket::GENESIS));
+        let (mut manifests, mut paths) = (Vec::new(), BTreeSet::from_iter(genesis));
         for (number, (bucket, _)) in self.shards.iter().enumerate() {
             let mut manifest = self.manifest_at(number, position).await?;
             manifest.origin = manifest.origin.owned_by(cluster.owner());

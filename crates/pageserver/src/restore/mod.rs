@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use base::{Epoch, Identity, LogEnd, Lsn};
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::{ClusterConfig, Role};
@@ -41,6 +42,7 @@ pub struct Survey {
     pub reach: Lsn,
     store: Arc<dyn ObjectStore>,
     restores: Restores,
+    /// Zero if the genesis is lost. Every shard then has layers.
     genesis: LogEnd,
     shards: Vec<(Bucket, Stored)>,
     runs: Vec<archive::Run>,
@@ -56,8 +58,11 @@ impl Survey {
             anyhow::Ok((bucket, stored))
         };
         let shards = try_join_all((0..cluster.shards).map(read_shard));
+        let genesis = record::get(&*store, node::bucket::GENESIS);
         let (restores, genesis, shards) =
-            tokio::try_join!(Restores::read(&*store), genesis_end(&*store, cluster), shards)?;
+            tokio::try_join!(Restores::read(&*store), genesis, shards)?;
+        let is_needed = shards.iter().any(|(_, stored)| stored.manifest.layers.is_empty());
+        let genesis = genesis_end(genesis.map(|(bytes, _)| bytes), is_needed, cluster)?;
         restores.require("the configuration", cluster.epoch)?;
         // After the manifests, so that it has all the log that they count on.
         let runs = archive::list(&*store).await?;
@@ -216,11 +221,13 @@ pub async fn write_first_manifests(cluster: &ClusterConfig) -> Result<()> {
     try_join_all((0..cluster.shards).map(write)).await.map(drop)
 }
 
-async fn genesis_end(store: &dyn ObjectStore, cluster: &ClusterConfig) -> Result<LogEnd> {
-    let bytes = record::get(store, node::bucket::GENESIS).await?;
-    let (bytes, _) =
-        bytes.context("the bucket holds no database, or has lost its genesis; put that back")?;
-    let genesis = Genesis::decode(&bytes)?;
-    crate::genesis::check_owner(&genesis, cluster)?;
-    Ok(genesis.log_end())
+/// A shard's first layers hold all that the genesis did.
+fn genesis_end(bytes: Option<Bytes>, is_needed: bool, cluster: &ClusterConfig) -> Result<LogEnd> {
+    let bytes =
+        bytes.context("the bucket holds no database, or has lost its genesis; put that back");
+    match bytes.and_then(|bytes| Ok(Genesis::decode(&bytes)?)) {
+        Ok(genesis) => crate::genesis::check_owner(&genesis, cluster).map(|()| genesis.log_end()),
+        Err(error) if is_needed => Err(error),
+        Err(_) => Ok(LogEnd::default()),
+    }
 }

@@ -70,8 +70,14 @@ impl Restores {
 
     /// Writes the record again if it is lost, damaged or older than `epoch`, whose first shard has been
     /// published up to `published`. It then says that each epoch began where its first run does. That is
-    /// no later than it did, or else where the retained log begins.
-    pub(crate) async fn mend(store: &dyn ObjectStore, epoch: Epoch, published: Lsn) -> Result<()> {
+    /// no later than it did, or else where the retained log begins. `archive_more` copies this epoch's
+    /// log from `published` on.
+    pub(crate) async fn mend(
+        store: &dyn ObjectStore,
+        epoch: Epoch,
+        published: Lsn,
+        archive_more: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let found = get(store, KEY).await?;
         if let Some((bytes, _)) = &found
             && is_intact(bytes)
@@ -79,8 +85,19 @@ impl Restores {
         {
             return Ok(());
         }
+        let runs = archive::list_by(store, async { Ok(Restores::default()) }).await?;
+        let reach = |is_own: bool| {
+            let runs = runs.iter().filter(|run| (run.epoch == epoch) == is_own).cloned().collect();
+            archive::unbroken_runs(runs, published).last().map_or(published, |run| run.range.end)
+        };
+        // Until then, the record would give up log that only an earlier epoch's runs have.
+        let (own, earlier) = (reach(true), reach(false));
+        if own < earlier {
+            tracing::warn!("{KEY} is lost, and waits for this epoch's log up to {earlier}");
+            return archive_more.await;
+        }
         let mut starts = BTreeMap::from([(epoch, published)]);
-        for run in archive::list_by(store, async { Ok(Restores::default()) }).await? {
+        for run in runs {
             epoch.require("the bucket", run.epoch.max(epoch))?;
             let start = starts.entry(run.epoch).or_insert(Lsn::MAX);
             *start = run.range.start.min(*start);

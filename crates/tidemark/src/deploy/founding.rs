@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use base::Epoch;
 use node::{NodeConfig, Role};
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{Error, ObjectStore, ObjectStoreExt};
 use pgformat::genesis::Genesis;
 use safekeeper::Memory;
 
@@ -33,7 +33,7 @@ pub async fn enter(config: &NodeConfig) -> Result<()> {
     let genesis = tokio::select! {
         biased;
         () = until_elected(cluster) => return Ok(()),
-        genesis = await_genesis(&*store) => genesis?,
+        genesis = await_genesis(&*store) => genesis,
     };
     if pageserver::restore::take_founders_ticket(&*store, cluster.epoch, &config.name).await? {
         let (start, bytes) = genesis.first_log();
@@ -42,22 +42,29 @@ pub async fn enter(config: &NodeConfig) -> Result<()> {
     Ok(())
 }
 
-/// A new pageserver of a deployment may have been started before there is a database.
+/// A new pageserver of a deployment may have been started before there is a database. Once that has
+/// run, the genesis may be lost.
 pub async fn await_database(config: &NodeConfig) -> Result<()> {
     let is_new = config.dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
-    if is_new && !config.cluster.founders.is_empty() {
-        await_genesis(&*node::bucket::open(&config.cluster.store)?).await?;
+    let cluster = &config.cluster;
+    if is_new && !cluster.founders.is_empty() && cluster.epoch == Epoch::default() {
+        let store = node::bucket::open(&cluster.store)?;
+        tokio::select! {
+            () = until_elected(cluster) => {}
+            _ = await_genesis(&*store) => {}
+        }
     }
     Ok(())
 }
 
-async fn await_genesis(store: &dyn ObjectStore) -> Result<Genesis> {
+async fn await_genesis(store: &dyn ObjectStore) -> Genesis {
     let mut reported: Option<Instant> = None;
     loop {
         let read = async { store.get(&node::bucket::GENESIS.into()).await?.bytes().await };
-        match read.await {
-            Ok(encoded) => return Ok(Genesis::decode(&encoded)?),
-            Err(object_store::Error::NotFound { .. }) => {}
+        let read = read.await.map_err(anyhow::Error::from);
+        match read.and_then(|encoded| Ok(Genesis::decode(&encoded)?)) {
+            Ok(genesis) => return genesis,
+            Err(error) if matches!(error.downcast_ref(), Some(Error::NotFound { .. })) => {}
             Err(_) if reported.is_some_and(|at| at.elapsed() < REPORT_INTERVAL) => {}
             Err(error) => {
                 tracing::warn!("waiting for this cluster's database to be in the bucket: {error}");

@@ -94,7 +94,9 @@ async fn restore_here(dir: &ClusterDir, dry_run: bool, started: &mut Vec<Started
         start_store(dir, &cluster, started).await?;
         let survey = Survey::take(&cluster).await?;
         // The last restore may have been interrupted before it could say so. Nothing has run since.
-        let unused = clean_stop::position(dir)?.filter(|it| Some(*it) == survey.restored_to());
+        // A directory that was put back from a snapshot says the same, but then the bucket has more.
+        let unused = clean_stop::position(dir)?
+            .filter(|it| Some(*it) == survey.restored_to() && *it == survey.reach);
         if let Some(position) = unused.filter(|_| survey.cluster.epoch == cluster.epoch) {
             progress(format_args!(
                 "Restored to {position} already. \"tidemark up\" starts the cluster."

@@ -257,3 +257,114 @@ async fn an_earlier_uploader_does_not_put_its_manifest_in_place_of_a_later_one()
     add_row(&cluster).await;
     assert_eq!(cluster.olap(COUNT).await, "3");
 }
+
+#[tokio::test]
+async fn the_follower_writes_the_manifest_again_while_the_uploader_stays_away() {
+    let cluster = start().await;
+    let uploader = uploader(&cluster).await;
+    let position = cluster.status_of(&uploader).await.archived;
+    for name in names(&cluster, Role::Pageserver) {
+        wait_until(&name, async || cluster.status_of(&name).await.archived >= position).await;
+    }
+    let lose = async |bucket: &Path| {
+        for name in names(&cluster, Role::Pageserver) {
+            cluster.stop_node(&name).await;
+        }
+        fs::remove_file(bucket.join(MANIFEST)).unwrap();
+    };
+    change_bucket(&cluster, lose).await;
+    let follower = names(&cluster, Role::Pageserver).into_iter().find(|it| *it != uploader);
+    cluster.start_node(&follower.unwrap()).await;
+    wait_until("the manifest", async || bucket(&cluster).join(MANIFEST).exists()).await;
+    add_row(&cluster).await;
+    assert_the_bucket_alone_has(&cluster, "2").await;
+}
+
+#[tokio::test]
+async fn an_earlier_uploader_that_is_alone_waits_for_the_later_one() {
+    let cluster = start().await;
+    let earlier = uploader(&cluster).await;
+    cluster.stop_node(&earlier).await;
+    add_row(&cluster).await;
+    cluster.down().await;
+    fs::remove_dir_all(bucket(&cluster).join("pages")).unwrap();
+
+    for name in ["store-1", &earlier] {
+        cluster.start_node(name).await;
+    }
+    let waits = || cluster.log(&earlier).contains("may have a later one");
+    let manifest = bucket(&cluster).join(MANIFEST);
+    wait_until("a verdict", async || waits() || manifest.exists()).await;
+    assert!(!manifest.exists());
+    cluster.up(&[]).await;
+    assert_eq!(cluster.olap(COUNT).await, "2");
+}
+
+#[tokio::test]
+async fn a_record_of_restores_that_is_written_again_gives_up_no_log() {
+    let cluster = start().await;
+    // Only the log that `down` archives has this row.
+    cluster.psql("INSERT INTO t VALUES (1)").await;
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    let position = cluster.tidemark(&["restore"]).await;
+    let record = bucket(&cluster).join("epochs/restores");
+    let last_version = fs::read(&record).unwrap();
+    fs::remove_file(&record).unwrap();
+
+    for name in ["store-1", "pageserver-1"] {
+        cluster.start_node(name).await;
+    }
+    let waits = || cluster.log("pageserver-1").contains("waits for this epoch's log");
+    wait_until("a verdict", async || waits() || record.exists()).await;
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    if !record.exists() {
+        assert_fails(cluster.try_tidemark(&["restore"]).await, "epochs/restores");
+        fs::write(&record, last_version).unwrap();
+    }
+    assert_eq!(cluster.tidemark(&["restore"]).await, position);
+
+    // With its safekeepers, the new epoch has that log too.
+    damage(&record);
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(COUNT).await, "2");
+}
+
+#[tokio::test]
+async fn a_restore_does_not_repeat_its_answer_for_disks_that_were_put_back() {
+    let cluster = start().await;
+    cluster.down().await;
+    let (nodes, snapshot) = (cluster.dir().join("nodes"), cluster.dir().join("snapshot"));
+    fs::remove_dir_all(&nodes).unwrap();
+    let position = cluster.tidemark(&["restore"]).await;
+    copy_dir(&nodes, &snapshot).await;
+    let note = fs::read(cluster.dir().join("stopped")).unwrap();
+    cluster.up(&[]).await;
+    add_row(&cluster).await;
+    cluster.down().await;
+
+    copy_dir(&snapshot, &nodes).await;
+    fs::write(cluster.dir().join("stopped"), note).unwrap();
+    assert_ne!(cluster.tidemark(&["restore"]).await, position);
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(COUNT).await, "2");
+}
+
+#[tokio::test]
+async fn a_restore_does_without_a_lost_or_damaged_genesis() {
+    let (cluster, genesis) = (start().await, "genesis");
+    damage(&bucket(&cluster).join(genesis));
+    assert_the_bucket_alone_has(&cluster, "1").await;
+    fs::remove_file(bucket(&cluster).join(genesis)).unwrap();
+    cluster.psql("INSERT INTO t VALUES (1)").await;
+    let position = cluster.position().await.to_string();
+    cluster.checkpoint().await;
+
+    let copy = cluster.prepare_another();
+    let (into, port) = (copy.dir().to_str().unwrap(), copy.port().to_string());
+    cluster.tidemark(&["restore", "--to", &position, "--into", into, "--port", &port]).await;
+    cluster.down().await;
+    copy.up(&[]).await;
+    assert_eq!(copy.olap(COUNT).await, "2");
+}

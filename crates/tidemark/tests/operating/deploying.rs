@@ -44,7 +44,7 @@ async fn a_deployment_is_founded_once() {
 
     let nodes = machines.iter().flat_map(|(host, names)| names.map(|name| (*host, name)));
     let others = nodes.filter(|node| !SAFEKEEPERS.contains(node));
-    let _others: Vec<_> = others.map(|(host, name)| start(&cluster, host, name)).collect();
+    let mut others: Vec<_> = others.map(|(host, name)| start(&cluster, host, name)).collect();
     let safekeepers = SAFEKEEPERS.map(|(host, name)| start(&cluster, host, name));
     cluster.wait_for_state("store-1", node::State::Up).await;
     let url = cluster.tidemark(&["deploy", "found"]).await;
@@ -52,6 +52,18 @@ async fn a_deployment_is_founded_once() {
     assert_eq!(cluster.olap("SELECT sum(n) FROM t").await, "5050");
     cluster.verify().await;
     assert!(cluster.try_up(&[]).await.unwrap_err().contains("on other machines"));
+
+    // A new pageserver waits for the genesis only until the cluster has run.
+    cluster.checkpoint().await;
+    let genesis = cluster.config().store.local.unwrap().dir.join("genesis");
+    let aside = cluster.dir().join("aside");
+    fs::rename(&genesis, &aside).unwrap();
+    others[4].kill().await.unwrap();
+    // Its children may still be writing.
+    fs::rename(cluster.node_dir("pageserver-3"), cluster.dir().join("lost")).unwrap();
+    others[4] = start(&cluster, "127.0.0.4", "pageserver-3");
+    cluster.wait_for_state("pageserver-3", node::State::Up).await;
+    fs::rename(&aside, &genesis).unwrap();
 
     // Installed afresh, they must not take themselves for founders of an empty database.
     cluster.tidemark(&prepare).await;
