@@ -14,3 +14,6 @@ the bucket for its own, clears what the first left, and begins again. One into a
 **Checked independently.** The script `promises/interrupted_restore_is_refused` still failed: a `restore` that was killed after it
 had formatted the safekeepers was refused the second time. It now repeats its answer until a safekeeper has run
 (`a_restore_repeats_its_answer_until_the_cluster_has_run`).
+
+**Checked independently, again.** A directory that was put back from a snapshot of just after a restore got that restore's answer, although the
+bucket had more. The answer is now repeated only if the bucket ends there (`a_restore_does_not_repeat_its_answer_for_disks_that_were_put_back`).

@@ -9,3 +9,7 @@
 **Test.** `a_write_that_waits_is_a_problem_though_reads_are_answered`, in `remote/bucket.rs`.
 
 **Cost.** A listing that honestly takes more than 30 s is reported too.
+
+**Checked independently.** The store of an idle cluster with three shards was paused: after 40 s all six pageservers said so, and 8 s after it went on
+none did. The script passes, and the test fails without the fix. On a6a0212 and on this version alike, a query node that is restarted while
+the store is down takes no sessions until the store is back, since it keeps nothing and begins from the newest cut. It then answered within a second.

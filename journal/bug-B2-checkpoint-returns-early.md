@@ -14,3 +14,5 @@ A table counts as failing only from the second death or error, or if its pages c
 
 **Checked independently.** On a store with 2 to 5 s of latency, a writer moved sums between 42 partitions on two levels and between heirs of two parents, with large inserts,
 partitions made and dropped, and a killed publisher. Seven checkpoints took 11 to 25 s. After each, pyiceberg found all three parents balanced, with all that was committed before it. None was then held back.
+
+`nothing_counts_as_published_that_a_parent_lacks` was seen to fail once `complete_through` ignores the parents again.

@@ -9,3 +9,6 @@
 **Test.** `only_the_first_shard_says_how_far_the_log_is_in_the_store`, in `monitor`.
 
 **Cost.** None.
+
+**Checked independently.** With three shards under load, the first shard's replicas were killed in turn, six times. `restore --to --dry-run` reached
+all 18 positions that the status showed. Both cases of the script pass, and the test fails without the fix.

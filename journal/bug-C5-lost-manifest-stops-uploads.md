@@ -23,5 +23,9 @@ claimed and not yet published took its own new layers for a later uploader's, an
 catalog (`a_manifest_that_is_lost_just_after_a_claim_is_written_again`). With all of `pages/` lost and no safekeeper up, an
 *earlier* uploader put its manifest back, and the cluster did not come up; a replica now waits 3 s, and leaves it to one that has a
 later manifest (`an_earlier_uploader_does_not_put_its_manifest_in_place_of_a_later_one`). The last uploader also writes it when a
-layer is lost besides, and leaves that to the repair of L4. `the_follower_writes_the_manifest_again…` passes on a6a0212 too: it
-guards what worked.
+layer is lost besides, and leaves that to the repair of L4.
+
+**Checked independently, again.** With `pages/` lost, no safekeeper up and the later uploader down, the earlier one still put its manifest
+back. When neither the safekeepers nor a layer can show that it is the last, it now waits until the other replicas answer, if need be from an
+empty directory (`an_earlier_uploader_that_is_alone_waits_for_the_later_one`). `…_if_the_uploader_is_lost_with_it` passes on a6a0212 too, and stays to
+guard what worked. `the_follower_writes_the_manifest_again_while_the_uploader_stays_away` fails there.

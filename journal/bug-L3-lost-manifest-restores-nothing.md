@@ -21,5 +21,12 @@ wrote them again, and it then gave all rows. Two holes were mended. A *first* ma
 expired restored an empty database; a restore now refuses a manifest that is older than a layer when the log does not lead on from
 it (`a_restore_does_not_go_back_to_a_first_manifest_whose_log_has_expired`). A lost `epochs/restores` went unnoticed until a restore
 needed it, and a damaged one kept a restarted cluster from electing; the first shard's uploader now writes it again from the runs'
-names (`a_lost_or_damaged_record_of_restores_is_written_again`), at one read in 5 s. A lost or damaged `genesis` is not written
-again: the cluster runs, and `restore` refuses.
+names (`a_lost_or_damaged_record_of_restores_is_written_again`), at one read in 5 s.
+
+**Checked independently, again.** Two more holes. The record of restores, written again before the new epoch had archived any log, said
+that the epoch began at the manifest's position, and a second restore then gave up commits that were in the bucket. It is now written
+only once the epoch's own runs reach as far as the earlier ones, and the uploader archives that log at once. Until then `restore` refuses
+and names the record (`a_record_of_restores_that_is_written_again_gives_up_no_log`). Merely waiting for the next upload was tried first,
+and kept `up` waiting for 36 s. And a lost or damaged `genesis` made `restore` refuse, and a deployment's new pageserver wait for ever. Nobody
+has a copy of it, but a shard's first layers hold all that it did, so both now do without it once there are layers
+(`a_restore_does_without_a_lost_or_damaged_genesis`, and a step in `a_deployment_is_founded_once`). Its loss is not reported.

@@ -9,3 +9,6 @@
 **Test.** `a_strangers_form_is_refused_before_it_is_read`, in the store's `s3`.
 
 **Cost.** The local store takes no uploads by form. Tidemark makes none.
+
+**Checked independently.** 58 requests that announced 4 GB, whole or in chunks: forms in other spellings and methods, bodies of XML, and wrong
+signatures of each kind under the right access key. The store took at most 3 MB of any, and its peak was 42 MB. The test fails without the fix.

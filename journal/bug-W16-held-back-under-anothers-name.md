@@ -10,3 +10,5 @@ was a parent then just if it is now, it answers 503 until the table has caught u
 **Test.** `analytic/isolation`: `a_held_back_table_is_not_served_under_a_name_that_was_anothers`.
 
 **Cost.** Such a table cannot be loaded while it is held back. Loading any held-back table reads one more cut, mostly from the cache; unmeasured. No format changes.
+
+**Checked independently.** The test fails once the comparison of names is taken out.

@@ -15,3 +15,7 @@ And parents, which have no rows to compare, were not looked for at all; each mus
 **Checked independently.** Healthy tables of many kinds passed, and so did tables in system schemas and a detached partition. A lost materialized view, empty parent or heir failed.
 Two holes were found: a lost view was not looked for, and a column whose type was lost was left out as not interpreted. Both now fail. So does a relation that only the columnar
 view has, or that has another name, other columns or other heirs there; no way is known to bring those about. Test: `a_type_or_a_view_that_the_columnar_view_lacks_is_a_failure`.
+
+**Checked independently, again**, for false failures, and none was found. `verify` passed with extensions' views and types, row types as columns, tables and views without
+columns, foreign and unlogged partitions, foreign and temporary heirs, a pending detach and prepared DDL, and 25 times while a hundred schemas were made,
+altered, rewritten, renamed and dropped.

@@ -40,7 +40,9 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     if !has_log && !would_show_later {
         for member in replicas(shard).filter(|member| member.name != shard.config.name) {
             ensure!(
-                status_of(shard, member).await.is_some_and(|it| it.archived <= Some(known.position)),
+                status_of(shard, member)
+                    .await
+                    .is_some_and(|it| it.archived <= Some(known.position)),
                 "{} may have a later one; start it, with an empty directory if that is lost",
                 member.name
             );
