@@ -16,3 +16,5 @@ a refused `UNION ALL ... ORDER BY`, and a few literals.
 **Checked independently.** 50 statements: lateral items before, after and inside outer joins, guarded subqueries with volatile guards, order, errors, groups and windows, and sorts of rows with no columns. None gave wrong rows.
 A guard in the lateral join's own `ON` did not protect it, which is mended and in `corners.sql`. A guard that is a subquery (`WHERE id IN (SELECT ...)`) still does not protect a lateral item.
 `LEFT JOIN b ON coalesce(b.x, (SELECT ...)) = 1` is refused with 0A000, as on a6a0212.
+
+What is left is shown by `sql/case_does_not_protect_a_nested_subquery` in tests/bugs.

@@ -9,3 +9,5 @@
 **Test.** `gateway`: `waiting::a_signal_reaches_a_request_that_queues`, seen to fail on a6a0212. The cancel during a move is shown only by the script, which passes.
 
 **Cost.** A cancelled request still needs a backend, so its error can be late while logins are blocked. A signal by the real process id, to a session that has a backend of its own, does not pass the gateway: such a cancel is still lost while the request queues.
+
+What is left is shown by `gateway/cancel_by_real_pid_misses_a_waiting_session` in tests/bugs.

@@ -17,3 +17,5 @@ Counting small objects towards their owner's limit was considered and not done: 
 a6a0212 and taken to this version. Labels were added and renamed, one change was rolled back, the types swapped names, the composite was altered, and a
 copy of the database changed its own type. At each of seven positions, labels and order were the primary's: at once, after a restart of the query node, and
 with it and the pageservers emptied. `scripts/try-upgrade` passes from a6a0212 in all six ways.
+
+What is left is shown by `columnar/small_objects_exhaust_a_node` in tests/bugs.

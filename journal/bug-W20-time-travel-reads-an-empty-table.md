@@ -13,3 +13,5 @@ Listing the retained snapshots would not do: the time before the oldest would st
 
 **Checked independently.** Times, snapshot ids and the metadata file by its path were right or failed, but for the very start of 1970, which read as empty. The snapshot is now dated 0.
 A time before 1970 still reads as empty.
+
+What is left is shown by `columnar/time_travel_before_the_epoch_reads_an_empty_table` in tests/bugs.
