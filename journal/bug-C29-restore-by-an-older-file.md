@@ -19,4 +19,4 @@ status says so, until the replacement is repeated.
 **Checked independently.** After a restore by the newest file, safekeepers with files from before one and two replacements founded the epoch beside
 those with new ones, and went on committing without one of the new. A removed safekeeper that was started took no founder's ticket, and a founder that was wiped rejoined.
 A restore that was repeated, also with the bucket's list put back as if it had been cut off before writing that, began a further epoch that started with all rows.
-One hole: after any restore the list counts as never changed, so a file most of whose safekeepers are gone is accepted again. A restore by a newer file then mends that.
+One hole: after any restore the list counted as never changed, so a file most of whose safekeepers were gone was accepted again. That is mended, and in the test.

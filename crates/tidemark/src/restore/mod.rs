@@ -68,8 +68,10 @@ async fn restore_elsewhere(cluster: &ClusterConfig, dry_run: bool) -> Result<Lsn
     }
     let founders = Roster::of_founders(configured_seats(cluster));
     let members = founders.members().filter(|it| roster.duty(*it).is_some());
+    // A restore begins the editions again.
+    let may_have_changed = roster.has_ever_changed() || survey.restored_to().is_some();
     ensure!(
-        !roster.has_ever_changed() || members.count() >= founders.majority(),
+        !may_have_changed || roster.seats().is_empty() || members.count() >= founders.majority(),
         "this file is from before most safekeepers were replaced; use one that names those of now, \
          at whatever addresses: {roster}"
     );

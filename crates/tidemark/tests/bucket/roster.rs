@@ -63,26 +63,29 @@ async fn files_from_before_two_replacements_give_up_nothing() {
 async fn a_restore_by_an_older_file_is_founded_by_safekeepers_with_newer_ones() {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
-    let file = |replaced: &str| cluster.dir().join(format!("before-{replaced}.toml"));
-    for name in ["safekeeper-2", "safekeeper-3"] {
+    let file = |age: &str| cluster.dir().join(format!("{age}.toml"));
+    fs::copy(cluster.config_file("query-1"), file("oldest")).unwrap();
+    for (name, age) in [("safekeeper-2", "older"), ("safekeeper-3", "newest")] {
+        cluster.tidemark(&["safekeepers", "replace", name]).await;
         // A node's file is written as it starts.
         cluster.stop_node("query-1").await;
         cluster.start_node("query-1").await;
-        fs::copy(cluster.config_file("query-1"), file(name)).unwrap();
-        cluster.tidemark(&["safekeepers", "replace", name]).await;
+        fs::copy(cluster.config_file("query-1"), file(age)).unwrap();
     }
     cluster.checkpoint().await;
     cluster.tidemark(&["down", "--now"]).await;
     fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
     cluster.start_node("store-1").await;
 
-    let restore = async |replaced| {
-        cluster.try_tidemark(&["restore", "--config", file(replaced).to_str().unwrap()]).await
+    let restore = async |age| {
+        cluster.try_tidemark(&["restore", "--config", file(age).to_str().unwrap()]).await
     };
-    assert_fails(restore("safekeeper-2").await, "before most safekeepers were replaced");
-    restore("safekeeper-3").await.unwrap();
+    for age in ["newest", "older"] {
+        assert_fails(restore("oldest").await, "before most safekeepers were replaced");
+        restore(age).await.unwrap();
+    }
     let cluster_file = cluster.dir().join("cluster.toml");
-    let edited = fs::read_to_string(&cluster_file).unwrap().replace("\nepoch = 0", "\nepoch = 1");
+    let edited = fs::read_to_string(&cluster_file).unwrap().replace("\nepoch = 0", "\nepoch = 2");
     fs::write(cluster_file, edited).unwrap();
     let others = [Role::Pageserver, Role::Primary, Role::Gateway, Role::Query];
     let others = others.into_iter().flat_map(|role| names(&cluster, role));
