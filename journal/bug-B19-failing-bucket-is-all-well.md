@@ -13,3 +13,7 @@
 **Checked independently.** The store of an idle cluster with three shards was paused: after 40 s all six pageservers said so, and 8 s after it went on
 none did. The script passes, and the test fails without the fix. On a6a0212 and on this version alike, a query node that is restarted while
 the store is down takes no sessions until the store is back, since it keeps nothing and begins from the newest cut. It then answered within a second.
+
+A hole, with a store that reads and fails every write (`HOW=full`): for a failing upload's first 30 s, each answered read still cleared the problem, so it came and
+went. A request's failure now stands until that request ends (`a_request_that_fails_is_a_problem_at_once_though_others_are_answered`). The problem then stays
+from the first failed upload on. Under the script's light load that came just after its 60 s, so that case still counts 2 of 19 looks as "All is well".

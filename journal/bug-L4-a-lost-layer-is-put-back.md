@@ -31,3 +31,5 @@ In some 30 rounds, half of them with two shards, 24 MB of disk and a retention o
   Test: `verify_fails_for_damage_that_no_read_meets_until_compacting_has_mended_it`.
 - After each takeover the last 1 GiB of archived log was read again, run by run, and nothing was trimmed meanwhile: minutes to hours on a slow store. The check now begins where the
   safekeepers were last told to trim, and reads eight runs at a time. Test: `trimming_does_not_wait_for_old_log_to_be_read_again_after_a_takeover`.
+
+**Checked independently, again.** With two shards, a retention of 15 s, writes and continual compaction, `verify` ran 82 times and took no replaced layer for a lost one.

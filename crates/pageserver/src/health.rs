@@ -35,8 +35,14 @@ pub struct Health {
     status: Mutex<Status>,
     problems: Mutex<BTreeMap<Concern, String>>,
     lake: Mutex<Weak<Lake>>,
-    /// When each of the requests to the store that are under way was begun.
-    requests: Mutex<Vec<Weak<Instant>>>,
+    /// Those to the store that are under way, oldest first.
+    requests: Mutex<Vec<Weak<Request>>>,
+}
+
+pub struct Request {
+    began: Instant,
+    /// Of its last attempt. Another request's answer does not take it back.
+    pub failure: Mutex<Option<String>>,
 }
 
 impl Health {
@@ -59,15 +65,20 @@ impl Health {
     }
 
     /// A request to the store is under way until this is dropped.
-    pub fn begin_request(&self) -> Arc<Instant> {
-        let (began, mut requests) = (Arc::new(Instant::now()), self.requests.lock());
+    pub fn begin_request(&self) -> Arc<Request> {
+        let request = Arc::new(Request { began: Instant::now(), failure: Mutex::default() });
+        let mut requests = self.requests.lock();
         requests.retain(|request| request.strong_count() > 0);
-        requests.push(Arc::downgrade(&began));
-        began
+        requests.push(Arc::downgrade(&request));
+        request
     }
 
     pub fn silence_of_store(&self, now: Instant) -> Option<String> {
-        let waited = now - *self.requests.lock().iter().find_map(Weak::upgrade)?;
+        let requests = Vec::from_iter(self.requests.lock().iter().filter_map(Weak::upgrade));
+        if let Some(failure) = requests.iter().find_map(|it| it.failure.lock().clone()) {
+            return Some(failure);
+        }
+        let waited = now - requests.first()?.began;
         (waited > STORE_SILENCE_MAX).then(|| {
             format!("the object store is failing: a request has waited for {} s", waited.as_secs())
         })

@@ -18,7 +18,7 @@ use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, Upda
 use parking_lot::Mutex;
 
 use super::lists::{List, ListId, Root};
-use crate::health::{Concern, Health};
+use crate::health::{Concern, Health, Request};
 use crate::layer::LayerId;
 use crate::manifest::{Generation, Manifest, Published};
 use crate::metrics::METRICS;
@@ -298,13 +298,13 @@ impl Bucket {
             .await;
 
         let (path, bytes) = (manifest_path(self.shard), Bytes::from(seal_manifest(&root)));
-        let _request = self.health.begin_request();
+        let under_way = self.health.begin_request();
         let mode = previous.version.clone().map_or(PutMode::Create, PutMode::Update);
         loop {
             match self.store.put_opts(&path, bytes.clone().into(), mode.clone().into()).await {
                 Ok(put) => return Ok(self.remember(self.shard, manifest, put.into(), lists)),
                 Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => {}
-                Err(error) => self.pause_after(&error).await,
+                Err(error) => self.pause_after(&under_way, &error).await,
             }
             // An error, even a failed condition, may follow a write of ours that succeeded.
             let found = match self.manifest(self.shard).await {
@@ -331,21 +331,23 @@ impl Bucket {
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        let _request = self.health.begin_request();
+        let under_way = self.health.begin_request();
         loop {
             match request().await {
                 Ok(answer) => {
                     self.health.clear(Concern::Store);
                     return answer;
                 }
-                Err(error) => self.pause_after(&error).await,
+                Err(error) => self.pause_after(&under_way, &error).await,
             }
         }
     }
 
-    async fn pause_after(&self, error: &Error) {
+    async fn pause_after(&self, request: &Request, error: &Error) {
         METRICS.store_errors.inc();
-        self.health.report(Concern::Store, format!("the object store is failing: {error}"));
+        let problem = format!("the object store is failing: {error}");
+        *request.failure.lock() = Some(problem.clone());
+        self.health.report(Concern::Store, problem);
         tokio::time::sleep(RETRY_PAUSE).await;
     }
 }
@@ -423,6 +425,19 @@ mod tests {
         assert!(in_a_minute().is_some());
         drop(put);
         assert_eq!(in_a_minute(), None);
+    }
+
+    #[tokio::test]
+    async fn a_request_that_fails_is_a_problem_at_once_though_others_are_answered() {
+        let health = Arc::new(Health::new());
+        let bucket = Bucket::new(Arc::new(InMemory::new()), 0, health.clone());
+        let fail = || async { Err::<(), _>(Error::Generic { store: "S3", source: "full".into() }) };
+        let mut failing = Box::pin(bucket.insist(fail));
+        assert!(futures::poll!(&mut failing).is_pending());
+        bucket.get(&"a".into()).await;
+        assert!(health.status().problem.is_some());
+        drop(failing);
+        assert_eq!(health.status().problem, None);
     }
 
     #[tokio::test]
