@@ -110,13 +110,16 @@ impl Disk {
         for entry in fs::read_dir(&self.layers_dir)? {
             let entry = entry?;
             match known.get(&entry.path()) {
-                // One that was rebuilt may have another length.
-                Some(layer) if layer.kind == LayerKind::Images => self.admit(layer),
-                Some(layer) if entry.metadata()?.len() == layer.bytes => self.admit(layer),
+                Some(layer) if fits(layer, &entry.metadata()?) => self.admit(layer),
                 _ => fs::remove_file(entry.path())?,
             }
         }
         Ok(())
+    }
+
+    /// Whether taking stock would find it.
+    pub fn has_file(&self, layer: &Layer) -> bool {
+        fs::metadata(self.path(layer)).is_ok_and(|file| fits(layer, &file))
     }
 
     pub fn create_layer(&self) -> io::Result<LayerWriter> {
@@ -263,6 +266,11 @@ impl Disk {
         file.write_all(bytes)?;
         persist(file, path)
     }
+}
+
+/// An image that was rebuilt may have another length.
+fn fits(layer: &Layer, file: &fs::Metadata) -> bool {
+    layer.kind == LayerKind::Images || file.len() == layer.bytes
 }
 
 /// Gives a file its name once its contents are on disk.

@@ -20,6 +20,7 @@ pub enum Concern {
     History,
     RefusedImage,
     Rebuild,
+    LastCopy,
     FullDisk,
     Backlog,
     Upload,

@@ -17,6 +17,7 @@ use crate::feed::Feed;
 use crate::health::{Concern, Health};
 use crate::imaging::Imager;
 use crate::ingest::Ingest;
+use crate::layer::Layer;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::memory::Shares;
 use crate::metrics::METRICS;
@@ -84,18 +85,6 @@ pub async fn live(
     if let Some(catalog) = &catalog {
         catalog.manifest.origin.check_owner("this node's directory", config.cluster.owner())?;
     }
-    let (layers, source) = match catalog.map(LayerMap::new) {
-        Some(layers) if source == Source::Disk => (layers, Source::Disk),
-        _ => match catalog_from_bucket(config, bucket, &disk).await {
-            Err(error) if error.is::<Unreadable>() || error.is::<DecodeError>() => {
-                health.report(Concern::Rebuild, format!("{error:#}"));
-                return Ok(());
-            }
-            catalog => (LayerMap::new(catalog?), Source::Bucket),
-        },
-    };
-    disk.take_stock(&layers).context("cannot list the local layers")?;
-    let is_whole = layers.catalog.own.iter().all(|layer| disk.has(layer));
     let store = node::bucket::open(&config.cluster.store)?;
     let disk_bytes = config.cluster.pageserver.lake_cache_bytes();
     let limits = CacheLimits { disk_bytes, memory_bytes: cache_bytes };
@@ -106,6 +95,19 @@ pub async fn live(
         limits,
     )?;
     health.watch(&lake);
+    let (catalog, source, lost) = match catalog {
+        Some(catalog) if source == Source::Disk => (catalog, Source::Disk, Vec::new()),
+        old => match rebuilt_catalog(config, bucket, &lake, &disk, health, old).await {
+            Err(error) if error.is::<Unreadable>() || error.is::<DecodeError>() => {
+                health.report(Concern::Rebuild, format!("{error:#}"));
+                return Ok(());
+            }
+            rebuilt => rebuilt?,
+        },
+    };
+    let layers = LayerMap::new(catalog);
+    disk.take_stock(&layers).context("cannot list the local layers")?;
+    let is_whole = layers.catalog.own.iter().all(|layer| disk.has(layer));
     let (bucket, health) = (bucket.clone(), health.clone());
     let shard = Arc::new(Shard::new(config.clone(), number, disk, bucket, lake, health, layers));
     if !is_whole {
@@ -114,7 +116,7 @@ pub async fn live(
 
     // The threads must end even if this future is dropped.
     let close = shard.closing.clone().drop_guard();
-    let outcome = shard.closing.run_until_cancelled(work(&shard, serving, source)).await;
+    let outcome = shard.closing.run_until_cancelled(work(&shard, serving, source, lost)).await;
     serving.send_replace(None);
     drop(close);
     shard.work.close();
@@ -122,13 +124,41 @@ pub async fn live(
     outcome.unwrap_or(Ok(()))
 }
 
-async fn catalog_from_bucket(config: &NodeConfig, bucket: &Bucket, disk: &Disk) -> Result<Catalog> {
-    METRICS.rebuilds.inc();
+/// The bucket's catalog, unless that names lost layers which the old one may stand in for. Then it is
+/// the old one, with those layers.
+async fn rebuilt_catalog(
+    config: &NodeConfig,
+    bucket: &Bucket,
+    lake: &Lake,
+    disk: &Disk,
+    health: &Health,
+    old: Option<Catalog>,
+) -> Result<(Catalog, Source, Vec<Arc<Layer>>)> {
     let shard = config.me()?.shard;
     let genesis_path = node::bucket::GENESIS.into();
     let (stored, genesis) = tokio::join!(bucket.manifest(shard), bucket.get(&genesis_path));
     let manifest = stored?.manifest;
     remote::check_fit(&manifest, &config.cluster)?;
+    if let Some(mut old) = old {
+        let (lost, faults): (Vec<_>, Vec<_>) =
+            repair::lost_heirs(bucket, shard, lake, disk, &old, &manifest)
+                .await
+                .into_iter()
+                .unzip();
+        if let Some(fault) = faults.first() {
+            let problem = format!(
+                "{}, and this directory may have the last copy, so it is not rebuilt",
+                fault.problem
+            );
+            health.report(Concern::LastCopy, problem);
+            if !old.own.iter().all(|layer| disk.has_file(layer)) {
+                old.own.clear();
+            }
+            return Ok((old, Source::Disk, lost));
+        }
+    }
+    health.clear(Concern::LastCopy);
+    METRICS.rebuilds.inc();
     let mut own = Vec::new();
     if manifest.layers.is_empty() {
         let genesis = genesis.context("the bucket holds no database; check the configuration")?;
@@ -136,10 +166,15 @@ async fn catalog_from_bucket(config: &NodeConfig, bucket: &Bucket, disk: &Disk) 
     }
     let catalog = Catalog { manifest, own };
     disk.save_catalog(&catalog).context("cannot write the catalog")?;
-    Ok(catalog)
+    Ok((catalog, Source::Bucket, Vec::new()))
 }
 
-async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<()> {
+async fn work(
+    shard: &Arc<Shard>,
+    serving: &Serving,
+    source: Source,
+    lost: Vec<Arc<Layer>>,
+) -> Result<()> {
     let ledger = match shard.read(|_, reader| reader.ledger(reader.view.applied)).await {
         Ok(ledger) => ledger,
         Err(why) => {
@@ -182,9 +217,16 @@ async fn work(shard: &Arc<Shard>, serving: &Serving, source: Source) -> Result<(
             shard.retention.tick(shard.applied());
         }
     };
+    let follow_log = async {
+        // Should the archive not reach back to here, these files are what the next rebuild keeps.
+        for layer in lost.iter().filter(|it| it.span.end <= shard.applied()) {
+            drop(repair::remake(shard, layer).await);
+        }
+        replica.ingest.follow_log(!lost.is_empty()).await
+    };
     tokio::select! {
         failed = ingest_failure => failed,
-        () = replica.ingest.follow_log() => Ok(()),
+        () = follow_log => Ok(()),
         () = replica.ingest.flush_by_age() => Ok(()),
         () = replica.imager.run(|| replica.remote.is_uploader()) => Ok(()),
         () = replica.remote.run() => Ok(()),

@@ -16,8 +16,9 @@ use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use base::Lsn;
+use futures::TryStreamExt;
 use logclient::{Chunk, LogReader};
 use parking_lot::Mutex;
 
@@ -26,6 +27,7 @@ use tokio::sync::mpsc;
 use crate::ledger::Ledger;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
+use crate::{archive, remote};
 
 const CHUNKS_QUEUED_MAX: usize = 4;
 const FOLD_BATCHES_QUEUED_MAX: usize = 4096;
@@ -80,7 +82,8 @@ impl Ingest {
     }
 
     /// Feeds the log to the threads. Ends only if the safekeepers no longer have what is needed.
-    pub async fn follow_log(&self) {
+    /// A replica that may have the last copy of something then reads the archive instead.
+    pub async fn follow_log(&self, has_last_copy: bool) {
         let mut log = LogReader::new(&self.shard.config, self.shard.applied());
         loop {
             match log.next().await {
@@ -89,13 +92,34 @@ impl Ingest {
                     self.shard
                         .health
                         .update(|status| status.commit = status.commit.max(Some(chunk.commit)));
-                    if self.inputs.send(Input::Log(chunk)).await.is_err() {
-                        // Ingest has stopped and said why. What was applied is still served.
-                        std::future::pending::<()>().await;
-                    }
+                    self.feed(chunk).await;
                 }
+                Err(trimmed) if has_last_copy => match self.follow_archive(trimmed.wanted).await {
+                    Ok(end) => log = LogReader::new(&self.shard.config, end),
+                    Err(error) => return self.shard.rebuild(&format!("{error:#}")),
+                },
                 Err(trimmed) => return self.shard.rebuild(&trimmed.to_string()),
             }
+        }
+    }
+
+    /// Says how far it came.
+    async fn follow_archive(&self, mut start: Lsn) -> Result<Lsn> {
+        let end = remote::archived(&self.shard).await?;
+        ensure!(start < end, "the log from {start} is trimmed, and not archived");
+        let mut pieces = Box::pin(archive::read(self.shard.bucket.store(), start..end).await?);
+        while let Some(bytes) = pieces.try_next().await? {
+            let chunk = Chunk { start, bytes: bytes.into(), term: Default::default(), commit: end };
+            start = chunk.end();
+            self.feed(chunk).await;
+        }
+        Ok(end)
+    }
+
+    async fn feed(&self, chunk: Chunk) {
+        if self.inputs.send(Input::Log(chunk)).await.is_err() {
+            // Ingest has stopped and said why. What was applied is still served.
+            std::future::pending().await
         }
     }
 

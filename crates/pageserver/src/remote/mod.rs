@@ -291,6 +291,7 @@ impl Remote {
         shard
             .blocking(|shard| shard.change_layers(None, |catalog| catalog.adopt(manifest)))
             .await?;
+        shard.health.clear(Concern::LastCopy);
         Ok(Adoption::Done)
     }
 

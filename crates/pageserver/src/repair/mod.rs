@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 pub use audit::{look_for_losses, run};
 pub use log::confirm_log;
 pub use remake::{remake, stand_in};
-pub use survey::lost_object;
+pub use survey::{lost_heirs, lost_object};
 
 use crate::cache;
 use crate::layer::{Layer, LayerId, LayerKind, packed};

@@ -12,11 +12,12 @@ use tokio::sync::Semaphore;
 
 use super::{CHECKS_MAX, Fault, READ_ATTEMPTS, is_object_of};
 use crate::cache::object_bytes;
+use crate::disk::Disk;
 use crate::health::Health;
 use crate::imaging::tables_by_file;
 use crate::layer::Layer;
 use crate::layer_map::{Catalog, LayerMap};
-use crate::manifest::Published;
+use crate::manifest::{Manifest, Published};
 use crate::remote::{Bucket, Stored};
 
 const CACHE: CacheLimits = CacheLimits { disk_bytes: 64 << 20, memory_bytes: 64 << 20 };
@@ -63,6 +64,43 @@ pub async fn lost_object(cluster: &ClusterConfig, progress: impl Fn()) -> Result
         Ok(faults.into_iter().find(|(it, _)| after.contains(it)).map(|(_, fault)| fault.problem))
     };
     Ok(try_join_all((0..cluster.shards).map(survey)).await?.into_iter().flatten().next())
+}
+
+/// The layers that a rebuild would take in place of what the old catalog has, and the bucket has lost.
+pub async fn lost_heirs(
+    bucket: &Bucket,
+    shard: u32,
+    lake: &Lake,
+    disk: &Disk,
+    old: &Catalog,
+    manifest: &Manifest,
+) -> Vec<(Arc<Layer>, Fault)> {
+    // There is no going on without the first layers, nor from beyond a manifest that was put back.
+    let is_broken = old.manifest.layers.is_empty() && !old.own.iter().all(|it| disk.has_file(it));
+    if is_broken || manifest.position < old.manifest.position {
+        return Vec::new();
+    }
+    let old = LayerMap::new(old.clone());
+    let is_heir = |it: &Layer| {
+        it.span.start <= old.position() && old.generation(it.id).is_none() && !disk.has_file(it)
+    };
+    let heirs = Vec::from_iter(manifest.layers.iter().filter(|it| is_heir(&it.layer)).cloned());
+    let room = &Semaphore::new(IN_MEMORY_BYTES_MAX as usize);
+    let check = |it: Published| async move {
+        let bytes = object_bytes(&it.layer).min(IN_MEMORY_BYTES_MAX.into());
+        let _room = room.acquire_many(bytes as u32).await;
+        let fault = read(bucket, lake, &it).await.err()?;
+        Some((it.layer, fault))
+    };
+    let checks = futures::stream::iter(heirs).map(check).buffer_unordered(CHECKS_MAX);
+    let mut lost: Vec<_> = checks.filter_map(std::future::ready).collect().await;
+    // It is no loss if it has expired meanwhile.
+    if !lost.is_empty()
+        && let Ok(latest) = bucket.manifest(shard).await
+    {
+        lost.retain(|(layer, _)| latest.manifest.layers.iter().any(|it| it.layer.id == layer.id));
+    }
+    lost
 }
 
 async fn read(bucket: &Bucket, lake: &Lake, published: &Published) -> Result<(), Fault> {

@@ -5,8 +5,10 @@ use std::fs;
 use std::path::PathBuf;
 
 use pageclient::PageClient;
+use pgformat::wal::segment_name;
 use testkit::{Cluster, wait_until};
 
+use crate::replicas::wait_until_trimmed;
 use crate::support::*;
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, v text) WITH (autovacuum_enabled = off);
@@ -181,6 +183,60 @@ async fn a_replica_that_takes_over_replaces_all_that_it_never_fetched() {
     cluster.compact().await;
     wait_until_nothing_is_lost(&cluster, follower).await;
     cluster.checkpoint().await;
+    assert_bucket_has_table(&cluster).await;
+    cluster.verify().await;
+}
+
+/// As above, but the follower is down for so long that it would rebuild from the bucket.
+#[tokio::test]
+async fn a_replica_whose_log_was_trimmed_keeps_the_last_copy() {
+    last_copy_outlasts_a_rebuild(|_| {}).await
+}
+
+#[tokio::test]
+async fn a_replica_that_misses_a_layer_of_its_own_makes_the_last_copy_again() {
+    let remove_newest = |layers: Vec<PathBuf>| {
+        fs::remove_file(layers.iter().max_by_key(|it| end_of(it)).unwrap()).unwrap()
+    };
+    last_copy_outlasts_a_rebuild(remove_newest).await
+}
+
+/// `harm` is given the follower's change layers while it is down.
+async fn last_copy_outlasts_a_rebuild(harm: impl FnOnce(Vec<PathBuf>)) {
+    let cluster = Cluster::start_with(&["--memory-table", "1MB"]).await;
+    cluster.checkpoint().await;
+    let (uploader, follower) = roles(&cluster).await;
+    wait_for_manifest(&cluster, follower, cluster.status_of(uploader).await.archived.unwrap())
+        .await;
+    // So that the follower's layers stay its own.
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    cluster.psql(TABLE).await;
+    wait_for_log(&cluster, follower).await;
+    let changes = || files(&cluster.node_dir(follower).join("layers"), "changes-").into_keys();
+    let adopted = cluster.status_of(follower).await.archived.unwrap();
+    let is_own = |it: &PathBuf| end_of(it) > Some(format!("{:016X}", adopted.0));
+    wait_until("layers of its own", async || changes().filter(is_own).count() > 1).await;
+    cluster.kill(follower).await;
+    let before = BTreeSet::from_iter(layers_in_bucket(&cluster).await);
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+
+    let needed_segment = segment_name(cluster.position().await);
+    for _ in 0..3 {
+        cluster.psql("CREATE TABLE s (); DROP TABLE s; SELECT pg_switch_wal()").await;
+    }
+    write_megabytes(&cluster, 1).await;
+    cluster.checkpoint().await;
+    wait_until_trimmed(&cluster, &needed_segment).await;
+    cluster.wipe(uploader).await;
+    let mut lost = layers_in_bucket(&cluster).await;
+    lost.retain(|it| !before.contains(it) && it.to_string_lossy().contains("/changes-"));
+    lost.iter().for_each(|path| fs::remove_file(path).unwrap());
+    harm(changes().collect());
+
+    cluster.start_node(follower).await;
+    wait_until("a takeover", async || metric(&cluster, follower, "generation").await > 0).await;
+    cluster.checkpoint().await;
+    wait_until_nothing_is_lost(&cluster, follower).await;
     assert_bucket_has_table(&cluster).await;
     cluster.verify().await;
 }

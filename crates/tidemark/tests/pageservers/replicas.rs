@@ -101,7 +101,7 @@ async fn a_replica_that_was_down_while_the_log_was_trimmed_catches_up_from_the_s
     Fingerprint::of(&cluster, uploader, at).await.assert_served_by(&cluster, follower, at).await;
 }
 
-async fn wait_until_trimmed(cluster: &Cluster, segment: &str) {
+pub async fn wait_until_trimmed(cluster: &Cluster, segment: &str) {
     let is_gone = |name: &str| !cluster.node_dir(name).join("wal").join(segment).exists();
     let safekeepers = ["safekeeper-1", "safekeeper-2", "safekeeper-3"];
     wait_until("the safekeepers to trim", async || safekeepers.into_iter().all(is_gone)).await
