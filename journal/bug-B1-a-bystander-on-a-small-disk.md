@@ -9,6 +9,10 @@
 **Checked independently**, with a debug build on a machine with a load of about 100. `layers_evict_each_other.sh` passes, and so did one replay of seed 840102.
 `eviction_takes_a_bystanders_hot_layers.sh` still fails, though no small layer was seen to be fetched back, and so does `bulk_update_stalls_a_bystander.sh`.
 
+**A second cause.** Under the bulk update, ingest waits on both replicas during each slow upload, because the layers that are not published yet exceed the bound.
+[C4](bug-C4-the-bound-covers-the-directory.md) lowered that limit from 64 MB to 52 here. In one run each of `bulk_update_stalls_a_bystander.sh`, the third refusal came after 40 s, and after 20 s on a6a0212.
+The first came after 6 or 7 s in both, and `latest` was up to 10 s behind in both. That does not show it to be worse, though one run under a load of over 100 shows little.
+
 **Suspects**, from reading, and not traced:
 
 - A follower whose disk is full adopts new layers without keeping them, and lets its own go. The next step then waits for the store.

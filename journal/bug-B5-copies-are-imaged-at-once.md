@@ -9,3 +9,6 @@
 **Test.** `pageservers/bounds`: `copies_that_come_and_go_do_not_stop_retention`.
 
 **Cost**, not measured. The tables of a copy that lasts are written twice, and the bucket has both for one retention.
+
+**Checked independently**, the test alone. It gives up after its 120 s on a6a0212, and passed four times in 42 to 69 s, setup included, under a load of over 100. It waits for conditions only.
+Each round of 10 s is a new chance to expire, and a copy is imaged for a position at which it lived even if it has been dropped since, so no race with the drop decides it.

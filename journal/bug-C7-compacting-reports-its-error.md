@@ -9,3 +9,6 @@
 **Test.** `pageservers/losses`: `compacting_fails_with_the_name_of_a_lost_toast_skeleton`.
 
 **Cost.** None.
+
+**Checked independently.** With every skeleton of a table and its TOAST relation lost, and the table changed since, the command failed at once with a skeleton's name.
+So it did, after 3 s, when one replica had just been killed.

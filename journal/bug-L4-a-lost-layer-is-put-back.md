@@ -33,3 +33,6 @@ In some 30 rounds, half of them with two shards, 24 MB of disk and a retention o
   safekeepers were last told to trim, and reads eight runs at a time. Test: `trimming_does_not_wait_for_old_log_to_be_read_again_after_a_takeover`.
 
 **Checked independently, again.** With two shards, a retention of 15 s, writes and continual compaction, `verify` ran 82 times and took no replaced layer for a lost one.
+
+The mend of trimming was checked independently, by reading alone: the safekeepers are told only of log that has been read back, so beginning there skips none that was not. A run that is damaged
+after its check is not looked at again, with or without a takeover.

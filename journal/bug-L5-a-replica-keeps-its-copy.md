@@ -15,5 +15,16 @@ in 30 s, the follower takes over with a manifest in which new layers, cut from i
 published since the follower last adopted: usually none, or one request's time. Commits and a primary's failover do not wait for it.
 
 **Checked independently**, with the script of [L4](bug-L4-a-lost-layer-is-put-back.md). The follower was frozen while the uploader published, the new objects were removed, cut short
-or damaged, and the uploader's disk was emptied or left. Every round ended with all rows. Not tried: a follower that must rebuild because its log has been trimmed.
-By reading, that one still lets its own layers go unchecked.
+or damaged, and the uploader's disk was emptied or left. Every round ended with all rows.
+
+**Checked independently again**, which found a hole. A follower was down while the uploader published its changes and the safekeepers trimmed. Those layers and the
+uploader's disk were then lost. The follower rebuilt from the bucket and deleted the last copy. So did one that missed a single layer of its own.
+
+Every rebuild now passes one check: it reads the manifest's new layers that begin within the old catalog's reach. If one is lost the replica keeps its catalog, says so,
+and follows the archived log where the safekeepers' is gone. Then it adopts or takes over as above. Tests, both seen to fail before:
+`a_replica_whose_log_was_trimmed_keeps_the_last_copy`, `a_replica_that_misses_a_layer_of_its_own_makes_the_last_copy_again`.
+**A rebuild over an old directory therefore waits for those reads**, usually of a few layers. A replica that cannot catch up, since its disk is too small or the archive is lost as well, tries again
+until the object is back, the bound is raised or the directory is emptied. That was not run.
+
+**Left**, by reading. Only the files that the new manifest names are kept if the catalog is damaged, or is from before a restore. Nor does a replica stand in for an image
+from beyond its reach, which matters if it was down for longer than the retention and the table has not changed since.

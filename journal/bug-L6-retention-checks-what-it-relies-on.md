@@ -20,3 +20,6 @@ A loss that cannot be mended stops expiry until nothing needs that layer, and th
 **Checked independently**, with the script of [L4](bug-L4-a-lost-layer-is-put-back.md) under a retention of 8 s, which lost nothing. Reading found that a round gave up its checks after 20 s,
 so that a layer that takes longer to read would have stopped all deletion. A round now stops beginning checks after 20 s or 2 GiB, and ends those that it has begun.
 Test: `a_round_ends_the_checks_that_it_has_begun_however_slow_they_are`, a unit test. It was not run against a store that slow.
+
+That mend was checked independently, by reading alone: the oldest position moves only in a round that leaves no layer unchecked. A check from an earlier round counts until then, so
+an object that is lost between the rounds of one long check can be missed, unless a listing or the scrub finds it first.

@@ -13,3 +13,7 @@ either of which can be asked for. They read as far as the pageserver's own clock
 within that stall ambiguous too, and they are refused.
 
 **Left.** A clock that steps back by less than a second cannot be told from commits that overtake each other, and may hide that much.
+
+**Checked independently**, with two shards. The test fails on a6a0212, which answers. Of 100 times within a load of 300 commits a second and a bulk insert, none was refused or saw a later row.
+With one commit an hour behind, a time just before it was refused, and those after it were right. With one an hour ahead and then a failover, a time after it was refused, and was right
+once a snapshot lay between. A time before the failover left out only the commit that was stamped ahead. `restore --to` three of these times agreed with `read_at`.
