@@ -13,6 +13,9 @@
 [C4](bug-C4-the-bound-covers-the-directory.md) lowered that limit from 64 MB to 52 here. In one run each of `bulk_update_stalls_a_bystander.sh`, the third refusal came after 40 s, and after 20 s on a6a0212.
 The first came after 6 or 7 s in both, and `latest` was up to 10 s behind in both. That does not show it to be worse, though one run under a load of over 100 shows little.
 
+**Tried, and not kept.** With unpublished layers allowed into the overdraft (`is_backlog_full` also asking `eviction::is_full`), that script passed in its one run, with no refusal.
+But a store that is away would then take a small bound 1 GiB over before ingest waits. It should apply only while the store answers, which was not written.
+
 **Suspects**, from reading, and not traced:
 
 - A follower whose disk is full adopts new layers without keeping them, and lets its own go. The next step then waits for the store.
