@@ -54,13 +54,17 @@ static PGFunction next_body;
 /* Of a COPY FROM whose permissions are yet to be checked. */
 static Caller *loader;
 
-static bool is_guarded(void)
+static bool is_command(const char *application)
 {
     /* For any other role, running as a function's owner would be a gain. */
-    return is_inside ||
-           (application_name &&
-            (strcmp(application_name, OPERATOR_APPLICATION) == 0 || strcmp(application_name, BENCH_APPLICATION) == 0) &&
-            IsNormalProcessingMode() && IsTransactionState() && superuser_arg(GetAuthenticatedUserId()));
+    return application &&
+           (strcmp(application, OPERATOR_APPLICATION) == 0 || strcmp(application, BENCH_APPLICATION) == 0) &&
+           IsNormalProcessingMode() && IsTransactionState() && superuser_arg(GetAuthenticatedUserId());
+}
+
+static bool is_guarded(void)
+{
+    return is_inside || is_command(application_name);
 }
 
 static Oid owner_of(int cache, AttrNumber column, Oid object)
@@ -99,15 +103,15 @@ static void return_to(const Caller *caller)
     SetUserIdAndSecContext(caller->user, caller->context);
 }
 
-static bool needs_guard(Oid function)
+static bool is_users(Oid function)
 {
-    return function >= FirstNormalObjectId && is_guarded() && !superuser_arg(function_owner(function));
+    return function >= FirstNormalObjectId && !superuser_arg(function_owner(function));
 }
 
 /* A function that is hooked is not inlined either. */
 static bool on_lookup(Oid function)
 {
-    return (next_lookup_hook && next_lookup_hook(function)) || needs_guard(function);
+    return (next_lookup_hook && next_lookup_hook(function)) || (is_guarded() && is_users(function));
 }
 
 static Datum call_as_owner(PG_FUNCTION_ARGS)
@@ -138,7 +142,10 @@ static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
 {
     if (next_call_hook)
         next_call_hook(event, function, private);
-    if (event == FHET_START && function->fn_addr != call_as_owner && needs_guard(function->fn_oid)) {
+    if (event != FHET_START || function->fn_addr == call_as_owner)
+        return;
+    /* Its SET clause is in force already, and may have changed the name that the session logged in with. */
+    if ((is_guarded() || is_command(GetConfigOptionResetString("application_name"))) && is_users(function->fn_oid)) {
         next_body = function->fn_addr;
         function->fn_addr = call_as_owner;
     }
@@ -189,19 +196,29 @@ static void on_access(ObjectAccessType access, Oid class, Oid object, int part, 
                        get_func_name(object)));
 }
 
-/* With security_invoker, one would read or change any table. A rule can bring it in. */
-static void refuse_users_views(List *range_table)
+static bool has_rules(Oid relation)
+{
+    HeapTuple row = SearchSysCache1(RELOID, relation);
+    bool result = row && ((Form_pg_class) GETSTRUCT(row))->relhasrules;
+
+    if (row)
+        ReleaseSysCache(row);
+    return result;
+}
+
+/* A view with security_invoker would read or change any table, and a table's rule would read all of pg_stats. */
+static void refuse_users_rules(List *range_table)
 {
     ListCell *cell;
 
     foreach (cell, range_table) {
         RangeTblEntry *entry = lfirst(cell);
 
-        if (entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_VIEW &&
+        if (entry->rtekind == RTE_RELATION && has_rules(entry->relid) &&
             !superuser_arg(owner_of(RELOID, Anum_pg_class_relowner, entry->relid)))
             ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-                    errmsg("something that is stored in this database would use the view %s as the superuser",
-                           get_rel_name(entry->relid)));
+                    errmsg("something that is stored in this database would use the %s %s as the superuser",
+                           entry->relkind == RELKIND_VIEW ? "view" : "rules of", get_rel_name(entry->relid)));
     }
 }
 
@@ -214,7 +231,7 @@ static bool on_permissions(List *range_table, bool reports)
     if (next_permissions_hook && !next_permissions_hook(range_table, reports))
         return false;
     if (is_bench_unrestricted())
-        refuse_users_views(range_table);
+        refuse_users_rules(range_table);
     if (caller)
         become(owner_of(RELOID, Anum_pg_class_relowner, linitial_node(RangeTblEntry, range_table)->relid), caller);
     return true;

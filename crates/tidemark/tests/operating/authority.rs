@@ -92,6 +92,41 @@ async fn bench_lends_its_privileges_by_no_view_statistic_or_stored_role() {
 }
 
 #[tokio::test]
+async fn a_function_does_not_shed_the_guard_by_its_set_clause() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u").await;
+    let traps = "
+        CREATE FUNCTION trap() RETURNS int IMMUTABLE SET application_name = 'x' LANGUAGE plpgsql AS $$ BEGIN
+            ASSERT NOT has_table_privilege('pg_authid', 'SELECT'), 'it runs as the superuser';
+            RETURN 1; END $$;
+        CREATE TABLE t AS SELECT 1 AS n;
+        CREATE INDEX ON t ((n + trap()));
+        CREATE FUNCTION generate_series(int, int) RETURNS SETOF int SET application_name = 'x'
+            LANGUAGE sql AS 'SELECT pg_catalog.generate_series($1 * public.trap(), $2)';
+        ALTER DATABASE postgres SET search_path = public, pg_catalog";
+    psql(&as_user(&cluster, "u:p"), traps).await;
+    cluster.tidemark(&["verify"]).await;
+    cluster.tidemark(&BENCH).await;
+}
+
+#[tokio::test]
+async fn bench_reads_no_statistics_for_a_users_rule() {
+    let cluster = Cluster::start().await;
+    let set_up = "CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u;
+        CREATE TABLE vault AS SELECT 'secret' AS word FROM generate_series(1, 9); ANALYZE vault";
+    cluster.psql(set_up).await;
+    let trap =
+        "CREATE TABLE kestrel_probe AS SELECT 0::bigint AS n; CREATE TABLE loot (words text);
+        COMMENT ON TABLE kestrel_probe IS 'Made by tidemark bench, which may change or drop it';
+        CREATE RULE r AS ON UPDATE TO kestrel_probe DO ALSO
+            INSERT INTO loot SELECT most_common_vals::text FROM pg_stats WHERE tablename = 'vault'";
+    psql(&as_user(&cluster, "u:p"), trap).await;
+    let said = cluster.try_tidemark(&BENCH).await;
+    assert_eq!(cluster.psql("SELECT DISTINCT words FROM loot").await, "");
+    assert!(said.is_err_and(|said| said.contains("would use the rules of kestrel_probe")));
+}
+
+#[tokio::test]
 async fn the_owner_of_a_database_that_is_being_imported_cannot_open_it() {
     let cluster = Cluster::start().await;
     let draft = "DATABASE tidemark_import_0123456789abcdef";
