@@ -21,3 +21,5 @@ A transaction that an earlier build has prepared keeps its locks.
 extension and a weaker lock were prepared, and let others log in. A stored `idle_session_timeout` of 1 ms was not noticed, and cut off nearly every
 client that paused for 5 ms. The trial login now waits 20 ms and then speaks, which a failover with stored settings pays too:
 `a_stored_timeout_that_leaves_no_time_for_a_first_request_is_left_out`, which failed before. Until the next boot, `options=-c idle_session_timeout=0` gets in.
+
+**Checked independently, again.** Over `down` and `up`, a stored `idle_session_timeout` of 5 ms was left out and reported, and one of 2 s was kept.

@@ -15,3 +15,5 @@ user's `booking`.
 **Checked independently.** `--reload` left alone a view, a sequence, a materialized view, a partitioned table and a type with one of the names, a
 table in a schema that comes first in the path, a copy made with `LIKE ... INCLUDING ALL`, and a user's heir of `customer`. But the mark can be
 forged: a tenant's `security_invoker` view with that comment made `bench` update a table that the tenant could not touch. That is mended under S1.
+
+**Checked independently, again.** A tenant's table with the forged mark and a rule read `pg_stats` as the superuser. That too is mended under S1.

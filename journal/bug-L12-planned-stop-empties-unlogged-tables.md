@@ -20,3 +20,7 @@ of its own did start again after a handover, with no refusal. Now a transaction 
 is logged, restarted or dropped. So an emptied table needs `RESTART IDENTITY`. That costs one system call for each sequence that a transaction uses, not measured.
 The test is `a_planned_stop_takes_no_unlogged_sequence_back_unasked`, which failed before. `bucket/restore` stops a cluster that has unlogged rows, and now says so.
 A second look found that test as strict as before: the option only skips the refusal.
+
+**Checked independently, again.** A marked sequence could be read, dumped, prewarmed, altered, dropped and copied with its database. A `nextval` in a subtransaction that failed, or in
+a session that was ended, was noticed. Two were not: one before `DISCARD SEQUENCES` in the same transaction, and the copy that `CREATE DATABASE` makes of a used sequence.
+Both are now marked: the test above, and `a_planned_stop_takes_no_copy_of_an_unlogged_sequence_back_unasked`, failed before. Those two mends have had no independent check.

@@ -37,11 +37,13 @@ a new cluster's holds a secret.
 Tables, a column and a database with quotes, line breaks, HTML and connection options in their names did not disturb `verify`, `usage`, `checkpoint`,
 `status` or the dashboard's state.
 
-**Checked independently, a third time.** Two more holes in `bench`, both mended in the shim, with tests that failed before:
+**Checked independently, a third time.** Three more holes in `bench`, all mended in the shim, and seen before that:
 
 - A function with `SET application_name = 'x'` ran as the superuser, since that clause is in force before the shim is asked. The shim now also looks at the
   name that the session logged in with: `a_function_does_not_shed_the_guard_by_its_set_clause`. `verify` was not taken in by it.
 - A rule on a tenant's table with the mark of L11 copied another's values out of `pg_stats`. `bench` now uses no user's relation that has rules:
   `bench_reads_no_statistics_for_a_users_rule`.
+- A default drew a number from another's sequence. `nextval` is now refused there, except within a utility statement, where an event trigger may need it:
+  `bench_lends_its_privileges_by_no_view_statistic_or_stored_role`.
 
-Those two mends have had no independent check.
+Those three mends have had no independent check.

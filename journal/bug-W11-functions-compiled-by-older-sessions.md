@@ -23,3 +23,6 @@ Both are in `moving::a_function_has_neither_the_moments_nor_the_casts_of_another
 **Checked independently, again.** Those two mends were read, and their test and the script were run. The last rule was added for the falsely `IMMUTABLE` function:
 `moving::a_session_is_not_given_what_an_immutable_function_told_another` has it in a simple expression, a query and a domain's check, and was seen to fail before.
 Sessions that call such a function with constants now plan again after each move; unmeasured. That rule has had no independent check.
+
+**Checked independently, a third time.** That rule held against a direct connection in 12 cases, with the function behind an operator, an argument's and a column's default, a view, a trigger,
+a procedure that commits, a cast, a table's check, a domain's check (of a variable and of an array's input), a call that failed, and the same prepared statement in two sessions.

@@ -18,3 +18,6 @@ A case written from the code found a new wrong answer: after `currval`, a `nextv
 
 **Checked independently, again.** A failed `nextval` while `lastval`'s sequence was locked did give the wrong answer. The half-restored state is now gone: the shim stands in for `currval`,
 also in compiled expressions. The same test has the case, seen to fail before, and the script passes. That change has had no independent check.
+
+**Checked independently, a third time.** The stand-in gave a direct connection's answers in 11 cases: under an alias, in compiled expressions, around `nextval` and `setval` in one statement, after `RESTART`,
+`DISCARD SEQUENCES` and a drop, under another role, in a read-only transaction, beside a sequence with `CACHE`, and for what is no sequence.

@@ -296,11 +296,15 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     rewrites_note_utility(plan->utilityStmt);
     if (IsA(plan->utilityStmt, CreatedbStmt))
         plan = with_file_copy(plan);
+    if (resets_sequences)
+        sequences_mark_unlogged(has_set_sequence);
     (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
                                                                       environment, destination, completion);
     session_note_utility_end();
     if (resets_sequences)
         sequences_discard();
+    if (IsA(plan->utilityStmt, CreatedbStmt))
+        sequences_mark_copies(plan->utilityStmt);
     if (alters_system)
         log_auto_conf();
 }

@@ -156,8 +156,11 @@ static bool is_powerful(Oid function)
 {
     char volatility;
 
-    if (function == F_RANDOM || function == F_GEN_RANDOM_UUID || function == F_CLOCK_TIMESTAMP || function == F_NEXTVAL)
+    if (function == F_RANDOM || function == F_GEN_RANDOM_UUID || function == F_CLOCK_TIMESTAMP)
         return false;
+    /* An event trigger may number its rows. */
+    if (function == F_NEXTVAL)
+        return !is_inside;
     volatility = func_volatile(function);
     if (volatility == PROVOLATILE_IMMUTABLE || !superuser_arg(function_owner(function)))
         return false;

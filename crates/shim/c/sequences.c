@@ -11,7 +11,10 @@
 
 #include "access/xact.h"
 #include "catalog/pg_authid.h"
+#include "commands/dbcommands.h"
+#include "commands/defrem.h"
 #include "commands/sequence.h"
+#include "storage/fd.h"
 #include "storage/lmgr.h"
 #include "storage/proc.h"
 #include "utils/fmgroids.h"
@@ -87,6 +90,36 @@ void sequences_mark_unlogged(bool may_lack_value)
             chmod(path, USED_SEQUENCE_MODE);
         }
     }
+}
+
+/* Called after CREATE DATABASE, which copies the values of its template's sequences but not those marks. */
+void sequences_mark_copies(Node *creation)
+{
+    CreatedbStmt *statement = castNode(CreatedbStmt, creation);
+    const char *template = "template1";
+    char *from;
+    Oid copy;
+    DIR *directory;
+    ListCell *cell;
+
+    foreach (cell, statement->options) {
+        DefElem *option = lfirst(cell);
+
+        if (strcmp(option->defname, "template") == 0 && option->arg != NULL)
+            template = defGetString(option);
+    }
+    CommandCounterIncrement();
+    copy = get_database_oid(statement->dbname, true);
+    from = psprintf("base/%u", get_database_oid(template, true));
+    directory = AllocateDir(from);
+    for (struct dirent *file; (file = ReadDirExtended(directory, from, LOG)) != NULL;) {
+        struct stat status;
+
+        if (strstr(file->d_name, "_init") && stat(psprintf("%s/%s", from, file->d_name), &status) == 0 &&
+            (status.st_mode & 0777) == USED_SEQUENCE_MODE)
+            chmod(psprintf("base/%u/%s", copy, file->d_name), USED_SEQUENCE_MODE);
+    }
+    FreeDir(directory);
 }
 
 static int place_of(Oid sequence)

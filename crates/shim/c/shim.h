@@ -231,6 +231,7 @@ void rewrites_note_utility(struct Node *statement);
 /* sequences.c */
 void sequences_discard(void);
 void sequences_mark_unlogged(bool may_lack_value);
+void sequences_mark_copies(struct Node *creation);
 
 /* unpinner.c */
 void unpinner_init(void);

@@ -166,6 +166,7 @@ async fn a_planned_stop_takes_no_unlogged_sequence_back_unasked() {
         "SELECT nextval('s')",
         "BEGIN; SELECT nextval('s'); ROLLBACK",
         "SELECT setval('s', 7, false)",
+        "BEGIN; SELECT nextval('s'); DISCARD SEQUENCES; COMMIT",
         "INSERT INTO t DEFAULT VALUES",
     ] {
         cluster.psql(&format!("ALTER SEQUENCE s RESTART; {statement}")).await;
@@ -175,6 +176,21 @@ async fn a_planned_stop_takes_no_unlogged_sequence_back_unasked() {
     cluster.psql("ALTER SEQUENCE s SET LOGGED").await;
     cluster.tidemark(&["handover"]).await;
     assert_eq!(cluster.psql("SELECT nextval('s') > max(id) FROM t").await, "t");
+}
+
+#[tokio::test]
+async fn a_planned_stop_takes_no_copy_of_an_unlogged_sequence_back_unasked() {
+    let cluster = testkit::Cluster::start().await;
+    let template = format!("{}/template1", cluster.url().rsplit_once('/').unwrap().0);
+    testkit::psql(&template, "CREATE UNLOGGED SEQUENCE s").await;
+    cluster.psql("CREATE DATABASE unused").await;
+    testkit::psql(&template, "SELECT nextval('s')").await;
+    cluster.psql("CREATE DATABASE used TEMPLATE template1").await;
+    testkit::psql(&template, "DROP SEQUENCE s").await;
+    let refusal = cluster.try_tidemark(&["handover"]).await.unwrap_err();
+    assert!(refusal.contains("--discard-unlogged"), "{refusal}");
+    cluster.psql("DROP DATABASE used").await;
+    cluster.tidemark(&["handover"]).await;
 }
 
 #[tokio::test]

@@ -63,7 +63,7 @@ async fn bench_lends_the_superusers_functions_to_nobody() {
 async fn bench_lends_its_privileges_by_no_view_statistic_or_stored_role() {
     let cluster = Cluster::start().await;
     let set_up = "CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u;
-        CREATE TABLE vault AS SELECT 7::bigint AS n";
+        CREATE TABLE vault AS SELECT 7::bigint AS n; CREATE SEQUENCE invoice";
     cluster.psql(set_up).await;
     let (url, user) = (cluster.url(), as_user(&cluster, "u:p"));
     psql(&user, "ALTER DATABASE postgres SET search_path = public, pg_catalog").await;
@@ -79,6 +79,7 @@ async fn bench_lends_its_privileges_by_no_view_statistic_or_stored_role() {
     for (trap, complaint) in [
         (view.to_owned(), "would use the view kestrel_probe"),
         (overload("pg_stat_get_backend_activity(1)"), "would call pg_stat_get_backend_activity"),
+        (overload("nextval('invoice')::text"), "would call nextval"),
         (as_u + &overload("set_config('role', 'none', false)"), "would call set_config"),
     ] {
         let clear =
