@@ -44,3 +44,7 @@ unless they have in the last 3 s. That costs a round of requests after most safe
 - When only a cut was ahead of old disks, a `restore` that was cut short had rewound it, and the next said that nothing is lost, though the old epoch was fenced. Now a later epoch
   in a manifest or in the record of restores is reason enough: `a_restore_over_old_disks_can_be_run_again_after_it_has_rewound_the_cuts`. It puts back what a finished restore wrote last, and kills none.
 - `a_bucket_of_another_history_is_never_adopted` fails on a6a0212.
+
+**Checked independently, a third time.** With a `cluster.toml` of epoch 0 put back over whole disks of epoch 1, running, or stopped and ahead of the bucket, `restore` refused and no row was lost.
+The test of an election without the store now keeps both pageservers up. The case that it dropped is a refusal in `a_pageserver_that_read_the_bucket_long_ago_reads_it_again`.
+Since S9's fix, `a_bucket_of_another_history_is_never_adopted` failed every time, at its login to a query node that has never been current. It now logs in with the cluster's secret, and requires the same.

@@ -282,7 +282,15 @@ async fn a_bucket_of_another_history_is_never_adopted() {
     }
     cluster.failover().await;
     assert_eq!(cluster.psql(HISTORIES).await, "new5000");
-    let olap = cluster.connect_olap().await;
+    // A node that has not been current since its start takes only the cluster's secret.
+    let url = cluster.olap_url();
+    let olap = match testkit::try_connect(&url).await {
+        Ok(olap) => olap,
+        Err(refusal) => {
+            assert!(format!("{refusal:?}").contains("on a node that is behind"), "{refusal:?}");
+            testkit::connect(&format!("{url}?password={}", cluster.config().secret.reveal())).await
+        }
+    };
     olap.batch_execute("SET tidemark.max_wait = '1s'").await.unwrap();
     assert!(olap.simple_query(HISTORIES).await.is_err());
     cluster.down().await;
