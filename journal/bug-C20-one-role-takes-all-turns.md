@@ -19,3 +19,5 @@ next queries go there too, and another's query that has begun there waits with t
 
 **Checked independently.** 300 sessions of one ordinary role sent 900 queries at once, and all were answered. By reading, the lane's test is as strict
 about order as before. The queue's bound is now 1,024 and a share for each further role, so it is the number of sessions that bounds it.
+
+That bound had no assertion, where the earlier one had. The lane's test now shows that a further role is refused beyond its share.

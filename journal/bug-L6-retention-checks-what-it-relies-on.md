@@ -23,3 +23,6 @@ Test: `a_round_ends_the_checks_that_it_has_begun_however_slow_they_are`, a unit 
 
 That mend was checked independently, by reading alone: the oldest position moves only in a round that leaves no layer unchecked. A check from an earlier round counts until then, so
 an object that is lost between the rounds of one long check can be missed, unless a listing or the scrub finds it first.
+
+**Checked independently.** The change of `images/losses` left no test of its six losses at the default retention, with every replica emptied. That is now
+`with_no_replica_that_has_the_pages_a_young_image_is_made_again_or_named`.

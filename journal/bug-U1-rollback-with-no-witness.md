@@ -22,3 +22,8 @@ safekeeper after a crash, and even that fails for a snapshot of them all. Only p
 
 **Checked independently.** Gateways were not asked, and the bucket's word could be stale (L2). Both are mended. The script loses an acknowledged commit when every node crashes.
 With `WITNESS=gateway-1` it did so too, and now the cluster waits for the third safekeeper.
+
+**Checked independently, for false witness.** Nothing was found. Five times under load, two safekeepers were frozen, all three and the leader were killed, and the two elected
+without the one that had been sent more: the gateway had not counted it. `restore` refused then, and three times each under load and after a crash of all but the gateway.
+A gateway of epoch 0, kept alive and 1.2 MB ahead of the restored log, neither stopped an election in epoch 1 nor moved `restore`. A term was won 1.1 to 1.2 s after the leader's death, three times each
+with the gateway well, frozen and dead. A primary that starts while none leads waits 0.4 s longer beside a frozen gateway, as for any witness.

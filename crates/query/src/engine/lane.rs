@@ -146,9 +146,12 @@ mod tests {
             assert!(queue.next().now_or_never().is_none());
         }
         assert!(lane.admit(1).await.is_err_and(|it| it.code == SqlState::INSUFFICIENT_RESOURCES));
-        assert!(lane.admit(4).now_or_never().is_none(), "another role may still queue");
+        // Another role may still queue, with its share and no more.
+        let mut share = [lane.admit(4), lane.admit(4)].map(Box::pin);
+        assert!(share.iter_mut().all(|it| it.now_or_never().is_none()));
+        assert!(lane.admit(4).await.is_err_and(|it| it.code == SqlState::INSUFFICIENT_RESOURCES));
 
-        drop(running);
+        drop((share, running));
         let order: Vec<_> = queue.map(|(role, _turn)| role).collect().await;
         assert!(order[..3].contains(&2) && order.len() == WAITING_MAX as usize);
     }

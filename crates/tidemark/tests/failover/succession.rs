@@ -151,7 +151,10 @@ async fn a_planned_stop_discards_no_unlogged_rows_unasked() {
     assert_eq!(cluster.psql("TABLE cart").await, "1");
 
     cluster.tidemark(&["handover", "--discard-unlogged"]).await;
-    cluster.psql("INSERT INTO cart DEFAULT VALUES; TRUNCATE cart RESTART IDENTITY").await;
+    cluster.psql("INSERT INTO cart DEFAULT VALUES; TRUNCATE cart").await;
+    let refusal = cluster.try_tidemark(&["down"]).await.expect_err("its sequence would go back");
+    assert!(refusal.contains("--discard-unlogged"), "{refusal}");
+    cluster.psql("TRUNCATE cart RESTART IDENTITY").await;
     cluster.down().await;
 }
 

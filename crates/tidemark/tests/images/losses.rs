@@ -26,13 +26,17 @@ fn cut_short(path: &Path) {
 
 /// Makes a table for each way in which each kind of object can be lost. Gives each table's name and
 /// summary, with the object, which is then lost.
-async fn lose_objects(cluster: &Cluster, stopped: &[String]) -> Vec<(String, String, PathBuf)> {
+async fn lose_objects(
+    cluster: &Cluster,
+    stopped: &[String],
+    is_for_good: bool,
+) -> Vec<(String, String, PathBuf)> {
     let harms: [fn(&Path); 3] = [flip_a_bit, remove, cut_short];
     let cases = || harms.iter().flat_map(|harm| [(harm, false), (harm, true)]).zip(0..);
     for (_, number) in cases() {
         cluster.psql(&noise(&format!("t{number}"), 500)).await;
     }
-    match stopped == pageservers(cluster) {
+    match is_for_good {
         true => cluster.compact_until_expired().await,
         false => cluster.compact().await,
     }
@@ -62,7 +66,7 @@ async fn with_no_replica_that_has_the_pages_the_error_names_the_object() {
     let cluster = Cluster::start_with(&FORGETFUL).await;
     cluster.psql(&noise("spared", 500)).await;
     let spared = cluster.psql(&summary("spared")).await;
-    let victims = lose_objects(&cluster, &pageservers(&cluster)).await;
+    let victims = lose_objects(&cluster, &pageservers(&cluster), true).await;
     cluster.failover().await;
 
     let client = cluster.connect().await;
@@ -76,11 +80,35 @@ async fn with_no_replica_that_has_the_pages_the_error_names_the_object() {
     cluster.checkpoint().await;
 }
 
+/// The layers beneath the images are still retained.
+#[tokio::test(flavor = "multi_thread")]
+async fn with_no_replica_that_has_the_pages_a_young_image_is_made_again_or_named() {
+    let cluster = Cluster::start().await;
+    cluster.psql(&noise("spared", 500)).await;
+    let spared = cluster.psql(&summary("spared")).await;
+    let victims = lose_objects(&cluster, &pageservers(&cluster), false).await;
+    cluster.failover().await;
+
+    let client = cluster.connect().await;
+    for (table, rows, path) in victims {
+        match client.simple_query(&summary(&table)).await {
+            Ok(_) => assert_eq!(cluster.psql(&summary(&table)).await, rows),
+            Err(error) => {
+                let (error, name) = (format!("{error:?}"), path.file_name().unwrap());
+                assert!(error.contains(name.to_str().unwrap()), "{name:?} is not named by {error}");
+            }
+        }
+    }
+    assert_eq!(cluster.psql(&summary("spared")).await, spared);
+    cluster.psql("DELETE FROM spared WHERE id = 1").await;
+    cluster.checkpoint().await;
+}
+
 /// All is then right from the bucket alone, for PostgreSQL and for analysts.
 async fn is_mended_though_forgotten_by(forgetful: &[&str]) {
     let cluster = Cluster::start_with(&OFTEN).await;
     let forgetful: Vec<_> = forgetful.iter().map(|name| name.to_string()).collect();
-    let victims = lose_objects(&cluster, &forgetful).await;
+    let victims = lose_objects(&cluster, &forgetful, false).await;
     for (table, _, path) in &victims {
         let name = path.file_stem().unwrap().to_str().unwrap();
         let is_replaced = async || {
