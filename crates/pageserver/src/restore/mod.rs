@@ -112,7 +112,9 @@ impl Survey {
         if end == self.reach {
             return Ok(());
         }
-        let gives_up_all = self.reach == self.genesis.end && self.reach < end;
+        // Without the genesis, the oldest position may be the first.
+        let first = if self.genesis.end > Lsn::ZERO { self.genesis.end } else { manifest.oldest() };
+        let gives_up_all = self.reach == first && self.reach < end;
         for (path, generation, _) in bucket.list_layers().await {
             ensure!(
                 generation <= manifest.generation && !gives_up_all,

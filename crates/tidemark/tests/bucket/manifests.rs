@@ -205,6 +205,32 @@ async fn a_restore_does_not_go_back_to_a_first_manifest_whose_log_has_expired() 
 }
 
 #[tokio::test]
+async fn a_restore_without_the_genesis_does_not_go_back_to_the_first_layers() {
+    let cluster = Cluster::start().await;
+    let root = bucket(&cluster);
+    let archived = async || cluster.status_of("pageserver-1").await.archived;
+    wait_until("the first layers", async || archived().await > Some(base::Lsn::ZERO)).await;
+    let first = fs::read(root.join(MANIFEST)).unwrap();
+    // A start that takes half a minute has gone past them.
+    if files(&root.join("pages")).keys().any(|it| it.to_string_lossy().contains("/changes-")) {
+        return;
+    }
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    add_row(&cluster).await;
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+
+    fs::write(root.join(MANIFEST), first).unwrap();
+    fs::remove_file(root.join("genesis")).unwrap();
+    let runs = Vec::from_iter(files(&root.join("log")).into_keys());
+    runs[..runs.len() - 1].iter().for_each(|run| fs::remove_file(run).unwrap());
+    let before = files(&root);
+    assert_fails(cluster.try_tidemark(&["restore"]).await, MANIFEST);
+    assert_eq!(files(&root), before);
+}
+
+#[tokio::test]
 async fn a_restore_repeats_its_answer_until_the_cluster_has_run() {
     let cluster = start().await;
     cluster.tidemark(&["down", "--now"]).await;
