@@ -17,3 +17,6 @@ had formatted the safekeepers was refused the second time. It now repeats its an
 
 **Checked independently, again.** A directory that was put back from a snapshot of just after a restore got that restore's answer, although the
 bucket had more. The answer is now repeated only if the bucket ends there (`a_restore_does_not_repeat_its_answer_for_disks_that_were_put_back`).
+
+**Checked independently, a third time.** With two shards, `restore` gave the same position after one and then two of the new safekeepers' disks were removed,
+and refused once the cluster had committed and been killed. With the old `stopped` note put back beside those disks it repeated its answer, and `up` had the later commit.

@@ -29,3 +29,6 @@ layer is lost besides, and leaves that to the repair of L4.
 back. When neither the safekeepers nor a layer can show that it is the last, it now waits until the other replicas answer, if need be from an
 empty directory (`an_earlier_uploader_that_is_alone_waits_for_the_later_one`). `…_if_the_uploader_is_lost_with_it` passes on a6a0212 too, and stays to
 guard what worked. `the_follower_writes_the_manifest_again_while_the_uploader_stays_away` fails there.
+
+**Checked independently, a third time.** `pages/`, the safekeepers' disks and the later uploader's directory were all lost, with 50,000 rows that the
+earlier uploader had never seen. It waited, and said for whom. It wrote its manifest 15 s after the other was started empty, and `restore` gave every row from the log.

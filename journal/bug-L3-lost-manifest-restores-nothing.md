@@ -30,3 +30,15 @@ and names the record (`a_record_of_restores_that_is_written_again_gives_up_no_lo
 and kept `up` waiting for 36 s. And a lost or damaged `genesis` made `restore` refuse, and a deployment's new pageserver wait for ever. Nobody
 has a copy of it, but a shard's first layers hold all that it did, so both now do without it once there are layers
 (`a_restore_does_without_a_lost_or_damaged_genesis`, and a step in `a_deployment_is_founded_once`). Its loss is not reported.
+
+**Checked independently, a third time.** With two shards and no genesis, `restore`, `restore --to` and `up` refused, and changed nothing in: an empty
+bucket, one with only the deed, another cluster's (with its deed, none, or ours), a copy's (with its deed or ours), and ours with another's genesis.
+Ours then gave all rows, and so did a copy of it that lost its own disks. The record of restores was deleted, replaced by an older one under
+load, and emptied, each after a restore: it was back within 12 s, and a further restore at once kept every row that the first had.
+One hole was mended. Without the genesis, a restore did not know the first position, and went back to the manifest of the first layers after its log had
+expired. It now takes the manifest's oldest position for the first (`a_restore_without_the_genesis_does_not_go_back_to_the_first_layers`). So it also
+refuses, with no genesis, a last manifest of a single position that has a gap in the log right after it.
+
+**Open.** A *later* old manifest that is put back with its layers, after its log has expired and with the same uploader throughout, is still
+restored (`storage/old_manifest_restores_an_old_database`). By the objects' names that bucket is like one whose upload was cut short, which must
+be restored. No fix has been tried.
