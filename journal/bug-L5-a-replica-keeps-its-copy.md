@@ -24,7 +24,22 @@ Every rebuild now passes one check: it reads the manifest's new layers that begi
 and follows the archived log where the safekeepers' is gone. Then it adopts or takes over as above. Tests, both seen to fail before:
 `a_replica_whose_log_was_trimmed_keeps_the_last_copy`, `a_replica_that_misses_a_layer_of_its_own_makes_the_last_copy_again`.
 **A rebuild over an old directory therefore waits for those reads**, usually of a few layers. A replica that cannot catch up, since its disk is too small or the archive is lost as well, tries again
-until the object is back, the bound is raised or the directory is emptied. That was not run.
+until the object is back, the bound is raised or the directory is emptied.
+
+**Checked independently** a third time, for rebuilds that now stall. In each case the follower was down until the safekeepers had trimmed. It came up, and the table had all its rows:
+
+- after more than the retention, from a store that took 300 to 900 ms and failed 15% of requests while compactions ran, also with each of its layer files cut short;
+- after more than the retention with an image lost, which it made again and put back;
+- with its next change layer lost, which it never had. It followed the archive, took over after 30 s, and the status cleared;
+- with that layer lost and a restore in between.
+
+A layer that expires between the manifest and its read was not forced, and a disk that is too small was not run.
+
+**Open: the check stalls a replica that can make nothing.** If the archive no longer reaches back to it, and its files cannot make the lost layer, it tries again for ever,
+with the object named in its status. That was seen with its next change layer lost together with that layer's log, and with a single image lost after more than the retention,
+the changes beneath it being gone from the directory. An emptied replica comes up beside it, and so does this one on a6a0212 or once its directory is emptied.
+`storage/replica_waits_for_a_layer_it_cannot_make` shows both. No fix was tried. One would rebuild once the archive has a gap for certain and the directory holds
+no part of what is lost; a mistake in either deletes a last copy.
 
 **Left**, by reading. Only the files that the new manifest names are kept if the catalog is damaged, or is from before a restore. Nor does a replica stand in for an image
 from beyond its reach, which matters if it was down for longer than the retention and the table has not changed since.
