@@ -20,3 +20,7 @@ status says so, until the replacement is repeated.
 those with new ones, and went on committing without one of the new. A removed safekeeper that was started took no founder's ticket, and a founder that was wiped rejoined.
 A restore that was repeated, also with the bucket's list put back as if it had been cut off before writing that, began a further epoch that started with all rows.
 One hole: after any restore the list counted as never changed, so a file most of whose safekeepers were gone was accepted again. That is mended, and in the test.
+
+**Checked again by the promise check.** The script fails on a6a0212 and fead225, and passes on 9410660. Under the promise check's load, a file from before one replacement
+brought all back, and the replacement could be repeated (seed 2705). One from before seven was refused, and a newer one then did (seed 2706). Until the replacement is
+repeated the status counts the newcomer, which is no member, and so wrongly says that nothing can be committed.
