@@ -47,3 +47,8 @@ Tables, a column and a database with quotes, line breaks, HTML and connection op
   `bench_lends_its_privileges_by_no_view_statistic_or_stored_role`.
 
 Those three mends have had no independent check.
+
+**One more, from that check's suspicion.** The planner's estimators call an operator's function on a table's statistics, and no hook sees it. A tenant's operator
+over `pg_terminate_backend` so ended another's session from a session of `bench`, which now plans no statement with a user's operator. The test is
+`bench_ends_no_session_by_the_estimate_for_a_users_operator`, which failed before. This last mend has not been attacked, and every attack so far has found a
+way through `bench`: the sound design is for it to run as a role without privileges, or to refuse a database in which others can create things.

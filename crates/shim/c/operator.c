@@ -19,12 +19,15 @@
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_database.h"
+#include "catalog/pg_operator.h"
 #include "catalog/pg_proc.h"
 #include "commands/dbcommands.h"
 #include "commands/extension.h"
 #include "executor/executor.h"
 #include "fmgr.h"
 #include "miscadmin.h"
+#include "nodes/nodeFuncs.h"
+#include "optimizer/planner.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
@@ -45,6 +48,7 @@ static fmgr_hook_type next_call_hook;
 static ProcessUtility_hook_type next_utility_hook;
 static ExecutorCheckPerms_hook_type next_permissions_hook;
 static object_access_hook_type next_access_hook;
+static planner_hook_type next_planner_hook;
 
 /* Within a guarded statement or call, where users' code may have changed application_name. */
 static bool is_inside;
@@ -225,6 +229,33 @@ static void refuse_users_rules(List *range_table)
     }
 }
 
+static bool refuse_users_operators(Node *node, void *context)
+{
+    Oid operator = InvalidOid;
+
+    if (!node)
+        return false;
+    if (IsA(node, Query))
+        return query_tree_walker((Query *) node, refuse_users_operators, context, 0);
+    if (IsA(node, OpExpr) || IsA(node, DistinctExpr) || IsA(node, NullIfExpr))
+        operator = ((OpExpr *) node)->opno;
+    else if (IsA(node, ScalarArrayOpExpr))
+        operator = ((ScalarArrayOpExpr *) node)->opno;
+    if (operator >= FirstNormalObjectId && !superuser_arg(owner_of(OPEROID, Anum_pg_operator_oprowner, operator)))
+        ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+                errmsg("something that is stored in this database would use the operator %s as the superuser",
+                       get_opname(operator)));
+    return expression_tree_walker(node, refuse_users_operators, context);
+}
+
+/* An estimator calls an operator's function on the statistics, or its commutator's or negator's, and no hook sees that. */
+static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamListInfo parameters)
+{
+    if (is_bench_unrestricted())
+        refuse_users_operators((Node *) query, NULL);
+    return (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
+}
+
 /* Only now, since an owner may have given up the right to insert. */
 static bool on_permissions(List *range_table, bool reports)
 {
@@ -304,4 +335,6 @@ void operator_init(void)
     ExecutorCheckPerms_hook = on_permissions;
     next_access_hook = object_access_hook;
     object_access_hook = on_access;
+    next_planner_hook = planner_hook;
+    planner_hook = on_plan;
 }

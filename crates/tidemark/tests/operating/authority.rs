@@ -128,6 +128,26 @@ async fn bench_reads_no_statistics_for_a_users_rule() {
 }
 
 #[tokio::test]
+async fn bench_ends_no_session_by_the_estimate_for_a_users_operator() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u").await;
+    let victim = connect(&cluster.url()).await;
+    victim.batch_execute("BEGIN").await.unwrap();
+    let pid: i32 = victim.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+    let trap = format!(
+        "CREATE TABLE booking AS SELECT {pid} AS id FROM generate_series(1, 9); ANALYZE booking;
+        COMMENT ON TABLE booking IS 'Made by tidemark bench, which may change or drop it';
+        CREATE OPERATOR <= (FUNCTION = pg_terminate_backend, LEFTARG = int, RIGHTARG = bigint, RESTRICT = eqsel);
+        ALTER DATABASE postgres SET search_path = public, pg_catalog"
+    );
+    psql(&as_user(&cluster, "u:p"), &trap).await;
+    let as_bench = connect(&format!("{}?application_name=tidemark%20bench", cluster.url())).await;
+    let outcome = as_bench.batch_execute("SELECT FROM booking WHERE id <= 1::bigint").await;
+    victim.batch_execute("SELECT pg_sleep(0.1)").await.unwrap();
+    assert!(format!("{outcome:?}").contains("would use the operator <="), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn the_owner_of_a_database_that_is_being_imported_cannot_open_it() {
     let cluster = Cluster::start().await;
     let draft = "DATABASE tidemark_import_0123456789abcdef";
