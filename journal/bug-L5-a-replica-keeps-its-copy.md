@@ -35,7 +35,7 @@ until the object is back, the bound is raised or the directory is emptied.
 
 A layer that expires between the manifest and its read was not forced, and a disk that is too small was not run.
 
-**Open: the check stalls a replica that can make nothing.** If the archive no longer reaches back to it, and its files cannot make the lost layer, it tries again for ever,
+**Open, as C30: the check stalls a replica that can make nothing.** If the archive no longer reaches back to it, and its files cannot make the lost layer, it tries again for ever,
 with the object named in its status. That was seen with its next change layer lost together with that layer's log, and with a single image lost after more than the retention,
 the changes beneath it being gone from the directory. An emptied replica comes up beside it, and so does this one on a6a0212 or once its directory is emptied.
 `storage/replica_waits_for_a_layer_it_cannot_make` shows both. No fix was tried. One would rebuild once the archive has a gap for certain and the directory holds
