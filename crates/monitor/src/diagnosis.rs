@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
-use node::{Role, State};
+use node::{Role, State, Status};
 use serde::Serialize;
 
 use crate::{Lag, Sighting, Survey};
@@ -60,7 +60,8 @@ pub fn diagnose(survey: &Survey) -> Vec<Problem> {
         }];
     }
     let mut teams = BTreeMap::<_, Vec<_>>::new();
-    for node in &survey.nodes {
+    let is_member = |it: &&Sighting| it.status.problem.as_deref() != Some(Status::NOT_A_MEMBER);
+    for node in survey.nodes.iter().filter(is_member) {
         teams.entry((node.role, node.shard)).or_default().push(node);
     }
     let mut problems: Vec<_> = teams.values().filter_map(|team| missing_nodes(team)).collect();
@@ -213,6 +214,17 @@ mod tests {
         assert_eq!(found[0], (Severity::Outage, outage.to_owned()));
         assert_eq!(found[1].0, Severity::Warning);
         assert_eq!(without(&["primary-1"])[0], (Severity::Outage, "No primary leads.".to_owned()));
+    }
+
+    #[test]
+    fn a_safekeeper_that_is_no_member_raises_no_majority() {
+        let (up, down) = (Status { state: State::Up, ..Status::default() }, Status::default());
+        let problem = Some(Status::NOT_A_MEMBER.to_owned());
+        let stranger = Status { state: State::CatchingUp, problem, ..Status::default() };
+        let members = ["a", "b", "c", "d"].map(|name| Member::safekeeper(name, "", ""));
+        let survey = Survey::of(members.iter().zip([up.clone(), down, up, stranger]).collect());
+        let says = |text: &str| survey.problems.iter().any(|it| it.what.contains(text));
+        assert!(says("b is down. After one more failure") && says("it is not a member"));
     }
 
     #[test]

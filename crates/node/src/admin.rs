@@ -99,6 +99,9 @@ pub struct Status {
 }
 
 impl Status {
+    /// The problem of a safekeeper that has no say in a commit.
+    pub const NOT_A_MEMBER: &str = "it is not a member: it has been removed, or is yet to be added";
+
     /// How far the node itself has come in the log.
     pub fn position(&self) -> Option<Lsn> {
         self.consumed.or(self.flushed).or(self.written).or(self.commit)

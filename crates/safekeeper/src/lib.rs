@@ -69,9 +69,7 @@ fn status(me: MemberId, store: &Store, chores: &Chores) -> Status {
     let view = store.view();
     let duty = view.roster.duty(me);
     let problem = match view.standing {
-        _ if duty.is_none() && !view.roster.seats().is_empty() => {
-            Some("it is not a member: it has been removed, or is yet to be added")
-        }
+        _ if duty.is_none() && !view.roster.seats().is_empty() => Some(Status::NOT_A_MEMBER),
         _ if duty == Some(Duty::Joining) => {
             Some("it is being added, and votes once it has caught up")
         }
