@@ -16,7 +16,8 @@ the store is down takes no sessions until the store is back, since it keeps noth
 
 A hole, with a store that reads and fails every write (`HOW=full`): for a failing upload's first 30 s, each answered read still cleared the problem, so it came and
 went. A request's failure now stands until that request ends (`a_request_that_fails_is_a_problem_at_once_though_others_are_answered`). The problem then stays
-from the first failed upload on. Under the script's light load that came just after its 60 s, so that case still counts 2 of 19 looks as "All is well".
+from the first failed upload on.
 
-**Checked independently, again.** In `HOW=full` those looks come before any upload has been tried. The timer that flushes a quiet database skips its turn after
-any other flush, such as a checkpoint's, so the next comes up to 60 s later instead of 30. With a timer that counts from the last flush, the case passed.
+**Checked independently, again.** In `HOW=full`, looks after 60 s still said "All is well", because no upload had been tried. The timer that flushes a quiet database skipped its turn after
+any other flush, such as a checkpoint's, so the next came up to 60 s later instead of 30. It now counts from the last flush, and that case passes.
+A lightly loaded cluster may write small layers sooner.

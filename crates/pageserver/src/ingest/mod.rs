@@ -129,7 +129,10 @@ impl Ingest {
         let age = (self.shard.config.cluster.retention / 4).clamp(TABLE_AGE_MIN, TABLE_AGE_MAX);
         loop {
             let flushed = self.shard.layers().position();
-            tokio::time::sleep(age).await;
+            let sooner = self.shard.until_layers(|layers| layers.position() != flushed);
+            if tokio::time::timeout(age, sooner).await.is_ok() {
+                continue;
+            }
             self.shard.until_layers(|layers| layers.own_changes().next().is_none()).await;
             if self.shard.layers().position() == flushed {
                 self.flush(self.shard.applied()).await;
