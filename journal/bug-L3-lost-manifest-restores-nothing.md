@@ -39,6 +39,7 @@ One hole was mended. Without the genesis, a restore did not know the first posit
 expired. It now takes the manifest's oldest position for the first (`a_restore_without_the_genesis_does_not_go_back_to_the_first_layers`). So it also
 refuses, with no genesis, a last manifest of a single position that has a gap in the log right after it.
 
-**Open.** A *later* old manifest that is put back with its layers, after its log has expired and with the same uploader throughout, is still
-restored (`storage/old_manifest_restores_an_old_database`). By the objects' names that bucket is like one whose upload was cut short, which must
-be restored. No fix has been tried.
+Another was found too. A *later* old manifest that was put back with its layers, after its log had expired and with the same uploader throughout, was still
+restored (`storage/old_manifest_restores_an_old_database`). An upload that was cut short also leaves layers beyond the manifest, and must be restored, but it leaves
+the log before its gap as well. So a restore now refuses when there are layers that the manifest does not name and all the log begins beyond its reach
+(`a_restore_does_not_go_back_to_an_old_manifest_whose_log_has_expired`). This last mend has not been attacked. It does not see a backup that brings back its old log too.

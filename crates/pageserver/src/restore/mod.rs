@@ -8,6 +8,7 @@
 mod copy;
 mod record;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -115,10 +116,16 @@ impl Survey {
         // Without the genesis, the oldest position may be the first.
         let first = if self.genesis.end > Lsn::ZERO { self.genesis.end } else { manifest.oldest() };
         let gives_up_all = self.reach == first && self.reach < end;
-        for (path, generation, _) in bucket.list_layers().await {
+        // An upload that was cut short leaves later layers too, but also the log before its gap.
+        let has_expired = self.runs.iter().all(|run| run.range.start > self.reach);
+        let named = HashSet::<_>::from_iter(manifest.layers.iter().map(|it| it.layer.id));
+        for (path, generation, layer) in bucket.list_layers().await {
+            let is_later =
+                has_expired && generation == manifest.generation && !named.contains(&layer);
             ensure!(
-                generation <= manifest.generation && !gives_up_all,
-                "{} is older than {path}, and the log from {} is missing; put its last version back",
+                generation <= manifest.generation && !gives_up_all && !is_later,
+                "{} is older than {path}, and the log from {} is missing; put its last version \
+                 back, or move away the later runs under log/ to give up what they hold",
                 manifest_path(0),
                 self.reach
             );

@@ -231,6 +231,29 @@ async fn a_restore_without_the_genesis_does_not_go_back_to_the_first_layers() {
 }
 
 #[tokio::test]
+async fn a_restore_does_not_go_back_to_an_old_manifest_whose_log_has_expired() {
+    let cluster = Cluster::start_with(&["--replicas", "1"]).await;
+    let root = bucket(&cluster);
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    let old = fs::read(root.join(MANIFEST)).unwrap();
+    for _ in 0..2 {
+        add_row(&cluster).await;
+    }
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+
+    let last = fs::read(root.join(MANIFEST)).unwrap();
+    fs::write(root.join(MANIFEST), old).unwrap();
+    let runs = Vec::from_iter(files(&root.join("log")).into_keys());
+    runs[..runs.len() - 1].iter().for_each(|run| fs::remove_file(run).unwrap());
+    assert_fails(cluster.try_tidemark(&["restore"]).await, MANIFEST);
+    fs::write(root.join(MANIFEST), last).unwrap();
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql("SELECT count(*) FROM t").await, "3");
+}
+
+#[tokio::test]
 async fn a_restore_repeats_its_answer_until_the_cluster_has_run() {
     let cluster = start().await;
     cluster.tidemark(&["down", "--now"]).await;
