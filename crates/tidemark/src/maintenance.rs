@@ -90,7 +90,17 @@ pub async fn leader(cluster: &ClusterConfig) -> Result<&Member> {
 
 /// Gives the name of the new leader.
 async fn hand_over(cluster: &ClusterConfig) -> Result<String> {
-    let primaries = ask_primaries(cluster).await;
+    // An earlier handover, whose command was interrupted, may still be under way.
+    let deadline = Instant::now() + HANDOVER_WITHIN;
+    let primaries = loop {
+        let primaries = ask_primaries(cluster).await;
+        let count = |state| primaries.iter().filter(|(_, it)| it.state == state).count();
+        let is_settled = count(State::Leading) > 0 && count(State::Waiting) > 0;
+        if is_settled || primaries.len() - count(State::Down) < 2 || Instant::now() > deadline {
+            break primaries;
+        }
+        sleep(POLL_EVERY).await;
+    };
     let (old, term) = leader_among(&primaries).context("no primary leads")?;
     ensure!(
         primaries.iter().any(|(_, status)| status.state == State::Waiting),

@@ -322,3 +322,20 @@ async fn a_leader_does_not_give_way_to_a_primary_whose_disk_is_slow() {
 async fn a_leader_does_not_give_way_to_a_primary_whose_disk_is_full() {
     stays_until_the_others_disk_is_well(true).await;
 }
+
+#[tokio::test]
+async fn a_handover_waits_for_a_change_of_leader_that_is_under_way() {
+    let cluster = Cluster::start().await;
+    let (leader, stopped) = (cluster.leader().await.name, ["safekeeper-1", "safekeeper-2"]);
+    for name in stopped {
+        cluster.kill(name).await;
+    }
+    cluster.kill(&leader).await;
+    cluster.start_node(&leader).await;
+    let bring_back = async {
+        for name in stopped {
+            cluster.start_node(name).await;
+        }
+    };
+    tokio::join!(cluster.tidemark(&["handover"]), bring_back);
+}
