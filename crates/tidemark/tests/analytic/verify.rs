@@ -36,6 +36,9 @@ async fn a_dropped_row_is_named() {
     assert!(cluster.tidemark(&["verify"]).await.ends_with("50013 rows in 3 tables."));
 
     drop_a_row(&cluster, "Odd table").await;
+    // The real publisher may have made a cut at the same position, just before it lost its place.
+    let count = "\\connect \"Other one\"\nSELECT count(*) FROM \"Odd table\"";
+    wait_until("the forged cut", async || cluster.olap(count).await == "49999").await;
     let mut verify = cluster.command(&["verify"]);
     let output = patiently("verify", verify.stdin(Stdio::null()).output()).await.unwrap();
     assert!(!output.status.success());
