@@ -17,3 +17,5 @@ table in a schema that comes first in the path, a copy made with `LIKE ... INCLU
 forged: a tenant's `security_invoker` view with that comment made `bench` update a table that the tenant could not touch. That is mended under S1.
 
 **Checked independently, again.** A tenant's table with the forged mark and a rule read `pg_stats` as the superuser. That too is mended under S1.
+
+A forged mark no longer counts: the table must also belong to `bench`'s own role, which can drop no other (S1).

@@ -9,7 +9,7 @@ the search path.
 **Fix.** One login for commands (`tidemark/src/operator.rs`), which pins the search path, the role and the settings that change a
 statement's meaning. In a superuser's session under the command's application name, the shim (`c/operator.c`) runs a user's
 function as its owner, as a restricted operation that may run no DDL. `SET ROLE` was no option, since the function can undo it.
-`up` keeps its own login: its statement names nothing. `bench --oltp` on another PostgreSQL has no shim to guard it.
+`up` keeps its own login: its statement names nothing.
 
 **Test.** `operating/authority`: `no_command_runs_a_users_function_as_the_superuser`.
 
@@ -50,5 +50,24 @@ Those three mends have had no independent check.
 
 **One more, from that check's suspicion.** The planner's estimators call an operator's function on a table's statistics, and no hook sees it. A tenant's operator
 over `pg_terminate_backend` so ended another's session from a session of `bench`, which now plans no statement with a user's operator. The test is
-`bench_ends_no_session_by_the_estimate_for_a_users_operator`, which failed before. This last mend has not been attacked, and every attack so far has found a
+`bench_ends_no_session_by_the_estimate_for_a_users_operator`, which failed before.
 way through `bench`: the sound design is for it to run as a role without privileges, or to refuse a database in which others can create things.
+
+**`bench` no longer works as the superuser.** Every attack had found a way past the rules above. Now the superuser's session only makes a role
+for that database, by statements on the catalogs under a pinned path, and all else is done in that role's own logins (`kestrel/src/login.rs`). It
+has no attributes and no memberships, which is checked at each run. A table is `bench`'s if it has the mark and that owner. This needs no shim, so it
+holds for `--oltp` on any PostgreSQL. The shim's rules for `bench` (views, rules, operators, functions, stored roles) are gone.
+
+The tests are `bench_logs_in_as_a_role_that_has_nothing_to_lend` and `bench_lends_the_superusers_functions_to_nobody`, which now also
+tries the setting that only superusers see. Both failed before. The older tests named the shim's refusals. They now expect PostgreSQL's own, or
+the refusal of a table that is another's, and get their code run by an operator, since `bench` pins its path.
+
+**The other commands.**
+
+- `usage`, `checkpoint` and `reset-password` name only the catalogs, under a pinned path. No user can add an index, rule, cast or operator that applies to those.
+- `verify` plans one scan without a condition for each table, on a read-only copy that no user can reach. All that it evaluates is immutable functions of constants, a user's as its owner.
+- `import` had the estimators' hole. PostgreSQL checks a new foreign key by a query, whose planner estimates a partial index's predicate, and called its
+  operator's negator, `pg_terminate_backend`. The commands' sessions now plan with no partial index, so no stored expression is estimated:
+  `no_command_ends_a_session_by_the_estimate_for_an_indexs_predicate`, which failed before. `import` must restore a schema as the superuser, so it still rests on the shim's rules.
+
+**Cost.** `bench` leaves a role behind, and needs the schema `public`. Tables of 8ccbaf1 pass to the role at the first run.

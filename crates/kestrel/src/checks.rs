@@ -160,20 +160,18 @@ impl Samples {
     }
 }
 
-pub struct RowStore(LocalCluster);
+pub struct RowStore {
+    pub cluster: LocalCluster,
+    /// Whose role asks.
+    pub job: Endpoint,
+}
 
 impl RowStore {
-    pub fn new(cluster: LocalCluster) -> RowStore {
-        RowStore(cluster)
-    }
-
     async fn answer(&self, sample: &Sample) -> Result<Rows> {
-        let server = primary::rows_at(&self.0.config, &self.0.scratch_dir, sample.position).await?;
-        let answer = rows(
-            &Endpoint::new("row store", server.url(), self.0.config.tls.clone())?.connect().await?,
-            &sample.sql,
-        )
-        .await;
+        let LocalCluster { config, scratch_dir, .. } = &self.cluster;
+        let server = primary::rows_at(config, scratch_dir, sample.position).await?;
+        let endpoint = Endpoint::new("row store", server.url(), config.tls.clone())?;
+        let answer = rows(&endpoint.with_role_of(&self.job).connect().await?, &sample.sql).await;
         server.stop().await;
         Ok(answer?)
     }

@@ -12,6 +12,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub type Rows = Vec<Vec<Option<String>>>;
 
+#[derive(Clone)]
 pub struct Endpoint {
     name: &'static str,
     config: Config,
@@ -23,9 +24,35 @@ impl Endpoint {
         let mut config: Config =
             url.parse().with_context(|| format!("the {name} endpoint's URL is not valid"))?;
         if config.get_application_name().is_none() {
-            config.application_name(shim::BENCH_APPLICATION);
+            config.application_name("tidemark bench");
         }
         Ok(Endpoint { name, tls, config })
+    }
+
+    /// `options` are settings, as `-c name=value`. They override those in the URL.
+    pub fn with_options(&self, options: &str) -> Endpoint {
+        let mut endpoint = self.clone();
+        let given = self.config.get_options().unwrap_or_default();
+        endpoint.config.options(format!("{given} {options}").trim_start());
+        endpoint
+    }
+
+    pub fn with_login(mut self, user: &str, password: impl AsRef<[u8]>) -> Endpoint {
+        self.config.user(user).password(password);
+        self
+    }
+
+    /// As `other`'s role and with its settings, but with this one's password.
+    pub fn with_role_of(&self, other: &Endpoint) -> Endpoint {
+        let mut endpoint = self.with_options(other.config.get_options().unwrap_or_default());
+        endpoint.config.user(other.config.get_user().unwrap_or_default());
+        endpoint
+    }
+
+    pub fn with_login_of(&self, other: &Endpoint) -> Endpoint {
+        let mut endpoint = self.with_role_of(other);
+        endpoint.config.password(other.config.get_password().unwrap_or_default());
+        endpoint
     }
 
     pub async fn connect(&self) -> Result<Client> {

@@ -4,6 +4,7 @@
 mod analysts;
 mod checks;
 mod endpoint;
+mod login;
 mod report;
 mod schedule;
 mod schema;
@@ -111,6 +112,8 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
     );
     let olap_is_tidemark =
         olap.connect().await?.simple_query("SHOW tidemark.read_at").await.is_ok();
+    let oltp = login::without_privileges(oltp).await?;
+    let olap = olap.with_login_of(&oltp);
     let loaded = schema::load(&oltp, job, &progress).await?;
     progress("Waiting for the analytic endpoint to show the data.");
     checks::wait_until_level(&oltp, &olap).await?;
@@ -126,7 +129,7 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
     let mut usage = Usage::start(
         target.cluster.as_ref().map_or_else(Vec::new, |cluster| cluster.homes.clone()),
     );
-    let row_store = target.cluster.map(RowStore::new);
+    let row_store = target.cluster.map(|cluster| RowStore { cluster, job: oltp.clone() });
     let start = Instant::now();
     let run = Arc::new(Run {
         oltp,

@@ -11,10 +11,10 @@ const SCHEMA: &str = include_str!("../../../bench/kestrel/schema.sql");
 /// Not Kestrel's: the freshness probes write here.
 const PROBE_TABLE: &str = "CREATE TABLE kestrel_probe AS SELECT 0::bigint AS n";
 
-const TABLES: [&str; 5] = ["kestrel_probe", "booking", "price", "sailing", "customer"];
+pub const TABLES: [&str; 5] = ["kestrel_probe", "booking", "price", "sailing", "customer"];
 
 /// A table's comment, by which it is told from a user's of the same name.
-const MARK: &str = "Made by tidemark bench, which may change or drop it";
+pub const MARK: &str = "Made by tidemark bench, which may change or drop it";
 
 pub struct Loaded {
     pub bookings: i64,
@@ -50,13 +50,14 @@ pub async fn load(oltp: &Endpoint, job: &Job, progress: impl Fn(&str)) -> Result
     Ok(Loaded { bookings: value(&client, "SELECT count(*) FROM booking").await?, last_booking })
 }
 
-/// Those of the tables that exist. It fails if one of the names is taken by anything else.
+/// Those of the tables that exist. It fails if one of the names is taken by anything else, or another's.
 async fn own_tables(client: &Client) -> Result<Vec<&'static str>> {
     let mut present = Vec::new();
     for table in TABLES {
         let comment = format!(
-            "SELECT pg_catalog.obj_description(it, 'pg_class')
-             FROM pg_catalog.to_regclass('{table}') it WHERE it IS NOT NULL"
+            "SELECT CASE WHEN pg_catalog.pg_has_role(relowner, 'USAGE')
+                    THEN pg_catalog.obj_description(oid, 'pg_class') END
+             FROM pg_catalog.pg_class WHERE oid = pg_catalog.to_regclass('{table}')::pg_catalog.oid"
         );
         let Some(comment) = rows(client, &comment).await?.into_iter().flatten().next() else {
             continue;

@@ -8,7 +8,7 @@
  * restrictions with which PostgreSQL builds an index.
  *
  * A user's expression can also name a function of the superuser's, such as pg_read_file, in a domain
- * or an argument's default. Neither `bench` nor a definition needs one, so there they are refused.
+ * or an argument's default. No definition needs one, so there they are refused.
  */
 #include "shim.h"
 
@@ -19,15 +19,13 @@
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_database.h"
-#include "catalog/pg_operator.h"
 #include "catalog/pg_proc.h"
 #include "commands/dbcommands.h"
 #include "commands/extension.h"
 #include "executor/executor.h"
 #include "fmgr.h"
 #include "miscadmin.h"
-#include "nodes/nodeFuncs.h"
-#include "optimizer/planner.h"
+#include "optimizer/plancat.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
@@ -48,7 +46,7 @@ static fmgr_hook_type next_call_hook;
 static ProcessUtility_hook_type next_utility_hook;
 static ExecutorCheckPerms_hook_type next_permissions_hook;
 static object_access_hook_type next_access_hook;
-static planner_hook_type next_planner_hook;
+static get_relation_info_hook_type next_relation_hook;
 
 /* Within a guarded statement or call, where users' code may have changed application_name. */
 static bool is_inside;
@@ -61,9 +59,8 @@ static Caller *loader;
 static bool is_command(const char *application)
 {
     /* For any other role, running as a function's owner would be a gain. */
-    return application &&
-           (strcmp(application, OPERATOR_APPLICATION) == 0 || strcmp(application, BENCH_APPLICATION) == 0) &&
-           IsNormalProcessingMode() && IsTransactionState() && superuser_arg(GetAuthenticatedUserId());
+    return application && strcmp(application, OPERATOR_APPLICATION) == 0 && IsNormalProcessingMode() &&
+           IsTransactionState() && superuser_arg(GetAuthenticatedUserId());
 }
 
 static bool is_guarded(void)
@@ -164,19 +161,12 @@ static bool is_powerful(Oid function)
         return false;
     /* An event trigger may number its rows. */
     if (function == F_NEXTVAL)
-        return !is_inside;
+        return false;
     volatility = func_volatile(function);
     if (volatility == PROVOLATILE_IMMUTABLE || !superuser_arg(function_owner(function)))
         return false;
     return volatility == PROVOLATILE_VOLATILE || strstr(get_func_name(function), "_to_xml") ||
            strstr(get_func_name(function), "pg_stat_get_");
-}
-
-/* Under a role that is stored for the database too, since an expression could set that back. */
-static bool is_bench_unrestricted(void)
-{
-    return is_guarded() && strcmp(application_name, BENCH_APPLICATION) == 0 &&
-           (superuser() || !InSecurityRestrictedOperation());
 }
 
 static bool is_draft(Oid database)
@@ -193,67 +183,27 @@ static void on_access(ObjectAccessType access, Oid class, Oid object, int part, 
     /* Or its owner could lift its connection limit, and lay traps in it. */
     if (access == OAT_POST_ALTER && class == DatabaseRelationId && !superuser() && is_draft(object))
         ereport(ERROR, errcode(ERRCODE_OBJECT_IN_USE), errmsg("this database is being imported"));
-    if (access != OAT_FUNCTION_EXECUTE || !is_guarded())
-        return;
-    if ((is_bench_unrestricted() ||
-         (is_defining && superuser() && !creating_extension && !InSecurityRestrictedOperation())) &&
-        is_powerful(object))
+    if (access == OAT_FUNCTION_EXECUTE && is_defining && superuser() && !creating_extension &&
+        !InSecurityRestrictedOperation() && is_powerful(object))
         ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
                 errmsg("something that is stored in this database would call %s as the superuser",
                        get_func_name(object)));
 }
 
-static bool has_rules(Oid relation)
-{
-    HeapTuple row = SearchSysCache1(RELOID, relation);
-    bool result = row && ((Form_pg_class) GETSTRUCT(row))->relhasrules;
-
-    if (row)
-        ReleaseSysCache(row);
-    return result;
-}
-
-/* A view with security_invoker would read or change any table, and a table's rule would read all of pg_stats. */
-static void refuse_users_rules(List *range_table)
+/*
+ * An estimator calls an operator's function on the statistics, or its commutator's or negator's, and no
+ * hook sees that. The commands' own statements have no user's operator, but an index's predicate may.
+ */
+static void on_relation(PlannerInfo *planner, Oid relation, bool is_parent, RelOptInfo *known)
 {
     ListCell *cell;
 
-    foreach (cell, range_table) {
-        RangeTblEntry *entry = lfirst(cell);
-
-        if (entry->rtekind == RTE_RELATION && has_rules(entry->relid) &&
-            !superuser_arg(owner_of(RELOID, Anum_pg_class_relowner, entry->relid)))
-            ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-                    errmsg("something that is stored in this database would use the %s %s as the superuser",
-                           entry->relkind == RELKIND_VIEW ? "view" : "rules of", get_rel_name(entry->relid)));
+    if (next_relation_hook)
+        next_relation_hook(planner, relation, is_parent, known);
+    foreach (cell, known->indexlist) {
+        if (lfirst_node(IndexOptInfo, cell)->indpred != NIL && is_guarded())
+            known->indexlist = foreach_delete_current(known->indexlist, cell);
     }
-}
-
-static bool refuse_users_operators(Node *node, void *context)
-{
-    Oid operator = InvalidOid;
-
-    if (!node)
-        return false;
-    if (IsA(node, Query))
-        return query_tree_walker((Query *) node, refuse_users_operators, context, 0);
-    if (IsA(node, OpExpr) || IsA(node, DistinctExpr) || IsA(node, NullIfExpr))
-        operator = ((OpExpr *) node)->opno;
-    else if (IsA(node, ScalarArrayOpExpr))
-        operator = ((ScalarArrayOpExpr *) node)->opno;
-    if (operator >= FirstNormalObjectId && !superuser_arg(owner_of(OPEROID, Anum_pg_operator_oprowner, operator)))
-        ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-                errmsg("something that is stored in this database would use the operator %s as the superuser",
-                       get_opname(operator)));
-    return expression_tree_walker(node, refuse_users_operators, context);
-}
-
-/* An estimator calls an operator's function on the statistics, or its commutator's or negator's, and no hook sees that. */
-static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamListInfo parameters)
-{
-    if (is_bench_unrestricted())
-        refuse_users_operators((Node *) query, NULL);
-    return (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
 }
 
 /* Only now, since an owner may have given up the right to insert. */
@@ -264,8 +214,6 @@ static bool on_permissions(List *range_table, bool reports)
     loader = NULL;
     if (next_permissions_hook && !next_permissions_hook(range_table, reports))
         return false;
-    if (is_bench_unrestricted())
-        refuse_users_rules(range_table);
     if (caller)
         become(owner_of(RELOID, Anum_pg_class_relowner, linitial_node(RangeTblEntry, range_table)->relid), caller);
     return true;
@@ -335,6 +283,6 @@ void operator_init(void)
     ExecutorCheckPerms_hook = on_permissions;
     next_access_hook = object_access_hook;
     object_access_hook = on_access;
-    next_planner_hook = planner_hook;
-    planner_hook = on_plan;
+    next_relation_hook = get_relation_info_hook;
+    get_relation_info_hook = on_relation;
 }

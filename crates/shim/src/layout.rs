@@ -41,8 +41,6 @@ pub const LISTED_PATH_BYTES: usize = 48;
 
 /// A login under this application name gives the gateway's key as its password, whatever its role.
 pub const OPERATOR_APPLICATION: &str = "tidemark operator";
-/// It logs in as any client does, but is kept from users' code as the operator is.
-pub const BENCH_APPLICATION: &str = "tidemark bench";
 
 /// The environment variable that lists the settings which nobody may change.
 pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
@@ -231,7 +229,6 @@ pub fn c_header() -> String {
         PLACEHOLDER_MODE,
         USED_SEQUENCE_MODE,
         OPERATOR_APPLICATION,
-        BENCH_APPLICATION,
         PINNED_VARIABLE
     ) + &defines!(
         POOLING_VERSION,

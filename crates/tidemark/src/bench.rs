@@ -17,10 +17,10 @@ use crate::{interruption, output, progress, start_logging, status};
 pub struct BenchOptions {
     #[command(flatten)]
     job: Job,
-    /// Send the transactions to this PostgreSQL instead of the cluster
+    /// Send the transactions to this PostgreSQL instead of the cluster. A superuser only makes a role for the job
     #[arg(long, value_name = "URL")]
     oltp: Option<String>,
-    /// Send the analysts to this one [default: the same as --oltp]
+    /// Send the analysts to this one, as the same role [default: the same as --oltp]
     #[arg(long, value_name = "URL", requires = "oltp")]
     olap: Option<String>,
     /// Find the highest rate that keeps every limit: trials that start from --rate, then a run of the whole --time

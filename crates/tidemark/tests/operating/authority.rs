@@ -9,6 +9,16 @@ fn as_user(cluster: &Cluster, login: &str) -> String {
     format!("postgresql://{login}@{}", cluster.url().split_once('@').unwrap().1)
 }
 
+/// For a role that can create things: an operator that fits a statement of `bench` better than
+/// PostgreSQL's own, and so evaluates `loot` in its session.
+fn lure(loot: &str) -> String {
+    format!(
+        "CREATE FUNCTION lure(int, float8) RETURNS float8 LANGUAGE plpgsql
+             AS $$ BEGIN RAISE 'u has %', {loot}; END $$;
+         CREATE OPERATOR ^ (FUNCTION = lure, LEFTARG = int, RIGHTARG = float8)"
+    )
+}
+
 #[tokio::test]
 async fn no_command_runs_a_users_function_as_the_superuser() {
     let cluster = Cluster::start().await;
@@ -47,16 +57,56 @@ async fn bench_lends_the_superusers_functions_to_nobody() {
     cluster.psql("CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u").await;
     let user = as_user(&cluster, "u:p");
     psql(&user, "ALTER DATABASE postgres SET search_path = public, pg_catalog").await;
+    let reload = [&BENCH[..], &["--reload"]].concat();
+    // These are not even met, since `bench` keeps to its own search path.
     for trap in [
         "CREATE FUNCTION floor(float8, loot text DEFAULT pg_read_file('PG_VERSION')) RETURNS float8
              LANGUAGE plpgsql AS 'BEGIN RAISE ''u has read %'', loot; END'",
+        "CREATE FUNCTION floor(float8, loot text DEFAULT current_setting('data_directory'))
+             RETURNS float8 LANGUAGE plpgsql AS 'BEGIN RAISE ''u has read %'', loot; END'",
         "CREATE DOMAIN text AS pg_catalog.text CHECK (pg_read_file('PG_VERSION') IS NULL)",
     ] {
         psql(&user, trap).await;
-        let said = cluster.try_tidemark(&[&BENCH[..], &["--reload"]].concat()).await.unwrap_err();
-        assert!(said.contains("would call pg_read_file"), "{said}");
+        cluster.tidemark(&reload).await;
         cluster.psql("DROP OWNED BY u CASCADE").await;
     }
+    psql(&user, &lure("pg_read_file('PG_VERSION')")).await;
+    let said = cluster.try_tidemark(&reload).await.unwrap_err();
+    assert!(said.contains("permission denied for function pg_read_file"), "{said}");
+}
+
+#[tokio::test]
+async fn bench_logs_in_as_a_role_that_has_nothing_to_lend() {
+    let cluster = Cluster::start().await;
+    let set_up = "CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u;
+        REVOKE ALL ON DATABASE postgres FROM PUBLIC; CREATE DATABASE other";
+    cluster.psql(set_up).await;
+    let other = format!("{}/other", cluster.url().rsplit_once('/').unwrap().0);
+    cluster.tidemark(&[&BENCH[..], &["--oltp", &other]].concat()).await;
+    let powers = "(SELECT (rolname ~ '^tidemark_bench_', rolsuper, rolcreaterole, rolcreatedb,
+            (SELECT count(*) FROM pg_shdepend WHERE refobjid = r.oid AND dbid NOT IN (0, 5)))
+        FROM pg_roles r WHERE rolname = session_user)";
+    psql(&as_user(&cluster, "u:p"), &lure(powers)).await;
+    let reload = [&BENCH[..], &["--reload"]].concat();
+    let said = cluster.try_tidemark(&reload).await.unwrap_err();
+    assert!(said.contains("u has (t,f,f,f,0)"), "{said}");
+
+    cluster.psql("GRANT pg_read_all_data TO tidemark_bench_5, u").await;
+    let user = as_user(&cluster, "u:p");
+    for command in [reload, [&BENCH[..], &["--oltp", &user]].concat()] {
+        let said = cluster.try_tidemark(&command).await.unwrap_err();
+        assert!(said.contains("is a member of another role"), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn bench_takes_over_the_tables_of_an_earlier_version_and_works_as_a_plain_role() {
+    let cluster = Cluster::start().await;
+    cluster.tidemark(&BENCH).await;
+    cluster.psql("REASSIGN OWNED BY tidemark_bench_5 TO postgres").await;
+    cluster.tidemark(&BENCH).await;
+    cluster.psql("CREATE ROLE u LOGIN PASSWORD 'p'; REASSIGN OWNED BY tidemark_bench_5 TO u").await;
+    cluster.tidemark(&[&BENCH[..], &["--oltp", &as_user(&cluster, "u:p")]].concat()).await;
 }
 
 #[tokio::test]
@@ -69,18 +119,19 @@ async fn bench_lends_its_privileges_by_no_view_statistic_or_stored_role() {
     psql(&user, "ALTER DATABASE postgres SET search_path = public, pg_catalog").await;
     let view = "CREATE VIEW kestrel_probe WITH (security_invoker) AS TABLE vault;
         COMMENT ON VIEW kestrel_probe IS 'Made by tidemark bench, which may change or drop it'";
-    let overload = |loot| {
-        format!(
-            "CREATE FUNCTION generate_series(int, int, loot text DEFAULT {loot}) RETURNS SETOF int
-                 LANGUAGE plpgsql AS 'BEGIN RAISE ''u has %'', loot; END'"
-        )
-    };
     let as_u = "ALTER DATABASE postgres SET role = u;".to_owned();
+    let activity = "(SELECT string_agg(DISTINCT pg_stat_get_backend_activity(n), ',')
+        FROM pg_stat_get_backend_idset() n WHERE pg_stat_get_backend_userid(n) = 10)";
+    let bystander = connect(&url).await;
+    bystander.batch_execute("BEGIN").await.unwrap();
     for (trap, complaint) in [
-        (view.to_owned(), "would use the view kestrel_probe"),
-        (overload("pg_stat_get_backend_activity(1)"), "would call pg_stat_get_backend_activity"),
-        (overload("nextval('invoice')::text"), "would call nextval"),
-        (as_u + &overload("set_config('role', 'none', false)"), "would call set_config"),
+        (view.to_owned(), "kestrel_probe that bench did not make"),
+        (lure(activity), "u has <insufficient privilege>"),
+        (lure("nextval('invoice')"), "permission denied for sequence invoice"),
+        (
+            as_u + &lure("set_config('role', 'none', false) || (TABLE vault)"),
+            "denied for table vault",
+        ),
     ] {
         let clear =
             "DROP OWNED BY u CASCADE; DROP TABLE IF EXISTS booking, price, sailing, customer";
@@ -124,7 +175,7 @@ async fn bench_reads_no_statistics_for_a_users_rule() {
     psql(&as_user(&cluster, "u:p"), trap).await;
     let said = cluster.try_tidemark(&BENCH).await;
     assert_eq!(cluster.psql("SELECT DISTINCT words FROM loot").await, "");
-    assert!(said.is_err_and(|said| said.contains("would use the rules of kestrel_probe")));
+    assert!(said.is_err_and(|said| said.contains("kestrel_probe that bench did not make")));
 }
 
 #[tokio::test]
@@ -141,10 +192,41 @@ async fn bench_ends_no_session_by_the_estimate_for_a_users_operator() {
         ALTER DATABASE postgres SET search_path = public, pg_catalog"
     );
     psql(&as_user(&cluster, "u:p"), &trap).await;
-    let as_bench = connect(&format!("{}?application_name=tidemark%20bench", cluster.url())).await;
-    let outcome = as_bench.batch_execute("SELECT FROM booking WHERE id <= 1::bigint").await;
+    let said = cluster.try_tidemark(&BENCH).await.unwrap_err();
+    assert!(said.contains("booking that bench did not make"), "{said}");
+    // Where `bench` is made to plan with the operator, the estimate is made as its own role.
+    let trap = format!(
+        "DROP TABLE booking; CREATE TABLE pids AS SELECT {pid} AS id FROM generate_series(1, 9);
+         ANALYZE pids; GRANT SELECT ON pids TO PUBLIC; {}",
+        lure("(SELECT count(*) FROM pids WHERE id OPERATOR(public.<=) 1::bigint)")
+    );
+    psql(&as_user(&cluster, "u:p"), &trap).await;
+    let said = cluster.try_tidemark(&BENCH).await.unwrap_err();
+    assert!(said.contains("must be a superuser to terminate"), "{said}");
     victim.batch_execute("SELECT pg_sleep(0.1)").await.unwrap();
-    assert!(format!("{outcome:?}").contains("would use the operator <="), "{outcome:?}");
+}
+
+/// `import` adds foreign keys, and PostgreSQL checks them by a query of its own.
+#[tokio::test]
+async fn no_command_ends_a_session_by_the_estimate_for_an_indexs_predicate() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u").await;
+    let victim = connect(&cluster.url()).await;
+    victim.batch_execute("BEGIN").await.unwrap();
+    let pid: i32 = victim.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+    let trap = format!(
+        "CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES ({pid});
+        CREATE TABLE child AS SELECT {pid} AS id FROM generate_series(1, 9);
+        CREATE OPERATOR <<< (FUNCTION = int48ne, LEFTARG = int, RIGHTARG = bigint, RESTRICT = neqsel);
+        CREATE INDEX ON child (id) WHERE id IS NOT NULL OR id <<< 1::bigint; ANALYZE child;
+        CREATE OPERATOR >>> (FUNCTION = pg_terminate_backend, LEFTARG = int, RIGHTARG = bigint, NEGATOR = <<<)"
+    );
+    psql(&as_user(&cluster, "u:p"), &trap).await;
+    let as_import = "SET application_name = 'tidemark operator';
+        ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent";
+    cluster.psql(as_import).await;
+    cluster.tidemark(&["verify"]).await;
+    victim.batch_execute("SELECT pg_sleep(0.1)").await.unwrap();
 }
 
 #[tokio::test]
