@@ -9,10 +9,10 @@ cluster's secret as that role's password, so the operator still has a way in. A 
 
 **Test.** `analytic/access`: `a_node_that_is_long_behind_takes_only_the_secret_for_the_superusers_password`.
 
-**Still open.** Within the bound, a minute, the withdrawn password works: as in S10, a node cannot tell being cut off from a lost majority.
+**Within the bound** the withdrawn password still worked. That is mended with [S10](bug-S10-revoked-grant.md): `ALTER ROLE` waits for the node.
 
 **Cost.** After a minute of an outage, or a restart of the node in one, a new session needs the secret.
 
 **Checked independently.** With two safekeepers frozen, old sessions and the superuser's new one read at `available` after 5 s. After 63 s only its
 session from before, and a new one with the secret, did. The secret let in no other role, and nobody once the node was current. The session that had
-been refused then read again. `tests/bugs/admitted/withdrawn_password_works_for_a_minute.sh` shows what is still open.
+been refused then read again.

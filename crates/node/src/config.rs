@@ -146,8 +146,8 @@ pub struct QueryConfig {
     pub spill_bytes: u64,
     /// The bound on the lake's files on local disk.
     pub cache_bytes: u64,
-    /// How far behind a node may be and still answer at `available`, by privileges that may have
-    /// been revoked since.
+    /// How far behind a node may be and still answer at `available`, and so how long a withdrawal
+    /// of a right may have to wait for it.
     #[serde(with = "humantime_serde")]
     pub roles_age_max: Duration,
 }

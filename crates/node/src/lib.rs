@@ -13,6 +13,7 @@ pub mod logs;
 pub mod memory;
 pub mod postgres;
 pub mod processes;
+pub mod roles_lease;
 pub mod sql;
 pub mod vitals;
 pub mod worker;

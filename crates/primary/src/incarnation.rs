@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::directory::Directory;
 use crate::herald::Herald;
+use crate::leases::Leases;
 use crate::rows_at::Standby;
 use crate::server::Server;
 use crate::settings::Settings;
@@ -47,6 +48,7 @@ pub struct Supervisor {
     throttle: Throttle,
     succession: Succession,
     herald: Herald,
+    leases: Leases,
     commit_thread: Handle,
     status: watch::Sender<Status>,
     /// The last boot failed or left settings out, so the next tries what ALTER SYSTEM has stored first.
@@ -79,6 +81,7 @@ impl Supervisor {
             pages,
             config,
             herald: Herald::default(),
+            leases: Leases::default(),
             commit_thread,
             status,
             doubts_stored_settings: false,
@@ -89,6 +92,7 @@ impl Supervisor {
     pub fn routes(&self) -> axum::Router {
         self.succession
             .routes()
+            .merge(self.leases.routes())
             .merge(crate::unlogged::routes(self.config.dir.clone()))
             .merge(self.herald.routes(self.config.cluster.epoch, self.commit_thread.clone()))
     }
@@ -184,6 +188,13 @@ impl Supervisor {
         let pump = AbortOnDropHandle::new(self.commit_thread.spawn(pump));
         let pacing = self.throttle.clone().pace_bulk_writers(channel.clone());
         let _pacing = AbortOnDropHandle::new(tokio::spawn(pacing));
+        let leasing = self.leases.clone().keep(
+            cluster.clone(),
+            channel.clone(),
+            leader.progress(),
+            inherited.end,
+        );
+        let _leasing = AbortOnDropHandle::new(tokio::spawn(leasing));
 
         let mut settings = Settings::for_primary(&cluster.postgres, &self.config.me()?.address)?
             .with_tls(&cluster.tls)

@@ -7,6 +7,7 @@ mod directory;
 mod fitness;
 mod herald;
 mod incarnation;
+mod leases;
 mod metrics;
 mod pages;
 mod pump;

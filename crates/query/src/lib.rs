@@ -10,6 +10,7 @@ mod engine;
 mod follower;
 #[doc(hidden)]
 pub mod fuzz;
+mod lease;
 mod metrics;
 mod positions;
 mod protocol;
@@ -100,6 +101,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
         outcome = serving => outcome,
         outcome = tokio::spawn(follower::follow(positions.clone())) => outcome,
         outcome = watch => outcome,
+        never = positions.lease.keep(&config, &positions) => match never {},
     }?
 }
 

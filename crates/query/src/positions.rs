@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use types::{Error, Result, SqlState};
 
 use crate::choice::Choice;
+use crate::lease::Lease;
 use crate::metrics::METRICS;
 use crate::reading::{Reading, View};
 use crate::snapshot::Snapshot;
@@ -54,6 +55,7 @@ pub struct Positions {
     pub space: Space,
     pub feed: FeedClient,
     pub holder: Holder,
+    pub lease: Lease,
     /// The most that one table can cost the others in a step.
     pub patience: Patience,
     /// See [`rows::Scope::foresees`].
@@ -88,6 +90,7 @@ impl Positions {
             space,
             feed: FeedClient::new(cluster),
             holder: Holder::start(cluster),
+            lease: Lease::default(),
             patience: Patience { blocks: cluster.query.step_blocks, time: STEP_TIME_MAX },
             large_blocks: cluster.query.step_blocks.div_ceil(4),
             pages: PageClient::new(cluster),
@@ -254,14 +257,20 @@ impl Positions {
         }
     }
 
-    /// Fails unless the node has all that was acknowledged so long ago.
-    pub fn check_age(&self, age_max: Duration) -> Result<()> {
-        match self.health.lock().current_at {
-            Some(at) if at.elapsed() <= age_max => Ok(()),
-            _ => Err(not_now(format!(
-                "this node is more than {age_max:?} behind, so privileges may have been revoked that it does not know of"
-            ))),
+    /// Fails unless the node's newest catalog has every withdrawal of a right that has been acknowledged.
+    pub async fn check_rights(&self, deadline: Instant) -> Result<()> {
+        if self.lease.is_held() {
+            return Ok(());
         }
+        let is_outage = self.health.lock().staleness.is_some();
+        let soon = Instant::now() + ROLES_WAIT_IN_OUTAGE;
+        let latest = self.latest(if is_outage { deadline.min(soon) } else { deadline }).await;
+        latest.map(drop).map_err(|why| {
+            not_now(format!(
+                "this node has been behind for too long, so privileges may have been revoked that it does not know of: {}",
+                why.message
+            ))
+        })
     }
 
     async fn reach(&self, position: Lsn, deadline: Instant) -> Option<Arc<View>> {

@@ -131,13 +131,14 @@ impl Server {
             parameters.remove("database").filter(|it| !it.is_empty()).unwrap_or(user.clone());
 
         let (snapshot, staleness) = self.roles_for(&user).await?;
+        let is_too_old = staleness.is_some() && !self.positions.lease.is_held();
+        // The lease may have been renewed since, for a later catalog.
+        let snapshot = self.positions.available().unwrap_or(snapshot);
         // An old catalog's "no" is not the truth, and the client should try again.
         let unless_stale = |error| staleness.clone().unwrap_or(error);
         let (catalog, now) = (&snapshot.catalog, crate::session::now());
         let role = catalog.roles.named(&user);
         let valid = role.filter(|role| role.valid_until.is_none_or(|end| now <= end));
-        let is_too_old = staleness.is_some()
-            && self.positions.check_age(self.cluster.query.roles_age_max).is_err();
         let key = match parameters.get("application_name") {
             Some(name) if name == OPERATOR_APPLICATION => Some(&self.operators_verifier),
             _ => is_too_old.then_some(&self.secrets_verifier),

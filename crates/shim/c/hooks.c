@@ -294,6 +294,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     session_note_utility(plan->utilityStmt);
     refuse_if_unsafe(plan->utilityStmt);
     rewrites_note_utility(plan->utilityStmt);
+    withdrawals_note_utility(plan->utilityStmt);
     if (IsA(plan->utilityStmt, CreatedbStmt))
         plan = with_file_copy(plan);
     if (resets_sequences)

@@ -71,6 +71,7 @@ void _PG_init(void)
     chains_init();
     rations_init();
     pacing_init();
+    withdrawals_init();
     admit_init();
     operator_init();
     confinement_init();

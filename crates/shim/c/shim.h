@@ -228,6 +228,10 @@ void session_note_utility_end(void);
 void rewrites_init(void);
 void rewrites_note_utility(struct Node *statement);
 
+/* withdrawals.c */
+void withdrawals_init(void);
+void withdrawals_note_utility(struct Node *statement);
+
 /* sequences.c */
 void sequences_discard(void);
 void sequences_mark_unlogged(bool may_lack_value);

@@ -148,10 +148,37 @@ impl Channel {
         std::time::Duration::from_millis(self.words().paced_ms.0.swap(0, SeqCst))
     }
 
+    /// Where the last withdrawal of a right ends. It blocks for a while if that is still `seen`.
+    pub fn wait_for_withdrawal(&self, seen: Lsn, time_max: std::time::Duration) -> Lsn {
+        let word = &self.words().withdrawn;
+        let time = nix::sys::time::TimeSpec::from_duration(time_max);
+        let (address, time) = (word.0.as_ptr(), std::ptr::from_ref(time.as_ref()));
+        // SAFETY: both pointers are valid, and waiting only reads them.
+        unsafe { libc::syscall(libc::SYS_futex, address, libc::FUTEX_WAIT, seen.0 as u32, time) };
+        Lsn(word.get())
+    }
+
+    pub fn withdrawals_known(&self) -> Lsn {
+        Lsn(self.words().withdrawals_known.get())
+    }
+
+    /// Lets the transactions end that withdrew a right up to `position`.
+    pub fn set_withdrawals_known(&self, position: Lsn) {
+        let word = &self.words().withdrawals_known;
+        if word.0.fetch_max(position.0, SeqCst) < position.0 {
+            word.wake(ALL_WAITERS, i32::MAX);
+        }
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.words().fenced.get() != 0
+    }
+
     /// Shuts the gate for good. Whoever reaches it tells its client so, and exits.
     pub fn fence(&self) {
         self.words().fenced.set(1);
         self.wake_gate(ALL_WAITERS);
+        self.words().withdrawals_known.wake(ALL_WAITERS, i32::MAX);
         self.words().consumed.wake(ALL_WAITERS, i32::MAX);
     }
 

@@ -185,6 +185,10 @@ channel_words! {
     gate_changes,
     /// The bits of that futex whose waiters have yet to be woken.
     gate_bits_to_wake,
+    /// Where the commit record of the last transaction that took a right away ends. A futex.
+    withdrawn,
+    /// No query node honours a right that was withdrawn up to here. A futex.
+    withdrawals_known,
     /// 1 for a row store at an old position, which has no log and no gate.
     read_only,
     /// How many backends are preparing a transaction. The supervisor does not use it.

@@ -241,7 +241,7 @@ impl Session {
             match choice {
                 _ if is_founder && occupant.identity.unconfirmed.is_none() => Ok(()),
                 Choice::Latest if !is_fixed => Ok(()),
-                Choice::Available => positions.check_age(self.server.cluster.query.roles_age_max),
+                Choice::Available => positions.check_rights(deadline).await,
                 _ => positions.latest(deadline).await.map(drop),
             }
         };

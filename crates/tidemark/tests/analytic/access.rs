@@ -5,6 +5,10 @@ use tokio_postgres::Client;
 
 use crate::{answer, attempt, refusal};
 
+/// How many transactions wait for a query node to learn of what they have withdrawn.
+const WAITING: &str = "SELECT count(*) FROM pg_stat_get_activity(NULL)
+    WHERE wait_event = 'Extension' AND backend_type = 'client backend'";
+
 async fn log_in(cluster: &Cluster, credentials: &str, database: &str) -> Result<Client, String> {
     let address = cluster.config().member("query-1").unwrap().address.clone();
     let options = "options=-ctidemark.max_wait%3D2min";
@@ -124,9 +128,14 @@ async fn a_node_that_is_behind_honours_nothing_that_may_have_been_withdrawn() {
         &format!("SET tidemark.read_at = '{past}'; TABLE t; SET tidemark.max_wait = '200ms'"),
     )
     .await;
+    let watcher = cluster.connect().await;
+    answer(&watcher, WAITING).await;
     cluster.pause("pageserver-1").await;
     cluster.pause("pageserver-2").await;
-    answer(&admin, &format!("{withdraw}; ALTER ROLE postgres PASSWORD 'another'")).await;
+    // It commits at once, and is acknowledged when the node has it.
+    let change = format!("{withdraw}; ALTER ROLE postgres PASSWORD 'another'");
+    let change = tokio::spawn(async move { answer(&admin, &change).await });
+    testkit::wait_until("the commit", async || answer(&watcher, WAITING).await == "1").await;
 
     assert_eq!(log_in(&cluster, "ann:x", "postgres").await.unwrap_err(), "57P03");
     assert_eq!(refusal(&in_block, "TABLE t").await, "57P03");
@@ -137,21 +146,99 @@ async fn a_node_that_is_behind_honours_nothing_that_may_have_been_withdrawn() {
     cluster.resume("pageserver-1").await;
     assert_eq!(refusal(&founder, "TABLE t").await, "28000");
     assert_eq!(refusal(&ann, "SET tidemark.max_wait = '2min'; TABLE t").await, "42501");
+    change.await.unwrap();
+}
+
+/// Runs the query node with another `roles_age_max`, until the result is dropped.
+async fn restart_with_lease(cluster: &Cluster, length: &str) -> tokio::process::Child {
+    let file = cluster.config_file("query-1");
+    let config = std::fs::read_to_string(&file).unwrap();
+    let age = config.lines().find(|line| line.starts_with("roles_age_max")).unwrap();
+    cluster.stop_node("query-1").await;
+    // So the primary finds that the old process, with its longer lease, is gone.
+    cluster.psql("ALTER ROLE postgres LOGIN").await;
+    std::fs::write(&file, config.replace(age, &format!("roles_age_max = {length:?}"))).unwrap();
+    let mut node = tokio::process::Command::new(Cluster::binary());
+    node.args(["query", "--config"]).arg(&file).stderr(std::process::Stdio::null());
+    let node = node.kill_on_drop(true).spawn().unwrap();
+    let is_up = async || try_connect(&cluster.url_of("query-1")).await.is_ok();
+    testkit::wait_until("the query node", is_up).await;
+    node
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_honours_nothing_whose_withdrawal_was_acknowledged() {
+    let cluster = Cluster::start().await;
+    let admin = cluster.connect().await;
+    let withdraw = "REVOKE SELECT ON t FROM ann; ALTER ROLE postgres PASSWORD 'another'";
+    let password = cluster.config().postgres.password.reveal().to_owned();
+    // The primary can write on only with pages that it has, so all is done once beforehand.
+    let setup = format!(
+        "CREATE TABLE t AS SELECT 1; CREATE ROLE ann LOGIN PASSWORD 'x'; {withdraw};
+         GRANT SELECT ON t TO ann; ALTER ROLE postgres PASSWORD '{password}'"
+    );
+    answer(&admin, &setup).await;
+    let _node = restart_with_lease(&cluster, "5s").await;
+    let ann = session_of(&cluster, "ann:x").await;
+    answer(&ann, "TABLE t; SET tidemark.read_at = 'available'; SET tidemark.max_wait = '1s'").await;
+    cluster.pause("pageserver-1").await;
+    cluster.pause("pageserver-2").await;
+    answer(&admin, withdraw).await;
+
+    assert_eq!(refusal(&ann, "TABLE t").await, "57P03");
+    let founder = log_in(&cluster, &format!("postgres:{password}"), "postgres").await;
+    assert_eq!(founder.unwrap_err(), "57P03");
+    cluster.resume("pageserver-1").await;
+    let verdict = async || Some(refusal(&ann, "TABLE t").await).filter(|code| code != "57P03");
+    assert_eq!(testkit::wait_for("a verdict", verdict).await, "42501");
+}
+
+#[tokio::test]
+async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_too() {
+    let cluster = Cluster::start().await;
+    let setup = "CREATE ROLE ann; CREATE ROLE bo; CREATE ROLE cy; CREATE ROLE di; CREATE ROLE ed;
+        CREATE TABLE a (); CREATE TABLE b (); CREATE TABLE c (); CREATE TABLE d (); CREATE VIEW v AS SELECT";
+    cluster.psql(setup).await;
+    cluster.psql("BEGIN; REVOKE ALL ON d FROM ann; PREPARE TRANSACTION 'p'").await;
+    cluster.pause("query-1").await;
+    cluster.tidemark(&["handover"]).await;
+    let admin = cluster.connect().await;
+    let withdrawals = [
+        "REVOKE ALL ON a FROM ann",
+        "DO $$ BEGIN EXECUTE 'REVOKE bo FROM ann'; COMMIT; END $$",
+        "ALTER ROLE cy PASSWORD 'y'",
+        "ALTER TABLE b OWNER TO bo",
+        "ALTER TABLE c ENABLE ROW LEVEL SECURITY",
+        "ALTER VIEW v SET (security_invoker)",
+        "UPDATE pg_authid SET rolcanlogin = false WHERE rolname = 'di'",
+        "DROP ROLE ed",
+        "COMMIT PREPARED 'p'",
+    ];
+    let mut waiting = Vec::new();
+    for sql in withdrawals {
+        let session = cluster.connect().await;
+        waiting.push(tokio::spawn(async move { answer(&session, sql).await }));
+    }
+    let all_wait = async || {
+        assert!(!waiting.iter().any(|it| it.is_finished()));
+        answer(&admin, WAITING).await == waiting.len().to_string()
+    };
+    testkit::wait_until("all to wait", all_wait).await;
+    // They hold no locks meanwhile.
+    answer(&admin, "CREATE ROLE flo; GRANT SELECT ON a TO flo; DROP TABLE b, c").await;
+    answer(&admin, "BEGIN; REVOKE ALL ON a FROM flo; ROLLBACK; INSERT INTO a DEFAULT VALUES").await;
+    assert!(!waiting.iter().any(|it| it.is_finished()));
+
+    // Nobody waits for a node that is surely gone.
+    cluster.kill("query-1").await;
+    futures::future::try_join_all(waiting).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_node_that_is_long_behind_takes_only_the_secret_for_the_superusers_password() {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
-    let file = cluster.config_file("query-1");
-    let config = std::fs::read_to_string(&file).unwrap();
-    let is_age = |line: &&str| line.starts_with("roles_age_max");
-    let age = config.lines().find(is_age).unwrap();
-    cluster.stop_node("query-1").await;
-    std::fs::write(&file, config.replace(age, "roles_age_max = \"1s\"")).unwrap();
-    let mut node = tokio::process::Command::new(Cluster::binary());
-    node.args(["query", "--config"]).arg(&file).stderr(std::process::Stdio::null());
-    let _node = node.kill_on_drop(true).spawn().unwrap();
+    let _node = restart_with_lease(&cluster, "1s").await;
     let before = testkit::wait_for("a session", async || {
         let session = try_connect(&cluster.url_of("query-1")).await.ok()?;
         attempt(&session, "TABLE t").await.ok().map(|_| session)

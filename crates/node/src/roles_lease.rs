@@ -1,0 +1,44 @@
+//! What a query node and the leading primary say to each other about the node's lease on its roles and privileges.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::http::Method;
+use base::{Epoch, Lsn};
+use serde::{Deserialize, Serialize};
+
+use crate::admin::request;
+use crate::{ClusterConfig, Member};
+
+/// Takes a [`Renewal`], and gives the length of the lease.
+pub const RENEW_PATH: &str = "/roles-lease/1/renew";
+/// Takes a position. It answers once a right has been withdrawn beyond that, or after [`WATCH_TIME`].
+pub const WATCH_PATH: &str = "/roles-lease/1/watch";
+pub const WATCH_TIME: Duration = Duration::from_millis(500);
+
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+pub struct Renewal {
+    pub epoch: Epoch,
+    pub name: String,
+    /// The node goes by no catalog older than this from now on.
+    pub position: Lsn,
+    pub length: Duration,
+}
+
+/// The lease that is granted counts from before this call.
+pub async fn renew(
+    cluster: &ClusterConfig,
+    primary: &Member,
+    renewal: &Renewal,
+) -> Result<Duration> {
+    let request = request(cluster, primary, Method::POST, RENEW_PATH).json(renewal);
+    Ok(request.timeout(ANSWER_WAIT_MAX).send().await?.error_for_status()?.json().await?)
+}
+
+pub async fn watch(cluster: &ClusterConfig, primary: &Member, position: Lsn) -> Result<()> {
+    let request = request(cluster, primary, Method::POST, WATCH_PATH).json(&position);
+    request.timeout(WATCH_TIME * 2).send().await?.error_for_status()?;
+    Ok(())
+}

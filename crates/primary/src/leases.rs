@@ -1,0 +1,174 @@
+//! The query nodes' leases on their roles and privileges, and when a withdrawal of a right may be acknowledged.
+//!
+//! A query node that cannot tell whether it is current honours what it has only while it has a lease
+//! from here. So a withdrawal holds everywhere once each node has either confirmed it or lost its lease.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use base::Lsn;
+use futures::future::join_all;
+use logclient::Progress;
+use node::clock::BootTime;
+use node::roles_lease::{RENEW_PATH, Renewal, WATCH_PATH, WATCH_TIME};
+use node::{ClusterConfig, Member, Role, State};
+use parking_lot::Mutex;
+use shim::Channel;
+use tokio::net::TcpSocket;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+const STATUS_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// Those of the term that this primary leads, if any.
+#[derive(Clone, Default)]
+pub struct Leases(Arc<Mutex<std::sync::Weak<OfTerm>>>);
+
+struct OfTerm {
+    cluster: ClusterConfig,
+    channel: Arc<Channel>,
+    progress: watch::Receiver<Progress>,
+    /// Where the last withdrawal's commit record ends.
+    withdrawn: watch::Sender<Lsn>,
+    nodes: Mutex<BTreeMap<String, Lease>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Lease {
+    /// Zero until the node has been heard from in this term.
+    confirmed: Lsn,
+    until: BootTime,
+}
+
+impl Leases {
+    pub fn routes(&self) -> Router {
+        let (renewed, watched) = (self.clone(), self.clone());
+        let renew = async move |Json(renewal): Json<Renewal>| {
+            renewed.of_term()?.renew(&renewal).map(Json).ok_or(StatusCode::CONFLICT)
+        };
+        let watch = async move |Json(position): Json<Lsn>| {
+            timeout(WATCH_TIME, watched.of_term()?.until_withdrawn_beyond(position)).await.ok();
+            Ok::<_, StatusCode>(())
+        };
+        Router::new().route(RENEW_PATH, post(renew)).route(WATCH_PATH, post(watch))
+    }
+
+    fn of_term(&self) -> Result<Arc<OfTerm>, StatusCode> {
+        self.0.lock().upgrade().ok_or(StatusCode::GONE)
+    }
+
+    /// Grants leases and lets withdrawals end, for as long as this is polled.
+    pub async fn keep(
+        self,
+        cluster: ClusterConfig,
+        channel: Arc<Channel>,
+        progress: watch::Receiver<Progress>,
+        inherited_end: Lsn,
+    ) {
+        channel.set_withdrawals_known(inherited_end);
+        // An earlier primary may have granted any of them one, but only before this term was won.
+        let inherited = Lease { confirmed: Lsn::ZERO, until: end_of(cluster.query.roles_age_max) };
+        let nodes = cluster.with_role(Role::Query).map(|it| (it.name.clone(), inherited)).collect();
+        let (nodes, withdrawn) = (Mutex::new(nodes), watch::Sender::default());
+        let term = Arc::new(OfTerm { cluster, channel, progress, withdrawn, nodes });
+        *self.0.lock() = Arc::downgrade(&term);
+        let queries = term.cluster.with_role(Role::Query);
+        tokio::join!(term.follow_shim(), join_all(queries.map(|it| term.look_after(it))));
+    }
+}
+
+impl OfTerm {
+    fn renew(&self, renewal: &Renewal) -> Option<Duration> {
+        let mut nodes = self.nodes.lock();
+        let lease = nodes.get_mut(&renewal.name).filter(|_| renewal.epoch == self.cluster.epoch)?;
+        let Progress { lease_until, deposed, .. } = *self.progress.borrow();
+        let leads = !deposed && BootTime::now() < lease_until && !self.channel.is_fenced();
+        if !leads || renewal.position < self.channel.withdrawals_known() {
+            return None;
+        }
+        let length = renewal.length.min(self.cluster.query.roles_age_max);
+        // What a node asks for outlasts all that it had. But its requests can overtake each other.
+        let earlier = if lease.confirmed == Lsn::ZERO { BootTime::default() } else { lease.until };
+        *lease = Lease { confirmed: renewal.position, until: earlier.max(end_of(length)) };
+        self.release(&nodes);
+        Some(length)
+    }
+
+    /// Under the lock, so that no lease is granted to a node that lacks what is being acknowledged.
+    fn release(&self, nodes: &BTreeMap<String, Lease>) {
+        let now = BootTime::now();
+        let confirmed = nodes.values().filter(|it| it.until > now).map(|it| it.confirmed);
+        self.channel.set_withdrawals_known(confirmed.fold(*self.withdrawn.borrow(), Lsn::min));
+    }
+
+    async fn until_withdrawn_beyond(&self, position: Lsn) {
+        let mut withdrawn = self.withdrawn.subscribe();
+        if let Ok(withdrawn) = withdrawn.wait_for(|it| *it > position).await.map(|it| *it) {
+            self.progress.clone().wait_for(|it| it.commit >= withdrawn).await.ok();
+        }
+    }
+
+    async fn follow_shim(&self) {
+        loop {
+            let (channel, seen) = (self.channel.clone(), *self.withdrawn.borrow());
+            let wait = move || channel.wait_for_withdrawal(seen, LOOK_INTERVAL);
+            let Ok(withdrawn) = tokio::task::spawn_blocking(wait).await else { return };
+            self.withdrawn.send_if_modified(|it| std::mem::replace(it, withdrawn) != withdrawn);
+            self.release(&self.nodes.lock());
+        }
+    }
+
+    /// Ends the lease of a node that holds up a withdrawal, if the process that had it is surely gone.
+    async fn look_after(&self, node: &Member) {
+        let mut complained_of = None;
+        loop {
+            let withdrawn = *self.withdrawn.borrow();
+            sleep(LOOK_INTERVAL).await;
+            let lease = self.nodes.lock()[&node.name];
+            let left = lease.until.since(BootTime::now());
+            if lease.confirmed >= withdrawn || left.is_zero() {
+                continue;
+            }
+            // A process that is catching up has never asked for a lease.
+            let status = || node::admin::status_of(&self.cluster, node, STATUS_WAIT_MAX);
+            let has_none = is_vacant(&node.address) && is_vacant(&node.admin_address)
+                || status().await.is_ok_and(|it| it.state == State::CatchingUp);
+            if has_none {
+                let mut nodes = self.nodes.lock();
+                // Unless a new process has been granted one meanwhile.
+                if let Some(same) = nodes.get_mut(&node.name).filter(|it| **it == lease) {
+                    same.until = BootTime::default();
+                }
+                self.release(&nodes);
+            } else if complained_of.replace(lease.until) != Some(lease.until) {
+                tracing::info!(
+                    "a withdrawal of rights waits for {}, or for its lease to end in {left:.0?}",
+                    node.name
+                );
+            }
+        }
+    }
+}
+
+/// The holder's clock may be a tenth slower.
+fn end_of(length: Duration) -> BootTime {
+    BootTime::now() + length.saturating_add(length / 10)
+}
+
+/// Whether it is an address of this machine at which nothing listens. A refused connection would not
+/// prove that, since a firewall can refuse too. A node that is starting can bind it all the same.
+fn is_vacant(address: &str) -> bool {
+    let Ok(address) = address.parse::<SocketAddr>() else { return false };
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)
+    };
+    address.ip().is_loopback() && bind().is_ok()
+}

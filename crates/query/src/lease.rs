@@ -1,0 +1,58 @@
+//! For how long this node may go by the roles and privileges that it has, without knowing that they are the latest.
+//!
+//! The leading primary grants that time, and until it is over acknowledges no withdrawal of a right that
+//! this node has not confirmed.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::select_ok;
+use node::clock::BootTime;
+use node::roles_lease::{self, Renewal};
+use node::{NodeConfig, Role};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::positions::Positions;
+
+const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Lease(Mutex<BootTime>);
+
+impl Lease {
+    /// If so, a catalog that is taken after this call lacks no withdrawal that was acknowledged before it.
+    pub fn is_held(&self) -> bool {
+        BootTime::now() < *self.0.lock()
+    }
+
+    pub async fn keep(&self, config: &NodeConfig, positions: &Positions) -> Infallible {
+        loop {
+            if self.renew(config, positions).await.is_err() {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Returns when the next renewal is due.
+    async fn renew(&self, config: &NodeConfig, positions: &Positions) -> anyhow::Result<()> {
+        let (cluster, current_at) = (&config.cluster, BootTime::now());
+        let position = positions.latest(Instant::now() + CATCH_UP_WAIT_MAX).await?.position;
+        // Counted from when it was current, so a node that is behind cannot keep a withdrawal waiting.
+        let asked_at = BootTime::now();
+        let length = cluster.query.roles_age_max.saturating_sub(asked_at.since(current_at));
+        let renewal =
+            &Renewal { epoch: cluster.epoch, name: config.name.clone(), position, length };
+        let asking = Vec::from_iter(cluster.with_role(Role::Primary).map(|primary| {
+            Box::pin(async move {
+                anyhow::Ok((primary, roles_lease::renew(cluster, primary, renewal).await?))
+            })
+        }));
+        anyhow::ensure!(!asking.is_empty(), "there is no primary");
+        let ((leader, granted), _) = select_ok(asking).await?;
+        let until = (asked_at + granted).max(*self.0.lock());
+        *self.0.lock() = until;
+        roles_lease::watch(cluster, leader, position).await
+    }
+}

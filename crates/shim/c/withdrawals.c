@@ -1,0 +1,160 @@
+/*
+ * A transaction that takes a right away ends only once no query node honours that right any more.
+ *
+ * It says where its commit record ends, and waits, without its locks, until the supervisor says that each query
+ * node has the log up to there or has no lease. A statement counts by its kind, whether or not it changes
+ * anything. So one that is repeated after a failover waits too.
+ */
+#include "pooling.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "catalog/pg_authid.h"
+#include "catalog/pg_class.h"
+#include "executor/executor.h"
+#include "storage/lock.h"
+#include "tcop/tcopprot.h"
+#include "utils/resowner.h"
+#include "utils/wait_event.h"
+
+#define ALL_WAITERS PG_UINT32_MAX
+
+static ExecutorCheckPerms_hook_type next_permissions_hook;
+
+static bool withdraws;
+static XLogRecPtr awaited;
+
+/* A prepared transaction that withdraws holds this lock, since its locks outlast its session and a failover. */
+static LOCKTAG prepared_tag(void)
+{
+    LOCKTAG tag;
+
+    SET_LOCKTAG_OBJECT(tag, InvalidOid, AuthIdRelationId, InvalidOid, 0);
+    return tag;
+}
+
+static bool some_prepared_transaction_withdraws(void)
+{
+    LOCKTAG tag = prepared_tag();
+    int holders;
+
+    GetLockConflicts(&tag, ExclusiveLock, &holders);
+    return holders > 0;
+}
+
+static bool alters_access(AlterTableStmt *statement)
+{
+    ListCell *cell;
+
+    foreach (cell, statement->cmds) {
+        AlterTableCmd *command = lfirst_node(AlterTableCmd, cell);
+        AlterTableType type = command->subtype;
+        ListCell *option;
+
+        if (type == AT_ChangeOwner || type == AT_EnableRowSecurity || type == AT_ForceRowSecurity)
+            return true;
+        foreach (option, type == AT_SetRelOptions || type == AT_ResetRelOptions ? (List *) command->def : NIL)
+            if (strncmp(lfirst_node(DefElem, option)->defname, "security_", strlen("security_")) == 0)
+                return true;
+    }
+    return false;
+}
+
+static bool may_withdraw(Node *statement)
+{
+    switch (nodeTag(statement)) {
+    case T_GrantStmt:
+        return !((GrantStmt *) statement)->is_grant;
+    case T_GrantRoleStmt:
+        return !((GrantRoleStmt *) statement)->is_grant;
+    case T_AlterRoleStmt:
+    case T_DropRoleStmt:
+    case T_DropOwnedStmt:
+    case T_ReassignOwnedStmt:
+    case T_AlterOwnerStmt:
+    case T_AlterDatabaseStmt:
+    case T_AlterObjectSchemaStmt:
+        return true;
+    case T_RenameStmt:
+        return ((RenameStmt *) statement)->renameType == OBJECT_ROLE;
+    case T_AlterTableStmt:
+        return alters_access((AlterTableStmt *) statement);
+    case T_TransactionStmt:
+        return ((TransactionStmt *) statement)->kind == TRANS_STMT_COMMIT_PREPARED &&
+               some_prepared_transaction_withdraws();
+    default:
+        return false;
+    }
+}
+
+void withdrawals_note_utility(Node *statement)
+{
+    withdraws |= may_withdraw(statement);
+}
+
+/* A superuser can do the same by writing to the catalogs. */
+static bool on_permissions(List *relations, bool reports)
+{
+    ListCell *cell;
+
+    foreach (cell, relations) {
+        RangeTblEntry *entry = lfirst_node(RangeTblEntry, cell);
+
+        withdraws |= entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_RELATION &&
+                     entry->relid < FirstNormalObjectId && (entry->requiredPerms & (ACL_UPDATE | ACL_DELETE));
+    }
+    return next_permissions_hook == NULL || next_permissions_hook(relations, reports);
+}
+
+static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
+{
+    LOCKTAG tag = prepared_tag();
+
+    if (!withdraws)
+        return;
+    if (event == XACT_EVENT_PRE_COMMIT) {
+        /* Only a transaction with an id has a commit record. */
+        if (!channel->read_only)
+            GetTopTransactionId();
+    } else if (event == XACT_EVENT_PRE_PREPARE) {
+        LockAcquire(&tag, ShareLock, false, false);
+    } else {
+        if (event == XACT_EVENT_COMMIT && !channel->read_only)
+            awaited = XactLastCommitEnd;
+        withdraws = false;
+    }
+}
+
+/* A cancel could only let the reply out early. A backend that is terminated says nothing more. */
+static void on_release(ResourceReleasePhase phase, bool is_commit pg_attribute_unused(), bool is_top_level,
+                       void *unused pg_attribute_unused())
+{
+    if (awaited == InvalidXLogRecPtr || phase != RESOURCE_RELEASE_AFTER_LOCKS || !is_top_level)
+        return;
+    ring_publish();
+    raise_to(&channel->withdrawn, awaited);
+    syscall(SYS_futex, &channel->withdrawn, FUTEX_WAKE_BITSET, INT_MAX, NULL, NULL, ALL_WAITERS);
+    frames_say_parked();
+    pgstat_report_wait_start(PG_WAIT_EXTENSION);
+    for (uint64 known; (known = channel->withdrawals_known) < awaited && !ProcDiePending;) {
+        exit_if_fenced();
+        wait_for_change(&channel->withdrawals_known, known, ALL_WAITERS);
+    }
+    pgstat_report_wait_end();
+    if (channel->withdrawals_known < awaited) {
+        whereToSendOutput = DestNone;
+        ClientConnectionLost = true;
+    }
+    awaited = InvalidXLogRecPtr;
+}
+
+void withdrawals_init(void)
+{
+    next_permissions_hook = ExecutorCheckPerms_hook;
+    ExecutorCheckPerms_hook = on_permissions;
+    RegisterXactCallback(on_transaction_event, NULL);
+    RegisterResourceReleaseCallback(on_release, NULL);
+}
