@@ -10,7 +10,12 @@ against the rights of the view's owner.
 
 **Test.** `analytic/access`: `a_partition_shows_neither_by_its_oid_nor_through_an_old_view`.
 
-**Still open.** A revoked `EXECUTE` on a built-in function, a revoked `SELECT` on `pg_stat_activity`, and connection limits are not
-applied. The catalog does not carry them; that takes a new format of cuts and of the feed.
+**Built-in functions and `pg_stat_activity`.** Revoked privileges on them were ignored, since the catalog did not carry them. Each database now has
+the grants of those that are not everybody's (`rows/src/catalog/builtins.rs`). Calls, operators, casts and the columns of `pg_stat_activity` are checked
+against today's, at any position, and so is a query on the catalogs at an old one. `analytic/access`:
+`what_is_revoked_of_postgresqls_own_functions_and_views_is_denied` compares 20 queries with PostgreSQL after each of seven changes.
+Connection limits are U5.
 
-**Cost.** None.
+**Cost.** The lake's records have format 4 and the feed has version 5, so query nodes and pageservers of the two versions do not work together during an upgrade.
+Older cuts are read. Changes alone would never bring what they lack, so whoever starts from one asks for the whole catalog. Until then a query node
+refuses calls and operators to all but superusers (57P03). A role that lacks one signature of a name is also denied calls of the others that need an implicit cast.

@@ -115,7 +115,8 @@ impl FeedClient {
             return Err(Error::Failed(problem));
         }
         let (opening, known) = match known {
-            Known::AtStart(catalog) if from.position().is_some() => {
+            // Changes alone would never bring what an older cut's catalog lacks.
+            Known::AtStart(catalog) if from.position().is_some() && catalog.is_whole() => {
                 (Opening::CatalogChanges, Some(catalog))
             }
             Known::AtEnd(catalog) => (Opening::NoCatalog, Some(catalog)),

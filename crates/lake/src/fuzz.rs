@@ -14,6 +14,7 @@ pub fn record(plain: &[u8]) -> Option<()> {
     let _ = cut_object::parse_root(plain);
     let _ = postcard::from_bytes::<Section>(plain);
     let _ = postcard::from_bytes::<rows::Catalog>(plain);
+    let _ = types::added::reading_format(3, || postcard::from_bytes::<rows::Catalog>(plain));
     let checksum = crc32fast::hash(plain).to_be_bytes();
     let _ = puffin::read_vector(&[&[0; 4], plain, &checksum].concat());
     let _ = postcard::from_bytes::<Head>(plain);

@@ -8,8 +8,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Of pages of history, listings and file indexes, with the catalog inside them. In format 2 each
-/// use of a type has it in full.
-const FORMAT: u16 = 3;
+/// use of a type has it in full. Format 3 lacks the fields that are marked [`types::added::since`] 4.
+const FORMAT: u16 = 4;
 const OLDEST_FORMAT: u16 = 2;
 
 /// Of the head and of a cut's root. In format 2 they have no [`Origin`].
@@ -36,7 +36,8 @@ fn seal_as<T: Serialize + ?Sized>(format: u16, value: &T) -> Vec<u8> {
 }
 
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
-    Ok(postcard::from_bytes(&open(sealed, FORMAT)?.1)?)
+    let (format, plain) = open(sealed, FORMAT)?;
+    Ok(types::added::reading_format(format, || postcard::from_bytes(&plain))?)
 }
 
 pub(crate) fn unseal_root<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
@@ -69,4 +70,21 @@ fn open(sealed: &[u8], newest: u16) -> Result<(u16, Vec<u8>)> {
     let mut plain = Vec::new();
     zstd::Decoder::with_buffer(compressed)?.take(PLAIN_BYTES_MAX).read_to_end(&mut plain)?;
     Ok((format, plain))
+}
+
+#[cfg(test)]
+mod tests {
+    use types::definitions::Domain;
+
+    use super::*;
+
+    #[test]
+    fn a_record_of_format_3_is_read_without_the_fields_that_came_later() {
+        let old = (true, Vec::<u8>::new(), None::<u8>);
+        let domain = Domain { is_not_null: true, checks: vec![], collation: None, array_oid: None };
+        let read: (Domain, u8) = unseal(&seal_as(3, &(old, 7u8))).unwrap();
+        assert_eq!(read, (domain.clone(), 7));
+        let new = Domain { array_oid: Some(9), ..domain };
+        assert_eq!(unseal::<Domain>(&seal(&new)).unwrap(), new);
+    }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use rows::catalog::Schema;
+use rows::catalog::{CAST, Schema};
 use rows::{Catalog, Column, Database, Table};
 use types::{Error, Result, SqlState};
 
@@ -107,6 +107,35 @@ impl Rights {
     fn descends(&self, member: &Table, head: &Arc<Table>) -> bool {
         head.children.contains(&member.id.oid)
             || self.database.family(head).iter().any(|it| it.id == member.id)
+    }
+
+    /// For a call of one of PostgreSQL's own functions or operators.
+    pub fn check_call(&self, name: &str, types: &[u32]) -> Result<()> {
+        match self.catalog.roles.may_execute(self.role, &self.database, name, types) {
+            true => Ok(()),
+            false => Err(self.denied_builtin(match name {
+                CAST => denied("the function of", "a cast"),
+                _ => denied("function", name),
+            })),
+        }
+    }
+
+    /// For reading a column of a system catalog or view, or if none is named, for counting its rows.
+    pub fn check_builtin(&self, name: &str, column: Option<&str>) -> Result<()> {
+        match self.catalog.roles.may_select_builtin(self.role, &self.database, name, column) {
+            true => Ok(()),
+            false => Err(self.denied_builtin(denied("relation", name))),
+        }
+    }
+
+    fn denied_builtin(&self, denial: Error) -> Error {
+        match self.database.builtins {
+            Some(_) => denial,
+            None => SqlState::CANNOT_CONNECT_NOW.error(
+                "this node has only an older version's cut, which does not tell who may call functions: \
+                 try again once it has reached a pageserver",
+            ),
+        }
     }
 
     pub fn check_no_policies(&self, then: &Table) -> Result<()> {

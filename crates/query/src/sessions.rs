@@ -4,8 +4,14 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::DataFusionError;
 use datafusion::datasource::MemTable;
+use datafusion::logical_expr::{Expr, TableType};
+use datafusion::physical_plan::ExecutionPlan;
 use parking_lot::Mutex;
 use quota::{Holder, Stop, Work};
 use rows::Catalog;
@@ -17,8 +23,11 @@ use types::{ColumnBuilder, Error, PgType, Result, SqlState, Value};
 
 use crate::metrics::METRICS;
 use crate::protocol::frontend::CancelKey;
+use crate::rights::Rights;
 use crate::session::now;
 use crate::tables::Identity;
+
+pub const ACTIVITY: &str = "pg_stat_activity";
 
 const SESSIONS_MAX: usize = 4096;
 const SESSIONS_OF_A_ROLE_MAX: usize = SESSIONS_MAX - 256;
@@ -173,8 +182,8 @@ fn moment(micros: Option<i64>) -> Value {
 }
 
 impl Neighbours {
-    /// `pg_stat_activity`.
-    pub fn activity(&self) -> Result<Relation> {
+    /// `pg_stat_activity`, whose columns are read with these rights.
+    pub fn activity(&self, rights: Rights) -> Result<Relation> {
         let all: Vec<_> = self.sessions.0.lock().values().cloned().collect();
         let sees_all = self.acts_as(READ_ALL_STATS_ROLE);
         let row = |who: &Arc<Occupant>| {
@@ -191,8 +200,7 @@ impl Neighbours {
         };
         let arrays = ACTIVITY_COLUMNS.iter().map(array).collect::<Result<Vec<_>>>()?;
         let batch = RecordBatch::try_from_iter_with_nullable(arrays).map_err(Error::internal)?;
-        let table =
-            MemTable::try_new(batch.schema(), vec![vec![batch]]).map_err(Error::internal)?;
+        let rows = MemTable::try_new(batch.schema(), vec![vec![batch]]).map_err(Error::internal)?;
         let column = |(name, ty, ..): &ActivityColumn| sql::TableColumn {
             name: (*name).to_owned(),
             ty: ty.clone(),
@@ -200,6 +208,7 @@ impl Neighbours {
             domain: None,
         };
         let columns = ACTIVITY_COLUMNS.iter().map(column).collect();
+        let table = ActivityTable { rows, rights };
         Ok(Relation::Table {
             columns,
             parts: vec![sql::Part { oid: 0, rows: Arc::new(table), applies_hints: false }],
@@ -210,6 +219,38 @@ impl Neighbours {
     fn acts_as(&self, role: u32) -> bool {
         let database = self.catalog.databases.get(&self.viewer.database);
         database.is_some_and(|it| self.catalog.roles.has_privileges_of(self.viewer.role, role, it))
+    }
+}
+
+/// Checks the privileges on columns at the scan. It takes no filters, so all that is read is named.
+#[derive(Debug)]
+struct ActivityTable {
+    rows: MemTable,
+    rights: Rights,
+}
+
+#[async_trait]
+impl TableProvider for ActivityTable {
+    fn schema(&self) -> SchemaRef {
+        self.rows.schema()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::View
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        _: &[Expr],
+        limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>, DataFusionError> {
+        let all = ACTIVITY_COLUMNS.iter().enumerate();
+        all.filter(|(place, _)| projection.is_none_or(|read| read.contains(place)))
+            .try_for_each(|(_, (name, ..))| self.rights.check_builtin(ACTIVITY, Some(name)))
+            .map_err(|error| DataFusionError::External(error.into()))?;
+        self.rows.scan(session, projection, &[], limit).await
     }
 }
 

@@ -143,6 +143,7 @@ impl SystemCatalogs {
             return Err(Error::unsupported(format!("system catalog \"{name}\"")));
         }
 
+        tables.check_introspection(query)?;
         let visit = self.connect(&query.sql, self.server_at(tables), tables, session).await?;
         let (called, attributes) =
             (Vec::from_iter(&query.functions), Vec::from_iter(&query.attributes));

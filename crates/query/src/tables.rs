@@ -11,15 +11,15 @@ use datafusion::common::{Constraint, Constraints, DataFusionError, Statistics};
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use parking_lot::Mutex;
-use rows::catalog::{Role, View};
+use rows::catalog::{CAST, Role, View};
 use rows::{Catalog, Column, Database, Table, TableId, TableKind};
-use sql::{Part, Relation, TableColumn};
+use sql::{Introspection, Part, Relation, TableColumn};
 use types::{Definitions, Error, Result, SqlState};
 
 use crate::reading::Reading;
 use crate::rights::{Rights, denied};
 use crate::scan::{Files, TableScan, Tally};
-use crate::sessions::Neighbours;
+use crate::sessions::{ACTIVITY, Neighbours};
 
 const BOOTSTRAP_ROLE: u32 = 10;
 
@@ -153,6 +153,26 @@ impl Tables {
         Ok((&role.name, &self.database.name))
     }
 
+    /// The PostgreSQL that answers a query on the system catalogs has the grants of its position, and
+    /// knows nothing of what was revoked since.
+    pub fn check_introspection(&self, query: &Introspection) -> Result<()> {
+        if Arc::ptr_eq(self.reading.catalog(), &self.rights.catalog) {
+            return Ok(());
+        }
+        let (catalog, database) = (self.reading.catalog().clone(), self.database.clone());
+        let (now, then) = (&self.rights, Rights { role: self.reader, catalog, database });
+        let may_differ = now.database.builtins != then.database.builtins
+            || now.database.owner != then.database.owner
+            || now.catalog.roles != then.catalog.roles;
+        if may_differ {
+            let mut called = query.functions.iter().chain(&query.attributes);
+            called.try_for_each(|name| now.check_call(name, &[]))?;
+            // No column has this name, so it takes the privilege on the whole.
+            query.relations.iter().try_for_each(|name| now.check_builtin(name, Some("")))?;
+        }
+        Ok(())
+    }
+
     pub fn reader(&self) -> u32 {
         self.reader
     }
@@ -226,8 +246,10 @@ impl Tables {
 
 impl sql::Catalog for Tables {
     fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
-        if (schema, name) == ("pg_catalog", "pg_stat_activity") {
-            return self.neighbours.activity().map(Some);
+        if (schema, name) == ("pg_catalog", ACTIVITY) {
+            self.rights.check_builtin(ACTIVITY, None)?;
+            self.check_call("pg_stat_get_activity", &[])?;
+            return self.neighbours.activity(self.rights.clone()).map(Some);
         }
         let Some(table) = self.database.table(schema, name) else {
             let is_closed = self.database.schema(schema).is_some() && !self.may_search(schema);
@@ -267,6 +289,15 @@ impl sql::Catalog for Tables {
         self.database.table(schema, name).is_some_and(|table| {
             !self.rights_on(table).is_ok_and(|rights| rights.may_read_table_oid(table))
         })
+    }
+
+    /// A view lends nothing for the functions that it calls.
+    fn check_call(&self, name: &str, types: &[u32]) -> Result<()> {
+        self.rights.of(self.reader).check_call(name, types)
+    }
+
+    fn check_cast(&self, from: u32, to: u32) -> Result<()> {
+        self.check_call(CAST, &[from, to])
     }
 
     fn definitions(&self) -> &Definitions {

@@ -27,6 +27,16 @@ pub trait Catalog: Send + Sync {
         false
     }
 
+    /// Fails unless the reader may call PostgreSQL's own function or operator on values of these types.
+    fn check_call(&self, _name: &str, _types: &[u32]) -> Result<()> {
+        Ok(())
+    }
+
+    /// The same for the function of a cast.
+    fn check_cast(&self, _from: u32, _to: u32) -> Result<()> {
+        Ok(())
+    }
+
     /// Where to look up what a view reads, if that is done with other privileges.
     fn inside_view(&self, _schema: &str, _name: &str) -> Option<Box<dyn Catalog>> {
         None

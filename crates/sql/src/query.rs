@@ -31,7 +31,9 @@ enum Purpose {
     /// Its columns are assigned to parameters of these types.
     Arguments(Vec<PgType>),
     /// Its columns are for what we take to be PostgreSQL's `set_config`.
-    SetConfig,
+    SetConfig {
+        may_be_users: bool,
+    },
 }
 
 /// A column of a result.
@@ -68,8 +70,8 @@ impl Query {
         Query(self.0, Purpose::Arguments(types))
     }
 
-    pub(crate) fn for_set_config(self) -> Query {
-        Query(self.0, Purpose::SetConfig)
+    pub(crate) fn for_set_config(self, may_be_users: bool) -> Query {
+        Query(self.0, Purpose::SetConfig { may_be_users })
     }
 
     pub(crate) fn tree(&self) -> &SelectStmt {
@@ -119,7 +121,12 @@ impl Query {
             Purpose::Plain => {}
             Purpose::Prepared(zone) => binder.read_literals_in(zone),
             Purpose::Arguments(types) => return binder.arguments_of_execute(&self.0, types),
-            Purpose::SetConfig => binder.check_no_rival("set_config")?,
+            Purpose::SetConfig { may_be_users } => {
+                binder.check_call("set_config", &[])?;
+                if *may_be_users {
+                    binder.check_no_rival("set_config")?;
+                }
+            }
         }
         let mut bound = binder.subquery(&self.0)?;
         for field in &mut bound.fields {

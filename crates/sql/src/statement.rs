@@ -299,7 +299,7 @@ fn set_config(tree: &pb::SelectStmt) -> Option<Statement> {
         pb::SelectStmt { op: tree.op, limit_option: tree.limit_option, ..Default::default() };
     let is_bare = pb::SelectStmt { target_list: vec![], ..tree.clone() } == bare;
     let arguments = Query::new(pb::SelectStmt { target_list, ..bare });
-    let arguments = if may_be_users { arguments.for_set_config() } else { arguments };
+    let arguments = arguments.for_set_config(may_be_users);
     is_bare.then_some(Statement::SetConfig { calls, arguments })
 }
 

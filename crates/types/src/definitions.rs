@@ -82,6 +82,9 @@ pub struct Domain {
     /// Each is a condition on `VALUE`, or else the construct in it that cannot be written as SQL.
     pub checks: Vec<Result<String, String>>,
     pub collation: Option<Collation>,
+    /// The type of arrays of it. An older cut does not say.
+    #[serde(deserialize_with = "crate::added::since::<4, _, _>")]
+    pub array_oid: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! Every value that PostgreSQL can store has an exact form here, and the common types have one
 //! that Arrow's own kernels compare in PostgreSQL's order. [`PgType`] lists the forms.
 
+pub mod added;
 pub mod binary;
 mod column;
 pub mod definitions;

@@ -4,6 +4,7 @@ use super::{CatalogRow, FIRST_USER_OID, Grant, Packed, Row};
 use crate::heap::{Layout, Malformed};
 use crate::relation::Oid;
 
+const SQL_LANGUAGE: Oid = 14;
 const HEAP_ACCESS_METHOD: Oid = 2;
 
 /// The C library has no such locale, so whatever needs the collation is refused.
@@ -331,21 +332,28 @@ pub struct PgProc {
     pub is_variadic: bool,
     pub defaults: i16,
     pub argument_types: Vec<Oid>,
+    pub is_sql: bool,
+    /// Read only for PostgreSQL's own functions.
+    pub acl: Option<Vec<Grant>>,
 }
 
 impl CatalogRow for PgProc {
     const NAME: &str = "pg_proc";
     const RELATION: Oid = 1255;
+    const TOAST: Option<(Oid, Oid)> = Some((2836, 2837));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
+        let oid = row.oid()?;
         Ok(PgProc {
-            oid: row.oid()?,
+            oid,
             name: row.name()?,
             namespace: row.oid()?,
             owner: row.oid()?,
-            is_variadic: row.after("iii")?.oid()? != 0,
+            is_sql: row.oid()? == SQL_LANGUAGE,
+            is_variadic: row.after("ii")?.oid()? != 0,
             defaults: row.after("icccccccs")?.int2()?,
             argument_types: row.after("i")?.oid_vector()?,
+            acl: if oid < FIRST_USER_OID { row.after("vvvvvvvvv")?.acl()? } else { None },
         })
     }
 }
@@ -358,6 +366,7 @@ pub struct PgOperator {
     pub owner: Oid,
     /// The first is 0 for a prefix operator.
     pub operand_types: [Oid; 2],
+    pub function: Oid,
 }
 
 impl CatalogRow for PgOperator {
@@ -371,6 +380,7 @@ impl CatalogRow for PgOperator {
             namespace: row.oid()?,
             owner: row.oid()?,
             operand_types: [row.after("ccc")?.oid()?, row.oid()?],
+            function: row.after("iii")?.oid()?,
         })
     }
 }
@@ -380,6 +390,8 @@ pub struct PgCast {
     pub oid: Oid,
     pub source: Oid,
     pub target: Oid,
+    /// 0 if it needs none.
+    pub function: Oid,
     pub is_implicit: bool,
 }
 
@@ -392,7 +404,8 @@ impl CatalogRow for PgCast {
             oid: row.oid()?,
             source: row.oid()?,
             target: row.oid()?,
-            is_implicit: row.after("i")?.char()? == b'i',
+            function: row.oid()?,
+            is_implicit: row.char()? == b'i',
         })
     }
 }

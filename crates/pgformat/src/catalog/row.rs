@@ -31,6 +31,7 @@ pub struct Grant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Privilege {
     Select = 1 << 1,
+    Execute = 1 << 7,
     Usage = 1 << 8,
     Connect = 1 << 11,
 }

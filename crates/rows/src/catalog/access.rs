@@ -10,7 +10,8 @@ use pgformat::relation::Oid;
 use serde::{Deserialize, Serialize};
 use types::objects::{Object, Objects};
 
-use super::{Database, Schema, Table};
+use super::builtins::Signature;
+use super::{CAST, Database, Schema, Table};
 
 /// Of what is set for one role in one database.
 pub(super) const SETTINGS_BYTES_MAX: usize = 64 << 10;
@@ -130,6 +131,43 @@ impl Roles {
                 [] => access.column_grants.values().any(allows),
                 _ => columns.iter().all(allows_column),
             }
+    }
+
+    /// Whether the role may call one of PostgreSQL's own functions or operators on values of these
+    /// types. Unless they are just those of one signature, it must be let call all of that name.
+    pub fn may_execute(&self, role: Oid, database: &Database, name: &str, types: &[Oid]) -> bool {
+        let Some(builtins) = &database.builtins else {
+            return self.holder(role, database).is_superuser;
+        };
+        let Some(all) = builtins.routines.get(name) else { return true };
+        let holder = self.holder(role, database);
+        let allows = |it: &Signature| holder.has(Privilege::Execute, &it.grants);
+        match all.iter().find(|it| it.types == types) {
+            exact if name == CAST => exact.is_none_or(allows),
+            Some(exact) if !exact.is_sql => allows(exact),
+            _ => all.iter().all(allows),
+        }
+    }
+
+    /// Whether the role may read a column of a system catalog or view; if none is named, some column.
+    pub fn may_select_builtin(
+        &self,
+        role: Oid,
+        database: &Database,
+        relation: &str,
+        column: Option<&str>,
+    ) -> bool {
+        let holder = self.holder(role, database);
+        let Some(builtins) = &database.builtins else { return holder.is_superuser };
+        let allows = |grants: &Vec<Grant>| holder.has(Privilege::Select, grants);
+        builtins.relations.get(relation).is_none_or(|readers| {
+            holder.roles.contains(&READ_ALL_DATA_ROLE)
+                || allows(&readers.grants)
+                || match column {
+                    Some(column) => readers.column_grants.get(column).is_some_and(allows),
+                    None => readers.column_grants.values().any(allows),
+                }
+        })
     }
 
     /// Whether policies decide which of the table's rows the role sees.

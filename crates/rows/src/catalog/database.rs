@@ -14,7 +14,7 @@ use super::definitions::{collation, predefined_icu};
 use super::derived::Derived;
 use super::scan::{Kept, Scanner, Touched, Visit};
 use super::tables::UNCHANGING_COLUMN;
-use super::{Database, Schema};
+use super::{Builtins, Database, Schema};
 use crate::Error;
 
 const TEMPORARY: u8 = b't';
@@ -122,6 +122,7 @@ impl Reading {
         defined.into_iter().for_each(|(oid, it)| it.enter(oid, &mut database.definitions));
         if touched.first().is_some_and(|oid| *oid < FIRST_USER_OID) {
             database.definitions.predefined_icu = predefined_icu(&rows.collations).into();
+            database.builtins = Some(Builtins::of(rows).into());
         }
         Ok(())
     }

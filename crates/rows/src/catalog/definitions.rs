@@ -151,6 +151,7 @@ impl Builder<'_, '_> {
             is_not_null: layers.iter().any(|it| it.is_not_null),
             checks,
             collation: self.own_collation(row.collation),
+            array_oid: Some(row.array),
         })
     }
 

@@ -4,6 +4,7 @@
 
 mod access;
 mod builder;
+mod builtins;
 mod cache;
 mod database;
 mod definitions;
@@ -31,6 +32,7 @@ use types::objects::{Object, Objects};
 use types::{Collation, Definitions, PgType};
 
 pub use access::{Access, Role, Roles};
+pub use builtins::{Builtins, CAST};
 pub use cache::CatalogCache;
 pub use pgformat::catalog::Grant;
 pub use update::CatalogUpdate;
@@ -58,6 +60,9 @@ pub struct Database {
     /// What users have made.
     pub tables: Objects<Table>,
     pub definitions: Definitions,
+    /// `None` in an older cut, and beside a failure.
+    #[serde(deserialize_with = "types::added::since::<4, _, _>")]
+    pub builtins: Option<Arc<Builtins>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +161,11 @@ pub struct Column {
 impl Catalog {
     pub fn database(&self, name: &str) -> Option<&Arc<Database>> {
         self.databases.values().find(|database| database.name == name)
+    }
+
+    /// False if it comes from a cut whose format lacks some fields.
+    pub fn is_whole(&self) -> bool {
+        self.databases.values().all(|it| it.builtins.is_some() || it.failure.is_some())
     }
 
     pub fn table(&self, id: TableId) -> Option<&Arc<Table>> {

@@ -9,7 +9,7 @@ use types::definitions::DefinitionsDelta;
 use types::objects::Delta;
 
 use super::access::Settings;
-use super::{Catalog, Database, Grant, Role, Schema, Table};
+use super::{Builtins, Catalog, Database, Grant, Role, Schema, Table};
 
 #[derive(Serialize, Deserialize)]
 pub struct CatalogUpdate {
@@ -29,6 +29,8 @@ struct DatabaseUpdate {
     schemas: Delta<Schema>,
     tables: Delta<Table>,
     definitions: DefinitionsDelta,
+    /// `None` if they are the same.
+    builtins: Option<Option<Arc<Builtins>>>,
 }
 
 impl CatalogUpdate {
@@ -76,6 +78,7 @@ impl DatabaseUpdate {
             schemas: new.schemas.since(&old.schemas),
             tables: new.tables.since(&old.tables),
             definitions: new.definitions.since(&old.definitions),
+            builtins: (new.builtins != old.builtins).then(|| new.builtins.clone()),
         }
     }
 
@@ -86,5 +89,6 @@ impl DatabaseUpdate {
         database.schemas.apply(self.schemas);
         self.tables.0.into_iter().for_each(|(oid, table)| database.set_table(oid, table));
         database.definitions.apply(self.definitions);
+        database.builtins = self.builtins.unwrap_or_else(|| database.builtins.clone());
     }
 }

@@ -41,6 +41,7 @@ impl Binder<'_> {
             return Err(Error::unsupported("VARIADIC"));
         }
         let mut arguments = self.arguments(name, &call.args)?;
+        self.check_call(name, &arguments)?;
         let syntax = if call.funcname.len() > 1 { Syntax::Builtin } else { Syntax::Function };
         let is_only_builtin = self.rivals(name, syntax).is_empty();
         if window::is_window_function(name) && !call.agg_within_group && is_only_builtin {

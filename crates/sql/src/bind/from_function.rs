@@ -149,6 +149,7 @@ impl Binder<'_> {
         if call.funcname.len() == 1 {
             self.check_no_rival(name)?;
         }
+        self.check_call(name, &[])?;
         let json = self.expr(argument)?;
         let json = self.coerce(json, &source, name)?;
         let column = |node| match ast(node)? {

@@ -70,6 +70,12 @@ impl Binder<'_> {
         self.resolve(name, arguments, Syntax::Builtin)?.call()
     }
 
+    /// An untyped literal is text if any signature has that in its place.
+    pub fn check_call(&self, name: &str, arguments: &[Scalar]) -> Result<()> {
+        let oid = |it: &Scalar| if it.ty == PgType::Unknown { &PgType::Text } else { &it.ty }.oid();
+        self.catalog.check_call(name, &Vec::from_iter(arguments.iter().map(oid)))
+    }
+
     pub(super) fn resolve(
         &mut self,
         name: &str,
@@ -119,6 +125,12 @@ impl Binder<'_> {
                 );
             }
         };
+        if syntax == Syntax::Operator {
+            // Beside a typed operand, an untyped literal is first taken to be of the same type.
+            let known = types.iter().find(|ty| ***ty != PgType::Unknown).unwrap_or(&&PgType::Text);
+            let oid = |ty: &&PgType| if **ty == PgType::Unknown { known } else { ty }.oid();
+            self.catalog.check_call(name, &Vec::from_iter(types.iter().map(oid)))?;
+        }
         let knows_only_ascii = self.knows_only_ascii(name, function, &given)?;
         let element = element_type(function, &types).unwrap_or(PgType::Text);
         let array =

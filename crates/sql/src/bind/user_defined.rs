@@ -57,10 +57,13 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Refuses a conversion that a user has defined.
+    /// Refuses a conversion that a user has defined, or whose function the reader may not call.
     pub(super) fn check_cast(&self, from: &PgType, to: &PgType) -> Result<()> {
         if let (Some(from), Some(to)) = (from.element(), to.element()) {
             self.check_cast(from, to)?;
+        }
+        if from.oid() != to.oid() || to.modifier() >= 0 && from != to {
+            self.catalog.check_cast(from.oid(), to.oid())?;
         }
         let mut casts = self.definitions.casts.values();
         match casts.any(|cast| (cast.source, cast.target) == (from.oid(), to.oid())) {

@@ -291,6 +291,67 @@ async fn a_partition_shows_neither_by_its_oid_nor_through_an_old_view() {
 }
 
 #[tokio::test]
+async fn what_is_revoked_of_postgresqls_own_functions_and_views_is_denied() {
+    let cluster = Cluster::start().await;
+    let objects = "CREATE ROLE staff; CREATE ROLE ann LOGIN PASSWORD 'x' IN ROLE staff;
+        CREATE TABLE t AS SELECT 1 n, 'a' s; CREATE VIEW hashed AS SELECT md5(s) FROM t;
+        CREATE VIEW sessions AS SELECT usename FROM pg_stat_activity; GRANT SELECT ON t, hashed, sessions TO ann";
+    cluster.psql(objects).await;
+    let (past, ann) = (cluster.position().await, session_of(&cluster, "ann:x").await);
+    let on_rows = cluster.connect().await;
+    answer(&on_rows, "SET SESSION AUTHORIZATION ann").await;
+    let queries = [
+        "SELECT md5(s) FROM t",
+        "SELECT pg_catalog.md5('a')",
+        "SELECT md5('a'::bytea)",
+        "TABLE hashed",
+        "SELECT pg_terminate_backend(1)",
+        "SELECT sum(n) FROM t",
+        "SELECT rank() OVER () FROM t",
+        "SELECT * FROM generate_series(1, 2)",
+        "SELECT * FROM json_to_record('{}') r (a int)",
+        "SELECT s ~ 'a' FROM t",
+        "SELECT s ~ ANY (ARRAY[s]) FROM t",
+        "SELECT n::float8 FROM t",
+        "SELECT lpad(s, 3) FROM t",
+        "SELECT count(*) > 0 FROM pg_stat_activity",
+        "SELECT DISTINCT usename FROM pg_stat_activity WHERE usename = 'nobody'",
+        "SELECT usename FROM pg_stat_activity WHERE query = '' AND pid < 0",
+        "SELECT count(*) > 0 FROM sessions",
+        "SELECT md5(amname) FROM pg_am WHERE oid = 2",
+        "SELECT count(*) FROM pg_language",
+    ];
+    let functions = "md5(text), pg_terminate_backend, sum(int), rank(), json_to_record,
+        generate_series(int, int), textregexeq, float8(int), lpad(text, int, text)";
+    let mut denied = vec![];
+    for change in [
+        "",
+        &format!("REVOKE EXECUTE ON FUNCTION {functions} FROM PUBLIC"),
+        "REVOKE SELECT ON pg_stat_activity, pg_language FROM PUBLIC",
+        &format!("GRANT EXECUTE ON FUNCTION {functions} TO staff"),
+        "GRANT SELECT (usename, pid) ON pg_stat_activity TO staff",
+        "GRANT pg_read_all_data TO ann; GRANT SELECT ON pg_language TO PUBLIC",
+        "REVOKE EXECUTE ON FUNCTION pg_stat_get_activity FROM PUBLIC",
+    ] {
+        cluster.psql(change).await;
+        denied.push(0);
+        for query in queries {
+            let expected = attempt(&on_rows, query).await.unwrap_or_else(|(code, _)| code);
+            *denied.last_mut().unwrap() += usize::from(expected == "42501");
+            for position in ["latest".to_owned(), past.to_string()] {
+                answer(&ann, &format!("SET tidemark.read_at = '{position}'")).await;
+                let outcome = attempt(&ann, query).await.unwrap_or_else(|(code, _)| code);
+                assert_eq!(outcome, expected, "{query} at {position} after {change:?}");
+            }
+        }
+    }
+    assert_eq!(denied, [0, 13, 17, 4, 2, 0, 4]);
+    cluster.psql("REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC").await;
+    let outcome = attempt(&ann, "SELECT pg_catalog.set_config('a.b', 'c', false)").await;
+    assert_eq!(outcome.unwrap_err().0, "42501");
+}
+
+#[tokio::test]
 async fn another_roles_query_can_be_neither_read_nor_stopped() {
     let cluster = Cluster::start().await;
     let admin = cluster.connect().await;
