@@ -7,13 +7,16 @@
 **Fix.** Each of the 22 statements gets PostgreSQL's error or 0A000. A query on the catalogs also gets the settings that users make up,
 `application_name` and `statement_timeout`.
 
-**Still open.** `array_agg` of a domain's values is described as an array of the base type. The values are right. Expressions do not keep their domains, and
-the catalog of a cut lacks the oid of a domain's array type, so a fix changes both. Refusing whatever may be of a domain, as `pg_typeof` does, would refuse
-`array_agg` of any integer once one domain of integers exists. Refusing only a domain's own column would refuse an everyday `array_agg(email)`
-whose values are right. No fix was built. `sql/array_of_a_domain_has_another_type.sh` shows it, also for `ARRAY[...]` and `ARRAY(SELECT ...)`.
+**Arrays of a domain.** `array_agg`, `ARRAY[...]` and `ARRAY(SELECT ...)` of a domain's values were described as arrays of the base type. Expressions did not keep
+their domains, and the catalog lacked a domain's array type. Now an expression has a domain where PostgreSQL's has one (`sql/src/bind/domain.rs`): a new operator
+drops it unless it is told otherwise. In binary such an array names the domain. A constant that becomes one is checked against it. `pg_typeof` goes by the same.
+`analytic/statements`: `an_array_of_a_domains_values_has_postgresqls_type` compares the types and bytes of 120 queries.
+
+That takes the new format of [S6](bug-S6-analytic-reads-what-is-denied.md). Rare cases that were answered are now refused (docs/sql.md), and so is such an array
+when it is read at the very position of an older version's cut. `array_agg(email) = ARRAY['x']` now fails, as it does on PostgreSQL.
 
 **Test.** `analytic/statements`: `corners_of_sql_get_postgresqls_answer_or_are_refused`, and `copy_of_a_table_has_postgresqls_columns`.
 
 **Cost.** None measured.
 
-**Checked independently.** The change was read, and its tests and scripts were run. No new cases were tried.
+**Checked independently.** The first change was read, and its tests and scripts were run. No new cases were tried.

@@ -130,7 +130,7 @@ impl Query {
         }
         let mut bound = binder.subquery(&self.0)?;
         for field in &mut bound.fields {
-            field.value = binder.with_row_type(field.value.clone())?;
+            field.value = binder.with_domain_named(binder.with_row_type(field.value.clone())?);
         }
         Ok(bound)
     }

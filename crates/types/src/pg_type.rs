@@ -80,6 +80,9 @@ pub struct EnumType {
 pub struct ArrayType {
     pub oid: u32,
     pub element: PgType,
+    /// Only in a result column: the domain of its elements.
+    #[serde(skip)]
+    pub domain: Option<u32>,
 }
 
 impl EnumType {
@@ -191,7 +194,7 @@ impl PgType {
             PgType::Printed(ty) if ty.array_oid != 0 => ty.array_oid,
             _ => self.as_builtin().map(|b| b.array_oid).filter(|oid| *oid != 0)?,
         };
-        Some(PgType::Array(Arc::new(ArrayType { oid, element: self.clone() })))
+        Some(PgType::Array(Arc::new(ArrayType { oid, element: self.clone(), domain: None })))
     }
 
     pub fn element(&self) -> Option<&PgType> {
@@ -277,8 +280,8 @@ impl PgType {
             PgType::Timestamptz(_) => PgType::Timestamptz(precision),
             PgType::Interval(_) => PgType::Interval((modifier >= 0).then_some(modifier)),
             PgType::Array(array) => PgType::Array(Arc::new(ArrayType {
-                oid: array.oid,
                 element: array.element.with_modifier(modifier),
+                ..**array
             })),
             other => other.clone(),
         }

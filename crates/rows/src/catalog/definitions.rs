@@ -82,7 +82,10 @@ impl Builder<'_, '_> {
     pub fn defined(&self, oid: Oid, is_in_a_table: bool) -> Defined {
         let collation = self.named_collation(oid).map(Arc::new);
         if oid < FIRST_USER_OID {
-            return Defined { collation, ..Defined::default() };
+            // A table that is made from `information_schema` has its domains.
+            let is_domain = self.type_row(oid).is_some_and(|row| row.kind == b'd');
+            let user_type = is_domain.then(|| self.user_type(oid, false)).flatten().map(Arc::new);
+            return Defined { collation, user_type, ..Defined::default() };
         }
         Defined {
             collation,
@@ -146,6 +149,9 @@ impl Builder<'_, '_> {
             if checks.last().is_some_and(Result::is_err) {
                 break;
             }
+        }
+        if row.oid < FIRST_USER_OID {
+            checks.push(Err("a check of PostgreSQL's own".to_owned()));
         }
         (!layers.is_empty()).then(|| Domain {
             is_not_null: layers.iter().any(|it| it.is_not_null),

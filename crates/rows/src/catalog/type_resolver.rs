@@ -118,7 +118,7 @@ impl Walk<'_, '_, '_> {
             }
             (b'b', Some(element)) if row.delimiter == b',' => {
                 let element = inner(element, modifier)?;
-                let ty = Arc::new(ArrayType { oid, element: element.ty.clone() });
+                let ty = Arc::new(ArrayType { oid, element: element.ty.clone(), domain: None });
                 (PgType::Array(ty), Form::Array(element.into()))
             }
             (b'b', None) => match PgType::builtin(oid, modifier) {

@@ -82,14 +82,23 @@ impl Binder<'_> {
             arguments.extend(order.iter().map(|(key, _)| key.clone()));
         }
         let mut resolved = self.resolve(name, arguments, syntax)?;
+        let domain = resolved.domain;
         if let Body::Aggregate(definition) = resolved.function.body {
-            return self.aggregate(call, resolved, definition, order);
+            let is_single = |it: &Scalar| it.ty.element().is_none();
+            let gathers = match (name, &resolved.arguments[..]) {
+                ("array_agg", [value]) => value.domain.filter(|_| is_single(value)),
+                ("percentile_disc", [fractions, _]) => domain.filter(|_| !is_single(fractions)),
+                _ => None,
+            };
+            let value = self.aggregate(call, resolved, definition, order)?;
+            let value = self.array_of_domain(value, gathers)?;
+            return Ok(value.of_domain(domain.filter(|_| gathers.is_none())));
         }
         check_is_plain(name, call)?;
         if name == "pg_typeof" {
             return self.type_of(resolved.arguments.remove(0));
         }
-        returning_set(resolved)
+        Ok(returning_set(resolved)?.of_domain(domain))
     }
 
     fn arguments(&mut self, function: &str, nodes: &[AstNode]) -> Result<Vec<Scalar>> {

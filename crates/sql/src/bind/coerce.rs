@@ -3,6 +3,7 @@
 use types::named::Kind;
 use types::{Error, PgType, Result, SqlState, Value};
 
+use super::domain::{common_domain, is_array_of_domain};
 use super::{Binder, Bound, pb};
 use crate::functions::{cast, decimal};
 use crate::plan::{Collated, Op, Scalar, fold::fold};
@@ -82,7 +83,13 @@ pub fn literal(value: Value, ty: &PgType) -> Scalar {
 
 impl Binder<'_> {
     /// A cast that is written out, or already known to be allowed.
-    pub(super) fn cast(&mut self, mut value: Scalar, to: &PgType) -> Result<Scalar> {
+    pub(super) fn cast(&mut self, value: Scalar, to: &PgType) -> Result<Scalar> {
+        let enters_domain = is_array_of_domain(to) && !cast::same_type(&value.ty, to);
+        let value = self.convert(value, to)?.of_domain(None);
+        if enters_domain { self.enter_array_of_domain(value) } else { Ok(value) }
+    }
+
+    fn convert(&mut self, mut value: Scalar, to: &PgType) -> Result<Scalar> {
         if value.ty != PgType::Unknown {
             self.check_cast(&value.ty, to)?;
             return cast::convert(value, to);
@@ -160,8 +167,14 @@ impl Binder<'_> {
         if value.ty == PgType::Unknown { self.cast(value, &PgType::Text) } else { Ok(value) }
     }
 
-    /// Gives all values one type, in one form. It keeps a modifier that they all have.
+    /// Gives all values one type, in one form. It keeps a modifier or a domain that they all have.
     pub(super) fn unify(&mut self, values: Vec<Scalar>, construct: &str) -> Result<Vec<Scalar>> {
+        let domain = common_domain(values.iter().map(|value| value.domain));
+        let values = self.unify_base_types(values, construct)?;
+        Ok(values.into_iter().map(|value| value.of_domain(domain)).collect())
+    }
+
+    fn unify_base_types(&mut self, values: Vec<Scalar>, construct: &str) -> Result<Vec<Scalar>> {
         Collated::checked(&values)?;
         if values.iter().all(|value| value.ty == values[0].ty && value.ty != PgType::Unknown) {
             return Ok(values);

@@ -36,7 +36,7 @@ impl Binder<'_> {
                 path => self.column(&path),
             },
             Ast::TypeCast(cast) => self.type_cast(cast),
-            Ast::AExpr(operator) => self.operator_expr(operator),
+            Ast::AExpr(operator) => Ok(self.operator_expr(operator)?.of_domain(None)),
             Ast::FuncCall(call) => self.call(call),
             Ast::SubLink(link) => self.sublink(link),
             Ast::BoolExpr(logic) => {
@@ -175,7 +175,8 @@ impl Binder<'_> {
     fn greatest_or_least(&mut self, pick: &pb::MinMaxExpr) -> Result<Scalar> {
         let values = self.exprs(&pick.args)?;
         let values = self.unify(values, "GREATEST or LEAST")?;
-        compare::extreme(values, pick.op() == pb::MinMaxOp::IsGreatest)
+        let domain = values.first().and_then(|value| value.domain);
+        Ok(compare::extreme(values, pick.op() == pb::MinMaxOp::IsGreatest)?.of_domain(domain))
     }
 
     pub(super) fn array(&mut self, nodes: &[AstNode], element: Option<&PgType>) -> Result<Scalar> {
@@ -189,6 +190,13 @@ impl Binder<'_> {
             });
         }
         let nested = values.iter().any(|value| value.ty.element().is_some());
+        let mut typed = values.iter().filter(|value| value.ty != PgType::Unknown);
+        // PostgreSQL does not take a domain over an array for a row of the array that it makes.
+        if nested && typed.all(|value| value.domain.is_some()) {
+            return Err(Error::unsupported("an array of a domain that is itself an array"));
+        }
+        let domain = common_domain(values.iter().map(|value| value.domain));
+        let domain = domain.filter(|_| element.is_none());
         let ty = match element {
             Some(element) if nested => cast::array_of(element)?,
             Some(element) => element.clone(),
@@ -213,7 +221,7 @@ impl Binder<'_> {
                 "array",
                 |call| call.each_row(|all| Ok(Value::Array(Array::list(all)))),
                 values,
-                cast::array_of(&ty)?,
+                self.array_type(&ty, domain)?,
             )
         })
     }
@@ -228,8 +236,8 @@ impl Binder<'_> {
         }
         let is_subscript = |node: &AstNode| matches!(node.node, Some(Ast::AIndices(_)));
         for steps in access.indirection.chunk_by(|a, b| is_subscript(a) && is_subscript(b)) {
-            value = to_record(value);
-            value = match (names(steps).pop(), &value.ty) {
+            let row = to_record(value.clone());
+            value = match (names(steps).pop(), &row.ty) {
                 (Some(name), PgType::Record(fields)) => {
                     let place = fields.iter().position(|(own, _)| own == name);
                     let place = place.ok_or_else(|| {
@@ -237,7 +245,7 @@ impl Binder<'_> {
                             "could not identify column \"{name}\" in record data type"
                         ))
                     })?;
-                    field_of(value, place)
+                    self.field(&value, place)
                 }
                 (None, PgType::Array(_)) if is_subscript(&steps[0]) => {
                     self.subscript(value, steps)?
@@ -282,6 +290,7 @@ impl Binder<'_> {
         array::check_dimensions(steps.len())?;
         let is_slice = indices.clone().any(|index| index.is_slice);
         let ty = array.ty.element().filter(|_| !is_slice).unwrap_or(&array.ty).clone();
+        let domain = self.domain_of_elements(&array.ty);
         let mut arguments = vec![array];
         for index in indices {
             let lowest = if index.is_slice { i32::MIN } else { 1 };
@@ -306,7 +315,8 @@ impl Binder<'_> {
                 |call| call.each_row(|all| Ok(array::element(all))),
                 arguments,
                 ty,
-            ),
+            )
+            .of_domain(domain),
         })
     }
 
@@ -332,8 +342,9 @@ impl Binder<'_> {
 }
 
 fn branches(pairs: impl Iterator<Item = (Scalar, Scalar)>, default: Scalar) -> Scalar {
-    let ty = default.ty.clone();
-    Scalar::new(Op::Case, pairs.flat_map(<[Scalar; 2]>::from).chain([default]).collect(), ty)
+    let (ty, domain) = (default.ty.clone(), default.domain);
+    let parts = pairs.flat_map(<[Scalar; 2]>::from).chain([default]).collect();
+    Scalar::new(Op::Case, parts, ty).of_domain(domain)
 }
 
 fn without_sets(scalar: Scalar, construct: &str) -> Result<Scalar> {

@@ -211,12 +211,12 @@ impl Binder<'_> {
                         if let Constraint::PrimaryKey(key) = c { Some(key.clone()) } else { None }
                     })
                     .next();
-                let bound;
+                let mut bound;
                 (bound, source.table_oid) = scan(name, &columns, parts);
                 source.denies_table_oid = self.catalog.denies_table_oid(&schema, name);
-                let domains = columns.iter().map(|column| column.domain);
-                self.declared_types
-                    .extend(bound.fields.iter().map(|it| it.value.clone()).zip(domains));
+                for (field, column) in bound.fields.iter_mut().zip(&columns) {
+                    field.value.domain = self.domain_of_column(&column.ty, column.domain);
+                }
                 source.primary_key = key
                     .iter()
                     .flatten()

@@ -68,9 +68,12 @@ impl Binder<'_> {
             let row = to_record(element.reference());
             match &row.ty {
                 PgType::Record(parts) => {
-                    fields.extend(parts.iter().enumerate().map(|(at, (name, _))| Field {
-                        name: name.clone(),
-                        value: field_of(row.clone(), at),
+                    fields.extend(parts.iter().enumerate().map(|(at, (name, _))| {
+                        Field {
+                            name: name.clone(),
+                            value: field_of(row.clone(), at)
+                                .of_domain(self.field(&element.value, at).domain),
+                        }
                     }))
                 }
                 _ => {

@@ -5,6 +5,7 @@
 
 mod call;
 mod coerce;
+mod domain;
 mod expr;
 mod frame;
 mod from;
@@ -28,6 +29,7 @@ use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
 use types::{Definitions, Error, PgType, Result, SqlState, Value, Zone};
 
+use domain::common_domain;
 pub use query::Bound;
 
 use crate::plan::{Op, Scalar, fold::fold};
@@ -49,8 +51,6 @@ pub struct Binder<'a> {
     /// The innermost query's is last.
     scopes: Vec<scope::Scope>,
     common_tables: Vec<with::CommonTable>,
-    /// Tables' columns and casts to domains, each with its domain, for `pg_typeof`.
-    declared_types: Vec<(Scalar, Option<u32>)>,
     /// The types of the whole rows that were named, each with the type that its table gives it.
     row_types: Vec<(PgType, PgType)>,
     subquery_names: naming::SubqueryNames,
@@ -77,7 +77,6 @@ impl<'a> Binder<'a> {
             scopes,
             common_tables,
             definitions: catalog.definitions(),
-            declared_types: vec![],
             row_types: vec![],
             subquery_names: Default::default(),
             session_at_prepare: None,

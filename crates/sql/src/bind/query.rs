@@ -135,7 +135,7 @@ impl Binder<'_> {
             let output = crate::plan::Column::fresh(column[0].ty.clone());
             fields.push(Field {
                 name: format!("column{}", fields.len() + 1),
-                value: output.scalar().collated_as(&column),
+                value: output.scalar().of_domain(column[0].domain).collated_as(&column),
             });
             outputs.push(output);
             for (row, mut value) in rows.iter_mut().zip(column) {

@@ -5,6 +5,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Binder;
 use super::coerce::{Category, category, common_type, is_preferred};
+use super::domain::common_domain;
 use super::user_defined::is_of_citext;
 use crate::functions::aggregate::is_row;
 use crate::functions::collator::Collator;
@@ -51,6 +52,8 @@ pub struct Resolved {
     pub result: PgType,
     /// What its polymorphic types stand for.
     pub element: PgType,
+    /// That of its result.
+    pub domain: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -133,9 +136,22 @@ impl Binder<'_> {
         }
         let knows_only_ascii = self.knows_only_ascii(name, function, &given)?;
         let element = element_type(function, &types).unwrap_or(PgType::Text);
-        let array =
-            types.iter().find(|ty| ty.element().is_some_and(|own| cast::same_type(own, &element)));
-        let array = array.map(|ty| ty.plain());
+        let typed = parameters(function).zip(&given).filter(|(_, it)| it.ty != PgType::Unknown);
+        let domain = common_domain(typed.filter_map(|(declared, argument)| match declared {
+            Declared::Element => Some(argument.domain),
+            Declared::AnyArray => Some(self.domain_of_elements(&argument.ty)),
+            _ => None,
+        }));
+        let is_its_array = |ty: &&&PgType| {
+            ty.element().is_some_and(|own| cast::same_type(own, &element))
+                && self.domain_of_elements(ty) == domain
+        };
+        let array = match types.iter().find(is_its_array) {
+            None if domain.is_some() && function.result == Declared::AnyArray => {
+                Some(self.array_type(&element, domain)?)
+            }
+            found => found.map(|ty| ty.plain()),
+        };
         let actual = |declared: &Declared| match (declared, &array) {
             (Declared::AnyArray, Some(array)) => Ok(array.clone()),
             _ => concrete(declared, &element),
@@ -153,13 +169,18 @@ impl Binder<'_> {
                     argument.relabel(PgType::Text)
                 }
                 Declared::Any | Declared::NonArray | Declared::Record => self.settle(argument)?,
+                Declared::Element if let (PgType::Unknown, Some(to)) = (&argument.ty, domain) => {
+                    let value = self.cast(argument, &element)?;
+                    self.enter_domain(value, to)?
+                }
                 _ if knows_only_ascii => {
                     letters::only_ascii(self.cast(argument, &actual(declared)?)?)
                 }
                 _ => self.cast(argument, &actual(declared)?)?,
             });
         }
-        Ok(Resolved { name, function: function.clone(), arguments, result, element })
+        let domain = domain.filter(|_| function.result == Declared::Element);
+        Ok(Resolved { name, function: function.clone(), arguments, result, element, domain })
     }
 
     /// Whether a function agrees with PostgreSQL only on ASCII, under its arguments' collation.
@@ -211,7 +232,7 @@ impl Binder<'_> {
         let Some(function) = generic.cloned() else { return Ok(None) };
         let element = arguments[0].ty.clone();
         let result = concrete(&function.result, &element)?;
-        Ok(Some(Resolved { name, function, arguments, result, element }))
+        Ok(Some(Resolved { name, function, arguments, result, element, domain: None }))
     }
 }
 
@@ -277,6 +298,12 @@ fn element_type(function: &Function, types: &[&PgType]) -> Option<PgType> {
     });
     let elements: Vec<&PgType> = elements.filter(|ty| **ty != PgType::Unknown).collect();
     let common = common_type(elements.iter().copied(), "argument").ok()?;
+    let arrays = parameters(function).zip(types).filter(|(it, _)| **it == Declared::AnyArray);
+    let mut arrays = arrays.map(|(_, ty)| *ty).filter(|ty| **ty != PgType::Unknown);
+    let first = arrays.next().filter(|_| function.alike);
+    if first.is_some_and(|first| arrays.any(|ty| ty.oid() != first.oid())) {
+        return None;
+    }
     let is_strict = function.alike || function.parameters.contains(&Declared::Constructed);
     let differs = |ty: &&PgType| ty.plain() != common;
     (!is_strict || !elements.is_empty() && !elements.iter().any(differs)).then_some(common)

@@ -3,7 +3,6 @@
 use super::group::{Grouping, distinct};
 use super::scope::{self, Field};
 use super::*;
-use crate::functions::aggregate::field_of;
 use crate::functions::compare;
 use crate::functions::named_cast::to_record;
 use crate::plan::subquery::has_subquery;
@@ -188,7 +187,8 @@ impl Binder<'_> {
         if !matches!(access.indirection.pop(), Some(AstNode { node: Some(Ast::AStar(_)) })) {
             return Ok(None);
         }
-        let row = to_record(self.expr(&AstNode { node: Some(Ast::AIndirection(access.into())) })?);
+        let value = self.expr(&AstNode { node: Some(Ast::AIndirection(access.into())) })?;
+        let row = to_record(value.clone());
         let PgType::Record(fields) = &row.ty else {
             return Err(
                 SqlState::WRONG_OBJECT_TYPE.error(format!("type {} is not composite", row.ty))
@@ -196,7 +196,7 @@ impl Binder<'_> {
         };
         let field = |(place, (name, _)): (usize, &(String, PgType))| Field {
             name: name.clone(),
-            value: field_of(row.clone(), place),
+            value: self.field(&value, place),
         };
         Ok(Some(fields.iter().enumerate().map(field).collect()))
     }

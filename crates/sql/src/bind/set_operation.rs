@@ -30,7 +30,8 @@ impl Binder<'_> {
                 return Err(Error::unsupported(format!("{construct} with {both}")));
             }
             let column = Column::fresh(pair[0].ty.clone());
-            fields.push(Field { name: a.name, value: column.scalar().collated_as(&pair) });
+            let value = column.scalar().of_domain(pair[0].domain).collated_as(&pair);
+            fields.push(Field { name: a.name, value });
             columns.push(column);
             outputs.iter_mut().zip(pair).for_each(|(side, value)| side.push(Named::fresh(value)));
         }

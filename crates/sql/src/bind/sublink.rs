@@ -88,19 +88,21 @@ impl Binder<'_> {
         }
         let scope::Field { name, value } = inner.fields.remove(0);
         self.subquery_names.insert(link.location, name);
+        let domain = value.domain;
         if link.sub_link_type() == Kind::ArraySublink {
+            let ty = domain.map(|_| self.array_type(&value.ty, domain)).transpose()?;
             let array = array_agg(&Input { order: inner.order, ..Input::of(value) })?;
+            let array = ty.into_iter().fold(array, Scalar::relabel);
             let empty = Scalar::constant(Value::Array(Array::default()), array.ty.clone());
             return Ok(aggregated(inner.rel, array.or_else(empty)));
         }
         if is_one_row(&inner.rel) {
-            return Ok(Subquery::value(inner.rel, value));
+            return Ok(Subquery::value(inner.rel, value).of_domain(domain));
         }
         let (input, ty) = (Input::default(), value.ty.clone());
-        Ok(aggregated(
-            inner.rel,
-            Scalar::call("only_row", only_row, vec![input.count_rows(), input.first(value)], ty),
-        ))
+        let only =
+            Scalar::call("only_row", only_row, vec![input.count_rows(), input.first(value)], ty);
+        Ok(aggregated(inner.rel, only).of_domain(domain))
     }
 
     /// `ANY` is true if some row passes the test, and null if none does but some test is null.

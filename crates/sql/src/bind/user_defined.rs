@@ -9,7 +9,7 @@ use super::scope::{Field, Source};
 use super::*;
 use crate::Statement;
 use crate::functions::text::quote_identifier;
-use crate::functions::{Call, Declared, Function, cast, system};
+use crate::functions::{Call, Declared, Function, system};
 use crate::plan::{Collated, Comparison};
 
 /// The settings of `lc_monetary` under which `money` is written as it is held.
@@ -143,35 +143,25 @@ impl<'a> Binder<'a> {
         let name = Scalar::constant(Value::Text(to.name.clone()), PgType::Text);
         let arguments = vec![value, name, Scalar::bool(domain.is_not_null), Scalar::or(violations)];
         let checked = Scalar::call("domain", check_domain, arguments, to.ty.clone());
-        self.declared_types.push((checked.clone(), Some(to.oid)));
-        Ok(checked)
+        Ok(checked.of_domain(Some(to.oid)))
     }
 
-    /// `pg_typeof`. Expressions do not keep their domains, so it refuses one that may have had one.
+    /// `pg_typeof`.
     pub(super) fn type_of(&self, value: Scalar) -> Result<Scalar> {
         let ty = value.ty.element().unwrap_or(&value.ty);
         let types = &self.definitions.types;
-        let is_its_domain = |it: &UserType| {
-            it.domain.is_some() && [ty, &value.ty].iter().any(|own| cast::same_type(own, &it.ty))
-        };
-        let oid = match self.declared_types.iter().find(|(known, _)| *known == value) {
-            Some((_, domain)) => domain.unwrap_or(ty.oid()),
-            None if matches!(ty, PgType::Record(_))
-                || value.value().is_none() && types.values().any(|it| is_its_domain(it)) =>
-            {
-                return Err(Error::unsupported(
-                    "pg_typeof of a row, or of what may be of a domain,",
-                ));
-            }
-            None => ty.oid(),
-        };
+        let domain = value.domain.or_else(|| self.domain_of_elements(&value.ty));
+        if matches!(ty, PgType::Record(_)) || domain.is_some_and(|oid| types.get(&oid).is_none()) {
+            return Err(Error::unsupported("pg_typeof of a row, or of what may be of a domain,"));
+        }
+        let oid = domain.unwrap_or(ty.oid());
         let name = match types.get(&oid) {
             Some(own) => {
                 let is_taken = |schema: &str| match schema {
                     "pg_catalog" => PgType::builtin_named(&own.name).is_some(),
                     _ => self.definitions.user_type(schema, &own.name).is_some(),
                 };
-                let is_array = value.ty.element().is_some() && !cast::same_type(&value.ty, &own.ty);
+                let is_array = value.ty.element().is_some() && value.domain.is_none();
                 self.display_name(&own.schema, &own.name, is_taken)
                     + if is_array { "[]" } else { "" }
             }

@@ -44,6 +44,8 @@ impl Binder<'_> {
             .into_iter()
             .map(|value| without_windows(value, "a window function"))
             .collect::<Result<Vec<_>>>()?;
+        let passed = arguments.iter().step_by(2).filter(|value| value.ty != PgType::Unknown);
+        let domain = common_domain(passed.map(|value| value.domain)).filter(|_| name != "ntile");
         let of_value = |function, value: Scalar, more: Option<i64>| {
             let ty = value.ty.clone();
             over.apply(function, [value].into_iter().chain(more.map(Scalar::int8)).collect(), ty)
@@ -76,6 +78,10 @@ impl Binder<'_> {
                 let offset = rest.first().map_or(Ok(Some(1)), |offset| self.count(offset, name))?;
                 let mut values =
                     self.unify([value].into_iter().chain(rest.get(1)).cloned().collect(), name)?;
+                if let (Some(PgType::Unknown), Some(to)) = (rest.get(1).map(|it| &it.ty), domain) {
+                    values[1] =
+                        cast::reform(self.enter_domain(values[1].clone(), to)?, &values[0].ty);
+                }
                 let function = if (name == "lag") == (offset >= Some(0)) { Lag } else { Lead };
                 let shifted = |value| of_value(function, value, offset.map(i64::abs));
                 match (values.remove(0), values.pop(), offset) {
@@ -105,7 +111,7 @@ impl Binder<'_> {
             }
         };
         let ty = result.ty.plain();
-        cast::convert(result, &ty)
+        Ok(cast::convert(result, &ty)?.of_domain(domain))
     }
 
     fn count(&mut self, value: &Scalar, function: &str) -> Result<Option<i64>> {

@@ -88,7 +88,7 @@ impl Binder<'_> {
             first.fields.iter().map(|field| Column::fresh(field.value.ty.plain())).collect();
         let read = |(field, column): (&Field, &Column)| Field {
             name: field.name.clone(),
-            value: column.scalar().collated_as(std::slice::from_ref(&field.value)),
+            value: Named { column: column.clone(), value: field.value.clone() }.reference(),
         };
         let fields: Vec<Field> = first.fields.iter().zip(&columns).map(read).collect();
         let id = Id::fresh();
@@ -125,9 +125,14 @@ impl Binder<'_> {
             if Collated::of(&pair) != Collated::of(&pair[..1]) {
                 return Err(SqlState::COLLATION_MISMATCH.error(format!("recursive query \"{}\" has a column whose collation overall is not that in its non-recursive term", table.ctename)));
             }
+            let leaves_domain = old.value.domain.is_some()
+                && common_domain(pair.iter().map(|value| value.domain)).is_none();
             let (old, new) = (&old.value.ty, &new.value.ty);
             let overall = coerce::common_type([old, new], "UNION")?;
-            if !cast::same_type(old, &overall) || old.modifier() != -1 && old != new {
+            if leaves_domain
+                || !cast::same_type(old, &overall)
+                || old.modifier() != -1 && old != new
+            {
                 return Err(SqlState::DATATYPE_MISMATCH.error(format!(
                     "recursive query \"{}\" has a column whose type overall is not that in its non-recursive term",
                     table.ctename

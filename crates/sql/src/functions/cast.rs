@@ -415,7 +415,7 @@ fn convert_elements(call: &Call) -> Result<ArrayRef> {
 
 /// The type of an array of `element` that never reaches a client, and so needs no oid.
 pub fn internal_array(element: &PgType) -> PgType {
-    PgType::Array(Arc::new(ArrayType { oid: 0, element: element.clone() }))
+    PgType::Array(Arc::new(ArrayType { oid: 0, element: element.clone(), domain: None }))
 }
 
 pub fn array_of(element: &PgType) -> Result<PgType> {

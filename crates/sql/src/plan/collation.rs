@@ -106,8 +106,8 @@ impl Scalar {
     }
 
     pub fn collate(self, collated: Collated, explicit: bool) -> Scalar {
-        let ty = self.ty.clone();
-        Scalar::new(Op::Collate { collated, explicit }, vec![self], ty)
+        let (ty, domain) = (self.ty.clone(), self.domain);
+        Scalar::new(Op::Collate { collated, explicit }, vec![self], ty).of_domain(domain)
     }
 
     /// Gives it the collation of the expression that it stands for.

@@ -72,6 +72,7 @@ fn fold_junction(scalar: &mut Scalar, decisive: bool, session: &Session) -> Resu
                 return Ok(());
             }
             Some(Value::Bool(_)) => {}
+            Some(Value::Null) if scalar.args.last() == Some(&arg) => {}
             _ if arg.op == scalar.op => scalar.args.append(&mut arg.args),
             _ => scalar.args.push(arg),
         }

@@ -121,7 +121,8 @@ impl Named {
 
     /// The expression, as later operators see it.
     pub fn reference(&self) -> Scalar {
-        self.column.scalar().collated_as(std::slice::from_ref(&self.value))
+        let column = self.column.scalar().of_domain(self.value.domain);
+        column.collated_as(std::slice::from_ref(&self.value))
     }
 
     /// A reference to `value`, which is added to the list unless it is there.
@@ -131,7 +132,7 @@ impl Named {
             list.push(Named::fresh(value.clone()));
             list.len() - 1
         });
-        list[index].reference()
+        list[index].reference().of_domain(value.domain)
     }
 
     pub fn columns(list: &[Named]) -> Vec<Column> {

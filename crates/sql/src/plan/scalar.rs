@@ -42,13 +42,15 @@ pub struct Scalar {
     pub op: Op,
     pub args: Vec<Scalar>,
     pub ty: PgType,
+    /// The oid of its domain over `ty`. Only the binder knows it, and it has no bearing on equality.
+    pub domain: Option<u32>,
 }
 
 /// Copying is how a plan grows, and by allocations of a kind that is never refused.
 impl Clone for Scalar {
     fn clone(&self) -> Scalar {
         quota::checkpoint();
-        Scalar { op: self.op.clone(), args: self.args.clone(), ty: self.ty.clone() }
+        Scalar { op: self.op.clone(), args: self.args.clone(), ty: self.ty.clone(), ..*self }
     }
 }
 
@@ -153,7 +155,7 @@ pub type Substitution = HashMap<Id, Scalar>;
 
 impl Scalar {
     pub fn new(op: Op, args: Vec<Scalar>, ty: PgType) -> Scalar {
-        let scalar = Scalar { op, args, ty };
+        let scalar = Scalar { op, args, ty, domain: None };
         bounds::check_scalar(&scalar);
         scalar
     }
@@ -182,6 +184,10 @@ impl Scalar {
     pub fn total(name: &'static str, kernel: Kernel, args: Vec<Scalar>, ty: PgType) -> Scalar {
         let traits = Traits { total: true, ..Traits::default() };
         Scalar::new(Op::Call(Callee::new(name, kernel, traits)), args, ty)
+    }
+
+    pub fn of_domain(self, domain: Option<u32>) -> Scalar {
+        Scalar { domain, ..self }
     }
 
     pub fn relabel(self, ty: PgType) -> Scalar {

@@ -95,6 +95,49 @@ async fn outcome(client: Client, sql: &str) -> Result<Vec<String>, String> {
     Ok(messages.into_iter().filter_map(line).collect())
 }
 
+/// A value of any type, as it is sent in binary.
+#[derive(Debug, PartialEq)]
+struct Sent(Vec<u8>);
+
+impl tokio_postgres::types::FromSql<'_> for Sent {
+    fn from_sql(
+        _: &tokio_postgres::types::Type,
+        bytes: &[u8],
+    ) -> Result<Sent, Box<dyn std::error::Error + Send + Sync>> {
+        Ok(Sent(bytes.to_vec()))
+    }
+
+    fn accepts(_: &tokio_postgres::types::Type) -> bool {
+        true
+    }
+}
+
+#[tokio::test]
+async fn an_array_of_a_domains_values_has_postgresqls_type() {
+    let cluster = Cluster::start().await;
+    let (schema, queries) = include_str!("domains.sql").split_once("\n\n").unwrap();
+    cluster.psql(schema).await;
+    let ask = async |client: &Client, sql: &str| {
+        let rows = client.query(sql, &[]).await;
+        let rows = rows.map_err(|error| error.code().expect(sql).code().to_owned())?;
+        let cell = |row: &tokio_postgres::Row| {
+            let column = &row.columns()[0];
+            (column.type_().to_string(), column.type_modifier(), row.get::<_, Option<Sent>>(0))
+        };
+        Ok(rows.iter().map(cell).collect::<Vec<_>>())
+    };
+    let (on_rows, on_columns) = (cluster.connect().await, cluster.connect_olap().await);
+    let (mut may_refuse, mut differences) = (false, vec![]);
+    for sql in queries.lines() {
+        may_refuse |= sql.starts_with("--");
+        let (expected, actual) = (ask(&on_rows, sql).await, ask(&on_columns, sql).await);
+        if actual != expected && !(may_refuse && actual == Err("0A000".to_owned())) {
+            differences.push(format!("{sql}\n    {expected:?}\n    but we give {actual:?}"));
+        }
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
 #[tokio::test]
 async fn corners_of_sql_get_postgresqls_answer_or_are_refused() {
     let cluster = Cluster::start().await;

@@ -53,7 +53,7 @@ pub fn encode(value: &Value, ty: &PgType, encoding: Encoding, out: &mut Vec<u8>)
             let head = [
                 dimensions.len() as i32,
                 elements.iter().any(Value::is_null).into(),
-                ty.element.oid().cast_signed(),
+                ty.domain.unwrap_or(ty.element.oid()).cast_signed(),
             ];
             let bounds =
                 dimensions.iter().flat_map(|dimension| [dimension.length, dimension.lower_bound]);

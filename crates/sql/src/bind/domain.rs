@@ -1,0 +1,144 @@
+//! Which domain an expression is of. A value is held and computed on as its base type, so this shows
+//! only in `pg_typeof` and in the type of an array that is made of it.
+
+use std::sync::Arc;
+
+use types::definitions::UserType;
+use types::named::Kind;
+use types::{Array, ArrayType};
+
+use super::*;
+use crate::functions::aggregate::field_of;
+use crate::functions::cast;
+use crate::functions::named_cast::to_record;
+
+/// Stands for the domain of what may have one: the types of rows do not keep those of their fields.
+pub const UNKNOWN_DOMAIN: u32 = 0;
+
+const FIRST_USER_OID: u32 = 16384;
+
+/// Values have a domain together only if each has that one.
+pub fn common_domain(domains: impl IntoIterator<Item = Option<u32>>) -> Option<u32> {
+    let both = |a: Option<u32>, b: Option<u32>| match (a?, b?) {
+        (UNKNOWN_DOMAIN, _) | (_, UNKNOWN_DOMAIN) => Some(UNKNOWN_DOMAIN),
+        (a, b) => (a == b).then_some(a),
+    };
+    domains.into_iter().reduce(both)?
+}
+
+pub fn is_array_of_domain(ty: &PgType) -> bool {
+    let PgType::Array(array) = ty else { return false };
+    array.oid != 0 && array.element.array().is_none_or(|plain| plain.oid() != array.oid)
+}
+
+impl<'a> Binder<'a> {
+    /// A table's column names the domain of its elements if it has none itself.
+    pub(super) fn domain_of_column(&self, ty: &PgType, named: Option<u32>) -> Option<u32> {
+        let is_itself = |it: &Arc<UserType>| cast::same_type(&it.ty, ty);
+        let is_of_elements =
+            |oid| ty.element().is_some() && !self.definitions.types.get(oid).is_some_and(is_itself);
+        named.filter(|_| !named.as_ref().is_some_and(is_of_elements))
+    }
+
+    pub(super) fn domain_of_elements(&self, array: &PgType) -> Option<u32> {
+        let has_it = |it: &&Arc<UserType>| {
+            it.domain.as_ref().is_some_and(|domain| domain.array_oid == Some(array.oid()))
+        };
+        let find = || self.definitions.types.values().find(has_it);
+        is_array_of_domain(array).then(|| find().map_or(UNKNOWN_DOMAIN, |it| it.oid))
+    }
+
+    /// The type of arrays of `element`, or of a domain over it.
+    pub(super) fn array_type(&self, element: &PgType, domain: Option<u32>) -> Result<PgType> {
+        let Some(domain) = domain else { return cast::array_of(element) };
+        if element.element().is_some() {
+            return Err(Error::unsupported("an array of a domain that is itself an array"));
+        }
+        let oid = self.definitions.types.get(&domain).and_then(|it| it.domain.as_ref()?.array_oid);
+        let oid = oid.ok_or_else(|| Error::unsupported("an array of what may be of a domain"))?;
+        Ok(PgType::Array(Arc::new(ArrayType { oid, element: element.plain(), domain: None })))
+    }
+
+    /// Gives an array that was made of a domain's values its type.
+    pub(super) fn array_of_domain(&self, array: Scalar, domain: Option<u32>) -> Result<Scalar> {
+        match array.ty.element().filter(|_| domain.is_some()) {
+            Some(element) => {
+                let ty = self.array_type(element, domain)?;
+                Ok(array.relabel(ty))
+            }
+            None => Ok(array),
+        }
+    }
+
+    /// A field of a record or of a composite value.
+    pub(super) fn field(&self, row: &Scalar, place: usize) -> Scalar {
+        let field = field_of(to_record(row.clone()), place);
+        let is_over_it = |it: &Arc<UserType>| {
+            it.oid >= FIRST_USER_OID && it.domain.is_some() && cast::same_type(&it.ty, &field.ty)
+        };
+        let made_by = |value: &Scalar| match &value.op {
+            Op::Call(callee) => callee.name,
+            _ => "",
+        };
+        let domain = match (row.ty.kind(), &row.op) {
+            (Kind::Composite { has_domains: false, .. }, _) => None,
+            _ if made_by(row) == "row" => row.args.get(place).and_then(|it| it.domain),
+            (_, Op::Unnest) if made_by(&row.args[0]) != "unnest" => None,
+            _ => self.definitions.types.values().any(is_over_it).then_some(UNKNOWN_DOMAIN),
+        };
+        field.of_domain(domain)
+    }
+
+    /// What PostgreSQL converts to a domain without being asked must meet its constraints and its
+    /// modifier. `value` has the base type. Unless it is a constant, there must be nothing to meet.
+    pub(super) fn enter_domain(&mut self, mut value: Scalar, domain: u32) -> Result<Scalar> {
+        let refusal = || Error::unsupported("this implicit conversion to a domain");
+        let to = self.definitions.types.get(&domain).ok_or_else(refusal)?;
+        let domain = to.domain.as_ref().ok_or_else(refusal)?;
+        let is_free = domain.checks.is_empty() && !domain.is_not_null && to.ty == to.ty.plain();
+        if is_free || value.has(|op| matches!(op, Op::Parameter(_))) {
+            return Ok(value);
+        }
+        fold(&mut value, self.session)?;
+        let given = value.value().ok_or_else(refusal)?;
+        let checked = self.constrain(cast::convert(value.clone(), &to.ty)?, to, domain)?;
+        match (given, self.evaluate(checked, "a domain's check")?.ok_or_else(refusal)?) {
+            // Only a cast that is written out may cut a text short.
+            (Value::Text(given), Value::Text(kept)) if given.trim_end() != kept.trim_end() => {
+                Err(refusal())
+            }
+            (_, checked) => Ok(coerce::literal(checked, &value.ty.plain())),
+        }
+    }
+
+    /// The same for what has been given the type of an array of a domain.
+    pub(super) fn enter_array_of_domain(&mut self, mut array: Scalar) -> Result<Scalar> {
+        let domain = self.domain_of_elements(&array.ty).ok_or_else(incomplete)?;
+        let element = array.ty.element().ok_or_else(incomplete)?.plain();
+        fold(&mut array, self.session)?;
+        match &mut array.op {
+            Op::Constant(Value::Null) => {}
+            Op::Constant(Value::Array(Array { elements, .. })) => {
+                for value in elements {
+                    let given = Scalar::constant(value.clone(), element.clone());
+                    let checked = self.enter_domain(given, domain)?;
+                    *value = checked.value().ok_or_else(incomplete)?.clone();
+                }
+            }
+            _ => return self.enter_domain(array, domain),
+        }
+        Ok(array)
+    }
+
+    /// A result column as the client gets it. In binary, an array names the type of its elements.
+    pub fn with_domain_named(&self, value: Scalar) -> Scalar {
+        match (self.domain_of_elements(&value.ty), &value.ty) {
+            (Some(oid), PgType::Array(array)) => {
+                let domain = Some(oid).filter(|oid| *oid != UNKNOWN_DOMAIN);
+                let array = ArrayType { oid: array.oid, element: array.element.plain(), domain };
+                value.relabel(PgType::Array(array.into()))
+            }
+            _ => value,
+        }
+    }
+}

@@ -1,0 +1,119 @@
+CREATE DOMAIN pos AS int CHECK (VALUE > 0); CREATE DOMAIN big AS pos; CREATE DOMAIN email AS text CHECK (VALUE LIKE '%@%' OR VALUE = 'x');
+CREATE DOMAIN code AS varchar(3); CREATE DOMAIN price AS numeric(5, 2); CREATE DOMAIN tags AS text[]; CREATE DOMAIN moment AS timestamptz;
+CREATE TYPE feeling AS ENUM ('glad'); CREATE DOMAIN mood AS feeling; CREATE TYPE pair AS (p pos, s text); CREATE TYPE plain AS (a int);
+CREATE TABLE d (n int, p pos, b big, e email, c code, price price, tags tags, at moment, mood mood, ps pos[], cs code[], pair pair, plain plain);
+INSERT INTO d VALUES (1, 1, 1, 'a@b', 'abc', 1.5, '{a}', '2020-01-01', 'glad', '{1}', '{abc}', (1, 's'), ROW(1));
+CREATE VIEW shown AS SELECT p FROM d; CREATE VIEW gathered AS SELECT array_agg(p) all_p FROM d;
+CREATE TABLE names AS SELECT table_name FROM information_schema.tables WHERE table_name = 'd';
+
+SELECT array_agg(p) FROM d
+SELECT array_agg(p::int) FROM d
+SELECT array_agg(+p) FROM d
+SELECT array_agg(p + 0) FROM d
+SELECT array_agg(abs(p)) FROM d
+SELECT array_agg(int4(p)) FROM d
+SELECT array_agg(p::big) FROM d
+SELECT array_agg(b::pos) FROM d
+SELECT array_agg(b) FROM d
+SELECT array_agg(1::pos) FROM d
+SELECT array_agg(coalesce(p, p)) FROM d
+SELECT array_agg(coalesce(p, 0)) FROM d
+SELECT array_agg(coalesce(p, b)) FROM d
+SELECT array_agg(coalesce(p, NULL)) FROM d
+SELECT array_agg(greatest(p, p)) FROM d
+SELECT array_agg(least(p, 1)) FROM d
+SELECT array_agg(nullif(p, 2)) FROM d
+SELECT array_agg(CASE WHEN n > 0 THEN p END) FROM d
+SELECT array_agg(CASE WHEN n > 0 THEN p ELSE p END) FROM d
+SELECT array_agg((SELECT p)) FROM d
+SELECT array_agg((SELECT max(p) FROM d)) FROM d
+SELECT array_agg((SELECT p FROM d LIMIT 1)) FROM d
+SELECT array_agg(ps[1]) FROM d
+SELECT array_agg(tags[1]) FROM d
+SELECT array_agg((d).p) FROM d
+SELECT array_agg((ROW(p)).f1) FROM d
+SELECT array_agg(e) FROM d
+SELECT array_agg(e COLLATE "C") FROM d
+SELECT array_agg(lower(e)) FROM d
+SELECT array_agg(e::text) FROM d
+SELECT array_agg(c) FROM d
+SELECT array_agg(price) FROM d
+SELECT array_agg(mood) FROM d
+SELECT array_agg(at) FROM d
+SELECT array_agg((plain).a) FROM d
+SELECT ARRAY[p, p] FROM d
+SELECT ARRAY[p, n] FROM d
+SELECT ARRAY[p, NULL] FROM d
+SELECT ARRAY[[p], [p]] FROM d
+SELECT ARRAY[ps, ps] FROM d
+SELECT ARRAY[p]::int[] FROM d
+SELECT ARRAY[c] FROM d
+SELECT ARRAY(SELECT p FROM d)
+SELECT ARRAY(SELECT e FROM d WHERE n < 0)
+SELECT ARRAY(SELECT i.p FROM d i WHERE i.n = d.n) FROM d
+SELECT (SELECT array_agg(d.p)) FROM d
+SELECT array_agg(DISTINCT e ORDER BY e) FILTER (WHERE n > 0) FROM d
+SELECT array_agg(p) OVER () FROM d
+SELECT array_agg(ps) FROM d
+SELECT array_agg(tags) FROM d
+SELECT ps FROM d
+SELECT cs FROM d
+SELECT ps[1:1] FROM d
+SELECT ARRAY[max(p)] FROM d
+SELECT ARRAY[lag(p) OVER (), lead(p, 1, '3') OVER (), first_value(p) OVER ()] FROM d
+SELECT ARRAY[lag(p, 1, 3) OVER ()] FROM d
+SELECT ARRAY[mode() WITHIN GROUP (ORDER BY p), percentile_disc(0.5) WITHIN GROUP (ORDER BY p)] FROM d
+SELECT percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY p) FROM d
+SELECT ARRAY[p] FROM d GROUP BY ROLLUP (p) ORDER BY p
+SELECT ARRAY[y] FROM (SELECT DISTINCT p x, p::int y FROM d) s
+SELECT ARRAY[y] FROM (SELECT p::int x, p y FROM d) s
+SELECT array_agg(p) FROM (SELECT p FROM d UNION SELECT p FROM d) s
+SELECT array_agg(p) FROM (SELECT p FROM d INTERSECT SELECT n FROM d) s
+SELECT array_agg(v) FROM (VALUES (1::pos), (2::pos)) s (v)
+SELECT array_agg(p) FROM d JOIN d o USING (p)
+SELECT array_agg(p) FROM d FULL JOIN d o USING (p)
+SELECT array_agg(n) FROM d JOIN (SELECT p n FROM d) o USING (n)
+SELECT array_agg(o.e) FROM d LEFT JOIN d o ON false
+SELECT array_agg(u) FROM d, unnest(ps) u
+SELECT array_agg(u) FROM d, unnest(ps, tags) s (u, v)
+SELECT array_agg(key) FROM jsonb_each('{"a": 1}')
+SELECT ARRAY[unnest(ps)] FROM d
+SELECT array_agg(p) FROM shown
+SELECT all_p FROM gathered
+SELECT array_agg(table_name) FROM names
+WITH w AS (TABLE d) SELECT array_agg(e) FROM w
+WITH RECURSIVE r (p) AS (SELECT p FROM d UNION SELECT 2::pos FROM r) SELECT array_agg(p ORDER BY p) FROM r
+WITH RECURSIVE r (p) AS (SELECT p FROM d UNION ALL SELECT p + 1 FROM r WHERE p < 3) SELECT array_agg(p) FROM r
+SELECT array_remove(array_agg(e), NULL) FROM d
+SELECT array_remove(array_agg(e), 'x') FROM d
+SELECT coalesce(array_agg(e), '{}') FROM d
+SELECT coalesce(array_agg(e), ARRAY[]::text[]) FROM d
+SELECT coalesce(array_agg(price) FILTER (WHERE false), ARRAY[1.239]) FROM d
+SELECT coalesce(ARRAY[n], ps) FROM d
+SELECT ps || p FROM d
+SELECT ps || 0 FROM d
+SELECT ps || ARRAY[0] FROM d
+SELECT ps || '{2}' FROM d
+SELECT ps || '{0}' FROM d
+SELECT array_append(NULL, p) FROM d
+SELECT array_to_string(array_agg(e), ',') || cardinality(array_agg(p)) || to_json(array_agg(p)) FROM d
+SELECT 1 = ANY (array_agg(p)) AND 'a@b' = ANY (array_agg(e)) AND array_agg(p) = '{1}' AND array_agg(e) @> '{a@b}' FROM d
+SELECT array_position(array_agg(p), 1) FROM d
+SELECT array_agg(p)::text[] FROM d
+SELECT array_agg(p) = ARRAY[1] FROM d
+SELECT concat(pg_typeof(p), pg_typeof(p + 1), pg_typeof(ps), pg_typeof(ps[1]), pg_typeof(tags), pg_typeof(ARRAY[e])) FROM d
+SELECT array_append(ps, '0') FROM d
+SELECT array_append(ps, NULL) FROM d
+SELECT array_append(array_agg(price), '1.239') FROM d
+SELECT lag(p, 1, '0') OVER () FROM d
+SELECT ARRAY[lag(price, 1, '1.239') OVER ()] FROM d
+-- From here on a refusal will do.
+SELECT array_agg(p) @> ARRAY[1] FROM d
+SELECT ARRAY[tags] FROM d
+SELECT ARRAY(SELECT tags FROM d)
+SELECT array_agg((pair).p) FROM d
+SELECT array_agg((r).p) FROM (SELECT d r FROM d) s
+SELECT array_agg(u.p) FROM d, unnest(ARRAY[pair]) u
+SELECT array_agg(p) FROM (SELECT (pair).* FROM d) s
+SELECT coalesce(array_agg(p) FILTER (WHERE false), ARRAY[-max(n)]) FROM d
+SELECT coalesce(array_agg(c) FILTER (WHERE false), '{abcd}') FROM d
