@@ -27,6 +27,9 @@ const GREETING_BYTES_MAX: usize = 1 << 20;
 
 const SECOND_TRY_AFTER: Duration = Duration::from_secs(2);
 
+/// Of the epoch and the term, at the head of a challenge.
+const TERM_BYTES: usize = 16;
+
 const SASL: u32 = 10;
 const SASL_CONTINUE: u32 = 11;
 
@@ -68,6 +71,13 @@ pub struct Welcome {
     pub report: Option<BytesMut>,
 }
 
+/// Where a login has got to.
+pub enum Step {
+    /// The backend waits for the client's answer to the last that was said.
+    Asks,
+    Done(Welcome),
+}
+
 /// A new connection can die without a word, so more are tried, ever more rarely. None is given up,
 /// since it may only be queueing.
 pub async fn first_of_tries<F: Future>(connect: impl Fn() -> F) -> F::Output {
@@ -101,14 +111,18 @@ impl Dialer {
 
     /// Sends a startup packet, and returns once the primary has begun to answer it. Our `purpose`
     /// always comes first: we answer the challenge for the first, and a client must not choose it.
+    /// The `particulars` of a client's login follow the core.
     pub async fn greet(
         &self,
         leader: &Leader,
         purpose: &str,
+        particulars: &str,
         startup: &Packet,
     ) -> io::Result<Backend> {
         let core = workers::core().map_or(-1, |core| core as i64);
-        let ours = format!("{GATEWAY_PARAMETER}\0{purpose}\0{GATEWAY_CORE_PARAMETER}\0{core}\0");
+        let ours = format!(
+            "{GATEWAY_PARAMETER}\0{purpose}\0{GATEWAY_CORE_PARAMETER}\0{core}{particulars}\0"
+        );
         let startup =
             Packet { code: startup.code, body: [ours.as_bytes(), &startup.body].concat() };
         let mut link = self.connect(leader).await?;
@@ -121,52 +135,61 @@ impl Dialer {
         if challenge.is_some_and(|it| !is_from(it, leader)) {
             return Err(io::Error::other("it has begun another term"));
         }
+        let key = challenge.and_then(|it| it.get(TERM_BYTES..)?.first_chunk().copied());
         link.input = [first, link.input].iter().flatten().collect();
         metrics::BACKENDS_OPENED.inc();
-        Ok(Backend::new(link, leader))
+        Ok(Backend { cancel_key: key.unwrap_or_default(), ..Backend::new(link, leader) })
     }
 
-    /// Carries a login through to ReadyForQuery. PostgreSQL itself checks the client's password.
-    /// All that is for the client goes to it, but for the cancel key and ReadyForQuery.
-    pub async fn log_in(
+    /// Carries a login on, to ReadyForQuery or to a question for the client. PostgreSQL itself checks the
+    /// client's password. All that is for the client is added to `said`, but for the cancel key and ReadyForQuery.
+    pub async fn carry_on(
         &self,
         backend: &mut Backend,
-        mut client: Option<&mut Link>,
-    ) -> Result<Welcome, End> {
+        said: &mut BytesMut,
+        is_client_encrypted: bool,
+    ) -> Result<Step, End> {
         let mut report = None;
+        backend.link.send(&[]).await?;
         loop {
             let message = backend.link.receive(GREETING_BYTES_MAX).await?;
             let body = &message[HEADER_BYTES..];
             let request =
                 body.split_first_chunk().map(|(code, it)| (u32::from_be_bytes(*code), it));
-            match (message[0], request, &mut client) {
-                (b'R', Some((GATEWAY_CHALLENGE, challenge)), _) => {
+            match (message[0], request) {
+                (b'R', Some((GATEWAY_CHALLENGE, challenge))) => {
                     if !is_from(challenge, &backend.leader) {
                         return Err(leader::none_leads());
                     }
                     backend.link.send(&protocol::message(b'p', &self.prove(challenge))).await?
                 }
-                (b'R', Some((code @ (SASL | SASL_CONTINUE), _)), Some(client)) => {
+                (b'R', Some((code @ (SASL | SASL_CONTINUE), _))) => {
                     // A client that has no TLS takes an offer of channel binding for an attack.
-                    let offer = (code == SASL && !client.is_encrypted())
+                    let offer = (code == SASL && !is_client_encrypted)
                         .then(|| protocol::message(b'R', b"\0\0\0\x0aSCRAM-SHA-256\0\0"));
-                    client.send(offer.as_ref().unwrap_or(&message)).await?;
-                    let answer = client.receive(protocol::STARTUP_BYTES_MAX).await?;
-                    backend.link.send(&answer).await?;
+                    said.extend_from_slice(offer.as_ref().unwrap_or(&message));
+                    return Ok(Step::Asks);
                 }
-                (b'E', ..) => return Err(End::Saying(message)),
-                (b'K', ..) => {
+                (b'E', _) => return Err(End::Saying(message)),
+                (b'K', _) => {
                     backend.cancel_key =
                         body.try_into().map_err(|_| violation("a bad cancel key"))?
                 }
-                (MESSAGE_SESSION, ..) => report = Some(message),
-                (b'Z', ..) => {
+                (MESSAGE_SESSION, _) => report = Some(message),
+                (b'Z', _) => {
                     backend.is_framed = report.is_some();
-                    return Ok(Welcome { report });
+                    return Ok(Step::Done(Welcome { report }));
                 }
-                (_, _, Some(client)) => client.output.extend_from_slice(&message),
-                (_, _, None) => {}
+                _ => said.extend_from_slice(&message),
             }
+        }
+    }
+
+    /// For a backend that has no client.
+    pub async fn log_in(&self, backend: &mut Backend) -> Result<Welcome, End> {
+        match self.carry_on(backend, &mut BytesMut::new(), false).await? {
+            Step::Done(welcome) => Ok(welcome),
+            Step::Asks => Err(violation("the primary asks the gateway for a password").into()),
         }
     }
 
@@ -178,9 +201,9 @@ impl Dialer {
     ) -> Result<(Backend, Identity), End> {
         let body = [identity.startup_parameters(), b"\0"].concat();
         let startup = Packet { code: protocol::VERSION_3, body };
-        let greeting = self.greet(leader, GATEWAY_FOR_POOL, &startup).await;
+        let greeting = self.greet(leader, GATEWAY_FOR_POOL, "", &startup).await;
         let mut backend = greeting.map_err(|_| End::Quietly)?;
-        let report = self.log_in(&mut backend, None).await?.report;
+        let report = self.log_in(&mut backend).await?.report;
         let report = report.ok_or(violation("the primary does not share its backends"))?;
         Ok((backend, Report::parse(&report)?.identity()?))
     }

@@ -91,8 +91,8 @@ async fn try_to_open(gateway: &Gateway, leader: &Leader) -> Option<Link> {
 async fn open(gateway: &Gateway, leader: &Leader) -> Result<Link, End> {
     // PostgreSQL wants a name, though the login never gets as far as looking it up.
     let startup = Packet { code: protocol::VERSION_3, body: b"user\0gateway\0\0".into() };
-    let mut backend = gateway.dialer.greet(leader, GATEWAY_FOR_CONTROL, &startup).await?;
-    gateway.dialer.log_in(&mut backend, None).await?;
+    let mut backend = gateway.dialer.greet(leader, GATEWAY_FOR_CONTROL, "", &startup).await?;
+    gateway.dialer.log_in(&mut backend).await?;
     Ok(backend.link)
 }
 

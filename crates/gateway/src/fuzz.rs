@@ -9,7 +9,7 @@ use node::{Secret, Stream, Tls};
 use tokio::net::TcpStream;
 use tokio::runtime;
 
-use crate::backend::{Backend, Dialer};
+use crate::backend::{Backend, Dialer, Step};
 use crate::cancel::Directory;
 use crate::leader::Leader;
 use crate::link::Link;
@@ -31,7 +31,13 @@ pub fn session(mut opening: &[u8], greeting: &[u8], pieces: &[&[u8]]) -> Option<
     let dialer = Arc::new(Dialer { tls: Tls::default(), key: Secret::new("key") });
     let leader = Leader::default();
     let (mut client, mut backend) = (link(opening), Backend::new(link(greeting), &leader));
-    let welcome = runtime.block_on(dialer.log_in(&mut backend, Some(&mut client))).ok()?;
+    let welcome = loop {
+        let step = dialer.carry_on(&mut backend, &mut client.output, false);
+        match runtime.block_on(step).ok()? {
+            Step::Asks => runtime.block_on(client.receive(protocol::STARTUP_BYTES_MAX)).ok()?,
+            Step::Done(welcome) => break welcome,
+        };
+    };
 
     let (pool, mut luggage) = (Pool::new(dialer, 1), Luggage::default());
     if let Some(report) = &welcome.report {

@@ -24,7 +24,7 @@ mod turns;
 mod waiting;
 mod workers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -37,7 +37,7 @@ use node::lobby::Lobby;
 use node::{NodeConfig, Role, State, Status};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::backend::Dialer;
 use crate::control::Control;
@@ -51,7 +51,7 @@ const SESSIONS_MAX: u64 = 50_000;
 const NEWCOMERS: RangeInclusive<u64> = 128..=4096;
 const NEWCOMER_STAY_MIN: Duration = Duration::from_secs(3);
 const LOGINS_MAX: usize = 256;
-/// Long enough for a client that opens many connections at once, and hashes its password for each.
+/// For a login that PostgreSQL is slow with. One that waits for its client gives its place up sooner.
 const LOGIN_STAY_MIN: Duration = Duration::from_secs(5);
 /// Every application server reconnects at once after a failover. The kernel may cap this.
 const LISTEN_BACKLOG: u32 = 16_384;
@@ -66,6 +66,8 @@ struct Gateway {
     logins: Arc<Lobby>,
     /// Those who wait for a place in `logins`, by their numbers.
     login_queue: parking_lot::Mutex<BTreeSet<u64>>,
+    /// Logins that wait for their clients without a backend, oldest first. Each ends when its entry is dropped.
+    silent_logins: parking_lot::Mutex<VecDeque<oneshot::Sender<()>>>,
     cancels: cancel::Directory,
     control: Control,
     sessions_numbered: AtomicU64,
@@ -112,6 +114,7 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
         crowd_turns: CrowdTurns::new(turns_each * workers.len()),
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
         login_queue: Default::default(),
+        silent_logins: Default::default(),
         cancels: cancel::Directory::new(place.unwrap_or_default()),
         control,
         sessions_numbered: AtomicU64::new(0),

@@ -1,4 +1,7 @@
 //! From a new connection to a session: encryption, waiting for a primary, and its verdict.
+//!
+//! A login can be begun again in another backend, which is told the client's answers so far and asks the
+//! same questions. So one whose client is silent need not keep a backend, and one whose backend is lost goes on.
 
 use std::io;
 use std::sync::Arc;
@@ -8,25 +11,32 @@ use bytes::BytesMut;
 use futures::FutureExt;
 use node::Stream;
 use node::lobby::Visitor;
-use shim::pooling::GATEWAY_FOR_LOGIN;
+use shim::pooling::{GATEWAY_FOR_LOGIN, LOGIN_SEED_BYTES};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::sync::{SemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Gateway;
-use crate::backend::{Backend, Welcome, first_of_tries};
+use crate::backend::{Backend, Step, Welcome, first_of_tries};
 use crate::leader::{self, HOLD_MAX, LeaderWatch};
 use crate::link::{self, Link};
 use crate::metrics::{self, Counted};
 use crate::pool::Pool;
 use crate::protocol::{self, End, Packet, violation};
 use crate::session::Session;
+use crate::silence::Wait;
 
 const OPENING_WITHIN: Duration = Duration::from_secs(30);
 /// A client that has stopped reading is not waited for.
 const FAREWELL_WITHIN: Duration = Duration::from_secs(1);
 /// As long as PostgreSQL gives a login.
-const PLACE_WITHIN: Duration = Duration::from_secs(60);
+const LOGIN_WITHIN: Duration = Duration::from_secs(60);
+/// A silent client keeps its backend for so long while others want one, and otherwise for the longer time.
+const SILENCE_IN_A_QUEUE_MAX: Duration = Duration::from_millis(250);
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A client that has shut its side at once may still want what it has sent to be carried out.
+const LOOK_AT_CLIENT_EVERY: Duration = Duration::from_secs(1);
 /// So many of those who wait for a place try for one, this often.
 const AT_THE_DOOR_MAX: usize = 64;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -96,7 +106,7 @@ async fn run_session(
     gateway: &Gateway,
     pool: &Arc<Pool>,
 ) -> End {
-    let Ok(_slot) = gateway.sessions.try_acquire() else {
+    let Some(_slot) = take_slot(gateway).await else {
         metrics::REFUSED.inc();
         let text = "the gateway has too many connections; raise its limit on open files";
         return End::fatal(protocol::TOO_MANY_CONNECTIONS, text);
@@ -105,11 +115,34 @@ async fn run_session(
     let _open = Counted::new(&metrics::SESSIONS);
     let own_backend = gateway.own_backends.try_acquire().ok();
     let session = async {
-        let (backend, welcome) = Box::pin(log_in(client, startup, visitor, gateway)).await?;
+        let login = timeout(LOGIN_WITHIN, Box::pin(log_in(client, startup, visitor, gateway)));
+        let (backend, welcome) = login.await.map_err(|_| took_too_long())??;
         Session::run(client, backend, welcome, own_backend.is_some(), gateway, pool).await
     };
     let Err(end) = session.await;
     end
+}
+
+/// If the gateway is full, the login whose client has been silent for longest makes room.
+async fn take_slot(gateway: &Gateway) -> Option<SemaphorePermit<'_>> {
+    if let Ok(slot) = gateway.sessions.try_acquire() {
+        return Some(slot);
+    }
+    std::iter::from_fn(|| gateway.silent_logins.lock().pop_front()).find(|it| !it.is_closed())?;
+    timeout(SILENCE_MAX, gateway.sessions.acquire()).await.ok()?.ok()
+}
+
+fn took_too_long() -> End {
+    End::fatal(protocol::TOO_MANY_CONNECTIONS, "the login took too long")
+}
+
+struct Login<'a> {
+    client: &'a mut Link,
+    gateway: &'a Gateway,
+    startup: Packet,
+    particulars: String,
+    questions: Vec<BytesMut>,
+    answers: Vec<BytesMut>,
 }
 
 async fn log_in(
@@ -118,31 +151,131 @@ async fn log_in(
     visitor: &Visitor,
     gateway: &Gateway,
 ) -> Result<(Backend, Welcome), End> {
-    let (mut leaders, held) = (gateway.leaders.clone(), Counted::new(&metrics::HELD));
-    let too_late = |_| {
-        metrics::REFUSED.inc();
-        leader::none_leads()
-    };
-    let started = Instant::now();
-    timeout(HOLD_MAX, leaders.wait_for(Option::is_some)).await.map(drop).map_err(too_late)?;
-    let time_left = HOLD_MAX.saturating_sub(started.elapsed());
-
-    // Each login takes one of PostgreSQL's connections before the client has proved anything.
-    let crowded_out = || End::fatal(protocol::TOO_MANY_CONNECTIONS, "the login took too long");
-    let place = timeout(PLACE_WITHIN, take_place(gateway, visitor)).await;
-    let place = place.map_err(|_| crowded_out())?;
-    let deadline = Instant::now() + time_left;
-    let login = async {
-        let reaching = reach_leader(gateway, &startup, &mut leaders);
-        let mut backend = timeout_at(deadline, reaching).await.map_err(too_late)?;
-        drop(held);
-        let leader = backend.leader.clone();
-        tokio::select! {
-            welcome = gateway.dialer.log_in(&mut backend, Some(client)) => Ok((backend, welcome?)),
-            () = leader::replaced(&leader, &mut leaders) => Err(leader::none_leads()),
+    let seed = rand::random::<[u8; LOGIN_SEED_BYTES]>().map(|it| format!("{it:02x}")).concat();
+    let (particulars, questions, answers) = (format!(" {seed}"), Vec::new(), Vec::new());
+    let mut login = Login { client, gateway, startup, particulars, questions, answers };
+    loop {
+        if let Some(outcome) = login.try_a_backend(visitor).await? {
+            return Ok(outcome);
         }
-    };
-    place.unless_thrown_out(login).await.ok_or_else(crowded_out)?
+        if login.answers.len() < login.questions.len() {
+            login.await_answer_aside().await?;
+        }
+    }
+}
+
+impl Login<'_> {
+    /// `None` if the client or the backend has fallen silent.
+    async fn try_a_backend(
+        &mut self,
+        visitor: &Visitor,
+    ) -> Result<Option<(Backend, Welcome)>, End> {
+        let gateway = self.gateway;
+        let (mut leaders, held) = (gateway.leaders.clone(), Counted::new(&metrics::HELD));
+        let too_late = |_| {
+            metrics::REFUSED.inc();
+            leader::none_leads()
+        };
+        let started = Instant::now();
+        timeout(HOLD_MAX, leaders.wait_for(Option::is_some)).await.map(drop).map_err(too_late)?;
+        let time_left = HOLD_MAX.saturating_sub(started.elapsed());
+
+        // Each login takes one of PostgreSQL's connections before the client has proved anything.
+        let place = unless_gone(self.client, take_place(gateway, visitor)).await?;
+        let deadline = Instant::now() + time_left;
+        let attempt = async {
+            let reaching = reach_leader(gateway, &self.particulars, &self.startup, &mut leaders);
+            let mut backend = timeout_at(deadline, reaching).await.map_err(too_late)?;
+            drop(held);
+            let leader = backend.leader.clone();
+            tokio::select! {
+                welcome = self.converse(&mut backend) => Ok(welcome?.map(|it| (backend, it))),
+                () = leader::replaced(&leader, &mut leaders) => Err(leader::none_leads()),
+            }
+        };
+        place.unless_thrown_out(attempt).await.ok_or_else(took_too_long)?
+    }
+
+    async fn converse(&mut self, backend: &mut Backend) -> Result<Option<Welcome>, End> {
+        let (gateway, leader, key) = (self.gateway, backend.leader.clone(), backend.cancel_key);
+        let (is_encrypted, wait) = (self.client.is_encrypted(), Wait::default());
+        wait.set(true, 0);
+        let mut round = 0;
+        loop {
+            let mut said = BytesMut::new();
+            let carrying_on = gateway.dialer.carry_on(backend, &mut said, is_encrypted);
+            let step = tokio::select! {
+                biased;
+                step = unless_gone(self.client, carrying_on) => step?,
+                () = wait.until_dead(&gateway.control, &leader, key) => return Ok(None),
+            };
+            let is_question = matches!(step, Ok(Step::Asks));
+            match self.questions.get(round) {
+                None => self.client.output.extend_from_slice(&said),
+                Some(asked) if is_question && *asked == said => {}
+                Some(_) => {
+                    let text = "the role was changed during the login; log in again";
+                    return Err(step
+                        .err()
+                        .unwrap_or(End::fatal(protocol::CANNOT_CONNECT_NOW, text)));
+                }
+            }
+            if let Step::Done(welcome) = step? {
+                return Ok(Some(welcome));
+            }
+            if round == self.questions.len() {
+                self.questions.push(said);
+                tokio::select! {
+                    biased;
+                    outcome = self.await_answer() => outcome?,
+                    () = until_backend_is_wanted(gateway) => return Ok(None),
+                }
+            }
+            backend.link.output.extend_from_slice(&self.answers[round]);
+            round += 1;
+        }
+    }
+
+    async fn await_answer(&mut self) -> Result<(), End> {
+        self.client.send(&[]).await?;
+        self.answers.push(self.client.receive(protocol::STARTUP_BYTES_MAX).await?);
+        Ok(())
+    }
+
+    async fn await_answer_aside(&mut self) -> Result<(), End> {
+        let (handle, thrown_out) = oneshot::channel();
+        {
+            let mut silent = self.gateway.silent_logins.lock();
+            while silent.front().is_some_and(oneshot::Sender::is_closed) {
+                silent.pop_front();
+            }
+            silent.push_back(handle);
+        }
+        tokio::select! {
+            biased;
+            outcome = self.await_answer() => outcome,
+            _ = thrown_out => Err(took_too_long()),
+        }
+    }
+}
+
+async fn until_backend_is_wanted(gateway: &Gateway) {
+    let started = Instant::now();
+    sleep(SILENCE_IN_A_QUEUE_MAX).await;
+    while gateway.login_queue.lock().is_empty() && started.elapsed() < SILENCE_MAX {
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+async fn unless_gone<T>(client: &mut Link, work: impl Future<Output = T>) -> Result<T, End> {
+    let mut work = std::pin::pin!(work);
+    loop {
+        match timeout(LOOK_AT_CLIENT_EVERY, &mut work).await {
+            Ok(outcome) => return Ok(outcome),
+            Err(_) if client.has_peer_left() => return Err(End::Quietly),
+            Err(_) => {}
+        }
+    }
 }
 
 /// The newest go first, so that those who have come before and say nothing are not in their way.
@@ -165,14 +298,19 @@ async fn take_place(gateway: &Gateway, visitor: &Visitor) -> Visitor {
 }
 
 /// Until a primary's first message is passed on, the client cannot tell how many were tried.
-async fn reach_leader(gateway: &Gateway, startup: &Packet, leaders: &mut LeaderWatch) -> Backend {
+async fn reach_leader(
+    gateway: &Gateway,
+    particulars: &str,
+    startup: &Packet,
+    leaders: &mut LeaderWatch,
+) -> Backend {
     loop {
         let leader = leaders.borrow_and_update().clone();
         let attempt = async {
             if let Some(leader) = leader {
-                match first_of_tries(|| gateway.dialer.greet(&leader, GATEWAY_FOR_LOGIN, startup))
-                    .await
-                {
+                let greet =
+                    || gateway.dialer.greet(&leader, GATEWAY_FOR_LOGIN, particulars, startup);
+                match first_of_tries(greet).await {
                     Ok(backend) => return Some(backend),
                     Err(error) => {
                         tracing::debug!("{} does not take a session: {error}", leader.name)

@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::control::Control;
 use crate::leader::Leader;
@@ -15,6 +15,9 @@ use crate::protocol::CancelKey;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Enough for a packet that is on its way, or that TCP has to send again three times.
 const LOOKS_MAX: u32 = 4;
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// A primary that has answered no new connection for so long is out of reach, though its status may not be.
+const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(60);
 
 /// The replies that a backend is sure to owe. It may owe more.
 #[derive(Default)]
@@ -63,23 +66,34 @@ impl Wait {
         self.0.store(if is_waiting { progress + 1 } else { 0 }, Relaxed);
     }
 
-    /// Returns when the connection is dead, and the backend has been ended so that its locks come free.
+    /// Returns when the connection is dead. If the primary can be reached, the backend has then been
+    /// ended, so that its locks come free.
     pub async fn until_dead(&self, control: &Control, leader: &Leader, backend: CancelKey) {
         let mut looks = 0;
-        loop {
+        while looks < LOOKS_MAX {
             let wait = self.0.load(Relaxed);
             sleep(LOOK_EVERY).await;
             let is_same = || wait != 0 && self.0.load(Relaxed) == wait;
-            let is_stuck = is_same() && control.is_waiting(leader, backend).await && is_same();
-            looks = if is_stuck { looks + 1 } else { 0 };
-            if looks == LOOKS_MAX {
-                while !control.end(leader, backend).await {
-                    sleep(LOOK_EVERY).await;
-                }
-                return;
-            }
+            let asking = timeout(ANSWER_WITHIN, control.is_waiting(leader, backend));
+            let answer = if is_same() { asking.await } else { Ok(false) };
+            looks = match answer {
+                Ok(true) if is_same() => looks + 1,
+                Err(_) if is_same() && is_out_of_reach(leader) => return,
+                Err(_) if is_same() => looks,
+                _ => 0,
+            };
         }
+        let ending = async {
+            while !control.end(leader, backend).await {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        timeout(OUT_OF_REACH_AFTER, ending).await.ok();
     }
+}
+
+fn is_out_of_reach(leader: &Leader) -> bool {
+    leader.silent_since.lock().is_some_and(|since| since.elapsed() > OUT_OF_REACH_AFTER)
 }
 
 #[cfg(test)]
@@ -96,6 +110,16 @@ mod tests {
             }
         }
         debt.is_owed()
+    }
+
+    #[tokio::test]
+    async fn a_wait_for_a_primary_that_is_out_of_reach_has_an_end() {
+        let ((control, _unheard), leader, wait) =
+            (Control::new(), Leader::default(), Wait::default());
+        *leader.silent_since.lock() = Some(tokio::time::Instant::now() - OUT_OF_REACH_AFTER);
+        wait.set(true, 0);
+        let dead = wait.until_dead(&control, &leader, CancelKey::default());
+        timeout(OUT_OF_REACH_AFTER, dead).await.unwrap();
     }
 
     #[test]

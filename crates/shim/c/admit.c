@@ -16,13 +16,62 @@
 #include "libpq/sasl.h"
 #include "libpq/scram.h"
 #include "storage/ipc.h"
+#include "utils/builtins.h"
 
-#define CHALLENGE_BYTES 48
+#define CHALLENGE_BYTES 56
+
+int RAND_bytes(unsigned char *bytes, int count);
 
 static ClientAuthentication_hook_type next_hook;
 
 static uint8 gateway_key[128];
 static ssize_t gateway_key_bytes;
+
+/*
+ * The gateway chooses the random bytes of a client's password exchange, afresh for each connection. So it
+ * can close the backend while the client is silent, and bring another to the same point later.
+ */
+static struct {
+    char bytes[LOGIN_SEED_BYTES];
+    int left;
+    bool is_in_use;
+} seed;
+
+int RAND_bytes(unsigned char *bytes, int count)
+{
+    if (!seed.is_in_use || count > seed.left)
+        return REAL(RAND_bytes)(bytes, count);
+    seed.left -= count;
+    memcpy(bytes, seed.bytes + seed.left, count);
+    return 1;
+}
+
+static void take_seed(const char *hex)
+{
+    if (strlen(hex) == 2 * sizeof(seed.bytes))
+        seed.left = hex_decode(hex, 2 * sizeof(seed.bytes), seed.bytes);
+}
+
+/* Nothing is sent or received in here, so TLS never draws from the seed. */
+static int seeded_exchange(void *state, const char *input, int length, char **output, int *output_length, const char **detail)
+{
+    int result;
+
+    seed.is_in_use = true;
+    result = pg_be_scram_mech.exchange(state, input, length, output, output_length, detail);
+    seed.is_in_use = false;
+    return result;
+}
+
+static char *seeded_verifier(const char *password)
+{
+    char *verifier;
+
+    seed.is_in_use = true;
+    verifier = pg_be_scram_build_secret(password);
+    seed.is_in_use = false;
+    return verifier;
+}
 
 /* Removes a parameter that the gateway puts at the head of a startup packet, and returns its value. */
 static const char *take_parameter(Port *port, const char *name)
@@ -51,11 +100,14 @@ static bool gateway_proves_itself(void)
 {
     uint8 challenge[CHALLENGE_BYTES], proof[PG_SHA256_DIGEST_LENGTH], difference = 0;
     uint64 term[] = {pg_hton64(channel->epoch), pg_hton64(channel->term)};
+    uint32 cancel_key[] = {pg_hton32(MyProcPid), pg_hton32(MyCancelKey)};
     StringInfoData message;
 
     if (gateway_key_bytes <= 0 || !pg_strong_random(challenge, sizeof(challenge)))
         return false;
     memcpy(challenge, term, sizeof(term));
+    memcpy(challenge + sizeof(term), cancel_key, sizeof(cancel_key));
+    control_note_backend();
     sendAuthRequest(MyProcPort, GATEWAY_CHALLENGE, (const char *) challenge, sizeof(challenge));
     initStringInfo(&message);
     pq_startmsgread();
@@ -74,15 +126,18 @@ static char *verifier_for(Port *port, const char **detail)
 
     /* At an old position the roles' own passwords are old too. */
     if (gateway_key_bytes > 0 && (is_operator || channel->read_only))
-        return pg_be_scram_build_secret(pnstrdup((const char *) gateway_key, gateway_key_bytes));
+        return seeded_verifier(pnstrdup((const char *) gateway_key, gateway_key_bytes));
     return get_role_password(port->user_name, detail);
 }
 
 /* What PostgreSQL does for the method scram-sha-256. */
 static void check_password(Port *port, char *verifier, const char *detail)
 {
-    int status = CheckSASLAuth(&pg_be_scram_mech, port, verifier, &detail);
+    pg_be_sasl_mech scram = pg_be_scram_mech;
+    int status;
 
+    scram.exchange = seeded_exchange;
+    status = CheckSASLAuth(&scram, port, verifier, &detail);
     if (status == STATUS_EOF)
         proc_exit(0);
     if (status != STATUS_OK || verifier == NULL)
@@ -103,10 +158,10 @@ static void on_authentication(Port *port, int status)
         ereport(FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
                 errmsg("only this cluster's gateway may set \"%s\"", GATEWAY_PARAMETER));
     /* The gateway has a lobby of its own for the logins that it passes on. */
-    if (purpose != NULL) {
+    if (purpose != NULL)
         lobby_admit();
-        control_note_backend();
-    }
+    if (core != NULL && strchr(core, ' ') != NULL)
+        take_seed(strrchr(core, ' ') + 1);
     if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_CONTROL) == 0)
         control_serve();
     verifier = verifier_for(port, &detail);

@@ -47,7 +47,7 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
-    pub const POOLING_VERSION: u8 = 5;
+    pub const POOLING_VERSION: u8 = 6;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
@@ -55,10 +55,12 @@ pub mod pooling {
     pub const GATEWAY_FOR_LOGIN: &str = "login";
     pub const GATEWAY_FOR_POOL: &str = "pool";
     pub const GATEWAY_FOR_CONTROL: &str = "control";
-    /// The second. The core that the gateway's thread is bound to, or -1.
+    /// The second. The core that the gateway's thread is bound to, or -1. For a client's login there
+    /// follow a space and [`LOGIN_SEED_BYTES`] in hex: the random bytes of its password exchange.
     pub const GATEWAY_CORE_PARAMETER: &str = "tidemark.gateway_core";
-    /// An authentication request with the primary's epoch and term, 64 bits each, and then random
-    /// bytes, to be answered with the HMAC-SHA-256 of it all.
+    pub const LOGIN_SEED_BYTES: usize = 48;
+    /// An authentication request with the primary's epoch and term, 64 bits each, the backend's cancel
+    /// key, and then random bytes, to be answered with the HMAC-SHA-256 of it all.
     pub const GATEWAY_CHALLENGE: u32 = 0x544d;
     /// In the data directory until the postmaster has read it.
     pub const GATEWAY_KEY_FILE: &str = "tidemark.key";
@@ -261,6 +263,7 @@ pub fn c_header() -> String {
         SECTION_OLD_PASSWORD,
         GATEWAY_FOR_CONTROL,
         GATEWAY_CORE_PARAMETER,
+        LOGIN_SEED_BYTES,
         FLAG_CONTENDED,
         FLAG_HOLDS_LOCKS,
         FRAME_HEADER_BYTES,

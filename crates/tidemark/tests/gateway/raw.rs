@@ -63,6 +63,17 @@ impl Raw {
         password: &str,
         parameters: &[&str],
     ) -> (Raw, Vec<String>) {
+        Raw::log_in_pausing(tls, address, password, parameters, async |_| {}).await
+    }
+
+    /// With a pause before each of its two answers.
+    pub async fn log_in_pausing(
+        tls: &Tls,
+        address: &str,
+        password: &str,
+        parameters: &[&str],
+        pause: impl AsyncFn(usize),
+    ) -> (Raw, Vec<String>) {
         let mut socket = TcpStream::connect(address).await.unwrap();
         socket.set_nodelay(true).unwrap();
         if tls.is_required_on(&socket) {
@@ -76,8 +87,10 @@ impl Raw {
         raw.receive().await.expect("an offer of SCRAM");
         let length = (scram.message().len() as u32).to_be_bytes();
         let first = [SCRAM_SHA_256.as_bytes(), b"\0", &length, scram.message()].concat();
+        pause(0).await;
         raw.send(&message(b'p', &first)).await;
         scram.update(&raw.receive().await.expect("a challenge").1[4..]).unwrap();
+        pause(1).await;
         raw.send(&message(b'p', scram.message())).await;
         let mut said = raw.until(b'Z', 1).await;
         said.retain(|line| !line.starts_with(['R', 'K']));

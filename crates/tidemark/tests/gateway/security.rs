@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use futures::{StreamExt, stream};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use node::tls::TlsConfig;
 use node::{NodeConfig, Role};
@@ -11,7 +12,7 @@ use testkit::{Cluster, patiently, psql, wait_until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::raw::{message, startup};
+use crate::raw::{Raw, message, startup};
 use crate::{TIGHT, gauge, sqlstate};
 
 async fn send(address: &str, bytes: &[u8]) -> TcpStream {
@@ -208,21 +209,38 @@ async fn a_flood_of_more_than_max_connections_on_a_primarys_port_keeps_nobody_ou
     assert_eq!(cluster.leader().await.pids, leader.pids);
 }
 
+/// There are more of them than the gateway shows PostgreSQL at once, so none can keep a backend.
 #[tokio::test]
-async fn a_login_does_not_wait_behind_all_who_have_named_a_user_and_gone_silent() {
+async fn logins_that_go_silent_keep_nobody_out_and_can_still_be_finished() {
     const STRANGERS: usize = 6 * 256;
     let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
     let cluster = Cluster::start_with(&["--query-nodes", "0"]).await;
-    let (address, packet) = (format!("127.0.0.1:{}", cluster.port()), startup(&["user", "nobody"]));
-    let mut strangers = Vec::new();
-    for _ in 0..STRANGERS {
-        strangers.push(send(&address, &packet).await);
-    }
-    wait_until("all to be in", async || gauge(&cluster, "sessions").await >= STRANGERS).await;
+    let config = cluster.config();
+    let (address, password) = (&config.members[0].address, config.postgres.password.reveal());
+    let packet = startup(&["user", "nobody"]);
+    let first_answer = message(b'p', b"SCRAM-SHA-256\0\0\0\0\x0bn,,n=,r=abc");
 
-    let answers = (0..24).map(async |_| send(&address, &packet).await.read_u8().await);
-    patiently("the answers", futures::future::join_all(answers)).await;
-    let unanswered = strangers.iter().filter(|it| it.try_read(&mut [0]).is_err()).count();
-    assert!(unanswered >= 256, "only {unanswered} were overtaken");
+    // Half of them say one thing more. Each gets as far as it wants to, and so does an honest client.
+    let flood = async |_| {
+        let strangers = stream::iter(0..STRANGERS / 2).map(async |number| {
+            let answers = number % 2;
+            let words = [packet.clone(), first_answer.repeat(answers)].concat();
+            let mut stranger = send(address, &words).await;
+            for _ in 0..=answers {
+                assert_eq!(patiently("a question", stranger.read_u8()).await.unwrap(), b'R');
+                let mut question = vec![0; stranger.read_u32().await.unwrap() as usize - 4];
+                stranger.read_exact(&mut question).await.unwrap();
+            }
+            stranger
+        });
+        let strangers: Vec<_> = strangers.buffer_unordered(16).collect().await;
+        assert_eq!(cluster.psql("SELECT 1").await, "1");
+        let ended = strangers.iter().filter(|it| it.try_read(&mut [0]).is_ok()).count();
+        assert_eq!(ended, 0, "room was made by ending logins");
+        wait_until("their backends to end", async || gauge(&cluster, "backends").await == 0).await;
+    };
+    // This one is itself silent for as long as each flood lasts.
+    let slow = Raw::log_in_pausing(&config.tls, address, password, &["user", "postgres"], flood);
+    assert_eq!(slow.await.1.last().unwrap(), "Z I");
 }

@@ -2,8 +2,11 @@
 
 use testkit::{Cluster, patiently};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Child;
 use tokio::sync::watch;
+use tokio_postgres::Client;
 
+use crate::raw::Raw;
 use crate::{restart_gateway_with, sqlstate};
 
 /// Passes connections on until `deaths` changes. Those that are open then stay open, and carry nothing.
@@ -21,14 +24,14 @@ async fn carry(listener: TcpListener, to: String, deaths: watch::Sender<()>) {
     }
 }
 
-#[tokio::test]
-async fn a_dead_connection_ends_its_session_and_frees_its_locks_and_a_slow_one_does_not() {
+/// Each change of the sender kills the connections that the gateway has to the primary.
+async fn start() -> (Cluster, Child, watch::Sender<()>, Client) {
     let options =
         ["--own-backends", "1", "--pool-size", "1", "--primaries", "1", "--query-nodes", "0"];
     let cluster = Cluster::start_with(&options).await;
     let deaths = watch::Sender::new(());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let _gateway = restart_gateway_with(&cluster, |primary| {
+    let gateway = restart_gateway_with(&cluster, |primary| {
         let proxy = listener.local_addr().unwrap().to_string();
         tokio::spawn(carry(
             listener,
@@ -41,6 +44,28 @@ async fn a_dead_connection_ends_its_session_and_frees_its_locks_and_a_slow_one_d
     let own =
         testkit::wait_for("the gateway", async || testkit::try_connect(&cluster.url()).await.ok())
             .await;
+    (cluster, gateway, deaths, own)
+}
+
+#[tokio::test]
+async fn a_login_whose_connection_dies_is_answered() {
+    let (cluster, _gateway, deaths, _) = start().await;
+    let config = cluster.config();
+    let (address, password) = (&config.members[0].address, config.postgres.password.reveal());
+    for fatal in 0..2 {
+        let die = async |answer| {
+            if answer == fatal {
+                deaths.send_replace(());
+            }
+        };
+        let login = Raw::log_in_pausing(&config.tls, address, password, &["user", "postgres"], die);
+        assert_eq!(login.await.1.last().unwrap(), "Z I");
+    }
+}
+
+#[tokio::test]
+async fn a_dead_connection_ends_its_session_and_frees_its_locks_and_a_slow_one_does_not() {
+    let (cluster, _gateway, deaths, own) = start().await;
     let pooled = cluster.connect().await;
     own.batch_execute("CREATE TABLE a (); CREATE TABLE b ()").await.unwrap();
     own.batch_execute("BEGIN; LOCK a").await.unwrap();
