@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
-use std::io::Write;
+use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use nix::fcntl::OFlag;
 use pgformat::control::{CONTROL_PATH, Checkpoint, ControlFile};
 use pgformat::genesis::{Counters, Genesis};
 
-use crate::postgres::Postgres;
+use crate::postgres::{Postgres, open_within};
 
 /// PostgreSQL takes an id more than 2³¹ behind for one in the future, so rows must be frozen on the
 /// way to a far one.
@@ -28,12 +30,23 @@ pub struct InitOptions {
 
 /// Runs initdb in a temporary directory. It blocks for about a second.
 pub fn create(superuser: &str, password: &str, options: &InitOptions) -> Result<Genesis> {
-    let scratch = tempfile::Builder::new().prefix("tidemark-genesis-").tempdir()?;
-    fs::set_permissions(scratch.path(), Permissions::from_mode(0o700))?;
-    let password_file = scratch.path().join("password");
+    let postgres = Postgres::find()?;
+    postgres.require_beyond_reach(&std::env::temp_dir().canonicalize()?)?;
+    let private = Permissions::from_mode(0o700);
+    let scratch = tempfile::Builder::new()
+        .prefix("tidemark-genesis-")
+        .permissions(private.clone())
+        .tempdir()?;
+    let (password_file, data) = (scratch.path().join("password"), scratch.path().join("data"));
     fs::write(&password_file, password)?;
-    let cluster = NewCluster { postgres: Postgres::find()?, data: scratch.path().join("data") };
-    cluster.postgres.hand_over(scratch.path())?;
+    fs::create_dir(&data)?;
+    for path in [&password_file, &data] {
+        fs::set_permissions(path, private.clone())?;
+        postgres.hand_over(path)?;
+    }
+    // It stays ours, so that nothing else can take the name of `data`.
+    fs::set_permissions(scratch.path(), Permissions::from_mode(0o711))?;
+    let cluster = NewCluster { postgres, data };
 
     let mut initdb = cluster.command("initdb", &["--no-sync", "--username", superuser]);
     initdb.args(["--encoding=UTF8", "--locale=C.UTF-8", "--auth=scram-sha-256"]);
@@ -74,7 +87,7 @@ impl NewCluster {
     }
 
     fn checkpoint(&self) -> Result<Checkpoint> {
-        Ok(ControlFile::try_from(fs::read(self.data.join(CONTROL_PATH))?)?.checkpoint())
+        Ok(ControlFile::try_from(read(&self.data, CONTROL_PATH)?)?.checkpoint())
     }
 
     fn move_counters(&self, options: &InitOptions) -> Result<()> {
@@ -107,12 +120,10 @@ impl NewCluster {
         reset.arg(format!("--multixact-offset={}", next.multixact_offset));
         run(&mut reset, "")?;
         for file in next.files() {
-            let path = self.data.join(&file.path);
             // A file that is there already may hold the status of rows that are not frozen yet.
-            let mut contents = fs::read(&path).unwrap_or_default();
-            contents.resize(contents.len().max(file.contents.len()), 0);
-            fs::write(&path, contents)?;
-            self.postgres.hand_over(&path)?;
+            let mut grow = self.postgres.server_user_command("truncate");
+            grow.arg(format!("--size=>{}", file.contents.len())).arg(self.data.join(&file.path));
+            run(&mut grow, "")?;
         }
         for database in ["template0", "template1", "postgres"] {
             let mut server = self.command("postgres", &["--single", "-F", "--exit_on_error=on"]);
@@ -134,20 +145,30 @@ fn run(command: &mut Command, input: &str) -> Result<()> {
     Ok(fed?)
 }
 
+fn read(data: &Path, path: &str) -> Result<Vec<u8>> {
+    let mut contents = Vec::new();
+    open_within(data, path, OFlag::O_RDONLY)
+        .and_then(|mut file| file.read_to_end(&mut contents))
+        .with_context(|| format!("cannot read {path} in the new data directory"))?;
+    Ok(contents)
+}
+
 fn read_tree(
     root: &Path,
     prefix: &str,
     directories: &mut Vec<String>,
     files: &mut BTreeMap<String, Bytes>,
 ) -> Result<()> {
-    for entry in root.join(prefix).read_dir()? {
+    let directory = open_within(root, prefix, OFlag::O_DIRECTORY)?;
+    for entry in fs::read_dir(format!("/proc/self/fd/{}", directory.as_raw_fd()))? {
         let entry = entry?;
         let path = format!("{prefix}{}", entry.file_name().display());
         if entry.file_type()?.is_dir() {
             read_tree(root, &format!("{path}/"), directories, files)?;
             directories.push(path);
         } else {
-            files.insert(path, fs::read(entry.path())?.into());
+            let contents = read(root, &path)?;
+            files.insert(path, contents.into());
         }
     }
     Ok(())

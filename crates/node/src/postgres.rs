@@ -1,10 +1,15 @@
 //! Finding PostgreSQL's programs, and running them as a user whom they accept.
 
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use nix::fcntl::{OFlag, open, openat};
+use nix::sys::stat::Mode;
 use nix::unistd::{Uid, User};
 use pgformat::MAJOR_VERSION;
 
@@ -54,7 +59,12 @@ impl Postgres {
 
     /// A server program, such as initdb, with a clean environment and `/` as its directory.
     pub fn server_command(&self, name: &str) -> Command {
-        let mut command = Command::new(self.program(name));
+        self.server_user_command(self.program(name))
+    }
+
+    /// Any program, in the same way.
+    pub(crate) fn server_user_command(&self, program: impl AsRef<std::ffi::OsStr>) -> Command {
+        let mut command = Command::new(program);
         command.env_clear().env("PATH", "/usr/bin:/bin").env("LANG", "C.UTF-8").current_dir("/");
         // PostgreSQL must find the same locales as the query nodes do.
         command.envs(std::env::var_os("LOCPATH").map(|path| ("LOCPATH", path)));
@@ -64,7 +74,20 @@ impl Postgres {
         command
     }
 
-    /// Makes `path`, and all below it, the property of the user that runs server programs.
+    /// Fails if the user that runs server programs could turn root's work in `path` to other files.
+    pub fn require_beyond_reach(&self, path: &Path) -> Result<()> {
+        let Some(user) = &self.stand_in else { return Ok(()) };
+        let is_theirs = |dir: &&Path| dir.metadata().is_ok_and(|it| it.uid() == user.uid.as_raw());
+        let Some(theirs) = path.ancestors().find(is_theirs) else { return Ok(()) };
+        anyhow::bail!(
+            "root cannot work safely in {}, which belongs to {}; choose another directory, or run as that user",
+            theirs.display(),
+            user.name
+        )
+    }
+
+    /// Makes `path`, and all below it, the property of the user that runs server programs. That user
+    /// must be unable to write in it until then. Afterwards, use [`open_within`].
     pub fn hand_over(&self, path: &Path) -> Result<()> {
         let Some(user) = &self.stand_in else { return Ok(()) };
         if path.symlink_metadata()?.is_dir() {
@@ -74,5 +97,61 @@ impl Postgres {
         }
         std::os::unix::fs::lchown(path, Some(user.uid.as_raw()), Some(user.gid.as_raw()))
             .with_context(|| format!("cannot give {} to the user {}", path.display(), user.name))
+    }
+}
+
+/// Opens a file or a directory in `data`, which PostgreSQL's user can write to, and whose parent it cannot.
+///
+/// The caller may be root, so it gets only what belongs to the owner of `data`, by no symbolic link.
+pub fn open_within(data: &Path, path: &str, access: OFlag) -> io::Result<File> {
+    // A pipe would otherwise keep it waiting.
+    let wary = OFlag::O_NOFOLLOW | OFlag::O_NONBLOCK | OFlag::O_CLOEXEC;
+    let mut file = File::from(open(data, wary, Mode::empty())?);
+    let owner = file.metadata()?.uid();
+    let mut names = path.split_terminator('/').peekable();
+    while let Some(name) = names.next() {
+        let flags = if names.peek().is_none() { access } else { OFlag::O_DIRECTORY };
+        file = openat(&file, name, wary | flags, Mode::empty())?.into();
+        let found = file.metadata()?;
+        if found.uid() != owner || !(found.is_file() || found.is_dir()) {
+            return Err(io::Error::other("it is not a plain file of PostgreSQL's user"));
+        }
+    }
+    Ok(file)
+}
+
+/// The lines of `postmaster.pid`, if it can be read.
+pub fn lock_file(data: &Path) -> Vec<String> {
+    const BYTES_MAX: u64 = 16 << 10;
+    let mut text = String::new();
+    let file = open_within(data, "postmaster.pid", OFlag::O_RDONLY);
+    let _ = file.and_then(|file| file.take(BYTES_MAX).read_to_string(&mut text));
+    text.lines().map(|line| line.trim().to_owned()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn only_the_owners_plain_files_are_opened() {
+        let root = tempfile::tempdir().unwrap();
+        let (data, secret) = (root.path().join("data"), root.path().join("secret"));
+        fs::create_dir_all(data.join("base")).unwrap();
+        fs::write(data.join("base/own"), "").unwrap();
+        fs::write(&secret, "").unwrap();
+        symlink(&secret, data.join("link")).unwrap();
+        symlink(root.path(), data.join("up")).unwrap();
+        nix::unistd::mkfifo(&data.join("pipe"), Mode::S_IRWXU).unwrap();
+        Postgres::find().unwrap().hand_over(&data).unwrap();
+        fs::hard_link(&secret, data.join("hard")).unwrap();
+
+        let opens = |path| open_within(&data, path, OFlag::O_RDONLY).is_ok();
+        assert!(["", "base/", "base/own"].into_iter().all(opens));
+        assert!(!["link", "up", "up/secret", "pipe"].into_iter().any(opens));
+        assert_eq!(opens("hard"), !Uid::effective().is_root());
     }
 }

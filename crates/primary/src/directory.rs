@@ -2,7 +2,8 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -29,7 +30,7 @@ impl Directory {
         tokio::task::spawn_blocking(move || {
             let mut write = || {
                 DirBuilder::new().recursive(true).mode(0o700).create(&parent)?;
-                let path = tempfile::Builder::new().prefix(NAME_PREFIX).tempdir_in(&parent)?.keep();
+                let path = make_private_in(&parent)?;
                 let placeholders = std::mem::take(&mut contents.placeholders);
                 let directory = Directory { path, placeholders };
                 directory.fill(&contents, &settings).map(|()| directory)
@@ -41,7 +42,7 @@ impl Directory {
     }
 
     fn fill(&self, contents: &DataDirectory, settings: &Settings) -> io::Result<()> {
-        fs::set_permissions(&self.path, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
+        fs::set_permissions(&self.path, PermissionsExt::from_mode(0o700))?;
         for path in &contents.directories {
             DirBuilder::new().mode(0o700).create(self.path.join(path))?;
         }
@@ -95,6 +96,37 @@ impl Drop for Directory {
             _ => {}
         });
     }
+}
+
+/// Holds a second name for a server's socket, where PostgreSQL's user cannot put a link to another.
+pub struct SocketDir {
+    opened: File,
+    _directory: Directory,
+}
+
+impl SocketDir {
+    pub fn of(data: &Directory) -> io::Result<SocketDir> {
+        const NAME: &str = ".s.PGSQL.5432";
+        let path = make_private_in(data.path.parent().ok_or(io::ErrorKind::NotFound)?)?;
+        let directory = Directory { path, placeholders: Vec::new() };
+        fs::hard_link(data.path.join(NAME), directory.path.join(NAME))?;
+        let socket = directory.path.join(NAME).symlink_metadata()?;
+        if !socket.file_type().is_socket() || socket.uid() != data.path.metadata()?.uid() {
+            return Err(io::Error::other("something else has taken its name"));
+        }
+        Ok(SocketDir { opened: File::open(&directory.path)?, _directory: directory })
+    }
+
+    /// By descriptor, since a socket's path must be short.
+    pub fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.opened.as_raw_fd()).into()
+    }
+}
+
+fn make_private_in(parent: &Path) -> io::Result<PathBuf> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(NAME_PREFIX).permissions(PermissionsExt::from_mode(0o700));
+    Ok(builder.tempdir_in(parent)?.keep())
 }
 
 /// The log segment that a boot needs is 16 MB, and nearly all zeros.

@@ -91,8 +91,8 @@ impl<P: Positions> PageService<P> {
     /// it later never leaves the cache.
     fn source_of(&self, relation: RelFork) -> RelFork {
         let init = relation.file.fork(Fork::Init);
-        let is_unlogged =
-            relation.fork == Fork::Main && self.data_directory.join(init.path(0)).exists();
+        let is_unlogged = relation.fork == Fork::Main
+            && self.data_directory.join(init.path(0)).symlink_metadata().is_ok();
         if is_unlogged { init } else { relation }
     }
 }

@@ -1,8 +1,6 @@
 //! The row store at an old position: the same boot, as a standby that is sent no log.
 
-use std::fs::File;
 use std::net::TcpListener;
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,7 +13,7 @@ use pgformat::boot::{BootState, Mode};
 use shim::Channel;
 use shim::pooling::GATEWAY_KEY_PURPOSE;
 
-use crate::directory::Directory;
+use crate::directory::{Directory, SocketDir};
 use crate::server::{self, Server, StartError};
 use crate::settings::Settings;
 
@@ -83,7 +81,7 @@ impl RowsAt {
 pub struct PrivateRows {
     /// `None` only while it is dropped.
     server: Option<Server>,
-    directory: File,
+    socket_dir: SocketDir,
 }
 
 impl PrivateRows {
@@ -96,15 +94,13 @@ impl PrivateRows {
         let mut settings = Settings::for_private_standby(&cluster.postgres)?;
         settings.memory_bytes_max = Some(cluster.query.catalog_query_bytes());
         let directory = standby.directory(scratch_dir, &settings).await?;
-        let opened = File::open(directory.path())?;
         let mut server = standby.spawn(directory, &settings, PRIVATE_CACHE_BYTES)?;
         server.ready().await?;
-        Ok(PrivateRows { server: Some(server), directory: opened })
+        Ok(PrivateRows { socket_dir: server.socket_dir()?, server: Some(server) })
     }
 
-    /// By descriptor, since a socket's path must be short.
     pub fn socket_dir(&self) -> PathBuf {
-        format!("/proc/self/fd/{}", self.directory.as_raw_fd()).into()
+        self.socket_dir.path()
     }
 }
 

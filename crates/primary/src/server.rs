@@ -16,7 +16,7 @@ use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::directory::Directory;
+use crate::directory::{Directory, SocketDir};
 use crate::pages::{PageService, Positions};
 use crate::settings::Settings;
 
@@ -91,10 +91,7 @@ impl Server {
     pub async fn ready(&mut self) -> Result<(), StartError> {
         let polling = async {
             // pg_ctl waits for the same line.
-            while !matches!(
-                self.read("postmaster.pid").lines().nth(7).map(str::trim),
-                Some("ready" | "standby")
-            ) {
+            while !matches!(self.state().as_deref(), Some("ready" | "standby")) {
                 match self.postmaster.try_wait()? {
                     Some(status) if status.code().is_some() => return Err(StartError::Refused),
                     Some(status) => return Err(StartError::Ended(status)),
@@ -117,10 +114,7 @@ impl Server {
                     return anyhow!("the data directory is gone");
                 }
                 // After a SIGTERM it takes no logins, and waits for ever for the sessions to leave.
-                Err(_)
-                    if self.read("postmaster.pid").lines().nth(7).map(str::trim)
-                        == Some("stopping") =>
-                {
+                Err(_) if self.state().as_deref() == Some("stopping") => {
                     return anyhow!("PostgreSQL has been told to shut down");
                 }
                 Err(_) => stopped_looks = if self.is_stopped() { stopped_looks + 1 } else { 0 },
@@ -149,8 +143,13 @@ impl Server {
         stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('T'))
     }
 
-    fn read(&self, path: &str) -> String {
-        fs::read_to_string(self.directory.path().join(path)).unwrap_or_default()
+    fn state(&self) -> Option<String> {
+        node::postgres::lock_file(self.directory.path()).into_iter().nth(7)
+    }
+
+    /// Of a server that is ready, and listens in its own directory.
+    pub fn socket_dir(&self) -> Result<SocketDir> {
+        SocketDir::of(&self.directory).context("cannot use PostgreSQL's socket")
     }
 }
 

@@ -3,8 +3,6 @@
 //! Their file is in the log, where no operator can edit it. A failed boot proves nothing about them,
 //! so they are tried on standbys, which write no log and need no port.
 
-use std::fs::File;
-use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -119,15 +117,15 @@ impl Trials<'_> {
 
     async fn try_with(&self, settings: &Settings) -> Result<()> {
         let directory = self.standby.directory(&self.config.dir, settings).await?;
-        let opened = File::open(directory.path())?;
         let mut server = self.standby.spawn(directory, settings, TRIAL_CACHE_BYTES)?;
-        let mut login = Config::new();
-        login.host_path(format!("/proc/self/fd/{}", opened.as_raw_fd()));
-        login.user(&self.config.cluster.postgres.superuser).dbname("postgres");
-        let outcome = match server.ready().await {
-            Ok(()) => log_in(&login, &Tls::default()).await,
-            Err(error) => Err(error.into()),
+        let visit = async {
+            server.ready().await?;
+            let (mut login, socket_dir) = (Config::new(), server.socket_dir()?);
+            login.host_path(socket_dir.path());
+            login.user(&self.config.cluster.postgres.superuser).dbname("postgres");
+            log_in(&login, &Tls::default()).await
         };
+        let outcome = visit.await;
         server.stop().await;
         outcome
     }

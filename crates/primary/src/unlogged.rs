@@ -23,12 +23,11 @@ pub fn routes(node_dir: PathBuf) -> Router {
 /// is empty, unlike an index's. Rows that were deleted count until a vacuum.
 pub fn has_unlogged_rows(node_dir: &Path, postmaster_pid: u32) -> bool {
     let is_current = |directory: &PathBuf| {
-        let lock = fs::read_to_string(directory.join("postmaster.pid")).unwrap_or_default();
-        lock.lines().next() == Some(&postmaster_pid.to_string())
+        node::postgres::lock_file(directory).first() == Some(&postmaster_pid.to_string())
     };
-    let bytes = |path: &str| fs::metadata(path).map(|file| file.len()).ok();
+    let bytes = |path: &str| fs::symlink_metadata(path).map(|file| file.len()).ok();
     let is_used = |path: &str| {
-        fs::metadata(path).is_ok_and(|file| file.mode() & 0o777 == shim::USED_SEQUENCE_MODE)
+        fs::symlink_metadata(path).is_ok_and(|file| file.mode() & 0o777 == shim::USED_SEQUENCE_MODE)
     };
     let is_init_fork_of_rows = |file: PathBuf| {
         let file = file.to_string_lossy();

@@ -52,6 +52,7 @@ pub async fn create(
 
 /// Marks the directory as unfinished, and clears away what an earlier attempt left.
 pub async fn begin(dir: &ClusterDir) -> Result<()> {
+    node::postgres::Postgres::find()?.require_beyond_reach(dir.root())?;
     let has_files = |path: &Path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some());
     ensure!(
         dir.creating().is_dir()
