@@ -6,13 +6,16 @@
 
 use std::ffi::OsStr;
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use nix::sys::prctl;
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, Uid, setfsgid, setfsuid};
 
 use crate::Role;
 
@@ -80,8 +83,31 @@ impl Process {
     }
 
     fn working_dir(&self) -> Option<PathBuf> {
-        fs::read_link(format!("/proc/{}/cwd", self.pid)).ok()
+        let link = format!("/proc/{}/cwd", self.pid);
+        match fs::read_link(&link) {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => read_as_its_owner(&link),
+            outcome => outcome.ok(),
+        }
     }
+}
+
+/// Without `CAP_SYS_PTRACE`, as in most containers, root sees where a process works only as its user.
+fn read_as_its_owner(link: &str) -> Option<PathBuf> {
+    let owner = fs::symlink_metadata(link).ok().filter(|_| Uid::effective().is_root())?;
+    let is_dumpable = prctl::get_dumpable().ok()?;
+    // These ids are a thread's own, but changing them clears that flag for the whole process.
+    let read = || {
+        setfsgid(owner.gid().into());
+        setfsuid(owner.uid().into());
+        fs::read_link(link).ok()
+    };
+    let target = std::thread::scope(|scope| {
+        std::thread::Builder::new().spawn_scoped(scope, read).ok()?.join().ok()?
+    });
+    if is_dumpable {
+        let _ = prctl::set_dumpable(true);
+    }
+    target
 }
 
 /// One of the sizes in a process's `status` file, such as `VmRSS`. `None` once it has ended.

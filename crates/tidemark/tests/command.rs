@@ -146,6 +146,52 @@ async fn down_ends_paused_and_orphaned_processes_and_no_others() {
 }
 
 #[tokio::test]
+async fn down_ends_a_paused_orphan_without_the_right_to_trace() {
+    let cluster = Cluster::start().await;
+    let leader = cluster.leader().await;
+    let orphans = cluster.processes(&leader.name);
+    cluster.pause(&leader.name).await;
+    leader.pids.iter().rev().for_each(|pid| signal(*pid, Signal::SIGKILL));
+    let mut down = Command::new("setpriv");
+    if Uid::effective().is_root() {
+        down.args(["--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]);
+    }
+    down.arg(Cluster::binary()).args(["down", "--now", "--dir"]).arg(cluster.dir());
+    patiently("down", testkit::run(&mut down)).await;
+    let left = Vec::from_iter(orphans.iter().filter(|process| process.is_alive()));
+    left.iter().for_each(|process| process.signal(Signal::SIGKILL));
+    assert_eq!(left.len(), 0);
+}
+
+#[tokio::test]
+async fn creation_follows_no_link_that_postgresqls_user_has_made() {
+    let cluster = Cluster::prepare().await;
+    let (programs, secret) = (cluster.dir().join("programs"), cluster.dir().join("secret"));
+    fs::write(&secret, "root's").unwrap();
+    fs::create_dir(&programs).unwrap();
+    let postgres = node::postgres::Postgres::find().unwrap();
+    for name in ["postgres", "initdb"] {
+        std::os::unix::fs::symlink(postgres.program(name), programs.join(name)).unwrap();
+    }
+    // It stands for any process of that user. Its last argument is the data directory.
+    let planter = format!(
+        "#!/bin/sh\nfor data; do :; done; {:?} \"$@\" && ln -sf {secret:?} \"$data\"/planted",
+        postgres.program("pg_resetwal")
+    );
+    // By another process, as in `an_ordinary_user_can_run_a_cluster`.
+    let install = ["-c", r#"printf %s "$0" >pg_resetwal; chmod 755 pg_resetwal . .."#, &planter];
+    testkit::run(Command::new("sh").args(install).current_dir(&programs)).await;
+    let mut up = cluster.command(&["up", "--detach", "--port", &cluster.port().to_string()]);
+    let outcome = patiently("up", testkit::try_run(up.env("TIDEMARK_PG_BIN", &programs))).await;
+    assert_fails(outcome, "cannot read planted");
+
+    if Uid::effective().is_root() {
+        postgres.hand_over(cluster.dir()).unwrap();
+        assert_fails(cluster.try_up(&[]).await, "root cannot work safely in");
+    }
+}
+
+#[tokio::test]
 async fn each_node_comes_back_from_a_deleted_directory() {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE TABLE visited (name text)").await;
