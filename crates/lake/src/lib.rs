@@ -40,4 +40,5 @@ pub use publisher::{
 };
 pub use reader::{CacheLimits, Lake};
 pub use rewind::rewind;
+pub use sealed::HEAD_FORMATS;
 pub use statistics::{Bound, ColumnStatistics, Condition, Statistics, Test};

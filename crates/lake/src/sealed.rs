@@ -15,6 +15,9 @@ const OLDEST_FORMAT: u16 = 2;
 /// Of the head and of a cut's root. In format 2 they have no [`Origin`].
 const ROOT_FORMAT: u16 = 3;
 
+/// Those that this version reads.
+pub const HEAD_FORMATS: std::ops::RangeInclusive<u16> = OLDEST_FORMAT..=ROOT_FORMAT;
+
 /// Far more than any record has. Without a bound, a small object could stand for terabytes.
 const PLAIN_BYTES_MAX: u64 = 1 << 30;
 

@@ -32,10 +32,12 @@ pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     let (name, configured) = (config.name.clone(), config.me()?.role);
     anyhow::ensure!(configured == role, "{name} is a {configured}, not a {role}");
     tracing::info!("{name} starts, version {}", env!("CARGO_PKG_VERSION"));
-    let cluster = config.cluster.clone();
+    if role == Role::Store {
+        return serve(role, config).await;
+    }
     tokio::select! {
-        outcome = serve(role, config) => outcome,
-        superseded = epoch::until_superseded(&cluster), if role != Role::Store => Err(superseded),
+        outcome = crate::preflight::guard(&config, serve(role, config.clone())) => outcome,
+        superseded = epoch::until_superseded(&config.cluster) => Err(superseded),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use testkit::{Cluster, wait_until};
+use testkit::{Cluster, patiently, wait_until};
 
 const LATER: u8 = 99;
 
@@ -44,7 +44,7 @@ async fn a_later_format_is_refused_by_name() {
         let _ = cluster.try_tidemark(&["node", "start", node]).await;
         wait_until(&format!("{key} to be refused"), async || names_it(&cluster.log(node), key))
             .await;
-        cluster.kill(node).await;
+        cluster.stop_node(node).await;
         assert_eq!(fs::read(&path).unwrap(), later);
         fs::write(&path, original).unwrap();
     }
@@ -75,4 +75,32 @@ async fn an_upgrade_that_could_not_read_the_lake_replaces_no_node() {
         let refusal = cluster.try_tidemark(command).await.unwrap_err();
         assert!(names_it(&refusal, "lake/head") && !refusal.contains("Stopped"), "{refusal}");
     }
+}
+
+#[tokio::test]
+async fn a_node_that_its_service_starts_refuses_a_lake_that_it_cannot_read() {
+    let cluster = Cluster::start().await;
+    cluster.checkpoint().await;
+    let nodes = ["gateway-1", "primary-1", "pageserver-1", "safekeeper-1"];
+    for node in nodes.iter().chain(&["pageserver-2", "store-1"]) {
+        cluster.stop_node(node).await;
+    }
+    let head = cluster.dir().join("bucket/lake/head");
+    fs::write(&head, of_later_format(&fs::read(&head).unwrap())).unwrap();
+    cluster.start_node("store-1").await;
+    let control = || fs::read(cluster.node_dir("safekeeper-1").join("control")).unwrap();
+    let before = control();
+    for (node, is_beside_store) in nodes.iter().flat_map(|node| [(node, true), (node, false)]) {
+        let mut config = node::NodeConfig::load(&cluster.config_file(node)).unwrap();
+        if !is_beside_store {
+            config.cluster.store.local.as_mut().unwrap().dir = cluster.dir().join("elsewhere");
+        }
+        let file = cluster.dir().join("service.toml");
+        fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
+        let mut service = tokio::process::Command::new(Cluster::binary());
+        service.args([node.split_once('-').unwrap().0, "--config"]).arg(file).kill_on_drop(true);
+        let refusal = patiently(node, testkit::try_run(&mut service)).await.unwrap_err();
+        assert!(names_it(&refusal, "lake/head"), "{refusal}");
+    }
+    assert_eq!(control(), before);
 }
