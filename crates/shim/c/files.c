@@ -309,6 +309,8 @@ ssize_t read(int fd, void *bytes, size_t length)
 
 ssize_t write(int fd, const void *bytes, size_t length)
 {
+    if (fd == STDERR_FILENO)
+        return write_to_log(bytes, length);
     /* The zeros of a new segment. */
     if (file_of_kind(fd, SHARED_MEMORY))
         return length;

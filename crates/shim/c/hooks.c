@@ -325,8 +325,7 @@ static void on_message(ErrorData *message)
         next_log_hook(message);
     if (message->elevel >= ERROR && message->funcname && strcmp(message->funcname, "XlogReadTwoPhaseData") == 0)
         end_incarnation(message->message);
-    /* Any role can have gigabytes logged, and the log may be on the same disk. */
-    if (MyBackendType == B_BACKEND && message->elevel <= ERROR && disk_is_short(1))
+    if (message->elevel < PANIC && !disk_admits_message())
         message->output_to_server = false;
 }
 

@@ -26,10 +26,14 @@
 #define LARGE_GROWTH_BYTES (16 * MB)
 #define INODES_RESERVED 4096
 
+/* What each of the server's own processes may still log while the disk is short. */
+#define LAST_MESSAGES 100
+#define LOG_PIECE_BYTES MB
+
 /* A process with less is never blamed for a lack of memory. */
 #define LARGE_PROCESS_BYTES (256 * MB)
 
-/* Nor is a session with fewer than so many times max_locks_per_transaction for a lack of locks. */
+/* Nor is a role with fewer than so many times max_locks_per_transaction for a lack of locks. */
 #define LARGE_LOCK_SHARES 4
 
 /* A lock takes this much in a prepared transaction's file. Other things take room too, hence a bound. */
@@ -66,6 +70,41 @@ bool disk_admits_scratch(size_t bytes)
 bool disk_admits_pages(size_t bytes)
 {
     return (growth_bytes += bytes) <= LARGE_GROWTH_BYTES || !disk_is_short(1);
+}
+
+/* Parallel workers and autovacuum run users' code too. */
+static bool works_for_users(void)
+{
+    return MyBackendType == B_BACKEND || OidIsValid(MyDatabaseId);
+}
+
+/* The server's log may be on the same disk. A role can have gigabytes logged, and a line by the postmaster for each worker. */
+bool disk_admits_message(void)
+{
+    static int said;
+
+    if (!disk_is_short(1)) {
+        said = 0;
+        return true;
+    }
+    return !works_for_users() && said < LAST_MESSAGES && ++said;
+}
+
+/* One message may be larger than the reserve, and many may have been admitted at once. */
+ssize_t write_to_log(const char *bytes, size_t length)
+{
+    size_t done = 0;
+    ssize_t written;
+
+    while (length - done > LOG_PIECE_BYTES) {
+        if ((written = REAL(write)(STDERR_FILENO, bytes + done, LOG_PIECE_BYTES)) < 0)
+            return written;
+        done += written;
+        if (disk_is_short(1))
+            return REAL(write)(STDERR_FILENO, "\n", 1) < 0 ? -1 : (ssize_t) length;
+    }
+    written = REAL(write)(STDERR_FILENO, bytes + done, length - done);
+    return written < 0 ? written : (ssize_t) done + written;
 }
 
 /* What PostgreSQL promises. It has room for nearly half as many again. */
@@ -139,14 +178,15 @@ bool memory_admits_segments(uint64 total_bytes)
 }
 
 /* As pg_terminate_backend does. One that has not yet ended is found again, and so spares the next. */
-static void end_largest(long (*share_of)(PGPROC *), long innocent_share, const char *what)
+static void end_largest_in_memory(void)
 {
     static int last_ended;
+    long innocent_share = LARGE_PROCESS_BYTES;
     int largest = 0;
 
     for (PGPROC *process = ProcGlobal->allProcs; process < ProcGlobal->allProcs + MaxBackends; process++) {
         int pid = process->pid;
-        long share = pid != 0 && OidIsValid(process->roleId) ? share_of(process) : 0;
+        long share = pid != 0 && OidIsValid(process->roleId) ? private_bytes_of(process) : 0;
 
         if (share > innocent_share) {
             innocent_share = share;
@@ -154,16 +194,82 @@ static void end_largest(long (*share_of)(PGPROC *), long innocent_share, const c
         }
     }
     if (largest != 0 && kill(largest, SIGTERM) == 0 && largest != last_ended)
-        elog(LOG, "ending process %d, which has the most %s when few are left", last_ended = largest, what);
+        elog(LOG, "ending process %d, which has the most bytes of memory when few are left", last_ended = largest);
+}
+
+/* A session with more locks than its share. */
+typedef struct Locker {
+    int pid;
+    Oid role;
+    long locks;
+    /* Those of all such sessions of its role. */
+    long roles_locks;
+} Locker;
+
+static int list_lockers(Locker *lockers)
+{
+    int count = 0;
+
+    for (PGPROC *process = ProcGlobal->allProcs; process < ProcGlobal->allProcs + MaxBackends; process++) {
+        Locker locker = {.pid = process->pid, .role = process->roleId};
+
+        if (locker.pid != 0 && OidIsValid(locker.role) && (locker.locks = locks_of(process)) > max_locks_per_xact)
+            lockers[count++] = locker;
+    }
+    for (int i = 0; i < count; i++) {
+        for (int other = 0; other < count; other++)
+            lockers[i].roles_locks += lockers[other].role == lockers[i].role ? lockers[other].locks : 0;
+    }
+    return count;
+}
+
+/* The order is total, so one that has not yet ended is found again, and spares the next. */
+static bool is_worse(const Locker *one, const Locker *other)
+{
+    if (one->roles_locks != other->roles_locks)
+        return one->roles_locks > other->roles_locks;
+    return one->locks != other->locks ? one->locks > other->locks : one->pid < other->pid;
+}
+
+/* The role with the most loses its largest sessions, as many as it takes, since it may have spread its locks thin. */
+static void end_largest_lockers(void)
+{
+    static int last_ended;
+    Locker *lockers = palloc(MaxBackends * sizeof(Locker));
+    int count = list_lockers(lockers), first = 0, ended = 0;
+    /* Only now, so that what has been released meanwhile is not made up for by another's. */
+    long surplus = locks_in_table() - lock_capacity();
+
+    while (surplus > 0 && count > 0) {
+        Locker *worst = lockers, culprit;
+
+        for (Locker *it = lockers; it < lockers + count; it++) {
+            if (is_worse(it, worst))
+                worst = it;
+        }
+        culprit = *worst;
+        if (culprit.roles_locks <= LARGE_LOCK_SHARES * max_locks_per_xact)
+            break;
+        *worst = lockers[--count];
+        for (int i = 0; i < count; i++)
+            lockers[i].roles_locks -= lockers[i].role == culprit.role ? culprit.locks : 0;
+        surplus -= culprit.locks;
+        if (kill(culprit.pid, SIGTERM) == 0 && ended++ == 0)
+            first = culprit.pid;
+    }
+    if (ended > 0 && first != last_ended)
+        elog(LOG, "ending process %d and %d more, of the role that has the most locks when few are left",
+             last_ended = first, ended - 1);
+    pfree(lockers);
 }
 
 /* PostgreSQL has no hook for taking a lock or memory, so the unpinner looks at each of its ticks. */
 void rations_watch(void)
 {
     if (locks_in_table() > lock_capacity())
-        end_largest(locks_of, LARGE_LOCK_SHARES * max_locks_per_xact, "locks");
+        end_largest_lockers();
     if (memory_is_short(1))
-        end_largest(private_bytes_of, LARGE_PROCESS_BYTES, "bytes of memory");
+        end_largest_in_memory();
 }
 
 /* Only the strongest lock keeps readers out. */
@@ -234,7 +340,7 @@ static void on_subtransaction_event(SubXactEvent event, SubTransactionId own pg_
 /* That tree goes to the server's log through here, and past the hook for messages. */
 size_t fwrite(const void *items, size_t size, size_t count, FILE *stream)
 {
-    if (stream == stderr && MyBackendType == B_BACKEND && disk_is_short(1))
+    if (stream == stderr && works_for_users() && disk_is_short(1))
         return count;
     return REAL(fwrite)(items, size, count, stream);
 }

@@ -171,6 +171,8 @@ void pacing_watch(void);
 void rations_init(void);
 void rations_watch(void);
 bool disk_is_short(int reserves);
+bool disk_admits_message(void);
+ssize_t write_to_log(const char *bytes, size_t length);
 bool disk_admits_scratch(size_t bytes);
 bool disk_admits_pages(size_t bytes);
 bool memory_admits_segments(uint64 total_bytes);

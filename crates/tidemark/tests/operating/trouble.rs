@@ -72,6 +72,34 @@ async fn a_role_cannot_use_up_the_disk_or_the_memory_or_stop_the_log() {
     assert_eq!(cluster.leader().await.pids, leader.pids);
 }
 
+#[tokio::test]
+async fn a_role_adds_nothing_to_the_log_below_the_reserve() {
+    let cluster = Cluster::start_with(&["--set=autovacuum_naptime=1"]).await;
+    cluster.psql(&format!("{ROLE}; GRANT CREATE ON SCHEMA public TO u")).await;
+    let leader = cluster.leader().await.name;
+    let say = "CREATE FUNCTION say(n int) RETURNS int IMMUTABLE PARALLEL SAFE LANGUAGE plpgsql
+        AS $$ BEGIN RAISE LOG '%', repeat('noise', n); RETURN n; END $$";
+    let user = stranger(&cluster).await;
+    user.batch_execute(&format!("{say}; SELECT say(500000)")).await.unwrap();
+    let noise = || cluster.log(&leader).matches("noise").count();
+    let before = noise();
+    assert!(before >= 500_000, "a long message is cut although there is room");
+
+    set_for_all(&cluster, "tidemark.disk_reserve", 1 << 30).await;
+    let user = stranger(&cluster).await;
+    let analyzed =
+        "CREATE TABLE mine AS SELECT generate_series(1, 100) n; CREATE INDEX ON mine (say(n));
+        SET force_parallel_mode = on; SELECT say(n) FROM mine";
+    user.batch_execute(analyzed).await.unwrap();
+    let is_analyzed =
+        "SELECT autoanalyze_count > 0 FROM pg_stat_user_tables WHERE relname = 'mine'";
+    user.batch_execute("SELECT pg_stat_force_next_flush()").await.unwrap();
+    wait_until("autovacuum", async || cluster.psql(is_analyzed).await == "t").await;
+    let end = "SELECT pg_terminate_backend(pg_backend_pid()), 'noise'";
+    assert_eq!(failure(&user, end).await, "57P01");
+    assert_eq!(noise(), before);
+}
+
 /// A table of 64 × 150 locks or so.
 const FEW_LOCKS: [&str; 2] = ["--set=max_connections=100", "--set=max_prepared_transactions=20"];
 
@@ -96,6 +124,24 @@ async fn a_role_cannot_keep_the_lock_table_full() {
     assert_eq!(failure(&user, &prepare(3)).await, "53200");
     cluster.failover().await;
     cluster.psql("INSERT INTO t VALUES (1)").await;
+}
+
+#[tokio::test]
+async fn a_role_that_spreads_its_locks_over_sessions_loses_those() {
+    let cluster = Cluster::start_with(&FEW_LOCKS).await;
+    cluster.psql(ROLE).await;
+    let (bystander, mut sessions) = (cluster.connect().await, Vec::new());
+    bystander.batch_execute(&format!("BEGIN; {}", take_locks(0, 1000))).await.unwrap();
+    for kind in 1..=45 {
+        let session = stranger(&cluster).await;
+        // It may be ended already.
+        let _ = session.batch_execute(&format!("BEGIN; {}", take_locks(kind, 220))).await;
+        sessions.push(session);
+    }
+    let is_ended = async || sessions.iter().chain([&bystander]).any(Client::is_closed);
+    wait_until("a session to be ended", is_ended).await;
+    bystander.batch_execute("SELECT").await.unwrap();
+    assert!(sessions.iter().filter(|session| !session.is_closed()).count() > 20);
 }
 
 #[tokio::test]

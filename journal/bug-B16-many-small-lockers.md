@@ -1,0 +1,12 @@
+# B16: many small lockers got a bystander ended
+
+**How it showed.** One role's sessions, with 250 locks each, filled the lock table. A `pg_dump` was ended for it, and with more of them nobody could log in.
+
+**Cause.** The watcher blamed the one largest session, and none with up to 256 locks.
+
+**Fix.** It blames a role. It adds up the locks of each role's sessions that have more than `max_locks_per_transaction`, and ends the largest of the
+role with the most, as many at once as bring the table back to its size. Sessions within that share cannot fill the table.
+
+**Test.** `operating/trouble`: `a_role_that_spreads_its_locks_over_sessions_loses_those`, which failed before.
+
+**Cost.** An honest role whose many sessions overfill the table now loses some of them. Whoever has many roles can still spread the blame.
