@@ -1,8 +1,10 @@
 //! Finds the session that a cancel request, `pg_cancel_backend` or `pg_terminate_backend` is for.
+//! It also counts the sessions, for connection limits.
 //!
 //! The session itself deals with the request, and keeps its backend until that is done. So a signal
 //! cannot reach a backend that has gone on to another session.
 
+use std::collections::hash_map;
 use std::ops::Range;
 
 use parking_lot::Mutex;
@@ -11,7 +13,8 @@ use rustc_hash::FxHashMap;
 use shim::pooling::POOLED_ID_MIN;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::protocol::{CancelKey, ProcessId, RoleId};
+use crate::luggage::Identity;
+use crate::protocol::{CancelKey, DatabaseId, ProcessId, RoleId};
 
 /// Each gateway has so many ids to itself, so that an id names one session in the whole cluster.
 const IDS_PER_GATEWAY: i32 = 1 << 23;
@@ -23,12 +26,11 @@ pub enum Request {
     Terminate(oneshot::Sender<ProcessId>),
 }
 
-/// How a session is known.
-pub enum Naming {
-    /// By the process id of the backend that it has for good.
-    Own(ProcessId),
-    /// By one that is made up.
-    Pooled(RoleId),
+/// What a connection limit can be set on.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Limited {
+    Role(RoleId),
+    Database(DatabaseId),
 }
 
 pub struct Directory {
@@ -39,13 +41,46 @@ pub struct Directory {
 #[derive(Default)]
 struct Sessions {
     by_key: FxHashMap<CancelKey, mpsc::Sender<Request>>,
-    pooled: FxHashMap<ProcessId, (RoleId, CancelKey)>,
+    /// With the role and the key of each session that the primary can ask about.
+    by_id: FxHashMap<ProcessId, Option<(RoleId, CancelKey)>>,
+    counts: FxHashMap<Limited, u32>,
+}
+
+/// A session's name in the cluster, from before its login.
+pub struct Name<'a> {
+    directory: &'a Directory,
+    pub id: ProcessId,
 }
 
 pub struct Entry<'a> {
-    directory: &'a Directory,
+    name: Name<'a>,
     pub key: CancelKey,
     pub requests: mpsc::Receiver<Request>,
+    counted: Option<[Limited; 2]>,
+}
+
+impl<'a> Name<'a> {
+    /// The client is `told` this name's id, or that of a backend which is its own. A session has an
+    /// `identity` if its replies are in frames. Otherwise the primary needs no help with it.
+    pub fn enter(self, told: ProcessId, identity: Option<&Identity>) -> Entry<'a> {
+        let mut sessions = self.directory.sessions.lock();
+        let key = loop {
+            let mut key: CancelKey = rand::random();
+            key[..4].copy_from_slice(&told.0.to_be_bytes());
+            if !sessions.by_key.contains_key(&key) {
+                break key;
+            }
+        };
+        let (sender, requests) = mpsc::channel(1);
+        sessions.by_key.insert(key, sender);
+        sessions.by_id.insert(self.id, identity.map(|it| (it.role(), key)));
+        let counted =
+            identity.map(|it| [Limited::Role(it.role()), Limited::Database(it.database())]);
+        for limited in counted.into_iter().flatten() {
+            *sessions.counts.entry(limited).or_default() += 1;
+        }
+        Entry { name: self, key, requests, counted }
+    }
 }
 
 impl Directory {
@@ -56,29 +91,23 @@ impl Directory {
         Directory { ids: first..first.saturating_add(IDS_PER_GATEWAY), sessions: Mutex::default() }
     }
 
-    pub fn enter(&self, naming: Naming) -> Entry<'_> {
+    pub fn new_name(&self) -> Name<'_> {
         let (mut sessions, mut rng) = (self.sessions.lock(), rand::rng());
-        let (id, key) = loop {
-            let id = match naming {
-                Naming::Own(id) => id,
-                Naming::Pooled(_) => ProcessId(rng.random_range(self.ids.clone())),
-            };
-            let mut key: CancelKey = rng.random();
-            key[..4].copy_from_slice(&id.0.to_be_bytes());
-            if !sessions.by_key.contains_key(&key) && !sessions.pooled.contains_key(&id) {
-                break (id, key);
+        loop {
+            let id = ProcessId(rng.random_range(self.ids.clone()));
+            if let hash_map::Entry::Vacant(place) = sessions.by_id.entry(id) {
+                place.insert(None);
+                return Name { directory: self, id };
             }
-        };
-        let (sender, requests) = mpsc::channel(1);
-        sessions.by_key.insert(key, sender);
-        if let Naming::Pooled(role) = naming {
-            sessions.pooled.insert(id, (role, key));
         }
-        Entry { directory: self, key, requests }
     }
 
-    pub fn find_pooled(&self, id: ProcessId) -> Option<(RoleId, CancelKey)> {
-        self.sessions.lock().pooled.get(&id).copied()
+    pub fn find(&self, id: ProcessId) -> Option<(RoleId, CancelKey)> {
+        *self.sessions.lock().by_id.get(&id)?
+    }
+
+    pub fn count(&self, limited: Limited) -> u32 {
+        self.sessions.lock().counts.get(&limited).copied().unwrap_or(0)
     }
 
     /// Clients take our return as word that the signal was sent, and go on to their next query.
@@ -99,10 +128,21 @@ impl Directory {
     }
 }
 
+impl Drop for Name<'_> {
+    fn drop(&mut self) {
+        self.directory.sessions.lock().by_id.remove(&self.id);
+    }
+}
+
 impl Drop for Entry<'_> {
     fn drop(&mut self) {
-        let mut sessions = self.directory.sessions.lock();
+        let mut sessions = self.name.directory.sessions.lock();
         sessions.by_key.remove(&self.key);
-        sessions.pooled.remove(&ProcessId::of(self.key));
+        for limited in self.counted.into_iter().flatten() {
+            match sessions.counts.get_mut(&limited) {
+                Some(count @ 2..) => *count -= 1,
+                _ => drop(sessions.counts.remove(&limited)),
+            }
+        }
     }
 }

@@ -15,10 +15,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::Gateway;
-use crate::cancel::Directory;
+use crate::cancel::{Directory, Limited};
 use crate::leader::{self, Leader};
 use crate::link::Link;
-use crate::protocol::{self, CancelKey, End, HEADER_BYTES, Packet, ProcessId, violation};
+use crate::protocol::{
+    self, CancelKey, DatabaseId, End, HEADER_BYTES, Packet, ProcessId, RoleId, violation,
+};
 
 /// It can die without a word like any other, so it is tried this often, and made again if the
 /// last try has had no answer.
@@ -146,15 +148,19 @@ async fn converse(
 async fn answer(sessions: &Directory, question: BytesMut) -> io::Result<BytesMut> {
     let mut fields = &question[HEADER_BYTES..];
     let (number, id, verb) = (fields.try_get_u32()?, fields.try_get_i32()?, fields.try_get_u8()?);
-    let (mut role, mut backend) = (0, None);
-    if let Some((its_role, key)) = sessions.find_pooled(ProcessId(id)) {
-        role = its_role.0;
-        match verb {
-            VERB_CANCEL => sessions.cancel(&key).await,
-            VERB_TERMINATE => backend = sessions.terminate(&key).await,
-            _ => {}
+    let (role, finding) = match (verb, sessions.find(ProcessId(id))) {
+        (VERB_COUNT_ROLE, _) => (0, sessions.count(Limited::Role(RoleId(id as u32)))),
+        (VERB_COUNT_DATABASE, _) => (0, sessions.count(Limited::Database(DatabaseId(id as u32)))),
+        (_, None) => (0, 0),
+        (VERB_CANCEL, Some((role, key))) => {
+            sessions.cancel(&key).await;
+            (role.0, 0)
         }
-    }
-    let fields = [number, role, backend.map_or(0, |it| it.0 as u32)];
+        (VERB_TERMINATE, Some((role, key))) => {
+            (role.0, sessions.terminate(&key).await.map_or(0, |it| it.0 as u32))
+        }
+        (_, Some((role, _))) => (role.0, 0),
+    };
+    let fields = [number, role, finding];
     Ok(protocol::message(CONTROL_SESSION, fields.map(u32::to_be_bytes).as_flattened()))
 }

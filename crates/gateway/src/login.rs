@@ -115,9 +115,10 @@ async fn run_session(
     let _open = Counted::new(&metrics::SESSIONS);
     let own_backend = gateway.own_backends.try_acquire().ok();
     let session = async {
+        let name = gateway.cancels.new_name();
         let login = timeout(LOGIN_WITHIN, Box::pin(log_in(client, startup, visitor, gateway)));
         let (backend, welcome) = login.await.map_err(|_| took_too_long())??;
-        Session::run(client, backend, welcome, own_backend.is_some(), gateway, pool).await
+        Session::run(client, backend, welcome, name, own_backend.is_some(), gateway, pool).await
     };
     let Err(end) = session.await;
     end

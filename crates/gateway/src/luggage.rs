@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shim::pooling::*;
 use tokio::time::Instant;
 
-use crate::protocol::{self, HEADER_BYTES, ProcessId, RoleId, violation};
+use crate::protocol::{self, DatabaseId, HEADER_BYTES, ProcessId, RoleId, violation};
 use crate::turns::Crowding;
 use crate::waiting::Timeouts;
 
@@ -87,10 +87,15 @@ pub struct Identity(Arc<[u8]>);
 impl Identity {
     const PASSWORD: Range<usize> = 1..9;
     const ROLE_AT: usize = 9;
+    const DATABASE_AT: usize = 13;
     const NAMES_AT: usize = 17;
 
     pub fn role(&self) -> RoleId {
         RoleId((&self.0[Identity::ROLE_AT..]).get_u32())
+    }
+
+    pub fn database(&self) -> DatabaseId {
+        DatabaseId((&self.0[Identity::DATABASE_AT..]).get_u32())
     }
 
     pub fn startup_parameters(&self) -> &[u8] {

@@ -36,8 +36,11 @@ impl ProcessId {
 }
 
 /// A role's oid.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct RoleId(pub u32);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct DatabaseId(pub u32);
 
 #[derive(Clone, Copy)]
 pub struct Header {

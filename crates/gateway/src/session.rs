@@ -10,7 +10,7 @@ use shim::pooling::MESSAGE_CANCELLED;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backend::{Backend, Welcome};
-use crate::cancel::{Naming, Request};
+use crate::cancel::{Name, Request};
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::link::Link;
 use crate::luggage::{Luggage, Report};
@@ -50,15 +50,16 @@ impl<'a> Session<'a> {
         client: &mut Link,
         mut backend: Backend,
         welcome: Welcome,
+        name: Name<'_>,
         keeps_backend: bool,
         gateway: &Gateway,
         pool: &Arc<Pool>,
     ) -> Result<Infallible, End> {
         let report = welcome.report.as_deref().map(Report::parse).transpose()?;
-        let cancels = gateway.cancels.enter(match &report {
-            Some(report) if !keeps_backend => Naming::Pooled(report.identity()?.role()),
-            _ => Naming::Own(ProcessId::of(backend.cancel_key)),
-        });
+        let identity = report.as_ref().map(Report::identity).transpose()?;
+        let is_pooled = identity.is_some() && !keeps_backend;
+        let told = if is_pooled { name.id } else { ProcessId::of(backend.cancel_key) };
+        let cancels = name.enter(told, identity.as_ref());
         client.output.extend_from_slice(&protocol::message(b'K', &cancels.key));
         client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
         let (leaders, mut luggage) = (gateway.leaders.clone(), Luggage::default());

@@ -169,6 +169,8 @@ static void on_authentication(Port *port, int status)
     if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX)
         check_password(port, verifier, detail);
     lobby_admit();
+    if (!is_for_pool)
+        limits_check(port, purpose != NULL);
     if (core != NULL)
         placement_begin(atoi(core));
     if (next_hook)
@@ -189,6 +191,7 @@ void admit_init(void)
     }
     lobby_init();
     control_init();
+    limits_init();
     passwords_init();
     signals_init();
     caches_init();

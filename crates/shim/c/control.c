@@ -68,11 +68,12 @@ static bool await_answer(Connection *connection, uint32 number)
     return connection->answered == number;
 }
 
-/* Asks each gateway in turn. The role is invalid if none has such a session. */
-PooledSession control_ask(int32 id, char verb)
+/* Asks each gateway in turn, until one names a role, and adds up the other field. False if none has answered. */
+static bool ask(uint32 id, char verb, PooledSession *found)
 {
-    PooledSession found = {InvalidOid, 0};
+    bool is_answered = false;
 
+    *found = (PooledSession) {InvalidOid, 0};
     /* Waiting for the lock itself could not be cancelled. */
     while (!LWLockConditionalAcquire(&shared->asking, LW_EXCLUSIVE)) {
         CHECK_FOR_INTERRUPTS();
@@ -80,7 +81,7 @@ PooledSession control_ask(int32 id, char verb)
     }
     shared->asker = MyLatch;
     shared->question = (uint64) id << 32 | verb;
-    for (int i = 0; i < CONNECTIONS_MAX && !OidIsValid(found.role); i++) {
+    for (int i = 0; i < CONNECTIONS_MAX && !OidIsValid(found->role); i++) {
         Connection *connection = &shared->connections[i];
         Latch *latch = connection->latch;
         uint32 number;
@@ -89,13 +90,33 @@ PooledSession control_ask(int32 id, char verb)
             continue;
         number = ++connection->asked;
         SetLatch(latch);
-        if (await_answer(connection, number))
-            found = connection->answer;
+        if (await_answer(connection, number)) {
+            is_answered = true;
+            found->role = connection->answer.role;
+            found->backend += connection->answer.backend;
+        }
         /* A question that has been given up must not be passed on later, in the next one's words. */
         connection->answered = number;
     }
     LWLockRelease(&shared->asking);
+    return is_answered;
+}
+
+/* The role is invalid if no gateway has such a session. */
+PooledSession control_ask(int32 id, char verb)
+{
+    PooledSession found;
+
+    ask(id, verb, &found);
     return found;
+}
+
+/* Of all gateways together. Negative if none has answered. */
+int control_count(uint32 subject, char verb)
+{
+    PooledSession sum;
+
+    return ask(subject, verb, &sum) ? sum.backend : -1;
 }
 
 static void send_message(StringInfo message)

@@ -241,6 +241,8 @@ static void report_session(void)
     report.data[flags_at] = (may_leave ? FLAG_MAY_LEAVE : 0) | (session_is_worn() ? FLAG_WORN : 0) |
                             (caches_are_mixed() ? FLAG_MIXED : 0) | (waits_take_contention() ? FLAG_CONTENDED : 0) |
                             (session_holds_locks() ? FLAG_HOLDS_LOCKS : 0);
+    if (stage == LOGGING_IN && may_leave)
+        limits_leave_to_gateway();
     if (stage == LOGGING_IN)
         stage = may_leave ? SHARED : NOT_SHARED;
     if (stage == SHARED)

@@ -20,6 +20,7 @@
 
 struct config_generic;
 struct CachedPlanSource;
+struct Port;
 
 /* How a backend came to be. */
 typedef enum {
@@ -41,6 +42,12 @@ void control_init(void);
 void control_note_backend(void);
 void control_serve(void) pg_attribute_noreturn();
 PooledSession control_ask(int32 id, char verb);
+int control_count(uint32 subject, char verb);
+
+/* limits.c */
+void limits_init(void);
+void limits_check(struct Port *port, bool is_through_gateway);
+void limits_leave_to_gateway(void);
 
 /* passwords.c */
 void passwords_init(void);

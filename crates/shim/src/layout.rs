@@ -140,6 +140,10 @@ pub mod pooling {
     pub const VERB_FIND: u8 = b'f';
     pub const VERB_CANCEL: u8 = b'c';
     pub const VERB_TERMINATE: u8 = b't';
+    /// These name an oid in place of a session. The last field of the answer is how many sessions
+    /// of that role, or in that database, get their replies in frames.
+    pub const VERB_COUNT_ROLE: u8 = b'r';
+    pub const VERB_COUNT_DATABASE: u8 = b'd';
 }
 
 /// A shared counter with a cache line to itself. A futex on it uses the low half.
@@ -273,6 +277,8 @@ pub fn c_header() -> String {
         CONTROL_END_BACKEND,
         CONTROL_SESSION,
         VERB_FIND,
+        VERB_COUNT_ROLE,
+        VERB_COUNT_DATABASE,
         VERB_CANCEL,
         VERB_TERMINATE
     );

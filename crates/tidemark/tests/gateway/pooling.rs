@@ -137,6 +137,38 @@ async fn every_login_is_judged_by_postgresql_as_things_are_now() {
 }
 
 #[tokio::test]
+async fn a_connection_limit_counts_the_sessions_that_were_pooled_before_it_was_set() {
+    const POOLED: usize = 12;
+    let cluster = start().await;
+    let admin = testkit::connect(&cluster.url_of(&cluster.leader().await.name)).await;
+    let password = cluster.config().postgres.password;
+    let create = format!("CREATE USER ann PASSWORD '{}'", password.reveal());
+    admin.batch_execute(&create).await.unwrap();
+    let as_ann = |url: String| url.replacen("postgres:", "ann:", 1);
+    let url = as_ann(cluster.url());
+    let assert_refused = async |url: &str| {
+        assert_eq!(sqlstate(&testkit::try_connect(url).await.unwrap_err()), "53300");
+    };
+    let mut pooled = join_all((0..POOLED).map(|_| testkit::connect(&url))).await;
+
+    // There is room for one more, and the administrator is in the database too.
+    for (what, limit) in [("DATABASE postgres", POOLED + 2), ("ROLE ann", POOLED + 1)] {
+        admin.batch_execute(&format!("ALTER {what} CONNECTION LIMIT {limit}")).await.unwrap();
+        let _last = testkit::wait_for("room", async || testkit::try_connect(&url).await.ok()).await;
+        assert_refused(&url).await;
+        assert_refused(&as_ann(cluster.url_of(&cluster.leader().await.name))).await;
+        admin.batch_execute("ALTER DATABASE postgres CONNECTION LIMIT -1").await.unwrap();
+    }
+
+    admin.batch_execute(&format!("ALTER ROLE ann CONNECTION LIMIT {POOLED}")).await.unwrap();
+    cluster.failover().await;
+    assert_refused(&url).await;
+    pooled.pop();
+    testkit::wait_for("room", async || testkit::try_connect(&url).await.ok()).await;
+    pooled[0].batch_execute("SELECT 1").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_session_between_transactions_survives_a_failover_and_one_inside_does_not() {
     let cluster = start().await;
     let (idle, busy) = (cluster.connect().await, cluster.connect().await);

@@ -1,0 +1,100 @@
+/*
+ * Connection limits, counted in sessions. PostgreSQL counts backends, and most pooled sessions have none.
+ *
+ * A session is counted here from its password on, or by its gateway once its replies are in frames.
+ * A login enters itself and then counts, so of two at once at least one sees the other.
+ */
+#include "pooling.h"
+
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/table.h"
+#include "catalog/pg_authid.h"
+#include "catalog/pg_database.h"
+#include "libpq/libpq-be.h"
+#include "postmaster/postmaster.h"
+#include "storage/ipc.h"
+#include "storage/proc.h"
+#include "utils/fmgroids.h"
+#include "utils/syscache.h"
+
+#define ASK_AGAIN_AFTER_US 20000
+
+/* By the number of a backend's PGPROC. */
+static struct {
+    _Atomic Oid roles[MAX_BACKENDS], databases[MAX_BACKENDS];
+} *shared;
+
+void limits_init(void)
+{
+    shared = map_zeros(sizeof(*shared));
+}
+
+void limits_leave_to_gateway(void)
+{
+    shared->roles[MyProc->pgprocno] = shared->databases[MyProc->pgprocno] = InvalidOid;
+}
+
+static void withdraw(int code pg_attribute_unused(), Datum unused pg_attribute_unused())
+{
+    limits_leave_to_gateway();
+}
+
+/* So early in a login, the index can be opened only if the relation cache had a file to start from. */
+static HeapTuple find_database(const char *name)
+{
+    Relation databases = table_open(DatabaseRelationId, AccessShareLock);
+    ScanKeyData key;
+    SysScanDesc scan;
+    HeapTuple found;
+
+    ScanKeyInit(&key, Anum_pg_database_datname, BTEqualStrategyNumber, F_NAMEEQ, CStringGetDatum(name));
+    scan = systable_beginscan(databases, DatabaseNameIndexId, criticalSharedRelcachesBuilt, NULL, 1, &key);
+    found = heap_copytuple(systable_getnext(scan));
+    systable_endscan(scan);
+    table_close(databases, AccessShareLock);
+    return found;
+}
+
+static bool is_over(int limit, Oid subject, const _Atomic Oid *entered, char verb, bool is_through_gateway)
+{
+    int count;
+
+    if (limit < 0)
+        return false;
+    /* That gateway may be between two control connections. The login's own timer ends this. */
+    while ((count = control_count(subject, verb)) < 0 && is_through_gateway) {
+        CHECK_FOR_INTERRUPTS();
+        pg_usleep(ASK_AGAIN_AFTER_US);
+    }
+    /* PostgreSQL's own count is then enough. */
+    if (count <= 0)
+        return false;
+    for (int i = 0; i < MaxBackends; i++)
+        count += entered[i] == subject;
+    return count > limit;
+}
+
+/* Called once a client has given its password. A role or a database that is missing is left to PostgreSQL. */
+void limits_check(Port *port, bool is_through_gateway)
+{
+    HeapTuple its_role = SearchSysCacheCopy1(AUTHNAME, CStringGetDatum(port->user_name));
+    HeapTuple its_database = find_database(port->database_name);
+    Form_pg_authid role;
+    Form_pg_database database;
+
+    if (its_role == NULL || its_database == NULL)
+        return;
+    role = (Form_pg_authid) GETSTRUCT(its_role);
+    database = (Form_pg_database) GETSTRUCT(its_database);
+    before_shmem_exit(withdraw, 0);
+    shared->roles[MyProc->pgprocno] = role->oid;
+    shared->databases[MyProc->pgprocno] = database->oid;
+    if (role->rolsuper || !role->rolcanlogin)
+        return;
+    if (is_over(role->rolconnlimit, role->oid, shared->roles, VERB_COUNT_ROLE, is_through_gateway))
+        ereport(FATAL, errcode(ERRCODE_TOO_MANY_CONNECTIONS), errmsg("too many connections for role \"%s\"", port->user_name));
+    if (is_over(database->datconnlimit, database->oid, shared->databases, VERB_COUNT_DATABASE, is_through_gateway))
+        ereport(FATAL, errcode(ERRCODE_TOO_MANY_CONNECTIONS),
+                errmsg("too many connections for database \"%s\"", port->database_name));
+}
