@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::Gateway;
-use crate::cancel::{Directory, Limited};
+use crate::cancel::Limited;
 use crate::leader::{self, Leader};
 use crate::link::Link;
 use crate::protocol::{
@@ -69,8 +69,7 @@ pub async fn keep_connected(gateway: Arc<Gateway>, mut questions: mpsc::Receiver
             if let Some(leader) = leader
                 && let Some(link) = try_to_open(&gateway, &leader).await
             {
-                let Err(error) =
-                    converse(link, leader.term, &gateway.cancels, &mut questions).await;
+                let Err(error) = converse(link, leader.term, &gateway, &mut questions).await;
                 tracing::debug!("the control connection to {} has ended: {error}", leader.name);
             }
             sleep(leader::RETRY_EVERY).await;
@@ -101,7 +100,7 @@ async fn open(gateway: &Gateway, leader: &Leader) -> Result<Link, End> {
 async fn converse(
     mut link: Link,
     term: Term,
-    sessions: &Directory,
+    gateway: &Gateway,
     questions: &mut mpsc::Receiver<Question>,
 ) -> io::Result<Infallible> {
     // The primary answers in order. Nobody waits for the answer to a try.
@@ -116,7 +115,7 @@ async fn converse(
                 let message = message?;
                 has_heard = true;
                 match message[0] {
-                    CONTROL_SESSION => answering.push(answer(sessions, message)),
+                    CONTROL_SESSION => answering.push(answer(gateway, term, message)),
                     CONTROL_BACKEND => if let Some(asker) = waiting.pop_front().flatten() {
                         let _ = asker.send(message[HEADER_BYTES..] == [1]);
                     },
@@ -145,12 +144,16 @@ async fn converse(
 }
 
 /// The shim has checked that whoever asks may do this to a session of that role.
-async fn answer(sessions: &Directory, question: BytesMut) -> io::Result<BytesMut> {
+async fn answer(gateway: &Gateway, term: Term, question: BytesMut) -> io::Result<BytesMut> {
+    let sessions = &gateway.cancels;
     let mut fields = &question[HEADER_BYTES..];
     let (number, id, verb) = (fields.try_get_u32()?, fields.try_get_i32()?, fields.try_get_u8()?);
     let (role, finding) = match (verb, sessions.find(ProcessId(id))) {
         (VERB_COUNT_ROLE, _) => (0, sessions.count(Limited::Role(RoleId(id as u32)))),
         (VERB_COUNT_DATABASE, _) => (0, sessions.count(Limited::Database(DatabaseId(id as u32)))),
+        (VERB_RELEASE, _) => {
+            (0, gateway.pools.iter().any(|it| it.release(term, ProcessId(id))).into())
+        }
         (_, None) => (0, 0),
         (VERB_CANCEL, Some((role, key))) => {
             sessions.cancel(&key).await;

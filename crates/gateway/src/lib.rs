@@ -59,6 +59,8 @@ const LISTEN_BACKLOG: u32 = 16_384;
 /// What all sessions share.
 struct Gateway {
     leaders: LeaderWatch,
+    /// One for each worker, since a backend's socket belongs to one poller.
+    pools: Vec<Arc<Pool>>,
     dialer: Arc<Dialer>,
     sessions: Semaphore,
     own_backends: Semaphore,
@@ -106,9 +108,16 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     metrics::SESSIONS_MAX.set(sessions_max as i64);
     let (control, questions) = Control::new();
     let place = config.cluster.with_role(Role::Gateway).position(|it| it.name == config.name);
+    let dialer = Arc::new(Dialer::new(&config.cluster));
+    let start_pool = |worker: &Handle| {
+        let pool = Arc::new(Pool::new(dialer.clone(), turns_each));
+        worker.spawn(pool.clone().keep_tidy());
+        pool
+    };
     let gateway = Arc::new(Gateway {
         leaders: leader,
-        dialer: Arc::new(Dialer::new(&config.cluster)),
+        pools: workers.iter().map(start_pool).collect(),
+        dialer,
         sessions: Semaphore::new(sessions_max as usize),
         own_backends: Semaphore::new(limits.own_backends as usize),
         crowd_turns: CrowdTurns::new(turns_each * workers.len()),
@@ -121,16 +130,8 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     });
     tokio::spawn(control::keep_connected(gateway.clone(), questions));
 
-    // A pool for each worker, since a backend's socket belongs to one poller.
-    let start_pool = |worker: &Handle| {
-        let pool = Arc::new(Pool::new(gateway.dialer.clone(), turns_each));
-        worker.spawn(pool.clone().keep_tidy());
-        pool
-    };
-    let pools: Vec<_> = workers.iter().map(start_pool).collect();
-
     let newcomers = Lobby::new(newcomers_max as usize, NEWCOMER_STAY_MIN);
-    for (worker, pool) in workers.iter().zip(&pools).cycle() {
+    for (worker, pool) in workers.iter().zip(&gateway.pools).cycle() {
         let (client, visitor) = newcomers.accept(&listener).await;
         if let Ok(client) = client.into_std() {
             worker.spawn(login::serve(client, visitor, gateway.clone(), pool.clone()));

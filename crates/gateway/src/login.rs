@@ -116,7 +116,10 @@ async fn run_session(
     let own_backend = gateway.own_backends.try_acquire().ok();
     let session = async {
         let name = gateway.cancels.new_name();
-        let login = timeout(LOGIN_WITHIN, Box::pin(log_in(client, startup, visitor, gateway)));
+        let seed = rand::random::<[u8; LOGIN_SEED_BYTES]>().map(|it| format!("{it:02x}")).concat();
+        let particulars = format!(" {} {} {seed}", name.id.0, u8::from(own_backend.is_some()));
+        let login = Box::pin(log_in(client, startup, particulars, visitor, gateway));
+        let login = timeout(LOGIN_WITHIN, login);
         let (backend, welcome) = login.await.map_err(|_| took_too_long())??;
         Session::run(client, backend, welcome, name, own_backend.is_some(), gateway, pool).await
     };
@@ -149,11 +152,11 @@ struct Login<'a> {
 async fn log_in(
     client: &mut Link,
     startup: Packet,
+    particulars: String,
     visitor: &Visitor,
     gateway: &Gateway,
 ) -> Result<(Backend, Welcome), End> {
-    let seed = rand::random::<[u8; LOGIN_SEED_BYTES]>().map(|it| format!("{it:02x}")).concat();
-    let (particulars, questions, answers) = (format!(" {seed}"), Vec::new(), Vec::new());
+    let (questions, answers) = (Vec::new(), Vec::new());
     let mut login = Login { client, gateway, startup, particulars, questions, answers };
     loop {
         if let Some(outcome) = login.try_a_backend(visitor).await? {

@@ -278,6 +278,7 @@ impl Luggage {
                 furnishing.fresh_since = Moment::default();
                 put(SECTION_NEWCOMER, &[]);
             }
+            put(SECTION_ID, &self.process_id.0.to_be_bytes());
             put(SECTION_LIBRARIES, &self.libraries);
             if furnishing.settings.as_ref() != Some(&self.settings) {
                 furnishing.settings = Some(self.settings.clone());

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::Term;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep, timeout};
@@ -11,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::backend::{Backend, Dialer, first_of_tries};
 use crate::leader::{self, Leader, LeaderWatch};
 use crate::luggage::{Definitions, Identity, Likeness};
-use crate::protocol::{self, End};
+use crate::protocol::{self, End, ProcessId};
 use crate::turns::{Turn, Turns};
 
 /// A session that has had its turn and no backend for this long is ended.
@@ -68,6 +69,17 @@ impl Pool {
         let group = groups.entry(identity.clone()).or_default().clone();
         group.lock().sessions += 1;
         Seat { pool: self.clone(), identity, group, is_visiting: false }
+    }
+
+    /// Gives this backend up if it is idle here, so that it can be ended without harm to any session.
+    pub fn release(&self, term: Term, id: ProcessId) -> bool {
+        let is_it = |it: &Backend| it.leader.term == term && ProcessId::of(it.cancel_key) == id;
+        let found = self.groups.lock().values().find_map(|group| {
+            let mut group = group.lock();
+            let at = group.idle.iter().position(|(_, backend)| is_it(backend))?;
+            group.idle.remove(at)
+        });
+        found.map(|(_, backend)| backend.retire()).is_some()
     }
 
     /// Closes the backends that have been idle for long, but for each group's last: PostgreSQL

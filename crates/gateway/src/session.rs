@@ -120,13 +120,19 @@ impl<'a> Session<'a> {
             request.transpose().inspect_err(|_| backend.link.try_send(protocol::TERMINATE))?;
         let mut turn = None;
         if has_request.is_some() {
-            let admission = queue(self.gateway, self.admit(None)).await;
-            let admission =
-                admission.inspect_err(|_| backend.link.try_send(protocol::TERMINATE))?;
-            if admission.is_cancelled {
+            let admission = tokio::select! {
+                biased;
+                admission = queue(self.gateway, self.admit(None)) => Some(admission),
+                // It may have been terminated.
+                () = backend.until_heard() => None,
+            };
+            let admission = admission
+                .transpose()
+                .inspect_err(|_| backend.link.try_send(protocol::TERMINATE))?;
+            if admission.as_ref().is_some_and(|it| it.is_cancelled) {
                 cancel_next_request(backend);
             }
-            turn = Some(admission.turn);
+            turn = admission.map(|it| it.turn);
         }
         self.visit(backend, &mut turn).await
     }

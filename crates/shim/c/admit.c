@@ -46,10 +46,14 @@ int RAND_bytes(unsigned char *bytes, int count)
     return 1;
 }
 
-static void take_seed(const char *hex)
+static void take_particulars(const char *text)
 {
-    if (strlen(hex) == 2 * sizeof(seed.bytes))
-        seed.left = hex_decode(hex, 2 * sizeof(seed.bytes), seed.bytes);
+    int id, keeps_backend, seed_at = 0;
+
+    if (sscanf(text, "%*d %d %d %n", &id, &keeps_backend, &seed_at) != 2 || strlen(text + seed_at) != 2 * sizeof(seed.bytes))
+        return;
+    tenants_begin(id, keeps_backend);
+    seed.left = hex_decode(text + seed_at, 2 * sizeof(seed.bytes), seed.bytes);
 }
 
 /* Nothing is sent or received in here, so TLS never draws from the seed. */
@@ -160,8 +164,8 @@ static void on_authentication(Port *port, int status)
     /* The gateway has a lobby of its own for the logins that it passes on. */
     if (purpose != NULL)
         lobby_admit();
-    if (core != NULL && strchr(core, ' ') != NULL)
-        take_seed(strrchr(core, ' ') + 1);
+    if (core != NULL)
+        take_particulars(core);
     if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_CONTROL) == 0)
         control_serve();
     verifier = verifier_for(port, &detail);
@@ -193,6 +197,8 @@ void admit_init(void)
     control_init();
     limits_init();
     passwords_init();
+    tenants_init();
+    views_init();
     signals_init();
     caches_init();
     sequences_init();

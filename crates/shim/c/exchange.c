@@ -68,6 +68,9 @@ static void resume(char *message, size_t length)
 {
     StringInfoData sections = {.data = message + HEADER_BYTES, .len = length - HEADER_BYTES};
 
+    /* Until the next is in, the views would describe half of each. */
+    tenants_note_move(0);
+    tenants_note_request();
     /* One that is here already was for the last session. */
     QueryCancelPending = false;
     HOLD_CANCEL_INTERRUPTS();
@@ -141,6 +144,7 @@ static bool begin_message(void)
         resume(message, length);
         return true;
     }
+    tenants_note_request();
     if (message[0] == MESSAGE_CANCELLED) {
         is_cancel_owed = true;
         input.cursor += length;
@@ -245,8 +249,10 @@ static void report_session(void)
         limits_leave_to_gateway();
     if (stage == LOGGING_IN)
         stage = may_leave ? SHARED : NOT_SHARED;
-    if (stage == SHARED)
+    if (stage == SHARED) {
+        tenants_note_report(may_leave);
         socket_methods->putmessage(MESSAGE_SESSION, report.data, report.len);
+    }
 }
 
 /* Clients know their own notifications by their process id, which the gateway has given out and fills in. */

@@ -13,6 +13,7 @@
 
 #include "access/htup_details.h"
 #include "catalog/pg_authid.h"
+#include "catalog/pg_database.h"
 #include "common/hashfn.h"
 #include "libpq/crypt.h"
 #include "postmaster/postmaster.h"
@@ -108,9 +109,12 @@ bool passwords_still_admit(int backend)
     const Login *login = &logins[backend];
     HeapTuple tuple = SearchSysCacheCopy1(AUTHOID, ObjectIdGetDatum(login->role));
     Form_pg_authid role = tuple != NULL ? (Form_pg_authid) GETSTRUCT(tuple) : NULL;
+    HeapTuple its_database = SearchSysCacheCopy1(DATABASEOID, ObjectIdGetDatum(login->database));
+    Form_pg_database database = its_database != NULL ? (Form_pg_database) GETSTRUCT(its_database) : NULL;
     const char *detail;
 
-    return role != NULL && role->rolcanlogin &&
+    return role != NULL && role->rolcanlogin && database != NULL && database->datallowconn &&
+           (role->rolsuper || (role->rolconnlimit != 0 && database->datconnlimit != 0)) &&
            passwords_mark_of(get_role_password(NameStr(role->rolname), &detail)) == login->mark &&
            pg_database_aclcheck(login->database, login->role, ACL_CONNECT) == ACLCHECK_OK;
 }

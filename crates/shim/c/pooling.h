@@ -8,6 +8,7 @@
 #undef ENABLE_GSS
 #undef USE_OPENSSL
 
+#include "datatype/timestamp.h"
 #include "lib/stringinfo.h"
 #include "libpq/pqformat.h"
 #include "utils/hsearch.h"
@@ -20,6 +21,7 @@
 
 struct config_generic;
 struct CachedPlanSource;
+struct PgBackendStatus;
 struct Port;
 
 /* How a backend came to be. */
@@ -36,6 +38,21 @@ typedef struct {
     /* The process id of the backend that it is in, and that no other session will have; or 0. */
     int32 backend;
 } PooledSession;
+
+/* Which of a gateway's sessions is in a backend, or was there last. */
+typedef struct {
+    /* The number of its PGPROC, and its process id. */
+    int backend;
+    int32 pid;
+    /* The session's, or 0. */
+    int32 id;
+    TimestampTz since;
+    /* The session stays for good, and is known by the backend's process id. */
+    bool goes_by_pid;
+    /* The gateway may be giving the backend to another session. */
+    bool is_vacant;
+    uint64 word;
+} Tenancy;
 
 /* control.c */
 void control_init(void);
@@ -59,10 +76,25 @@ bool passwords_still_admit(int backend);
 /* waits.c */
 bool waits_take_contention(void);
 
+/* tenants.c */
+void tenants_init(void);
+void tenants_begin(int32 id, bool goes_by_pid);
+void tenants_note_report(bool may_leave);
+void tenants_note_request(void);
+void tenants_note_move(int32 id);
+void tenants_go_by_pid(void);
+bool tenants_read(int backend, Tenancy *tenancy);
+bool tenants_find(int32 pid, Tenancy *tenancy);
+bool tenants_find_latest(int32 id, Tenancy *tenancy);
+bool tenants_has_changed(const Tenancy *tenancy);
+void tenants_forget(const Tenancy *tenancy);
+void tenants_read_status(const struct PgBackendStatus *status, Tenancy *tenancy);
+
+/* views.c */
+void views_init(void);
+
 /* signals.c */
 void signals_init(void);
-void signals_note_move(void);
-void signals_note_function(Oid function);
 
 /* exchange.c */
 struct ssl_st *exchange_tls(void);

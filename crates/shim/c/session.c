@@ -76,7 +76,6 @@ void session_pin(void)
 
 void session_note_function(Oid function)
 {
-    signals_note_function(function);
     caches_note_function(function);
     switch (function) {
     case F_SET_CONFIG:
@@ -91,6 +90,7 @@ void session_note_function(Oid function)
         break;
     case F_PG_BACKEND_PID:
         knows_backend = true;
+        tenants_go_by_pid();
         session_pin();
         break;
     case F_SETSEED:
@@ -252,10 +252,10 @@ void session_resume(StringInfo sections)
     MemoryContext outer = CurrentMemoryContext;
     StringInfoData statements = {0};
     bool is_like_last = true, is_newcomer = false;
+    int32 id = 0;
 
     /* The client's next message is already here, and must not run in half a session. */
     ExitOnAnyError = true;
-    signals_note_move();
     while (sections->cursor < sections->len) {
         char tag = pq_getmsgbyte(sections);
         StringInfoData section = {.len = pq_getmsgint(sections, 4)};
@@ -275,6 +275,8 @@ void session_resume(StringInfo sections)
             unnamed_resume(&section);
         else if (tag == SECTION_PARAMETERS)
             parameters_resume(&section);
+        else if (tag == SECTION_ID)
+            id = pq_getmsgint(&section, 4);
         else if (tag == SECTION_NEWCOMER)
             is_newcomer = true;
         else if (tag == SECTION_OLD_PASSWORD)
@@ -288,6 +290,7 @@ void session_resume(StringInfo sections)
         CommitTransactionCommand();
     /* This goes nowhere: it compares with what another session was told. */
     ReportChangedGUCOptions();
+    tenants_note_move(id);
     ExitOnAnyError = false;
     MemoryContextSwitchTo(outer);
 }

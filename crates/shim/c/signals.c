@@ -1,61 +1,21 @@
 /*
- * pg_cancel_backend and pg_terminate_backend, for the process id that a pooled session was told.
+ * pg_cancel_backend and pg_terminate_backend, which are meant for a session and not for a process.
  *
  * Only its gateway knows whether there is such a session and where. The gateway keeps the backend
  * from every other session before it lets a signal go there.
  *
- * The views show backends' ids. One that has gone on to another session since it was shown is not signalled.
+ * The process id of a shared backend names no session, so it reaches none. views.c does not show it for one.
  */
 #include "pooling.h"
 
 #include "catalog/pg_authid.h"
-#include "postmaster/postmaster.h"
 #include "storage/proc.h"
 #include "storage/procarray.h"
 #include "utils/acl.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
-#include "utils/timestamp.h"
 
-/* A session that has been in its backend for so long is taken to be the one that is meant. */
-#define SETTLED_AFTER_MS 10000
-#define READERS 1021
-
-static struct {
-    /* By the number of a backend's PGPROC: when the last session moved in. */
-    struct {
-        _Atomic int pid;
-        _Atomic TimestampTz at;
-    } moves[MAX_BACKENDS];
-    /* By a hash of a role: when it last read process ids. */
-    _Atomic TimestampTz read_at[READERS];
-} *shared;
-
-static LocalTransactionId read_in;
-
-void signals_note_move(void)
-{
-    shared->moves[MyProc->pgprocno].at = GetCurrentTimestamp();
-    shared->moves[MyProc->pgprocno].pid = MyProcPid;
-}
-
-void signals_note_function(Oid function)
-{
-    switch (function) {
-    case F_PG_BACKEND_PID:
-        /* The session stays here now, and goes by this id. */
-        shared->moves[MyProc->pgprocno].pid = 0;
-        break;
-    case F_PG_STAT_GET_ACTIVITY:
-    case F_PG_STAT_GET_BACKEND_PID:
-    case F_PG_STAT_GET_PROGRESS_INFO:
-    case F_PG_LOCK_STATUS:
-    case F_PG_BLOCKING_PIDS:
-    case F_PG_SAFE_SNAPSHOT_BLOCKING_PIDS:
-        shared->read_at[GetSessionUserId() % READERS] = GetCurrentTimestamp();
-        read_in = MyProc->lxid;
-    }
-}
+#define HANDED_ON_WITHIN_MS 2000
 
 /* By PostgreSQL's rules for a backend of that role. */
 static void check_right(Oid role, const char *verb)
@@ -77,51 +37,111 @@ static bool may_signal(int32 id, const char *verb)
     return OidIsValid(role);
 }
 
-/* A transaction that reads ids and signals them means the backends. So does whoever throws a user out. */
-static bool has_changed_hands(int32 pid, const char *verb)
+/* Whoever signals the backend of a user who could not log in again is throwing that user out, and means the backend. */
+static bool is_shared(const Tenancy *it)
 {
-    PGPROC *backend = BackendPidGetProc(pid);
-    TimestampTz read_at = shared->read_at[GetSessionUserId() % READERS], moved_at;
+    return !it->goes_by_pid && it->pid != MyProcPid && passwords_still_admit(it->backend);
+}
 
-    if (backend == NULL || shared->moves[backend->pgprocno].pid != pid || read_at == 0 || read_in == MyProc->lxid)
-        return false;
-    moved_at = shared->moves[backend->pgprocno].at;
-    if (moved_at < read_at || TimestampDifferenceExceeds(moved_at, GetCurrentTimestamp(), SETTLED_AFTER_MS) ||
-        !passwords_still_admit(backend->pgprocno))
-        return false;
-    check_right(backend->roleId, verb);
-    ereport(WARNING, errmsg("process %d has gone on to another session, and was not signalled", pid),
-            errhint("Look the id up and signal it in one statement."));
-    return true;
+static Oid role_in(const Tenancy *it)
+{
+    return GetPGProcByNumber(it->backend)->roleId;
+}
+
+static Datum refuse(const Tenancy *it)
+{
+    ereport(WARNING, errmsg("process %d is shared among sessions, and was not signalled", it->pid),
+            it->id == 0 ? 0 : errhint("The last session in it has the id %d.", it->id));
+    PG_RETURN_BOOL(false);
+}
+
+/* Whether no session will come to this vacant backend. One that is in no pool is being handed on, unless its gateway is stuck. */
+static bool release(const Tenancy *it)
+{
+    if (control_count(it->pid, VERB_RELEASE) > 0)
+        return true;
+    for (int waited_ms = 0; waited_ms < HANDED_ON_WITHIN_MS && !tenants_has_changed(it); waited_ms++) {
+        CHECK_FOR_INTERRUPTS();
+        pg_usleep(1000);
+    }
+    return !tenants_has_changed(it) || BackendPidGetProc(it->pid) == NULL;
+}
+
+/* It may have ended by itself, since its gateway has given it up. */
+static bool end_backend(int32 pid, Datum timeout)
+{
+    return BackendPidGetProc(pid) == NULL ||
+           DatumGetBool(DirectFunctionCall2(pg_terminate_backend, Int32GetDatum(pid), timeout)) || BackendPidGetProc(pid) == NULL;
+}
+
+static bool cancel_session(int32 id)
+{
+    return may_signal(id, "cancel") && OidIsValid(control_ask(id, VERB_CANCEL).role);
 }
 
 static Datum cancel(PG_FUNCTION_ARGS)
 {
     int32 id = PG_GETARG_INT32(0);
+    Tenancy it;
 
-    if (may_signal(id, "cancel") && OidIsValid(control_ask(id, VERB_CANCEL).role))
-        PG_RETURN_BOOL(true);
-    return has_changed_hands(id, "cancel") ? BoolGetDatum(false) : pg_cancel_backend(fcinfo);
+    if (id >= POOLED_ID_MIN) {
+        if (cancel_session(id))
+            PG_RETURN_BOOL(true);
+        /* Its statement may have outlived it. */
+        if (tenants_find_latest(id, &it) && !it.is_vacant)
+            id = it.pid;
+    } else if (tenants_find(id, &it)) {
+        if (is_shared(&it)) {
+            check_right(role_in(&it), "cancel");
+            return refuse(&it);
+        }
+        /* Between transactions, the request may be waiting in the gateway. */
+        if (GetPGProcByNumber(it.backend)->lxid == InvalidLocalTransactionId && cancel_session(it.id))
+            PG_RETURN_BOOL(true);
+    }
+    return DirectFunctionCall1(pg_cancel_backend, Int32GetDatum(id));
+}
+
+/* Ends the session, and the backends that it has left its id in, so that it is in no view afterwards. */
+static Datum terminate_session(PG_FUNCTION_ARGS)
+{
+    int32 id = PG_GETARG_INT32(0);
+    Datum timeout = PG_GETARG_DATUM(1);
+    PooledSession session = may_signal(id, "terminate") ? control_ask(id, VERB_TERMINATE) : (PooledSession) {InvalidOid, 0};
+    bool is_found = OidIsValid(session.role), has_ended = session.backend == 0 || end_backend(session.backend, timeout);
+    Tenancy it;
+
+    for (int i = 0; i < MaxBackends; i++) {
+        if (!tenants_read(i, &it) || it.id != id)
+            continue;
+        check_right(role_in(&it), "terminate");
+        is_found = true;
+        if (it.pid == session.backend || !it.is_vacant || release(&it)) {
+            has_ended &= it.pid == session.backend || end_backend(it.pid, timeout);
+            if (it.is_vacant)
+                tenants_forget(&it);
+        }
+    }
+    return is_found ? BoolGetDatum(has_ended) : pg_terminate_backend(fcinfo);
 }
 
 static Datum terminate(PG_FUNCTION_ARGS)
 {
     int32 id = PG_GETARG_INT32(0);
-    PooledSession session;
+    Tenancy it;
 
-    if (has_changed_hands(id, "terminate"))
-        PG_RETURN_BOOL(false);
-    if (PG_GETARG_INT64(1) < 0 || !may_signal(id, "terminate") ||
-        !OidIsValid((session = control_ask(id, VERB_TERMINATE)).role))
+    if (PG_GETARG_INT64(1) < 0)
         return pg_terminate_backend(fcinfo);
-    if (BackendPidGetProc(session.backend) == NULL)
-        PG_RETURN_BOOL(true);
-    return DirectFunctionCall2(pg_terminate_backend, Int32GetDatum(session.backend), PG_GETARG_DATUM(1));
+    if (id >= POOLED_ID_MIN)
+        return terminate_session(fcinfo);
+    if (!tenants_find(id, &it) || !is_shared(&it))
+        return pg_terminate_backend(fcinfo);
+    check_right(role_in(&it), "terminate");
+    return it.is_vacant && release(&it) ? BoolGetDatum(end_backend(id, PG_GETARG_DATUM(1))) : refuse(&it);
 }
 
 void signals_init(void)
 {
-    shared = map_zeros(sizeof(*shared));
     replace_builtin(F_PG_CANCEL_BACKEND, cancel);
     replace_builtin(F_PG_TERMINATE_BACKEND, terminate);
 }

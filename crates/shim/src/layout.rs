@@ -56,7 +56,8 @@ pub mod pooling {
     pub const GATEWAY_FOR_POOL: &str = "pool";
     pub const GATEWAY_FOR_CONTROL: &str = "control";
     /// The second. The core that the gateway's thread is bound to, or -1. For a client's login there
-    /// follow a space and [`LOGIN_SEED_BYTES`] in hex: the random bytes of its password exchange.
+    /// follow, each after a space: the session's id, 1 if it will keep the backend and else 0, and
+    /// [`LOGIN_SEED_BYTES`] in hex, which are the random bytes of its password exchange.
     pub const GATEWAY_CORE_PARAMETER: &str = "tidemark.gateway_core";
     pub const LOGIN_SEED_BYTES: usize = 48;
     /// An authentication request with the primary's epoch and term, 64 bits each, the backend's cancel
@@ -123,6 +124,8 @@ pub mod pooling {
     /// From the gateway only: the mark of the password that this backend's sessions logged in with,
     /// if that is not its own.
     pub const SECTION_OLD_PASSWORD: u8 = b'P';
+    /// From the gateway only: the session's id, in 32 bits.
+    pub const SECTION_ID: u8 = b'#';
     pub const DEFINITION_ID_BYTES: usize = 16;
 
     /// A pooled session is told a process id from here up, which is above any that Linux gives out.
@@ -144,6 +147,8 @@ pub mod pooling {
     /// of that role, or in that database, get their replies in frames.
     pub const VERB_COUNT_ROLE: u8 = b'r';
     pub const VERB_COUNT_DATABASE: u8 = b'd';
+    /// Names a backend's process id. If that is idle in a pool, it is given up, and the last field is 1.
+    pub const VERB_RELEASE: u8 = b'l';
 }
 
 /// A shared counter with a cache line to itself. A futex on it uses the low half.
@@ -277,6 +282,8 @@ pub fn c_header() -> String {
         CONTROL_END_BACKEND,
         CONTROL_SESSION,
         VERB_FIND,
+        VERB_RELEASE,
+        SECTION_ID,
         VERB_COUNT_ROLE,
         VERB_COUNT_DATABASE,
         VERB_CANCEL,

@@ -98,32 +98,96 @@ async fn terminating_a_roles_backends_ends_the_sessions_that_could_not_log_in_ag
     }
 }
 
-#[tokio::test]
-async fn a_listed_id_does_not_reach_the_next_session_in_that_backend() {
+async fn start_with_ann() -> (Cluster, Client) {
     let cluster = Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await;
     let admin = testkit::connect(&cluster.url_of(&cluster.leader().await.name)).await;
     let password = cluster.config().postgres.password;
-    let create = format!("CREATE USER ann PASSWORD '{}'", password.reveal());
-    admin.batch_execute(&create).await.unwrap();
-    let mut sessions = [log_in(&cluster, "ann").await, log_in(&cluster, "ann").await];
-    let open = "SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction'";
-    let list = async || admin.query_one(open, &[]).await.unwrap().get::<_, i32>(0);
-    let [job, shop] = &mut sessions;
+    let create = format!("CREATE TABLE t (); CREATE USER ann PASSWORD '{}'", password.reveal());
+    admin.batch_execute(&format!("{create}; GRANT ALL ON t TO ann")).await.unwrap();
+    (cluster, admin)
+}
+
+async fn ids(admin: &Client, sql: &str) -> Vec<i32> {
+    admin.query(sql, &[]).await.unwrap().iter().map(|row| row.get(0)).collect()
+}
+
+const OPEN: &str = "SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction'";
+
+#[tokio::test]
+async fn a_listed_id_does_not_reach_the_next_session_in_that_backend() {
+    let (cluster, admin) = start_with_ann().await;
+    let (mut job, mut shop) = (log_in(&cluster, "ann").await, log_in(&cluster, "ann").await);
+    let list = async || ids(&admin, OPEN).await[0];
 
     job.query("BEGIN").await;
     let listed = list().await;
+    // A session sees itself under its backend's own id.
+    let own = job.query("SELECT '#' || pid FROM pg_stat_activity WHERE query ~ 'itself'").await;
+    let real = own[1].split_once('#').unwrap().1.parse().unwrap();
     job.query("COMMIT").await;
-    shop.query("BEGIN").await;
+    begin_sleeping(&cluster, &mut shop).await;
+    ids(&admin, OPEN).await;
+    wait_until("the gateway to be known", async || signal(&admin, "cancel", listed).await.unwrap())
+        .await;
     for verb in ["cancel", "terminate"] {
-        assert!(!signal(&admin, verb, listed).await.unwrap());
+        assert!(!signal(&admin, verb, real).await.unwrap());
     }
-    assert_eq!(list().await, listed);
-    assert!(signal(&admin, "cancel", listed).await.unwrap());
+    assert!(signal(&admin, "terminate", listed).await.unwrap());
+    assert!(shop.has_heard_nothing());
+    assert_error(job.until(b'Z', 1).await, "57P01");
+    let sleeper =
+        ids(&admin, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'").await;
+    assert!(signal(&admin, "cancel", sleeper[0]).await.unwrap());
+    assert_error(shop.until(b'Z', 1).await, "57014");
 
     // A user who is being thrown out cannot dodge.
-    shop.query("COMMIT").await;
+    let mut other = log_in(&cluster, "ann").await;
     admin.batch_execute("ALTER USER ann PASSWORD 'new'").await.unwrap();
-    job.query("BEGIN").await;
+    shop.query("BEGIN").await;
+    let listed = list().await;
+    shop.query("COMMIT").await;
+    other.query("BEGIN").await;
     assert!(signal(&admin, "terminate", listed).await.unwrap());
-    assert_error(job.until(b'Z', 1).await, "57P01");
+    assert_error(other.until(b'Z', 1).await, "57P01");
+}
+
+#[tokio::test]
+async fn every_view_names_a_pooled_session_once_and_as_its_driver_does() {
+    let (cluster, admin) = start_with_ann().await;
+    let (mut holder, mut waiter) = (log_in(&cluster, "ann").await, log_in(&cluster, "ann").await);
+    let (holding, waiting) = (holder.process_id, waiter.process_id);
+    holder.query("BEGIN; LOCK t").await;
+    waiter.send(&encode("Q TABLE t")).await;
+    let waiters = "SELECT pid FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE NOT granted";
+    wait_until("the wait", async || !ids(&admin, waiters).await.is_empty()).await;
+    assert_eq!(ids(&admin, waiters).await, [waiting]);
+    for sql in [
+        OPEN,
+        &format!("SELECT unnest(pg_blocking_pids({waiting}))"),
+        &format!("SELECT pid FROM pg_stat_get_activity({holding})"),
+        "SELECT pid FROM pg_locks WHERE relation = 't'::regclass AND granted",
+        "SELECT pg_stat_get_backend_pid(it) FROM pg_stat_get_backend_idset() it
+         WHERE pg_stat_get_backend_activity(it) LIKE 'BEGIN%'",
+    ] {
+        assert_eq!(ids(&admin, sql).await, [holding], "{sql}");
+    }
+
+    // A transaction's copy of the view keeps its names, though the holder goes to the other backend.
+    admin.batch_execute("BEGIN; TABLE pg_stat_activity").await.unwrap();
+    holder.query("COMMIT").await;
+    waiter.until(b'Z', 1).await;
+    holder.query("SELECT 1").await;
+    assert_eq!(ids(&admin, OPEN).await, [holding]);
+    admin.batch_execute("COMMIT").await.unwrap();
+    let hers = "SELECT pid FROM pg_stat_activity WHERE usename = 'ann'";
+    assert_eq!(ids(&admin, &format!("{hers} AND pid = {holding}")).await, [holding]);
+
+    // Terminating what is listed leaves nothing, also of a statement whose client has gone.
+    let mut leaver = log_in(&cluster, "ann").await;
+    begin_sleeping(&cluster, &mut leaver).await;
+    drop(leaver);
+    for id in ids(&admin, hers).await {
+        signal(&admin, "terminate", id).await.unwrap();
+    }
+    wait_until("her backends to end", async || ids(&admin, hers).await.is_empty()).await;
 }

@@ -72,6 +72,38 @@ async fn a_signal_reaches_a_request_that_queues() {
 }
 
 #[tokio::test]
+async fn so_does_a_signal_by_the_process_id_of_a_backend_that_the_session_keeps() {
+    let options = ["--own-backends", "1", "--pool-size", "1", "--query-nodes", "0"];
+    let cluster = Cluster::start_with(&options).await;
+    let admin = connect(&cluster.url_of(&cluster.leader().await.name)).await;
+    admin.batch_execute("CREATE TABLE t (who text)").await.unwrap();
+    wait_until("no session", async || gauge(&cluster, "sessions").await == 0).await;
+    let (own, mut pinned) =
+        (log_in(&cluster, "gateway-1").await, log_in(&cluster, "gateway-1").await);
+    let said = pinned.query("SELECT '#' || pg_backend_pid()").await;
+    pinned.process_id = said[1].split_once('#').unwrap().1.parse().unwrap();
+    let mut busy = log_in_many(&cluster, BUSY).await;
+    keep_busy(&cluster, &admin, &mut busy).await;
+
+    for mut victim in [own, pinned] {
+        let id = victim.process_id;
+        let signal = async |verb| {
+            let row = admin.query_one(&format!("SELECT pg_{verb}_backend({id})"), &[]).await;
+            row.unwrap().get::<_, bool>(0)
+        };
+        victim.send(&encode("Q INSERT INTO t VALUES ('cancelled')")).await;
+        let is_answered = async || signal("cancel").await && !victim.has_heard_nothing();
+        wait_until("the cancel", is_answered).await;
+        assert_error(&mut victim, "57014").await;
+        victim.send(&encode("Q INSERT INTO t VALUES ('terminated')")).await;
+        assert!(signal("terminate").await);
+        assert_error(&mut victim, "57P01").await;
+        assert!(gauge(&cluster, "queued_sessions").await > 1, "it has waited for its turn");
+    }
+    assert_eq!(count(&admin, "t").await, 0);
+}
+
+#[tokio::test]
 async fn a_request_queues_no_longer_than_its_sessions_timeouts() {
     let (cluster, admin) = start().await;
     let mut sessions = log_in_many(&cluster, BUSY + 2).await;

@@ -1,0 +1,246 @@
+/*
+ * The views show a pooled session by the id that its driver was told, so that an id which was read names
+ * one session, wherever that has gone since. Functions that take a process id take that too.
+ *
+ * A backend is shown by its own process id if its last session has moved on, if its session goes by that,
+ * to itself, and if its sessions could not log in again: throwing a user out needs the backends.
+ */
+#include "pooling.h"
+
+#include "access/htup_details.h"
+#include "executor/executor.h"
+#include "executor/spi.h"
+#include "funcapi.h"
+#include "storage/proc.h"
+#include "utils/array.h"
+#include "utils/backend_status.h"
+#include "utils/fmgroids.h"
+#include "utils/fmgrprotos.h"
+#include "utils/memutils.h"
+#include "utils/timestamp.h"
+
+#define ALL (-1)
+
+/* The backends that are shown by a session's id, in the order of their process ids. */
+typedef struct {
+    int count;
+    Tenancy at[FLEXIBLE_ARRAY_MEMBER];
+} Aliases;
+
+static int by_pid(const void *one, const void *other)
+{
+    return ((const Tenancy *) one)->pid - ((const Tenancy *) other)->pid;
+}
+
+static int by_id_latest_first(const void *one, const void *other)
+{
+    const Tenancy *a = one, *b = other;
+
+    return a->id != b->id ? a->id - b->id : (a->since < b->since) - (a->since > b->since);
+}
+
+static const Tenancy *look_up(const Aliases *aliases, int32 pid)
+{
+    Tenancy key = {.pid = pid};
+
+    return bsearch(&key, aliases->at, aliases->count, sizeof(Tenancy), by_pid);
+}
+
+static Aliases *new_aliases(int room)
+{
+    Aliases *aliases = palloc(sizeof(Aliases) + room * sizeof(Tenancy));
+
+    aliases->count = 0;
+    return aliases;
+}
+
+static Aliases *all_tenancies(void)
+{
+    Aliases *all = new_aliases(MaxBackends);
+
+    for (int i = 0; i < MaxBackends; i++)
+        all->count += tenants_read(i, &all->at[all->count]);
+    return all;
+}
+
+/* Keeps those that are shown. One that came after `as_of` is not the session that was looked at. */
+static Aliases *sift(Aliases *aliases, TimestampTz as_of)
+{
+    int32 own_pid = MyProc->lockGroupLeader ? MyProc->lockGroupLeader->pid : MyProcPid, last_id = 0;
+    int count = aliases->count;
+
+    qsort(aliases->at, count, sizeof(Tenancy), by_id_latest_first);
+    aliases->count = 0;
+    for (int i = 0; i < count; i++) {
+        Tenancy it = aliases->at[i];
+
+        if (it.id != last_id && it.since <= as_of && !it.goes_by_pid && it.pid != own_pid &&
+            (it.backend < 0 || passwords_still_admit(it.backend)))
+            aliases->at[aliases->count++] = it;
+        last_id = it.id;
+    }
+    qsort(aliases->at, aliases->count, sizeof(Tenancy), by_pid);
+    return aliases;
+}
+
+/* For this transaction's copy of the backends' status: all, or only one session's. */
+static Aliases *aliases_of_status(int32 only)
+{
+    int count = pgstat_fetch_stat_numbackends();
+    Aliases *aliases = new_aliases(count);
+
+    for (int i = 1; i <= count; i++) {
+        Tenancy *it = &aliases->at[aliases->count], now;
+
+        tenants_read_status(pgstat_fetch_stat_beentry(i), it);
+        if (it->id < POOLED_ID_MIN || (only != ALL && it->id != only))
+            continue;
+        it->backend = tenants_find(it->pid, &now) ? now.backend : -1;
+        it->goes_by_pid = it->backend >= 0 && now.goes_by_pid && now.id == it->id;
+        aliases->count++;
+    }
+    return sift(aliases, DT_NOEND);
+}
+
+static Datum shown(const Aliases *aliases, Datum pid)
+{
+    const Tenancy *alias = look_up(aliases, DatumGetInt32(pid));
+
+    return alias ? Int32GetDatum(alias->id) : pid;
+}
+
+static Datum backend_of(Datum id)
+{
+    Tenancy it;
+
+    return DatumGetInt32(id) >= POOLED_ID_MIN && tenants_find_latest(DatumGetInt32(id), &it) ? Int32GetDatum(it.pid) : id;
+}
+
+/* Goes over the rows that a function has just stored. Unless all are `wanted`, only that session's or backend's is kept. */
+static void rename_rows(FunctionCallInfo fcinfo, const Aliases *aliases, int32 wanted)
+{
+    ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
+    TupleDesc columns = result->setDesc;
+    int pid = SPI_fnumber(columns, "pid") - 1, leader = SPI_fnumber(columns, "leader_pid") - 1;
+    TupleTableSlot *row = MakeSingleTupleTableSlot(columns, &TTSOpsMinimalTuple);
+    MemoryContext outer = MemoryContextSwitchTo(result->econtext->ecxt_per_query_memory);
+    Tuplestorestate *renamed = tuplestore_begin_heap(result->allowedModes & SFRM_Materialize_Random, false, work_mem);
+
+    MemoryContextSwitchTo(outer);
+    while (tuplestore_gettupleslot(result->setResult, true, false, row)) {
+        int32 real;
+
+        slot_getallattrs(row);
+        real = DatumGetInt32(row->tts_values[pid]);
+        row->tts_values[pid] = shown(aliases, row->tts_values[pid]);
+        if (leader >= 0 && !row->tts_isnull[leader])
+            row->tts_values[leader] = shown(aliases, row->tts_values[leader]);
+        if (wanted == ALL || wanted == real || wanted == DatumGetInt32(row->tts_values[pid]))
+            tuplestore_putvalues(renamed, columns, row->tts_values, row->tts_isnull);
+    }
+    ExecDropSingleTupleTableSlot(row);
+    tuplestore_end(result->setResult);
+    result->setResult = renamed;
+}
+
+static Datum activity(PG_FUNCTION_ARGS)
+{
+    NullableDatum argument = fcinfo->args[0];
+    int32 wanted = argument.isnull ? ALL : DatumGetInt32(argument.value);
+
+    fcinfo->args[0].isnull |= wanted >= POOLED_ID_MIN;
+    pg_stat_get_activity(fcinfo);
+    fcinfo->args[0] = argument;
+    rename_rows(fcinfo, aliases_of_status(ALL), wanted);
+    return 0;
+}
+
+static Datum progress(PG_FUNCTION_ARGS)
+{
+    pg_stat_get_progress_info(fcinfo);
+    rename_rows(fcinfo, aliases_of_status(ALL), ALL);
+    return 0;
+}
+
+static Datum backend_pid(PG_FUNCTION_ARGS)
+{
+    PgBackendStatus *status = pgstat_fetch_stat_beentry(PG_GETARG_INT32(0));
+    Tenancy it;
+
+    if (status == NULL)
+        PG_RETURN_NULL();
+    tenants_read_status(status, &it);
+    return shown(aliases_of_status(it.id), Int32GetDatum(it.pid));
+}
+
+/* It reads all locks at its first call, and returns one at each. */
+static Datum locks(PG_FUNCTION_ARGS)
+{
+    static Aliases *aliases;
+    bool is_first = SRF_IS_FIRSTCALL(), is_null = false;
+    TimestampTz as_of = GetCurrentTimestamp();
+    Datum row = pg_lock_status(fcinfo), pid;
+    HeapTupleData tuple;
+    TupleDesc columns;
+    int column;
+
+    if (fcinfo->isnull)
+        return row;
+    if (is_first) {
+        Aliases *found = sift(all_tenancies(), as_of);
+
+        if (aliases == NULL)
+            aliases = MemoryContextAlloc(TopMemoryContext, sizeof(Aliases) + MaxBackends * sizeof(Tenancy));
+        memcpy(aliases, found, sizeof(Aliases) + found->count * sizeof(Tenancy));
+    }
+    columns = ((FuncCallContext *) fcinfo->flinfo->fn_extra)->tuple_desc;
+    column = SPI_fnumber(columns, "pid");
+    tuple = (HeapTupleData) {.t_data = DatumGetHeapTupleHeader(row)};
+    tuple.t_len = HeapTupleHeaderGetDatumLength(tuple.t_data);
+    pid = heap_getattr(&tuple, column, columns, &is_null);
+    if (is_null || look_up(aliases, DatumGetInt32(pid)) == NULL)
+        return row;
+    pid = shown(aliases, pid);
+    return HeapTupleGetDatum(heap_modify_tuple_by_cols(&tuple, columns, 1, &column, &pid, &is_null));
+}
+
+static Datum blockers(PGFunction find, Datum id)
+{
+    TimestampTz as_of = GetCurrentTimestamp();
+    ArrayType *found = DatumGetArrayTypeP(DirectFunctionCall1(find, backend_of(id)));
+    int count = ArrayGetNItems(ARR_NDIM(found), ARR_DIMS(found));
+    int32 *pids = (int32 *) ARR_DATA_PTR(found);
+    Aliases *alias = new_aliases(1);
+
+    for (int i = 0; i < count; i++) {
+        alias->count = pids[i] != 0 && tenants_find(pids[i], alias->at);
+        pids[i] = DatumGetInt32(shown(sift(alias, as_of), Int32GetDatum(pids[i])));
+    }
+    PG_RETURN_ARRAYTYPE_P(found);
+}
+
+static Datum lock_blockers(PG_FUNCTION_ARGS)
+{
+    return blockers(pg_blocking_pids, PG_GETARG_DATUM(0));
+}
+
+static Datum snapshot_blockers(PG_FUNCTION_ARGS)
+{
+    return blockers(pg_safe_snapshot_blocking_pids, PG_GETARG_DATUM(0));
+}
+
+static Datum log_memory(PG_FUNCTION_ARGS)
+{
+    return DirectFunctionCall1(pg_log_backend_memory_contexts, backend_of(PG_GETARG_DATUM(0)));
+}
+
+void views_init(void)
+{
+    replace_builtin(F_PG_STAT_GET_ACTIVITY, activity);
+    replace_builtin(F_PG_STAT_GET_PROGRESS_INFO, progress);
+    replace_builtin(F_PG_STAT_GET_BACKEND_PID, backend_pid);
+    replace_builtin(F_PG_LOCK_STATUS, locks);
+    replace_builtin(F_PG_BLOCKING_PIDS, lock_blockers);
+    replace_builtin(F_PG_SAFE_SNAPSHOT_BLOCKING_PIDS, snapshot_blockers);
+    replace_builtin(F_PG_LOG_BACKEND_MEMORY_CONTEXTS, log_memory);
+}
