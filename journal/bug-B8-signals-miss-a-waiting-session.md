@@ -6,8 +6,10 @@
 
 **Fix.** Terminate ends the wait and the session. A cancelled request goes on without a turn, behind a message that makes the shim cancel it before it executes. A cancel that arrives while a session moves in is kept in the same way.
 
+A signal by the real process id of a backend that its session keeps used to go straight there, and was lost. Now the backend knows its session ([B9](bug-B9-a-listed-pid-hits-a-stranger.md)), and
+between transactions a cancel goes by the gateway. A request also leaves the queue when its session's backend ends.
+
 **Test.** `gateway`: `waiting::a_signal_reaches_a_request_that_queues`, seen to fail on a6a0212. The cancel during a move is shown only by the script, which passes.
+`waiting::so_does_a_signal_by_the_process_id_of_a_backend_that_the_session_keeps` was seen to fail on 8ccbaf1, and `cancel_by_real_pid_misses_a_waiting_session.sh` passes.
 
-**Cost.** A cancelled request still needs a backend, so its error can be late while logins are blocked. A signal by the real process id, to a session that has a backend of its own, does not pass the gateway: such a cancel is still lost while the request queues.
-
-What is left is shown by `gateway/cancel_by_real_pid_misses_a_waiting_session` in tests/bugs.
+**Cost.** A cancelled request still needs a backend, so its error can be late while logins are blocked. A cancel of an idle session takes a round trip to the gateway. A SIGINT from the operating system is still for the process alone.

@@ -4,16 +4,18 @@
 
 **Cause.** The views show backends' ids, and a shared backend goes from session to session.
 
-**Fix.** The shim notes when a session moves into a backend, and when a role last read process ids. If a session has moved in since, and less than 10 s ago, the signal is refused: false, with a warning (`signals.c`).
-Two callers mean the backend and are let through: one that reads and signals in one transaction, and one that throws out a user who could not log in again.
+**What was not enough.** Refusing a pid whose backend had changed sessions since the caller's role last read the views. A monitor of the same role made every pid fresh. That is gone.
 
-Showing the made-up id in the views was considered and not tried: every view and log line would have to agree, and throwing a user out needs the backends.
+**Fix.** The views show a pooled session by the id that its driver was told, which names no other. Each backend knows its session's id (`tenants.c`). It is kept in the backend's status too, so that a transaction's
+copy of `pg_stat_activity` names the sessions that it describes. `views.c` puts it into the results of the functions behind the views. A signal to a shared backend's own id is refused, with a hint.
+An idle backend can be terminated once its gateway has given it up. If no gateway knows the session, as when its client has left, the signal goes to the backend that still works for it.
 
-**What is left.** A stranger is still hit if it has had the backend for 10 s, if the same role has read the views again meanwhile or never did, or within the one transaction. Terminating an idle backend returns true, and its last session goes on.
+Changing the process id that PostgreSQL itself keeps would have needed no wrappers. It was not tried, since parallel workers find their leader by that.
 
-**Test.** `gateway`: `signals::a_listed_id_does_not_reach_the_next_session_in_that_backend`, seen to fail without the fix. The script passes.
+**What is left.** Sessions that could not log in again, as after a new password, are shown by their backends' ids, and a signal reaches whichever of them is there:
+`gateway/pid_after_a_new_password_hits_a_stranger.sh`. One round of terminating must throw a user out, and by sessions' ids a busy user would dodge it.
 
-**Cost.** A pid that another role has read, or that is from the log, can be refused for up to 10 s. One look at the clock for each move; unmeasured.
+**Test.** `gateway`: `signals::a_listed_id_does_not_reach_the_next_session_in_that_backend` and `signals::every_view_names_a_pooled_session_once_and_as_its_driver_does`, both seen to fail on 8ccbaf1.
+The first used to expect that the listed id is refused. It now expects that it ends the job and spares the stranger. The two older scripts pass.
 
-**Checked independently.** A busy session was cancelled and terminated, by a pooled and by a direct operator, beside four others that kept moving: by a listed id, in one statement, in a loop that commits,
-by the driver's id and by `pg_backend_pid()`. None of 26 signals was refused. A stranger is still hit once the role has read the views again: `gateway/stale_pid_hits_a_stranger.sh`.
+**Cost.** A pooled session's pid in the views is not the one in the log or in `top`. Reading the views takes a few catalog lookups for each shared backend, and each transaction two more writes to shared memory; unmeasured.
