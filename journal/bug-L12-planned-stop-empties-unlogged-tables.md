@@ -6,10 +6,7 @@
 
 **Fix.** `handover`, `restart`, `down` and `node stop` of the leader refuse while an unlogged table has pages, until they are given `--discard-unlogged`.
 `down --now` is a crash by request, and implies it. A foreground `up` asks for a second interrupt. The leader judges by its placeholders' sizes
-(`primary/src/unlogged.rs`), so no login, lock or database that takes no connections is in the way. Keeping the rows would mean logging them, and was not tried.
-
-Not covered: the first rows of an empty table that come between the check and the stop, a sequence's first values in a transaction that is still open, and a signal
-sent to the node itself, as by a service manager.
+(`primary/src/unlogged.rs`), so no login, lock or database that takes no connections is in the way.
 
 **Test.** `failover/succession::a_planned_stop_discards_no_unlogged_rows_unasked`.
 
@@ -23,4 +20,26 @@ A second look found that test as strict as before: the option only skips the ref
 
 **Checked independently, again.** A marked sequence could be read, dumped, prewarmed, altered, dropped and copied with its database. A `nextval` in a subtransaction that failed, or in
 a session that was ended, was noticed. Two were not: one before `DISCARD SEQUENCES` in the same transaction, and the copy that `CREATE DATABASE` makes of a used sequence.
-Both are now marked: the test above, and `a_planned_stop_takes_no_copy_of_an_unlogged_sequence_back_unasked`, failed before. Those two mends have had no independent check.
+Both are now marked: the test above, and `a_planned_stop_takes_no_copy_of_an_unlogged_sequence_back_unasked`, failed before.
+
+**Checked independently, a third time.** Those two mends hold, but the first was one of a kind: after `nextval`, `ALTER SEQUENCE ... RESTART`, `nextval` and a rollback,
+only the new file was marked. Now sequences are marked before every utility statement, and before every reply that may hold values, which covers an open transaction too.
+The test is `a_planned_stop_sees_a_sequence_that_an_open_or_undone_transaction_has_used`.
+
+## The race, and signals
+
+**The race.** A first row that came between the check and the stop was acknowledged and lost. Now the command first opens a stream to each primary that it may stop,
+and while that is open, a transaction that has written to an unlogged relation waits before its commit, as does a reply that may hold an unlogged sequence's value
+(`shim/c/stops.c`). The writer leaves its trace before it looks for the bar, and the check comes after the bar, so one sees the other. If the command dies, they go on.
+A check that finds nothing also waits until the log so far is on a majority: the rows may have gone by a `SET LOGGED` that is not saved yet.
+
+**Signals.** SIGTERM or SIGINT, to the node or to its postmaster, makes the same check each second, and stops once it passes. Until then the leader serves,
+and its status says why. The units of `deploy` used SIGKILL, and now send SIGTERM with no time limit. A unit that is installed already must be replaced.
+
+**Tests.** `nothing_unlogged_is_acknowledged_between_a_stops_check_and_the_stop` and `a_signal_stops_a_leader_only_once_no_unlogged_row_would_be_lost`.
+
+**Cost.** A new route, `/unlogged-bar`. An older leader lacks it, so the race remains for the stop that upgrades it. `systemctl stop`, and so a machine's shutdown,
+waits while there are unlogged rows. The marks cost a look at the session's sequences for each such reply, not measured. These mends have had no independent check.
+
+**Not built: keeping the rows.** Their pages could be logged at the stop. But the next boot would have to tell that stop from a crash, and pageservers would hold
+pages that later truncations, which are not logged, never reach. That takes new formats, and refusing is safe.

@@ -25,6 +25,7 @@ use crate::settings::Settings;
 use crate::stored::{self, Trials};
 use crate::succession::Succession;
 use crate::throttle::Throttle;
+use crate::unlogged::Unlogged;
 use crate::{metrics, pump};
 
 /// How long replies are held for a majority to come back, before clients are told that it is lost.
@@ -49,6 +50,7 @@ pub struct Supervisor {
     succession: Succession,
     herald: Herald,
     leases: Leases,
+    pub unlogged: Unlogged,
     commit_thread: Handle,
     status: watch::Sender<Status>,
     /// The last boot failed or left settings out, so the next tries what ALTER SYSTEM has stored first.
@@ -77,6 +79,7 @@ impl Supervisor {
         Ok(Supervisor {
             postgres: Postgres::find()?,
             succession: Succession::new(&config, pages.clone(), throttle.clone()),
+            unlogged: Unlogged::new(config.dir.clone(), status.subscribe()),
             throttle,
             pages,
             config,
@@ -93,7 +96,7 @@ impl Supervisor {
         self.succession
             .routes()
             .merge(self.leases.routes())
-            .merge(crate::unlogged::routes(self.config.dir.clone()))
+            .merge(self.unlogged.routes())
             .merge(self.herald.routes(self.config.cluster.epoch, self.commit_thread.clone()))
     }
 
@@ -177,6 +180,7 @@ impl Supervisor {
             cluster.postgres.cache_bytes,
         )?);
         incarnation.channel = Some(channel.clone());
+        self.unlogged.begin(&channel);
         let pump = pump::run(
             cluster.id,
             boot.log_end,
@@ -239,7 +243,14 @@ impl Supervisor {
         tracing::info!("leading, {:?} after the election", started.elapsed());
         metrics::BOOT_SECONDS.set(started.elapsed().as_secs_f64());
         let postmaster_pid = server.pid();
+        let told_to_stop = async {
+            while !channel.is_asked_to_stop() {
+                tokio::time::sleep(WATCH_INTERVAL).await;
+            }
+            self.unlogged.fence_when_empty().await;
+        };
         tokio::select! {
+            () = told_to_stop => Err(anyhow!("PostgreSQL has been told to shut down")),
             stopped = pump => stopped?.context("the log cannot be sent"),
             reason = server.until_gone() => Err(reason),
             never = self.report(leader, &channel, postmaster_pid, problem) => match never {},
@@ -267,6 +278,7 @@ impl Supervisor {
                 problem: no_lease
                     .or_else(|| self.throttle.complaint(commit))
                     .or_else(|| self.succession.fitness.complaint())
+                    .or_else(|| self.unlogged.complaint())
                     .or_else(|| problem.clone()),
                 ..Status::default()
             });

@@ -23,13 +23,14 @@ use anyhow::Result;
 use logclient::{Directory, signpost};
 use node::{NodeConfig, State, Status};
 use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use incarnation::Supervisor;
 pub use rows_at::{PrivateRows, RowsAt, rows_at};
 pub use settings::check as check_settings;
 pub use succession::ask_for_handover;
-pub use unlogged::{UNLOGGED_ROWS_PATH, has_unlogged_rows};
+pub use unlogged::{UNLOGGED_BAR_PATH, UNLOGGED_ROWS_PATH, has_unlogged_rows};
 
 pub async fn run(config: NodeConfig) -> Result<()> {
     // Opened here, so that its work stays off the commit thread.
@@ -38,8 +39,19 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let (status, current) = watch::channel(Status { state: State::Waiting, ..Status::default() });
     let mut supervisor = Supervisor::new(config.clone(), commit_thread()?, status)?;
     node::admin::serve_with(&config, move || current.borrow().clone(), supervisor.routes()).await?;
-    loop {
-        supervisor.lead_one_term().await?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let unlogged = supervisor.unlogged.clone();
+    let stopped = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        unlogged.fence_when_empty().await;
+    };
+    tokio::select! {
+        () = stopped => Ok(()),
+        failed = async { loop { supervisor.lead_one_term().await?; } } => failed,
     }
 }
 

@@ -3,20 +3,141 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use axum::Router;
-use axum::extract::Path as Asked;
+use axum::extract::{Path as Asked, Request};
 use axum::routing::get;
+use node::Status;
+use parking_lot::Mutex;
+use shim::Channel;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::watch;
+use tokio::time::sleep;
 
 /// Followed by the postmaster's process id. The answer is `true` or `false`.
 pub const UNLOGGED_ROWS_PATH: &str = "/unlogged-rows";
 
-pub fn routes(node_dir: PathBuf) -> Router {
-    let answer = move |Asked(postmaster_pid): Asked<u32>| async move {
+/// A stream. While it is open, writers of unlogged relations wait, so an answer of `false` stays true.
+pub const UNLOGGED_BAR_PATH: &str = "/unlogged-bar";
+
+const CALLER_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+
+const STOP_PUT_OFF: &str = "it has been told to stop, and will once no unlogged table has rows and no \
+    unlogged sequence has been used; \"tidemark handover --discard-unlogged\" or SIGKILL discards them";
+
+#[derive(Clone)]
+pub struct Unlogged {
+    node_dir: PathBuf,
+    status: watch::Receiver<Status>,
+    shared: Arc<Mutex<Shared>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    bars: usize,
+    stops_put_off: usize,
+    channel: Weak<Channel>,
+}
+
+impl Shared {
+    fn change(shared: &Mutex<Shared>, change: impl FnOnce(&mut Shared)) {
+        let mut shared = shared.lock();
+        change(&mut shared);
+        if let Some(channel) = shared.channel.upgrade() {
+            channel.bar_unlogged(shared.bars > 0);
+        }
+    }
+}
+
+impl Unlogged {
+    pub fn new(node_dir: PathBuf, status: watch::Receiver<Status>) -> Unlogged {
+        Unlogged { node_dir, status, shared: Arc::default() }
+    }
+
+    /// A bar holds for an incarnation that begins under it, too.
+    pub fn begin(&self, channel: &Arc<Channel>) {
+        Shared::change(&self.shared, |shared| shared.channel = Arc::downgrade(channel));
+    }
+
+    pub fn routes(&self) -> Router {
+        let this = self.clone();
+        let answer = move |Asked(pid): Asked<u32>| async move { this.look(pid).await.to_string() };
+        let this = self.clone();
+        let bar = move |request: Request| async move {
+            let bar = this.count(|shared| &mut shared.bars);
+            let (answer, stream) = node::admin::accept_stream(request);
+            tokio::spawn(async move {
+                let (_bar, Ok(mut caller)) = (bar, stream.await) else { return };
+                while caller.write_all(&[0]).await.and(caller.flush().await).is_ok() {
+                    sleep(CALLER_CHECK_INTERVAL).await;
+                }
+            });
+            answer
+        };
+        Router::new()
+            .route(&format!("{UNLOGGED_ROWS_PATH}/{{postmaster_pid}}"), get(answer))
+            .route(UNLOGGED_BAR_PATH, get(bar))
+    }
+
+    /// For a stop by signal, which can only be put off. Fences the incarnation once that loses nothing.
+    pub async fn fence_when_empty(&self) {
+        let mut put_off = None;
+        loop {
+            // The first look spares the writers of a table that has rows anyway.
+            if !self.has_rows().await {
+                let _bar = self.count(|shared| &mut shared.bars);
+                if !self.has_rows().await {
+                    return self.shared.lock().channel.upgrade().map_or((), |it| it.fence());
+                }
+            }
+            put_off.get_or_insert_with(|| {
+                tracing::warn!("{STOP_PUT_OFF}");
+                self.count(|shared| &mut shared.stops_put_off)
+            });
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    pub fn complaint(&self) -> Option<String> {
+        (self.shared.lock().stops_put_off > 0).then(|| STOP_PUT_OFF.to_owned())
+    }
+
+    async fn has_rows(&self) -> bool {
+        let Some(pid) = self.status.borrow().postmaster_pid else { return false };
+        self.look(pid).await
+    }
+
+    async fn look(&self, postmaster_pid: u32) -> bool {
+        let node_dir = self.node_dir.clone();
         let look = move || has_unlogged_rows(&node_dir, postmaster_pid);
-        tokio::task::spawn_blocking(look).await.unwrap_or(true).to_string()
-    };
-    Router::new().route(&format!("{UNLOGGED_ROWS_PATH}/{{postmaster_pid}}"), get(answer))
+        if tokio::task::spawn_blocking(look).await.unwrap_or(true) {
+            return true;
+        }
+        // The rows may have gone by a SET LOGGED whose commit no majority has yet.
+        let written = self.shared.lock().channel.upgrade().map(|channel| channel.written());
+        let is_saved = |it: &Status| it.commit.is_none() || it.commit >= written;
+        self.status.clone().wait_for(is_saved).await.is_err()
+    }
+
+    fn count(&self, counter: fn(&mut Shared) -> &mut usize) -> Counted {
+        Shared::change(&self.shared, |shared| *counter(shared) += 1);
+        Counted { shared: self.shared.clone(), counter }
+    }
+}
+
+/// One in a counter, until it is dropped.
+struct Counted {
+    shared: Arc<Mutex<Shared>>,
+    counter: fn(&mut Shared) -> &mut usize,
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        Shared::change(&self.shared, |shared| *(self.counter)(shared) -= 1);
+    }
 }
 
 /// Judged by the placeholders' sizes, so it needs no login and waits for no lock. A table's init fork

@@ -361,6 +361,9 @@ int ftruncate(int fd, off_t size)
         return REAL(ftruncate)(fd, size);
     if (fstat(fd, &before) < 0)
         return -1;
+    /* A stop that finds an unlogged table gone waits for the commit that has removed it. */
+    if (OidIsValid(MyDatabaseId) && !channel->read_only)
+        ring_publish();
     return forget_if_gone(REAL(ftruncate)(fd, size), open_files[fd].first_page, size, before.st_size);
 }
 

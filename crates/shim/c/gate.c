@@ -134,6 +134,8 @@ static void write_log_behind_values(void)
     if (CritSectionCount > 0 || MyProc == NULL || !OidIsValid(MyDatabaseId))
         return;
     log_transaction_id();
+    if (IsTransactionState())
+        sequences_mark_unlogged(false);
     if (used_sequence || CurrentMemoryContext == ErrorContext)
         ring_flush();
     else if (TransactionIdIsValid(GetTopTransactionIdIfAny()))

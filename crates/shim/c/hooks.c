@@ -65,6 +65,9 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
         recover_free_space();
     }
 
+    if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE)
+        stops_before_commit();
+
     if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE || event == XACT_EVENT_ABORT) {
         sequences_mark_unlogged(has_set_sequence);
         has_set_sequence = false;
@@ -297,7 +300,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     withdrawals_note_utility(plan->utilityStmt);
     if (IsA(plan->utilityStmt, CreatedbStmt))
         plan = with_file_copy(plan);
-    if (resets_sequences)
+    /* It may make PostgreSQL forget which file a sequence had, or that it was used. */
+    if (IsTransactionState())
         sequences_mark_unlogged(has_set_sequence);
     (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
                                                                       environment, destination, completion);

@@ -72,6 +72,7 @@ void _PG_init(void)
     rations_init();
     pacing_init();
     withdrawals_init();
+    stops_init();
     admit_init();
     operator_init();
     confinement_init();

@@ -77,19 +77,32 @@ void sequences_discard(void)
  */
 void sequences_mark_unlogged(bool may_lack_value)
 {
+    static struct {
+        Oid file;
+        LocalTransactionId transaction;
+    } marked[64];
     HTAB *table = find_table(TABLE_NAME);
     HASH_SEQ_STATUS scan;
     char path[MAXPGPATH];
+    bool has_marked = false;
 
     if (table == NULL)
         return;
     hash_seq_init(&scan, table);
     for (Entry *entry; (entry = hash_seq_search(&scan)) != NULL;) {
         if ((entry->has_last || may_lack_value) && (entry->locked_in == MyProc->lxid || !IsTransactionState())) {
+            size_t at = entry->file % lengthof(marked);
+
+            if (marked[at].file == entry->file && marked[at].transaction == MyProc->lxid && MyProc->lxid != InvalidLocalTransactionId)
+                continue;
             snprintf(path, sizeof(path), "base/%u/%u_init", MyDatabaseId, entry->file);
-            chmod(path, USED_SEQUENCE_MODE);
+            has_marked |= chmod(path, USED_SEQUENCE_MODE) == 0;
+            marked[at].file = entry->file;
+            marked[at].transaction = MyProc->lxid;
         }
     }
+    if (has_marked)
+        wait_while_unlogged_is_barred(false);
 }
 
 /* Called after CREATE DATABASE, which copies the values of its template's sequences but not those marks. */

@@ -239,6 +239,11 @@ void sequences_discard(void);
 void sequences_mark_unlogged(bool may_lack_value);
 void sequences_mark_copies(struct Node *creation);
 
+/* stops.c */
+void stops_init(void);
+void stops_before_commit(void);
+void wait_while_unlogged_is_barred(bool may_fail);
+
 /* unpinner.c */
 void unpinner_init(void);
 

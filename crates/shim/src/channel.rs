@@ -174,6 +174,15 @@ impl Channel {
         self.words().fenced.get() != 0
     }
 
+    /// While this holds, nothing that is written to an unlogged relation commits or is shown.
+    pub fn bar_unlogged(&self, is_barred: bool) {
+        self.words().unlogged_barred.set(is_barred.into());
+    }
+
+    pub fn is_asked_to_stop(&self) -> bool {
+        self.words().stop_asked.get() != 0
+    }
+
     /// Shuts the gate for good. Whoever reaches it tells its client so, and exits.
     pub fn fence(&self) {
         self.words().fenced.set(1);

@@ -206,6 +206,10 @@ channel_words! {
     preparing,
     /// Files with lower numbers were there at the boot, unless the numbers have wrapped around.
     first_new_oid,
+    /// 1 while a planned stop relies on there being nothing in unlogged relations.
+    unlogged_barred,
+    /// 1 once the postmaster has been told to shut down, which it leaves to the supervisor.
+    stop_asked,
     cache_pages_max,
     /// The pages in the cache, and how many of them cannot be evicted.
     cache_pages,

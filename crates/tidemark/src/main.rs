@@ -229,15 +229,13 @@ async fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
         Command::Up(options) => up::up(&dir()?, &options).await,
         Command::Down { now, unlogged } => {
-            if !now {
-                unlogged.check_stop(&dir()?, None).await?;
-            }
+            let _bars = if now { None } else { Some(unlogged.check_stop(&dir()?, None).await?) };
             nodes::down(&dir()?, now).await
         }
         Command::Status { json } => status::print(&dir()?, json).await,
         Command::Node(NodeCommand::Start { name }) => nodes::start(&dir()?, &name).await,
         Command::Node(NodeCommand::Stop { name, unlogged }) => {
-            unlogged.check_stop(&dir()?, Some(&name)).await?;
+            let _bars = unlogged.check_stop(&dir()?, Some(&name)).await?;
             nodes::stop(&dir()?, &name).await
         }
         Command::Handover { options, unlogged } => {

@@ -33,6 +33,10 @@ pub struct Unlogged {
     discard_unlogged: bool,
 }
 
+/// Keeps unlogged relations as a check has found them, until it is dropped.
+#[derive(Default)]
+pub struct Bars(Vec<Box<dyn Send>>);
+
 impl Unlogged {
     /// Fails if the leader has rows that would end with it. With a `name`, only if that node leads.
     pub async fn check(
@@ -40,10 +44,20 @@ impl Unlogged {
         dir: &ClusterDir,
         cluster: &ClusterConfig,
         name: Option<&str>,
-    ) -> Result<()> {
+    ) -> Result<Bars> {
+        let mut bars = Bars::default();
         let is_meant = |member: &Member| name.is_none_or(|name| name == member.name);
         if self.discard_unlogged || !cluster.with_role(Role::Primary).any(is_meant) {
-            return Ok(());
+            return Ok(bars);
+        }
+        // Also those that wait, since one may be elected before the stop. An older build has no bar.
+        for (member, status) in ask_primaries(cluster).await {
+            if is_meant(member) && status.state != State::Down {
+                let bar = node::admin::open_stream(cluster, member, primary::UNLOGGED_BAR_PATH);
+                if let Ok(Ok(bar)) = timeout(UNLOGGED_ANSWER_WITHIN, bar).await {
+                    bars.0.push(Box::new(bar));
+                }
+            }
         }
         for (member, status) in ask_primaries(cluster).await {
             let Some(pid) = status.postmaster_pid.filter(|_| is_meant(member)) else { continue };
@@ -68,19 +82,19 @@ impl Unlogged {
                 member.name
             );
         }
-        Ok(())
+        Ok(bars)
     }
 
     /// As [`Unlogged::check`]. A cluster whose file cannot be read can still be stopped.
-    pub async fn check_stop(self, dir: &ClusterDir, name: Option<&str>) -> Result<()> {
-        let Ok(cluster) = dir.load() else { return Ok(()) };
+    pub async fn check_stop(self, dir: &ClusterDir, name: Option<&str>) -> Result<Bars> {
+        let Ok(cluster) = dir.load() else { return Ok(Bars::default()) };
         self.check(dir, &cluster, name).await
     }
 }
 
 pub async fn handover(dir: &ClusterDir, options: ClusterOptions, unlogged: Unlogged) -> Result<()> {
     let cluster = dir.load_unless(options.config.as_deref())?;
-    unlogged.check(dir, &cluster, None).await?;
+    let _bars = unlogged.check(dir, &cluster, None).await?;
     output(hand_over(&cluster).await?)
 }
 
@@ -163,7 +177,7 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
     // The leader is the last of the primaries, so one handover is enough.
     nodes.sort_by_key(|(member, status)| (member.role, status.state == State::Leading));
     for (member, _) in nodes {
-        unlogged.check(dir, &cluster, Some(&member.name)).await?;
+        let _bars = unlogged.check(dir, &cluster, Some(&member.name)).await?;
         let primaries = ask_primaries(&cluster).await;
         if primaries.len() > 1
             && leader_among(&primaries).is_some_and(|it| it.0.name == member.name)

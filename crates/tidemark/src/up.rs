@@ -54,16 +54,17 @@ pub async fn up(dir: &ClusterDir, options: &UpOptions) -> Result<()> {
     let told_to_stop = async {
         interrupted.await;
         let again = interruption()?;
-        if Unlogged::default().check_stop(dir, None).await.is_err() {
+        let bars = Unlogged::default().check_stop(dir, None).await;
+        if bars.is_err() {
             progress(
                 "Unlogged tables or sequences hold data. Interrupt again to discard it and stop.",
             );
             again.await;
         }
-        anyhow::Ok(())
+        anyhow::Ok(bars)
     };
     tokio::select! {
-        told = told_to_stop => told.and(nodes::down(dir, false).await),
+        told = told_to_stop => nodes::down(dir, false).await.and(told.map(drop)),
         () = watch(dir, started) => Ok(()),
     }
 }

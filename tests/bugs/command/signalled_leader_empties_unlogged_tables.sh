@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 . "$(dirname "$0")/../lib.sh"
-# What is left of L12. A service manager stops a node with SIGTERM, which is as planned as `node stop`. PostgreSQL keeps
+# L12. A service manager stops a node with SIGTERM, which is as planned as `node stop`. PostgreSQL keeps
 # unlogged tables over that. Passes if the rows stay, also because the leader does not stop.
 up
 q "$OLTP" -c "CREATE UNLOGGED TABLE cart AS SELECT generate_series(1, 3) AS id" || exit 2

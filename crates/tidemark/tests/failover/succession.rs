@@ -197,6 +197,84 @@ async fn a_planned_stop_takes_no_copy_of_an_unlogged_sequence_back_unasked() {
 }
 
 #[tokio::test]
+async fn a_planned_stop_sees_a_sequence_that_an_open_or_undone_transaction_has_used() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE UNLOGGED SEQUENCE s").await;
+    let client = cluster.connect().await;
+    for statement in [
+        "DO $$ BEGIN PERFORM nextval('s'); ALTER SEQUENCE s RESTART; PERFORM nextval('s'); ROLLBACK; END $$",
+        "BEGIN; SELECT nextval('s')",
+    ] {
+        cluster.psql("ALTER SEQUENCE s RESTART").await;
+        client.batch_execute(statement).await.unwrap();
+        let refusal = cluster.try_tidemark(&["handover"]).await.expect_err(statement);
+        assert!(refusal.contains("--discard-unlogged"), "{refusal}");
+        client.batch_execute("ROLLBACK").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn nothing_unlogged_is_acknowledged_between_a_stops_check_and_the_stop() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE UNLOGGED TABLE cart (n int); CREATE UNLOGGED SEQUENCE s").await;
+    // After its check, the command opens the cluster's directory and waits for this lock.
+    let lock = fs::File::open(cluster.dir()).unwrap();
+    lock.lock().unwrap();
+    let mut down = cluster.command(&["down"]).kill_on_drop(true).spawn().unwrap();
+    let descriptors = format!("/proc/{}/fd", down.id().unwrap());
+    wait_until("the check is over", async || {
+        let mut open = fs::read_dir(&descriptors).unwrap().flatten();
+        open.any(|it| fs::read_link(it.path()).is_ok_and(|path| path == cluster.dir()))
+    })
+    .await;
+    let mut writers = JoinSet::new();
+    for statement in [
+        "INSERT INTO cart VALUES (1)",
+        "CREATE UNLOGGED TABLE made AS SELECT 1",
+        "BEGIN; SELECT nextval('s')",
+    ] {
+        let client = cluster.connect().await;
+        writers.spawn(async move { client.batch_execute(statement).await.unwrap() });
+    }
+    let waiting =
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'Extension' AND query <> ''";
+    wait_until("all three wait", async || {
+        assert!(writers.try_join_next().is_none(), "the stop would lose what was acknowledged");
+        cluster.psql(waiting).await == "3"
+    })
+    .await;
+    cluster.psql("CREATE TABLE logged AS TABLE cart").await;
+    assert!(writers.try_join_next().is_none());
+    down.kill().await.unwrap();
+    drop(lock);
+    testkit::patiently("they go on without the bar", writers.join_all()).await;
+}
+
+#[tokio::test]
+async fn a_signal_stops_a_leader_only_once_no_unlogged_row_would_be_lost() {
+    let cluster = Cluster::start().await;
+    for is_postmaster in [true, false] {
+        cluster.psql("CREATE UNLOGGED TABLE cart AS SELECT 1").await;
+        let leader = cluster.leader().await;
+        let postmaster = cluster.status_of(&leader.name).await.postmaster_pid.unwrap();
+        let pid = if is_postmaster { postmaster } else { leader.pids[0] };
+        kill(Pid::from_raw(pid as i32), Signal::SIGTERM).unwrap();
+        wait_until("the stop is put off, or the leader is gone", async || {
+            let status = cluster.status_of(&leader.name).await;
+            status.problem.is_some_and(|it| it.contains("told to stop"))
+                || status.postmaster_pid.is_some_and(|it| it != postmaster)
+                || cluster.leader().await.name != leader.name
+        })
+        .await;
+        assert_eq!(cluster.psql("TABLE cart").await, "1");
+        // Its reply may be cut off by the stop.
+        let _ = cluster.connect().await.batch_execute("ALTER TABLE cart SET LOGGED").await;
+        cluster.leader_after(&leader).await;
+        assert_eq!(cluster.psql("TABLE cart; DROP TABLE cart").await, "1");
+    }
+}
+
+#[tokio::test]
 async fn a_leader_does_not_hand_over_while_no_pageserver_follows_the_log() {
     let cluster = Cluster::start().await;
     let mut cut_off = Vec::new();
