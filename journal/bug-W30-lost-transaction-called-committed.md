@@ -4,13 +4,14 @@
 
 **Cause.** The id left in a reply before any record had it, so the next primary gave it to another transaction.
 
-**Fix.** Before its first reply that may hold values, a running transaction with an id logs an empty no-op record, which the reply waits for.
-It does not ask how the id could be read, nor whether the transaction has logged something: a record from before it had an id would deceive that.
-A subtransaction's own id that no record has, and another session's id in `pg_stat_activity`, can still be given out again.
+**Fix.** No id that anyone can have seen is given out again. Each boot of a primary skips 256 ids, and its checkpoint says so. Before any reply that may hold values,
+the shim sees to it that the log is within 256 of the newest id, by an empty no-op record with that id, which the reply waits for. It does not ask whose id a reply shows, or how.
+A boot that skips into a new page of commit status logs that page's beginning, as stock recovery needs. It skips nothing once PostgreSQL has stopped giving out ids for fear of wraparound.
 
-**Test.** `failover_state::a_lost_transaction_whose_id_a_client_saw_is_never_called_committed`.
+**Tests.** `failover_state::no_transaction_id_that_anyone_saw_is_given_out_again`, `a_lost_transaction_whose_id_a_client_saw_is_never_called_committed`
+and `stock_recovery_follows_a_boot_that_skips_into_a_new_page_of_commit_status`.
 
-**Cost.** 24 bytes of log, of an existing kind, for each transaction that gets rows back after it has written. If it had logged nothing, that reply now waits for a majority. Not measured.
+**Cost.** 256 ids for each boot, and 24 bytes of log for each 256 ids. No format changes. It has had no independent check.
 
-**Checked independently.** Ids that were shown in a savepoint, in a serializable transaction and in an error's text were `aborted` after a handover, and a bare
-`SELECT txid_current()` was `committed`.
+**An attempt that fell short.** At first a transaction logged its own id before its first reply with values. That left out subtransactions' ids and those that
+another session read, and cost each such transaction a record. It is removed.

@@ -82,6 +82,17 @@ impl BootState {
         SEAL.decode(bytes)
     }
 
+    /// Passes over transaction ids that the last primary may have given out, though the log lacks them.
+    /// Returns the log bytes that must come before the boot's checkpoint, usually none.
+    pub fn skip_xids(&mut self, count: u16) -> Vec<u8> {
+        let Some(page) = self.state.skip_xids(count) else { return Vec::new() };
+        // PostgreSQL's own recovery cannot use a page of commit status that no record has begun.
+        let mut encoder = Encoder::new(self.state.cluster_id(), self.log_end);
+        let record = encoder.record(Rmgr::Clog as u8, state::CLOG_ZERO_PAGE, &page.to_le_bytes());
+        self.log_end = encoder.log_end();
+        record
+    }
+
     pub fn boot(&self, mode: Mode, unix_seconds: u64) -> Boot {
         let cluster = self.state.cluster_id();
         let start = wal::next_record_start(self.log_end.end);

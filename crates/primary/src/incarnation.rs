@@ -170,13 +170,18 @@ impl Supervisor {
             "a pageserver's log ends at {:?}, not {inherited:?}",
             state.log_end
         );
-        let boot = state.boot(Mode::Primary, crate::server::unix_seconds());
-        leader.append(boot.checkpoint);
+        let mut skipped = state.clone();
+        let skip = skipped.skip_xids(shim::UNLOGGED_XIDS_MAX);
+        let boot = skipped.boot(Mode::Primary, crate::server::unix_seconds());
+        let next_xid = skipped.state.next_xid();
+        drop(skipped);
+        leader.append([&skip[..], &boot.checkpoint].concat().into());
 
         let channel = Arc::new(Channel::for_primary(
             cluster.epoch,
             leader.term(),
             boot.log_end.end,
+            next_xid,
             cluster.postgres.cache_bytes,
         )?);
         incarnation.channel = Some(channel.clone());

@@ -105,22 +105,25 @@ void gate_note_request(void)
 }
 
 /*
- * The next primary gives out again any id that the log lacks, and pg_xact_status would then answer for
- * another transaction. The record is made by hand, since an error may interrupt the assembly of another.
+ * The next primary skips UNLOGGED_XIDS_MAX ids beyond those in the log. A reply may show any id that has been given out,
+ * so the log must be no further behind. The record is made by hand, since an error may interrupt the assembly of another.
  */
-static void log_transaction_id(void)
+static void log_newest_transaction_id(void)
 {
-    static TransactionId logged;
+    FullTransactionId next = ShmemVariableCache->nextXid, newest = next;
     XLogRecord record = {.xl_tot_len = SizeOfXLogRecord, .xl_rmid = RM_XLOG_ID, .xl_info = XLOG_NOOP};
     XLogRecData data = {.data = (char *) &record, .len = SizeOfXLogRecord};
+    XLogRecPtr end;
 
-    record.xl_xid = GetTopTransactionIdIfAny();
-    if (!IsTransactionState() || !TransactionIdIsValid(record.xl_xid) || record.xl_xid == logged)
+    if (next.value <= channel->logged_next_xid + UNLOGGED_XIDS_MAX)
         return;
+    FullTransactionIdRetreat(&newest);
+    record.xl_xid = XidFromFullTransactionId(newest);
     INIT_CRC32C(record.xl_crc);
-    while (XLogInsertRecord(&data, InvalidXLogRecPtr, 0, 0, false) == InvalidXLogRecPtr)
+    while ((end = XLogInsertRecord(&data, InvalidXLogRecPtr, 0, 0, false)) == InvalidXLogRecPtr)
         ;
-    logged = record.xl_xid;
+    XLogFlush(end);
+    raise_to(&channel->logged_next_xid, next.value);
 }
 
 /*
@@ -133,7 +136,7 @@ static void write_log_behind_values(void)
     /* Outside a critical section no lock of the log is held, and any other may be. */
     if (CritSectionCount > 0 || MyProc == NULL || !OidIsValid(MyDatabaseId))
         return;
-    log_transaction_id();
+    log_newest_transaction_id();
     if (IsTransactionState())
         sequences_mark_unlogged(false);
     if (used_sequence || CurrentMemoryContext == ErrorContext)

@@ -12,6 +12,7 @@ use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use node::clock::BootTime;
 use pgformat::directory::Placeholder;
+use pgformat::state::Xid;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -41,6 +42,7 @@ impl Channel {
         epoch: Epoch,
         term: Term,
         log_end: Lsn,
+        next_xid: Xid,
         cache_bytes: u64,
     ) -> io::Result<Channel> {
         let channel = Channel::create(cache_bytes)?;
@@ -48,6 +50,7 @@ impl Channel {
         channel.words().term.set(term.0);
         channel.words().written.set(log_end.0);
         channel.words().consumed.set(log_end.0);
+        channel.words().logged_next_xid.set(next_xid.0);
         Ok(channel)
     }
 

@@ -13,6 +13,10 @@ pub const GATE_BIT_SHIFT: usize = 11;
 pub const DOORBELL_FOR_LOG: u64 = 1;
 pub const DOORBELL_FOR_ROUND: u64 = 2;
 
+/// How far the transaction ids that a client can have seen may run ahead of the log. Never lower it:
+/// a boot skips that many, also after an earlier version.
+pub const UNLOGGED_XIDS_MAX: u16 = 256;
+
 pub const REQUEST_PAGES_MAX: usize = 32;
 pub const REQUESTS_IN_FLIGHT_MAX: usize = 32;
 
@@ -206,6 +210,8 @@ channel_words! {
     preparing,
     /// Files with lower numbers were there at the boot, unless the numbers have wrapped around.
     first_new_oid,
+    /// The log that has been written names the transaction id before this one, or a later one.
+    logged_next_xid,
     /// 1 while a planned stop relies on there being nothing in unlogged relations.
     unlogged_barred,
     /// 1 once the postmaster has been told to shut down, which it leaves to the supervisor.
@@ -233,6 +239,7 @@ pub fn c_header() -> String {
         RING_BYTES,
         RING_OFFSET,
         GATE_BIT_SHIFT,
+        UNLOGGED_XIDS_MAX,
         REQUEST_PAGES_MAX,
         REQUESTS_IN_FLIGHT_MAX,
         DIRECTORY_FD,

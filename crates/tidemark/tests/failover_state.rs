@@ -99,6 +99,41 @@ async fn a_lost_transaction_whose_id_a_client_saw_is_never_called_committed() ->
 }
 
 #[tokio::test]
+async fn no_transaction_id_that_anyone_saw_is_given_out_again() -> Result<()> {
+    // The first boot skips into a new lap, and so into a new page of commit status.
+    let first = format!("--first-xid={}", LAP - 100);
+    let cluster = Cluster::start_with(&["--set", "autovacuum=off", &first]).await;
+    cluster.psql("CREATE TABLE t (n int)").await;
+    for subtransactions in [0, 1, 1000] {
+        let open = cluster.connect().await;
+        open.batch_execute("CREATE TEMPORARY TABLE scratch (n int)").await?;
+        open.batch_execute("BEGIN; INSERT INTO scratch VALUES (0)").await?;
+        for _ in 0..subtransactions {
+            open.batch_execute("SAVEPOINT s; INSERT INTO scratch VALUES (1); RELEASE s").await?;
+        }
+        let newest = match subtransactions {
+            0 => cluster.psql("SELECT max(backend_xid::text::int8) FROM pg_stat_activity").await,
+            _ => {
+                open.query_one("SELECT max(xmin::text::int8)::text FROM scratch", &[]).await?.get(0)
+            }
+        };
+        let seen = format!("(txid_snapshot_xmax(txid_current_snapshot()) >> 32 << 32) + {newest}");
+        cluster.failover().await;
+        let is_later = format!("INSERT INTO t VALUES (1) RETURNING txid_current() > {seen}");
+        assert_eq!(cluster.psql(&is_later).await, "t", "{subtransactions}");
+        assert_eq!(cluster.psql(&format!("SELECT txid_status({seen})")).await, "aborted");
+    }
+    check_against_stock_recovery(&cluster).await
+}
+
+#[tokio::test]
+async fn stock_recovery_follows_a_boot_that_skips_into_a_new_page_of_commit_status() -> Result<()> {
+    let cluster = Cluster::start_with(&[&format!("--first-xid={}", 2 * 32768 - 100)]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1").await;
+    check_against_stock_recovery(&cluster).await
+}
+
+#[tokio::test]
 async fn foreign_keys_hold_through_multixacts() -> Result<()> {
     let cluster = Cluster::start().await;
     cluster

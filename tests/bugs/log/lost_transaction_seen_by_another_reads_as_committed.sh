@@ -1,6 +1,6 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
-# What is left of W30. The id of a transaction that has logged nothing can be read by another session, and the next primary gives it
+# W30. The id of a transaction that has logged nothing can be read by another session, and the next primary gives it
 # out again. Right: "aborted", or an error.
 up
 "$PY" - "$OLTP" <<'PY'

@@ -25,7 +25,7 @@ const XLOG_FULL_PAGE_WRITES_CHANGE: u8 = 0x80;
 const XLOG_IMAGE_FOR_HINT: u8 = 0xA0;
 const XLOG_IMAGE: u8 = 0xB0;
 
-const CLOG_ZERO_PAGE: u8 = 0x00;
+pub(crate) const CLOG_ZERO_PAGE: u8 = 0x00;
 const CLOG_TRUNCATE: u8 = 0x10;
 
 const MULTIXACT_ZERO_OFFSETS_PAGE: u8 = 0x00;

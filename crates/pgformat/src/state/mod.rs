@@ -29,7 +29,7 @@ pub use relations::{RelationEvent, relation_events};
 pub use timestamp::Timestamp;
 pub use transactions::{Outcome, Xid, XidStatus};
 
-pub(crate) use change::XLOG_CHECKPOINT_SHUTDOWN;
+pub(crate) use change::{CLOG_ZERO_PAGE, XLOG_CHECKPOINT_SHUTDOWN};
 pub(crate) use multixacts::{MEMBERS_DIRECTORY, OFFSETS_DIRECTORY};
 pub(crate) use transactions::{PREPARED_DIRECTORY, STATUS_DIRECTORY};
 
@@ -256,6 +256,11 @@ impl ClusterState {
             oldest_multixact_database: self.multixacts.oldest_database,
             unix_seconds,
         }
+    }
+
+    /// Returns the number of the page of commit status whose first id is among those skipped, if any.
+    pub(crate) fn skip_xids(&mut self, count: u16) -> Option<u32> {
+        self.transactions.skip(count)
     }
 
     pub(crate) fn first_control(&self) -> &ControlFile {

@@ -19,6 +19,10 @@ pub(crate) const PREPARED_DIRECTORY: &str = "pg_twophase";
 /// The ids below this have special meanings, on every lap.
 const FIRST_NORMAL_XID: u32 = 3;
 
+/// PostgreSQL gives out no id that is further than 2³¹ less three million from the oldest. Boots alone
+/// must not use up that margin, since then the oldest rows would seem to be from the future.
+const SKIPPED_AGE_MAX: u64 = (1 << 31) - 2_000_000;
+
 const STATUSES_PER_BYTE: usize = 4;
 const COMMITTED: u8 = 0b01;
 const ABORTED: u8 = 0b10;
@@ -138,6 +142,19 @@ impl Transactions {
     /// A new primary carries on only the prepared transactions, and their later subtransactions.
     pub fn abandon_running(&mut self) {
         self.abandoned_before = self.prepared.keys().next().copied().unwrap_or(self.next);
+    }
+
+    /// Returns the page that has been entered, if any.
+    pub fn skip(&mut self, count: u16) -> Option<u32> {
+        const PER_PAGE: u64 = (PAGE_BYTES * STATUSES_PER_BYTE) as u64;
+        assert!(u64::from(count) < PER_PAGE);
+        let first = self.next;
+        if first.0 > self.oldest.0 + SKIPPED_AGE_MAX {
+            return None;
+        }
+        self.next = Xid(first.0 + u64::from(count)).or_next_normal();
+        let page_start = Xid(self.next.0 - self.next.0 % PER_PAGE).or_next_normal();
+        (first..self.next).contains(&page_start).then(|| page_start.narrow() / PER_PAGE as u32)
     }
 
     pub fn forget_before(&mut self, oldest: u32, database: Oid) {
