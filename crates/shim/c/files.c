@@ -367,10 +367,12 @@ int ftruncate(int fd, off_t size)
     return forget_if_gone(REAL(ftruncate)(fd, size), open_files[fd].first_page, size, before.st_size);
 }
 
+/* PostgreSQL calls it only to remove a relation's file. */
 int truncate(const char *path, off_t size)
 {
     int fd = open(path, O_WRONLY), result = fd < 0 ? -1 : ftruncate(fd, size);
 
+    note_removal(path);
     if (fd >= 0)
         close(fd);
     return result;

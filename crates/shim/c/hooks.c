@@ -63,6 +63,7 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
     if (event == XACT_EVENT_PRE_COMMIT) {
         ForceSyncCommit();
         recover_free_space();
+        drop_orphans_if_autovacuum();
     }
 
     if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE)
@@ -287,6 +288,11 @@ static bool discards_sequences(Node *statement)
     return discard != NULL && (discard->target == DISCARD_ALL || discard->target == DISCARD_SEQUENCES);
 }
 
+static bool vacuums_database(Node *statement)
+{
+    return IsA(statement, VacuumStmt) && ((VacuumStmt *) statement)->is_vacuumcmd && ((VacuumStmt *) statement)->rels == NIL;
+}
+
 static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree, ProcessUtilityContext context,
                        ParamListInfo parameters, QueryEnvironment *environment, DestReceiver *destination,
                        QueryCompletion *completion)
@@ -300,6 +306,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     withdrawals_note_utility(plan->utilityStmt);
     if (IsA(plan->utilityStmt, CreatedbStmt))
         plan = with_file_copy(plan);
+    if (vacuums_database(plan->utilityStmt) && context == PROCESS_UTILITY_TOPLEVEL && !IsTransactionBlock())
+        drop_orphans();
     /* It may make PostgreSQL forget which file a sequence had, or that it was used. */
     if (IsTransactionState())
         sequences_mark_unlogged(has_set_sequence);

@@ -18,6 +18,7 @@
 enum { UNMADE, BEING_MADE, MADE };
 
 static ListedPlaceholder *listed, *listed_end;
+static _Atomic uint8 *marks;
 
 void placeholders_init(void)
 {
@@ -30,6 +31,7 @@ void placeholders_init(void)
         elog(FATAL, "cannot map the list of relations: %m");
     listed = (ListedPlaceholder *) (memory + start);
     listed_end = (ListedPlaceholder *) (memory + file.st_size);
+    marks = map_zeros(listed_end - listed + 1);
 }
 
 static uint64 file_of(const ListedPlaceholder *entry)
@@ -50,6 +52,54 @@ static ListedPlaceholder *first_from(uint64 file)
             high = middle;
     }
     return low;
+}
+
+static ListedPlaceholder *unless_end(ListedPlaceholder *entry)
+{
+    return entry < listed_end ? entry : NULL;
+}
+
+ListedPlaceholder *listed_from(Oid database, Oid number)
+{
+    return unless_end(first_from((uint64) database << 32 | number));
+}
+
+ListedPlaceholder *listed_after(const ListedPlaceholder *entry)
+{
+    return file_of(entry) == PG_UINT64_MAX ? NULL : unless_end(first_from(file_of(entry) + 1));
+}
+
+ListedPlaceholder *listed_after_database(const ListedPlaceholder *entry)
+{
+    return entry->database == PG_UINT32_MAX ? NULL : listed_from(entry->database + 1, 0);
+}
+
+bool is_listed_with(const ListedPlaceholder *first, ListMark mark)
+{
+    return marks[first - listed] & mark;
+}
+
+/* False if it had that mark already. */
+bool mark_listed(const ListedPlaceholder *first, ListMark mark)
+{
+    return !(atomic_fetch_or(&marks[first - listed], mark) & mark);
+}
+
+static ListedPlaceholder *find_listed(const char *path)
+{
+    PageKey key;
+    ListedPlaceholder *first = listed != NULL && is_placeholder(path, &key) ? listed_from(key.database, key.number) : NULL;
+
+    return first != NULL && first->database == key.database && first->number == key.number ? first : NULL;
+}
+
+/* Takes any path. */
+void note_removal(const char *path)
+{
+    ListedPlaceholder *first = find_listed(path);
+
+    if (first != NULL)
+        mark_listed(first, REMOVED);
 }
 
 /* Without a descriptor, since the process may have none to spare. An earlier attempt may have got halfway. */
@@ -82,13 +132,9 @@ static int make_once(ListedPlaceholder *first)
 /* Takes any path. */
 int make_if_listed(const char *path)
 {
-    PageKey key;
-    ListedPlaceholder *first;
+    ListedPlaceholder *first = find_listed(path);
 
-    if (listed == NULL || !is_placeholder(path, &key))
-        return 0;
-    first = first_from((uint64) key.database << 32 | key.number);
-    return first < listed_end && first->database == key.database && first->number == key.number ? make_once(first) : 0;
+    return first != NULL ? make_once(first) : 0;
 }
 
 int stat(const char *path, struct stat *file)

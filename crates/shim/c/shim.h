@@ -163,6 +163,20 @@ ssize_t insist(FileKind kind, ssize_t result);
 void placeholders_init(void);
 int make_if_listed(const char *path);
 
+/* For a relation's first entry in the boot's list. SWEPT is for that of a database's first relation. */
+typedef enum { REMOVED = 1, SWEPT = 2 } ListMark;
+
+ListedPlaceholder *listed_from(Oid database, Oid number);
+ListedPlaceholder *listed_after(const ListedPlaceholder *entry);
+ListedPlaceholder *listed_after_database(const ListedPlaceholder *entry);
+bool is_listed_with(const ListedPlaceholder *first, ListMark mark);
+bool mark_listed(const ListedPlaceholder *first, ListMark mark);
+void note_removal(const char *path);
+
+/* orphans.c */
+void drop_orphans(void);
+void drop_orphans_if_autovacuum(void);
+
 /* pacing.c */
 void pacing_init(void);
 void pacing_watch(void);

@@ -50,6 +50,7 @@ impl Channel {
         channel.words().term.set(term.0);
         channel.words().written.set(log_end.0);
         channel.words().consumed.set(log_end.0);
+        channel.words().first_xid.set(next_xid.0);
         channel.words().logged_next_xid.set(next_xid.0);
         Ok(channel)
     }

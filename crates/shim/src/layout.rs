@@ -212,6 +212,8 @@ channel_words! {
     first_new_oid,
     /// The log that has been written names the transaction id before this one, or a later one.
     logged_next_xid,
+    /// The first that this incarnation gives out.
+    first_xid,
     /// 1 while a planned stop relies on there being nothing in unlogged relations.
     unlogged_barred,
     /// 1 once the postmaster has been told to shut down, which it leaves to the supervisor.

@@ -134,6 +134,47 @@ async fn stock_recovery_follows_a_boot_that_skips_into_a_new_page_of_commit_stat
 }
 
 #[tokio::test]
+async fn storage_that_a_failover_cut_off_is_dropped_and_no_other() -> Result<()> {
+    let cluster = Cluster::start_with(&["--set", "autovacuum=off"]).await;
+    cluster.psql("CREATE TABLE kept AS SELECT 1 AS n; CREATE UNLOGGED TABLE cart (t text)").await;
+    cluster.psql("CREATE DATABASE other").await;
+    cluster.psql("VACUUM FULL pg_class, pg_database").await;
+    cluster.psql("BEGIN; CREATE TABLE late AS SELECT 2 AS n; PREPARE TRANSACTION 'late'").await;
+    let open = cluster.connect().await;
+    open.batch_execute("BEGIN; CREATE TABLE lost AS SELECT 3; TRUNCATE kept").await?;
+    let files =
+        "SELECT format('{%s,%s}', pg_relation_filepath('lost'), pg_relation_filepath('kept'))";
+    let files: String = open.query_one(files, &[]).await?.get(0);
+    // This leaves the same behind as a CREATE DATABASE that is cut off after its copy.
+    cluster.psql("CREATE DATABASE lost OID 99999").await;
+    cluster.psql("DELETE FROM pg_database WHERE datname = 'lost'").await;
+    let left = format!(
+        "SELECT count(pg_stat_file(f, true)) FROM unnest('{files}'::text[] || text 'base/99999') f"
+    );
+
+    cluster.failover().await;
+    cluster.psql("VACUUM").await;
+    assert_eq!(cluster.psql(&left).await, "3", "they may be the prepared transaction's");
+    cluster.psql("COMMIT PREPARED 'late'").await;
+    cluster.psql("ALTER SYSTEM SET autovacuum = on").await;
+    cluster.psql("ALTER SYSTEM SET autovacuum_naptime = 1").await;
+    cluster.psql("SELECT pg_reload_conf()").await;
+    let is_gone = async || {
+        cluster.psql("CHECKPOINT").await;
+        cluster.psql(&left).await == "0"
+    };
+    testkit::wait_until("autovacuum drops them", is_gone).await;
+
+    cluster.failover().await;
+    assert_eq!(cluster.psql(&left).await, "0");
+    cluster.psql("VACUUM").await;
+    let rows = "SELECT kept.n, late.n, (SELECT count(*) FROM cart) FROM kept, late";
+    assert_eq!(cluster.psql(rows).await, "1|2|0");
+    assert_eq!(psql(&url_in(&cluster, "other"), "SELECT 1").await, "1");
+    check_against_stock_recovery(&cluster).await
+}
+
+#[tokio::test]
 async fn foreign_keys_hold_through_multixacts() -> Result<()> {
     let cluster = Cluster::start().await;
     cluster
