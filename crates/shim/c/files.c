@@ -8,6 +8,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include "access/slru.h"
 #include "utils/guc.h"
 
 #define DESCRIPTORS_MAX 65536
@@ -83,6 +84,38 @@ static int open_checked(const char *path, int flags, mode_t mode, int *sums)
     }
 }
 
+/*
+ * A start writes four bytes of zeros to pg_subtrans for each transaction since the oldest that is prepared, up to
+ * 8 GB, and opens a file for each page. Holes do as well, until the first page that has something in it.
+ */
+static char unopened_path[MAXPGPATH];
+static bool has_written_parents;
+
+static bool is_being_zeroed(const char *path, int flags)
+{
+    return AmStartupProcess() && !has_written_parents && (flags & O_CREAT) && strncmp(path, "pg_subtrans/", 12) == 0;
+}
+
+static ssize_t write_parents(const char *bytes, size_t length, off_t offset)
+{
+    static char made_path[MAXPGPATH];
+    int fd;
+    ssize_t result;
+
+    has_written_parents = bytes[0] != 0 || memcmp(bytes, bytes + 1, length - 1) != 0;
+    if (!has_written_parents && strcmp(made_path, unopened_path) == 0)
+        return length;
+    fd = (has_written_parents ? open : REAL(open))(unopened_path, O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);
+    if (fd < 0)
+        return -1;
+    if (has_written_parents)
+        result = pwrite(fd, bytes, length, offset);
+    else if ((result = REAL(ftruncate)(fd, SLRU_PAGES_PER_SEGMENT * BLCKSZ) < 0 ? -1 : (ssize_t) length) > 0)
+        strlcpy(made_path, unopened_path, sizeof(made_path));
+    close(fd);
+    return result;
+}
+
 int open(const char *path, int flags, ...)
 {
     OpenFile file = {.kind = ORDINARY_FILE};
@@ -99,7 +132,11 @@ int open(const char *path, int flags, ...)
     file.is_rationed = (flags & O_ACCMODE) != O_RDONLY && is_rationed(path);
     if (file.is_rationed && (flags & O_CREAT) && !disk_admits_scratch(BLCKSZ))
         return fail(ENOSPC);
-    if (is_placeholder(path, &file.first_page)) {
+    if (is_being_zeroed(path, flags)) {
+        file.kind = UNOPENED_PARENTS;
+        strlcpy(unopened_path, path, sizeof(unopened_path));
+        fd = dup(DIRECTORY_FD);
+    } else if (is_placeholder(path, &file.first_page)) {
         file.kind = PLACEHOLDER;
         fd = make_if_listed(path) < 0 ? -1 : REAL(open)(path, (flags & ~O_ACCMODE) | O_WRONLY, PLACEHOLDER_MODE);
     } else if ((flags & O_ACCMODE) != O_RDONLY && is_log_segment(path, &file.log_start)) {
@@ -291,6 +328,8 @@ ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset)
         return write_pages(fd, bytes, length, offset, false);
     if (file_of_kind(fd, LOG_SEGMENT))
         return insist(LOG_SEGMENT, write_log(fd, bytes, length, offset));
+    if (file_of_kind(fd, UNOPENED_PARENTS))
+        return insist(VITAL_FILE, write_parents(bytes, length, offset));
     return REAL(pwrite)(fd, bytes, length, offset);
 }
 

@@ -17,6 +17,7 @@
 #include "nodes/makefuncs.h"
 #include "storage/fd.h"
 #include "storage/lwlock.h"
+#include "storage/sinval.h"
 #include "tcop/utility.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
@@ -44,6 +45,7 @@ static emit_log_hook_type next_log_hook;
 static needs_fmgr_hook_type next_lookup_hook;
 
 static bool is_preparing, has_set_sequence;
+static Size released_subtransactions;
 static List *replaced_builtins;
 static char *logging_methods;
 
@@ -51,6 +53,30 @@ static void pg_attribute_noreturn() refuse(const char *what, const char *why)
 {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("Tidemark does not support %s", what),
             errdetail("%s", why));
+}
+
+/* A commit's record lists them. Any role can make as many as it likes, with temporary tables. */
+static void check_invalidations(void)
+{
+    SharedInvalidationMessage *messages;
+    bool unused;
+    Size count = xactGetCommittedInvalidationMessages(&messages, &unused);
+
+    if (count > 0)
+        pfree(messages);
+    if (count * sizeof(*messages) > (Size) MESSAGE_MB_MAX << 20)
+        ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED), errmsg("this transaction has changed the catalogs too often"),
+                errdetail("Its commit record would have more than %d MB.", MESSAGE_MB_MAX));
+}
+
+/* An abort's record lists these too, and cannot be refused. */
+static void on_subtransaction_event(SubXactEvent event, SubTransactionId own pg_attribute_unused(),
+                                    SubTransactionId parent pg_attribute_unused(), void *unused pg_attribute_unused())
+{
+    if (event == SUBXACT_EVENT_PRE_COMMIT_SUB && TransactionIdIsValid(GetCurrentTransactionIdIfAny()) &&
+        ++released_subtransactions * sizeof(TransactionId) > (Size) MESSAGE_MB_MAX << 20)
+        ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED), errmsg("this transaction has too many subtransactions"),
+                errdetail("Its commit record would have more than %d MB.", MESSAGE_MB_MAX));
 }
 
 /*
@@ -66,8 +92,12 @@ static void on_transaction_event(XactEvent event, void *unused pg_attribute_unus
         drop_orphans_if_autovacuum();
     }
 
-    if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE)
+    if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) {
+        check_invalidations();
         stops_before_commit();
+    } else {
+        released_subtransactions = 0;
+    }
 
     if (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE || event == XACT_EVENT_ABORT) {
         sequences_mark_unlogged(has_set_sequence);
@@ -351,6 +381,7 @@ void hooks_init(void)
     next_lookup_hook = needs_fmgr_hook;
     needs_fmgr_hook = on_lookup;
     RegisterXactCallback(on_transaction_event, NULL);
+    RegisterSubXactCallback(on_subtransaction_event, NULL);
     next_utility_hook = ProcessUtility_hook;
     ProcessUtility_hook = on_utility;
     next_access_hook = object_access_hook;

@@ -39,6 +39,7 @@ typedef enum {
     VITAL_FILE,   /* has checksums, and the incarnation cannot go on without it */
     SCRATCH_FILE, /* has checksums, and matters to one session */
     SHARED_MEMORY,
+    UNOPENED_PARENTS, /* of pg_subtrans, while a start zeroes it */
 } FileKind;
 
 /* Why a written page cannot be evicted yet. It can once no reason is left, and the log has been flushed. */

@@ -1,6 +1,7 @@
 //! A primary holds nothing that matters, and a replaced one can do no harm.
 
 mod disk;
+mod extremes;
 mod safekeepers;
 mod succession;
 

@@ -1,0 +1,55 @@
+//! What takes a cluster days to get to neither ends a primary nor keeps the next from booting.
+
+use std::os::unix::fs::PermissionsExt;
+
+use tempfile::TempDir;
+use testkit::{Cluster, run};
+use tokio::process::Command;
+use tokio_postgres::error::SqlState;
+
+/// The library is in the directory.
+async fn with_shortcuts() -> (Cluster, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::set_permissions(&dir, PermissionsExt::from_mode(0o755)).unwrap();
+    let library = dir.path().join("shortcuts.so");
+    let headers = format!("-I/usr/include/postgresql/{}/server", pgformat::MAJOR_VERSION);
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/shortcuts.c");
+    run(Command::new("cc").args(["-shared", "-fPIC", &headers, source, "-o"]).arg(&library)).await;
+    let cluster = Cluster::start_with(&["--set", "autovacuum=off"]).await;
+    for name in ["use_up_ids", "invalidate"] {
+        let library = library.display();
+        let create = format!("CREATE FUNCTION {name}(int) RETURNS void LANGUAGE c AS '{library}'");
+        cluster.psql(&create).await;
+    }
+    (cluster, dir)
+}
+
+#[tokio::test]
+async fn a_boot_writes_nothing_for_the_transactions_since_an_old_prepared_one() {
+    let (cluster, _library) = with_shortcuts().await;
+    cluster.psql("CREATE TABLE t (n int)").await;
+    let prepare = "BEGIN; INSERT INTO t VALUES (1); SAVEPOINT s; INSERT INTO t VALUES (2); PREPARE TRANSACTION";
+    cluster.psql(&format!("{prepare} 'old'")).await;
+    cluster.psql("SELECT use_up_ids(50000000)").await;
+    cluster.psql(&format!("{prepare} 'new'")).await;
+
+    let leader = cluster.failover().await;
+    let size = "du -smc \"$0\"/pgdata-*/pg_subtrans | tail -1 | cut -f1";
+    let size = run(Command::new("sh").args(["-c", size]).arg(cluster.node_dir(&leader.name))).await;
+    assert!(size.trim().parse::<u32>().unwrap() < 50, "pg_subtrans takes {size} MB");
+    assert_eq!(cluster.psql("SELECT count(*) FROM t").await, "0");
+    cluster.psql("COMMIT PREPARED 'old'").await;
+    assert_eq!(cluster.psql("SELECT sum(n) FROM t").await, "3");
+    cluster.psql("COMMIT PREPARED 'new'").await;
+    assert_eq!(cluster.psql("SELECT sum(n) FROM t").await, "6");
+}
+
+#[tokio::test]
+async fn a_commit_whose_record_would_be_huge_is_refused() {
+    let (cluster, _library) = with_shortcuts().await;
+    let client = cluster.connect().await;
+    let huge = "SELECT txid_current(), invalidate(17000000)";
+    let refusal = client.batch_execute(huge).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED), "{refusal:?}");
+    client.batch_execute("SELECT txid_current(), invalidate(1000)").await.unwrap();
+}
