@@ -20,6 +20,9 @@ use crate::{MAJOR_VERSION, PAGE_BYTES};
 
 const SEAL: Seal = Seal { what: "boot state", magic: *b"TMbt", format: state::FORMAT };
 
+/// Any others are left to the next boot.
+const ABORTED_AT_BOOT_MAX: usize = 1 << 20;
+
 /// PostgreSQL creates none of these for itself.
 const DIRECTORIES: &[&str] = &[
     "base",
@@ -89,6 +92,18 @@ impl BootState {
         // PostgreSQL's own recovery cannot use a page of commit status that no record has begun.
         let mut encoder = Encoder::new(self.state.cluster_id(), self.log_end);
         let record = encoder.record(Rmgr::Clog as u8, state::CLOG_ZERO_PAGE, &page.to_le_bytes());
+        self.log_end = encoder.log_end();
+        record
+    }
+
+    /// The checkpoint tells readers that all before the oldest prepared transaction are over. This tells them of
+    /// the later ones that were lost. Returns the log bytes that must come before it, usually none.
+    pub fn abort_lost(&mut self, unix_seconds: u64) -> Vec<u8> {
+        let lost = self.state.abort_lost(ABORTED_AT_BOOT_MAX);
+        let Some((first, others)) = lost.split_first() else { return Vec::new() };
+        let (info, data) = state::abort(others, unix_seconds);
+        let mut encoder = Encoder::new(self.state.cluster_id(), self.log_end);
+        let record = encoder.record_of(first.narrow(), Rmgr::Transaction as u8, info, &data);
         self.log_end = encoder.log_end();
         record
     }

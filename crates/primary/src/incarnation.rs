@@ -172,10 +172,11 @@ impl Supervisor {
         );
         let mut skipped = state.clone();
         let skip = skipped.skip_xids(shim::UNLOGGED_XIDS_MAX);
+        let abort = skipped.abort_lost(crate::server::unix_seconds());
         let boot = skipped.boot(Mode::Primary, crate::server::unix_seconds());
         let next_xid = skipped.state.next_xid();
         drop(skipped);
-        leader.append([&skip[..], &boot.checkpoint].concat().into());
+        leader.append([&skip[..], &abort, &boot.checkpoint].concat().into());
 
         let channel = Arc::new(Channel::for_primary(
             cluster.epoch,

@@ -3,6 +3,7 @@
 //! Every failover here deletes the old primary's directory.
 
 use anyhow::Result;
+use pgformat::state::Xid;
 use testkit::oracle::Oracle;
 use testkit::{Cluster, connect, postgres_program, psql, run, try_connect};
 use tokio_postgres::error::SqlState;
@@ -171,6 +172,31 @@ async fn storage_that_a_failover_cut_off_is_dropped_and_no_other() -> Result<()>
     let rows = "SELECT kept.n, late.n, (SELECT count(*) FROM cart) FROM kept, late";
     assert_eq!(cluster.psql(rows).await, "1|2|0");
     assert_eq!(psql(&url_in(&cluster, "other"), "SELECT 1").await, "1");
+    check_against_stock_recovery(&cluster).await
+}
+
+#[tokio::test]
+async fn a_prepared_transaction_keeps_no_lost_one_open() -> Result<()> {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE TABLE t (n int)").await;
+    let (prepared, open) = (cluster.connect().await, cluster.connect().await);
+    let write = "INSERT INTO t VALUES (1) RETURNING xmin::text::int8";
+    let mut ids = Vec::new();
+    for step in ["BEGIN", "SAVEPOINT s"] {
+        for client in [&prepared, &open] {
+            client.batch_execute(step).await?;
+            ids.push(Xid(client.query_one(write, &[]).await?.get::<_, i64>(0) as u64));
+        }
+    }
+    prepared.batch_execute("PREPARE TRANSACTION 'p'").await?;
+    cluster.failover().await;
+
+    let pages = pageclient::PageClient::new(&cluster.config());
+    let state = pages.boot_state(cluster.position().await).await?.state;
+    assert_eq!(Vec::from_iter(ids.iter().map(|&id| state.is_open(id))), [true, false, true, false]);
+    check_against_stock_recovery(&cluster).await?;
+    cluster.psql("COMMIT PREPARED 'p'").await;
+    assert_eq!(cluster.psql("SELECT count(*) FROM t").await, "2");
     check_against_stock_recovery(&cluster).await
 }
 

@@ -31,6 +31,7 @@ pub use transactions::{Outcome, Xid, XidStatus};
 
 pub(crate) use change::{CLOG_ZERO_PAGE, XLOG_CHECKPOINT_SHUTDOWN};
 pub(crate) use multixacts::{MEMBERS_DIRECTORY, OFFSETS_DIRECTORY};
+pub(crate) use records::abort;
 pub(crate) use transactions::{PREPARED_DIRECTORY, STATUS_DIRECTORY};
 
 use crate::control::{Checkpoint, ControlFile, Limits};
@@ -261,6 +262,13 @@ impl ClusterState {
     /// Returns the number of the page of commit status whose first id is among those skipped, if any.
     pub(crate) fn skip_xids(&mut self, count: u16) -> Option<u32> {
         self.transactions.skip(count)
+    }
+
+    /// Takes for aborted, and returns, the transactions that only an older prepared one would keep open.
+    pub(crate) fn abort_lost(&mut self, count_max: usize) -> Vec<Xid> {
+        let lost: Vec<_> = self.transactions.lost_behind_prepared().take(count_max).collect();
+        lost.iter().for_each(|&xid| self.transactions.end(xid, Outcome::Aborted));
+        lost
     }
 
     pub(crate) fn first_control(&self) -> &ControlFile {

@@ -2,7 +2,7 @@
 
 use base::Lsn;
 
-use super::transactions::Outcome;
+use super::transactions::{Outcome, Xid};
 use crate::record::{Reader, Record, Rmgr, Truncated};
 use crate::relation::{
     BlockNumber, DEFAULT_TABLESPACE, Fork, GLOBAL_TABLESPACE, Oid, RelFile, RelFork,
@@ -138,6 +138,24 @@ fn prepare<'a>(data: &mut Reader<'a>) -> Result<XactRecord<'a>, Problem> {
     let name_bytes = usize::from(data.u16()?);
     data.skip(16 + name_bytes.next_multiple_of(8))?; // The replication origin and the name.
     Ok(XactRecord::Prepare { xid, subxids: array(data, subxid_count)? })
+}
+
+/// Those in the body of a prepare record.
+pub(super) fn prepared_subxids(body: &[u8]) -> &[[u8; 4]] {
+    match prepare(&mut Reader::new(body)) {
+        Ok(XactRecord::Prepare { subxids, .. }) => subxids,
+        _ => unreachable!("it was understood when it entered the state"),
+    }
+}
+
+/// The info and the data of a record that aborts these together with its own transaction.
+pub(crate) fn abort(others: &[Xid], unix_seconds: u64) -> (u8, Vec<u8>) {
+    const UNIX_SECONDS_AT_2000: u64 = 946_684_800;
+    let time = unix_seconds.saturating_sub(UNIX_SECONDS_AT_2000) * 1_000_000;
+    let mut data = time.to_le_bytes().to_vec();
+    let words = [END_HAS_SUBXIDS, others.len() as u32].into_iter();
+    data.extend(words.chain(others.iter().map(|xid| xid.narrow())).flat_map(u32::to_le_bytes));
+    (XACT_ABORT | XACT_HAS_FLAGS, data)
 }
 
 pub(super) enum StorageRecord {

@@ -1,12 +1,13 @@
 //! Transaction ids, and what became of each transaction.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::records::prepared_subxids;
 use super::slru::{Slru, widen};
 use crate::PAGE_BYTES;
 use crate::control::Checkpoint;
@@ -142,6 +143,28 @@ impl Transactions {
     /// A new primary carries on only the prepared transactions, and their later subtransactions.
     pub fn abandon_running(&mut self) {
         self.abandoned_before = self.prepared.keys().next().copied().unwrap_or(self.next);
+    }
+
+    /// Those that [`Transactions::abandon_running`] would leave open though nobody carries them on, oldest first.
+    pub fn lost_behind_prepared(&self) -> impl Iterator<Item = Xid> {
+        const PER_PAGE: u64 = (PAGE_BYTES * STATUSES_PER_BYTE) as u64;
+        let subxids = self.prepared.values().flat_map(|body| prepared_subxids(body));
+        let subxids = subxids.filter_map(|narrow| self.widen(u32::from_le_bytes(*narrow)));
+        let carried: BTreeSet<_> = subxids.chain(self.prepared.keys().copied()).collect();
+        let first = self.prepared.keys().next().unwrap_or(&self.next).0;
+        let undecided_in = move |page: u64| {
+            let bytes = (page * PER_PAGE..)
+                .step_by(STATUSES_PER_BYTE)
+                .zip(self.statuses.page(page * PER_PAGE).0);
+            let with_undecided = bytes.filter(|&(_, byte)| (byte | byte >> 1) & 0x55 != 0x55);
+            with_undecided.flat_map(|(start, _)| start..start + STATUSES_PER_BYTE as u64)
+        };
+        (first / PER_PAGE..=self.next.0 / PER_PAGE)
+            .flat_map(undecided_in)
+            .filter(move |xid| (first..self.next.0).contains(xid))
+            .map(Xid)
+            .filter(|&xid| xid == xid.or_next_normal() && self.status(xid) == XidStatus::Undecided)
+            .filter(move |xid| !carried.contains(xid))
     }
 
     /// Returns the page that has been entered, if any.

@@ -28,7 +28,18 @@ impl Encoder {
 
     /// The log bytes, from the old end to the new one, of a record that refers to no page.
     pub fn record(&mut self, resource_manager: u8, info: u8, main_data: &[u8]) -> Vec<u8> {
-        let record = self.assemble(resource_manager, info, main_data);
+        self.record_of(0, resource_manager, info, main_data)
+    }
+
+    /// The same, for a transaction's record.
+    pub fn record_of(
+        &mut self,
+        xid: u32,
+        resource_manager: u8,
+        info: u8,
+        main_data: &[u8],
+    ) -> Vec<u8> {
+        let record = self.assemble(xid, resource_manager, info, main_data);
         let mut out = Vec::with_capacity(record.len() + 64);
         let mut rest = record.as_slice();
         while !rest.is_empty() {
@@ -48,7 +59,7 @@ impl Encoder {
         out
     }
 
-    fn assemble(&self, resource_manager: u8, info: u8, main_data: &[u8]) -> Vec<u8> {
+    fn assemble(&self, xid: u32, resource_manager: u8, info: u8, main_data: &[u8]) -> Vec<u8> {
         let mut record = vec![0; RECORD_HEADER_BYTES];
         match u8::try_from(main_data.len()) {
             Ok(0) => {}
@@ -61,6 +72,7 @@ impl Encoder {
         record.extend(main_data);
         let length = record.len() as u32;
         record[..4].copy_from_slice(&length.to_le_bytes());
+        record[4..8].copy_from_slice(&xid.to_le_bytes());
         record[8..16].copy_from_slice(&self.log.last_record.0.to_le_bytes());
         record[16..18].copy_from_slice(&[info, resource_manager]);
         let checksum = record_checksum(&record);
