@@ -48,6 +48,7 @@ const SOCKET_DIRECTORIES: &str = "unix_socket_directories";
 const CATALOGS_ONLY: &str = "tidemark.catalogs_only";
 const PREPARE_TRANSACTIONS: &str = "tidemark.prepare_transactions";
 const MEMORY_RESERVE: &str = "tidemark.memory_reserve";
+const MEMORY_GROUP: &str = "tidemark.memory_group";
 const PROCESS_MEMORY_LIMIT: &str = "tidemark.process_memory_limit";
 
 const MAX_PREPARED_TRANSACTIONS: &str = "max_prepared_transactions";
@@ -231,7 +232,13 @@ impl Settings {
     }
 
     fn fit_to_machine(&mut self, cache_bytes: u64) -> Result<()> {
-        let memory_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
+        let mut memory_bytes = nix::sys::sysinfo::sysinfo()?.ram_total();
+        if let Some(group) =
+            crate::container::memory_group().filter(|it| it.limit_bytes < memory_bytes)
+        {
+            memory_bytes = group.limit_bytes;
+            self.set(MEMORY_GROUP, group.directory.display());
+        }
         let cores = std::thread::available_parallelism()?.get();
         let kilobytes = |bytes: u64| format!("{}kB", bytes >> 10);
         let shared_bytes = cache_bytes.min(memory_bytes / 8).max(SHARED_BUFFERS_BYTES_MIN);

@@ -43,6 +43,7 @@
 #define NESTED_CONTEXTS_MAX 16
 
 static int disk_reserve_mb, memory_reserve_mb, process_memory_mb;
+static char *memory_group;
 static bool may_prepare;
 
 static uint64 growth_bytes;
@@ -156,6 +157,41 @@ static long private_bytes_of(PGPROC *process)
     return (resident - shared) * getpagesize();
 }
 
+/* The number in one of the control group's files, or that of one line. 0 if there is none. */
+static uint64 group_bytes(const char *name, const char *label)
+{
+    char path[MAXPGPATH], line[256];
+    uint64 bytes = 0;
+    FILE *file;
+
+    snprintf(path, sizeof(path), "%s/%s", memory_group, name);
+    if ((file = fopen(path, "r")) == NULL)
+        return 0;
+    while (bytes == 0 && fgets(line, sizeof(line), file) != NULL)
+        if (strncmp(line, label, strlen(label)) == 0)
+            bytes = strtoull(line + strlen(label), NULL, 10);
+    fclose(file);
+    return bytes;
+}
+
+/* Control groups have two versions. The kernel takes back cached files before it kills. */
+static bool group_is_short(uint64 reserve_bytes)
+{
+    uint64 limit, used, cached;
+
+    if (memory_group == NULL || memory_group[0] == '\0')
+        return false;
+    if ((limit = group_bytes("memory.max", "")) != 0) {
+        used = group_bytes("memory.current", "");
+        cached = group_bytes("memory.stat", "active_file ") + group_bytes("memory.stat", "inactive_file ");
+    } else {
+        limit = group_bytes("memory.limit_in_bytes", "");
+        used = group_bytes("memory.usage_in_bytes", "");
+        cached = group_bytes("memory.stat", "total_active_file ") + group_bytes("memory.stat", "total_inactive_file ");
+    }
+    return limit != 0 && used + reserve_bytes > limit + cached;
+}
+
 static bool memory_is_short(int reserves)
 {
     FILE *file = fopen("/proc/meminfo", "r");
@@ -167,7 +203,7 @@ static bool memory_is_short(int reserves)
     is_short = fscanf(file, "MemTotal: %*u kB MemFree: %*u kB MemAvailable: %lu", &available_kb) == 1 &&
                available_kb / 1024 < (uint64) reserves * memory_reserve_mb;
     fclose(file);
-    return is_short;
+    return is_short || (memory_reserve_mb > 0 && group_is_short(reserves * MB * memory_reserve_mb));
 }
 
 /* Segments are no process's own. Together they may have what one process may, and they stop before anyone is ended. */
@@ -396,6 +432,8 @@ void rations_init(void)
                 &memory_reserve_mb, 0, PGC_SIGHUP);
     define_size("tidemark.process_memory_limit", "The private memory that one process may have.", &process_memory_mb, 0,
                 PGC_POSTMASTER);
+    DefineCustomStringVariable("tidemark.memory_group", "The directory of the control group that limits the memory.", NULL,
+                               &memory_group, "", PGC_SIGHUP, 0, NULL, NULL, NULL);
     DefineCustomBoolVariable("tidemark.prepare_transactions", "Lets roles that are no superusers prepare transactions.",
                              NULL, &may_prepare, false, PGC_SUSET, 0, NULL, NULL, NULL);
     RegisterXactCallback(on_transaction_event, NULL);

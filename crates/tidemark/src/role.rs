@@ -23,6 +23,7 @@ pub struct RoleOptions {
 pub async fn run(role: Role, options: RoleOptions) -> Result<()> {
     if options.own_session {
         nix::unistd::setsid().context("cannot start a session")?;
+        node::logs::keep_bounded()?;
     }
     raise_file_limit()?;
     // s3s reports every "no such key" as an error.

@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 
 use tempfile::TempDir;
-use testkit::{Cluster, run};
+use testkit::{Cluster, run, wait_until};
 use tokio::process::Command;
 use tokio_postgres::error::SqlState;
 
@@ -52,4 +52,37 @@ async fn a_commit_whose_record_would_be_huge_is_refused() {
     let refusal = client.batch_execute(huge).await.unwrap_err();
     assert_eq!(refusal.code(), Some(&SqlState::PROGRAM_LIMIT_EXCEEDED), "{refusal:?}");
     client.batch_execute("SELECT txid_current(), invalidate(1000)").await.unwrap();
+}
+
+#[tokio::test]
+async fn the_largest_session_is_ended_before_a_containers_limit_is_reached() {
+    let group = tempfile::tempdir().unwrap();
+    std::fs::set_permissions(&group, PermissionsExt::from_mode(0o755)).unwrap();
+    let write = |name: &str, text: String| std::fs::write(group.path().join(name), text).unwrap();
+    write("memory.stat", format!("anon 1\ninactive_file {}\nactive_file 0\n", 1 << 30));
+    write("memory.current", (1 << 30).to_string());
+    write("memory.max", (1 << 30).to_string());
+    let setting = format!("--set=tidemark.memory_group={}", group.path().display());
+    let cluster = Cluster::start_with(&[&setting, "--set=tidemark.memory_reserve=32MB"]).await;
+
+    // The group is full, but of files that the kernel can drop.
+    let client = cluster.connect().await;
+    let hold = "BEGIN; DECLARE c CURSOR FOR SELECT length(repeat('x', n)) FROM generate_series(3e8::int, 3e8::int + 1) n; FETCH c";
+    client.batch_execute(hold).await.unwrap();
+    write("memory.stat", "anon 1\ninactive_file 0\nactive_file 0\n".to_owned());
+    wait_until("it is ended", async || client.batch_execute("SELECT 1").await.is_err()).await;
+    assert_eq!(cluster.psql("SELECT 1").await, "1");
+}
+
+#[tokio::test]
+async fn a_nodes_log_does_not_grow_for_ever() {
+    let cluster = Cluster::start().await;
+    let path = cluster.dir().join("logs/gateway-1.log");
+    let mut log = std::fs::File::options().append(true).open(&path).unwrap();
+    log.set_len(300 << 20).unwrap();
+    let is_cut = async || std::fs::metadata(&path).unwrap().len() < 1 << 20;
+    wait_until("it is cut", is_cut).await;
+    std::io::Write::write_all(&mut log, b"goes on\n").unwrap();
+    assert!(cluster.log("gateway-1").contains("goes on"));
+    assert!(std::fs::metadata(path.with_extension("log.1")).unwrap().len() < 40 << 20);
 }
