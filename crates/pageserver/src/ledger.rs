@@ -116,7 +116,7 @@ impl Ledger {
     pub fn write_snapshot(&self, disk: &Disk, span: Span) -> Result<Arc<Layer>> {
         assert_eq!(self.position(), span.end, "a snapshot is of the end of a record");
         let mut writer = disk.create_layer()?;
-        writer.add_note(span.end, span.end, &postcard::to_stdvec(self)?)?;
+        writer.add_whole(span.end, &postcard::to_stdvec(self)?)?;
         Ok(Arc::new(writer.finish(LayerKind::Snapshot, span)?))
     }
 

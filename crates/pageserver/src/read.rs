@@ -178,9 +178,8 @@ impl<'a> Reader<'a> {
         let layers = self.view.layers.ledger_layers(at);
         let reader =
             open(self.disk, layers.first().context("there is no snapshot")?, layers.iter())?;
-        let note = reader.notes().first().context("a snapshot is empty")?;
         let mut ledger =
-            postcard::from_bytes(&reader.read_note(note)?).context("a snapshot is malformed")?;
+            postcard::from_bytes(&reader.read_whole()?).context("a snapshot is malformed")?;
         self.advance_ledger(&mut ledger, at)?;
         Ok(ledger)
     }

@@ -63,6 +63,16 @@ impl LayerReader {
         self.decompress(note.extent)
     }
 
+    /// All notes as one.
+    pub fn read_whole(&self) -> Result<Vec<u8>, Damage> {
+        let mut pieces = self.notes().iter().map(|note| self.read_note(note));
+        let mut whole = pieces.next().transpose()?.unwrap_or_default();
+        for piece in pieces {
+            whole.extend(piece?);
+        }
+        Ok(whole)
+    }
+
     fn decompress(&self, extent: Extent) -> Result<Vec<u8>, Damage> {
         decompress(&self.read(extent)?).map_err(|error| self.damage(error))
     }

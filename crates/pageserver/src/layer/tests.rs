@@ -75,3 +75,15 @@ fn a_flipped_bit_is_found_wherever_it_is() {
     }
     read_all().unwrap();
 }
+
+#[test]
+fn a_snapshot_that_no_note_can_hold_comes_back_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let snapshot: Vec<_> = (0..2500_u32).map(|n| (n % 251) as u8).collect();
+    let mut writer = LayerWriter::create(dir.path()).unwrap();
+    writer.add_whole(Lsn(8), &snapshot).unwrap();
+    let span = Span { start: Lsn(0), end: Lsn(8), ended_by: SystemTime::now() };
+    let layer = Arc::new(writer.finish(LayerKind::Snapshot, span).unwrap());
+    let reader = open(dir.path(), &layer).unwrap();
+    assert_eq!((reader.notes().len(), reader.read_whole().unwrap()), (3, snapshot));
+}

@@ -82,6 +82,12 @@ impl LayerWriter {
         Ok(())
     }
 
+    /// A snapshot, in as many notes as it takes. The size of each must fit 32 bits, also if it does not compress.
+    pub fn add_whole(&mut self, at: Lsn, bytes: &[u8]) -> io::Result<()> {
+        const NOTE_BYTES_MAX: usize = if cfg!(test) { 1000 } else { 4_000_000_000 };
+        bytes.chunks(NOTE_BYTES_MAX).try_for_each(|piece| self.add_note(at, at, piece))
+    }
+
     pub fn finish(self, kind: LayerKind, span: Span) -> io::Result<Layer> {
         self.finish_with(LayerId::generate(), kind, span)
     }
