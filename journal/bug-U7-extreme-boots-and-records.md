@@ -1,35 +1,0 @@
-# U7: extreme boots, and a huge commit record
-
-None of these mends has had an independent check. The tests take shortcuts through a small C library.
-
-## A very old prepared transaction
-
-**How it showed.** With 50 million transactions since a prepared one, a boot wrote about 200 MB to `pg_subtrans`. At two billion that is 8 GB, which must fit the disk
-and the minute that a start may take. Only a primary that has booted can end that transaction.
-
-**Cause.** PostgreSQL's start writes a page of zeros for each 2,048 transactions since then, and opens a file for each.
-
-**Fix.** The shim makes holes instead, a file at a time. At two billion a handover then took 6 s, on a busy machine, and the transaction committed with its subtransaction.
-
-**Test.** `failover/extremes::a_boot_writes_nothing_for_the_transactions_since_an_old_prepared_one`.
-
-## A commit record of 1 GB
-
-**How it showed.** 33 million invalidations made a record of 528 MB, whose commit took 6.5 s. That is about as many as PostgreSQL keeps of one kind.
-It keeps two kinds, and subtransactions come on top, so 1 GB is within reach. That size, which ends the incarnation, was not reproduced.
-
-**Fix.** A transaction with more than 256 MB of invalidations (16 million) is refused at its commit, with 54000. So is the release of a subtransaction
-past 256 MB of ids (67 million), since an abort's record lists those too and cannot be refused.
-
-**Test.** `failover/extremes::a_commit_whose_record_would_be_huge_is_refused`. The second limit has none: it takes many minutes to reach.
-
-**Cost.** Such transactions are refused. One that changes the catalogs copies its invalidations once more.
-
-## Over 4 GB of multixacts
-
-**Cause.** By reading: a pageserver's snapshot was one note of a layer, and a note's size has 32 bits.
-
-**Fix.** A snapshot of more than 4,000,000,000 bytes is written as several notes. Smaller ones are as before. An earlier version finds such a snapshot malformed.
-
-**Test.** `layer::tests::a_snapshot_that_no_note_can_hold_comes_back_whole` in the pageserver, with small notes, as in all its unit tests. It uses the new functions, so it cannot
-be run against the old code. **No boot of that size was run**: each pageserver and the primary hold the state several times over, which takes tens of gigabytes.
