@@ -4,14 +4,15 @@
 
 **Cause.** The metadata listed one snapshot, and DuckDB takes a table to be empty before its first.
 
-**Fix.** It lists one more, dated 1970, whose manifest list does not exist and has a name that says what to do. Any earlier time finds that one, and fails.
+**Fix.** It lists one more, whose manifest list does not exist and has a name that says what to do. Any earlier time finds that one, and fails.
 Listing the retained snapshots would not do: the time before the oldest would still read as empty.
 
-**Test.** `exactness/outside` asks DuckDB for the past of every table that it reads, and wants that error.
+DuckDB goes by the log of snapshots, so there it is dated at DuckDB's `-infinity`. The snapshot's own date stays 1970, since pyiceberg turns dates into Python's, which begin in the year 1.
+For the same reason the catalog gives pyiceberg, by its `User-Agent`, a log that begins in that year.
 
-**Cost.** A tool that opens every snapshot of a table, as pyiceberg's `inspect.all_manifests` does, now fails.
+**Test.** `exactness/outside` asks DuckDB for every table that it reads in 2020, in 1969, on its earliest day and at `-infinity`, and wants that error. It also has pyiceberg list the history.
 
-**Checked independently.** Times, snapshot ids and the metadata file by its path were right or failed, but for the very start of 1970, which read as empty. The snapshot is now dated 0.
-A time before 1970 still reads as empty.
+**Cost.** A tool that opens every snapshot of a table, as pyiceberg's `inspect.all_manifests` does, now fails. So does its `inspect.history` for a metadata file that is opened by its path.
+Such files that an earlier version wrote keep their dates, until the table changes. The catalog's answers do not.
 
-What is left is shown by `columnar/time_travel_before_the_epoch_reads_an_empty_table` in tests/bugs.
+**Checked independently.** Times, snapshot ids and the metadata file by its path were right or failed, but for the very start of 1970 and all before it, which read as empty. That led to the dates above.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use axum::extract::{Path, Query, Request, State};
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -34,6 +34,9 @@ const DEFAULT_WAREHOUSE: &str = "postgres";
 
 /// Marks a table that is older than the others, with their position.
 const HELD_BACK: &str = "tidemark.held-back-from";
+
+/// Python's dates begin here, and pyiceberg could not list a table's history if that began earlier.
+const YEAR_ONE_MS: i64 = -62_135_596_800_000;
 
 const LONG_HELD_BACK: &str = "some partition or heir has long been behind; read each of them";
 const RENAMED: &str = "it is still being written, and its last snapshot is from before it got this \
@@ -80,7 +83,10 @@ pub fn router(
             get(namespace).head(async move |it, path| exists(namespace(it, path).await)),
         )
         .route(TABLES, get(tables))
-        .route(TABLE, get(table).head(async move |it, path| exists(table(it, path).await)))
+        .route(
+            TABLE,
+            get(table).head(async move |it, path, headers| exists(table(it, path, headers).await)),
+        )
         .fallback(async || not_found("NotFoundException", "this catalog has no such route".into()))
         .layer(middleware::from_fn_with_state(catalog.clone(), admit))
         .with_state(catalog)
@@ -158,6 +164,7 @@ async fn tables(State(catalog): Shared, Path((prefix, schema)): Path<(String, St
 async fn table(
     State(catalog): Shared,
     Path((prefix, schema, name)): Path<(String, String, String)>,
+    headers: HeaderMap,
 ) -> Answer {
     let cut = catalog.newest_cut().await?;
     let missing = |why: &str| not_found("NoSuchTableException", format!("{schema}.{name}: {why}"));
@@ -204,6 +211,9 @@ async fn table(
     if is_held_back {
         metadata["snapshots"][0]["summary"][HELD_BACK] = cut.position.to_string().into();
         metadata["properties"][HELD_BACK] = cut.position.to_string().into();
+    }
+    if headers.get(header::USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"PyIceberg/")) {
+        metadata["snapshot-log"][0]["timestamp-ms"] = YEAR_ONE_MS.into();
     }
     let location = catalog.warehouse.url(&snapshot.metadata_key);
     Ok(Json(json!({"metadata-location": location, "metadata": metadata, "config": {}})))

@@ -14,6 +14,8 @@ use crate::cut::{DataFile, Group, Stamp};
 /// times. Its manifest list does not exist, and the error names it.
 const PAST_ID: u64 = 1;
 const PAST_LIST: &str = "no-time-travel-here-set-tidemark.read_at-on-the-analytic-endpoint";
+/// Since when the log of snapshots has it: DuckDB's `-infinity`, in milliseconds.
+const PAST_SINCE_MS: i64 = i64::MIN / 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -82,7 +84,7 @@ impl Snapshot {
                 "summary": {"operation": "overwrite"},
             }],
             "snapshot-log": [
-                {"snapshot-id": PAST_ID, "timestamp-ms": 0},
+                {"snapshot-id": PAST_ID, "timestamp-ms": PAST_SINCE_MS},
                 {"snapshot-id": id, "timestamp-ms": id},
             ],
             "metadata-log": [],

@@ -190,11 +190,13 @@ def differences(postgres, iceberg, duck, schema, name, oid):
     if overflows := tuple(field for field in fields if field.endswith("__overflow")):
         found = loaded.scan(selected_fields=overflows).to_arrow()
         yield from (f"{name}.{it} is not needed" for it in overflows if found[it].null_count == len(found))
-    try:
-        past = SQL("FROM {} AT (TIMESTAMP => TIMESTAMP '2020-01-01')").format(Identifier("lake", schema, name))
-        yield f"DuckDB reads {duck.sql(past.as_string()).fetchall()!s:.300} in the past of {name}"
-    except duckdb.Error as error:
-        assert "no-time-travel" in str(error), error
+    for time in ["2020-01-01", "1969-07-20", "290309-12-22 (BC)", "-infinity"]:
+        try:
+            past = SQL("FROM {} AT (TIMESTAMP => TIMESTAMP {})").format(Identifier("lake", schema, name), time)
+            yield f"DuckDB reads {duck.sql(past.as_string()).fetchall()!s:.300} of {name} at {time}"
+        except duckdb.Error as error:
+            assert "no-time-travel" in str(error), error
+    assert len(loaded.inspect.history()) == len(loaded.inspect.snapshots()) == 2
     for condition, for_duck, expression in filters(postgres, table, columns, fields):
         query = SQL("SELECT * FROM {} WHERE {}")
         expected = printed(postgres, query.format(table, condition))
