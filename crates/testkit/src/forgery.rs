@@ -11,6 +11,8 @@ use crate::Cluster;
 
 impl Cluster {
     /// Publishes, in this generation, every table anew with what `falsify` makes of its rows.
+    ///
+    /// Query nodes take the cut later, and the position that is given may be that of a true cut too.
     pub async fn forge_cut(
         &self,
         generation: u64,

@@ -23,7 +23,7 @@ async fn the_job_runs_and_a_row_dropped_from_the_columnar_view_fails_it() {
     assert!(count("/checks/answers_compared") > 4, "no answer was sampled: {printed}");
     assert!(count("/roles/pageserver/memory_mb") > 0);
 
-    crate::verify::drop_a_row(&cluster, "booking").await;
+    crate::verify::drop_a_row(&cluster, "postgres", "booking").await;
     bench(&cluster, "1s").await.expect_err("a row is missing");
 }
 

@@ -7,7 +7,8 @@ use testkit::workload::Workload;
 use testkit::{Cluster, patiently, wait_until};
 
 /// Takes the publisher's place for good, and publishes a cut that lacks this table's first row.
-pub async fn drop_a_row(cluster: &Cluster, table: &str) {
+/// Returns once analysts miss the row.
+pub async fn drop_a_row(cluster: &Cluster, database: &str, table: &str) {
     cluster.psql("SELECT txid_current()").await;
     let mut is_dropped = false;
     let falsify = |of: &Table, mut changes: Changes| {
@@ -16,9 +17,11 @@ pub async fn drop_a_row(cluster: &Cluster, table: &str) {
         }
         vec![changes]
     };
-    let position = cluster.forge_cut(u64::MAX, falsify).await;
-    let is_followed = async || cluster.status_of("query-1").await.columnar == Some(position);
-    wait_until("the query node to take the cut", is_followed).await;
+    cluster.forge_cut(u64::MAX, falsify).await;
+    // The position would not tell: the publisher may have made a cut there, before it lost its place.
+    let count = format!("\\connect \"{database}\"\nSELECT count(*) FROM \"{table}\"");
+    let left = (cluster.psql(&count).await.parse::<u64>().unwrap() - 1).to_string();
+    wait_until("the query node to take the cut", async || cluster.olap(&count).await == left).await;
 }
 
 #[tokio::test]
@@ -35,10 +38,7 @@ async fn a_dropped_row_is_named() {
     let before = cluster.position().await;
     assert!(cluster.tidemark(&["verify"]).await.ends_with("50013 rows in 3 tables."));
 
-    drop_a_row(&cluster, "Odd table").await;
-    // The real publisher may have made a cut at the same position, just before it lost its place.
-    let count = "\\connect \"Other one\"\nSELECT count(*) FROM \"Odd table\"";
-    wait_until("the forged cut", async || cluster.olap(count).await == "49999").await;
+    drop_a_row(&cluster, "Other one", "Odd table").await;
     let mut verify = cluster.command(&["verify"]);
     let output = patiently("verify", verify.stdin(Stdio::null()).output()).await.unwrap();
     assert!(!output.status.success());
