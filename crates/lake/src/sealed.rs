@@ -18,8 +18,13 @@ const ROOT_FORMAT: u16 = 3;
 /// Those that this version reads.
 pub const HEAD_FORMATS: std::ops::RangeInclusive<u16> = OLDEST_FORMAT..=ROOT_FORMAT;
 
-/// Far more than any record has. Without a bound, a small object could stand for terabytes.
-const PLAIN_BYTES_MAX: u64 = 1 << 30;
+/// Without a bound, a small object could stand for terabytes. Any may stand for this much,
+const PLAIN_BYTES_FREE: usize = if cfg!(test) { 1 << 20 } else { 1 << 30 };
+/// or for so many times its size. Only a vast catalog needs that, and is padded to be let.
+const EXPANSION_MAX: usize = 64;
+
+/// Begins a frame of zstd that readers pass over.
+const SKIPPABLE_FRAME: u32 = 0x184D_2A50;
 
 pub fn seal<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     seal_as(FORMAT, value)
@@ -34,8 +39,17 @@ fn seal_as<T: Serialize + ?Sized>(format: u16, value: &T) -> Vec<u8> {
     let plain = postcard::to_stdvec(value).expect("the lake's records are plain data");
     let mut sealed = format.to_le_bytes().to_vec();
     zstd::stream::copy_encode(&plain[..], &mut sealed, 1).expect("compressing into memory");
+    while plain.len() > plain_bytes_max(&sealed) {
+        let padding = (plain.len().div_ceil(EXPANSION_MAX) - sealed.len()).min(PLAIN_BYTES_FREE);
+        sealed.extend([SKIPPABLE_FRAME, padding as u32].map(u32::to_le_bytes).as_flattened());
+        sealed.resize(sealed.len() + padding, 0);
+    }
     sealed.extend(crc32c::crc32c(&sealed).to_le_bytes());
     sealed
+}
+
+fn plain_bytes_max(checked: &[u8]) -> usize {
+    PLAIN_BYTES_FREE.max(checked.len() * EXPANSION_MAX)
 }
 
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
@@ -70,8 +84,9 @@ fn open(sealed: &[u8], newest: u16) -> Result<(u16, Vec<u8>)> {
         (OLDEST_FORMAT..=newest).contains(&format),
         "its format is {format}, and this version reads {newest}"
     );
-    let mut plain = Vec::new();
-    zstd::Decoder::with_buffer(compressed)?.take(PLAIN_BYTES_MAX).read_to_end(&mut plain)?;
+    let (mut plain, bytes_max) = (Vec::new(), plain_bytes_max(checked));
+    zstd::Decoder::with_buffer(compressed)?.take(bytes_max as u64 + 1).read_to_end(&mut plain)?;
+    ensure!(plain.len() <= bytes_max, "it stands for more than {bytes_max} bytes");
     Ok((format, plain))
 }
 
@@ -89,5 +104,17 @@ mod tests {
         assert_eq!(read, (domain.clone(), 7));
         let new = Domain { array_oid: Some(9), ..domain };
         assert_eq!(unseal::<Domain>(&seal(&new)).unwrap(), new);
+    }
+
+    #[test]
+    fn whatever_is_written_can_be_read_and_no_small_object_stands_for_more() {
+        for bytes in [PLAIN_BYTES_FREE - 3, PLAIN_BYTES_FREE, 70 * PLAIN_BYTES_FREE] {
+            let record = "x".repeat(bytes);
+            assert!(unseal::<String>(&seal(&record)).unwrap() == record);
+        }
+        let plain = postcard::to_stdvec(&"x".repeat(PLAIN_BYTES_FREE)).unwrap();
+        let mut bomb = [&FORMAT.to_le_bytes(), &zstd::encode_all(&*plain, 1).unwrap()[..]].concat();
+        bomb.extend(crc32c::crc32c(&bomb).to_le_bytes());
+        assert!(unseal::<String>(&bomb).is_err());
     }
 }

@@ -293,14 +293,14 @@ async fn store_faults(dir: &ClusterDir, options: FaultOptions) -> Result<()> {
 }
 
 /// A node that has broken an invariant in one thread must not carry on in the others. The
-/// exceptions are an analyst's statement, the writing of one table and the printing of one view, which
+/// exceptions are an analyst's statement, the writing of one table and a reading of the catalogs, which
 /// must not take others with them.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
         if !matches!(std::thread::current().name(), Some(query::SQL_THREAD | publisher::THREAD))
-            && !rows::catalog::is_printing()
+            && !rows::catalog::is_panic_contained()
         {
             std::process::abort();
         }

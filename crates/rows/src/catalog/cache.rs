@@ -10,6 +10,7 @@ use pgformat::state::CatalogVersion;
 
 use super::Catalog;
 use super::database::Reading;
+use super::panics::{MET_A_BUG, Uncontained, contain};
 use super::roles::Shared;
 use super::scan::Scanner;
 use crate::{Error, Ledger, Pages};
@@ -60,7 +61,10 @@ impl CatalogCache {
         if let Some(base) = base.as_ref().filter(|base| base.version == version) {
             return Ok(base.catalog.clone());
         }
-        let entry = Arc::new(base.unwrap_or_default().advance(at, ledger, pages)?);
+        let mut advance =
+            |base: &Entry| contain(|| base.advance(at, ledger, &mut Uncontained(pages)));
+        let entry = base.and_then(|base| advance(&base)).or_else(|| advance(&Entry::default()));
+        let entry = Arc::new(entry.ok_or_else(|| Error::Unreadable(MET_A_BUG.into()))??);
 
         let mut entries = self.entries.lock();
         if let Some(first) = entries.iter().find(|other| other.version == version) {

@@ -12,6 +12,7 @@ use pgformat::relation::Oid;
 use super::builder::Builder;
 use super::definitions::{collation, predefined_icu};
 use super::derived::Derived;
+use super::panics::{MET_A_BUG, contain};
 use super::scan::{Kept, Scanner, Touched, Visit};
 use super::tables::UNCHANGING_COLUMN;
 use super::{Builtins, Database, Schema};
@@ -54,7 +55,7 @@ impl Reading {
     /// A database whose catalogs cannot be read comes back empty, with the reason.
     pub fn advance(mut self, row: &PgDatabase, scanner: &mut Scanner) -> Result<Reading, Error> {
         let outcome = match row.is_utf8 {
-            true => self.read(scanner),
+            true => self.read_despite_bugs(scanner),
             false => Err(Error::Unreadable("its encoding is not UTF8".into())),
         };
         match outcome {
@@ -74,6 +75,16 @@ impl Reading {
         database.allows_connections = row.allows_connections;
         database.definitions.default_collation = collation("default", &row.locales, true);
         self
+    }
+
+    /// Replicas take different steps, and must agree. So only a reading from nothing can fail for a bug.
+    fn read_despite_bugs(&mut self, scanner: &mut Scanner) -> Result<(), Error> {
+        let outcome = contain(|| self.read(scanner)).or_else(|| {
+            *self = Reading::default();
+            scanner.start_over();
+            contain(|| self.read(scanner))
+        });
+        outcome.unwrap_or_else(|| Err(Error::Unreadable(MET_A_BUG.into())))
     }
 
     fn read(&mut self, scanner: &mut Scanner) -> Result<(), Error> {

@@ -9,6 +9,7 @@ mod cache;
 mod database;
 mod definitions;
 mod derived;
+mod panics;
 mod roles;
 mod scan;
 mod tables;
@@ -34,9 +35,9 @@ use types::{Collation, Definitions, PgType};
 pub use access::{Access, Role, Roles};
 pub use builtins::{Builtins, CAST};
 pub use cache::CatalogCache;
+pub use panics::is_panic_contained;
 pub use pgformat::catalog::Grant;
 pub use update::CatalogUpdate;
-pub use views::is_printing;
 
 use crate::toast::ToastFiles;
 

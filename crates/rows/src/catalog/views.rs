@@ -1,8 +1,5 @@
 //! Names what a view's query refers to, so that it can be written as SQL.
 
-use std::cell::Cell;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use pgformat::catalog::{
     CatalogRow, FIRST_USER_OID, Packed, PgClass, PgOperator, PgProc, PgRewrite,
 };
@@ -13,6 +10,7 @@ use types::{PgType, Zone};
 
 use super::View;
 use super::builder::Builder;
+use super::panics::contain;
 
 type Result<T = String> = std::result::Result<T, Unsupported>;
 
@@ -23,13 +21,6 @@ pub const PSEUDO_TYPE: u8 = b'p';
 const TREE_BYTES_PER_BYTE: usize = 2;
 /// An expression's text is copied into each one around it.
 const COPIES_PER_BYTE: usize = 16;
-
-thread_local!(static IS_PRINTING: Cell<bool> = const { Cell::new(false) });
-
-/// Whether a panic on this thread now costs no more than one view or domain.
-pub fn is_printing() -> bool {
-    IS_PRINTING.get()
-}
 
 impl Builder<'_, '_> {
     pub fn view(&self, class: &PgClass) -> View {
@@ -65,14 +56,11 @@ impl Builder<'_, '_> {
         self.spend(tree.plain_bytes() / TREE_BYTES_PER_BYTE)?;
         let tree = self.unpack::<R>(tree)?;
         let write = || write(&String::from_utf8_lossy(&tree), self.bytes_left() * COPIES_PER_BYTE);
-        IS_PRINTING.set(true);
-        let written = catch_unwind(AssertUnwindSafe(write));
-        IS_PRINTING.set(false);
-        match written {
-            Ok(Ok(sql)) => self.spend(sql.len()).map(|()| sql),
-            Ok(Err(why)) if why == Unsupported::too_large() => Err(self.exhaust()),
-            Ok(Err(why)) => Err(why),
-            Err(_) => Err(Unsupported("a definition that meets a bug in Tidemark".into())),
+        match contain(write) {
+            Some(Ok(sql)) => self.spend(sql.len()).map(|()| sql),
+            Some(Err(why)) if why == Unsupported::too_large() => Err(self.exhaust()),
+            Some(Err(why)) => Err(why),
+            None => Err(Unsupported("a definition that meets a bug in Tidemark".into())),
         }
     }
 

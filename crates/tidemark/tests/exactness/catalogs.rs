@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use base::Lsn;
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use pgformat::relation::{BlockNumber, Fork, PageId, RelFile};
 use pgformat::state::ClusterState;
 use rows::catalog::CatalogCache;
 use rows::{Catalog, Cursor, Ledger, Pages, Scope, TableKind};
+use testkit::still::Still;
 use testkit::{Cluster, connect, patiently};
 use tokio::runtime::Handle;
 use types::PgType;
@@ -225,4 +226,45 @@ async fn a_type_is_kept_and_sent_once_however_many_objects_have_it() {
     assert_eq!(labels(&catalog, "t"), labels(&again, "v200"));
     cluster.checkpoint().await;
     cluster.verify().await;
+}
+
+/// Panics when it is asked about a database, so many times.
+struct Buggy<'a>(&'a Still, u32, AtomicUsize);
+
+impl Ledger for Buggy<'_> {
+    fn state(&self) -> &ClusterState {
+        self.0.state()
+    }
+
+    fn blocks(&self, file: RelFile) -> Option<BlockNumber> {
+        let count =
+            || self.2.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| it.checked_sub(1));
+        if file.database == self.1 && count().is_ok() {
+            // Any other panic ends a node.
+            assert!(!rows::catalog::is_panic_contained(), "a bug");
+        }
+        self.0.blocks(file)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_panic_in_reading_the_catalogs_costs_no_more_than_what_was_read() {
+    let cluster = Cluster::start().await;
+    let before = Still::take(&cluster, cluster.position().await).await;
+    cluster.psql("CREATE TABLE t (n int)").await;
+    let after = Still::take(&cluster, cluster.position().await).await;
+    let read = |database, panics: usize| {
+        let cache = CatalogCache::default();
+        cache.catalog(before.at, &before, &mut &before).unwrap();
+        cache.catalog(after.at, &Buggy(&after, database, panics.into()), &mut &after)
+    };
+    let (shared, postgres) = (0, 5);
+    for database in [shared, postgres] {
+        assert_same(&read(database, 1).unwrap(), &after.catalog, after.at);
+    }
+    assert!(read(shared, usize::MAX).is_err_and(|it| it.to_string().contains("bug")));
+    let catalog = read(postgres, usize::MAX).unwrap();
+    let failed = catalog.databases.values().filter(|it| it.failure.is_some());
+    assert_eq!(Vec::from_iter(failed.map(|it| it.oid)), [postgres]);
+    assert!(!rows::catalog::is_panic_contained());
 }

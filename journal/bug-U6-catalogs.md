@@ -1,0 +1,33 @@
+# U6: the catalogs could end both pageservers, stop all cuts, or hold up `latest`
+
+Open in part.
+
+## A panic while they are read
+
+**How it showed.** From reading: only the printing of a view was excepted from the rule that a panic ends a node. Both replicas read the same rows, and again after
+each restart. No catalog is known that causes one.
+
+**Fix.** A reading works on a copy, so it is caught (`rows/src/catalog/panics.rs`) and done again from nothing. Replicas take different steps and must agree, so only a
+second panic counts. That database then has a `failure`, as one with a malformed catalog has. For the shared catalogs the difference is refused. Pages are served meanwhile.
+A panic in the source of the pages still ends the node, since that changes what others share.
+
+**Test.** `exactness/catalogs`: `a_panic_in_reading_the_catalogs_costs_no_more_than_what_was_read`, with real catalogs and a ledger that panics.
+
+## A cut's frame
+
+**How it showed.** From reading: a record of the lake was read up to 1 GiB, and written with no bound. With that much of types and routines every cut would fail, for all tables.
+
+**Fix.** A record may also stand for 64 times its stored size, and the writer pads one that compresses better, with a frame that zstd skips. So all that is written can be
+read, and a small object still cannot stand for terabytes. Records below 1 GiB keep their bytes. No earlier version could publish a larger one.
+
+**Test.** `sealed::tests::whatever_is_written_can_be_read_and_no_small_object_stands_for_more`, with 1 MiB for that bound. No cluster with such a catalog was run.
+
+## Still open: others wait
+
+`admitted/catalog_writes_hold_up_latest` makes a login wait 6 s in a debug build. A profile has that time in parsing the stored queries of the 70 views that fit their owner's 128 MB.
+Three ways were weighed, and none was built.
+
+- *A faster parser* would pass the script and leave the kind: thousands of small objects cost as much.
+- *Reading ahead of the commit*, as for large tables, misses `ALTER SCHEMA … RENAME`, which writes one row and has all of the schema made again. It would also
+  keep objects that were made from half-written rows, which risks a wrong catalog.
+- *Making an object only when a statement names it* would mend it. A cut holds the whole catalog, so that is a new format of cuts and of the feed.
