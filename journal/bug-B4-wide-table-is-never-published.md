@@ -2,17 +2,22 @@
 
 Open in part.
 
-**How it showed.** With `--pageserver-memory 2GB`, one row of 300 integers failed every try with "writing it takes too much memory".
+**How it showed.** With `--pageserver-memory 2GB`, one row of 300 integers failed every try with "writing it takes too much memory". So did one value of 55 MB.
+`checkpoint --compact` failed for 1,600 columns.
 
-**Cause.** Parquet's delta encoder reserves 1 MB for each column.
+**Cause.** Parquet's writer reserves 1 MB for each delta encoder, and over 100 kB more for each column's compressor and dictionary. It copies a long value twice for its bounds.
+And the publisher kept the last file in memory while it wrote the next.
 
-**Fix.** Only a file's first 64 integer columns, and the address, are delta-encoded. A table of 1,600 columns is then published with 2GB.
+**Fix.**
 
-**Left.** With 2GB the *image* of 1,600 columns still fails, and so `checkpoint --compact` does: the library keeps two zstd contexts for each column, which is more than a
-worker may have. Another codec for wide files would be a new format of images, whose chunks are decoded without their footer.
+- Only a file's first 64 integer columns, and the address, are delta-encoded.
+- With more than 512 fields, a row group is written plain, and one compressor then takes its pages in turn (`row_group.rs`). The codec is the same, so images keep their format.
+- A row of 16 MB or more that is written by itself is a row group without Parquet's bounds for its text. The publisher has no other file of the table in memory beside a piece of 32 MB.
 
-**Test.** `analytic/isolation`: `the_widest_table_is_published_with_the_least_memory`.
+**Tests.** `analytic/isolation`: `the_widest_table_is_published_with_the_least_memory`, `the_widest_table_is_imaged_with_the_least_memory` and
+`the_longest_rows_are_published_with_the_least_memory`. `exactness/outside`: `a_wide_table_and_a_long_row`. `columnar/wide_table_is_never_published` passes.
 
-**Cost.** Further integer columns have a dictionary or are plain, and may compress less. Unmeasured. Old files are read as before.
+**Cost.** Wide tables have no dictionaries and may compress less. A very long row has a file of its own, whose upload is waited for. Unmeasured. Old files are read as before.
 
-The script's other case, one value of 55 MB with 2GB, was not mended, and the script still fails for it.
+**Left.** Workers still need several times a long value's size. With 2GB, a value that is 96 MB once it is decompressed is not decoded, and three rows of 61 MB on one page, or one such
+`jsonb`, are published but not imaged. Each is an error that names the table. `columnar/long_value_exhausts_a_worker` shows it.

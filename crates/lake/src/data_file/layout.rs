@@ -21,6 +21,12 @@ const TEXT_DICTIONARY_BYTES: usize = 256 << 10;
 /// The encoder takes a megabyte for each column before its first value.
 const DELTA_COLUMNS_MAX: usize = 64;
 
+pub const COMPRESSION_LEVEL: i32 = 1;
+
+pub fn compression() -> Result<Compression> {
+    Ok(Compression::ZSTD(ZstdLevel::try_new(COMPRESSION_LEVEL)?))
+}
+
 /// Each field is one column of Parquet, lists too, so one number names both.
 pub struct Layout {
     fields: Vec<Field>,
@@ -63,7 +69,7 @@ impl Layout {
         let schema = SchemaDescriptor::new(Arc::new(root));
 
         let mut properties = WriterProperties::builder()
-            .set_compression(Compression::ZSTD(ZstdLevel::default()))
+            .set_compression(compression()?)
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_max_row_group_row_count(None)
             .set_dictionary_page_size_limit(TEXT_DICTIONARY_BYTES);

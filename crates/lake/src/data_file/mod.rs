@@ -9,6 +9,7 @@ mod form;
 mod layout;
 mod overflow;
 mod reader;
+mod row_group;
 #[cfg(test)]
 mod tests;
 mod writer;

@@ -6,12 +6,11 @@ use anyhow::{Context, Result, ensure};
 use arrow_array::{Array, ArrayRef, Int64Array, RecordBatch};
 use base::Lsn;
 use bytes::Bytes;
-use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::file::metadata::KeyValue;
 use rows::{Batch, Column, HeapAddress};
 
 use super::layout::Layout;
+use super::row_group::{File, RowGroupWriter};
 use super::{FileIndex, overflow};
 use crate::addresses::AddressMap;
 use crate::cut::{DataFile, StoredFile};
@@ -28,7 +27,9 @@ const ROW_GROUP_BYTES: usize = 16 << 20;
 const PART_BYTES_MAX: usize = 32 << 20;
 
 pub struct FileWriter {
-    parquet: ArrowWriter<Vec<u8>>,
+    parquet: File,
+    /// Of the row group, once that has a row.
+    encoder: Option<RowGroupWriter>,
     layout: Layout,
     index: FileIndex,
     row_group: Statistics,
@@ -40,15 +41,12 @@ impl FileWriter {
     pub fn new(columns: Arc<[Column]>) -> Result<FileWriter> {
         let layout = Layout::new(&columns);
         let (schema, properties) = layout.parquet()?;
-        let options = ArrowWriterOptions::new()
-            .with_parquet_schema(schema)
-            .with_properties(properties)
-            .with_skip_arrow_metadata(true);
-        let parquet = ArrowWriter::try_new_with_options(Vec::new(), layout.arrow.clone(), options)?;
+        let parquet = File::new(Vec::new(), schema.root_schema_ptr(), properties.into())?;
         let (addresses, row_groups, positions) = Default::default();
         let index = FileIndex { columns, addresses, row_groups, value_bytes: 0, positions };
         Ok(FileWriter {
             parquet,
+            encoder: None,
             layout,
             index,
             row_group: Statistics::default(),
@@ -61,7 +59,7 @@ impl FileWriter {
     }
 
     pub fn bytes(&self) -> usize {
-        self.parquet.bytes_written() + self.parquet.in_progress_size()
+        self.parquet.bytes_written() + self.encoder.as_ref().map_or(0, RowGroupWriter::bytes)
     }
 
     /// The batch has the file's columns, and its addresses go on from the last one.
@@ -81,6 +79,13 @@ impl FileWriter {
     }
 
     fn add_to_row_group(&mut self, batch: &Batch) -> Result<()> {
+        // Such a row is a row group by itself.
+        let is_long = batch.len() == 1
+            && batch.values.columns().iter().map(|it| long_value_bytes(it)).sum::<usize>()
+                >= ROW_GROUP_BYTES;
+        if is_long {
+            self.end_row_group()?;
+        }
         for address in batch.addresses.values().iter().copied().map(HeapAddress::from_bits) {
             ensure!(self.addresses().last() < Some(address), "{address} is out of heap order");
             self.index.addresses.push(address);
@@ -100,10 +105,15 @@ impl FileWriter {
         self.index.value_bytes += value_bytes(batch.values.columns()) as u64;
         let addresses: Int64Array = batch.addresses.unary(u64::cast_signed);
         arrays.push(Arc::new(addresses));
-        self.parquet.write(&RecordBatch::try_new(self.layout.arrow.clone(), arrays)?)?;
+        let encoder = match self.encoder.take() {
+            Some(encoder) => encoder,
+            None => RowGroupWriter::new(&self.parquet, self.layout.arrow.clone(), is_long)?,
+        };
+        let encoder = self.encoder.insert(encoder);
+        encoder.write(RecordBatch::try_new(self.layout.arrow.clone(), arrays)?.columns())?;
 
         self.row_group.merge(&Statistics { rows: batch.len() as u64, columns });
-        let bytes = self.row_group_bytes.max(self.parquet.in_progress_size());
+        let bytes = self.row_group_bytes.max(encoder.bytes());
         if self.row_group.rows >= ROW_GROUP_ROWS as u64 || bytes >= ROW_GROUP_BYTES {
             self.end_row_group()?;
         }
@@ -116,8 +126,8 @@ impl FileWriter {
     }
 
     pub fn end_row_group(&mut self) -> Result<()> {
-        if self.row_group.rows > 0 {
-            self.parquet.flush()?;
+        if let Some(encoder) = self.encoder.take() {
+            encoder.finish(&mut self.parquet)?;
             self.index.row_groups.push(std::mem::take(&mut self.row_group));
             self.row_group_bytes = 0;
         }

@@ -65,10 +65,24 @@ impl TableDraft {
         if self.ended.len() >= ENDED_PER_ROUND {
             self.delete_ended(&output.lake).await?;
         }
+        // A very long row is in memory three times as it is written, so no other file may be meanwhile.
+        let is_long = changes.born.bytes() >= FILE_BYTES;
+        if is_long {
+            self.put_file_away(output).await?;
+        }
         for stripe in by_stripe(&changes.born) {
             self.write(&stripe, output).await?;
         }
+        drop(changes.born);
+        if is_long {
+            self.put_file_away(output).await?;
+        }
         Ok(())
+    }
+
+    async fn put_file_away(&mut self, output: &mut Output) -> Result<()> {
+        self.close_file(output).await?;
+        output.uploads.finish().await.map(drop)
     }
 
     /// Comes before any changes, so that those find the rows where this leaves them.

@@ -21,6 +21,10 @@ async fn uploader(cluster: &Cluster) -> String {
     wait_for("an uploader", find).await
 }
 
+fn is_publisher(pid: u32) -> bool {
+    std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.ends_with(b"publisher\0"))
+}
+
 #[tokio::test]
 async fn a_table_that_cannot_be_read_is_named_and_comes_back_by_itself() {
     let cluster = Cluster::start_with(&["--cut-interval", "200ms", "--shards", "2"]).await;
@@ -126,10 +130,6 @@ async fn a_publisher_that_dies_takes_nothing_with_it() {
         cluster.hold_transcoder_of(&node, step);
         answer(&writer, &format!("INSERT INTO t VALUES ({n})")).await;
         cluster.held_transcoder().await;
-        let is_publisher = |pid: u32| {
-            std::fs::read(format!("/proc/{pid}/cmdline"))
-                .is_ok_and(|it| it.ends_with(b"publisher\0"))
-        };
         let processes = cluster.processes(&node);
         let publisher = processes.iter().find(|process| is_publisher(process.pid)).unwrap();
         publisher.signal(Signal::SIGABRT);
@@ -202,6 +202,29 @@ async fn the_widest_table_is_published_with_the_least_memory() {
     cluster.psql(&format!("CREATE TABLE wide ({columns}); INSERT INTO wide VALUES (1)")).await;
     cluster.checkpoint().await;
     assert_eq!(cluster.snapshot_summary("wide").await.unwrap()["total-records"], "1");
+}
+
+#[tokio::test]
+async fn the_widest_table_is_imaged_with_the_least_memory() {
+    let cluster = Cluster::start_with(&["--pageserver-memory", "2GB"]).await;
+    let columns = Vec::from_iter((0..1600).map(|n| format!("c{n} numeric(10, 2)"))).join(", ");
+    let rows = "INSERT INTO wide (c0, c900) SELECT n, 'NaN' FROM generate_series(1, 2000) n";
+    cluster.psql(&format!("CREATE TABLE wide ({columns}); {rows}")).await;
+    cluster.compact().await;
+    let sums = "SELECT sum(c0), max(c900), count(c1599) FROM wide";
+    assert_eq!(cluster.olap(sums).await, "2001000.00|NaN|0");
+}
+
+#[tokio::test]
+async fn the_longest_rows_are_published_with_the_least_memory() {
+    let cluster = Cluster::start_with(&["--pageserver-memory", "2GB", "--replicas", "1"]).await;
+    let rows = "
+        CREATE TABLE long (value bytea); ALTER TABLE long ALTER value SET STORAGE EXTERNAL;
+        INSERT INTO long SELECT string_agg(sha512(n::text::bytea), '') FROM generate_series(1, 960000) n;
+        INSERT INTO long SELECT value || 'x' FROM long";
+    cluster.psql(&format!("BEGIN; {rows}; COMMIT")).await;
+    cluster.checkpoint().await;
+    assert_eq!(cluster.snapshot_summary("long").await.unwrap()["total-records"], "2");
 }
 
 #[tokio::test]

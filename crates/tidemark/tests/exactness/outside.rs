@@ -123,6 +123,20 @@ async fn a_parent_has_the_rows_of_its_partitions_and_heirs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_wide_table_and_a_long_row() {
+    let cluster = Cluster::start().await;
+    let columns = Vec::from_iter((0..260).map(|n| format!("c{n} numeric(10, 2)"))).join(", ");
+    let tables = format!(
+        "CREATE TABLE wide (note text, list integer[], {columns});
+         INSERT INTO wide (note, list, c0, c259) VALUES ('a', '{{1, NULL}}', 1, 2), (NULL, '{{}}', 3, NULL);
+         CREATE TABLE long (n integer, note text); ALTER TABLE long ALTER note SET STORAGE EXTERNAL;
+         INSERT INTO long VALUES (1, 'a'), (2, repeat('m', 17 << 20)), (3, 'z')"
+    );
+    cluster.psql(&tables).await;
+    check_compacted(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_filter_finds_nan() {
     let cluster = Cluster::start_with(&OFTEN).await;
     let setup = "
