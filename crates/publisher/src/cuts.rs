@@ -43,6 +43,8 @@ pub struct Surroundings {
     /// The last one whose images have been fetched.
     pub offer: watch::Receiver<Arc<Offer>>,
     pub report: watch::Sender<Report>,
+    /// Of the last checkpoint for which the tables that rest were woken.
+    pub wanted: Lsn,
 }
 
 pub struct Cuts {
@@ -132,6 +134,10 @@ impl Cuts {
                 (self.around.orders.borrow().clone(), self.around.offer.borrow().clone());
             self.around.report.send_modify(|report| report.offer = Some(offer.serial));
             self.jobs.review();
+            if orders.wanted > self.around.wanted {
+                self.around.wanted = orders.wanted;
+                self.jobs.end_rests();
+            }
             // Images and tables that were held back are news too, though they need no log.
             let has_images = offer.cut == newest.stamp && !offer.images.is_empty();
             let is_worth_trying = |(table, lag): (&TableId, &Lag)| {
@@ -273,6 +279,7 @@ impl Cuts {
         self.around.report.send_modify(|report| {
             let published = Published { stamp, position, complete_through, took };
             report.published = Some(published).filter(|_| position > Lsn::ZERO);
+            report.held_back = Arc::new(cut.cursor.behind().keys().copied().collect());
             (report.slow, report.failing, report.problem) = (slow, failing, None);
         });
     }

@@ -2,7 +2,7 @@
 //!
 //! After the [`Start`], each message is all that its sender has to say, so only the last one counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ pub struct Start {
     pub generation: u64,
     /// Tables that were being written when a publisher died, and how long to leave each alone.
     pub suspects: BTreeMap<TableId, Duration>,
+    /// [`Orders::wanted`] so far. A table may have ended the last publisher for its sake.
+    pub wanted: Lsn,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -56,7 +58,9 @@ pub struct Report {
     /// newest cut says so. `None` until earlier publishers are fenced.
     pub offer: Option<u64>,
     pub published: Option<Published>,
-    /// A sentence for each table that the newest cut holds back.
+    /// The tables that the newest cut holds back.
+    pub held_back: Arc<BTreeSet<TableId>>,
+    /// A sentence for each of the first of them.
     pub slow: Vec<String>,
     pub failing: Vec<String>,
     /// Why no cut is published at all.

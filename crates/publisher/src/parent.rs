@@ -37,9 +37,8 @@ pub async fn supervise(
         let rests = suspects.iter().map(|(table, (_, until))| (*table, *until - Instant::now()));
         let rests = rests.filter(|(_, rest)| !rest.is_zero()).collect();
         let listen = |report: Report| {
-            let has_made_a_cut = report.published.is_some_and(|cut| cut.took.is_some());
-            if has_made_a_cut && report.slow.is_empty() && report.failing.is_empty() {
-                suspects.clear();
+            if report.published.is_some_and(|cut| cut.took.is_some()) {
+                suspects.retain(|table, _| report.held_back.contains(table));
             }
             hear(report)
         };
@@ -73,7 +72,8 @@ async fn attend(
 
     let converse = async {
         let (mut link, mut counts) = (Link::new(ours)?, Counts::default());
-        link.send(&Start { config: toml::to_string(config)?, generation, suspects }).await?;
+        let (config, wanted) = (toml::to_string(config)?, orders().wanted);
+        link.send(&Start { config, generation, suspects, wanted }).await?;
         loop {
             link.send(&orders()).await?;
             let report: Report = link.receive().await?;

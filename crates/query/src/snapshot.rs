@@ -13,6 +13,7 @@ use rows::{Catalog, Cursor, Table, TableId, Xid};
 use types::{Error, SqlState};
 
 use crate::scan::TableScan;
+use crate::spill::Full;
 use crate::tail::{Space, Tail};
 
 /// Beyond this many, the oldest two become one. That only makes a bridge longer.
@@ -175,6 +176,9 @@ impl Snapshot {
 
         let mut refused = BTreeMap::new();
         let mut refuse = |diff: &mut Diff, table, error: anyhow::Error| {
+            if error.is::<Full>() {
+                space.shortage.notify_one();
+            }
             diff.leave(table, Some(format!("{error:#}")));
             refused.insert(table, error);
         };
@@ -220,6 +224,17 @@ impl Snapshot {
         });
         let snapshot = Snapshot { position, catalog, cut: self.cut.clone(), cursor, changed: all };
         Ok(Advanced { snapshot, refused })
+    }
+
+    /// The same without any foreseen rows, if it has some. They are read when they are committed.
+    pub fn without_foresight(&self) -> Option<Snapshot> {
+        let mut rest = None;
+        for (&table, changed) in self.changed.iter().filter(|(_, it)| !it.foreseen.is_empty()) {
+            let rest = rest.get_or_insert_with(|| self.clone());
+            changed.foreseen.keys().for_each(|xid| rest.cursor.stop_foreseeing(table, *xid));
+            rest.set(table, Changed { foreseen: BTreeMap::new(), ..Changed::clone(changed) });
+        }
+        rest
     }
 
     /// The first position from `step` on at which the table's tail was exact. `step` is one of the

@@ -124,7 +124,7 @@ impl Follower {
         Ok(())
     }
 
-    /// Attends to cuts, leaps and bridges while it waits. `None` if it has started again from a cut.
+    /// Attends to cuts, leaps and bridges while it waits. `None` if the step must begin anew.
     async fn meanwhile<T>(&mut self, work: impl Future<Output = T>) -> Result<Option<T>> {
         let (mut work, positions, done) = (pin!(work), self.positions.clone(), self.done.clone());
         loop {
@@ -145,11 +145,33 @@ impl Follower {
                     self.start_from(cut);
                     return Ok(None);
                 }
+                () = positions.space.shortage.notified() => {
+                    if self.give_up_foresight() {
+                        return Ok(None);
+                    }
+                }
                 outcome = &mut work => return Ok(Some(outcome)),
                 changed = self.cuts.changed() => changed?,
                 _ = timeout(TICK, done.notified()) => {}
             }
         }
+    }
+
+    /// Makes room for committed rows. A transaction that was foreseen may stay open for days, and
+    /// one that was lost beside a prepared one is never known to have ended. Says whether there was any.
+    fn give_up_foresight(&mut self) -> bool {
+        let mut has_changed = false;
+        let laggards = self.laggards.values_mut().map(|laggard| &mut laggard.rows);
+        for snapshot in laggards.chain([&mut self.current]) {
+            if let Some(rest) = snapshot.without_foresight() {
+                (*snapshot, has_changed) = (rest.into(), true);
+            }
+        }
+        if has_changed {
+            self.positions.forget_landmarks();
+            self.publish();
+        }
+        has_changed
     }
 
     fn open_step(&self) -> impl Future<Output = Result<Diff, feed::Error>> + use<> {

@@ -1,6 +1,7 @@
 //! Where tails are kept: in memory up to a bound, and beyond that in checked files.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
@@ -8,6 +9,7 @@ use datafusion::arrow::buffer::Buffer;
 use datafusion::arrow::ipc::reader::StreamDecoder;
 use datafusion::arrow::ipc::writer::StreamWriter;
 use node::config::QueryConfig;
+use tokio::sync::Notify;
 
 use crate::account::{Account, Charge};
 use crate::spill::{Full, Spill, SpillFile};
@@ -20,6 +22,8 @@ pub struct Space {
     pub(super) memory: Account,
     pub(super) disk: Spill,
     pub(super) addresses: Account,
+    /// Notified when committed rows find no room.
+    pub shortage: Arc<Notify>,
 }
 
 /// Some arrays, wherever there was room for them.
@@ -52,6 +56,7 @@ impl Space {
                 "Addresses of tails' rows",
                 config.address_bytes(),
             ),
+            shortage: Arc::default(),
         }
     }
 

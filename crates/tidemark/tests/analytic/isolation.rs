@@ -143,6 +143,39 @@ async fn a_publisher_that_dies_takes_nothing_with_it() {
 }
 
 #[tokio::test]
+async fn a_checkpoint_ends_the_rest_of_a_table_that_was_blamed_for_deaths() {
+    let cluster = Cluster::start_with(&["--cut-interval", "200ms", "--replicas", "1"]).await;
+    let oid = cluster.psql("CREATE TABLE t (n integer); SELECT 't'::regclass::oid").await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    cluster.psql("INSERT INTO t VALUES (1)").await;
+    cluster.held_transcoder().await;
+    // That makes a rest of over half an hour.
+    let notes = cluster.node_dir("pageserver-1").join("publisher/at-work");
+    for _ in 0..6 {
+        let find = async || {
+            let mut all = cluster.processes("pageserver-1").into_iter();
+            all.find(|it| is_publisher(it.pid) && notes.exists() && !notes.join("note").exists())
+        };
+        let publisher = wait_for("the next publisher", find).await;
+        let note = [5, oid.parse().unwrap()].map(u32::to_le_bytes);
+        std::fs::write(notes.join("note"), note.as_flattened()).unwrap();
+        publisher.signal(Signal::SIGKILL);
+        wait_until("the note to be taken", async || !notes.join("note").exists()).await;
+    }
+    cluster.release_transcoder();
+    let is_blamed =
+        async || cluster.snapshot_summary("t").await.is_err_and(|it| it.contains("died"));
+    wait_until("the table to be blamed", is_blamed).await;
+
+    cluster.psql("SELECT pg_current_xact_id()").await;
+    cluster.checkpoint().await;
+    let is_back =
+        async || cluster.snapshot_summary("t").await.is_ok_and(|it| it["total-records"] == "1");
+    wait_until("the table to be published", is_back).await;
+}
+
+#[tokio::test]
 async fn a_step_is_computed_once_for_all_query_nodes() {
     let cluster = Cluster::start_with(&["--query-nodes", "4", "--replicas", "1"]).await;
     let writer = cluster.connect().await;

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use testkit::{Cluster, wait_until};
 use tokio_postgres::Client;
 
-use crate::{answer, query_metric};
+use crate::{answer, attempt, query_metric};
 
 /// Two rows fill a page, so a few thousand make a transaction large.
 const TABLE: &str = "(id integer, n integer, pad text, far text) WITH (fillfactor = 10)";
@@ -195,4 +195,42 @@ async fn many_subtransactions_take_few_entries() {
     cluster.compact().await;
     cluster.assert_no_image_was_refused();
     assert_exact(&reader, &small, "a cut").await;
+}
+
+#[tokio::test]
+async fn foreseen_rows_give_way_to_committed_ones() {
+    let options = ["--tail-memory", "1MB", "--set", "max_prepared_transactions=2"];
+    let cluster = Cluster::start_with(&options).await;
+    let mut config = cluster.config();
+    config.query.spill_bytes = 32 << 20;
+    std::fs::write(cluster.dir().join("cluster.toml"), toml::to_string(&config).unwrap()).unwrap();
+    cluster.stop_node("query-1").await;
+    cluster.start_node("query-1").await;
+    let create = |name| format!("CREATE TABLE {name} (id integer, n integer, pad text, far text)");
+    cluster.psql(&["t", "lost", "other"].map(create).join(";")).await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    cluster.psql("SELECT pg_current_xact_id()").await;
+    cluster.held_transcoder().await;
+
+    // Behind a prepared transaction, the log does not say that a later one was lost.
+    cluster.psql(&format!("BEGIN; {}; PREPARE TRANSACTION 'p'", insert("t", 0, 25_000))).await;
+    let lost = cluster.connect().await;
+    answer(&lost, &format!("BEGIN; {}", insert("lost", 0, 25_000))).await;
+    cluster.psql("SELECT pg_current_xact_id()").await;
+    let is_ready = async || query_metric(&cluster, "foreseen_rows").await == 50_000.0;
+    wait_until("their rows to be ready", is_ready).await;
+    cluster.failover().await;
+
+    let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    answer(&writer, &format!("BEGIN; TRUNCATE other; {}; COMMIT", insert("other", 0, 50_000)))
+        .await;
+    let count = "SELECT count(*) FROM other";
+    let is_read = async || attempt(&reader, count).await.is_ok_and(|it| it == "50000");
+    wait_until("room for the committed rows", is_read).await;
+
+    cluster.release_transcoder();
+    answer(&writer, "COMMIT PREPARED 'p'").await;
+    cluster.checkpoint().await;
+    assert_exact(&reader, &writer, "a commit that was foreseen no more").await;
 }
