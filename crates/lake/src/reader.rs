@@ -10,6 +10,7 @@ use bytes::Bytes;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
+use rows::TableId;
 
 use crate::bucket::{Lost, RETRY_PAUSE, Uploads};
 use crate::cache::Cache;
@@ -183,6 +184,15 @@ impl Lake {
     /// The objects that this node lately found lost. Some may not be needed any more.
     pub fn lost(&self) -> Vec<String> {
         self.cache.lost()
+    }
+
+    /// Those of them that are a table's, each with its table.
+    pub fn lost_of_tables(&self) -> Vec<(TableId, String)> {
+        let of_table = |key: String| {
+            let mut parts = key.strip_prefix("lake/tables/")?.split('/').map(str::parse);
+            Some((TableId { database: parts.next()?.ok()?, oid: parts.next()?.ok()? }, key))
+        };
+        self.lost().into_iter().filter_map(of_table).collect()
     }
 
     /// Caches a data file that this node has written.

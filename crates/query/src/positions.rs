@@ -332,16 +332,26 @@ impl Positions {
             let problem = "is not committed, or has not reached this node";
             return Err(not_now(format!("position {position} {problem}; {range}")));
         };
-        if newest.position == position {
-            return Ok(newest);
-        }
-        if let Some((_, past)) = self.pasts.lock().iter().find(|(_, it)| it.position == position) {
-            return Ok(past.clone());
-        }
-        let deadline = deadline.max(Instant::now() + PAST_WAIT_MIN);
-        let silent = |_| not_now(format!("the store or the pageservers do not give {position}"));
-        let past = timeout_at(deadline, self.open_past(position, newest)).await.map_err(silent)?;
-        let past = Arc::new(past.map_err(|error| self.explain(position, error))?);
+        let kept =
+            self.pasts.lock().iter().map(|it| &it.1).find(|it| it.position == position).cloned();
+        let known = kept.or_else(|| (newest.position == position).then(|| newest.clone()));
+        let view = match known.clone() {
+            Some(view) => view,
+            None => {
+                let deadline = deadline.max(Instant::now() + PAST_WAIT_MIN);
+                let silent =
+                    |_| not_now(format!("the store or the pageservers do not give {position}"));
+                let past =
+                    timeout_at(deadline, self.open_past(position, newest)).await.map_err(silent)?;
+                past.map_err(|error| self.explain(position, error))?.into()
+            }
+        };
+        // A later cut mends the present, but the cuts of the past stay as they are.
+        let past = match view.around(&self.lake.lost_of_tables(), &self.holder) {
+            Some(detour) => detour.into(),
+            None if known.is_some() => return Ok(view),
+            None => view,
+        };
         let mut pasts = self.pasts.lock();
         pasts.push_front((Instant::now(), past.clone()));
         pasts.truncate(PASTS_MAX);

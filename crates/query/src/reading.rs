@@ -73,6 +73,26 @@ impl View {
         Ok(View::at(diff.target(), start.clone(), self.laggards.clone(), &positions.holder))
     }
 
+    /// The same, but that tables whose files are lost are read from their pages. `None` if there is none.
+    pub fn around(&self, lost: &[(TableId, String)], holder: &Holder) -> Option<View> {
+        let is_needed = |(table, key): &&(TableId, String)| {
+            let nearest = self.laggards.get(table).map_or(&self.start, |laggard| &laggard.rows);
+            let mut files =
+                nearest.cut_of(*table).tables.get(table).into_iter().flat_map(|it| it.files());
+            files.any(|file| {
+                let vector = file.deleted.as_ref().map(|it| &it.blob.extent);
+                vector.into_iter().chain([&file.contents]).any(|it| *it.key == **key)
+            })
+        };
+        let mut hit = lost.iter().filter(is_needed).peekable();
+        hit.peek()?;
+        let from_nothing = |table| (table, Laggard::new(Snapshot::of_one(Arc::default(), table)));
+        let mut laggards = self.laggards.clone();
+        laggards.extend(hit.map(|(table, _)| from_nothing(*table)));
+        let target = Target { position: self.position, catalog: self.catalog.clone() };
+        Some(View::at(target, self.start.clone(), laggards, holder))
+    }
+
     /// The oldest position that must be retained to read from here.
     pub fn needed(&self) -> Lsn {
         self.hold.position()
@@ -97,7 +117,7 @@ impl View {
     ) -> Result<()> {
         let missing = tables.iter().copied().filter(|table| self.snapshot_for(*table).is_none());
         let (behind, level): (BTreeSet<_>, BTreeSet<_>) =
-            missing.partition(|table| self.start.is_behind(*table));
+            missing.partition(|it| self.start.is_behind(*it) || self.laggards.contains_key(it));
         let together = async {
             if !level.is_empty() {
                 let snapshot = self.bring(&self.start, level.clone(), feed, space).await?;

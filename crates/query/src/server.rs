@@ -7,12 +7,14 @@ use std::time::Duration;
 use node::ClusterConfig;
 use node::lobby::{self, Visitor};
 use postgres_protocol::password::scram_sha_256;
+use rows::catalog::Role;
 use shim::OPERATOR_APPLICATION;
 use shim::pooling::GATEWAY_KEY_PURPOSE;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, timeout_at};
-use types::{Error, Result, SqlState};
+use types::{Definitions, Error, Result, SqlState};
 
+use crate::choice::Choice;
 use crate::engine::Engine;
 use crate::metrics::METRICS;
 use crate::positions::Positions;
@@ -20,7 +22,7 @@ use crate::protocol::arrival::{Arrival, Request};
 use crate::protocol::backend::{Authentication, Output, Severity};
 use crate::protocol::frontend::{Body, Input, LOGIN_BYTES_MAX, violation};
 use crate::protocol::scram::{self, Exchange, Verifier};
-use crate::reading::View;
+use crate::reading::{Reading, View};
 use crate::scan::Files;
 use crate::session::{Session, Settings};
 use crate::sessions::Sessions;
@@ -160,7 +162,12 @@ impl Server {
                 refusal.error(format!("role \"{user}\" is not permitted to log in")),
             ));
         }
-        let mut identity = Identity::new(catalog, role, &database).map_err(unless_stale)?;
+        let past = match catalog.database(&database) {
+            Some(_) => None,
+            None => self.past_asked_for(role, &parameters).await?,
+        };
+        let then = past.as_ref().map(|it| &*it.view.catalog);
+        let mut identity = Identity::new(catalog, then, role, &database).map_err(unless_stale)?;
         identity.unconfirmed = staleness.and(role.verifier.clone()).filter(|_| key.is_none());
 
         let cluster_wide =
@@ -169,9 +176,26 @@ impl Server {
         let stored =
             stored.map_err(|why| SqlState::PROGRAM_LIMIT_EXCEEDED.error(why.to_string()))?;
         let stored = cluster_wide.chain(stored);
-        let collation = &catalog.databases[&identity.database].definitions.default_collation;
+        let found = &then.unwrap_or(catalog).databases[&identity.database];
+        let collation = &found.definitions.default_collation;
         let settings = Settings::at_login(role, collation, self.minor_version, stored, parameters)?;
         Ok((identity, settings))
+    }
+
+    /// If the login's own settings name an old position.
+    async fn past_asked_for(
+        &self,
+        role: &Role,
+        parameters: &BTreeMap<String, String>,
+    ) -> Result<Option<Reading>> {
+        let (collation, stored) = (Definitions::default().default_collation, std::iter::empty());
+        let asked = Settings::at_login(role, &collation, 0, stored, parameters.clone());
+        match asked.map(|it| (it.read_at(), Instant::now() + it.max_wait())) {
+            Ok((choice @ (Choice::Exactly(_) | Choice::AtTime(_)), deadline)) => {
+                self.positions.read(choice, deadline).await.map(Some)
+            }
+            _ => Ok(None),
+        }
     }
 
     /// It comes with the reason if it is not known to be the latest, which only the founder accepts.

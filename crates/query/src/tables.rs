@@ -35,10 +35,17 @@ pub struct Identity {
 }
 
 impl Identity {
-    pub fn new(catalog: &Catalog, role: &Role, name: &str) -> Result<Identity> {
+    /// `then` is the catalog at the old position that the login asks for.
+    pub fn new(
+        catalog: &Catalog,
+        then: Option<&Catalog>,
+        role: &Role,
+        name: &str,
+    ) -> Result<Identity> {
         let missing =
             || SqlState::UNDEFINED_DATABASE.error(format!("database \"{name}\" does not exist"));
-        let database = catalog.database(name).ok_or_else(missing)?;
+        let dropped = || dropped_database(then?, catalog, name, role.oid);
+        let database = catalog.database(name).or_else(dropped).ok_or_else(missing)?;
         if !database.allows_connections {
             let message = format!("database \"{name}\" is not currently accepting connections");
             return Err(SqlState::NOT_IN_PREREQUISITE_STATE.error(message));
@@ -61,6 +68,19 @@ impl Identity {
     pub fn is_founder(role: &Role) -> bool {
         role.oid == BOOTSTRAP_ROLE && role.is_superuser
     }
+}
+
+/// The database that had this name then, if it is gone now. Its grants went with it, as a table's
+/// do, so it is there only for its owner and for superusers.
+fn dropped_database<'a>(
+    then: &'a Catalog,
+    now: &Catalog,
+    name: &str,
+    role: u32,
+) -> Option<&'a Arc<Database>> {
+    let database = then.database(name).filter(|it| !now.databases.contains_key(&it.oid))?;
+    let is_let_in = now.roles.has_privileges_of(role, database.owner, database);
+    Some(database).filter(|it| is_let_in && it.allows_connections)
 }
 
 #[derive(Clone)]
@@ -87,12 +107,17 @@ impl Tables {
     pub fn new(files: Arc<Files>, reading: Reading, neighbours: Arc<Neighbours>) -> Result<Tables> {
         let (who, now) = (&neighbours.viewer, neighbours.catalog.clone());
         let (name, position) = (&who.database_name, reading.position());
+        // A session that is on no database of that time, or on one that is gone, goes by the name.
+        let then = reading.catalog();
+        let dropped = dropped_database(then, &now, name, who.role)
+            .filter(|it| it.oid == who.database || !then.databases.contains_key(&who.database));
+        let oid = dropped.map_or(who.database, |it| it.oid);
         let database_in = |catalog: &Catalog, when: &dyn std::fmt::Display| {
             let gone = || {
                 SqlState::UNDEFINED_DATABASE
                     .error(format!("database \"{name}\" does not exist at {when}"))
             };
-            let database = catalog.databases.get(&who.database).ok_or_else(gone)?;
+            let database = catalog.databases.get(&oid).ok_or_else(gone)?;
             match &database.failure {
                 Some(why) => Err(SqlState::DATA_CORRUPTED
                     .error(format!("cannot read database \"{name}\": {why}"))),
@@ -106,8 +131,14 @@ impl Tables {
         if who.unconfirmed.is_some() && (who.unconfirmed != role.verifier || !role.can_log_in) {
             return Err(refusal("logged in with a password that no longer lets it in"));
         }
-        let rights =
-            Rights { role: who.role, database: database_in(&now, &"present")?, catalog: now };
+        let present = match dropped {
+            Some(then) => {
+                let (schemas, tables) = Default::default();
+                Database { schemas, tables, ..Database::clone(then) }.into()
+            }
+            None => database_in(&now, &"present")?,
+        };
+        let rights = Rights { role: who.role, database: present, catalog: now };
         let database = database_in(reading.catalog(), &position)?;
         Ok(Tables {
             files,

@@ -68,7 +68,8 @@ impl Work<'_> {
                 (Job::Leave(table), _) => late(table),
             };
             sent = piece.progress.next;
-            if let Some(Stop::Failed(why)) = &piece.progress.stop {
+            // What is only foreseen can lack the chunks that another subtransaction wrote.
+            if let (Some(Stop::Failed(why)), None) = (&piece.progress.stop, sent.foreseen) {
                 tracing::error!("table {} cannot be read: {why}", sent.table);
                 METRICS.unreadable_tables.inc();
             }

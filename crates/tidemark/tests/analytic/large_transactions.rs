@@ -234,3 +234,23 @@ async fn foreseen_rows_give_way_to_committed_ones() {
     cluster.checkpoint().await;
     assert_exact(&reader, &writer, "a commit that was foreseen no more").await;
 }
+
+#[tokio::test]
+async fn rows_that_cannot_be_foreseen_raise_no_alarm() {
+    let cluster = Cluster::start_with(&["--replicas", "1"]).await;
+    let (large, small, reader) =
+        (cluster.connect().await, cluster.connect().await, cluster.connect_olap().await);
+    answer(&small, &format!("CREATE TABLE t {TABLE}")).await;
+    assert_exact(&reader, &small, "its creation").await;
+    // The subtransaction's row points to chunks that its parent wrote.
+    let far = "INSERT INTO t SELECT -1, 0, '', string_agg(md5(n::text), '') FROM generate_series(1, 500) n";
+    let change = format!("UPDATE t SET n = 1; {}", insert("t", 0, 3000));
+    answer(&large, &format!("BEGIN; {far}; SAVEPOINT s; {change}")).await;
+    for _ in 0..5 {
+        answer(&small, "SELECT pg_current_xact_id()").await;
+        assert_exact(&reader, &small, "the changes").await;
+    }
+    answer(&large, "COMMIT").await;
+    assert_exact(&reader, &small, "the commit").await;
+    assert!(!cluster.log("pageserver-1").contains("cannot be read"));
+}

@@ -119,3 +119,48 @@ async fn a_savepoint_does_not_bring_latest_back_at_an_old_position() {
         assert_eq!(answer(&reader, &format!("ROLLBACK; {count}")).await, "1");
     }
 }
+
+#[tokio::test]
+async fn a_dropped_database_is_read_in_its_past_by_its_owner_and_superusers() {
+    let cluster = Cluster::start().await;
+    let setup = r"
+        CREATE ROLE owner LOGIN PASSWORD 'p'; CREATE ROLE guest LOGIN PASSWORD 'p';
+        CREATE DATABASE shop OWNER owner;
+        \connect shop
+        CREATE TABLE others AS SELECT 7 AS n;
+        SET ROLE owner;
+        CREATE TABLE t AS SELECT generate_series(1, 10) AS n; GRANT SELECT ON t TO guest";
+    cluster.psql(setup).await;
+    let then = cluster.position().await;
+    cluster.checkpoint().await;
+    cluster.psql("DROP DATABASE shop WITH (FORCE)").await;
+    cluster.checkpoint().await;
+
+    let ask = async |user: &str, at: &str, sql: &str| {
+        let mut config: tokio_postgres::Config = cluster.url_of("query-1").parse().unwrap();
+        if user != "postgres" {
+            config.user(user).password("p");
+        }
+        config.dbname("shop").options(format!("-c tidemark.read_at={at}"));
+        let connected = config.connect(tokio_postgres::NoTls).await;
+        let (client, connection) = connected.map_err(|it| it.code().unwrap().code().to_owned())?;
+        tokio::spawn(connection);
+        attempt(&client, sql).await.map_err(|(code, _)| code)
+    };
+    let (then, sum, missing) = (then.to_string(), "SELECT sum(n) FROM t", Err("3D000".into()));
+    assert_eq!(ask("postgres", "latest", sum).await, missing);
+    assert_eq!(
+        ask("owner", &then, &format!("SET tidemark.read_at = latest; {sum}")).await,
+        missing
+    );
+    // Then again, when another database has the name.
+    for _ in 0..2 {
+        assert_eq!(ask("owner", &then, sum).await.unwrap(), "55");
+        assert_eq!(ask("owner", &then, "TABLE others").await, Err("42501".into()));
+        assert_eq!(ask("guest", &then, sum).await, missing);
+        assert_eq!(ask("postgres", &then, "TABLE others").await.unwrap(), "7");
+        let listed = "SELECT count(*) FROM pg_class WHERE relname = 'others'";
+        assert_eq!(ask("postgres", &then, listed).await.unwrap(), "1");
+        cluster.psql("DROP DATABASE IF EXISTS shop; CREATE DATABASE shop OWNER guest").await;
+    }
+}

@@ -227,3 +227,25 @@ async fn a_change_to_pages_that_are_lost_holds_back_only_their_table() {
     let is_back = async || !cluster.tidemark(&["status"]).await.contains("Held back");
     wait_until("the table to be published again", is_back).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_position_whose_cut_has_a_lost_file_is_read_from_the_pages() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    cluster.psql(&noise("t", 500)).await;
+    cluster.checkpoint().await;
+    cluster.psql("DELETE FROM t WHERE id = 1").await;
+    let (rows, then) = (cluster.psql(&summary("t")).await, cluster.position().await);
+    cluster.checkpoint().await;
+    let lost = files(&cluster, "t").await.remove(0).contents.key;
+    cluster.psql("TRUNCATE t").await;
+    cluster.checkpoint().await;
+    remove(&object(&cluster, &lost).await);
+    forget(&cluster, &["query-1".into()]).await;
+
+    // The first statement may be the one that finds it lost.
+    let query = format!("SET tidemark.read_at = '{then}'; {}", summary("t"));
+    if let Err(error) = cluster.connect_olap().await.simple_query(&query).await {
+        assert!(format!("{error:?}").contains(&*lost), "{error:?}");
+    }
+    assert_eq!(cluster.olap_at(then, &summary("t")).await, rows);
+}
