@@ -229,9 +229,10 @@ async fn foreseen_rows_give_way_to_committed_ones() {
     let is_read = async || attempt(&reader, count).await.is_ok_and(|it| it == "50000");
     wait_until("room for the committed rows", is_read).await;
 
-    cluster.release_transcoder();
+    answer(&writer, "DROP TABLE other").await;
     answer(&writer, "COMMIT PREPARED 'p'").await;
-    cluster.checkpoint().await;
+    let has_room = async || attempt(&reader, "SELECT count(*) FROM t").await.is_ok();
+    wait_until("room for the prepared rows", has_room).await;
     assert_exact(&reader, &writer, "a commit that was foreseen no more").await;
 }
 
