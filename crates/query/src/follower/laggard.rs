@@ -80,7 +80,11 @@ impl Laggard {
         done: &Arc<Notify>,
     ) -> bool {
         let rests = self.setback.as_ref().is_some_and(|it| Instant::now() < it.until);
-        if self.leap.is_some() || rests || self.rows.position >= to.position {
+        // It is not taken back into the steps until all is foreseen, and no more log may come.
+        let has_work = self.rows.position < to.position
+            || self.rows.position == to.position
+                && self.rows.cursor.has_more_to_foresee(positions.large_blocks);
+        if self.leap.is_some() || rests || !has_work {
             return false;
         }
         let (from, target, positions) = (self.rows.clone(), to.clone(), positions.clone());

@@ -255,3 +255,20 @@ async fn rows_that_cannot_be_foreseen_raise_no_alarm() {
     assert_exact(&reader, &small, "the commit").await;
     assert!(!cluster.log("pageserver-1").contains("cannot be read"));
 }
+
+#[tokio::test]
+async fn a_table_that_is_behind_is_foreseen_to_the_end_with_no_more_log() {
+    let cluster = Cluster::start_with(&["--replicas", "1"]).await;
+    cluster.psql(&format!("CREATE TABLE t {TABLE}")).await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    cluster.stop_node("query-1").await;
+    let large = cluster.connect().await;
+    answer(&large, &format!("BEGIN; {}", insert("t", 0, 30_000))).await;
+    cluster.psql("SELECT pg_current_xact_id()").await;
+    cluster.start_node("query-1").await;
+    let is_ready = async || query_metric(&cluster, "foreseen_rows").await == 30_000.0;
+    wait_until("its rows to be ready", is_ready).await;
+    answer(&large, "COMMIT").await;
+    assert_exact(&cluster.connect_olap().await, &large, "the commit").await;
+}
