@@ -10,7 +10,7 @@ Listing the retained snapshots would not do: the time before the oldest would st
 DuckDB goes by the log of snapshots, so there it is dated at DuckDB's `-infinity`. The snapshot's own date stays 1970, since pyiceberg turns dates into Python's, which begin in the year 1.
 For the same reason the catalog gives pyiceberg, by its `User-Agent`, a log that begins in that year.
 
-**Test.** `exactness/outside` asks DuckDB for every table that it reads in 2020, in 1969, on its earliest day and at `-infinity`, and wants that error. It also has pyiceberg list the history.
+**Test.** `exactness/outside` asks DuckDB for every table that it reads in 2020, and for one in 1969, on its earliest day and at `-infinity`, and wants that error. It also has pyiceberg list the history.
 
 **Cost.** A tool that opens every snapshot of a table, as pyiceberg's `inspect.all_manifests` does, now fails. So does its `inspect.history` for a metadata file that is opened by its path.
 Such files that an earlier version wrote keep their dates, until the table changes. The catalog's answers do not.

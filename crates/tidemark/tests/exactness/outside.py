@@ -27,6 +27,8 @@ STATUS = json.loads(subprocess.check_output([TIDEMARK, "status", "--json", "--di
 URL, TOKEN, STORE = STATUS["catalog_url"], STATUS["catalog_token"], STATUS["store"]
 
 JULIAN_1970 = 2440588
+# The first table uses them up, since DuckDB takes its time over each refusal.
+EARLY_TIMES = iter(["1969-07-20", "290309-12-22 (BC)", "-infinity"])
 MICROS_PER_DAY = 86_400_000_000
 
 # The types to filter on, and which of their values Python can hold.
@@ -190,7 +192,7 @@ def differences(postgres, iceberg, duck, schema, name, oid):
     if overflows := tuple(field for field in fields if field.endswith("__overflow")):
         found = loaded.scan(selected_fields=overflows).to_arrow()
         yield from (f"{name}.{it} is not needed" for it in overflows if found[it].null_count == len(found))
-    for time in ["2020-01-01", "1969-07-20", "290309-12-22 (BC)", "-infinity"]:
+    for time in ["2020-01-01", *EARLY_TIMES]:
         try:
             past = SQL("FROM {} AT (TIMESTAMP => TIMESTAMP {})").format(Identifier("lake", schema, name), time)
             yield f"DuckDB reads {duck.sql(past.as_string()).fetchall()!s:.300} of {name} at {time}"
