@@ -19,6 +19,7 @@ mod pool;
 mod protocol;
 mod relay;
 mod session;
+mod shape;
 mod silence;
 mod turns;
 mod waiting;
@@ -65,6 +66,7 @@ struct Gateway {
     sessions: Semaphore,
     own_backends: Semaphore,
     crowd_turns: CrowdTurns,
+    crowds: shape::Crowds,
     logins: Arc<Lobby>,
     /// Those who wait for a place in `logins`, by their numbers.
     login_queue: parking_lot::Mutex<BTreeSet<u64>>,
@@ -121,6 +123,7 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
         sessions: Semaphore::new(sessions_max as usize),
         own_backends: Semaphore::new(limits.own_backends as usize),
         crowd_turns: CrowdTurns::new(turns_each * workers.len()),
+        crowds: Default::default(),
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
         login_queue: Default::default(),
         silent_logins: Default::default(),

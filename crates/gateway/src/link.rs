@@ -151,6 +151,14 @@ impl Link {
             && self.poll_fill(&mut Context::from_waker(Waker::noop())).is_pending()
     }
 
+    /// Takes in what else has arrived, if the last read may have left some.
+    pub fn read_on(&mut self) {
+        let context = &mut Context::from_waker(Waker::noop());
+        while (READ_BYTES_MIN..READ_BYTES_MAX).contains(&self.input.len())
+            && matches!(self.poll_fill(context), Poll::Ready(Ok(())))
+        {}
+    }
+
     /// Whether the peer has shut its side, though not all that it said before may have been read.
     pub fn has_peer_left(&mut self) -> bool {
         let readiness =

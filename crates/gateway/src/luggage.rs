@@ -14,6 +14,7 @@ use shim::pooling::*;
 use tokio::time::Instant;
 
 use crate::protocol::{self, DatabaseId, HEADER_BYTES, ProcessId, RoleId, violation};
+use crate::shape::{Habit, Shape};
 use crate::turns::Crowding;
 use crate::waiting::Timeouts;
 
@@ -182,6 +183,9 @@ pub struct Luggage {
     settings: Arc<[u8]>,
     pub likeness: Likeness,
     pub crowding: Crowding,
+    pub habit: Habit,
+    /// Of the request that began its last visit.
+    pub shape: Shape,
     statements: Vec<u8>,
     definitions: Vec<Arc<Definition>>,
     sequences: Vec<u8>,

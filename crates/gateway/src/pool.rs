@@ -28,6 +28,8 @@ pub struct Pool {
     pub dialer: Arc<Dialer>,
     pub definitions: Mutex<Definitions>,
     pub turns: Turns,
+    /// For requests that only prepare. Their drivers wait for the answer, and neglect open transactions meanwhile.
+    pub preparing: Turns,
     groups: Mutex<FxHashMap<Identity, Arc<Mutex<Group>>>>,
 }
 
@@ -61,7 +63,13 @@ pub struct Seat {
 impl Pool {
     pub fn new(dialer: Arc<Dialer>, turn_count: usize) -> Pool {
         let (definitions, groups) = Default::default();
-        Pool { dialer, definitions, turns: Turns::new(turn_count), groups }
+        Pool {
+            dialer,
+            definitions,
+            turns: Turns::new(turn_count),
+            preparing: Turns::new(1),
+            groups,
+        }
     }
 
     pub fn join(self: &Arc<Self>, identity: Identity) -> Seat {

@@ -164,6 +164,7 @@ impl<'a> Relay<'a> {
             }
             self.backend.messages_sent += 1;
             self.debt.note_request(header.kind);
+            self.luggage.habit.note_message(input);
             self.request_bytes_left = header.bytes;
             self.is_ready_for_query = false;
         }

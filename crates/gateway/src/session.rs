@@ -17,6 +17,7 @@ use crate::luggage::{Luggage, Report};
 use crate::pool::{Pool, Seat};
 use crate::protocol::{self, End, ProcessId};
 use crate::relay::{Event, Relay};
+use crate::shape::{self, Habit};
 use crate::silence::Wait;
 use crate::turns::Turn;
 use crate::waiting::Waiting;
@@ -64,6 +65,7 @@ impl<'a> Session<'a> {
         client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
         let (leaders, mut luggage) = (gateway.leaders.clone(), Luggage::default());
         luggage.process_id = ProcessId::of(cancels.key);
+        luggage.habit = identity.map(|it| Habit::of(it.role())).unwrap_or_default();
         let mut session =
             Session { client, gateway, pool, leaders, cancels, luggage, is_terminated: false };
         let Some(report) = report else {
@@ -140,10 +142,18 @@ impl<'a> Session<'a> {
     /// Waits for a turn, and then for a backend if the session has a `seat`.
     async fn admit(&mut self, seat: Option<&mut Seat>) -> Result<Admission<'a>, End> {
         let (gateway, pool, luggage) = (self.gateway, self.pool, &mut self.luggage);
+        if self.client.input[0] == b'P' {
+            self.client.read_on();
+        }
+        let only_prepares = shape::only_prepares(&self.client.input);
+        luggage.shape = luggage.habit.begin_visit(&self.client.input);
+        let may_get_by = !luggage.crowding.was_ever_confirmed();
         let mut waiting = Waiting::new(self.client, &mut self.cancels.requests, luggage.timeouts);
         let mut turn = tokio::select! {
             biased;
             turn = gateway.crowd_turns.take_for(&mut luggage.crowding, &pool.turns) => turn,
+            turn = pool.preparing.take(), if only_prepares => turn,
+            turn = pool.turns.get_by(&gateway.crowds, luggage.shape), if may_get_by => turn,
             outcome = waiting.until_urgent() => outcome.map(|()| pool.turns.go_without())?,
         };
         let Some(seat) = seat else {
@@ -212,6 +222,9 @@ impl<'a> Session<'a> {
                 event = poll_fn(|context| relay.poll(context)) => match (event?, &mut *turn) {
                     (Event::Idle, turn) => {
                         turn.iter().for_each(|turn| turn.note_outcome(self.luggage.crowding));
+                        if self.luggage.crowding.was_just_met() {
+                            self.gateway.crowds.note(self.luggage.shape);
+                        }
                         return Ok(());
                     }
                     (_, None) => {}

@@ -10,15 +10,18 @@
 //!
 //! What suits the cores is still too many for one row: each waiter makes it slower for all. So sessions
 //! that have lately been in such a crowd take their turns from a much smaller set, which workers share.
+//! Until a new crowd has been sorted out, requests that look unlike it get by.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::metrics::{self, Counted};
+use crate::shape::{Crowds, Shape};
 
 /// A turn has so many shares while a request is at the backend. Between the statements of a
 /// transaction it keeps one: the backend uses no core then, but it holds locks and a snapshot.
@@ -36,6 +39,8 @@ const PRESUMED_VISITS: u8 = 8;
 const PRESUMING_AFTER: RangeInclusive<u32> = 3..=7;
 /// A session that was never confirmed to be of a crowd waits no longer behind one, and then goes on without a turn.
 const BYSTANDER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// How often one that waits looks for a way past a crowd.
+const PASS_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Default)]
 pub struct Crowding {
@@ -53,6 +58,14 @@ impl Crowding {
         let is_cleared = !self.was_ever_confirmed && self.visits <= PRESUMED_VISITS;
         let left = if is_cleared { 0 } else { self.visits.saturating_sub(1) };
         self.visits = if was_contended { CROWDING_VISITS } else { left };
+    }
+
+    pub fn was_just_met(self) -> bool {
+        self.visits == CROWDING_VISITS
+    }
+
+    pub fn was_ever_confirmed(self) -> bool {
+        self.was_ever_confirmed
     }
 
     pub fn is_expected(self) -> bool {
@@ -108,6 +121,8 @@ struct Books {
     overdue: usize,
     crowded_in_a_row: u32,
     presumed: usize,
+    /// Of the visits that are getting by a crowd.
+    passing: FxHashSet<Shape>,
 }
 
 pub struct Turn<'a> {
@@ -115,6 +130,7 @@ pub struct Turn<'a> {
     shares: usize,
     is_overdue: bool,
     given_up: Option<Counted>,
+    pass: Option<Shape>,
 }
 
 impl Turns {
@@ -134,7 +150,7 @@ impl Turns {
         Some(self.turn())
     }
 
-    async fn take(&self) -> Turn<'_> {
+    pub async fn take(&self) -> Turn<'_> {
         self.free_shares.acquire_many(SHARES as u32).await.expect("it is never closed").forget();
         self.turn()
     }
@@ -142,11 +158,29 @@ impl Turns {
     /// For a request that cannot wait any longer. It is parked from the start.
     pub fn go_without(&self) -> Turn<'_> {
         let given_up = Some(Counted::new(&metrics::LONG_VISITS));
-        Turn { turns: self, shares: 0, is_overdue: false, given_up }
+        Turn { turns: self, shares: 0, is_overdue: false, given_up, pass: None }
+    }
+
+    /// Returns if there is a crowd that this request is unlike. It may be heading for the same lock all
+    /// the same, so only one of a shape goes at a time, and only so many shapes.
+    pub async fn get_by(&self, crowds: &Crowds, shape: Shape) -> Turn<'_> {
+        loop {
+            sleep(PASS_EVERY).await;
+            if crowds.is_bystander(shape) && self.claim_pass(shape) {
+                let mut turn = self.go_without();
+                turn.pass = Some(shape);
+                return turn;
+            }
+        }
+    }
+
+    fn claim_pass(&self, shape: Shape) -> bool {
+        let passing = &mut self.books.lock().passing;
+        passing.len() <= self.count && passing.insert(shape)
     }
 
     fn turn(&self) -> Turn<'_> {
-        Turn { turns: self, shares: SHARES, is_overdue: false, given_up: None }
+        Turn { turns: self, shares: SHARES, is_overdue: false, given_up: None, pass: None }
     }
 
     /// When visit after visit has met a crowd, those who queue are taken to be heading for it too. Otherwise
@@ -177,8 +211,7 @@ impl Turn<'_> {
 
     pub fn note_outcome(&self, crowding: Crowding) {
         let books = &mut *self.turns.books.lock();
-        let in_a_row =
-            if crowding.visits == CROWDING_VISITS { books.crowded_in_a_row + 1 } else { 0 };
+        let in_a_row = if crowding.was_just_met() { books.crowded_in_a_row + 1 } else { 0 };
         books.crowded_in_a_row = in_a_row.min(*PRESUMING_AFTER.end() - 1);
         books.presumed = if PRESUMING_AFTER.contains(&in_a_row) { 1 << in_a_row } else { 0 };
     }
@@ -233,6 +266,9 @@ impl Drop for Turn<'_> {
     fn drop(&mut self) {
         self.set_overdue(false);
         self.keep(0);
+        if let Some(shape) = self.pass {
+            self.turns.books.lock().passing.remove(&shape);
+        }
     }
 }
 

@@ -103,6 +103,52 @@ async fn so_does_a_signal_by_the_process_id_of_a_backend_that_the_session_keeps(
     assert_eq!(count(&admin, "t").await, 0);
 }
 
+/// A driver waits for this answer, though it has other sessions in transactions that hold locks.
+#[tokio::test]
+async fn a_request_that_only_prepares_does_not_queue_behind_those_that_work() {
+    let (cluster, admin) = start().await;
+    let mut sessions = log_in_many(&cluster, BUSY + 1).await;
+    let (driver, busy) = sessions.split_first_mut().unwrap();
+    keep_busy(&cluster, &admin, busy).await;
+
+    let long = format!("P long SELECT '{}'", "x".repeat(10_000));
+    for request in [&["P s BEGIN", "S"][..], &[&long, "D long", "S"], &["C s", "S"]] {
+        driver.send(&Vec::from_iter(request.iter().flat_map(|it| encode(it)))).await;
+        assert_eq!(driver.until(b'Z', 1).await.last().unwrap(), "Z I");
+        assert!(gauge(&cluster, "queued_sessions").await > 1, "it has waited for its turn");
+    }
+}
+
+/// Those who queue are not yet known to be of the crowd, and all that can be told is that they are alike.
+#[tokio::test]
+async fn beside_a_crowd_at_a_row_a_request_gets_by_a_queue_that_it_is_unlike() {
+    let (cluster, admin) = start().await;
+    admin.batch_execute("CREATE TABLE hot AS SELECT 0 AS n").await.unwrap();
+    let mut sessions = log_in_many(&cluster, BUSY + 1).await;
+    let (passer, busy) = sessions.split_first_mut().unwrap();
+    let direct = cluster.url_of(&cluster.leader().await.name);
+    let crowd = [connect(&direct).await, connect(&direct).await, cluster.connect().await];
+
+    let crowding = join_all(crowd.iter().map(async |client| {
+        loop {
+            client.batch_execute("UPDATE hot SET n = n + 1; SELECT pg_sleep(0.1)").await.unwrap();
+        }
+    }));
+    let passing = async {
+        wait_until("a crowd", async || gauge(&cluster, "crowd_visits_total").await > 0).await;
+        keep_busy(&cluster, &admin, busy).await;
+        for sql in ["SELECT 1", "BEGIN"] {
+            passer.query(sql).await;
+            let queued = gauge(&cluster, "queued_sessions").await;
+            assert!(queued > BUSY / 10, "only {queued} were overtaken");
+        }
+    };
+    tokio::select! {
+        _ = crowding => unreachable!(),
+        () = passing => {}
+    }
+}
+
 #[tokio::test]
 async fn a_request_queues_no_longer_than_its_sessions_timeouts() {
     let (cluster, admin) = start().await;

@@ -1,0 +1,146 @@
+//! What the outside of a request tells of it. That only decides who waits for whom.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use crate::protocol::{HEADER_BYTES, Header, RoleId};
+
+const MESSAGES_MAX: usize = 8;
+const TEXT_BYTES_MAX: usize = 96;
+
+/// So many visits in a row of one shape have met a crowd, with at most this long between them.
+const CROWD_VISITS_MIN: u32 = 3;
+const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+const SHAPES_MAX: usize = 4096;
+
+/// The messages that begin in `input`. The last may be cut short.
+fn messages(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let header = Header::read(input).ok()??;
+        input.split_off(..header.bytes.min(input.len()))
+    })
+}
+
+/// Whether this is a whole request that runs no statement.
+pub fn only_prepares(input: &[u8]) -> bool {
+    let mut rest = messages(input).skip_while(|it| matches!(it[0], b'P' | b'D' | b'C'));
+    rest.next().is_some_and(|it| it[0] == b'S') && rest.next().is_none()
+}
+
+/// The same for statements that differ only in their constants.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Shape(u64);
+
+impl Shape {
+    fn with(self, word: u64) -> Shape {
+        Shape((self.0.rotate_left(5) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+
+    fn with_message(self, message: &[u8]) -> Shape {
+        let body = &message[HEADER_BYTES..];
+        let mut fields = body[..body.len().min(TEXT_BYTES_MAX)].split(|byte| *byte == 0);
+        let add = |shape: Shape, byte: &u8| shape.with((*byte).into());
+        let text = match message[0] {
+            b'B' => return fields.nth(1).unwrap_or_default().iter().fold(self, add),
+            b'P' => fields.nth(1),
+            b'Q' => fields.next(),
+            _ => None,
+        };
+        let unquoted = text.unwrap_or_default().split(|byte| *byte == b'\'').step_by(2).flatten();
+        unquoted.filter(|it| it.is_ascii_alphabetic()).take(TEXT_BYTES_MAX / 3).fold(self, add)
+    }
+}
+
+/// What a session has lately asked for.
+#[derive(Clone, Copy, Default)]
+pub struct Habit {
+    role: Shape,
+    last_visit: Shape,
+    messages: usize,
+}
+
+impl Habit {
+    pub fn of(role: RoleId) -> Habit {
+        Habit { role: Shape::default().with(role.0.into()), ..Habit::default() }
+    }
+
+    /// Many transactions begin alike, so the session's last one is part of the next one's shape.
+    pub fn begin_visit(&mut self, input: &[u8]) -> Shape {
+        let known = self.role.with(std::mem::take(&mut self.last_visit).0);
+        self.messages = 0;
+        messages(input).take(MESSAGES_MAX).fold(known, Shape::with_message)
+    }
+
+    /// For the message that `input` begins with.
+    pub fn note_message(&mut self, input: &[u8]) {
+        if self.messages < MESSAGES_MAX
+            && let Some(message) = messages(input).next()
+        {
+            self.messages += 1;
+            self.last_visit = self.last_visit.with_message(message);
+        }
+    }
+}
+
+/// The shapes of the visits that have lately met a crowd at a lock.
+#[derive(Default)]
+pub struct Crowds(Mutex<Sightings>);
+
+#[derive(Default)]
+struct Sightings {
+    shapes: FxHashMap<Shape, (Instant, u32)>,
+    last_crowd: Option<Instant>,
+}
+
+impl Crowds {
+    pub fn note(&self, shape: Shape) {
+        let (mut seen, now) = (self.0.lock(), Instant::now());
+        if seen.shapes.len() >= SHAPES_MAX {
+            seen.shapes.clear();
+        }
+        let (at, count) = seen.shapes.entry(shape).or_insert((now, 0));
+        *count = if now - *at < REMEMBERED_FOR { count.saturating_add(1) } else { 1 };
+        *at = now;
+        if *count >= CROWD_VISITS_MIN {
+            seen.last_crowd = Some(now);
+        }
+    }
+
+    /// Whether there is a crowd, and none of it has this shape.
+    pub fn is_bystander(&self, shape: Shape) -> bool {
+        let (seen, is_recent) = (self.0.lock(), |at: Instant| at.elapsed() < REMEMBERED_FOR);
+        seen.last_crowd.is_some_and(is_recent)
+            && !seen.shapes.get(&shape).is_some_and(|(at, _)| is_recent(*at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::message;
+
+    #[test]
+    fn constants_are_no_part_of_a_shape_and_the_last_transaction_is() {
+        let query = |text: &str| message(b'Q', format!("{text}\0").as_bytes());
+        let shape_after = |last, next| {
+            let mut habit = Habit::default();
+            habit.note_message(&query(last));
+            habit.begin_visit(&query(next))
+        };
+        assert!(shape_after("", "CALL f(1, 'a')") == shape_after("", "CALL f(-22, 'it''s')"));
+        assert!(shape_after("", "CALL f(1)") != shape_after("", "CALL g(1)"));
+        assert!(shape_after("CALL f()", "BEGIN") != shape_after("CALL g()", "BEGIN"));
+    }
+
+    #[test]
+    fn only_a_whole_request_without_a_statement_counts_as_preparing() {
+        let is_one = |kinds: &str| {
+            only_prepares(&Vec::from_iter(kinds.bytes().flat_map(|kind| message(kind, b""))))
+        };
+        assert!(["PS", "PDS", "CS"].into_iter().all(is_one));
+        assert!(!["P", "PDH", "PBES", "PSQ", "Q"].into_iter().any(is_one));
+    }
+}
