@@ -5,8 +5,8 @@
 **Cause.** PostgreSQL counts backends, and most pooled sessions have none.
 
 **Fix.** After the password, a login under a limit asks every gateway how many sessions the role or the database has (`limits.c`), and adds those that no gateway counts.
-Direct logins do so too. The gateways keep the count, since their sessions outlive a primary. A login through a gateway waits until some gateway has answered.
+Direct logins do so too. The gateways keep the count, since their sessions outlive a primary. A login through a gateway waits until some gateway has answered, and a direct one for up to 3 s.
 
 **Test.** `gateway`: `pooling::a_connection_limit_counts_the_sessions_that_were_pooled_before_it_was_set`, seen to fail on 8ccbaf1. The script's second part lets in none more.
 
-**Cost.** A round trip to each gateway for a login under a limit, and 3 s for one that has just frozen. The sessions of a gateway that does not answer are not counted, and can then begin no more than PostgreSQL's own count allows.
+**Cost.** A round trip to each gateway for a login under a limit, and 3 s if one has just frozen or none is up. The sessions of a gateway that does not answer are not counted, and can then begin no more than PostgreSQL's own count allows.

@@ -19,6 +19,7 @@
 #include "utils/syscache.h"
 
 #define ASK_AGAIN_AFTER_US 20000
+#define TRIES_MAX 150
 
 /* By the number of a backend's PGPROC. */
 static struct {
@@ -62,8 +63,8 @@ static bool is_over(int limit, Oid subject, const _Atomic Oid *entered, char ver
 
     if (limit < 0)
         return false;
-    /* That gateway may be between two control connections. The login's own timer ends this. */
-    while ((count = control_count(subject, verb)) < 0 && is_through_gateway) {
+    /* A gateway may be between two control connections. If there is sure to be one, the login's own timer ends this. */
+    for (int tries = 1; (count = control_count(subject, verb)) < 0 && (is_through_gateway || tries < TRIES_MAX); tries++) {
         CHECK_FOR_INTERRUPTS();
         pg_usleep(ASK_AGAIN_AFTER_US);
     }
@@ -90,7 +91,7 @@ void limits_check(Port *port, bool is_through_gateway)
     before_shmem_exit(withdraw, 0);
     shared->roles[MyProc->pgprocno] = role->oid;
     shared->databases[MyProc->pgprocno] = database->oid;
-    if (role->rolsuper || !role->rolcanlogin)
+    if (role->rolsuper || !role->rolcanlogin || channel->read_only)
         return;
     if (is_over(role->rolconnlimit, role->oid, shared->roles, VERB_COUNT_ROLE, is_through_gateway))
         ereport(FATAL, errcode(ERRCODE_TOO_MANY_CONNECTIONS), errmsg("too many connections for role \"%s\"", port->user_name));
