@@ -6,12 +6,18 @@
 
 **Fix.** A session that was never confirmed to be of a crowd waits behind one for at most 5 s, and then goes on without a turn. One transaction that meets no crowd ends the presumption.
 
-**What is left.** Those 5 s. Until its request has run, a bystander cannot be told from a newcomer to the crowd, and presuming nothing would give each of the crowd a backend.
+Then, while there is a crowd, a request that is unlike it goes on without a turn after 100 ms (`shape.rs`). The likeness is that of the role, of the request's first words and of the session's last
+transaction. Only one request of a shape goes at a time, so one that is heading for the crowd after all costs one backend.
+
+**What is left.** Those 5 s, for a bystander that is like the crowd in all three: `gateway/crowd_delays_bystanders_that_look_like_it.sh`. Until its next statement has run it cannot be told from a newcomer to
+the crowd. Presuming nothing would be simpler, but would give each of the crowd a backend, which another promise forbids.
 
 **Test.** The unit test `turns::tests::a_session_that_has_never_met_a_crowd_does_not_wait_for_all_of_one`. The script passes, with a longest wait of 7.8 s on a busy machine.
 `pool_collapses.sh` passed under a steady load from other work. It failed once, in a run that began on an idle machine that then became busy.
+For the shapes, `gateway`: `waiting::beside_a_crowd_at_a_row_a_request_gets_by_a_queue_that_it_is_unlike`, seen to fail on 8ccbaf1. `crowd_delays_bystanders.sh` passed with a longest wait of 0.4 s at a load of 180.
+It failed in one earlier run, during which a direct connection to another cluster on the machine stalled for the same 36 s. `pool_collapses.sh` passed at a load of 130, with 14,206 writes a second before and 22,515 after.
 
-**Cost.** A new crowd that takes over 5 s to pass its row gets up to a backend for each session, once.
+**Cost.** A hash of up to 96 bytes of each of a transaction's first eight messages; unmeasured. While there is a crowd, about twice as many requests as there are turns can be at work. A new crowd that takes over 5 s to pass its row gets up to a backend for each session, once.
 
 **Checked independently.** 800 sessions at a row of 20 ms took 750 backends. 600 at such a row with `max_connections = 350` all committed, and new logins got 53300 meanwhile, as they did on a6a0212.
-On a busy machine the script passed with a longest wait of 10.0 s, which is at its limit. `gateway/crowd_delays_bystanders.sh` shows the wait that is left.
+On a busy machine the script passed with a longest wait of 10.0 s, which is at its limit. That was before the shapes.
