@@ -7,6 +7,9 @@ ran beside them, and the status said "nothing can be committed".
 
 **Fix.** One that says that it is no member is not counted. It is still named, with what it says.
 
-**Test.** The monitor's `a_safekeeper_that_is_no_member_raises_no_majority`. The promise check's run was not repeated, and the fix has not been attacked.
+**Test.** The monitor's `a_safekeeper_that_is_no_member_raises_no_majority`. The promise check's run was not repeated.
 
 **Cost.** None.
+
+**Checked independently.** The stranger had to answer to be left out. One that was down, and one that was still being added, were counted, with the same false outage. The majority is now
+that of the roster's voters: `failover/safekeepers`, `the_status_counts_no_safekeeper_without_a_vote_though_it_is_down`, which fails on 8ccbaf1.

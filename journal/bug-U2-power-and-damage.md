@@ -21,3 +21,6 @@ a lone client's insert took 3.4 and 4.7 ms instead of 1.5 and 1.8, and 16 client
 succeeded, and it acknowledged before the process ended. Each now has its own: `disk_faults`, `a_failed_write_of_progress_is_not_missed_though_the_janitor_meets_it_first`, with that rule of the kernel imitated.
 The tests of failed syncs, a full disk and torn tails pass. By reading only: a cut by a new term syncs `progress` first, and a hung sync holds the acknowledgement as the log's does.
 Both copies are written before one sync, so a disk that tears two sectors at once makes its member rejoin. That loses nothing.
+
+**Checked independently, again,** by reading only. Nothing was found in the two descriptors. Both are opened before the first write, the engine writes and syncs through its own alone, and a start writes
+`progress` and the unsynced end of the log again before it syncs them, so pages that a failed sync left clean do not count.

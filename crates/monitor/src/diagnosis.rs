@@ -94,9 +94,11 @@ fn missing_nodes(team: &[&Sighting]) -> Option<Problem> {
     });
     let facts = Some(facts.collect::<Vec<_>>().join(", and ")).filter(|it| !it.is_empty())?;
 
-    let (role, working) = (team[0].role, team.len() - down.len() - catching_up.len());
+    let counted = || team.iter().filter(|it| it.counts);
+    let works = |it: &&&Sighting| !matches!(it.status.state, State::Down | State::CatchingUp);
+    let (role, working) = (team[0].role, counted().filter(works).count());
     let Duty { outage, runbook } = duty(role);
-    let needed = if role == Role::Safekeeper { team.len() / 2 + 1 } else { 1 };
+    let needed = if role == Role::Safekeeper { counted().count() / 2 + 1 } else { 1 };
     let (severity, what) = match working.checked_sub(needed) {
         None => (Severity::Outage, format!("{facts}, so {outage}.")),
         Some(0) => (Severity::Warning, format!("{facts}. After one more failure, {outage}.")),

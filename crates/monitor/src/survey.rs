@@ -39,6 +39,9 @@ pub struct Sighting {
     #[serde(flatten)]
     pub status: Status,
     pub lag: Option<Lag>,
+    /// False for a safekeeper that the roster gives no vote.
+    #[serde(skip)]
+    pub counts: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -75,10 +78,16 @@ impl Survey {
             !is_removed || status.state != State::Down
         });
         answers.extend(added.iter().map(|(member, status)| (member, status.clone())));
-        Survey::of(answers)
+        // If no roster is known, every safekeeper is taken for a voter.
+        let voters = Vec::from_iter(census.roster.voters());
+        Survey::with_voters(answers, |name| voters.is_empty() || voters.contains(&member_id(name)))
     }
 
-    pub(crate) fn of(mut answers: Vec<(&Member, Status)>) -> Survey {
+    pub(crate) fn of(answers: Vec<(&Member, Status)>) -> Survey {
+        Survey::with_voters(answers, |_| true)
+    }
+
+    fn with_voters(mut answers: Vec<(&Member, Status)>, votes: impl Fn(&str) -> bool) -> Survey {
         let timelines: Vec<Timeline> =
             answers.iter_mut().filter_map(|(_, status)| status.timeline.take()).collect();
         let statuses = || answers.iter().map(|(_, status)| status);
@@ -95,6 +104,7 @@ impl Survey {
             shard: (member.role == Role::Pageserver).then_some(member.shard),
             address: member.address.clone(),
             lag: lag(status.position()).filter(|_| member.role != Role::Primary),
+            counts: member.role != Role::Safekeeper || votes(&member.name),
             // Nodes answer at slightly different times, and all that is committed was written.
             status: Status {
                 written: status.written.and(status.written.max(commit_lsn)),

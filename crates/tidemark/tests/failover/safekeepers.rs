@@ -145,3 +145,18 @@ async fn a_change_outlives_its_command_and_the_primary() {
     })
     .await;
 }
+
+/// As after a restore by an older file, which leaves a safekeeper in the others' files.
+#[tokio::test]
+async fn the_status_counts_no_safekeeper_without_a_vote_though_it_is_down() {
+    let cluster = Cluster::start_with(&["--query-nodes", "0"]).await;
+    cluster.stop_node("safekeeper-2").await;
+    let mut config = cluster.config();
+    config.members.push(Member::safekeeper("safekeeper-4", "127.0.0.1:1", "127.0.0.1:2"));
+    fs::write(cluster.dir().join("cluster.toml"), toml::to_string(&config).unwrap()).unwrap();
+    wait_until("the status to say that commits go on", async || {
+        let status = cluster.command(&["status", "--json"]).output().await.unwrap().stdout;
+        String::from_utf8_lossy(&status).contains("After one more failure, nothing can be")
+    })
+    .await;
+}
