@@ -42,4 +42,17 @@ refuses, with no genesis, a last manifest of a single position that has a gap in
 Another was found too. A *later* old manifest that was put back with its layers, after its log had expired and with the same uploader throughout, was still
 restored (`storage/old_manifest_restores_an_old_database`). An upload that was cut short also leaves layers beyond the manifest, and must be restored, but it leaves
 the log before its gap as well. So a restore now refuses when there are layers that the manifest does not name and all the log begins beyond its reach
-(`a_restore_does_not_go_back_to_an_old_manifest_whose_log_has_expired`). This last mend has not been attacked. It does not see a backup that brings back its old log too.
+(`a_restore_does_not_go_back_to_an_old_manifest_whose_log_has_expired`).
+
+**Checked independently, a fourth time.** That last mend was attacked, and five cases broke it. Each has a test in `bucket/manifests` that fails on 8ccbaf1.
+
+| Case | Mend | Test |
+|---|---|---|
+| A backup is copied over the bucket with its old log | A round's log begins where the last manifest ends. So a run beyond the gap that begins at the end of a layer shows a later manifest. This rule replaces the last mend's | `a_restore_does_not_go_back_to_a_backup_that_has_its_old_log` |
+| The same, when all later log has expired | Before the sweep deletes log, it writes `epochs/expired/POSITION`. No backup has that name, and a restore must reach it | `…_to_a_backup_when_all_later_log_has_expired` |
+| An old manifest whose log is whole, and whose layers have been swept | Refused if a later manifest shows, in any shard | `a_restore_takes_no_old_manifest_whose_layers_have_been_swept` |
+| A shard's manifest from before the last restore, which may have layers that were given up | Refused, also by `restore --to` | `a_restore_takes_no_manifest_from_before_the_last_restore` |
+| A round that was cut short after all earlier log had expired was *refused* | The first rule does not take it for a later manifest | `a_round_that_was_cut_short_is_restored_though_all_earlier_log_has_expired` |
+
+That costs one write and one listing each time that log expires, and a restore lists the layers. Earlier versions ignore the note. A backup that *replaces* the bucket,
+with all disks lost, is the very bucket of that earlier day, and nothing can tell. `restore --dry-run` makes none of these checks.

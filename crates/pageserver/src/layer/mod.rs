@@ -179,6 +179,11 @@ impl Layer {
         format!("{}-{:016X}-{:016X}-{}", self.kind.name(), start.0, end.0, self.id)
     }
 
+    /// Where the layer with this [file name](Layer::file_name) ends.
+    pub fn end_in_name(name: &str) -> Option<Lsn> {
+        u64::from_str_radix(name.split('-').nth(2)?, 16).ok().map(Lsn)
+    }
+
     pub fn is_intact(&self, file: &[u8]) -> bool {
         file.len() as u64 == self.bytes
             && self.source == Source::File { checksum: crc32c::crc32c(file) }

@@ -11,18 +11,19 @@ mod record;
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base::{Epoch, Identity, LogEnd, Lsn};
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use node::{ClusterConfig, Role};
+use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use pgformat::genesis::Genesis;
 
 use crate::disk::{Disk, Owner};
 use crate::health::Health;
-use crate::layer::LayerKind;
+use crate::layer::{Layer, LayerId, LayerKind};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest};
 use crate::read::{ReadError, Reader, View};
@@ -30,6 +31,7 @@ use crate::remote::{Bucket, Deposed, Root, Stored, manifest_path};
 use crate::sealed::seal_manifest;
 use crate::{archive, witness};
 pub use copy::Target;
+pub(crate) use record::note_expiry;
 pub use record::{Restore, Restores, take_founders_ticket};
 
 /// An object is held in memory on its way.
@@ -105,36 +107,74 @@ impl Survey {
         }
     }
 
-    /// An early manifest that was put back after its log had expired would give up all that came
-    /// since, and the next sweep would delete it.
-    async fn check_manifest_is_last(&self) -> Result<()> {
-        let ((bucket, Stored { manifest, .. }), end) =
-            (&self.shards[0], witness::end_of(&self.runs));
+    /// An early manifest that was put back would give up all that came since, and the next sweep would
+    /// delete it. An upload that was cut short leaves later layers and log too, and must be restored.
+    async fn check_manifests_are_last(&self) -> Result<()> {
+        let listings = join_all(self.shards.iter().map(|(bucket, _)| bucket.list_layers()));
+        let (notes, listings) = tokio::join!(record::expiries(&*self.store), listings);
+        if let Some((path, _)) = notes?.iter().find(|(_, expired)| *expired > self.reach) {
+            bail!(
+                "{} is older than {path}, and the log from {} has expired; put its last version \
+                 back, or move that away to give up all that came later",
+                manifest_path(0),
+                self.reach
+            );
+        }
+        self.check_log_leads_on(&listings[0])?;
+        // Whatever took the place of a layer that has been swept is named only by a later manifest.
+        for (number, ((bucket, stored), listed)) in self.shards.iter().zip(&listings).enumerate() {
+            let Manifest { layers, position, .. } = &*stored.manifest;
+            let there = HashSet::<_>::from_iter(listed.iter().map(|(path, ..)| path));
+            let files = layers.iter().filter(|it| it.layer.table_part().is_none());
+            let missing = files.map(|it| bucket.layer_path(it)).find(|it| !there.contains(it));
+            if let Some((missing, later)) = missing.zip(self.later_round(listed, *position)) {
+                bail!(
+                    "{} names {missing}, which is missing, and is older than {later}; put back its \
+                     last version, or that layer",
+                    manifest_path(number as u32)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// For a log that has a gap, with no note of its expiry.
+    fn check_log_leads_on(&self, listed: &[(Path, Generation, LayerId)]) -> Result<()> {
+        let (manifest, end) = (&self.shards[0].1.manifest, witness::end_of(&self.runs));
         if end == self.reach {
             return Ok(());
         }
         // Without the genesis, the oldest position may be the first.
         let first = if self.genesis.end > Lsn::ZERO { self.genesis.end } else { manifest.oldest() };
         let gives_up_all = self.reach == first && self.reach < end;
-        // An upload that was cut short leaves later layers too, but also the log before its gap.
-        let has_expired = self.runs.iter().all(|run| run.range.start > self.reach);
-        let named = HashSet::<_>::from_iter(manifest.layers.iter().map(|it| it.layer.id));
-        for (path, generation, layer) in bucket.list_layers().await {
-            let is_later =
-                has_expired && generation == manifest.generation && !named.contains(&layer);
-            ensure!(
-                generation <= manifest.generation && !gives_up_all && !is_later,
+        let later = listed.iter().find(|(_, of, _)| gives_up_all || *of > manifest.generation);
+        match later.map(|(path, ..)| path).or_else(|| self.later_round(listed, self.reach)) {
+            None => Ok(()),
+            Some(path) => bail!(
                 "{} is older than {path}, and the log from {} is missing; put its last version \
                  back, or move away the later runs under log/ to give up what they hold",
                 manifest_path(0),
                 self.reach
-            );
+            ),
         }
-        Ok(())
+    }
+
+    /// A layer of a manifest beyond `position`. A round's log begins where the last manifest ends, so a
+    /// run that begins at the end of a layer shows that this was published.
+    fn later_round<'a>(
+        &self,
+        listed: &'a [(Path, Generation, LayerId)],
+        position: Lsn,
+    ) -> Option<&'a Path> {
+        let runs = self.runs.iter().filter(|run| !run.range.is_empty());
+        let starts = HashSet::<_>::from_iter(runs.map(|run| run.range.start));
+        let is_later = |end: Lsn| end > position && starts.contains(&end);
+        let mut paths = listed.iter().map(|(path, ..)| path);
+        paths.find(|path| path.filename().and_then(Layer::end_in_name).is_some_and(is_later))
     }
 
     async fn try_to_restore(&self) -> Result<Restore> {
-        self.check_manifest_is_last().await?;
+        self.check_manifests_are_last().await?;
         // An attempt that was cut short, or another that is under way, may have written some.
         let epoch = Epoch(self.newest_epoch().0 + 1);
         let rewound = |number| self.rewound(number, epoch, self.reach);
@@ -165,6 +205,12 @@ impl Survey {
     /// The shard makes the rest again from the log.
     fn rewound(&self, shard: usize, epoch: Epoch, position: Lsn) -> Result<Manifest> {
         let mut next = Manifest::clone(&self.shards[shard].1.manifest);
+        // Its last layers may be of the history that was given up.
+        ensure!(
+            next.epoch >= self.restores.epoch(),
+            "{} is from before the last restore; put its last version back",
+            manifest_path(shard as u32)
+        );
         let oldest = next.oldest();
         ensure!(
             oldest <= position,
@@ -176,7 +222,8 @@ impl Survey {
         let ends = layers.filter(|it| it.kind != LayerKind::Images).map(|layer| layer.span.end);
         let position = ends.filter(|end| *end <= position).max().unwrap_or(Lsn::ZERO);
         next.layers.retain(|published| published.layer.span.end <= position);
-        next.origin.fingerprint = next.origin.fingerprint.filter(|it| it.log_end.end == position);
+        // The new epoch's log is made from the bucket, so there is nothing to compare.
+        next.origin.fingerprint = None;
         let (revision, generation) = (next.revision + 1, Generation(next.generation.0 + 1));
         Ok(Manifest { epoch, revision, generation, position, shards: self.cluster.shards, ..next })
     }
@@ -212,6 +259,12 @@ impl Survey {
             }
         }
     }
+}
+
+/// How far the first shard's manifest says that the log is archived.
+pub async fn published(cluster: &ClusterConfig) -> Result<Lsn> {
+    let bucket = Bucket::new(node::bucket::open(&cluster.store)?, 0, Arc::new(Health::new()));
+    Ok(bucket.manifest(0).await?.manifest.position)
 }
 
 /// For a new cluster. From then on, a manifest that is not found has been lost.

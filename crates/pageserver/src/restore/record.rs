@@ -3,6 +3,7 @@
 //! ```text
 //! epochs/restores      every restore so far; not there before the first
 //! epochs/N/NAME        that safekeeper has been made a founder of epoch N
+//! epochs/expired/X     every shard has been published up to X, and the log before it is let go
 //! ```
 
 use std::collections::BTreeMap;
@@ -10,6 +11,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use base::{Epoch, LogEnd, Lsn};
 use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +20,7 @@ use crate::archive;
 use crate::sealed::{is_intact, seal, unseal};
 
 const KEY: &str = "epochs/restores";
+const EXPIRED: &str = "epochs/expired";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {
@@ -144,6 +148,28 @@ pub async fn take_founders_ticket(
 ) -> Result<bool> {
     let (key, token) = (format!("epochs/{epoch}/{name}"), rand::random::<u128>());
     put(store, &key, seal(&token), PutMode::Create).await
+}
+
+/// Comes before any log up to `position` is deleted, and gives the notes that this makes needless.
+/// Each has a name of its own, so a backup that is copied over the bucket leaves the last in place.
+pub async fn note_expiry(store: &dyn ObjectStore, position: Lsn) -> Result<Vec<Path>> {
+    let path = Path::from(format!("{EXPIRED}/{:016X}", position.0));
+    let write = async {
+        let written = store.put(&path, seal(&position).into()).await;
+        written.with_context(|| format!("cannot write {path} in the bucket"))
+    };
+    let (_, notes) = tokio::try_join!(write, expiries(store))?;
+    Ok(notes.into_iter().filter(|(_, at)| *at < position).map(|(path, _)| path).collect())
+}
+
+pub async fn expiries(store: &dyn ObjectStore) -> Result<Vec<(Path, Lsn)>> {
+    let paths = store.list(Some(&EXPIRED.into())).map_ok(|it| it.location).try_collect::<Vec<_>>();
+    let paths = paths.await.with_context(|| format!("cannot list {EXPIRED} in the bucket"))?;
+    let parse = |path: Path| {
+        let name = path.filename().filter(|_| path.parts().count() == 3)?;
+        u64::from_str_radix(name, 16).ok().map(|position| (path.clone(), Lsn(position)))
+    };
+    Ok(paths.into_iter().filter_map(parse).collect())
 }
 
 pub async fn get(store: &dyn ObjectStore, key: &str) -> Result<Option<(Bytes, UpdateVersion)>> {

@@ -9,9 +9,9 @@ use object_store::path::Path;
 use tokio::time::sleep;
 
 use super::{POLL_INTERVAL, Survey, Transcoder};
-use crate::archive;
 use crate::manifest::{Generation, Manifest};
 use crate::remote::{Deposed, sweep};
+use crate::{archive, restore};
 
 impl Transcoder {
     pub(super) async fn keep_sweeping(&self, ours: Generation) {
@@ -64,7 +64,11 @@ impl Transcoder {
     async fn in_log(&self, oldest: Lsn) -> Result<Vec<Path>> {
         let runs = archive::list(self.shard.bucket.store()).await?.into_iter();
         let is_garbage = |run: &archive::Run| run.range.is_empty() || run.range.end <= oldest;
-        Ok(runs.filter(is_garbage).map(|run| run.path).collect())
+        let mut garbage = Vec::from_iter(runs.filter(is_garbage).map(|run| run.path));
+        if !garbage.is_empty() {
+            garbage.extend(restore::note_expiry(self.shard.bucket.store(), oldest).await?);
+        }
+        Ok(garbage)
     }
 }
 

@@ -253,6 +253,126 @@ async fn a_restore_does_not_go_back_to_an_old_manifest_whose_log_has_expired() {
     assert_eq!(cluster.psql("SELECT count(*) FROM t").await, "3");
 }
 
+/// Copies a backup over the bucket, and deletes nothing.
+async fn put_back(backup: &Path, root: &Path) {
+    testkit::run(tokio::process::Command::new("cp").arg("-a").arg(backup.join(".")).arg(root))
+        .await;
+}
+
+/// The log is deleted by hand, as by a version that left no note of it.
+#[tokio::test]
+async fn a_restore_does_not_go_back_to_a_backup_that_has_its_old_log() {
+    let cluster = Cluster::start_with(&["--replicas", "1"]).await;
+    let (root, old) = (bucket(&cluster), cluster.dir().join("old"));
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    change_bucket(&cluster, async |it| copy_dir(it, &old).await).await;
+    for _ in 0..3 {
+        add_row(&cluster).await;
+    }
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    let runs = Vec::from_iter(files(&root.join("log")).into_keys());
+    runs[..runs.len() - 1].iter().for_each(|run| fs::remove_file(run).unwrap());
+
+    put_back(&old, &root).await;
+    let before = files(&root);
+    assert_fails(cluster.try_tidemark(&["restore"]).await, MANIFEST);
+    assert_eq!(files(&root), before);
+}
+
+#[tokio::test]
+async fn a_restore_does_not_go_back_to_a_backup_when_all_later_log_has_expired() {
+    let options = ["--replicas=1", "--retention=1s", "--cut-interval=1s", "--lake-grace=1s"];
+    let cluster = Cluster::start_with(&options).await;
+    let (root, old) = (bucket(&cluster), cluster.dir().join("old"));
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    change_bucket(&cluster, async |it| copy_dir(it, &old).await).await;
+    add_row(&cluster).await;
+    let runs = files(&root.join("log"));
+    wait_until("the log has expired", async || {
+        cluster.psql("INSERT INTO t VALUES (1)").await;
+        cluster.tidemark(&["checkpoint", "--compact"]).await;
+        runs.keys().all(|run| !run.exists())
+    })
+    .await;
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    // As after a quiet spell.
+    files(&root.join("log")).into_keys().for_each(|run| fs::remove_file(run).unwrap());
+
+    let last = fs::read(root.join(MANIFEST)).unwrap();
+    put_back(&old, &root).await;
+    assert_fails(cluster.try_tidemark(&["restore"]).await, MANIFEST);
+    fs::write(root.join(MANIFEST), last).unwrap();
+    cluster.tidemark(&["restore"]).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql("SELECT count(*) > 2 FROM t").await, "t");
+}
+
+#[tokio::test]
+async fn a_restore_takes_no_manifest_from_before_the_last_restore() {
+    let cluster = Cluster::start_with(&["--shards", "2", "--replicas", "1"]).await;
+    let (root, second) = (bucket(&cluster), "pages/1/manifest");
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    let old = fs::read(root.join(second)).unwrap();
+    assert_the_bucket_alone_has(&cluster, "1").await;
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    fs::write(root.join(second), old).unwrap();
+    assert_fails(cluster.try_tidemark(&["restore"]).await, second);
+}
+
+#[tokio::test]
+async fn a_restore_takes_no_old_manifest_whose_layers_have_been_swept() {
+    let cluster = Cluster::start_with(&["--replicas", "1"]).await;
+    let root = bucket(&cluster);
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    let layers = files(&root.join("pages"));
+    let old = fs::read(root.join(MANIFEST)).unwrap();
+    for _ in 0..2 {
+        add_row(&cluster).await;
+    }
+    cluster.down().await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+
+    fs::write(root.join(MANIFEST), old).unwrap();
+    let images = layers.into_keys().filter(|it| it.to_string_lossy().contains("/images-"));
+    images.for_each(|image| fs::remove_file(image).unwrap());
+    assert_fails(cluster.try_tidemark(&["restore"]).await, MANIFEST);
+}
+
+#[tokio::test]
+async fn a_round_that_was_cut_short_is_restored_though_all_earlier_log_has_expired() {
+    let cluster = Cluster::start_with(&["--replicas", "1"]).await;
+    let root = bucket(&cluster);
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    let (last, runs) = (fs::read(root.join(MANIFEST)).unwrap(), files(&root.join("log")));
+    add_row(&cluster).await;
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+
+    // Its layers are there, and of its log only the end.
+    fs::write(root.join(MANIFEST), last).unwrap();
+    for (number, run) in files(&root.join("log")).into_keys().rev().enumerate() {
+        assert!(number > 0 || !runs.contains_key(&run));
+        let name = run.file_name().unwrap().to_str().unwrap();
+        let start = u64::from_str_radix(&name[..16], 16).unwrap() + 8;
+        match number {
+            0 => fs::rename(&run, run.with_file_name(format!("{start:016X}{}", &name[16..]))),
+            _ => fs::remove_file(&run),
+        }
+        .unwrap();
+    }
+    cluster.tidemark(&["restore"]).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(COUNT).await, "1");
+}
+
 #[tokio::test]
 async fn a_restore_repeats_its_answer_until_the_cluster_has_run() {
     let cluster = start().await;
