@@ -1,24 +1,35 @@
 # U1: a rollback of a safekeeper with no witness
 
-Open. It is narrowed, and what is left is said below. `tests/bugs/admitted/rollback_with_no_witness.sh` shows it.
+Open. What is left cannot be detected, as said below. `tests/bugs/admitted/rollback_with_no_witness.sh` shows it.
 
 **What was done.** An election now also hears the bucket (L2), the query nodes and the gateways, and waits for a pageserver (C3).
 Tests: `bucket/old_disks`, `a_query_node_is_a_witness_when_all_else_has_gone_back` and `a_gateway_is_a_witness_when_all_else_has_gone_back`.
 Cost: each waiting primary asks each query node and gateway for its status every 400 ms. A gateway's status has one more field.
 
-**What is left.** Commits are lost if they are in none of: the electing majority's disks, the marks of a safekeeper or primary that answers, a pageserver,
-query node or gateway that answers, and the bucket. That is the last seconds before an old disk came back beside a lagging member, with all who saw them down or rolled back.
+**What is left.** Old disks are noticed only in an election in which most voters have restarted. Commits are lost if, from the moment at which those voters are ready, they are in none of:
+
+- the voters' disks, and the marks of a safekeeper or primary that answers;
+- what a pageserver, query node or gateway knows that answers within 4 s;
+- the bucket, as a listing finds it that begins after that moment.
+
+That is the last seconds before an old disk came back beside a lagging member, with all who saw them down, cut off or rolled back. A node that is silent for longer cannot be
+told from a dead one, nor an upload that has yet to arrive from none. A gateway knows each commit of a shared backend before its client does. For a session with a backend of its own the
+reply waits in the primary, which tells the gateway in the same instant, and may die between the two.
 
 **Why nothing can detect it.** Every node that answers, and the bucket, is then in a state that it would also be in had the cluster crashed before those commits,
 with the same nodes down. In that run "one intact member's return is enough" requires an election. So a rule that refuses here must wait for *every*
 safekeeper after a crash, and even that fails for a snapshot of them all. Only putting each commit in the bucket before it is acknowledged would close it.
 
-**Narrower gaps, which could be closed and are not.**
+**Three narrower gaps have been closed.** Each test is in `bucket/old_disks`, and fails on 8ccbaf1. These mends have not been checked independently.
 
-- A gateway knows the commit position from the leader's status, some 50 ms late. The position of its gate was tried first and is of no use: it counts rounds
-  of heartbeats and half records too, so it runs ahead of the log, and would refuse every election. Being exact needs a second number in the gate's stream.
-- A look at the bucket counts for three seconds, and a witness other than a pageserver is not waited for if it is slow.
-- `down`, which also wins a term, takes a running pageserver's look at the bucket however old it is.
+| Gap | Mend | Test |
+|---|---|---|
+| A gateway knew the commit position some 50 ms late | The gate's stream has it before each position that lets a reply go. The gate's own position was tried first: it counts rounds and half records too, and would refuse every election | `a_gateway_knows_of_a_commit_before_its_client_does` |
+| A look at the bucket counted for 3 s, and a slow witness was not waited for | Only a look and answers from after the voters were ready count. Every witness is waited for until it answers, its connection fails, or 4 s have passed | `no_look_at_the_bucket_counts_that_began_before_the_election_needed_it`, `a_slow_witness_is_waited_for_after_most_safekeepers_have_restarted` |
+| `down` won a term on a look of any age | After most safekeepers have restarted it reads the bucket itself | `a_clean_stop_wins_no_term_on_an_old_look_at_the_bucket` |
+
+The cost falls on elections after most safekeepers have restarted: one more round of requests to the store, and up to 4 s beside a node that is frozen or whose machine is silent. An ordinary
+failover waits for neither. The gate's stream has a version 2, of 16 bytes a position. A gateway asks for it, and either side works with the other's earlier version.
 
 **Checked independently.** Gateways were not asked, and the bucket's word could be stale (L2). Both are mended. The script loses an acknowledged commit when every node crashes.
 With `WITNESS=gateway-1` it did so too, and now the cluster waits for the third safekeeper.

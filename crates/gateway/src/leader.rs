@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use base::{Epoch, Lsn, Term};
@@ -66,7 +66,12 @@ pub type LeaderWatch = watch::Receiver<Option<Leader>>;
 static COMMIT: AtomicU64 = AtomicU64::new(0);
 
 pub fn furthest_commit() -> Lsn {
-    Lsn(COMMIT.load(Relaxed))
+    Lsn(COMMIT.load(SeqCst))
+}
+
+/// Comes before the gate lets go of any reply for that commit.
+pub fn note_commit(commit: Lsn) {
+    COMMIT.fetch_max(commit.0, SeqCst);
 }
 
 /// Starts following in the background.
@@ -166,7 +171,7 @@ async fn next_claim(cluster: &ClusterConfig, primary: &Member) -> Claim {
         if let Ok(status) = node::admin::status_of(cluster, primary, ANSWER_WITHIN).await
             && let (State::Leading, Some(term)) = (status.state, status.term)
         {
-            COMMIT.fetch_max(status.commit.unwrap_or_default().0, Relaxed);
+            note_commit(status.commit.unwrap_or_default());
             return Claim { name: primary.name.clone(), term };
         }
     }

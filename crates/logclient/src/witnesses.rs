@@ -2,12 +2,12 @@
 //! rolled back. Query nodes and gateways answer for themselves, and pageservers also for the bucket,
 //! which they read only if most safekeepers have restarted. So a failover makes no request to the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::{Lsn, Term};
 use futures::future::join_all;
-use node::{ClusterConfig, Member};
+use node::{ClusterConfig, Member, Status};
 use parking_lot::Mutex;
 use quorum::{Heard, Obstacle};
 use tokio::time::{Instant, sleep, timeout};
@@ -52,17 +52,26 @@ pub(crate) struct Hearing<'a> {
     witnesses: &'a Witnesses,
     /// When a pageserver of each shard last told its position.
     shards: Mutex<BTreeMap<u32, Instant>>,
-    /// When one last told the bucket's, having looked again.
-    archive: Mutex<Option<Instant>>,
-    /// When each last told the bucket's as it saw it earlier, because the store does not answer.
-    earlier_looks: Mutex<BTreeMap<&'a str, Instant>>,
+    doubt: Mutex<Option<Doubt<'a>>>,
     announced: Mutex<Option<String>>,
+}
+
+/// A time in which a majority would vote, and most of it has restarted. Whatever old disks lack was
+/// committed before it began, so only what a witness has said since then counts.
+struct Doubt<'a> {
+    began: Instant,
+    lasts_until: Instant,
+    /// They have answered, or are not there.
+    settled: BTreeSet<&'a str>,
+    is_bucket_read: bool,
+    /// They have told the bucket's position as they saw it earlier, because the store does not answer.
+    earlier_looks: BTreeSet<&'a str>,
 }
 
 impl<'a> Hearing<'a> {
     pub fn new(cluster: &'a ClusterConfig, witnesses: &'a Witnesses) -> Hearing<'a> {
-        let (shards, archive, earlier_looks, announced) = Default::default();
-        Hearing { cluster, witnesses, shards, archive, earlier_looks, announced }
+        let (shards, doubt, announced) = Default::default();
+        Hearing { cluster, witnesses, shards, doubt, announced }
     }
 
     /// Must come before the candidate is connected.
@@ -86,6 +95,12 @@ impl<'a> Hearing<'a> {
                 sleep(EAGER_INTERVAL).await;
             }
         };
+        let keep_looking = |pageserver| async move {
+            loop {
+                self.look(pageserver, role).await;
+                sleep(EAGER_INTERVAL).await;
+            }
+        };
         let keep_announcing = async {
             let mut unhindered_at = Instant::now();
             loop {
@@ -97,11 +112,16 @@ impl<'a> Hearing<'a> {
                 self.announce(obstacle.filter(|_| unhindered_at.elapsed() > QUIET_FOR));
             }
         };
-        tokio::join!(join_all(self.readers().map(keep_asking)), keep_announcing);
+        let looking = join_all(self.cluster.with_role(node::Role::Pageserver).map(keep_looking));
+        tokio::join!(join_all(self.readers().map(keep_asking)), looking, keep_announcing);
     }
 
     pub fn announce(&self, obstacle: Option<Obstacle>) {
         let problem = obstacle.map(|obstacle| match obstacle {
+            Obstacle::NoArchive if self.silent_shard().is_none() && self.has_heard_bucket() => format!(
+                "most safekeepers have restarted, so {} is given a moment to say that their disks are not old ones",
+                self.slow_witness().unwrap_or("a node")
+            ),
             Obstacle::NoArchive if self.silent_shard().is_none() => "most safekeepers have restarted, so no primary is elected until \
                 a pageserver has read in the bucket that their disks are not old ones; mend the store"
                 .to_owned(),
@@ -132,51 +152,94 @@ impl<'a> Hearing<'a> {
     /// An earlier look may be from before its pageserver was cut off. But only pageservers add to the
     /// bucket, so between all of them they know: each has looked since its start, and has read what it wrote since.
     fn has_heard_bucket(&self) -> bool {
-        let looks = self.earlier_looks.lock();
         let mut pageservers = self.cluster.with_role(node::Role::Pageserver);
-        is_fresh(*self.archive.lock())
-            || pageservers.all(|it| is_fresh(looks.get(it.name.as_str()).copied()))
+        self.doubt.lock().as_ref().is_some_and(|doubt| {
+            doubt.is_bucket_read || pageservers.all(|it| doubt.earlier_looks.contains(&*it.name))
+        })
     }
 
-    async fn ask(&self, reader: &'a Member, role: &Mutex<Role>) {
-        let is_pageserver = reader.role == node::Role::Pageserver;
-        let looks = is_pageserver
-            && self.update(role) == Some(Obstacle::NoArchive)
-            && self.silent_shard().is_none();
-        let has_looked = looks
-            && node::admin::ask_to_look_at_bucket(self.cluster, reader, ANSWER_WAIT_MAX).await;
-        let answer = node::admin::status_of(self.cluster, reader, ANSWER_WAIT_MAX).await;
-        let Ok(status) = answer else { return };
-        if let (Some(seen), Role::Candidate(candidate)) = (status.seen(), &mut *role.lock()) {
-            // A gateway's is the term that it follows, which may have committed nothing.
-            let term = status.term.filter(|_| reader.role != node::Role::Gateway);
-            candidate.witness_consumed(term.unwrap_or_default(), seen);
+    /// After [`ANSWER_WAIT_MAX`] it is taken for dead.
+    fn slow_witness(&self) -> Option<&'a str> {
+        let doubt = self.doubt.lock();
+        let doubt = doubt.as_ref().filter(|it| it.began.elapsed() < ANSWER_WAIT_MAX)?;
+        self.readers().map(|it| &*it.name).find(|name| !doubt.settled.contains(name))
+    }
+
+    /// Unless the doubt began after the question was put.
+    fn note(&self, asked: Instant, change: impl FnOnce(&mut Doubt<'a>)) {
+        self.doubt.lock().as_mut().filter(|doubt| doubt.began <= asked).map(change);
+    }
+
+    async fn look(&self, pageserver: &'a Member, role: &Mutex<Role>) {
+        let is_awaited = self.update(role) == Some(Obstacle::NoArchive)
+            && self.silent_shard().is_none()
+            && !self.has_heard_bucket();
+        let began = self.doubt.lock().as_ref().map(|doubt| doubt.began);
+        let Some(began) = began.filter(|_| is_awaited) else { return };
+        let (cluster, age_max) = (self.cluster, began.elapsed());
+        let has_looked =
+            node::admin::ask_to_look_at_bucket(cluster, pageserver, age_max, ANSWER_WAIT_MAX).await;
+        let status = self.ask(pageserver, role).await;
+        if status.is_some_and(|it| it.consumed.is_some() && it.bucket.is_some()) {
+            self.note(began, |doubt| {
+                doubt.is_bucket_read |= has_looked;
+                doubt.earlier_looks.insert(&pageserver.name);
+            });
+            self.update(role);
         }
-        if is_pageserver && status.consumed.is_some() {
-            self.shards.lock().insert(reader.shard, Instant::now());
-            if has_looked && status.bucket.is_some() {
-                *self.archive.lock() = Some(Instant::now());
-            } else if looks && status.bucket.is_some() {
-                self.earlier_looks.lock().insert(&reader.name, Instant::now());
+    }
+
+    async fn ask(&self, reader: &'a Member, role: &Mutex<Role>) -> Option<Status> {
+        let asked = Instant::now();
+        let status = node::admin::status_of(self.cluster, reader, ANSWER_WAIT_MAX).await.ok();
+        let is_pageserver = reader.role == node::Role::Pageserver;
+        if let Some(status) = &status {
+            if let (Some(seen), Role::Candidate(candidate)) = (status.seen(), &mut *role.lock()) {
+                // A gateway's is the term that it follows, which may have committed nothing.
+                let term = status.term.filter(|_| reader.role != node::Role::Gateway);
+                candidate.witness_consumed(term.unwrap_or_default(), seen);
+            }
+            if is_pageserver && status.consumed.is_some() {
+                self.shards.lock().insert(reader.shard, Instant::now());
             }
         }
+        // A pageserver answers before it has read its disk.
+        if status.as_ref().is_none_or(|it| !is_pageserver || it.consumed.is_some()) {
+            self.note(asked, |doubt| doubt.settled.extend([&*reader.name]));
+        }
         self.update(role);
+        status
     }
 
     /// Tells the candidate who has been heard.
     fn update(&self, role: &Mutex<Role>) -> Option<Obstacle> {
         let Role::Candidate(candidate) = &mut *role.lock() else { return None };
-        match self.witnesses {
-            Witnesses::Asked(seen) => candidate.witness_consumed(Term(0), *seen),
-            Witnesses::Awaited(_) if self.silent_shard() == Some(0) => {
-                candidate.set_heard(Heard::Nobody)
-            }
-            Witnesses::Awaited(_) if self.silent_shard().is_none() && self.has_heard_bucket() => {
+        if let Witnesses::Asked(seen) = self.witnesses {
+            candidate.witness_consumed(Term(0), *seen);
+            return candidate.obstacle(now());
+        }
+        candidate.set_heard(Heard::Reader);
+        self.follow_doubt(candidate.obstacle(now()) == Some(Obstacle::NoArchive));
+        match self.silent_shard() {
+            Some(0) => candidate.set_heard(Heard::Nobody),
+            None if self.has_heard_bucket() && self.slow_witness().is_none() => {
                 candidate.set_heard(Heard::ReaderAndArchive)
             }
-            Witnesses::Awaited(_) => candidate.set_heard(Heard::Reader),
+            _ => {}
         }
         candidate.obstacle(now())
+    }
+
+    /// It outlasts a late report, but not another primary's term.
+    fn follow_doubt(&self, holds: bool) {
+        let (mut doubt, now) = (self.doubt.lock(), Instant::now());
+        doubt.take_if(|doubt| doubt.lasts_until < now);
+        if holds {
+            let (settled, is_bucket_read, earlier_looks) = Default::default();
+            let new =
+                Doubt { began: now, lasts_until: now, settled, is_bucket_read, earlier_looks };
+            doubt.get_or_insert(new).lasts_until = now + self.cluster.lease + INTERVAL;
+        }
     }
 }
 

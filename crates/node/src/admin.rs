@@ -30,6 +30,7 @@ use crate::vitals::{self, Disk, Timeline, Vitals};
 pub const GATEWAY_CALLS: &str = "/gateway-calls";
 
 /// Where a pageserver is asked to bring [`Status::bucket`] up to date. It answers once it has.
+/// The query is a number of milliseconds: a look that began no longer ago will do.
 pub const LOOK_AT_BUCKET: &str = "/look-at-bucket";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +81,9 @@ pub struct Status {
     /// From a pageserver: the bucket is of another history than the log, and must not be added to.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_forked: bool,
+    /// From a pageserver: the position at which it has compared the two, and found that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fork_proven_at: Option<Lsn>,
     /// How far the newest cut that the node knows of has every table that can be written.
     pub columnar: Option<Lsn>,
     /// A primary's postmaster.
@@ -260,13 +264,15 @@ pub async fn call_as_gateway(cluster: &ClusterConfig, primary: &Member, timeout:
     }
 }
 
-/// Whether it has looked.
+/// Whether it has made a look that began in the last `age_max`.
 pub async fn ask_to_look_at_bucket(
     cluster: &ClusterConfig,
     pageserver: &Member,
+    age_max: Duration,
     wait: Duration,
 ) -> bool {
-    let answer = request(cluster, pageserver, Method::POST, LOOK_AT_BUCKET).timeout(wait).send();
+    let path = format!("{LOOK_AT_BUCKET}?{}", age_max.as_millis());
+    let answer = request(cluster, pageserver, Method::POST, &path).timeout(wait).send();
     answer.await.is_ok_and(|it| it.status().is_success())
 }
 

@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::Uri;
 use axum::routing::post;
 use base::{Epoch, Lsn};
 use futures::future::join_all;
 use node::ClusterConfig;
 use node::admin::LOOK_AT_BUCKET;
 use object_store::{Error, ObjectStore};
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::archive::{self, Run};
 use crate::health::{Concern, Health};
@@ -20,25 +23,34 @@ use crate::remote::Bucket;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
-/// When all nodes start together, the election need not wait for a second look.
+/// For a candidate of an earlier version, which does not say.
 const LOOK_AGE_MAX: Duration = Duration::from_secs(3);
 
 /// Looks now, and whenever a candidate asks.
 pub fn start(cluster: ClusterConfig, bucket: Bucket, health: Arc<Health>) -> Router {
-    let looked = Arc::new(Mutex::new(None::<Instant>));
-    let refresh = move || async move {
-        let mut looked = looked.lock_owned().await;
-        if looked.is_none_or(|at| at.elapsed() > LOOK_AGE_MAX) {
-            // A slow store's answer outlasts the request, and serves the next.
-            let looking = tokio::spawn(async move {
-                look(cluster, bucket, health).await;
-                *looked = Some(Instant::now());
-            });
-            looking.await.expect("a look does not panic");
+    // When the last look began, and when the last one that is done did.
+    let (last, done) = (Arc::new(Mutex::new(None)), watch::Sender::new(None::<Instant>));
+    let refresh = move |age_max: Duration| async move {
+        let (began, mut looked) = (Instant::now(), done.subscribe());
+        let will_do = |look: Instant| look + age_max >= began;
+        // A slow store's answer outlasts the request, and serves the next.
+        let looking = async move {
+            look(cluster, bucket, health).await;
+            done.send_modify(|done| *done = Some(began).max(*done));
+        };
+        {
+            let mut last = last.lock();
+            last.take_if(|(look, _)| !will_do(*look));
+            last.get_or_insert_with(|| (began, AbortOnDropHandle::new(tokio::spawn(looking))));
         }
+        looked.wait_for(|look| look.is_some_and(will_do)).await.ok();
     };
-    tokio::spawn(refresh.clone()());
-    Router::new().route(LOOK_AT_BUCKET, post(refresh))
+    tokio::spawn(refresh.clone()(LOOK_AGE_MAX));
+    let answer = move |uri: Uri| {
+        let age_max = uri.query().and_then(|millis| millis.parse::<u32>().ok());
+        refresh(age_max.map_or(LOOK_AGE_MAX, |millis| Duration::from_millis(millis.into())))
+    };
+    Router::new().route(LOOK_AT_BUCKET, post(answer))
 }
 
 /// Puts the bucket's position in the status, as soon as the store answers.

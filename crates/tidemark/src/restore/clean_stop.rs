@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use base::Lsn;
 use logclient::{Census, Witnesses};
 use node::{ClusterConfig, NodeConfig, Role, Status, processes};
+use pageserver::restore::{Survey, published};
 
 use super::voters::{self, Disks};
 use super::{archive_log, as_client};
@@ -35,21 +36,30 @@ pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Resu
     let witnesses = nodes().filter(|(member, _)| member.shard == 0);
     let archived = witnesses.filter_map(|(_, status)| status.archived).max();
 
-    let archive = async {
-        let bucket = statuses.iter().filter_map(|status| status.bucket).max();
-        let (start, seen) = match archived.filter(|archived| *archived > Lsn::ZERO).zip(bucket) {
-            Some(told) => told,
-            None => {
-                let survey = pageserver::restore::Survey::take(cluster).await?;
-                (survey.reach, survey.furthest().await)
-            }
-        };
-        let seen = statuses.iter().filter_map(Status::seen).fold(seen, Lsn::max);
+    // No disk is an old one that a leader has had all its log on since it started.
+    let is_vouched_for = census.majority_has(|report| report.has_caught_up);
+    let seen = statuses.iter().filter_map(Status::seen).max().unwrap_or_default();
+    let archive_from = async |start: Lsn, seen: Lsn| {
         ensure!(!voters::lack(&census, seen), "the safekeepers lack the log up to {seen}");
         // Only a leader can settle what becomes of the records that the primary had under way.
         let leader = logclient::campaign_with(&as_client(cluster), Witnesses::Asked(seen)).await?;
         let end = leader.inherited().end;
         archive_log(cluster, start..end).await.map(|()| end)
+    };
+    let archive = async {
+        let Some(start) = archived.filter(|archived| is_vouched_for && *archived > Lsn::ZERO)
+        else {
+            let survey = Survey::take(cluster).await?;
+            return archive_from(survey.reach, seen.max(survey.furthest().await)).await;
+        };
+        // The store may have come up on an older copy of the bucket than the pageservers know.
+        let (reach, end) = tokio::join!(published(cluster), archive_from(start, seen));
+        let (reach, end) = (reach?, end?);
+        if reach < start {
+            let older = || format!("the bucket is an older copy, which ends at {reach}");
+            archive_log(cluster, reach..start).await.with_context(older)?;
+        }
+        Ok(end)
     };
     let archived = tokio::time::timeout(ARCHIVE_WITHIN, archive).await;
     archived.ok().with_context(|| format!("that took more than {ARCHIVE_WITHIN:?}"))?

@@ -333,3 +333,80 @@ async fn is_the_only_witness(witness: &str) {
     start_nodes(&cluster, &again).await;
     wait_for_refusal(&cluster, "a disk has been rolled back").await;
 }
+
+#[tokio::test]
+async fn a_gateway_knows_of_a_commit_before_its_client_does() {
+    let cluster = Cluster::start_with(&["--own-backends", "0", "--query-nodes", "0"]).await;
+    cluster.psql("CREATE TABLE t (n int)").await;
+    let (config, client) = (cluster.config(), testkit::connect(&cluster.url()).await);
+    let gateway = config.member("gateway-1").unwrap();
+    for _ in 0..50 {
+        let insert = "INSERT INTO t VALUES (1) RETURNING pg_current_wal_insert_lsn()::text";
+        let before_commit = client.query_one(insert, &[]).await.unwrap().get::<_, String>(0);
+        let status = node::admin::status_of(&config, gateway, Duration::from_secs(100)).await;
+        assert!(status.unwrap().seen() > Some(before_commit.parse().unwrap()));
+    }
+}
+
+#[tokio::test]
+async fn a_slow_witness_is_waited_for_after_most_safekeepers_have_restarted() {
+    let cluster = Cluster::start_with(&["--primaries", "1"]).await;
+    for name in ["primary-1", "safekeeper-1", "safekeeper-2"] {
+        cluster.stop_node(name).await;
+    }
+    cluster.pause("gateway-1").await;
+    let terms = || cluster.log("primary-1").matches("won term").count();
+    let before = terms();
+    cluster.start_node("primary-1").await;
+    let began = std::time::Instant::now();
+    start_nodes(&cluster, &["safekeeper-1", "safekeeper-2"]).await;
+    wait_until("a term is won without it", async || terms() > before).await;
+    assert!(began.elapsed() > Duration::from_secs(4));
+    cluster.resume("gateway-1").await;
+}
+
+/// No primary runs. The log that the disks lack has reached the bucket just after the pageserver looked.
+async fn old_disks_beside_an_old_look(cluster: &Cluster) {
+    let (nodes, bucket) = (cluster.dir().join("nodes"), bucket(cluster));
+    let [old_nodes, old_bucket, new_log] = ["1", "2", "3"].map(|it| cluster.dir().join(it));
+    cluster.checkpoint().await;
+    cluster.down().await;
+    copy_dir(&nodes, &old_nodes).await;
+    copy_dir(&bucket, &old_bucket).await;
+    cluster.up(&[]).await;
+    cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
+    cluster.down().await;
+    copy_dir(&bucket.join("log"), &new_log).await;
+    copy_dir(&old_nodes, &nodes).await;
+    copy_dir(&old_bucket, &bucket).await;
+    start_nodes(
+        cluster,
+        &["store-1", "safekeeper-1", "safekeeper-2", "safekeeper-3", "pageserver-1"],
+    )
+    .await;
+    let has_looked = async || cluster.status_of("pageserver-1").await.bucket.is_some();
+    wait_until("it has read the bucket", has_looked).await;
+    for run in files(&new_log).into_keys() {
+        fs::rename(&run, bucket.join("log").join(run.file_name().unwrap())).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn no_look_at_the_bucket_counts_that_began_before_the_election_needed_it() {
+    let cluster = Cluster::start_with(&["--replicas", "1", "--query-nodes", "0"]).await;
+    old_disks_beside_an_old_look(&cluster).await;
+    cluster.start_node("primary-1").await;
+    wait_for_refusal(&cluster, "a disk has been rolled back").await;
+}
+
+#[tokio::test]
+async fn a_clean_stop_wins_no_term_on_an_old_look_at_the_bucket() {
+    let cluster = Cluster::start_with(&["--replicas", "1", "--query-nodes", "0"]).await;
+    old_disks_beside_an_old_look(&cluster).await;
+    let before = files(&bucket(&cluster).join("log"));
+    cluster.down().await;
+    assert_eq!(files(&bucket(&cluster).join("log")), before);
+    cluster.tidemark(&["restore"]).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(ROWS).await, "1000");
+}
