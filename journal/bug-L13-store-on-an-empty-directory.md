@@ -14,9 +14,8 @@ given up and uploaded again.
 store.
 
 **Cost.** The local store looks at one file twice for each request. With an outside store a write, a listing and a
-"not found" take one more round trip, or two after a second without any; requests at the same time share them. Not covered: an
-outside store that is exchanged twice between a write and the look after it, and a store that comes up on an older copy of its own
-bucket, which is only noticed by its manifest.
+"not found" take one more round trip, or two after a second without any; requests at the same time share them. An outside store that is exchanged twice between a write and the
+look after it gives the very answers of one that took the write and then lost the object. So it is handled as that, by L4 to L6: no copy is given up until the object has been read back.
 
 **Checked independently.** The directory was exchanged for an empty one eight times under a running store, with two shards,
 compactions and sweeps. The store was also started on an older copy of its own bucket, which took four objects before the manifest
@@ -24,3 +23,12 @@ gave it away. Each time all rows then came back from the bucket alone. A handove
 outside store that takes 2 to 5 s a request, on a loaded machine, one run each: a first start took 51 s against 12 s on a6a0212, a
 checkpoint 57 s against 19, `down` 15 against 5, and `up` 22 against 5. That is after reads had stopped looking before they ask, and
 a new cluster's checks were made to go at once.
+
+**An older copy of its own bucket** has the deed, and is noticed only by its manifest. Two things went wrong beside one. Both tests are in `bucket/forks`, and fail on 8ccbaf1. These mends have not been checked independently.
+
+- An emptied replica claimed the old manifest at each attempt to start, until its revision had passed the true one. The other replica then rebuilt from it, and gave up the last copy of all that the safekeepers had trimmed.
+  Now a replica claims nothing that the log does not lead on from, and none goes back to an earlier manifest unless the safekeepers give the log from there (`no_replica_goes_back_to_an_older_copy_whose_log_has_been_trimmed`).
+- `down` took the pageservers' word for where the bucket ends, left a gap, and said that all was there. It now reads the manifest while it archives, and fills the gap or says that it cannot
+  (`a_clean_stop_does_not_take_an_older_copy_for_the_bucket`).
+
+Only the pageservers' disks remember that the bucket was further on, and the safekeepers only that they have trimmed. With all of those lost, an older copy cannot be told from the bucket of that day.

@@ -17,12 +17,27 @@ records at the bucket's positions, and then adopted the bucket's layers and cuts
 
 A term was considered and is no use: both histories elect the same next one. A running hash would need four bytes for each record in every layer.
 
-**What is left.** All of these need a rollback that 1 does not catch, such as one with the machines' memory.
+**What was left, and is mended.** All of these need a rollback that 1 does not catch, such as one with the machines' memory. Each was real. The tests are in `bucket/forks`, and fail on 8ccbaf1.
+These mends have not been checked independently.
 
-- Two logs with the same record boundaries and next id, and no commit in either since they parted, have one fingerprint.
-- A pageserver with an empty disk has no ledger to compare. It loads the other history, and stops only if the next record does not follow on.
-- `available` and a position that is exactly a cut's may answer from the other history's cut, unmixed.
-- The row store goes on committing, with a problem in the status, so that it can be dumped.
+| Hole | Mend | Test |
+|---|---|---|
+| An emptied pageserver loaded the other history, served it, and claimed its manifest | It first compares the fingerprint with the safekeepers' log, and until then neither serves, ingests, claims nor trims. A file beside its catalog carries that over a restart | `an_emptied_pageserver_takes_no_other_history_…`, twice |
+| Two logs with the same record boundaries, and no commit since they parted, had one fingerprint. A prepared transaction then committed the other's row (`log/histories_without_a_commit_look_alike`) | Unless another replica has the manifest already, the log after the last commit is compared with the archive, byte for byte | `histories_that_have_not_committed_since_they_parted_are_told_apart` |
+| `available`, and a cut's very position, answered from the other history | A cut that the node's own steps have not reached is compared with the log first. If it differs, every read is refused | `available_is_not_answered_from_another_historys_cut` |
+| The row store went on committing | Primaries ask the pageservers twice a second, and refuse to commit or prepare a write, with 25006. Reads and dumps go on, and so do writes once the right bucket is back. An uploader now looks every 5 s | `nothing_is_committed_beside_another_historys_bucket` |
+
+That costs an uploader one request in 5 s, and a primary a status from each pageserver twice a second. A rebuilt replica reads up to 256 MB of the safekeepers' log, usually under 16, and if it is alone
+the last archived run. A query node that starts while no pageserver answers waits 1 s for the comparison. None of that was measured.
+
+**What is left.**
+
+- Commits are taken from the rollback until a pageserver has read the manifest: about 2 s, 6 with one replica, and for as long as the store is away. Machines that come back with their memory are in a state
+  in which they once did commit, and the bucket is all that differs. Only a commit that waited for the store could tell.
+- For the same reason a query node reads a cut on trust while neither a pageserver nor the safekeepers can say anything about it. So does a rebuilt replica that was restarted
+  before it had compared, for as long as no safekeeper answers it. Never serving was tried first, and broke `after_a_checkpoint_the_bucket_alone_holds_everything`.
+- Two logs with one fingerprint are compared only as far as the archive reaches, and another shard's manifest can be further on. That is L15.
+- A waiting primary does not forget how far another bucket reached. If that one was mounted by mistake, restart the primaries.
 
 **Tests.** `bucket/old_disks`: `a_snapshot_of_all_nodes_is_refused_and_a_restore_keeps_what_the_bucket_has`, `a_bucket_of_another_history_is_never_adopted`, and
 `a_failover_does_not_wait_for_the_store_though_no_pageserver_has_read_it`, which keeps what held.

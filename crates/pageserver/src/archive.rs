@@ -60,7 +60,7 @@ impl Run {
         length.is_ok_and(|length| length >= self.range.end.bytes_since(self.range.start))
     }
 
-    async fn read(&self, store: &dyn ObjectStore) -> Result<Vec<u8>> {
+    pub(crate) async fn read(&self, store: &dyn ObjectStore) -> Result<Vec<u8>> {
         let Run { path, range, .. } = self;
         let compressed = async { store.get(path).await?.bytes().await }.await;
         let compressed = compressed.with_context(|| format!("cannot read {path} in the bucket"))?;

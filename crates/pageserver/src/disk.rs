@@ -19,6 +19,8 @@ use crate::metrics::METRICS;
 use crate::read::Page;
 use crate::sealed::{seal_manifest, unseal_manifest};
 
+const UNCHECKED: &str = "unchecked";
+
 /// An open layer costs a descriptor, and memory for its index.
 const OPEN_LAYERS_MAX: usize = 4096;
 
@@ -102,6 +104,25 @@ impl Disk {
         File::open(&self.layers_dir)?.sync_all()?;
         self.write(&self.catalog_path, &seal_manifest(&(self.owner, catalog)))?;
         self.catalog_path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+    }
+
+    /// The next start is as from an empty directory.
+    pub fn remove_catalog(&self) -> io::Result<()> {
+        fs::remove_file(&self.catalog_path)
+    }
+
+    /// Whether the catalog is the bucket's, and has not been compared with the log yet.
+    pub fn is_unchecked(&self) -> bool {
+        self.catalog_path.with_extension(UNCHECKED).exists()
+    }
+
+    /// Saving a catalog makes it durable.
+    pub fn set_unchecked(&self, is_unchecked: bool) -> io::Result<()> {
+        let path = self.catalog_path.with_extension(UNCHECKED);
+        match is_unchecked {
+            true => File::create(path).map(drop),
+            false => fs::remove_file(path),
+        }
     }
 
     /// Notes which of the map's layers are here, and deletes every other file.

@@ -1,5 +1,6 @@
 //! One life of a replica: from opening its layers until it must be built again from the bucket.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use crate::layer::Layer;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::memory::Shares;
 use crate::metrics::METRICS;
-use crate::remote::{self, Bucket, Remote, Unreadable};
+use crate::remote::{self, Bucket, Remote, Unreadable, lineage};
 use crate::shard::Shard;
 use crate::transcoder::Transcoder;
 use crate::{cache, eviction, genesis, repair};
@@ -30,6 +31,9 @@ const TICK: Duration = Duration::from_millis(200);
 
 /// A client that still wants its answer asks again, so requests that were given up do not pile up.
 const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// Before a bucket of another history is read again, in case it has been exchanged.
+const OTHER_HISTORY_PAUSE: Duration = Duration::from_secs(3);
 
 /// The parts that requests are answered with.
 pub struct Replica {
@@ -145,11 +149,13 @@ async fn rebuilt_catalog(
                 .await
                 .into_iter()
                 .unzip();
-        if let Some(fault) = faults.first() {
-            let problem = format!(
-                "{}, and this directory may have the last copy, so it is not rebuilt",
-                fault.problem
-            );
+        let is_older_copy = manifest.position < old.manifest.position
+            && !disk.is_unchecked()
+            && !lineage::is_log_kept_from(config, manifest.position).await;
+        let fault = faults.first().map(|fault| &*fault.problem);
+        if let Some(fault) = fault.or(is_older_copy.then_some("the bucket is an older copy")) {
+            let problem =
+                format!("{fault}, and this directory may have the last copy, so it is not rebuilt");
             health.report(Concern::LastCopy, problem);
             if !old.own.iter().all(|layer| disk.has_file(layer)) {
                 old.own.clear();
@@ -165,7 +171,8 @@ async fn rebuilt_catalog(
         own = genesis::write_layers(&genesis, &config.cluster, shard, disk)?;
     }
     let catalog = Catalog { manifest, own };
-    disk.save_catalog(&catalog).context("cannot write the catalog")?;
+    let saved = disk.set_unchecked(true).and_then(|()| disk.save_catalog(&catalog));
+    saved.context("cannot write the catalog")?;
     Ok((catalog, Source::Bucket, Vec::new()))
 }
 
@@ -193,11 +200,42 @@ async fn work(
         Arc::new(Replica { shard: shard.clone(), ingest, imager, remote, feed, transcoder });
 
     let warm = CancellationToken::new();
-    let warm_up = async {
+    let mut warm_up = pin!(async {
         cache::warm_up(shard, cache::cold_layers(shard, &shard.layers())).await;
         warm.cancel();
         std::future::pending().await
-    };
+    });
+    // Nothing is served from another history's layers, added to them, or trimmed on their word.
+    if shard.disk.is_unchecked() {
+        let manifest = shard.layers().catalog.manifest.clone();
+        // With no safekeeper there is no log to differ from, and the bucket's pages are all there is.
+        let serve_while_alone = async {
+            loop {
+                let census = logclient::Census::take(&shard.config.cluster, Default::default());
+                serving.send_replace(census.await.reports.is_empty().then(|| replica.clone()));
+                tokio::time::sleep(TICK).await;
+            }
+        };
+        let verdict = tokio::select! {
+            () = serve_while_alone, if source == Source::Disk => return Ok(()),
+            verdict = lineage::check_loaded(shard, &manifest) => verdict,
+            () = &mut warm_up => return Ok(()),
+        };
+        serving.send_replace(None);
+        match verdict {
+            Ok(true) => shard.disk.set_unchecked(false).context("cannot write the catalog")?,
+            Ok(false) if !lost.is_empty() => {}
+            Ok(false) => {
+                shard.rebuild("the safekeepers have trimmed the log that follows the manifest");
+                return Ok(());
+            }
+            Err(_) => {
+                shard.disk.remove_catalog().context("cannot remove the catalog")?;
+                tokio::time::sleep(OTHER_HISTORY_PAUSE).await;
+                return Ok(());
+            }
+        }
+    }
     let serve = async {
         // Every read names the position that it needs, so old layers can answer at once. A replica
         // that has none would only keep its clients from the one that has, if there is one.

@@ -26,7 +26,7 @@ use crate::stored::{self, Trials};
 use crate::succession::Succession;
 use crate::throttle::Throttle;
 use crate::unlogged::Unlogged;
-use crate::{metrics, pump};
+use crate::{fork, metrics, pump};
 
 /// How long replies are held for a majority to come back, before clients are told that it is lost.
 const LAPSE_MAX: Duration = Duration::from_secs(5);
@@ -51,6 +51,7 @@ pub struct Supervisor {
     herald: Herald,
     leases: Leases,
     pub unlogged: Unlogged,
+    is_forked: watch::Receiver<bool>,
     commit_thread: Handle,
     status: watch::Sender<Status>,
     /// The last boot failed or left settings out, so the next tries what ALTER SYSTEM has stored first.
@@ -80,6 +81,7 @@ impl Supervisor {
             postgres: Postgres::find()?,
             succession: Succession::new(&config, pages.clone(), throttle.clone()),
             unlogged: Unlogged::new(config.dir.clone(), status.subscribe()),
+            is_forked: fork::watch(config.cluster.clone()),
             throttle,
             pages,
             config,
@@ -185,6 +187,7 @@ impl Supervisor {
             next_xid,
             cluster.postgres.cache_bytes,
         )?);
+        channel.set_forked(*self.is_forked.borrow());
         incarnation.channel = Some(channel.clone());
         self.unlogged.begin(&channel);
         let pump = pump::run(
@@ -275,6 +278,8 @@ impl Supervisor {
             let no_lease = (lease_until < BootTime::now()).then(|| {
                 "replies are held because no majority of the safekeepers answers".to_owned()
             });
+            let is_forked = *self.is_forked.borrow();
+            channel.set_forked(is_forked);
             self.status.send_replace(Status {
                 state: State::Leading,
                 term: Some(leader.term()),
@@ -282,6 +287,7 @@ impl Supervisor {
                 written: Some(channel.written()),
                 postmaster_pid: Some(postmaster_pid),
                 problem: no_lease
+                    .or_else(|| is_forked.then(|| fork::COMPLAINT.to_owned()))
                     .or_else(|| self.throttle.complaint(commit))
                     .or_else(|| self.succession.fitness.complaint())
                     .or_else(|| self.unlogged.complaint())

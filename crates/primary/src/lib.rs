@@ -6,6 +6,7 @@
 mod container;
 mod directory;
 mod fitness;
+mod fork;
 mod herald;
 mod incarnation;
 mod leases;

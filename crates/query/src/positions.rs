@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use base::{Lsn, OtherHistory};
 use feed::{FeedClient, ReadAt};
-use lake::{Cut, Lake};
+use lake::{Cut, Lake, Stamp};
 use logclient::CommitRounds;
 use node::{ClusterConfig, State, Status};
 use pageclient::{Holder, PageClient};
@@ -48,6 +48,9 @@ const PASTS_MAX: usize = 8;
 const PAST_WAIT_MIN: Duration = Duration::from_secs(60);
 const HORIZON_WAIT: Duration = Duration::from_millis(250);
 
+/// A cut that nobody can compare with the log by then is read on trust, until somebody can.
+pub const COMPARISON_WAIT: Duration = Duration::from_secs(1);
+
 const STEP_TIME_MAX: Duration = Duration::from_millis(200);
 
 pub struct Positions {
@@ -81,6 +84,8 @@ struct Health {
     staleness: Option<String>,
     /// Why the last step failed.
     problem: Option<String>,
+    /// The last cut that has been compared with the log, and whether it is of another history.
+    compared: Option<(Stamp, bool)>,
 }
 
 impl Positions {
@@ -113,7 +118,45 @@ impl Positions {
             }
             Choice::Exactly(position) => self.exactly(position, deadline).await?,
         };
+        self.check_history()?;
         Ok(Reading::new(view, &self.holder))
+    }
+
+    /// Finds out whether a cut that this node's own steps have not reached was made from the log.
+    pub async fn compare(&self, cut: &Arc<Cut>, wait: Duration) {
+        let is_known = self.health.lock().compared.is_some_and(|(stamp, _)| stamp == cut.stamp);
+        if is_known || cut.cursor.fingerprint.is_none() {
+            return;
+        }
+        let ends_before = async { self.rounds.committed_position().await < cut.position };
+        let (target, other) = (Snapshot::of(cut.clone()).target(), other_history(cut).to_string());
+        let differs = async {
+            match self.feed.confirm(cut.cursor.clone(), &target).await {
+                Ok(()) => Some(false),
+                Err(error) => error.to_string().contains(&other).then_some(true),
+            }
+        };
+        let is_other = async {
+            tokio::select! {
+                true = ends_before => Some(true),
+                Some(differs) = differs => Some(differs),
+                else => None,
+            }
+        };
+        if let Ok(Some(is_other)) = timeout(wait, is_other).await {
+            let compared = &mut self.health.lock().compared;
+            *compared = Some((cut.stamp, is_other)).max(*compared);
+        }
+    }
+
+    /// A later cut that could not be compared is no better than the last that could.
+    fn check_history(&self) -> Result<()> {
+        let view = self.available()?;
+        let is_other = self.health.lock().compared.is_some_and(|(_, is_other)| is_other);
+        match is_other && view.position == view.start.cut.position {
+            true => Err(not_now(other_history(&view.start.cut).to_string())),
+            false => Ok(()),
+        }
     }
 
     /// For a statement that has found some of its tables behind, and is not yet bound to `first`.
@@ -466,9 +509,18 @@ impl Positions {
 
     /// Called again and again, it keeps the status true while no query asks.
     pub async fn probe(&self) {
-        if let Err(error) = self.latest(Instant::now() + PROBE_WAIT).await {
-            self.health.lock().staleness = Some(error.message);
-        }
+        let on_cut = self.available().ok().filter(|it| it.position == it.start.cut.position);
+        let compare = async {
+            if let Some(cut) = on_cut.map(|view| view.start.cut.clone()) {
+                self.compare(&cut, PROBE_WAIT).await;
+            }
+        };
+        let check = async {
+            if let Err(error) = self.latest(Instant::now() + PROBE_WAIT).await {
+                self.health.lock().staleness = Some(error.message);
+            }
+        };
+        tokio::join!(compare, check);
         self.pasts.lock().retain(|(at, _)| at.elapsed() < PAST_KEPT);
         sleep(PROBE_INTERVAL).await;
     }
@@ -491,6 +543,10 @@ impl Positions {
             ..Status::default()
         }
     }
+}
+
+fn other_history(cut: &Cut) -> OtherHistory {
+    OtherHistory { what: "the columnar view", position: cut.position }
 }
 
 fn not_now(message: String) -> Error {

@@ -85,6 +85,12 @@ static void on_subtransaction_event(SubXactEvent event, SubTransactionId own pg_
  */
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
+    if ((event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && channel->forked &&
+        TransactionIdIsValid(GetTopTransactionIdIfAny()))
+        ereport(ERROR, errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+                errmsg("cannot commit, because the bucket is of another history than this cluster's log"),
+                errhint("The database can still be read and dumped. \"tidemark status\" says how to go on."));
+
     /* Also without an id: NOTIFY takes one after this callback. */
     if (event == XACT_EVENT_PRE_COMMIT) {
         ForceSyncCommit();

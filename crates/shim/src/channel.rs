@@ -147,6 +147,11 @@ impl Channel {
         self.words().applied.set(applied.map_or(0, |applied| applied.0));
     }
 
+    /// While it holds, no transaction that has written can commit.
+    pub fn set_forked(&self, is_forked: bool) {
+        self.words().forked.set(is_forked.into());
+    }
+
     /// For how long they have waited since the last call.
     pub fn take_paced(&self) -> std::time::Duration {
         std::time::Duration::from_millis(self.words().paced_ms.0.swap(0, SeqCst))

@@ -4,7 +4,7 @@
 //! only chooses the moment to try, so a wrong guess costs time and nothing else.
 
 mod bucket;
-mod lineage;
+pub mod lineage;
 mod lists;
 mod publish;
 mod put_back;
@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use base::{Epoch, Lsn};
+use base::{Epoch, Lsn, OtherHistory};
 use node::{ClusterConfig, Member, Role, State, Status};
 use pageclient::protocol::Refusal;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -49,6 +49,9 @@ const PATIENCE_MAX: Duration = Duration::from_secs(300);
 
 /// An uploader that has not put a lost layer back by then does not have it.
 const LOSS_PATIENCE: Duration = Duration::from_secs(30);
+
+pub const OLDER_COPY: &str = "the bucket's manifest is older than one that was in it before, and \
+    the safekeepers do not give the log since; is this the right bucket?";
 
 const CHECKPOINTS_QUEUED_MAX: usize = 64;
 
@@ -139,6 +142,7 @@ impl Remote {
             ended = sweep::run(shard, generation, || sweep::layers(shard, generation), || shard.layers().oldest()) => ended,
             ended = trim::run(shard) => ended,
             never = keep_records(shard) => match never {},
+            other = until_forked(shard) => Err(other.into()),
         }
     }
 
@@ -244,11 +248,6 @@ impl Remote {
             manifest.revision >= catalog.manifest.revision,
             "the bucket's manifest is older than one that was in it before; is this the right bucket?"
         );
-        if (manifest.revision, manifest.origin)
-            == (catalog.manifest.revision, catalog.manifest.origin)
-        {
-            return Ok(Adoption::Done);
-        }
         if !lineage::is_ours(shard, manifest).await? {
             let known = shard.layers();
             let waits = || known.own_changes().next().is_some() && eviction::is_stuck(shard);
@@ -257,7 +256,13 @@ impl Remote {
             }
             return Ok(Adoption::Early);
         }
+        if (manifest.revision, manifest.origin)
+            == (catalog.manifest.revision, catalog.manifest.origin)
+        {
+            return Ok(Adoption::Done);
+        }
         if manifest.position < catalog.manifest.position {
+            ensure!(lineage::is_log_kept_from(&shard.config, manifest.position).await, OLDER_COPY);
             shard.rebuild("the manifest was lost, and another replica has put back an earlier one");
             return Ok(Adoption::Early);
         }
@@ -319,6 +324,20 @@ impl Remote {
             uploader: self.shard.config.name.clone(),
             shards: self.shard.config.cluster.shards,
             ..previous.clone()
+        }
+    }
+}
+
+/// An uploader would otherwise notice only in its next round, and commits would be taken meanwhile.
+async fn until_forked(shard: &Arc<Shard>) -> OtherHistory {
+    loop {
+        sleep(RECORDS_INTERVAL).await;
+        if let Ok(found) = manifest_of(shard, shard.number).await
+            && found.revision >= shard.layers().catalog.manifest.revision
+            && let Err(error) = lineage::is_ours(shard, &found).await
+            && let Ok(other) = error.downcast()
+        {
+            return other;
         }
     }
 }

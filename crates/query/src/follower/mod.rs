@@ -22,7 +22,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::metrics::METRICS;
-use crate::positions::Positions;
+use crate::positions::{COMPARISON_WAIT, Positions};
 use crate::reading::View;
 use crate::snapshot::Snapshot;
 use bridges::Bridges;
@@ -56,6 +56,7 @@ struct Follower {
 pub async fn follow(positions: Arc<Positions>) -> Result<()> {
     let (standing, mut cuts) = (positions.holder.following(Lsn::ZERO), positions.lake.follow());
     let first = cuts.wait_for(Option::is_some).await?.clone().unwrap_or_default();
+    positions.compare(&first, COMPARISON_WAIT).await;
     let done = Arc::new(Notify::new());
     let mut follower = Follower {
         bridges: Bridges::new(positions.clone(), done.clone()),
@@ -130,6 +131,7 @@ impl Follower {
         loop {
             let cut = self.cuts.borrow_and_update().clone().unwrap_or_default();
             if cut.position > self.current.position {
+                positions.compare(&cut, COMPARISON_WAIT).await;
                 self.start_from(cut);
                 return Ok(None);
             }

@@ -2,6 +2,7 @@
 
 mod cache;
 mod deletion;
+mod forks;
 mod manifests;
 mod old_disks;
 mod owners;

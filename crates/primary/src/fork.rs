@@ -1,0 +1,36 @@
+//! Whether a pageserver has found the bucket to be of another history than the log. A commit could
+//! then never be archived, and would be given up with the log, so none is taken.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use node::{ClusterConfig, Role};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// While some pageserver does not say, an earlier finding counts for this long.
+const FINDING_AGE_MAX: Duration = Duration::from_secs(60);
+
+pub const COMPLAINT: &str = "writes are refused because the bucket is of another history";
+
+pub fn watch(cluster: ClusterConfig) -> watch::Receiver<bool> {
+    let (sender, is_forked) = watch::channel(false);
+    tokio::spawn(async move {
+        let ask = async |it| node::admin::status_of(&cluster, it, ANSWER_WAIT_MAX).await.ok();
+        let mut found_at = None;
+        while !sender.is_closed() {
+            let statuses = join_all(cluster.with_role(Role::Pageserver).map(ask)).await;
+            if statuses.iter().flatten().any(|it| it.fork_proven_at.is_some()) {
+                found_at = Some(Instant::now());
+            } else if statuses.iter().all(Option::is_some) {
+                found_at = None;
+            }
+            sender.send_replace(found_at.is_some_and(|at| at.elapsed() < FINDING_AGE_MAX));
+            sleep(POLL_INTERVAL).await;
+        }
+    });
+    is_forked
+}
