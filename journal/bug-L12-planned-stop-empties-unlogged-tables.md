@@ -33,6 +33,8 @@ and while that is open, a transaction that has written to an unlogged relation w
 (`shim/c/stops.c`). The writer leaves its trace before it looks for the bar, and the check comes after the bar, so one sees the other. If the command dies, they go on.
 A check that finds nothing also waits until the log so far is on a majority: the rows may have gone by a `SET LOGGED` that is not saved yet.
 
+A primary gets five seconds to answer, and no longer one, before it is taken for down and left unchecked. That has no test.
+
 **Signals.** SIGTERM or SIGINT, to the node or to its postmaster, makes the same check each second, and stops once it passes. Until then the leader serves,
 and its status says why. The units of `deploy` used SIGKILL, and now send SIGTERM with no time limit. A unit that is installed already must be replaced.
 

@@ -19,7 +19,7 @@ None of these mends has had an independent check. The tests take shortcuts throu
 
 ### A very old prepared transaction
 
-**How it showed.** With 50 million transactions since a prepared one, a boot wrote about 200 MB to `pg_subtrans`. At two billion that is 8 GB, which must fit the disk
+**How it showed.** With 50 million transactions since a prepared one, a boot wrote 191 MB to `pg_subtrans`. At two billion that is 8 GB, which must fit the disk
 and the minute that a start may take. Only a primary that has booted can end that transaction.
 
 **Cause.** PostgreSQL's start writes a page of zeros for each 2,048 transactions since then, and opens a file for each.

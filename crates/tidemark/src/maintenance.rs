@@ -16,6 +16,9 @@ use crate::{output, progress, status};
 const HANDOVER_WITHIN: Duration = Duration::from_secs(60);
 const UNLOGGED_ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
+/// A leader that is only slow must not be stopped unchecked. One that is silent for so long has lost its lease.
+const TAKEN_FOR_DOWN_AFTER: Duration = Duration::from_secs(5);
+
 /// How long a node that was restarted may get no further in catching up.
 const STALL_MAX: Duration = Duration::from_secs(120);
 
@@ -51,16 +54,14 @@ impl Unlogged {
             return Ok(bars);
         }
         // Also those that wait, since one may be elected before the stop. An older build has no bar.
-        for (member, status) in ask_primaries(cluster).await {
-            if is_meant(member) && status.state != State::Down {
-                let bar = node::admin::open_stream(cluster, member, primary::UNLOGGED_BAR_PATH);
-                if let Ok(Ok(bar)) = timeout(UNLOGGED_ANSWER_WITHIN, bar).await {
-                    bars.0.push(Box::new(bar));
-                }
+        for member in cluster.with_role(Role::Primary).filter(|member| is_meant(member)) {
+            let ask = || node::admin::status_of(cluster, member, TAKEN_FOR_DOWN_AFTER);
+            let Ok(before) = ask().await else { continue };
+            let bar = node::admin::open_stream(cluster, member, primary::UNLOGGED_BAR_PATH);
+            if let Ok(Ok(bar)) = timeout(UNLOGGED_ANSWER_WITHIN, bar).await {
+                bars.0.push(Box::new(bar));
             }
-        }
-        for (member, status) in ask_primaries(cluster).await {
-            let Some(pid) = status.postmaster_pid.filter(|_| is_meant(member)) else { continue };
+            let Some(pid) = ask().await.unwrap_or(before).postmaster_pid else { continue };
             let path = format!("{}/{pid}", primary::UNLOGGED_ROWS_PATH);
             let request = node::admin::request(cluster, member, Default::default(), &path);
             let answer = async {
