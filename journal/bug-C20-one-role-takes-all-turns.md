@@ -11,11 +11,14 @@ has at most 3,840 sessions, and the last three are for superusers. Two roles tog
 `one_role_leaves_seats_to_others_and_all_leave_some_to_superusers`. The lane's own test now fills the spare turn first, and expects the
 flooding role to be refused rather than a newcomer.
 
-**Still open.** Queries that never yield, and that nobody stops, hold a lane's threads. The lane moves to fresh ones, but the role's
-next queries go there too, and another's query that has begun there waits with them.
-`tests/bugs/security/queries_that_never_yield_hold_threads.sh` shows it with an open cursor, without a race. Threads for each role would mend it.
+**Queries that never yield** held a lane's threads, and another's query that had begun there waited with them, since a task cannot leave its pool.
+Now a pool is lent to one role at a time, and the kernel shares the cores. A role has at most four in a lane. Nothing that others need runs only on a role's
+threads: files are fetched on the node's own, a column or an index that another query is loading is waited for a second at most, and there are more
+threads for planning than sessions. The test is `one_roles_queries_that_never_yield_stop_no_others_that_has_begun`, which fails at 8ccbaf1.
+The two caches' part of it has no test. When more roles have queries open than there are pools, 256 by default and 16 at least, they share again.
 
-**Cost.** A quarter more queries may run at once.
+**Cost.** A quarter more queries may run at once. Each role that has a query open takes a pool of threads, which is kept for the next. From the ninth
+at a time, a pool has threads for a quarter of the cores. Unmeasured.
 
 **Checked independently.** 300 sessions of one ordinary role sent 900 queries at once, and all were answered. By reading, the lane's test is as strict
 about order as before. The queue's bound is now 1,024 and a share for each further role, so it is the number of sessions that bounds it.

@@ -40,6 +40,8 @@ pub struct Cache {
     in_flight: InFlight,
     files: Mutex<Files>,
     loads: Mutex<HashMap<Extent, Load>>,
+    /// Where loads run, if not where they are asked for. The asker's threads may be held by other work.
+    home: Option<tokio::runtime::Handle>,
     /// The latest is first.
     lost: Mutex<VecDeque<Lost>>,
 }
@@ -73,6 +75,7 @@ impl Cache {
             in_flight: InFlight::new(limits.memory_bytes),
             files: Mutex::default(),
             loads: Mutex::default(),
+            home: tokio::runtime::Handle::try_current().ok(),
             lost: Mutex::default(),
         };
         cache.take_stock().with_context(|| format!("cannot keep a cache in {}", dir.display()))?;
@@ -189,7 +192,8 @@ impl Cache {
     async fn load(self: &Arc<Self>, extent: &Extent) -> Result<Option<Bytes>> {
         let start = || {
             let (cache, extent) = (self.clone(), extent.clone());
-            let task = tokio::spawn(async move {
+            let home = self.home.clone().unwrap_or_else(tokio::runtime::Handle::current);
+            let task = home.spawn(async move {
                 let contents = cache.recover_or_fetch(&extent).await;
                 cache.loads.lock().remove(&extent);
                 contents

@@ -38,7 +38,7 @@ pub use publisher::{
     Draft, Lane, Mismatch, Publisher, StripeImage, TableWriter, Uploaded, Written, image_name,
     table_directory,
 };
-pub use reader::{CacheLimits, Lake};
+pub use reader::{CacheLimits, Lake, get_or_load};
 pub use rewind::rewind;
 pub use sealed::HEAD_FORMATS;
 pub use statistics::{Bound, ColumnStatistics, Condition, Statistics, Test};

@@ -25,6 +25,7 @@ use crate::sealed::unseal;
 /// Roughly how much larger a record is in memory than compressed.
 pub(crate) const EXPANSION: usize = 16;
 const TYPICAL_PARSED_BYTES: u64 = 32 << 10;
+const SHARED_LOAD_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct CacheLimits {
@@ -257,7 +258,25 @@ impl Lake {
             METRICS.memory_bytes.set(self.parsed.weight() as i64);
             anyhow::Ok(Parsed { value: Arc::new(value), bytes })
         };
-        let value = self.parsed.get_or_insert_async(blob, load).await?.value.downcast().ok();
+        let value = get_or_load(&self.parsed, blob, load).await?.value.downcast().ok();
         value.with_context(|| format!("{} is referred to as two different things", blob.extent))
+    }
+}
+
+/// Concurrent misses share one load, but not for long: it stands still if its caller's threads are held.
+pub async fn get_or_load<K, V, W>(
+    cache: &quick_cache::sync::Cache<K, V, W>,
+    key: &K,
+    load: impl Future<Output = Result<V>>,
+) -> Result<V>
+where
+    K: Eq + std::hash::Hash + Clone,
+    V: Clone,
+    W: quick_cache::Weighter<K, V> + Clone,
+{
+    match tokio::time::timeout(SHARED_LOAD_WAIT_MAX, cache.get_value_or_guard_async(key)).await {
+        Ok(Ok(value)) => Ok(value),
+        Ok(Err(place)) => load.await.inspect(|value| _ = place.insert(value.clone())),
+        Err(_) => load.await.inspect(|value| cache.insert(key.clone(), value.clone())),
     }
 }

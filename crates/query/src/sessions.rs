@@ -29,7 +29,7 @@ use crate::tables::Identity;
 
 pub const ACTIVITY: &str = "pg_stat_activity";
 
-const SESSIONS_MAX: usize = 4096;
+pub const SESSIONS_MAX: usize = 4096;
 const SESSIONS_OF_A_ROLE_MAX: usize = SESSIONS_MAX - 256;
 const SEATS_OF_SUPERUSERS: usize = 3;
 /// PostgreSQL's default for `track_activity_query_size`.

@@ -49,6 +49,10 @@ const ROWS_PER_THREAD: usize = 256 << 10;
 const MEMORY_BYTES_PER_THREAD: u64 = 64 << 20;
 /// So has each spilled file that each of them merges.
 const MEMORY_BYTES_PER_MERGED_FILE: u64 = 128 << 20;
+/// So many roles at a time get threads of their own, but 16 at least and 256 at most.
+const MEMORY_BYTES_PER_POOL: u64 = 32 << 20;
+/// A session plans on one of them. There are more than sessions, so none waits for another's plan.
+const BLOCKING_THREADS_MAX: usize = 2 * crate::sessions::SESSIONS_MAX;
 /// A query is large if it reads more rows, or has proved to take longer.
 const SMALL_ROWS_MAX: usize = 4 << 20;
 const SMALL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -81,13 +85,19 @@ pub struct Threads {
 
 impl Threads {
     pub fn start() -> std::io::Result<Threads> {
-        let start = start_threads;
+        let start = |niceness| start_threads(niceness, None);
         Ok(Threads { sessions: start(0)?, small: start(0)?, large: start(LARGE_NICENESS)? })
     }
 }
 
-fn start_threads(niceness: i32) -> std::io::Result<Handle> {
-    tokio::runtime::Builder::new_multi_thread()
+/// By default there is one for each core.
+fn start_threads(niceness: i32, count: Option<usize>) -> std::io::Result<Handle> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(count) = count {
+        builder.worker_threads(count);
+    }
+    builder
+        .max_blocking_threads(BLOCKING_THREADS_MAX)
         .thread_name(crate::SQL_THREAD)
         .thread_stack_size(sql::STACK_BYTES)
         .on_thread_start(move || be_nice(niceness))
@@ -125,14 +135,21 @@ impl Engine {
         let cores = threads.large.metrics().num_workers();
         let threads_max =
             cores.min((limits.memory_bytes / MEMORY_BYTES_PER_THREAD).max(1) as usize);
+        let pools = (limits.memory_bytes / MEMORY_BYTES_PER_POOL).clamp(16, 256) as usize;
         set_join_set_tracer(&Inheritance)?;
         sql::initialize();
         Ok(Engine {
             alarms: Handle::current(),
             planners: (1..=threads_max).map(planner).collect(),
-            small: Lane::new("small", threads.small.clone(), 0, (4 * cores).max(16)).into(),
-            large: Lane::new("large", threads.large.clone(), LARGE_NICENESS, (cores / 2).max(4))
-                .into(),
+            small: Lane::new("small", threads.small.clone(), 0, (4 * cores).max(16), pools).into(),
+            large: Lane::new(
+                "large",
+                threads.large.clone(),
+                LARGE_NICENESS,
+                (cores / 2).max(4),
+                pools,
+            )
+            .into(),
         })
     }
 
@@ -166,13 +183,13 @@ impl Engine {
 
         let (output, mut results) = mpsc::channel(1);
         let awaited = Awaited(Work::new(holder));
-        let job = Job { batches, output, role, work: awaited.0.clone() };
+        let mut job = Job { batches, output, role, work: awaited.0.clone(), threads: Vec::new() };
         let (small, large) = (self.small.clone(), self.large.clone());
         let started = async move {
             let (is_small, arrival) = (rows <= SMALL_ROWS_MAX, Instant::now());
             let lane = if is_small { &small } else { &large };
             let turn = lane.admit(role).await?;
-            let threads = lane.threads().await;
+            let threads = job.borrow_threads(lane).await;
             METRICS.queue_seconds.observe(arrival.elapsed().as_secs_f64());
             on_turn(arrival.elapsed());
             let task = AbortOnDropHandle::new(match is_small {
@@ -201,13 +218,21 @@ struct Job {
     output: mpsc::Sender<Result<RecordBatch>>,
     work: Work,
     role: u32,
+    /// Its operators' tasks stay on the first of them, if it moves to another lane.
+    threads: Vec<Arc<Handle>>,
 }
 
 impl Job {
+    async fn borrow_threads(&mut self, lane: &Lane) -> Arc<Handle> {
+        let threads = lane.threads(self.role).await;
+        self.threads.push(threads.clone());
+        threads
+    }
+
     async fn run_as_small(mut self, small: Arc<Lane>, turn: Turn, large: Arc<Lane>) {
         if timeout(SMALL_TIME_MAX, self.produce(&small, Some(turn))).await.is_err() {
             // It does not queue again: it has its memory, and gives that back by finishing.
-            let task = large.threads().await.spawn(self.run(large, None));
+            let task = self.borrow_threads(&large).await.spawn(self.run(large, None));
             if let Err(error) = AbortOnDropHandle::new(task).await {
                 error.try_into_panic().map(std::panic::resume_unwind).ok();
             }

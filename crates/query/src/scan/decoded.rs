@@ -67,7 +67,7 @@ impl Decoded {
             let cached = Cached::new(bytes_of(&batches));
             (batches, Arc::new(cached))
         });
-        Ok(quota::shared(self.0.get_or_insert_async(&(file.key().clone(), row_group, own), keep))
+        Ok(quota::shared(lake::get_or_load(&self.0, &(file.key().clone(), row_group, own), keep))
             .await?
             .0)
     }

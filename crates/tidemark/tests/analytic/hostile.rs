@@ -138,6 +138,31 @@ async fn a_role_that_takes_all_it_can_leaves_turns_to_others() {
 }
 
 #[tokio::test]
+async fn one_roles_queries_that_never_yield_stop_no_others_that_has_begun() {
+    let cluster = cluster_of_two_cores().await;
+    let reader = cluster.connect_olap().await;
+    let cursor = "BEGIN; DECLARE c CURSOR FOR SELECT x FROM generate_series(1, 200000) x; FETCH c";
+    answer(&reader, cursor).await;
+    let endless = expand(
+        "SELECT jsonb_path_exists(to_jsonb(x), '$«[0,0]»60.a') FROM generate_series(1, 2) x",
+    );
+    let (pid, mut theirs) =
+        (cluster.status().await.node("query-1").pids[0], tokio::task::JoinSet::new());
+    for _ in 0..4 {
+        let (session, sql) = (session_of(&cluster, "u:p").await, endless.clone());
+        theirs.spawn(async move { session.batch_execute(&sql).await });
+    }
+    // Two are enough to hold a pool.
+    let running = "SELECT count(*) = 4 FROM pg_stat_activity
+        WHERE usename = 'u' AND state = 'active' AND wait_event IS NULL";
+    let watcher = cluster.connect_olap().await;
+    wait_until("theirs to run", async || answer(&watcher, running).await == "t").await;
+    assert!(has_busy_sql_thread(pid));
+    patiently("the cursor to move", answer(&reader, "MOVE ALL c")).await;
+    assert!(theirs.try_join_next().is_none());
+}
+
+#[tokio::test]
 async fn a_long_parameter_holds_no_sessions_thread() {
     /// An array of numerics, each of 131,072 digits. It lacks its last, so it is only ever decoded.
     #[derive(Debug)]
