@@ -7,7 +7,7 @@
 **Fix.** Equal enums and composite types are one `Arc` in a process, however they got there. A collection of objects that is written out has each such type once, and then a stub.
 Counting small objects towards their owner's limit was considered and not done: it would refuse the views of a schema for each tenant.
 
-**Left.** Small objects still have no common limit, so many views with large constants add up. How a composite's fields are stored is shared in memory, but is written out for each column that has it.
+How a composite's fields are stored is shared in memory, but is written out for each column that has it.
 
 **Test.** `exactness/catalogs`: `a_type_is_kept_and_sent_once_however_many_objects_have_it`. The script's nodes hold 70 to 146 MB, and 87 to 213 MB with 35,000 functions.
 
@@ -18,4 +18,22 @@ a6a0212 and taken to this version. Labels were added and renamed, one change was
 copy of the database changed its own type. At each of seven positions, labels and order were the primary's: at once, after a restart of the query node, and
 with it and the pageservers emptied. `scripts/try-upgrade` passes from a6a0212 in all six ways.
 
-What is left is shown by `columnar/small_objects_exhaust_a_node` in tests/bugs.
+## Many small objects
+
+**How it showed.** One role's 80,000 functions of 100 parameters took a query node past its 200 MB, and others' queries failed.
+
+**Fix.** The primary refuses, with 53400, a definition that takes a role past its share in that database: an eighth of the nodes' memory, 2 GB by default
+(`tidemark.definitions_limit`, `shim/c/definitions.c`). All kinds that a node keeps are weighed: relations and their columns, defaults and grants, views with their
+constants as they print, types, labels, domains' checks, routines, casts, collations and schemas. Superusers and temporary objects are not limited.
+
+**Not chosen.** Leaving a role's further objects out of the nodes' catalog. A function or a view that is left out can hide another of its name, so every query
+with that schema in its path would have to be refused, and the pageservers would hold the rows all the same.
+
+**Test.** `analytic/hostile`: `a_role_that_defines_too_much_of_any_kind_is_refused_and_no_other`, which fails at 8ccbaf1. On a node of 200 MB, whose limit is 11 MB,
+eleven shapes of object were each made until they were refused. The node's peak rose from 59 MB to 90 at most.
+
+**Cost.** By default a role can have about 100,000 tables of 20 columns in a database, and on the smallest node 600. A superuser can raise that, also for one role.
+The primary reads a database's catalogs whenever a role may have used up its room: by default first after 64 views or some thousand tables, and then
+less often, until the role is near its limit. On the smallest node that is every few views: 6,400 of them took 31 s.
+
+**Left.** The share is of a role in a database, so several roles together, or one that may create roles or databases, can still fill a node. What a role had before is kept.

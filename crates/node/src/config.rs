@@ -329,6 +329,11 @@ pub fn mark_from(secret: &Secret) -> Mark {
 }
 
 impl ClusterConfig {
+    /// The share of one role's definitions in one database, which every query node and pageserver holds in memory.
+    pub fn definitions_bytes(&self) -> u64 {
+        self.query.shared_bytes().min(self.pageserver.memory_bytes) / 8
+    }
+
     /// A file without a mark has a secret, which all its nodes share and no copy of it has.
     pub fn owner(&self) -> Owner {
         Owner { cluster: self.id, mark: self.mark.unwrap_or_else(|| mark_from(&self.secret)) }

@@ -210,6 +210,7 @@ impl Supervisor {
         let _leasing = AbortOnDropHandle::new(tokio::spawn(leasing));
 
         let mut settings = Settings::for_primary(&cluster.postgres, &self.config.me()?.address)?
+            .with_definitions_limit(cluster.definitions_bytes())
             .with_tls(&cluster.tls)
             .with_gateway(&cluster.secret);
         let stored = stored::lines(state.state.auto_conf());

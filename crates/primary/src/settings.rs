@@ -212,6 +212,13 @@ impl Settings {
         settings
     }
 
+    /// Unless the operator has set it.
+    pub fn with_definitions_limit(mut self, bytes: u64) -> Settings {
+        let line = ("tidemark.definitions_limit".to_owned(), (bytes >> 20).max(1).to_string());
+        self.adjustable.insert(0, line);
+        self
+    }
+
     /// Offers TLS with the endpoints' certificate, and insists on it where the gateway does.
     pub fn with_tls(mut self, tls: &Tls) -> Settings {
         let Some(config) = tls.config() else { return self };

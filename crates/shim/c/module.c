@@ -70,6 +70,7 @@ void _PG_init(void)
     hooks_init();
     chains_init();
     rations_init();
+    definitions_init();
     pacing_init();
     withdrawals_init();
     stops_init();

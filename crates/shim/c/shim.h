@@ -245,6 +245,9 @@ void session_note_utility_end(void);
 void rewrites_init(void);
 void rewrites_note_utility(struct Node *statement);
 
+/* definitions.c */
+void definitions_init(void);
+
 /* withdrawals.c */
 void withdrawals_init(void);
 void withdrawals_note_utility(struct Node *statement);

@@ -8,7 +8,7 @@ use testkit::{Cluster, patiently, wait_until};
 use tokio_postgres::types::{IsNull, ToSql, Type, accepts, to_sql_checked};
 
 use crate::access::session_of;
-use crate::{answer, attempt};
+use crate::{answer, attempt, refusal};
 
 const SESSIONS: usize = 4;
 
@@ -104,6 +104,46 @@ async fn a_timeout_amid_time_zones_leaves_them_to_others() {
         }
     }
     answer(&cluster.connect_olap().await, &all).await;
+}
+
+#[tokio::test]
+async fn a_role_that_defines_too_much_of_any_kind_is_refused_and_no_other() {
+    let cluster = Cluster::start_with(&["--query-memory", "256MB"]).await;
+    let roles = "CREATE ROLE u; CREATE ROLE other; CREATE SCHEMA mine AUTHORIZATION u;
+        CREATE SCHEMA theirs AUTHORIZATION other; CREATE TABLE t AS SELECT 1 AS n";
+    cluster.psql(roles).await;
+    let session = cluster.connect().await;
+    let list = |item: &str, count: u32| {
+        format!("(SELECT string_agg(format({item:?}, n), ',') FROM generate_series(1, {count}) n)")
+            .replace('"', "'")
+    };
+    let fill = async |statement: &str, argument: &str| {
+        let sql = format!(
+            "DO $$ DECLARE argument text := {argument}; BEGIN FOR i IN 1..10000 LOOP
+                EXECUTE format('{statement}', i, argument); END LOOP; END $$"
+        );
+        assert_eq!(refusal(&session, &sql).await, "53400", "{statement}");
+    };
+    answer(&session, "SET ROLE u").await;
+    let function = "CREATE FUNCTION mine.f%s(%s) RETURNS int RETURN 1";
+    fill(function, &list("p%s int", 100)).await;
+
+    answer(&session, "RESET ROLE; SET tidemark.definitions_limit = '1MB'; SET ROLE u").await;
+    fill("CREATE TABLE mine.t%s (%s)", &list("c%s int", 100)).await;
+    fill("CREATE VIEW mine.v%s AS SELECT %s", "'1e30000'").await;
+    fill("CREATE DOMAIN mine.d%s numeric CHECK (VALUE < %s)", "'1e30000'").await;
+    fill("CREATE TYPE mine.e%s AS ENUM (%s)", &list("%L", 500)).await;
+    assert_eq!(refusal(&session, "SET tidemark.definitions_limit = 0").await, "42501");
+
+    // At its limit it can still work, and make room.
+    let to_the_limit = "DO $$ BEGIN FOR i IN 1..10000 LOOP
+        EXECUTE format('CREATE COLLATION mine.c%s FROM \"C\"', i); COMMIT; END LOOP; END $$";
+    assert_eq!(refusal(&session, to_the_limit).await, "53400");
+    assert_eq!(refusal(&session, "CREATE TABLE mine.t ()").await, "53400");
+    answer(&session, "CREATE TEMP TABLE scratch (n int PRIMARY KEY, s text)").await;
+    answer(&session, "SET ROLE other; CREATE TABLE theirs.t (); SET ROLE u").await;
+    answer(&session, &expand("DROP COLLATION «mine.c#, »20mine.c21; CREATE TABLE mine.t ()")).await;
+    assert_eq!(cluster.olap("TABLE t").await, "1");
 }
 
 /// A query node with two threads in each pool.
