@@ -25,7 +25,7 @@ use crate::protocol::scram::{self, Exchange, Verifier};
 use crate::reading::{Reading, View};
 use crate::scan::Files;
 use crate::session::{Session, Settings};
-use crate::sessions::Sessions;
+use crate::sessions::{Limits, Sessions};
 use crate::system_catalogs::SystemCatalogs;
 use crate::tables::Identity;
 
@@ -97,10 +97,9 @@ impl Server {
                 Request::Startup(parameters) => {
                     let (identity, settings) =
                         self.log_in(parameters, &mut input, &mut output).await?;
-                    let roles = &self.positions.available()?.catalog.roles;
-                    let is_superuser = roles.get(identity.role).is_some_and(|it| it.is_superuser);
+                    let limits = Limits::of(&identity, &self.positions.available()?.catalog);
                     Result::Ok(Some((
-                        self.sessions.take_seat(identity, is_superuser, visitor.address())?,
+                        self.sessions.take_seat(identity, limits, visitor.address())?,
                         settings,
                     )))
                 }

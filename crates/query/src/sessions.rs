@@ -84,16 +84,51 @@ pub struct Neighbours {
     pub catalog: Arc<Catalog>,
 }
 
+/// How many sessions on this node a new one may be among.
+#[derive(Clone, Copy, Default)]
+pub struct Limits {
+    is_superuser: bool,
+    of_role: Option<u32>,
+    of_database: Option<u32>,
+}
+
+impl Limits {
+    pub fn of(who: &Identity, catalog: &Catalog) -> Limits {
+        match catalog.roles.get(who.role) {
+            Some(role) if role.is_superuser => Limits { is_superuser: true, ..Limits::default() },
+            role => Limits {
+                is_superuser: false,
+                of_role: role.and_then(|it| it.connection_limit),
+                of_database: catalog
+                    .databases
+                    .get(&who.database)
+                    .and_then(|it| it.connection_limit),
+            },
+        }
+    }
+}
+
 impl Sessions {
     pub fn take_seat(
         self: &Arc<Self>,
         identity: Identity,
-        is_superuser: bool,
+        limits: Limits,
         client: SocketAddr,
     ) -> Result<Seat> {
         let mut all = self.0.lock();
         let own = || all.values().filter(|it| it.identity.role == identity.role).count();
-        let has_room = match is_superuser {
+        let beside = || all.values().filter(|it| it.identity.database == identity.database).count();
+        let too_many = |kind: &str, name: &str| {
+            Err(SqlState::TOO_MANY_CONNECTIONS
+                .error(format!("too many connections for {kind} \"{name}\"")))
+        };
+        if limits.of_role.is_some_and(|limit| own() >= limit as usize) {
+            return too_many("role", &identity.user_name);
+        }
+        if limits.of_database.is_some_and(|limit| beside() >= limit as usize) {
+            return too_many("database", &identity.database_name);
+        }
+        let has_room = match limits.is_superuser {
             true => all.len() < SESSIONS_MAX,
             false => {
                 all.len() < SESSIONS_MAX - SEATS_OF_SUPERUSERS && own() < SESSIONS_OF_A_ROLE_MAX
@@ -294,7 +329,8 @@ mod tests {
         let fill = |role, is_superuser| {
             let (user_name, database_name) = Default::default();
             let who = Identity { role, database: 1, user_name, database_name, unconfirmed: None };
-            let take = || sessions.take_seat(who.clone(), is_superuser, ([0; 4], 0).into()).ok();
+            let limits = Limits { is_superuser, ..Limits::default() };
+            let take = || sessions.take_seat(who.clone(), limits, ([0; 4], 0).into()).ok();
             Vec::from_iter(std::iter::from_fn(take))
         };
         let seats = [fill(1, false), fill(2, false), fill(3, false), fill(4, true)];

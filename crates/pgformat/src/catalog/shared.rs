@@ -13,6 +13,7 @@ pub struct PgDatabase {
     pub owner: Oid,
     pub is_utf8: bool,
     pub allows_connections: bool,
+    pub connection_limit: Option<u32>,
     pub locales: Locales,
     pub acl: Option<Vec<Grant>>,
 }
@@ -29,7 +30,8 @@ impl CatalogRow for PgDatabase {
             owner: row.oid()?,
             is_utf8: row.int4()? == UTF8,
             allows_connections: row.after("cc")?.bool()?,
-            locales: Locales::read(row.after("iiii")?)?,
+            connection_limit: row.int4()?.try_into().ok(),
+            locales: Locales::read(row.after("iii")?)?,
             acl: row.acl()?,
         })
     }
@@ -43,6 +45,7 @@ pub struct PgAuthId {
     pub inherits: bool,
     pub can_log_in: bool,
     pub bypasses_row_security: bool,
+    pub connection_limit: Option<u32>,
     /// `None` too if it is far longer than any that a password gives.
     pub verifier: Option<String>,
     /// As a `timestamptz` is stored.
@@ -62,7 +65,8 @@ impl CatalogRow for PgAuthId {
             inherits: row.bool()?,
             can_log_in: row.after("cc")?.bool()?,
             bypasses_row_security: row.after("c")?.bool()?,
-            verifier: row.after("i")?.text()?.unwrap_or(None),
+            connection_limit: row.int4()?.try_into().ok(),
+            verifier: row.text()?.unwrap_or(None),
             valid_until: row.timestamp()?,
         })
     }

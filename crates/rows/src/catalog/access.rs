@@ -48,6 +48,8 @@ pub struct Role {
     pub(super) bypasses_row_security: bool,
     pub(super) member_of: Vec<Oid>,
     pub(super) settings: Settings,
+    #[serde(deserialize_with = "types::added::since::<4, _, _>")]
+    pub connection_limit: Option<u32>,
 }
 
 impl Object for Role {

@@ -64,6 +64,8 @@ pub struct Database {
     /// `None` in an older cut, and beside a failure.
     #[serde(deserialize_with = "types::added::since::<4, _, _>")]
     pub builtins: Option<Arc<Builtins>>,
+    #[serde(deserialize_with = "types::added::since::<4, _, _>")]
+    pub connection_limit: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -66,6 +66,7 @@ impl Shared {
             inherits: row.inherits,
             bypasses_row_security: row.bypasses_row_security,
             member_of,
+            connection_limit: row.connection_limit,
             settings: self.settings_of(row.oid, scanner)?,
         })
     }

@@ -25,6 +25,7 @@ struct DatabaseUpdate {
     owner: Oid,
     grants: Vec<Grant>,
     allows_connections: bool,
+    connection_limit: Option<u32>,
     failure: Option<String>,
     schemas: Delta<Schema>,
     tables: Delta<Table>,
@@ -74,6 +75,7 @@ impl DatabaseUpdate {
             owner: new.owner,
             grants: new.grants.clone(),
             allows_connections: new.allows_connections,
+            connection_limit: new.connection_limit,
             failure: new.failure.clone(),
             schemas: new.schemas.since(&old.schemas),
             tables: new.tables.since(&old.tables),
@@ -85,7 +87,7 @@ impl DatabaseUpdate {
     fn apply(self, oid: Oid, database: &mut Database) {
         (database.oid, database.name, database.owner) = (oid, self.name, self.owner);
         (database.grants, database.allows_connections) = (self.grants, self.allows_connections);
-        database.failure = self.failure;
+        (database.connection_limit, database.failure) = (self.connection_limit, self.failure);
         database.schemas.apply(self.schemas);
         self.tables.0.into_iter().for_each(|(oid, table)| database.set_table(oid, table));
         database.definitions.apply(self.definitions);

@@ -57,6 +57,32 @@ async fn a_login_is_judged_by_the_roles_as_they_are_now() {
 }
 
 #[tokio::test]
+async fn connection_limits_count_a_nodes_sessions_and_spare_superusers() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE ROLE ann LOGIN PASSWORD 'x'; CREATE ROLE bo LOGIN PASSWORD 'x'").await;
+    let verdict = async |credentials| {
+        let attempt = async || match log_in(&cluster, credentials, "postgres").await {
+            Err(code) if code == "57P03" => None,
+            outcome => Some(outcome.err().unwrap_or("ok".into())),
+        };
+        testkit::wait_for("a verdict", attempt).await
+    };
+    let earlier = session_of(&cluster, "ann:x").await;
+    cluster.psql("ALTER ROLE ann CONNECTION LIMIT 2; ALTER ROLE postgres CONNECTION LIMIT 0").await;
+    let ann = session_of(&cluster, "ann:x").await;
+    assert_eq!(verdict("ann:x").await, "53300");
+    assert_eq!(verdict("ann:wrong").await, "28P01");
+    assert_eq!(answer(&ann, "SELECT count(*) FROM pg_roles WHERE rolname = 'ann'").await, "1");
+
+    cluster.psql("ALTER DATABASE postgres CONNECTION LIMIT 3").await;
+    let _bo = session_of(&cluster, "bo:x").await;
+    assert_eq!(verdict("bo:x").await, "53300");
+    assert_eq!(cluster.olap("SELECT 1").await, "1");
+    drop(earlier);
+    testkit::wait_until("the seat to be free", async || verdict("ann:x").await == "ok").await;
+}
+
+#[tokio::test]
 async fn privileges_are_those_of_now_even_in_the_past() {
     let cluster = Cluster::start().await;
     let admin = cluster.connect().await;
