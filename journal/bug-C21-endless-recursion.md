@@ -17,5 +17,11 @@ mended. Nor did a correlated subquery or lateral function for each of its rows, 
 while its table is unanalysed, and ends here. A step that reads no table now counts as 100,000 rows, so a smaller table is the side that is held, and a computed `LIMIT` of an endless recursion is refused. Both are in `corners.sql`,
 and neither has had an independent check.
 
-**Still open.** A condition that never fails (`WHERE n > 0`) beside a larger table, and such a condition or `UNION` under a computed `LIMIT`, run until they are cancelled: `sql/recursion_that_may_end_never_returns.sh`.
-Taking every recursion for the largest input would hold the table in memory in everyday walks of a tree.
+**Every other form.** A condition that never fails, a `UNION` or a cycle cannot be told from an end. Taking every recursion for the largest input would hold the table in memory
+in everyday walks of a tree, and filters, windows and shared plans save rows up too. So a recursion that PostgreSQL might stop early, under a `LIMIT` or in a subquery of an expression
+and before any sort or aggregate, has a bound (`physical/recursion.rs`). It is refused (0A000) once its steps have taken 2 s, and 10 million rows or 20,000 rounds, or 1,000 if they read a table.
+A first bound of 1,000 rounds for all refused, under load, forms that had been answered: joins save up 16,384 rows before the limit sees one.
+One that a limit reads directly has none. `differential`: `a_recursion_that_only_its_reader_ends_is_answered_or_refused`.
+
+That costs the answer of a recursion in such a place that does end, but only later. Whether one near the bound is answered depends on the node's load.
+A sort that PostgreSQL drops for a condition (`WHERE n = 5 ORDER BY n LIMIT 1`) is treated like a constant one.

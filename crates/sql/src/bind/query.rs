@@ -164,6 +164,12 @@ impl Binder<'_> {
             self.row_count(&select.limit_offset, "OFFSET", OFFSET)?,
             self.row_count(&select.limit_count, "LIMIT", LIMIT)?,
         ];
+        let mut keys = bound.order.iter().take(select.sort_clause.len());
+        if select.limit_count.is_some()
+            && keys.all(|it| may_be_constant(it.key.clone(), &bound.rel))
+        {
+            bound.rel.cut_short();
+        }
         let is_computed = |count: &Scalar| has_subquery(count) || !count.columns().is_empty();
         if counts.iter().any(is_computed) && select.limit_option() != pb::LimitOption::WithTies {
             if select.limit_count.is_some() && crate::plan::is_endless(&bound.rel) {
@@ -225,6 +231,21 @@ impl Binder<'_> {
             PgType::Int8,
         ))
     }
+}
+
+/// Whether it is constant, or a condition may make it so. PostgreSQL does not sort by such a key.
+fn may_be_constant(mut key: Scalar, mut rel: &Rel) -> bool {
+    while let (Node::Project(outputs), [_]) = (&rel.node, &key.columns()[..]) {
+        key.substitute(&Named::substitution(outputs));
+        rel = &rel.inputs[0];
+    }
+    let read = key.columns();
+    let fixes = |it: &Scalar| {
+        it.op == Op::Compare(Comparison::Equal)
+            && it.reads_any(&read)
+            && it.args.iter().any(|side| side.columns().is_empty())
+    };
+    read.is_empty() && !key.is_volatile() || rel.any_scalar(&fixes)
 }
 
 /// More than any result, and safe to add to.

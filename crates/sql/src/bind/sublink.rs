@@ -68,6 +68,9 @@ impl Binder<'_> {
 
     fn new_sublink(&mut self, link: &pb::SubLink) -> Result<Scalar> {
         let mut inner = self.subquery(select_statement(child(&link.subselect)?)?)?;
+        if link.sub_link_type() != Kind::ArraySublink {
+            inner.rel.cut_short();
+        }
         if link.sub_link_type() == Kind::ExistsSublink {
             return Ok(Subquery::exists(inner.rel));
         }

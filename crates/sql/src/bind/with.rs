@@ -148,8 +148,9 @@ impl Binder<'_> {
             }
             sides.push(side.rel.project(outputs));
         }
+        let (distinct, may_be_cut_short) = (!select.all, Default::default());
         Ok(Some(Bound {
-            rel: Node::Recursive { id, columns, distinct: !select.all }.over(sides),
+            rel: Node::Recursive { id, columns, distinct, may_be_cut_short }.over(sides),
             fields,
             order: vec![],
         }))

@@ -8,6 +8,7 @@ mod shared;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
@@ -27,6 +28,7 @@ pub use series::Series;
 
 use crate::Session;
 use crate::error::external;
+use crate::physical::BOUNDED;
 use crate::plan::{
     Column, Comparison, Id, JoinKind, Named, Node, Op, Rel, Scalar, Scan, estimate_rows,
 };
@@ -36,11 +38,13 @@ pub struct Lowering {
     shared: HashMap<Id, Arc<dyn TableProvider>>,
     /// Names are dealt in order, so that the same query always explains the same way.
     names: HashMap<Id, String>,
+    /// The recursion that comes next, if a limit is sure to stop it.
+    stopped: Option<Id>,
 }
 
 impl Lowering {
     pub fn new(session: Arc<Session>) -> Lowering {
-        Lowering { session, shared: HashMap::new(), names: HashMap::new() }
+        Lowering { session, shared: HashMap::new(), names: HashMap::new(), stopped: None }
     }
 
     fn name(&mut self, id: Id) -> String {
@@ -78,6 +82,7 @@ impl Lowering {
             Node::Unnest(arrays) => self.unnest(&rel.inputs[0], arrays)?,
             Node::Sort(_) => self.sort(rel, None)?,
             Node::Limit { skip, fetch } => {
+                self.stopped = fetch.and(read_directly(&rel.inputs[0], true));
                 let input =
                     self.sort(&rel.inputs[0], fetch.and_then(|fetch| fetch.checked_add(*skip)))?;
                 LogicalPlanBuilder::new(input).limit(*skip, *fetch)?.build()?
@@ -94,7 +99,12 @@ impl Lowering {
                 let scan = LogicalPlanBuilder::scan("shared", source, None)?.build()?;
                 self.reorder(scan, &rel.columns(), &rel.columns())?
             }
-            Node::Recursive { id, columns, distinct } => {
+            Node::Recursive { id, columns, distinct, may_be_cut_short } => {
+                let is_stopped = self.stopped.take() == Some(*id);
+                let is_bounded = may_be_cut_short.load(Ordering::Relaxed) && !is_stopped;
+                let name =
+                    self.name(*id).replace(BOUNDED, "") + if is_bounded { BOUNDED } else { "" };
+                self.names.insert(*id, name);
                 let branches = self.branches(rel, columns)?;
                 let (first, step) = (branches[0].clone(), branches[1].clone());
                 LogicalPlan::RecursiveQuery(RecursiveQuery::try_new(
@@ -304,6 +314,17 @@ impl Lowering {
 
     fn column(&mut self, id: Id) -> Expr {
         ident(self.name(id))
+    }
+}
+
+/// The recursion whose rows `rel` gives as they come. Only the first filter is told how many will do,
+/// and any other operator may save rows up.
+fn read_directly(rel: &Rel, may_filter: bool) -> Option<Id> {
+    match rel.node {
+        Node::Recursive { id, .. } => Some(id),
+        Node::Project(_) => read_directly(&rel.inputs[0], may_filter),
+        Node::Filter(_) if may_filter => read_directly(&rel.inputs[0], false),
+        _ => None,
     }
 }
 

@@ -23,6 +23,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionConfig;
 
 pub use opaque::explained;
+pub use recursion::BOUNDED;
 
 type Operator = Arc<dyn ExecutionPlan>;
 
@@ -36,7 +37,7 @@ pub fn planner(mut config: SessionConfig) -> SessionStateBuilder {
     options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     options.execution.skip_physical_aggregate_schema_check = true;
     SessionStateBuilder::new().with_config(config).with_physical_optimizer_rules(vec![
-        Arc::new(FromTheLeaves("Recursion", recursion::remove_duplicates)),
+        Arc::new(FromTheLeaves("Recursion", recursion::complete)),
         // Statistics choose which side of a join is held, and either gives the same rows.
         Arc::new(JoinSelection::new()),
         Arc::new(FromTheLeaves("Limits", limits::stop_early)),

@@ -17,6 +17,7 @@ mod window;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use datafusion::catalog::TableProvider;
 use types::{Result, Value};
@@ -71,6 +72,8 @@ pub enum Node {
         id: Id,
         columns: Vec<Column>,
         distinct: bool,
+        /// Whether some reader wants only its first rows. All its copies share this.
+        may_be_cut_short: Arc<AtomicBool>,
     },
     WorkTable {
         id: Id,
@@ -312,6 +315,20 @@ impl Rel {
 
     pub fn size(&self) -> usize {
         1 + self.inputs.iter().map(Rel::size).sum::<usize>()
+    }
+
+    /// Notes that only its first rows are wanted. PostgreSQL then stops the recursions that it need not
+    /// sort or group, so they may have no end of their own.
+    pub fn cut_short(&self) {
+        quota::checkpoint();
+        match &self.node {
+            Node::Sort(_) | Node::Aggregate { .. } => return,
+            Node::Recursive { may_be_cut_short, .. } => {
+                may_be_cut_short.store(true, Ordering::Relaxed)
+            }
+            _ => {}
+        }
+        self.inputs.iter().for_each(Rel::cut_short)
     }
 
     /// A plan whose copies all give the same rows.

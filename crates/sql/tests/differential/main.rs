@@ -114,6 +114,49 @@ fn deep_statements_end_in_an_answer_or_an_error() {
     })
 }
 
+/// PostgreSQL stops each of these after a few rounds. Their condition never fails.
+#[test]
+fn a_recursion_that_only_its_reader_ends_is_answered_or_refused() {
+    run(async || {
+        let with = "with recursive r (n) as (select 1::int8 union all select n + 1 from r where n > 0),
+            u (n) as (select 1::int8 union select n + 1 from u), k as (select generate_series(1, 3) k)";
+        let ask = async |(query, answer): (&str, &str)| {
+            let (query, answer) = (format!("{with} {query}"), format!("select {answer}"));
+            let outcome = tokio::spawn(async move {
+                let rows = |answer| match answer {
+                    differential::Answer::Rows { rows, .. } => Ok(rows),
+                    other => Err(other.code().map(str::to_owned)),
+                };
+                let mut engine = Engine::new();
+                let outcome = rows(engine.ask(&query).await);
+                let expected = [rows(engine.ask(&answer).await), Err(Some("0A000".to_owned()))];
+                assert!(expected.contains(&outcome), "{query}: {outcome:?}");
+            });
+            testkit::patiently("an answer", outcome).await.unwrap()
+        };
+        let queries = [
+            (
+                "select n from r where n not in (select g from generate_series(2, 150000) g) limit 1",
+                "1",
+            ),
+            ("select n from u limit (select 1)", "1"),
+            ("select n from r join k on k = n where n < 2 limit 1", "1"),
+            ("select (select n from r where n > k limit 1) from k where k = 1", "2"),
+            ("select (select count(*) from k where k > n) from u limit 1", "2"),
+            ("select exists (select from r where n = k) from k where k = 1", "true"),
+            ("select n from u order by 1 + 1 limit (select 1)", "1"),
+            ("select n from u where n = 5 order by n limit 1", "5"),
+            ("select 5 < any (select n from u)", "true"),
+        ];
+        futures::future::join_all(queries.map(ask)).await;
+
+        let counted =
+            "with recursive r (n) as (select 1 union all select n + 1 from r where n < 1500)
+            select count(*) from r limit 1";
+        assert_eq!(Engine::new().ask(counted).await.code(), None);
+    })
+}
+
 /// A report with a count of each of hundreds of tables.
 #[test]
 fn hundreds_of_subqueries_side_by_side_are_answered() {
