@@ -7,7 +7,7 @@ use types::named::Kind;
 use super::scope::{Field, Source, find, visible_fields};
 use super::*;
 use crate::functions::kernel;
-use crate::plan::subquery::has_subquery;
+use crate::plan::subquery::{Guarded, Subquery, has_subquery};
 use crate::plan::{Column, JoinKind, Named, Node, Rel, Scan, SortKey, bounds, filters};
 use crate::{Part, Relation, Statement, TableColumn};
 
@@ -399,13 +399,39 @@ fn combine(kind: pb::JoinType, left: Rel, right: Rel, mut on: Scalar) -> Result<
         _ => return left.lateral_join(JoinKind::Inner, right, vec![])?.restrict(on),
     };
     if has_subquery(&on) {
-        let passes = |columns: Vec<Column>| {
-            on.any(&mut |part| matches!(part.op, Op::Subquery(_)) && part.reads_any(&columns))
+        let is_lateral =
+            |rel: &Rel, of: &Rel| rel.outer_columns().iter().any(|c| of.columns().contains(c));
+        let whole = (kind == JoinKind::Full && !is_lateral(&optional, &kept))
+            .then(|| (kept.clone(), optional.clone(), on.clone()));
+        let (own, other) = (kept.columns(), optional.columns());
+        let is_passed =
+            |part: &Scalar| matches!(part.op, Op::Subquery(_)) && part.reads_any(&other);
+        let passes_other = on.any(&mut |part| is_passed(part));
+        // The optional side takes the rest, and is lateral if they read the kept side too.
+        let is_for_kept = |it: &Guarded| {
+            let guard = it.guard.iter().filter(|_| !it.is_attempted);
+            !guard.chain([&it.call.value]).any(|part| part.reads_any(&other))
+                && (!passes_other || it.call.value.reads_any(&own))
         };
-        match passes(optional.columns()) {
-            true => optional = optional.subqueries([&mut on])?,
-            false => kept = kept.subqueries([&mut on])?,
+        kept = kept.some_subqueries([&mut on], &is_for_kept)?;
+        optional = optional.subqueries([&mut on])?;
+        if let Some((left, right, on)) = whole.filter(|_| is_lateral(&optional, &kept)) {
+            return full_join_in_two(left.copyable(), right.copyable(), on);
         }
     }
     kept.lateral_join(kind, optional, on.conjuncts())
+}
+
+/// A left join, and the rows of the right side that have no match.
+fn full_join_in_two(left: Rel, right: Rel, on: Scalar) -> Result<Rel> {
+    let (own, other) = (left.columns(), right.columns());
+    let all = [own.clone(), other.clone()].concat();
+    let matched = combine(pb::JoinType::JoinLeft, left.clone(), right.clone(), on.clone())?;
+    let unmatched = right.restrict(Subquery::exists(left.restrict(on)?).negated())?;
+    let nulls = own.into_iter().map(|column| Named::fresh(Scalar::null(column.ty)));
+    let parts = vec![
+        matched.project(all.iter().map(Named::kept).collect()),
+        unmatched.project(nulls.chain(other.iter().map(Named::kept)).collect()),
+    ];
+    Ok(Rel::union(all, parts))
 }

@@ -164,6 +164,7 @@ fn reads_work_once(step: &Rel) -> bool {
         let allowed_inputs = match &rel.node {
             Node::WorkTable { .. } => return 1,
             Node::Shared(_) | Node::Recursive { .. } | Node::Join { kind: JoinKind::Full, .. } => 0,
+            Node::Attempt(_) => 0,
             Node::Join { kind, .. } if *kind != JoinKind::Inner => 1,
             Node::Aggregate { keys, aggregates }
                 if keys.is_empty() || !aggregates.iter().all(only_shows_key) =>

@@ -99,6 +99,14 @@ impl Lowering {
                 let scan = LogicalPlanBuilder::scan("shared", source, None)?.build()?;
                 self.reorder(scan, &rel.columns(), &rel.columns())?
             }
+            Node::Attempt(failure) => {
+                let (input, own) = (self.rel(&rel.inputs[0])?, rel.inputs[0].columns());
+                let none = self.scalar(&Scalar::null(failure.ty.clone()))?;
+                let mut exprs = Vec::from_iter(own.iter().map(|column| self.column(column.id)));
+                exprs.push(none.alias(self.name(failure.id)));
+                let table = shared::SharedTable::attempting(project(input, exprs)?);
+                self.whole_table("attempt", Arc::new(table), &rel.columns())?
+            }
             Node::Recursive { id, columns, distinct, may_be_cut_short } => {
                 let is_stopped = self.stopped.take() == Some(*id);
                 let is_bounded = may_be_cut_short.load(Ordering::Relaxed) && !is_stopped;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::array::{ArrayRef, RecordBatch, StringViewArray, new_null_array};
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -17,12 +17,15 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use std::sync::OnceLock;
 
+use crate::plan::failure;
+
 type Rows = Arc<(Vec<RecordBatch>, MemoryReservation)>;
 type Computation = Shared<BoxFuture<'static, Result<Rows, Arc<DataFusionError>>>>;
 
 #[derive(Debug)]
 pub struct SharedTable {
     plan: LogicalPlan,
+    keeps_failure: bool,
     source: OnceLock<Arc<Source>>,
 }
 
@@ -30,19 +33,33 @@ pub struct SharedTable {
 struct Source {
     schema: SchemaRef,
     plan: Arc<dyn ExecutionPlan>,
+    keeps_failure: bool,
     computation: OnceLock<Computation>,
 }
 
 impl SharedTable {
     pub fn new(plan: LogicalPlan) -> SharedTable {
-        SharedTable { plan, source: OnceLock::new() }
+        SharedTable { plan, keeps_failure: false, source: OnceLock::new() }
+    }
+
+    /// If the plan fails, this gives one row of nulls, with the error in its last column.
+    pub fn attempting(plan: LogicalPlan) -> SharedTable {
+        SharedTable { keeps_failure: true, ..SharedTable::new(plan) }
+    }
+
+    fn shown(&self, schema: SchemaRef) -> SchemaRef {
+        let nullable = schema.fields().iter().map(|it| Field::clone(it).with_nullable(true));
+        match self.keeps_failure {
+            true => Arc::new(Schema::new(Vec::from_iter(nullable))),
+            false => schema,
+        }
     }
 }
 
 #[async_trait]
 impl TableProvider for SharedTable {
     fn schema(&self) -> SchemaRef {
-        self.plan.schema().inner().clone()
+        self.shown(self.plan.schema().inner().clone())
     }
 
     fn table_type(&self) -> TableType {
@@ -62,7 +79,8 @@ impl TableProvider for SharedTable {
                 let state = session.as_any().downcast_ref::<SessionState>();
                 let state = state.ok_or_else(|| internal_datafusion_err!("no session state"))?;
                 let plan = crate::query::physical(&self.plan, state).await?;
-                let source = Source { schema: plan.schema(), plan, computation: OnceLock::new() };
+                let (schema, keeps_failure) = (self.shown(plan.schema()), self.keeps_failure);
+                let source = Source { schema, plan, keeps_failure, computation: OnceLock::new() };
                 self.source.get_or_init(|| Arc::new(source)).clone()
             }
         };
@@ -86,11 +104,28 @@ impl PartitionStream for Source {
     fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
         let start = || compute(self.plan.clone(), context).map(|rows| rows.map_err(Arc::new));
         let rows = self.computation.get_or_init(|| start().boxed().shared()).clone();
-        let batches = stream::once(rows)
-            .map_ok(|rows| stream::iter(rows.0.clone()).map(Ok))
-            .map_err(DataFusionError::Shared);
+        let (schema, keeps_failure) = (self.schema.clone(), self.keeps_failure);
+        let batches =
+            stream::once(rows).map(move |rows| match rows.map_err(DataFusionError::Shared) {
+                Ok(rows) if !keeps_failure => Ok(rows.0.clone()),
+                Ok(rows) => rows.0.iter().map(|it| batch(&schema, it.columns().to_vec())).collect(),
+                Err(error) if keeps_failure => Ok(vec![failed(&schema, error)?]),
+                Err(error) => Err(error),
+            });
+        let batches = batches.map_ok(|all| stream::iter(all).map(Ok));
         Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches.try_flatten()))
     }
+}
+
+fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>) -> Result<RecordBatch> {
+    Ok(RecordBatch::try_new(schema.clone(), columns)?)
+}
+
+fn failed(schema: &SchemaRef, error: DataFusionError) -> Result<RecordBatch> {
+    let own = schema.fields().iter().take(schema.fields().len() - 1);
+    let nulls = own.map(|field| new_null_array(field.data_type(), 1));
+    let text = StringViewArray::from(vec![failure::as_text(crate::from_datafusion(error))]);
+    batch(schema, nulls.chain([Arc::new(text) as _]).collect())
 }
 
 async fn compute(plan: Arc<dyn ExecutionPlan>, context: Arc<TaskContext>) -> Result<Rows> {

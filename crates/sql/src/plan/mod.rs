@@ -5,6 +5,7 @@
 
 pub mod bounds;
 mod collation;
+pub mod failure;
 pub mod filters;
 pub mod fold;
 mod guard;
@@ -67,6 +68,9 @@ pub enum Node {
     Union(Vec<Column>),
     /// Its input is computed once for all nodes with this id.
     Shared(Id),
+    /// Its input's one row, with a null in this column. If the input fails, a row of nulls with the error
+    /// in this column, for [`failure::raise`].
+    Attempt(Column),
     /// A first input, and a second that is repeated over the `WorkTable` of the same id.
     Recursive {
         id: Id,
@@ -273,8 +277,8 @@ impl Rel {
                 [Named::columns(keys), Named::columns(aggregates)].concat()
             }
             Node::Join { kind: JoinKind::Semi | JoinKind::Anti, .. } => input(0),
-            Node::Join { kind: JoinKind::Mark(mark), .. } => {
-                [input(0), vec![mark.clone()]].concat()
+            Node::Join { kind: JoinKind::Mark(added), .. } | Node::Attempt(added) => {
+                [input(0), vec![added.clone()]].concat()
             }
             Node::Join { .. } => [input(0), input(1)].concat(),
             Node::Filter(_) | Node::Sort(_) | Node::Limit { .. } | Node::Shared(_) => input(0),

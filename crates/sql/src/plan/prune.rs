@@ -45,6 +45,7 @@ pub fn keep(rel: Rel, wanted: &HashSet<Id>) -> Rel {
         Node::Shared(_) | Node::Recursive { .. } => {
             return node.over(inputs.into_iter().map(keep_all).collect::<Vec<_>>());
         }
+        Node::Attempt(_) => return node.over([keep(inputs.remove(0), wanted)]),
         _ => {}
     }
     needed.extend(node.scalars().into_iter().flat_map(Scalar::columns).map(|column| column.id));

@@ -10,9 +10,10 @@ use std::sync::Arc;
 
 use types::{Error, PgType, Result, SqlState};
 
-use super::guard::{self, Guarded};
+use super::guard;
+pub use super::guard::Guarded;
 use super::*;
-use crate::functions::aggregate::Aggregator;
+use crate::functions::aggregate::{Aggregator, Input};
 use crate::functions::{Kernel, kernel};
 
 /// An outer plan that is larger than this is computed once rather than copied.
@@ -57,6 +58,18 @@ impl Subquery {
             rel = rel.inputs.remove(0);
         }
         Subquery::enclose(rel, result, false)
+    }
+
+    /// An uncorrelated `EXISTS` as an expression over one row. Any other call stays as it is.
+    pub(super) fn as_value(call: &Scalar) -> Scalar {
+        let Op::Subquery(subquery) = &call.op else { return call.clone() };
+        if !subquery.exists {
+            return call.clone();
+        }
+        let rows = Named::fresh(Input::default().count_rows());
+        let has_rows = rows.reference().compare(Comparison::Greater, Scalar::int8(0));
+        let first = Node::Limit { skip: 0, fetch: Some(1) }.over([subquery.rel.clone()]);
+        Subquery::enclose(first.aggregate(vec![], vec![rows]), has_rows, false)
     }
 
     fn enclose(mut rel: Rel, result: Scalar, exists: bool) -> Scalar {
@@ -113,22 +126,36 @@ pub fn has_subquery(scalar: &Scalar) -> bool {
 
 impl Rel {
     /// Joins in the subqueries of `scalars`, and leaves their columns there instead.
-    pub fn subqueries<'a>(
+    pub fn subqueries<'a>(self, scalars: impl IntoIterator<Item = &'a mut Scalar>) -> Result<Rel> {
+        self.some_subqueries(scalars, &|_| true)
+    }
+
+    /// The same for those that pass a test.
+    pub fn some_subqueries<'a>(
         mut self,
         scalars: impl IntoIterator<Item = &'a mut Scalar>,
+        is_wanted: &dyn Fn(&Guarded) -> bool,
     ) -> Result<Rel> {
         let mut scalars: Vec<&mut Scalar> = scalars.into_iter().collect();
         // One subquery may be another's argument, as in `(SELECT ...) IN (SELECT ...)`.
         for round in 0.. {
-            if !scalars.iter().any(|scalar| has_subquery(scalar)) {
+            let calls = guard::take_innermost(&mut scalars, round, is_wanted);
+            if calls.is_empty() {
                 break;
             }
-            self = self.join_subqueries(guard::take_innermost(&mut scalars, round))?;
+            let in_place;
+            (self, in_place) = self.join_subqueries(calls)?;
+            let in_place = Named::substitution(&in_place);
+            scalars
+                .iter_mut()
+                .filter(|_| !in_place.is_empty())
+                .for_each(|it| it.substitute(&in_place));
         }
         Ok(self)
     }
 
-    fn join_subqueries(self, calls: Vec<Guarded>) -> Result<Rel> {
+    /// Also gives the results that must be computed in the place of their calls.
+    fn join_subqueries(self, calls: Vec<Guarded>) -> Result<(Rel, Vec<Named>)> {
         let correlated = calls.iter().any(|it| !it.call.value.args.is_empty());
         // A recursion's rows can be read only once, and a gate must not make a subquery correlated.
         let may_gate = calls.iter().any(needs_gate)
@@ -136,12 +163,12 @@ impl Rel {
             && !joins::is_endless(&self)
             && !self.any(&|node| matches!(node, Node::WorkTable { .. }));
         let outer = if correlated || may_gate { self.copyable() } else { self };
-        let (mut joined, mut results) = (outer.clone(), vec![]);
+        let (mut joined, mut results, mut in_place) = (outer.clone(), vec![], vec![]);
         for call in calls {
             let is_gated = may_gate
                 && needs_gate(&call)
                 && call.guard.iter().all(|it| it.reads_only(&outer.columns()));
-            let Guarded { call: Named { column, value }, guard } = call;
+            let Guarded { call: Named { column, value }, guard, is_attempted } = call;
             // Only the rows that need it ask for it. The others stay, without an answer.
             let is_narrowed = !guard.is_empty() && !value.args.is_empty();
             let asking = is_narrowed.then(|| outer.clone().filter(guard.clone()));
@@ -156,13 +183,22 @@ impl Rel {
                     let asking = outer.clone().filter(guard.clone()).project(vec![]);
                     rel = gated(rel, &Node::Limit { skip: 0, fetch: Some(1) }.over([asking]));
                 }
+                let mut value = result.value;
+                if is_attempted {
+                    let failure = failure::column();
+                    value = failure::raise(&failure, value);
+                    rel = Node::Attempt(failure).over([rel]);
+                }
                 let raw: Vec<Named> =
                     rel.columns().iter().map(|c| Named::fresh(c.scalar())).collect();
                 // It is finished after the join, so that it fails only if an outer row uses it.
-                let mut value = result.value;
                 value.substitute(&renaming(&rel.columns(), &Named::columns(&raw)));
-                let value = guard.into_iter().rfold(value, |value, holds| holds.only(value));
-                results.push(Named { column, value });
+                if is_attempted {
+                    in_place.push(Named { column, value });
+                } else {
+                    let value = guard.into_iter().rfold(value, |value, holds| holds.only(value));
+                    results.push(Named { column, value });
+                }
                 (if is_narrowed { JoinKind::Left } else { JoinKind::Inner }, rel.project(raw))
             };
             let (inner, on) = match asking {
@@ -173,7 +209,7 @@ impl Rel {
             };
             joined = joined.join(kind, inner, on);
         }
-        Ok(joined.extend(results))
+        Ok((joined.extend(results), in_place))
     }
 
     /// Filters by conditions that may hold subqueries.
@@ -237,7 +273,7 @@ fn is_of_select_list(node: &Node) -> bool {
 }
 
 /// Whether it is uncorrelated, and has a select list that may fail though no row needs it.
-fn needs_gate(Guarded { call, guard }: &Guarded) -> bool {
+fn needs_gate(Guarded { call, guard, .. }: &Guarded) -> bool {
     let Op::Subquery(subquery) = &call.value.op else { return false };
     let mut list = std::iter::successors(Some(&subquery.rel), |rel| rel.inputs.first())
         .take_while(|rel| is_of_select_list(&rel.node));

@@ -64,3 +64,32 @@ select i, (select u from unnest(l) u limit 1), (select u from unnest(l) u where 
 select i, (select unnest(l) limit 1 offset 3) from lists
 select i, array(select u from unnest(l) u where u % 2 = 0), array(select unnest(l)), (select string_agg(u::text, ',') from unnest(l) u) from lists
 select i, u, n from lists, lateral (select u, row_number() over () n from unnest(l) u limit 2) s
+
+-- A subquery that no row needs does not fail, wherever it stands. One that is needed does.
+create table unit as select id, id - 1 as d from generate_series(1, 3) id
+select (select max(case when b.id >= a.id then 1 else (select sum(10 / d) from unit) end) from unit b where b.id >= a.id) from unit a
+select (select max(case when b.id > a.id then 1 else (select sum(10 / d) from unit) end) from unit b where b.id >= a.id) from unit a
+select (select max(coalesce(b.id, (select id from unit))) from unit b where b.id >= a.id) from unit a
+select * from unit a, lateral (select case when a.id > 0 then b.id else (select min(id) from unit where 10 / d > 1) end from unit b) l
+with recursive r (n) as (select 1::int8 union all select case when n > 0 then n + 1 else (select sum(10 / d) from unit) end from r where n < 3) table r
+with recursive r (n) as (select 1::int8 union all select case when n < 2 then n + 1 else (select sum(10 / d) from unit) end from r where n < 3) table r
+with recursive r (n) as (select 1::int8 union all select case when n < 2 then n + 1 else (select sum(10 / id) from unit) end from r where n < 3) table r
+select case when id > 0 then true else exists (select from unit where 10 / d > 20) end from unit
+select case when id > 1 then true else exists (select from unit where 10 / id > 20) end from unit
+select case when id > 0 then true else id in (select 10 / d from unit) end from unit
+select case when id > 0 then true else id not in (select id from unit where 10 / d > 1) end from unit
+select id > 0 or (select sum(10 / d) from unit) > 1, id < 0 and (select id from unit) > 1 from unit
+select case when random() < 2 then 1 else (select sum(10 / d) from unit) end from unit
+select case when count(*) over () > 0 then 1 else (select sum(10 / d) from unit) end from unit
+
+-- Subqueries in the condition of an outer join, under conditions on either side.
+select a.id, b.id from unit a left join unit b on coalesce(nullif(b.d, 0), (select min(id + 0) from unit)) = a.id
+select a.id, b.id from unit a right join unit b on coalesce(a.id, (select id from unit)) = b.id + 1
+select a.id, b.id from unit a full join unit b on a.id = b.id and case when a.id + b.id > 2 then (select sum(10 / id) from unit) end > 1
+select a.id, b.id from unit a left join unit b on case when b.d > 0 then (select max(u.id / a.id) from unit u) end = b.id
+select a.id, b.id from unit a left join unit b on case when a.d > 0 then (select max(u.id / b.id) from unit u) end = a.id
+select a.id, b.id from unit a full join unit b on (select max(u.id) from unit u where u.id < a.id) = (select min(u.id) from unit u where u.id > b.id)
+select a.id, b.id from unit a full join unit b on a.id = b.id and exists (select from unit u where u.id = a.id and u.d < b.id - 1)
+select to_json(a), to_json(b) from unit a full join unit b on a.id = b.id and case when b.d > 0 then (select max(u.id / a.id) from unit u) end > 0
+select (select count(*) from unit a full join unit b on a.id = b.id and a.id + b.id in (select id + o.id from unit)) from unit o
+select * from unit a full join (select * from unit order by id limit 2) b on a.d = b.d and a.id * b.id not in (select d from unit) where b.id is null
