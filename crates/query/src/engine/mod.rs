@@ -257,7 +257,7 @@ impl Job {
                 }
             };
             let (Ok(room), Some(batch)) =
-                (room, self.work.clone().drive(self.batches.next()).await)
+                (room, work::watched(self.work.clone(), self.batches.next()).await)
             else {
                 return;
             };

@@ -1,7 +1,8 @@
 //! A statement's work, on whichever threads: charged to its session, and stopped once nobody waits for it.
 
 use std::any::Any;
-use std::panic::AssertUnwindSafe;
+use std::panic::{AssertUnwindSafe, resume_unwind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +11,12 @@ use datafusion::common::runtime::JoinSetTracer;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use quota::{Holder, Stop, Work};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use types::{Error, Result, SqlState};
 
 const UNWINDING_TIME_MAX: Duration = Duration::from_secs(1);
 const UNWINDING_POLL: Duration = Duration::from_millis(2);
+const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Stops the work when it is dropped, as it is by a timeout, a cancel or a client that leaves.
 pub struct Awaited(pub Work);
@@ -23,7 +25,10 @@ impl Awaited {
     /// Fails if the work has run out of memory, but only once it has given that back, so that the
     /// client's next statement does not fail for the same bytes.
     pub async fn check(&self) -> Result<()> {
-        let Some(error) = out_of_memory(&self.0) else { return Ok(()) };
+        let Some(error) = out_of_memory(&self.0) else {
+            // While it is awaited, only a panic in one of its tasks stops it otherwise.
+            return self.0.stopped().map_or(Ok(()), |_| Err(fault()));
+        };
         let deadline = Instant::now() + UNWINDING_TIME_MAX;
         while self.0.is_shared() && Instant::now() < deadline {
             sleep(UNWINDING_POLL).await;
@@ -65,6 +70,26 @@ pub async fn in_place<T>(work: Work, part: impl Future<Output = T>) -> Result<T>
     })
 }
 
+/// For a query's first task, which unwinds once the work is stopped though nothing wakes it. A task
+/// that unwinds leaves those asleep that wait for what it was computing, such as a join's held side.
+pub async fn watched<T>(work: Work, part: impl Future<Output = T>) -> T {
+    let mut part = pin!(work.drive(part));
+    loop {
+        if let Ok(outcome) = timeout(WATCH_INTERVAL, &mut part).await {
+            return outcome;
+        }
+    }
+}
+
+/// The same can follow from a panic, so that stops the rest of the work too.
+async fn all_or_none<T>(work: Work, task: impl Future<Output = T>) -> T {
+    let outcome = AssertUnwindSafe(work.clone().drive(task)).catch_unwind().await;
+    outcome.unwrap_or_else(|reason| {
+        work.stop(Stop::Abandoned);
+        resume_unwind(reason)
+    })
+}
+
 pub fn canceled(cause: &str) -> Error {
     SqlState::QUERY_CANCELED.error(format!("canceling statement due to {cause}"))
 }
@@ -95,7 +120,7 @@ type Erased = Box<dyn Any + Send>;
 impl JoinSetTracer for Inheritance {
     fn trace_future(&self, task: BoxFuture<'static, Erased>) -> BoxFuture<'static, Erased> {
         match Work::current() {
-            Some(work) => work.drive(task).boxed(),
+            Some(work) => all_or_none(work, task).boxed(),
             None => task,
         }
     }

@@ -90,6 +90,29 @@ async fn no_statement_ends_a_large_node_or_outlives_its_timeout() {
     withstands(3_000_000_000).await
 }
 
+/// One thread computes the held side of the join, and the others sleep until it has done. The query
+/// reads enough rows to begin in the large lane.
+#[tokio::test]
+async fn a_query_whose_one_thread_runs_out_of_memory_ends() {
+    let cluster = Cluster::start_with(&["--query-memory", "500MB"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT n FROM generate_series(1, 600000) n").await;
+    cluster.checkpoint().await;
+    let sql = format!(
+        "SELECT n % 7, count(*) FROM t JOIN (
+            SELECT length(replace(repeat('x', min(n) * 20000), 'x', repeat('y', 10000)) || max(n)) size
+            FROM (TABLE t{}) s
+        ) large ON n = size GROUP BY 1",
+        " UNION ALL TABLE t".repeat(7)
+    );
+    let session = cluster.connect_olap().await;
+    for _ in 0..2 {
+        assert_eq!(
+            patiently("the query to end", attempt(&session, &sql)).await.unwrap_err().0,
+            "53200"
+        );
+    }
+}
+
 #[tokio::test]
 async fn a_timeout_amid_time_zones_leaves_them_to_others() {
     let cluster = Cluster::start().await;
