@@ -10,7 +10,7 @@ insert into owned values (1, 2.5, 's', '{a}', ('Oslo, N', 150, '2024-01-01Z', '{
   (2, 300, 'l', null, (null, null, null, null, null), array[('x"y', 1, null, '{}', null)::place], 'a'), (3, 1, null, null, null, '{}', null)
 select pg_typeof(id), pg_typeof(amount), pg_typeof(size), pg_typeof(codes), pg_typeof(home), pg_typeof(homes), pg_typeof(1.5), pg_typeof(2::small) from owned
 select pg_typeof(count(*)) from owned
-select pg_typeof(a) from (select amount a from owned) s -- refused
+select pg_typeof(a) from (select amount a from owned) s
 select 1.26::positive, '7'::small, 'abc'::code, null::code, id::small from owned
 select amount::small from owned
 select null::small
