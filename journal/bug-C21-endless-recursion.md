@@ -21,6 +21,7 @@ and neither has had an independent check.
 in everyday walks of a tree, and filters, windows and shared plans save rows up too. So a recursion that PostgreSQL might stop early, under a `LIMIT` or in a subquery of an expression
 and before any sort or aggregate, has a bound (`physical/recursion.rs`). It is refused (0A000) once its steps have taken 2 s, and 10 million rows or 20,000 rounds, or 1,000 if they read a table.
 A first bound of 1,000 rounds for all refused, under load, forms that had been answered: joins save up 16,384 rows before the limit sees one.
+The search for a free number among 150,000 takes more still, so a step that has no condition at all gets 250,000 rounds. Its refusal can take a minute.
 One that a limit reads directly has none. `differential`: `a_recursion_that_only_its_reader_ends_is_answered_or_refused`.
 
 That costs the answer of a recursion in such a place that does end, but only later. Whether one near the bound is answered depends on the node's load.

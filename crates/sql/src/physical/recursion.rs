@@ -22,6 +22,7 @@ use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::work_table::WorkTableExec;
@@ -42,6 +43,9 @@ pub const BOUNDED: &str = " (bounded)";
 const ROUNDS_OVER_TABLES_MAX: usize = 1000;
 /// More than the rows of two batches, which joins may save up before a limit sees any.
 const ROUNDS_MAX: usize = 20_000;
+/// One that surely has no end is the side of a join that is read bit by bit. It may still take a whole
+/// batch of matches, however far apart they are.
+const ENDLESS_ROUNDS_MAX: usize = 250_000;
 const ROWS_MAX: usize = 10_000_000;
 const TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -56,7 +60,12 @@ pub fn complete(operator: Operator, _: &ConfigOptions) -> Result<Operator> {
     let name = query.name().to_owned();
     if name.ends_with(BOUNDED) {
         let is_table = |it: &Operator| Ok(it.children().is_empty() && !it.is::<WorkTableExec>());
-        let rounds_max = if step.exists(is_table)? { ROUNDS_OVER_TABLES_MAX } else { ROUNDS_MAX };
+        let may_end = query.is_distinct() || step.exists(|it| Ok(it.is::<FilterExec>()))?;
+        let rounds_max = match (step.exists(is_table)?, may_end) {
+            (true, _) => ROUNDS_OVER_TABLES_MAX,
+            (false, true) => ROUNDS_MAX,
+            (false, false) => ENDLESS_ROUNDS_MAX,
+        };
         step = TermExec::over(step, Duty::Bound(Spent { rounds_max, ..Spent::default() }.into()));
     }
     Ok(Arc::new(RecursiveQueryExec::try_new(name, operator.schema(), first, step, false)?))
