@@ -23,8 +23,8 @@ uploader's disk were then lost. The follower rebuilt from the bucket and deleted
 Every rebuild now passes one check: it reads the manifest's new layers that begin within the old catalog's reach. If one is lost the replica keeps its catalog, says so,
 and follows the archived log where the safekeepers' is gone. Then it adopts or takes over as above. Tests, both seen to fail before:
 `a_replica_whose_log_was_trimmed_keeps_the_last_copy`, `a_replica_that_misses_a_layer_of_its_own_makes_the_last_copy_again`.
-**A rebuild over an old directory therefore waits for those reads**, usually of a few layers. A replica that cannot catch up, since its disk is too small or the archive is lost as well, tries again
-until the object is back, the bound is raised or the directory is emptied.
+**A rebuild over an old directory therefore waits for those reads**, usually of a few layers. A replica that cannot catch up
+once stalled there, which was [C30](bug-C30-a-replica-waits-for-a-layer-it-cannot-make.md).
 
 **Checked independently** a third time, for rebuilds that now stall. In each case the follower was down until the safekeepers had trimmed. It came up, and the table had all its rows:
 
@@ -35,11 +35,18 @@ until the object is back, the bound is raised or the directory is emptied.
 
 A layer that expires between the manifest and its read was not forced, and a disk that is too small was not run.
 
-**Open, as C30: the check stalls a replica that can make nothing.** If the archive no longer reaches back to it, and its files cannot make the lost layer, it tries again for ever,
-with the object named in its status. That was seen with its next change layer lost together with that layer's log, and with a single image lost after more than the retention,
-the changes beneath it being gone from the directory. An emptied replica comes up beside it, and so does this one on a6a0212 or once its directory is emptied.
-`storage/replica_waits_for_a_layer_it_cannot_make` shows both. No fix was tried. One would rebuild once the archive has a gap for certain and the directory holds
-no part of what is lost; a mistake in either deletes a last copy.
+**Three more holes**, found by reading. Each was then shown by a test that fails on 8ccbaf1.
 
-**Left**, by reading. Only the files that the new manifest names are kept if the catalog is damaged, or is from before a restore. Nor does a replica stand in for an image
-from beyond its reach, which matters if it was down for longer than the retention and the table has not changed since.
+| The old directory | Was | Is | Test, in `pageservers/losses` |
+|---|---|---|---|
+| has a damaged catalog | emptied of its own layers | The catalog is kept twice. A rebuild that finds one damaged makes its check with the other | `a_replica_whose_catalog_is_damaged_keeps_the_last_copy` |
+| is from before a restore | likewise | It goes on from the manifest that it had adopted, if the restore reaches that, and makes the rest from the archived log. Its own layers may be of another history, and are only set aside | `a_replica_from_before_a_restore_makes_the_last_copy_again` |
+| is older than the retention, and has the pages of a lost image | emptied | A rebuild also reads the images that have nothing beneath them any more, if it would delete files of their stripes. The old pages stand in if a checksum shows them to be the same: the file's, or those in a table's skeleton | `a_replica_that_was_down_for_longer_than_the_retention_makes_unchanged_images_again`, which also has a table that did change, and must fail |
+
+Whatever is tried, the files that may have a part of a lost layer are first [set aside](bug-C30-a-replica-waits-for-a-layer-it-cannot-make.md), also if there is no catalog at all.
+
+**Cost**, not measured. One more write and sync of the catalog for each layer. A rebuild after more than the retention waits to read the new images of the stripes that it had.
+The directory has a new file, `catalog.spare`, which earlier versions ignore.
+
+**Kept, but not put back by itself.** The files stay in `aside/` if both catalogs are damaged, if a table's skeleton is what was lost from beyond the replica's reach
+(nothing then shows that the table is unchanged), or if own layers from before a restore are all that is left of some changes and their log.

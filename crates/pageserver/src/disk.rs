@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -35,9 +36,12 @@ pub struct Owner {
 pub struct Disk {
     owner: Owner,
     catalog_path: PathBuf,
+    /// Nothing else says what the own layers hold, and they may be a last copy.
+    spare_catalog_path: PathBuf,
     layers_dir: PathBuf,
     index_bytes_max: u64,
     files: Mutex<HashMap<LayerId, LocalFile>>,
+    aside_bytes: AtomicU64,
 }
 
 struct LocalFile {
@@ -71,6 +75,8 @@ impl Disk {
             owner,
             index_bytes_max,
             catalog_path: dir.join("catalog"),
+            spare_catalog_path: dir.join("catalog.spare"),
+            aside_bytes: AtomicU64::new(0),
             layers_dir,
             files: Mutex::default(),
         })
@@ -78,8 +84,17 @@ impl Disk {
 
     /// `None` if there is no usable catalog: everything here can be rebuilt, so damage is no error.
     pub fn load_catalog(&self) -> Result<Option<Catalog>> {
-        let path = self.catalog_path.display();
-        let bytes = match fs::read(&self.catalog_path) {
+        self.read_catalog(&self.catalog_path)
+    }
+
+    /// It may be older than the catalog was.
+    pub fn load_spare_catalog(&self) -> Result<Option<Catalog>> {
+        self.read_catalog(&self.spare_catalog_path)
+    }
+
+    fn read_catalog(&self, file: &Path) -> Result<Option<Catalog>> {
+        let path = file.display();
+        let bytes = match fs::read(file) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             bytes => bytes.map_err(anyhow::Error::from),
         };
@@ -102,13 +117,20 @@ impl Disk {
     /// The files of the catalog's own layers are durable once this returns.
     pub fn save_catalog(&self, catalog: &Catalog) -> io::Result<()> {
         File::open(&self.layers_dir)?.sync_all()?;
-        self.write(&self.catalog_path, &seal_manifest(&(self.owner, catalog)))?;
+        let sealed = seal_manifest(&(self.owner, catalog));
+        self.write(&self.spare_catalog_path, &sealed)?;
+        self.write(&self.catalog_path, &sealed)?;
         self.catalog_path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
     }
 
     /// The next start is as from an empty directory.
     pub fn remove_catalog(&self) -> io::Result<()> {
-        fs::remove_file(&self.catalog_path)
+        // An earlier version wrote none.
+        drop(fs::remove_file(&self.spare_catalog_path));
+        match fs::remove_file(&self.catalog_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Whether the catalog is the bucket's, and has not been compared with the log yet.
@@ -123,6 +145,14 @@ impl Disk {
             true => File::create(path).map(drop),
             false => fs::remove_file(path),
         }
+    }
+
+    pub fn write_catalog(&self, path: &Path, catalog: &Catalog) -> io::Result<()> {
+        self.write(path, &seal_manifest(&(self.owner, catalog)))
+    }
+
+    pub fn layers_dir(&self) -> &Path {
+        &self.layers_dir
     }
 
     /// Notes which of the map's layers are here, and deletes every other file.
@@ -185,14 +215,35 @@ impl Disk {
         layer: &Arc<Layer>,
         pages: impl IntoIterator<Item = &'a [Page]>,
     ) -> io::Result<()> {
+        self.write_pages(layer, pages)?.finish_as(layer)?;
+        self.insert(layer, true);
+        Ok(())
+    }
+
+    /// Likewise, but only if the file comes out with the layer's checksum.
+    pub fn store_if_same<'a>(
+        &self,
+        layer: &Arc<Layer>,
+        pages: impl IntoIterator<Item = &'a [Page]>,
+    ) -> io::Result<bool> {
+        let is_same = self.write_pages(layer, pages)?.finish_if_same(layer)?;
+        if is_same {
+            self.insert(layer, true);
+        }
+        Ok(is_same)
+    }
+
+    fn write_pages<'a>(
+        &self,
+        layer: &Layer,
+        pages: impl IntoIterator<Item = &'a [Page]>,
+    ) -> io::Result<LayerWriter> {
         let mut writer = self.create_layer()?;
         for (share, pages) in layer.stripes.iter().zip(pages) {
             let first = share.stripe.relation.page(share.blocks_start);
             writer.add_images(first, layer.span.end, pages)?;
         }
-        writer.finish_as(layer)?;
-        self.insert(layer, true);
-        Ok(())
+        Ok(writer)
     }
 
     pub fn store_snapshot(&self, layer: &Arc<Layer>, ledger: &[u8]) -> io::Result<()> {
@@ -207,9 +258,14 @@ impl Disk {
         self.files.lock().contains_key(&layer.id)
     }
 
-    /// Of all the layers that are here.
+    /// Of all the layers that are here, also those that are set aside.
     pub fn bytes(&self) -> u64 {
-        self.files.lock().values().map(|file| file.layer.bytes).sum()
+        let in_use: u64 = self.files.lock().values().map(|file| file.layer.bytes).sum();
+        in_use + self.aside_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn set_aside_bytes(&self, bytes: u64) {
+        self.aside_bytes.store(bytes, Ordering::Relaxed);
     }
 
     pub fn residents(&self) -> Vec<Residence> {

@@ -105,6 +105,10 @@ impl Health {
         }
     }
 
+    pub fn has(&self, concern: Concern) -> bool {
+        self.problems.lock().contains_key(&concern)
+    }
+
     pub fn clear(&self, concern: Concern) {
         self.problems.lock().remove(&concern);
     }

@@ -81,7 +81,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     let mut source = Source::Disk;
     loop {
         match replica::live(&config, &bucket, &health, &serving, source).await {
-            Ok(()) => source = Source::Bucket,
+            Ok(next) => source = next,
             // Its files are as a kill would have left them, and the limit may be lifted.
             Err(error) if is_past_file_size_limit(&error) => {
                 health.report(

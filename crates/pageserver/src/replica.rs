@@ -18,11 +18,14 @@ use crate::feed::Feed;
 use crate::health::{Concern, Health};
 use crate::imaging::Imager;
 use crate::ingest::Ingest;
-use crate::layer::Layer;
+use crate::layer::LayerKind;
 use crate::layer_map::{Catalog, LayerMap};
+use crate::manifest::{Manifest, Published};
 use crate::memory::Shares;
 use crate::metrics::METRICS;
 use crate::remote::{self, Bucket, Remote, Unreadable, lineage};
+use crate::repair::aside::{self, Leftover};
+use crate::restore::Restores;
 use crate::shard::Shard;
 use crate::transcoder::Transcoder;
 use crate::{cache, eviction, genesis, repair};
@@ -34,6 +37,9 @@ const POSITION_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Before a bucket of another history is read again, in case it has been exchanged.
 const OTHER_HISTORY_PAUSE: Duration = Duration::from_secs(3);
+
+/// A full disk takes no more layers.
+const FLUSH_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// The parts that requests are answered with.
 pub struct Replica {
@@ -63,17 +69,20 @@ pub type Serving = watch::Sender<Option<Arc<Replica>>>;
 pub enum Source {
     /// The local catalog, if there is one. The bucket is then not waited for.
     Disk,
+    /// Unless it has lost a layer which the local catalog may stand in for.
     Bucket,
+    /// That was tried, and led nowhere.
+    BucketAlone,
 }
 
-/// Returns when the replica must be rebuilt, once all of its work has ended.
+/// Returns when the replica must be rebuilt, once all of its work has ended, and says from what.
 pub async fn live(
     config: &NodeConfig,
     bucket: &Bucket,
     health: &Arc<Health>,
     serving: &Serving,
-    source: Source,
-) -> Result<()> {
+    mut source: Source,
+) -> Result<Source> {
     METRICS.generation.set(0);
     health.update(|status| {
         (status.state, status.consumed, status.term) = (State::CatchingUp, None, None)
@@ -84,9 +93,16 @@ pub async fn live(
     // They may be from a time when the bound was higher.
     eviction::empty_caches(config, 100);
     let disk = Disk::open(&config.dir, owner, cache_bytes)?;
+    let mut catalog = disk.load_catalog()?;
     // Layers from before a restore may hold changes that the cluster has given up.
-    let catalog = disk.load_catalog()?.filter(|it| it.manifest.epoch == config.cluster.epoch);
-    if let Some(catalog) = &catalog {
+    let is_current = |it: &Catalog| it.manifest.epoch == config.cluster.epoch;
+    if source == Source::Disk && !catalog.as_ref().is_some_and(is_current) {
+        source = Source::Bucket;
+    }
+    if catalog.is_none() {
+        catalog = disk.load_spare_catalog()?;
+    }
+    if let Some(catalog) = catalog.as_ref().filter(|it| is_current(it)) {
         catalog.manifest.origin.check_owner("this node's directory", config.cluster.owner())?;
     }
     let store = node::bucket::open(&config.cluster.store)?;
@@ -101,10 +117,10 @@ pub async fn live(
     health.watch(&lake);
     let (catalog, source, lost) = match catalog {
         Some(catalog) if source == Source::Disk => (catalog, Source::Disk, Vec::new()),
-        old => match rebuilt_catalog(config, bucket, &lake, &disk, health, old).await {
+        old => match rebuilt_catalog(config, bucket, &lake, &disk, health, old, source).await {
             Err(error) if error.is::<Unreadable>() || error.is::<DecodeError>() => {
                 health.report(Concern::Rebuild, format!("{error:#}"));
-                return Ok(());
+                return Ok(Source::Bucket);
             }
             rebuilt => rebuilt?,
         },
@@ -125,7 +141,7 @@ pub async fn live(
     drop(close);
     shard.work.close();
     shard.work.wait().await;
-    outcome.unwrap_or(Ok(()))
+    outcome.unwrap_or(Ok(Source::Bucket))
 }
 
 /// The bucket's catalog, unless that names lost layers which the old one may stand in for. Then it is
@@ -137,29 +153,42 @@ async fn rebuilt_catalog(
     disk: &Disk,
     health: &Health,
     old: Option<Catalog>,
-) -> Result<(Catalog, Source, Vec<Arc<Layer>>)> {
+    source: Source,
+) -> Result<(Catalog, Source, Vec<Published>)> {
     let shard = config.me()?.shard;
     let genesis_path = node::bucket::GENESIS.into();
     let (stored, genesis) = tokio::join!(bucket.manifest(shard), bucket.get(&genesis_path));
     let manifest = stored?.manifest;
     remote::check_fit(&manifest, &config.cluster)?;
-    if let Some(mut old) = old {
-        let (lost, faults): (Vec<_>, Vec<_>) =
-            repair::lost_heirs(bucket, shard, lake, disk, &old, &manifest)
-                .await
-                .into_iter()
-                .unzip();
-        let is_older_copy = manifest.position < old.manifest.position
-            && !disk.is_unchecked()
-            && !lineage::is_log_kept_from(config, manifest.position).await;
-        let fault = faults.first().map(|fault| &*fault.problem);
-        if let Some(fault) = fault.or(is_older_copy.then_some("the bucket is an older copy")) {
-            let problem =
-                format!("{fault}, and this directory may have the last copy, so it is not rebuilt");
+    if let Some(old) = old.as_ref().filter(|it| it.manifest.epoch == manifest.epoch)
+        && manifest.position < old.manifest.position
+        && !disk.is_unchecked()
+        && !lineage::is_log_kept_from(config, manifest.position).await
+    {
+        let problem = "the bucket is an older copy, and this directory may have the last copy, so \
+                       it is not rebuilt";
+        health.report(Concern::LastCopy, problem.into());
+        let mut old = old.clone();
+        if !old.own.iter().all(|layer| disk.has_file(layer)) {
+            old.own.clear();
+        }
+        return Ok((old, Source::Disk, Vec::new()));
+    }
+    let old = LayerMap::new(old.unwrap_or_default());
+    let leftovers = Leftover::all(disk, &old, &manifest).context("cannot list the local layers")?;
+    let lost = repair::lost_heirs(bucket, shard, lake, disk, &old, &leftovers, &manifest).await;
+    let (lost, faults): (Vec<_>, Vec<_>) = lost.into_iter().unzip();
+    if let Some(fault) = faults.first() {
+        aside::keep(disk, &config.dir, &old, &leftovers, &lost)
+            .context("cannot set layers aside")?;
+        if source != Source::BucketAlone
+            && let Some(old) = to_go_on_from(config, bucket, disk, old, &manifest).await?
+        {
+            let problem = format!(
+                "{}, and this directory may have the last copy, so it is not rebuilt",
+                fault.problem
+            );
             health.report(Concern::LastCopy, problem);
-            if !old.own.iter().all(|layer| disk.has_file(layer)) {
-                old.own.clear();
-            }
             return Ok((old, Source::Disk, lost));
         }
     }
@@ -176,17 +205,52 @@ async fn rebuilt_catalog(
     Ok((catalog, Source::Bucket, Vec::new()))
 }
 
+/// As much of an old catalog as is whole, and on the way to the bucket's manifest.
+async fn to_go_on_from(
+    config: &NodeConfig,
+    bucket: &Bucket,
+    disk: &Disk,
+    old: LayerMap,
+    newest: &Manifest,
+) -> Result<Option<Catalog>> {
+    let Catalog { mut manifest, mut own } = old.catalog;
+    if manifest.epoch != newest.epoch {
+        let restores = Restores::read(bucket.store()).await.map_err(|error| Unreadable {
+            path: "epochs".into(),
+            problem: format!("{error:#}"),
+            vacancy: None,
+        })?;
+        if manifest.epoch > restores.epoch().min(newest.epoch)
+            || manifest.position > restores.end_of(manifest.epoch)
+            || manifest.check_cluster(&config.cluster).is_err()
+            || restores.epoch() != newest.epoch
+        {
+            return Ok(None);
+        }
+        // Only what was published is known to be of the history that was restored.
+        own.clear();
+        Arc::make_mut(&mut manifest).epoch = newest.epoch;
+    }
+    if !own.iter().all(|layer| disk.has_file(layer)) {
+        own.clear();
+    }
+    // There is no going on without the first layers, nor from beyond a manifest that was put back.
+    let has_layers = !manifest.layers.is_empty() || !own.is_empty();
+    let is_behind = manifest.position <= newest.position && manifest.revision <= newest.revision;
+    Ok((has_layers && is_behind).then_some(Catalog { manifest, own }))
+}
+
 async fn work(
     shard: &Arc<Shard>,
     serving: &Serving,
     source: Source,
-    lost: Vec<Arc<Layer>>,
-) -> Result<()> {
+    lost: Vec<Published>,
+) -> Result<Source> {
     let ledger = match shard.read(|_, reader| reader.ledger(reader.view.applied)).await {
         Ok(ledger) => ledger,
         Err(why) => {
             shard.health.report(Concern::Rebuild, format!("cannot load the ledger: {why}"));
-            return Ok(());
+            return Ok(if lost.is_empty() { Source::Bucket } else { give_up(shard, &lost).await });
         }
     };
     shard.health.clear(Concern::Rebuild);
@@ -217,9 +281,9 @@ async fn work(
             }
         };
         let verdict = tokio::select! {
-            () = serve_while_alone, if source == Source::Disk => return Ok(()),
+            () = serve_while_alone, if source == Source::Disk => return Ok(Source::Bucket),
             verdict = lineage::check_loaded(shard, &manifest) => verdict,
-            () = &mut warm_up => return Ok(()),
+            () = &mut warm_up => return Ok(Source::Bucket),
         };
         serving.send_replace(None);
         match verdict {
@@ -227,12 +291,12 @@ async fn work(
             Ok(false) if !lost.is_empty() => {}
             Ok(false) => {
                 shard.rebuild("the safekeepers have trimmed the log that follows the manifest");
-                return Ok(());
+                return Ok(Source::Bucket);
             }
             Err(_) => {
                 shard.disk.remove_catalog().context("cannot remove the catalog")?;
                 tokio::time::sleep(OTHER_HISTORY_PAUSE).await;
-                return Ok(());
+                return Ok(Source::Bucket);
             }
         }
     }
@@ -241,7 +305,7 @@ async fn work(
         // that has none would only keep its clients from the one that has, if there is one.
         match source {
             Source::Disk => drop(serving.send_replace(Some(replica.clone()))),
-            Source::Bucket => tokio::select! {
+            Source::Bucket | Source::BucketAlone => tokio::select! {
                 () = warm.cancelled() => {}
                 () = until_alone(shard) => {}
             },
@@ -257,23 +321,51 @@ async fn work(
     };
     let follow_log = async {
         // Should the archive not reach back to here, these files are what the next rebuild keeps.
-        for layer in lost.iter().filter(|it| it.span.end <= shard.applied()) {
+        for Published { layer, .. } in lost.iter().filter(|it| it.layer.span.end <= shard.applied())
+        {
             drop(repair::remake(shard, layer).await);
         }
-        replica.ingest.follow_log(!lost.is_empty()).await
+        shard.stranded.run_until_cancelled(replica.ingest.follow_log(!lost.is_empty())).await;
+        if !shard.stranded.is_cancelled() {
+            return Source::Bucket;
+        }
+        for published @ Published { layer, .. } in &lost {
+            // Known to be lost, its file is not evicted, and is put back.
+            if layer.kind != LayerKind::Changes && !repair::confirm(shard, published).await {
+                let made = match layer.kind {
+                    _ if layer.span.end <= shard.applied() => repair::remake(shard, layer).await,
+                    LayerKind::Images => repair::remake_unchanged(shard, layer).await,
+                    _ => Ok(false),
+                };
+                tracing::info!("making {} again: {made:?}", layer.file_name());
+            }
+        }
+        let _ = tokio::time::timeout(FLUSH_WAIT_MAX, replica.ingest.flush(shard.applied())).await;
+        give_up(shard, &lost).await
     };
     tokio::select! {
-        failed = ingest_failure => failed,
-        () = follow_log => Ok(()),
-        () = replica.ingest.flush_by_age() => Ok(()),
-        () = replica.imager.run(|| replica.remote.is_uploader()) => Ok(()),
-        () = replica.remote.run() => Ok(()),
-        () = replica.transcoder.run() => Ok(()),
-        () = eviction::run(shard) => Ok(()),
-        () = repair::run(shard, || replica.remote.is_uploader()) => Ok(()),
-        () = warm_up => Ok(()),
-        () = serve => Ok(()),
+        failed = ingest_failure => failed?,
+        next = follow_log => return Ok(next),
+        () = replica.ingest.flush_by_age() => {}
+        () = replica.imager.run(|| replica.remote.is_uploader()) => {}
+        () = replica.remote.run() => {}
+        () = replica.transcoder.run() => {}
+        () = eviction::run(shard) => {}
+        () = repair::run(shard, || replica.remote.is_uploader()) => {}
+        () = warm_up => {}
+        () = serve => {}
     }
+    Ok(Source::Bucket)
+}
+
+/// Ends the attempt to go on from an old catalog. What that cannot mend has been set aside.
+async fn give_up(shard: &Arc<Shard>, lost: &[Published]) -> Source {
+    if let Err(error) = remote::leave_stand_ins(shard, lost).await {
+        tracing::warn!("cannot stand in for the lost changes: {error:#}");
+        return Source::Bucket;
+    }
+    tracing::warn!("rebuilding from the bucket, since the old catalog cannot catch up");
+    Source::BucketAlone
 }
 
 async fn until_alone(shard: &Shard) {

@@ -45,6 +45,8 @@ pub struct Shard {
     pub workers: Workers,
     /// Cancelled when this copy is given up, to be built again from the bucket.
     pub closing: CancellationToken,
+    /// Cancelled when a copy that was kept for a lost layer's sake cannot catch up.
+    pub stranded: CancellationToken,
     /// All work on the directory, which must end before the next copy begins.
     pub work: TaskTracker,
     pub retention: Retention,
@@ -93,6 +95,7 @@ impl Shard {
             workers: Workers::new(&shares),
             shares,
             closing: CancellationToken::new(),
+            stranded: CancellationToken::new(),
             work: TaskTracker::new(),
             ledgers: Arc::default(),
             retention,

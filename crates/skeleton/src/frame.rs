@@ -300,6 +300,13 @@ pub fn read(
     Ok(pages)
 }
 
+/// Whether these are the pages that were written, by their checksums. Their free space must be zeros.
+pub fn are_written(pages: &[PageBytes], bones: BonesReader) -> Result<bool> {
+    let [_kinds, mut checksums, _bodies] = bones.take_last()?;
+    let is_same = |page: &PageBytes| checksums.u32().is_ok_and(|it| it == crc32c::crc32c(page));
+    Ok(pages.iter().all(is_same))
+}
+
 struct Assembler<'a> {
     attributes: &'a [(Layout, Cells)],
     bodies: Reader<'a>,

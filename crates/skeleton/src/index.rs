@@ -97,6 +97,15 @@ impl Skeleton {
     pub fn rebuild(&self, section: usize, bytes: &[Bytes]) -> Result<Vec<PageBytes>, Damaged> {
         self.sections[section].rebuild(&self.relation, bytes)
     }
+
+    /// Whether [`Skeleton::rebuild`] would give these pages. It takes only the section's first extent.
+    pub fn stands_for(&self, section: usize, bones: &[u8], pages: &[PageBytes]) -> bool {
+        let section = &self.sections[section];
+        let compare = |plain: Vec<u8>| crate::frame::are_written(pages, BonesReader::new(&plain));
+        pages.len() == section.blocks.len()
+            && Damaged::check(section.bones(), bones).is_ok()
+            && stream::unpack(bones).and_then(compare).unwrap_or(false)
+    }
 }
 
 impl Section {

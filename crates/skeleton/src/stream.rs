@@ -153,6 +153,15 @@ impl<'a> BonesReader<'a> {
         Ok(streams.map(Reader::new))
     }
 
+    /// Skips all the streams before them.
+    pub fn take_last<const COUNT: usize>(mut self) -> Result<[Reader<'a>; COUNT]> {
+        let mut streams = Vec::new();
+        while self.0.remaining() > 0 {
+            streams.push(read_bytes(&mut self.0)?);
+        }
+        Ok(streams.last_chunk().ok_or(IMPOSSIBLE)?.map(Reader::new))
+    }
+
     pub fn take_value<T: DeserializeOwned>(&mut self) -> Result<T> {
         postcard::from_bytes(read_bytes(&mut self.0)?).map_err(|_| IMPOSSIBLE)
     }

@@ -39,6 +39,10 @@ const FULL_TABLES_MAX: usize = 2;
 const TABLE_AGE_MAX: Duration = Duration::from_secs(30);
 const TABLE_AGE_MIN: Duration = Duration::from_secs(1);
 
+/// Bytes may be damaged on the way.
+const ARCHIVE_ATTEMPTS: usize = 3;
+const ARCHIVE_PAUSE: Duration = Duration::from_millis(500);
+
 enum Input {
     Log(Chunk),
     Flush,
@@ -94,26 +98,47 @@ impl Ingest {
                         .update(|status| status.commit = status.commit.max(Some(chunk.commit)));
                     self.feed(chunk).await;
                 }
-                Err(trimmed) if has_last_copy => match self.follow_archive(trimmed.wanted).await {
-                    Ok(end) => log = LogReader::new(&self.shard.config, end),
-                    Err(error) => return self.shard.rebuild(&format!("{error:#}")),
+                Err(trimmed) if has_last_copy => match self.insist_on_archive(trimmed.wanted).await {
+                    Some(end) => log = LogReader::new(&self.shard.config, end),
+                    None => return self.shard.stranded.cancel(),
                 },
                 Err(trimmed) => return self.shard.rebuild(&trimmed.to_string()),
             }
         }
     }
 
-    /// Says how far it came.
-    async fn follow_archive(&self, mut start: Lsn) -> Result<Lsn> {
-        let end = remote::archived(&self.shard).await?;
-        ensure!(start < end, "the log from {start} is trimmed, and not archived");
-        let mut pieces = Box::pin(archive::read(self.shard.bucket.store(), start..end).await?);
+    /// Says how far it came. `None` if the store answers, and has no log that goes on from `start`.
+    async fn insist_on_archive(&self, start: Lsn) -> Option<Lsn> {
+        let (mut reached, mut refusals) = (start, 0);
+        while refusals < ARCHIVE_ATTEMPTS {
+            let outcome = self.follow_archive(&mut reached).await;
+            let Some(error) = outcome.err().filter(|_| reached == start) else { return Some(reached) };
+            tracing::warn!("cannot follow the archived log: {error:#}");
+            let may_pass = match error.downcast_ref() {
+                Some(object_store::Error::NotFound { .. }) => false,
+                Some(_) => true,
+                None => error.is::<remote::Unreadable>(),
+            };
+            refusals += usize::from(!may_pass);
+            tokio::time::sleep(ARCHIVE_PAUSE).await;
+        }
+        self.shard.until_applied(start).await;
+        None
+    }
+
+    /// As far as the archive has no gap.
+    async fn follow_archive(&self, start: &mut Lsn) -> Result<()> {
+        let (store, published) = (self.shard.bucket.store(), remote::archived(&self.shard).await?);
+        let runs = archive::unbroken_runs(archive::list(store).await?, *start);
+        let end = runs.last().map_or(*start, |last| last.range.end).min(published);
+        ensure!(*start < end, "the log from {start} is trimmed, and not in the bucket");
+        let mut pieces = Box::pin(archive::read(store, *start..end).await?);
         while let Some(bytes) = pieces.try_next().await? {
-            let chunk = Chunk { start, bytes: bytes.into(), term: Default::default(), commit: end };
-            start = chunk.end();
+            let chunk = Chunk { start: *start, bytes: bytes.into(), term: Default::default(), commit: end };
+            *start = chunk.end();
             self.feed(chunk).await;
         }
-        Ok(end)
+        Ok(())
     }
 
     async fn feed(&self, chunk: Chunk) {

@@ -61,6 +61,15 @@ impl TablePart {
         Skeleton::parse(self.index(), &bytes[0])?.rebuild(self.section, &bytes[1..])
     }
 
+    /// Whether these are its pages, by the bytes of its first two extents. Those are the skeleton's.
+    pub fn stands_for(&self, [index, bones]: &[Bytes; 2], pages: &[Page]) -> bool {
+        let Ok(skeleton) = Skeleton::parse(self.index(), index) else { return false };
+        // A layer does not know of the pages of zeros at its end.
+        let mut pages = pages.to_vec();
+        pages.resize(skeleton.sections()[self.section].blocks.len(), [0; size_of::<Page>()]);
+        skeleton.stands_for(self.section, bones, &pages)
+    }
+
     /// Every extent that it stands on, or has put in the lake. They may overlap.
     pub fn all_extents(&self) -> impl Iterator<Item = &Extent> {
         self.extents.iter().chain(self.data_file.iter().map(|file| &file.contents))

@@ -97,15 +97,30 @@ impl LayerWriter {
         self.finish_with(layer.id, layer.kind, layer.span).map(drop)
     }
 
+    /// Likewise, but only if it has come out as the layer's first file did.
+    pub fn finish_if_same(mut self, layer: &Layer) -> io::Result<bool> {
+        self.end_file(layer.id)?;
+        let source = Source::File { checksum: self.checksum };
+        let is_same = (self.written, &source) == (layer.bytes, &layer.source);
+        if is_same {
+            crate::disk::persist(self.file.into_inner()?, &self.dir.join(layer.file_name()))?;
+        }
+        Ok(is_same)
+    }
+
     fn finish_with(mut self, id: LayerId, kind: LayerKind, span: Span) -> io::Result<Layer> {
-        self.end_block()?;
-        self.index.layer = id;
-        let index = self.write(&seal(&self.index))?;
-        self.write(&index.to_trailer())?;
+        self.end_file(id)?;
         let source = Source::File { checksum: self.checksum };
         let layer = Layer { id, kind, span, stripes: self.stripes, bytes: self.written, source };
         crate::disk::persist(self.file.into_inner()?, &self.dir.join(layer.file_name()))?;
         Ok(layer)
+    }
+
+    fn end_file(&mut self, id: LayerId) -> io::Result<()> {
+        self.end_block()?;
+        self.index.layer = id;
+        let index = self.write(&seal(&self.index))?;
+        self.write(&index.to_trailer()).map(drop)
     }
 
     fn end_block(&mut self) -> io::Result<()> {

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::{POLL_INTERVAL, replicas, status_of};
 use crate::archive;
 use crate::health::Concern;
-use crate::layer::LayerKind;
+use crate::layer::{Layer, LayerKind};
 use crate::manifest::Manifest;
 use crate::shard::Shard;
 
@@ -31,6 +31,17 @@ const SAFEKEEPERS_WITHIN: Duration = Duration::from_secs(10);
 /// The position must have been applied.
 pub async fn fingerprint(shard: &Arc<Shard>, at: Lsn) -> Result<Fingerprint> {
     Ok(shard.read(move |shard, reader| Ok(shard.ledgers.at(at, reader)?.fingerprint())).await?)
+}
+
+/// For when the manifest's fingerprint is out of reach. In another history the stripes' last changes
+/// would be at other positions.
+pub fn has_the_changes_of(stand_in: &Layer, lost: &Layer) -> bool {
+    let last_changes = |layer: &Layer| {
+        let since = stand_in.span.start.max(lost.span.start);
+        let shares = layer.stripes.iter().filter(|it| it.newest > since);
+        Vec::from_iter(shares.map(|it| (it.stripe, it.newest)))
+    };
+    last_changes(stand_in) == last_changes(lost)
 }
 
 /// Fails with [`OtherHistory`] if it was not. False if ingest has not come far enough to tell.

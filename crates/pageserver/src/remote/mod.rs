@@ -28,7 +28,7 @@ pub use lists::{List, ListId, Root};
 
 use crate::health::Concern;
 use crate::ingest::Ingest;
-use crate::layer::LayerKind;
+use crate::layer::{Layer, LayerKind};
 use crate::layer_map::LayerMap;
 use crate::manifest::{Generation, Manifest, Published};
 use crate::metrics::METRICS;
@@ -126,7 +126,7 @@ impl Remote {
     async fn follow_then_upload(&self, patience: &mut Duration) -> Result<Infallible> {
         let shard = &self.shard;
         let previous = self.follow(patience).await?;
-        let claim = self.claim_after(&previous.manifest);
+        let claim = claim_after(shard, &previous.manifest);
         let generation = claim.generation;
         let claimed = shard.bucket.publish(&previous, claim).await?;
         // Should the manifest be lost, this is how the replica knows this generation's objects for its own.
@@ -189,7 +189,13 @@ impl Remote {
                         // There is a newer manifest, which does without them.
                         lacking_since = None;
                     } else if takes_over {
-                        self.claim_without(&latest, layers).await?;
+                        if timeout(LOSS_PATIENCE, self.ingest.flush(position)).await.is_ok() {
+                            let mut replaced = Vec::new();
+                            for lost in layers {
+                                replaced.push((repair::stand_in(shard, &lost.layer).await?, lost));
+                            }
+                            claim_with(shard, &latest, replaced).await?;
+                        }
                     } else {
                         lacking_since.get_or_insert_with(Instant::now);
                     }
@@ -252,7 +258,10 @@ impl Remote {
             let known = shard.layers();
             let waits = || known.own_changes().next().is_some() && eviction::is_stuck(shard);
             if shard.is_backlog_full(&known) || waits() {
-                shard.rebuild("the disk is full, and the bucket is ahead");
+                match shard.health.has(Concern::LastCopy) {
+                    true => shard.stranded.cancel(),
+                    false => shard.rebuild("the disk is full, and the bucket is ahead"),
+                }
             }
             return Ok(Adoption::Early);
         }
@@ -299,32 +308,58 @@ impl Remote {
         shard.health.clear(Concern::LastCopy);
         Ok(Adoption::Done)
     }
+}
 
-    /// Claims the shard with a manifest that has this replica's layers in place of the lost ones.
-    async fn claim_without(&self, previous: &Stored, lost: Vec<Published>) -> Result<()> {
-        let (shard, mut claim) = (&self.shard, self.claim_after(&previous.manifest));
-        if timeout(LOSS_PATIENCE, self.ingest.flush(claim.position)).await.is_err() {
+/// For a replica that cannot catch up, and is about to be rebuilt: puts its own layers in the manifest
+/// in place of the lost changes that they cover.
+pub async fn leave_stand_ins(shard: &Arc<Shard>, lost: &[Published]) -> Result<()> {
+    loop {
+        let latest = shard.bucket.manifest(shard.number).await?;
+        check_fit(&latest.manifest, &shard.config.cluster)?;
+        let mut replaced = Vec::new();
+        for lost in lost.iter().filter(|it| it.layer.kind == LayerKind::Changes) {
+            if latest.manifest.layers.contains(lost)
+                && !repair::confirm(shard, lost).await
+                && let Ok(layer) = repair::stand_in(shard, &lost.layer).await
+                && lineage::has_the_changes_of(&layer, &lost.layer)
+            {
+                replaced.push((layer, lost.clone()));
+            }
+        }
+        if replaced.is_empty() {
             return Ok(());
         }
-        claim.layers.retain(|it| !lost.contains(it));
-        for Published { layer, .. } in &lost {
-            let layer = repair::stand_in(shard, layer).await?;
-            let published = Published { generation: claim.generation, layer };
-            repair::upload(shard, &published).await?;
-            claim.layers.push(published);
+        match claim_with(shard, &latest, replaced).await {
+            Err(error) if error.is::<Deposed>() => {}
+            outcome => return outcome,
         }
-        shard.bucket.publish(previous, claim).await.map(drop)
     }
+}
 
-    fn claim_after(&self, previous: &Manifest) -> Manifest {
-        Manifest {
-            origin: previous.origin.owned_by(self.shard.config.cluster.owner()),
-            revision: previous.revision + 1,
-            generation: Generation(previous.generation.0 + 1),
-            uploader: self.shard.config.name.clone(),
-            shards: self.shard.config.cluster.shards,
-            ..previous.clone()
-        }
+/// Claims the shard with a manifest that has each of these layers in place of a lost one.
+async fn claim_with(
+    shard: &Arc<Shard>,
+    previous: &Stored,
+    replaced: Vec<(Arc<Layer>, Published)>,
+) -> Result<()> {
+    let mut claim = claim_after(shard, &previous.manifest);
+    for (layer, lost) in replaced {
+        let published = Published { generation: claim.generation, layer };
+        repair::upload(shard, &published).await?;
+        claim.layers.retain(|it| *it != lost);
+        claim.layers.push(published);
+    }
+    shard.bucket.publish(previous, claim).await.map(drop)
+}
+
+fn claim_after(shard: &Shard, previous: &Manifest) -> Manifest {
+    Manifest {
+        origin: previous.origin.owned_by(shard.config.cluster.owner()),
+        revision: previous.revision + 1,
+        generation: Generation(previous.generation.0 + 1),
+        uploader: shard.config.name.clone(),
+        shards: shard.config.cluster.shards,
+        ..previous.clone()
     }
 }
 

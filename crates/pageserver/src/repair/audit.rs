@@ -9,7 +9,7 @@ use futures::StreamExt;
 use object_store::path::Path;
 use tokio::time::{sleep, timeout};
 
-use super::{CHECKS_MAX, confirm, log, paths, remake, unconfirmed, upload};
+use super::{CHECKS_MAX, aside, confirm, log, paths, remake, unconfirmed, upload};
 use crate::layer::LayerId;
 use crate::manifest::Published;
 use crate::shard::Shard;
@@ -32,6 +32,7 @@ pub async fn run(shard: &Arc<Shard>, is_uploader: impl Fn() -> bool) {
     let is_uploader = &is_uploader;
     tokio::join!(
         keep_mending(shard),
+        aside::run(shard),
         keep_listing(is_uploader, || list_layers(shard)),
         keep_listing(is_uploader, || list_images(shard)),
         keep_listing(is_uploader, || list_log(shard)),

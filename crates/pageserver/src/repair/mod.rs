@@ -3,6 +3,7 @@
 //! Eviction, adoption and retention each ask [`confirm`] about the layers that they would rely on.
 //! The README beside this module has the argument.
 
+pub mod aside;
 mod audit;
 mod log;
 mod remake;
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 
 pub use audit::{look_for_losses, run};
 pub use log::confirm_log;
-pub use remake::{remake, stand_in};
+pub use remake::{remake, remake_unchanged, stand_in};
 pub use survey::{lost_heirs, lost_object};
 
 use crate::cache;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use base::Lsn;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use pageclient::protocol::Refusal;
@@ -32,7 +33,7 @@ pub fn remake<'a>(
             let note = postcard::to_stdvec(&ledger).map_err(anyhow::Error::from)?;
             return Ok(Some(shard.disk.store_snapshot(&image, &note)));
         }
-        let read = |share| read_share(&mut reader, &image, share);
+        let read = |share| read_share(&mut reader, &image, share, image.span.end);
         let pages: Vec<_> = image.stripes.iter().map(read).collect::<Result<_, _>>()?;
         Ok(Some(shard.disk.store_rebuilt(&image, pages.iter().map(Vec::as_slice))))
     };
@@ -51,6 +52,33 @@ pub fn remake<'a>(
         }
     }
     .boxed()
+}
+
+/// Writes the local file of an image from beyond this replica's reach, if the pages here are still the
+/// same. Only a checksum can say so: the file's own or, for a table, those in its skeleton.
+pub async fn remake_unchanged(shard: &Arc<Shard>, image: &Arc<Layer>) -> Result<bool, Refusal> {
+    let mut skeleton = None;
+    if let Some([index, bones, ..]) = image.table_part().map(|part| &part.extents[..]) {
+        let fetch = |extent| shard.lake.fetch_uncached(extent);
+        let Ok(bytes) = tokio::try_join!(fetch(index), fetch(bones)) else { return Ok(false) };
+        skeleton = Some([bytes.0, bytes.1]);
+    }
+    let image = image.clone();
+    let write = move |shard: &Shard, reader: &mut Reader| {
+        let at = reader.view.applied;
+        let read = |share| read_share(reader, &image, share, at);
+        let pages: Vec<_> = image.stripes.iter().map(read).collect::<Result<_, _>>()?;
+        let of_stripes = pages.iter().map(Vec::as_slice);
+        let Some((part, skeleton)) = image.table_part().zip(skeleton.as_ref()) else {
+            return Ok(shard.disk.store_if_same(&image, of_stripes)?);
+        };
+        let is_same = part.stands_for(skeleton, &pages.concat());
+        if is_same {
+            shard.disk.store_rebuilt(&image, of_stripes)?;
+        }
+        Ok(is_same)
+    };
+    shard.read(write).await
 }
 
 /// A view that answers at the position of an image, or of a snapshot, without it.
@@ -78,11 +106,12 @@ fn read_share(
     reader: &mut Reader,
     image: &Layer,
     share: &StripeShare,
+    at: Lsn,
 ) -> Result<Vec<Page>, ReadError> {
     let blocks = share.blocks_start..share.blocks_end;
     let mut pages = vec![[0; PAGE_BYTES]; blocks.len()];
     for (block, page) in blocks.zip(&mut pages) {
-        reader.page(share.stripe.relation.page(block), image.span.end, page)?;
+        reader.page(share.stripe.relation.page(block), at, page)?;
         if image.table_part().is_some() {
             pgformat::heap::clear_free_space(page);
         }

@@ -10,12 +10,13 @@ use lake::{CacheLimits, Lake};
 use node::ClusterConfig;
 use tokio::sync::Semaphore;
 
+use super::aside::Leftover;
 use super::{CHECKS_MAX, Fault, READ_ATTEMPTS, is_object_of};
 use crate::cache::object_bytes;
 use crate::disk::Disk;
 use crate::health::Health;
 use crate::imaging::tables_by_file;
-use crate::layer::Layer;
+use crate::layer::{Layer, LayerKind};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Manifest, Published};
 use crate::remote::{Bucket, Stored};
@@ -66,23 +67,27 @@ pub async fn lost_object(cluster: &ClusterConfig, progress: impl Fn()) -> Result
     Ok(try_join_all((0..cluster.shards).map(survey)).await?.into_iter().flatten().next())
 }
 
-/// The layers that a rebuild would take in place of what the old catalog has, and the bucket has lost.
+/// The layers that a rebuild would take in place of what the old directory has, and the bucket has lost.
 pub async fn lost_heirs(
     bucket: &Bucket,
     shard: u32,
     lake: &Lake,
     disk: &Disk,
-    old: &Catalog,
+    old: &LayerMap,
+    leftovers: &[Leftover],
     manifest: &Manifest,
-) -> Vec<(Arc<Layer>, Fault)> {
-    // There is no going on without the first layers, nor from beyond a manifest that was put back.
-    let is_broken = old.manifest.layers.is_empty() && !old.own.iter().all(|it| disk.has_file(it));
-    if is_broken || manifest.position < old.manifest.position {
-        return Vec::new();
-    }
-    let old = LayerMap::new(old.clone());
+) -> Vec<(Published, Fault)> {
+    let reach = old.tip().map(|tip| tip.end).or(leftovers.iter().map(|it| it.end).max());
+    let expired = old.oldest() + 1..=manifest.oldest();
     let is_heir = |it: &Layer| {
-        it.span.start <= old.position() && old.generation(it.id).is_none() && !disk.has_file(it)
+        let is_in_reach = Some(it.span.start) <= reach && old.generation(it.id).is_none();
+        // The bucket no longer has what lay beneath it, and the stripe may not have changed.
+        let stands_alone = || {
+            it.kind == LayerKind::Images
+                && expired.contains(&it.span.end)
+                && leftovers.iter().any(|file| file.may_hold_some_of(it))
+        };
+        !disk.has_file(it) && (is_in_reach || stands_alone())
     };
     let heirs = Vec::from_iter(manifest.layers.iter().filter(|it| is_heir(&it.layer)).cloned());
     let room = &Semaphore::new(IN_MEMORY_BYTES_MAX as usize);
@@ -90,7 +95,7 @@ pub async fn lost_heirs(
         let bytes = object_bytes(&it.layer).min(IN_MEMORY_BYTES_MAX.into());
         let _room = room.acquire_many(bytes as u32).await;
         let fault = read(bucket, lake, &it).await.err()?;
-        Some((it.layer, fault))
+        Some((it, fault))
     };
     let checks = futures::stream::iter(heirs).map(check).buffer_unordered(CHECKS_MAX);
     let mut lost: Vec<_> = checks.filter_map(std::future::ready).collect().await;
@@ -98,7 +103,7 @@ pub async fn lost_heirs(
     if !lost.is_empty()
         && let Ok(latest) = bucket.manifest(shard).await
     {
-        lost.retain(|(layer, _)| latest.manifest.layers.iter().any(|it| it.layer.id == layer.id));
+        lost.retain(|(published, _)| latest.manifest.layers.contains(published));
     }
     lost
 }

@@ -358,3 +358,182 @@ async fn compacting_fails_with_the_name_of_a_lost_toast_skeleton() {
     let error = testkit::wait_for("compacting to fail", fails).await;
     assert!(error.contains(".skeleton"), "{error}");
 }
+
+/// Leaves both replicas down: the uploader with no directory, and the follower with `t` in layers of its
+/// own. The log after those is trimmed. Gives the follower, and the change layers that it never adopted.
+async fn leave_follower_behind(cluster: &Cluster) -> (&'static str, Vec<PathBuf>) {
+    cluster.checkpoint().await;
+    let (uploader, follower) = roles(cluster).await;
+    let adopted = cluster.status_of(uploader).await.archived.unwrap();
+    wait_for_manifest(cluster, follower, adopted).await;
+    // So that the follower's layers stay its own.
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    cluster.psql(TABLE).await;
+    let position = cluster.position().await;
+    write_megabytes(cluster, 3).await;
+    let changes = || files(&cluster.node_dir(follower).join("layers"), "changes-").into_keys();
+    let is_later = |it: &PathBuf| end_of(it) > Some(format!("{:016X}", position.0));
+    wait_until("layers of its own", async || changes().filter(is_later).count() > 1).await;
+    cluster.kill(follower).await;
+    let before = BTreeSet::from_iter(layers_in_bucket(cluster).await);
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    trim_log(cluster).await;
+    cluster.wipe(uploader).await;
+    let mut new = layers_in_bucket(cluster).await;
+    new.retain(|it| !before.contains(it) && it.to_string_lossy().contains("/changes-"));
+    (follower, new)
+}
+
+async fn trim_log(cluster: &Cluster) {
+    let needed_segment = segment_name(cluster.position().await);
+    for _ in 0..3 {
+        cluster.psql("CREATE TABLE s (); DROP TABLE s; SELECT pg_switch_wal()").await;
+    }
+    write_megabytes(cluster, 1).await;
+    cluster.checkpoint().await;
+    wait_until_trimmed(cluster, &needed_segment).await;
+}
+
+async fn assert_follower_mends(cluster: &Cluster, follower: &str) {
+    wait_until("a takeover", async || metric(cluster, follower, "generation").await > 0).await;
+    cluster.checkpoint().await;
+    wait_until_nothing_is_lost(cluster, follower).await;
+    let aside = cluster.node_dir(follower).join("aside");
+    wait_until("what was set aside to go", async || !aside.exists()).await;
+    assert_bucket_has_table(cluster).await;
+}
+
+#[tokio::test]
+async fn a_replica_whose_catalog_is_damaged_keeps_the_last_copy() {
+    let cluster = Cluster::start_with(&["--memory-table", "1MB"]).await;
+    let (follower, lost) = leave_follower_behind(&cluster).await;
+    lost.iter().for_each(|path| fs::remove_file(path).unwrap());
+    flip_a_bit(&cluster.node_dir(follower).join("catalog"));
+    cluster.start_node(follower).await;
+    assert_follower_mends(&cluster, follower).await;
+}
+
+#[tokio::test]
+async fn a_replica_from_before_a_restore_makes_the_last_copy_again() {
+    let cluster = Cluster::start_with(&["--memory-table", "1MB"]).await;
+    let (follower, lost) = leave_follower_behind(&cluster).await;
+    cluster.tidemark(&["down", "--now"]).await;
+    for number in 1..=3 {
+        cluster.wipe(&format!("safekeeper-{number}")).await;
+    }
+    cluster.tidemark(&["restore"]).await;
+    lost.iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.up(&[]).await;
+    assert_follower_mends(&cluster, follower).await;
+}
+
+async fn lose_archived_log(cluster: &Cluster) {
+    let runs = files(&bucket_dir(cluster).await.join("log"), "");
+    runs.keys().for_each(|path| fs::remove_file(path).unwrap());
+}
+
+#[tokio::test]
+async fn a_replica_that_has_only_some_of_a_lost_layer_comes_up_and_keeps_that_aside() {
+    let cluster = Cluster::start_with(&["--memory-table", "1MB"]).await;
+    let (follower, lost) = leave_follower_behind(&cluster).await;
+    let dir = cluster.node_dir(follower);
+    let own = files(&dir.join("layers"), "changes-").into_keys().max_by_key(|it| end_of(it));
+    let own = own.unwrap();
+    // It has a part of this one.
+    let last = lost.iter().filter(|it| end_of(it) >= end_of(&own)).min_by_key(|it| end_of(it));
+    let (last, object) = (last.unwrap(), fs::read(last.unwrap()).unwrap());
+    let uploader = REPLICAS.into_iter().find(|it| *it != follower).unwrap();
+    // A replica starts from the newest snapshot.
+    cluster.start_node(uploader).await;
+    cluster.compact().await;
+    cluster.wipe(uploader).await;
+    fs::remove_file(last).unwrap();
+    lose_archived_log(&cluster).await;
+
+    cluster.start_node(follower).await;
+    cluster.wait_for_state(follower, node::State::Up).await;
+    let is_rebuilt = async || metric(&cluster, follower, "rebuilds_total").await > 0;
+    wait_until("a rebuild", is_rebuilt).await;
+    let kept = dir.join("aside").join(own.file_name().unwrap());
+    // If the two replicas cut the log alike, it had all, and has stood in for it.
+    assert!(kept.exists() || end_of(last) == end_of(&own));
+    fs::write(last, object).unwrap();
+    wait_until("what was set aside to go", async || !dir.join("aside").exists()).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_cannot_catch_up_stands_in_for_the_changes_that_it_has() {
+    let cluster = Cluster::start_with(&["--memory-table", "1MB"]).await;
+    cluster.checkpoint().await;
+    let (uploader, follower) = roles(&cluster).await;
+    wait_for_manifest(&cluster, follower, cluster.status_of(uploader).await.archived.unwrap())
+        .await;
+    let before = BTreeSet::from_iter(layers_in_bucket(&cluster).await);
+    cluster.pause(follower).await;
+    cluster.psql(TABLE).await;
+    cluster.checkpoint().await;
+    let mut lost = layers_in_bucket(&cluster).await;
+    lost.retain(|it| !before.contains(it) && it.to_string_lossy().contains("/changes-"));
+
+    // The follower cuts layers of its own, and hears of no manifest.
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    cluster.resume(follower).await;
+    write_megabytes(&cluster, 3).await;
+    let changes = || files(&cluster.node_dir(follower).join("layers"), "changes-").into_keys();
+    let end = lost.iter().map(|it| end_of(it)).max().unwrap();
+    wait_until("a layer of its own", async || changes().any(|it| end_of(&it) > end)).await;
+    cluster.kill(follower).await;
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    trim_log(&cluster).await;
+    cluster.wipe(uploader).await;
+    lost.iter().for_each(|path| fs::remove_file(path).unwrap());
+    lose_archived_log(&cluster).await;
+
+    cluster.start_node(follower).await;
+    wait_until("a takeover", async || metric(&cluster, follower, "generation").await > 0).await;
+    assert_bucket_has_table(&cluster).await;
+}
+
+/// The follower has `t` as changes. It is down while those are imaged, and expire.
+#[tokio::test]
+async fn a_replica_that_was_down_for_longer_than_the_retention_makes_unchanged_images_again() {
+    let cluster = Cluster::start_with(&["--cut-interval", "1h"]).await;
+    cluster.psql(TABLE).await;
+    cluster.psql("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(20001, 40000) n").await;
+    let wide = "CREATE INDEX wide ON t (v) INCLUDE (id) WITH (fillfactor = 10)";
+    cluster.psql(wide).await;
+    cluster.psql("CREATE TABLE changed WITH (autovacuum_enabled = off) AS SELECT 1 AS n").await;
+    cluster.checkpoint().await;
+    let (uploader, follower) = roles(&cluster).await;
+    wait_for_manifest(&cluster, follower, cluster.status_of(uploader).await.archived.unwrap())
+        .await;
+    cluster.kill(follower).await;
+    cluster.psql("UPDATE changed SET n = 2").await;
+    let dir = cluster.node_dir(follower);
+    let away = dir.with_extension("away");
+    fs::rename(&dir, &away).unwrap();
+    cluster.down().await;
+    cluster.up(&SHORT_RETENTION).await;
+    trim_log(&cluster).await;
+    cluster.compact_until_expired().await;
+
+    for name in REPLICAS {
+        cluster.wipe(name).await;
+    }
+    fs::rename(&away, &dir).unwrap();
+    let mut lost = lake_objects(&cluster, "-image.parquet").await;
+    // The first parts of the wide index share their layers with no other stripe.
+    let images = files(&bucket_dir(&cluster).await.join("pages"), "images-");
+    lost.extend(images.into_iter().max_by_key(|(_, bytes)| *bytes).map(|(path, _)| path));
+    lost.iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.start_node(follower).await;
+    cluster.wait_for_state(follower, node::State::Up).await;
+    // A read fails only once every replica has refused it.
+    cluster.start_node(uploader).await;
+    cluster.failover().await;
+    assert_eq!(cluster.psql("SELECT count(*) FROM t WHERE v = md5(id::text)").await, "40000");
+    let by_index = "SET enable_seqscan = off; SELECT count(*) FROM t WHERE v > ''";
+    assert_eq!(cluster.psql(by_index).await, "40000");
+    let changed = cluster.connect().await.simple_query("SELECT n FROM changed").await;
+    assert!(changed.is_err(), "old pages stand in for a table that has changed");
+}

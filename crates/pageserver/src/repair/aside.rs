@@ -1,0 +1,135 @@
+//! What an old directory had of a lost layer. It is kept until the loss is over, whatever else is tried.
+//!
+//! ```text
+//! aside/for-<layer>       empty; names a layer that the bucket has lost
+//! aside/<layer>           a second name for a file of layers/, which a rebuild would delete
+//! aside/catalog-<position>
+//! ```
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::Lsn;
+use tokio::time::sleep;
+
+use super::confirm;
+use crate::disk::Disk;
+use crate::layer::{Layer, LayerId, LayerKind};
+use crate::layer_map::LayerMap;
+use crate::manifest::{Manifest, Published};
+use crate::shard::Shard;
+
+const DIRECTORY: &str = "aside";
+const REASON: &str = "for-";
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A file that a rebuild would delete.
+pub struct Leftover {
+    name: String,
+    pub end: Lsn,
+    /// `None` if no catalog says what it holds.
+    layer: Option<Arc<Layer>>,
+}
+
+impl Leftover {
+    pub fn all(disk: &Disk, old: &LayerMap, manifest: &Manifest) -> io::Result<Vec<Leftover>> {
+        let named = HashSet::<_>::from_iter(manifest.layers.iter().map(|it| it.layer.id));
+        let known = HashMap::<_, _>::from_iter(old.layers().map(|it| (it.id, it)));
+        let leftover = |name: String| {
+            let id: LayerId = name.parse().ok().filter(|id| !named.contains(id))?;
+            let end = Lsn(u64::from_str_radix(name.split('-').nth(2)?, 16).ok()?);
+            Some(Leftover { name, end, layer: known.get(&id).copied().cloned() })
+        };
+        Ok(names_in(disk.layers_dir())?.into_iter().filter_map(leftover).collect())
+    }
+
+    /// Whether it may have some of what the other layer has.
+    pub fn may_hold_some_of(&self, other: &Layer) -> bool {
+        let has_stripe = |layer: &Arc<Layer>| {
+            layer.stripes.iter().any(|own| other.stripes.iter().any(|it| it.stripe == own.stripe))
+        };
+        match other.kind {
+            LayerKind::Changes => self.end > other.span.start,
+            LayerKind::Images => self.layer.as_ref().is_none_or(has_stripe),
+            LayerKind::Snapshot => self.end >= other.span.end,
+        }
+    }
+}
+
+/// Durable once it returns. It takes no room until the files lose their first names.
+pub fn keep(
+    disk: &Disk,
+    dir: &Path,
+    old: &LayerMap,
+    leftovers: &[Leftover],
+    lost: &[Published],
+) -> io::Result<()> {
+    let mut kept = Vec::from_iter(
+        leftovers.iter().filter(|file| lost.iter().any(|it| file.may_hold_some_of(&it.layer))),
+    );
+    if kept.is_empty() {
+        return Ok(());
+    }
+    // Without these no page of the others can be read.
+    let ledger = old.ledger_layers(Lsn::MAX);
+    kept.extend(
+        leftovers.iter().filter(|it| it.layer.as_ref().is_some_and(|it| ledger.contains(it))),
+    );
+
+    let aside = dir.join(DIRECTORY);
+    fs::create_dir_all(&aside)?;
+    for Published { layer, .. } in lost {
+        File::create(aside.join(format!("{REASON}{}", layer.file_name())))?;
+    }
+    // The reasons come first, since files that have none are deleted.
+    File::open(&aside)?.sync_all()?;
+    for Leftover { name, .. } in kept {
+        match fs::hard_link(disk.layers_dir().join(name), aside.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            outcome => outcome?,
+        }
+    }
+    let catalog = aside.join(format!("catalog-{:016X}", old.position().0));
+    if old.tip().is_some() && !catalog.exists() {
+        disk.write_catalog(&catalog, &old.catalog)?;
+    }
+    tracing::warn!("{} keeps what this directory had of the lost layers", aside.display());
+    [&aside, dir].into_iter().try_for_each(|dir| File::open(dir)?.sync_all())
+}
+
+/// Counts the files towards the disk's bound, and deletes them once none of their reasons is lost.
+pub async fn run(shard: &Arc<Shard>) {
+    let aside = shard.config.dir.join(DIRECTORY);
+    while let Ok(names) = names_in(&aside) {
+        let files = names.iter().filter_map(|name| aside.join(name).metadata().ok());
+        shard.disk.set_aside_bytes(files.filter(|it| it.nlink() == 1).map(|it| it.len()).sum());
+        let reasons = names.iter().filter_map(|name| name.strip_prefix(REASON)?.parse().ok());
+        if are_over(shard, reasons.collect()).await {
+            let aside = aside.clone();
+            if let Err(error) = shard.blocking(move |_| fs::remove_dir_all(aside)).await {
+                tracing::warn!("cannot delete what was set aside: {error}");
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    shard.disk.set_aside_bytes(0);
+}
+
+async fn are_over(shard: &Arc<Shard>, losses: HashSet<LayerId>) -> bool {
+    let Ok(latest) = shard.bucket.manifest(shard.number).await else { return false };
+    for published in latest.manifest.layers.iter().filter(|it| losses.contains(&it.layer.id)) {
+        if shard.health.losses.contains(published.layer.id) || !confirm(shard, published).await {
+            return false;
+        }
+    }
+    true
+}
+
+fn names_in(dir: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
