@@ -1,25 +1,28 @@
-# B1: on a small disk and a slow store, a large job stalls a bystander's `latest` (open)
+# B1: on a small disk and a slow store, a large job stalled a bystander's `latest`
 
-**How it shows.** With `--pageserver-disk 64MB` and a store that takes seconds, `latest` on a small table is refused while another is scanned or updated.
+**How it showed.** With `--pageserver-disk 64MB` and a store that takes seconds, `latest` on a small table was refused while another was scanned or updated.
 
-**One cause.** Layers that could not go counted as excess, so eviction took all others, however small and hot.
+**Causes.** The first was mended earlier. The others were traced with a build that logged each eviction, and each read that waited for a fetch.
 
-**What was done.** The overdraft no longer counts as excess, and the last used small layers keep an eighth of the bound.
+| Cause | Fix |
+|---|---|
+| Layers that could not go counted as excess, so eviction took all others, however small and hot | The overdraft is no excess, and small layers have a reserve |
+| Ingest waited through each slow upload, on both replicas, since one memory table's layer is as large as the bound. This is what `bulk_update_stalls_a_bystander` showed | Unpublished layers may use the overdraft until the store has answered nothing for 10 s. On a slow store a quarter of it is kept free of layers that are only being read |
+| A step's plan waited 4 to 6 s for the catalogs' image, which at 5.4 MB was too large for the reserve | Images of catalogs come first in it, whatever their size |
+| It also waited for change layers of 80 to 127 MB, for the sake of a few catalog pages | An evicted layer leaves an *excerpt*: all its entries for the small relations that still need it |
+| By reading: a layer that was made here went as soon as it was published, and a follower let its own go for layers that it did not keep | If the store is slow, whatever was read in the last 15 s stays, the reserve is larger, and a follower keeps the new changes or their excerpts |
 
-**Checked independently**, with a debug build on a machine with a load of about 100. `layers_evict_each_other.sh` passes, and so did one replay of seed 840102.
-`eviction_takes_a_bystanders_hot_layers.sh` still fails, though no small layer was seen to be fetched back, and so does `bulk_update_stalls_a_bystander.sh`.
+A store is slow if it has answered nothing within 0.5 s for 10 s.
 
-**A second cause.** Under the bulk update, ingest waits on both replicas during each slow upload, because the layers that are not published yet exceed the bound.
-[C4](bug-C4-the-bound-covers-the-directory.md) lowered that limit from 64 MB to 52 here. In one run each of `bulk_update_stalls_a_bystander.sh`, the third refusal came after 40 s, and after 20 s on a6a0212.
-The first came after 6 or 7 s in both, and `latest` was up to 10 s behind in both. That does not show it to be worse, though one run under a load of over 100 shows little.
+**Test.** In `pageservers/bounds`, both seen to fail before: `ingest_does_not_wait_for_a_store_that_is_only_slow` and
+`a_small_table_needs_no_store_after_a_large_one_has_had_its_layers_evicted`. `with_probes::seed_840102` runs again with its plan unchanged, and takes five minutes.
+The scripts pass. `idle_bystander_waits_for_a_large_layer` is new: a longer form of it, with the update repeated every 5 s, showed the third and fourth causes.
 
-**Tried, and not kept.** With unpublished layers allowed into the overdraft (`is_backlog_full` also asking `eviction::is_full`), that script passed in its one run, with no refusal.
-But a store that is away would then take a small bound 1 GiB over before ingest waits. It should apply only while the store answers, which was not written.
+**Cost.** A small bound is overdrawn more often. Under a bulk update on a store of 2 to 5 s, a directory bounded at 64 MB held up to 1 GB, which is the documented limit.
+A store that goes away can leave 10 s of layers beyond the bound, and one that reads but fails every write the whole 1 GiB. A bound of 5.4 GiB or more has no overdraft, as before.
+Evicting a layer now reads a little of it.
 
-**Suspects**, from reading, and not traced:
+**Attempts that failed.** Keeping whatever was read lately on any store broke `a_disk_smaller_than_the_data_evicts_and_fetches`, so it applies only to a slow one.
+Excerpts alone, within an eighth of 64 MB, did not hold the catalogs.
 
-- A follower whose disk is full adopts new layers without keeping them, and lets its own go. The next step then waits for the store.
-- A change layer that was made here may be evicted as soon as it is published, since only fetched layers count as still being read.
-- One memory table is as large as the whole bound, so ingest waits for each upload, and bulk writers are slowed only once it lags.
-
-**Test.** The two scripts. `with_probes::seed_840102` takes six minutes and showed the bug only now and then, so it runs only with `--ignored`.
+**Limits.** Excerpts do not outlive a restart. A writer that outruns the store by more than the overdraft still makes ingest wait, and is then slowed.

@@ -16,6 +16,7 @@ use crate::layer_map::LayerMap;
 use crate::manifest::Published;
 use crate::memory::Shares;
 use crate::metrics::{Counted, METRICS};
+use crate::read::View;
 use crate::read_ahead::ReadAhead;
 use crate::repair::{self, Fault};
 use crate::shard::Shard;
@@ -29,6 +30,9 @@ const WARM_PERCENT_OF_DISK: u64 = 90;
 
 /// Checks have room of their own, so that no read waits for them.
 const CHECK_PERCENT_OF_FETCHES: u32 = 50;
+
+/// Each is on the disk for a moment, whole.
+const REDUCED_AT_ONCE: usize = 2;
 
 pub struct Fetches {
     room: Semaphore,
@@ -101,6 +105,49 @@ pub fn cold_layers(shard: &Shard, map: &LayerMap) -> Vec<Published> {
         bytes <= budget
     });
     absent.into_iter().filter_map(|layer| map.published(layer)).collect()
+}
+
+/// What to fetch before `map` is adopted: its cold layers and, from a slow store, its new changes and small
+/// layers even on a full disk. They must be read in any case, and the pages that are hot now will need them next.
+pub fn heirs_to_keep(shard: &Shard, map: &LayerMap) -> Vec<Published> {
+    let (known, mut heirs) = (shard.layers(), cold_layers(shard, map));
+    let mut current = map.current(&shard.view().lifetimes);
+    heirs.iter().for_each(|it| _ = current.remove(&it.layer.id));
+    let (mut room, small) = (eviction::room_for_heirs(shard), eviction::small_layer_bytes(shard));
+    for layer in map.snapshots.iter().chain(map.changes.iter().rev()).chain(&map.images) {
+        let is_new = !known.contains(layer.id) && !shard.disk.has(layer);
+        let is_wanted = layer.kind != LayerKind::Images || layer.bytes <= small;
+        if is_new && is_wanted && current.contains(&layer.id) && layer.bytes <= room {
+            room -= layer.bytes;
+            heirs.extend(map.published(layer));
+        }
+    }
+    heirs
+}
+
+/// Checks new layers of `map` that there is no room for, and gives those that the bucket lacks. Of
+/// changes from a slow store it keeps excerpts, since the own layers that have the same are about to go.
+pub async fn check_heirs(
+    shard: &Arc<Shard>,
+    map: Arc<LayerMap>,
+    layers: Vec<Published>,
+) -> Vec<Published> {
+    let is_slow = shard.health.is_store_slow();
+    let (changes, others): (Vec<_>, _) =
+        layers.into_iter().partition(|it| is_slow && it.layer.kind == LayerKind::Changes);
+    let map = &map;
+    let reduce = |published: Published| async move {
+        if fetch(shard, published.clone()).await.is_err() {
+            return (!repair::confirm(shard, &published).await).then_some(published);
+        }
+        let view = View { layers: map.clone(), ..shard.view() };
+        shard.blocking(move |shard| eviction::reduce(shard, &view, &published.layer)).await;
+        None
+    };
+    let reduced = futures::stream::iter(changes).map(reduce).buffer_unordered(REDUCED_AT_ONCE);
+    let reduced = reduced.filter_map(std::future::ready).collect::<Vec<_>>();
+    let (changes, others) = tokio::join!(reduced, repair::unconfirmed(shard, others));
+    [changes, others].concat()
 }
 
 pub async fn warm_up(shard: &Arc<Shard>, layers: Vec<Published>) {

@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use base::ClusterId;
+use pageclient::Stripe;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -41,6 +42,8 @@ pub struct Disk {
     layers_dir: PathBuf,
     index_bytes_max: u64,
     files: Mutex<HashMap<LayerId, LocalFile>>,
+    /// By the layer that each is of. Their files are among the others.
+    excerpts: Mutex<HashMap<LayerId, Arc<Layer>>>,
     aside_bytes: AtomicU64,
 }
 
@@ -48,6 +51,7 @@ struct LocalFile {
     layer: Arc<Layer>,
     used: Instant,
     was_fetched: bool,
+    was_read: bool,
     reader: Option<Arc<LayerReader>>,
 }
 
@@ -62,7 +66,9 @@ pub struct Residence {
     pub layer: Arc<Layer>,
     pub used: Instant,
     pub was_fetched: bool,
+    pub was_read: bool,
     pub is_in_use: bool,
+    pub excerpt_of: Option<LayerId>,
 }
 
 impl Disk {
@@ -79,6 +85,7 @@ impl Disk {
             aside_bytes: AtomicU64::new(0),
             layers_dir,
             files: Mutex::default(),
+            excerpts: Mutex::default(),
         })
     }
 
@@ -188,8 +195,13 @@ impl Disk {
     }
 
     fn insert(&self, layer: &Arc<Layer>, was_fetched: bool) {
-        let file =
-            LocalFile { layer: layer.clone(), used: Instant::now(), was_fetched, reader: None };
+        let file = LocalFile {
+            layer: layer.clone(),
+            used: Instant::now(),
+            was_fetched,
+            was_read: false,
+            reader: None,
+        };
         let mut files = self.files.lock();
         files.insert(layer.id, file);
         measure(&files);
@@ -269,11 +281,15 @@ impl Disk {
     }
 
     pub fn residents(&self) -> Vec<Residence> {
+        let wholes: HashMap<_, _> =
+            self.excerpts.lock().iter().map(|(whole, excerpt)| (excerpt.id, *whole)).collect();
         let residence = |file: &LocalFile| Residence {
             layer: file.layer.clone(),
             used: file.used,
             was_fetched: file.was_fetched,
+            was_read: file.was_read,
             is_in_use: file.is_in_use(),
+            excerpt_of: wholes.get(&file.layer.id).copied(),
         };
         self.files.lock().values().map(residence).collect()
     }
@@ -283,7 +299,7 @@ impl Disk {
         {
             let mut files = self.files.lock();
             let Some(file) = files.get_mut(&layer.id) else { return Ok(None) };
-            file.used = Instant::now();
+            (file.used, file.was_read) = (Instant::now(), true);
             if file.reader.is_some() {
                 return Ok(file.reader.clone());
             }
@@ -319,8 +335,32 @@ impl Disk {
         }
     }
 
-    /// Reads under way are not disturbed: they have the file open.
+    /// What to read the stripe from, if the layer is not here and an [excerpt](crate::excerpt) has it.
+    pub fn excerpt(&self, whole: &Layer, stripe: Stripe) -> Option<Arc<Layer>> {
+        let excerpt = self.excerpts.lock().get(&whole.id)?.clone();
+        let has_it = excerpt.stripes.iter().any(|share| share.stripe == stripe);
+        (has_it && !self.has(whole) && self.has(&excerpt)).then_some(excerpt)
+    }
+
+    /// Removes a layer, and keeps this in its place.
+    pub fn reduce(&self, whole: &Layer, excerpt: Arc<Layer>) {
+        self.admit_copy(&excerpt);
+        let earlier = self.excerpts.lock().insert(whole.id, excerpt);
+        earlier.iter().for_each(|it| self.remove_file(it));
+        self.remove_file(whole);
+    }
+
+    /// With its excerpt. Reads under way are not disturbed: they have the file open.
     pub fn remove(&self, layer: &Layer) {
+        let mut excerpts = self.excerpts.lock();
+        let excerpt = excerpts.remove(&layer.id);
+        excerpts.retain(|_, it| it.id != layer.id);
+        drop(excerpts);
+        excerpt.iter().for_each(|it| self.remove_file(it));
+        self.remove_file(layer);
+    }
+
+    fn remove_file(&self, layer: &Layer) {
         let removed = {
             let mut files = self.files.lock();
             let removed = files.remove(&layer.id);

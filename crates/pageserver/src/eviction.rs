@@ -11,12 +11,16 @@ use base::Lsn;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use node::NodeConfig;
+use pgformat::catalog::FIRST_USER_OID;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::disk::Residence;
-use crate::layer::Layer;
+use crate::excerpt;
+use crate::layer::{Layer, LayerKind};
+use crate::layer_map::LayerMap;
 use crate::metrics::METRICS;
+use crate::read::View;
 use crate::repair::{self, CHECKS_MAX};
 use crate::shard::Shard;
 
@@ -26,15 +30,16 @@ const TICK: Duration = Duration::from_millis(200);
 /// next, and every page would wait for the store. So layers have at least this much beyond the
 /// published ones' share, even under a bound that is too small for it, if the file system has room.
 const OVERDRAFT_BYTES: u64 = 1 << 30;
+const OVERDRAFT_PART_FOR_INGEST: u64 = 4;
 const STILL_READ_WITHIN: Duration = Duration::from_secs(15);
 
 /// For so long the store's answer about a layer counts.
 const ANSWER_LASTS: Duration = Duration::from_secs(2);
 
-/// The last used of the layers that are at most this part of the bound keep that part of it, so
-/// that a large table cannot make the catalogs and the small tables wait for the store.
-const SMALL_LAYER_PART: u64 = 32;
-const SMALL_LAYERS_PART: u64 = 8;
+/// The last used of the small layers and excerpts keep this part of the bound, and of the overdraft
+/// too if the store is slow. So a large table cannot make the catalogs and the small tables wait for it.
+const RESERVED_PART: u64 = 8;
+const SMALL_LAYERS_IN_RESERVE: u64 = 4;
 
 #[derive(Default)]
 pub struct Eviction {
@@ -47,7 +52,15 @@ struct Room {
     /// The rest is for new layers while the store is away, when nothing can be evicted.
     published: u64,
     usual: u64,
+    /// Layers that are still being read stay up to here. Ingest goes on in the rest while a slow
+    /// store is asked about them.
+    in_use: u64,
     most: u64,
+    /// For small layers, within the bound and beyond it.
+    reserve: u64,
+    more_reserve: u64,
+    /// A fetch then takes so long that it is worth an overdraft to avoid one.
+    is_store_slow: bool,
 }
 
 impl Room {
@@ -58,7 +71,21 @@ impl Room {
         let on_offer = free.saturating_add(shard.disk.bytes()) / 2;
         let (published, usual) = (config.published_layer_bytes(), config.layer_bytes());
         let most = usual.max(on_offer.min(published + OVERDRAFT_BYTES));
-        Room { published: published.min(on_offer), usual, most }
+        let (published, is_store_slow) = (published.min(on_offer), shard.health.is_store_slow());
+        let if_slow = if is_store_slow { most - usual } else { 0 };
+        Room {
+            published,
+            usual,
+            in_use: most - if_slow / OVERDRAFT_PART_FOR_INGEST,
+            most,
+            reserve: published.min(config.disk_bytes / RESERVED_PART),
+            more_reserve: if_slow / RESERVED_PART,
+            is_store_slow,
+        }
+    }
+
+    fn small_layer_bytes(&self) -> u64 {
+        (self.reserve + self.more_reserve) / SMALL_LAYERS_IN_RESERVE
     }
 }
 
@@ -68,9 +95,32 @@ pub fn is_full(shard: &Shard, more: u64) -> bool {
     bytes > shard.config.cluster.pageserver.layer_bytes() && bytes > Room::of(shard).most
 }
 
+/// Whether unpublished layers must stop ingest. Those that only wait for a slow store may use the
+/// overdraft, or each upload would hold up `latest` for every table.
+pub fn is_backlog_too_large(shard: &Shard, layers: &LayerMap) -> bool {
+    shard.is_backlog_full(layers) && layers.own_bytes() > backlog_bytes_max(shard)
+}
+
+pub fn backlog_bytes_max(shard: &Shard) -> u64 {
+    match shard.health.is_store_away() {
+        true => shard.config.cluster.pageserver.layer_bytes(),
+        false => Room::of(shard).most,
+    }
+}
+
 /// Whether the disk is full of layers that cannot be evicted.
 pub fn is_stuck(shard: &Shard) -> bool {
     !shard.eviction.is_under_way.load(Ordering::Relaxed) && is_full(shard, 0)
+}
+
+/// So much may be fetched in place of own layers, and as much is left for those that come meanwhile.
+pub fn room_for_heirs(shard: &Shard) -> u64 {
+    let room = Room::of(shard);
+    if room.is_store_slow { room.most.saturating_sub(shard.disk.bytes()) / 2 } else { 0 }
+}
+
+pub fn small_layer_bytes(shard: &Shard) -> u64 {
+    Room::of(shard).small_layer_bytes()
 }
 
 /// Fetches must not outrun the checks that make room for them.
@@ -90,7 +140,7 @@ pub async fn run(shard: &Arc<Shard>) {
     loop {
         answers.retain(|_, (_, at)| at.elapsed() < ANSWER_LASTS);
         let is_whole: HashMap<_, _> = answers.iter().map(|(id, it)| (*id, it.0)).collect();
-        let evict = move |shard: &Shard| {
+        let make_room = move |shard: &Shard| {
             let (mut unchecked, surplus) = (Vec::new(), surplus(shard));
             // Taken afterwards, so that it has every published layer among them.
             let layers = shard.layers();
@@ -100,14 +150,14 @@ pub async fn run(shard: &Arc<Shard>) {
                     (Some(_), Some(false)) => {}
                     // No read here relies on a copy of a layer that the catalog does not name.
                     (None, _) | (_, Some(true)) => {
-                        shard.disk.remove(&layer);
+                        reduce(shard, &shard.view(), &layer);
                         METRICS.evictions.inc();
                     }
                 }
             }
             unchecked
         };
-        for published in shard.blocking(evict).await {
+        for published in shard.blocking(make_room).await {
             if asked.len() < CHECKS_MAX && asked.insert(published.layer.id) {
                 checks.push(async move {
                     (published.layer.id, repair::confirm(shard, &published).await)
@@ -129,39 +179,67 @@ pub async fn run(shard: &Arc<Shard>) {
     }
 }
 
+/// Removes a layer but for an excerpt. If that cannot be written, reads fetch the layer.
+pub fn reduce(shard: &Shard, view: &View, layer: &Arc<Layer>) {
+    let excerpt = excerpt::write(&shard.disk, view, layer, small_layer_bytes(shard));
+    match excerpt.inspect_err(|it| tracing::warn!("cannot keep a part of a layer: {it}")) {
+        Ok(Some(excerpt)) => shard.disk.reduce(layer, excerpt.into()),
+        _ => shard.disk.remove(layer),
+    }
+}
+
 /// The layers to remove: first those that serve only old positions, and among equals the one unused
 /// for longest. What a restart needs stays, and so does what the bucket has lost.
 fn surplus(shard: &Shard) -> Vec<Arc<Layer>> {
     let (view, room) = (shard.view(), Room::of(shard));
-    let allowed = room.usual.min(room.published + view.layers.own_bytes());
+    let limit = if room.is_store_slow { room.in_use } else { room.usual };
+    let allowed = limit.min(room.published + view.layers.own_bytes());
     let Some(excess) = shard.disk.bytes().checked_sub(allowed) else { return Vec::new() };
 
     let mut residents = shard.disk.residents();
-    let is_still_read = |it: &Residence| it.was_fetched && it.used.elapsed() < STILL_READ_WITHIN;
-    let still_read: u64 =
-        residents.iter().filter(|it| is_still_read(it)).map(|it| it.layer.bytes).sum();
-    let overdraft = still_read.min(room.most - allowed);
-    let (mut excess, mut overdrawn) = (excess.saturating_sub(overdraft), still_read - overdraft);
-
-    let bound = shard.config.cluster.pageserver.disk_bytes;
-    let mut reserve = room.published.min(bound / SMALL_LAYERS_PART);
     let current = view.layers.current(&view.lifetimes);
+    let is_current = |it: &Residence| current.contains(&it.excerpt_of.unwrap_or(it.layer.id));
+    // Changes are of no use without the images beneath them, and an excerpt has only what is small.
+    residents.sort_by_cached_key(|it| {
+        let is_image = it.layer.kind == LayerKind::Images;
+        Reverse((
+            is_current(it),
+            has_catalogs(&it.layer),
+            is_image,
+            it.excerpt_of.is_some(),
+            it.used,
+        ))
+    });
     let for_restart: HashSet<_> =
         view.layers.ledger_layers(Lsn::MAX).iter().map(|it| it.id).collect();
-    residents.sort_by_key(|it| Reverse((current.contains(&it.layer.id), it.used)));
+    let is_still_read = |it: &Residence| {
+        let is_used = it.was_fetched || it.was_read && room.is_store_slow;
+        is_used && it.used.elapsed() < STILL_READ_WITHIN
+    };
+    let (mut reserved, mut still_read) = (0, 0);
     residents.retain(|resident| {
         let Layer { id, bytes, .. } = *resident.layer;
         // One that is not in the map was either fetched, or is about to become an own layer.
         let is_in_bucket = resident.was_fetched || view.layers.generation(id).is_some();
-        if !is_in_bucket || for_restart.contains(&id) || shard.health.losses.contains(id) {
-            return false;
+        let must_stay = for_restart.contains(&id) || shard.health.losses.contains(id);
+        let is_reserved = is_in_bucket
+            && !must_stay
+            && reserved + bytes <= room.reserve + room.more_reserve
+            && (bytes <= room.small_layer_bytes() || has_catalogs(&resident.layer));
+        if is_reserved {
+            reserved += bytes;
+        } else if is_in_bucket && is_still_read(resident) {
+            still_read += bytes;
         }
-        let is_reserved = bytes <= reserve.min(bound / SMALL_LAYER_PART);
-        reserve -= if is_reserved { bytes } else { 0 };
-        !is_reserved && !resident.is_in_use
+        is_in_bucket && !must_stay && !is_reserved && !resident.is_in_use
     });
+    let wanted = still_read + reserved.saturating_sub(room.reserve);
+    let overdraft = wanted.min(room.in_use - allowed);
+    let (mut excess, mut overdrawn) = (excess.saturating_sub(overdraft), wanted - overdraft);
+
+    residents.sort_by_key(|it| (is_current(it), it.used));
     let mut surplus = Vec::new();
-    for resident in residents.into_iter().rev() {
+    for resident in residents {
         if excess == 0 {
             break;
         } else if is_still_read(&resident) {
@@ -174,6 +252,12 @@ fn surplus(shard: &Shard) -> Vec<Arc<Layer>> {
         surplus.push(resident.layer);
     }
     surplus
+}
+
+/// Every step of `latest` may need them.
+fn has_catalogs(layer: &Layer) -> bool {
+    layer.kind == LayerKind::Images
+        && layer.stripes.iter().any(|it| it.stripe.relation.file.number < FIRST_USER_OID)
 }
 
 pub fn is_for_want_of_space(error: &anyhow::Error) -> bool {

@@ -13,6 +13,10 @@ use crate::repair::Losses;
 /// The store's client repeats a request for minutes before it gives an error.
 const STORE_SILENCE_MAX: Duration = Duration::from_secs(30);
 
+/// A store that has given no answer for so long is away, and one that has given no quick one is slow.
+const STORE_PATIENCE: Duration = Duration::from_secs(10);
+const QUICK_ANSWER: Duration = Duration::from_millis(500);
+
 /// The most serious comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Concern {
@@ -38,6 +42,8 @@ pub struct Health {
     lake: Mutex<Weak<Lake>>,
     /// Those to the store that are under way, oldest first.
     requests: Mutex<Vec<Weak<Request>>>,
+    answered: Mutex<Instant>,
+    answered_quickly: Mutex<Instant>,
 }
 
 pub struct Request {
@@ -50,7 +56,16 @@ impl Health {
     pub fn new() -> Health {
         let status = Status { state: State::CatchingUp, ..Status::default() };
         let (losses, problems, lake, requests) = Default::default();
-        Health { losses, status: Mutex::new(status), problems, lake, requests }
+        let [answered, answered_quickly] = [Instant::now(); 2].map(Mutex::new);
+        Health {
+            losses,
+            status: Mutex::new(status),
+            problems,
+            lake,
+            requests,
+            answered,
+            answered_quickly,
+        }
     }
 
     pub fn status(&self) -> Status {
@@ -72,6 +87,24 @@ impl Health {
         requests.retain(|request| request.strong_count() > 0);
         requests.push(Arc::downgrade(&request));
         request
+    }
+
+    pub fn note_answer(&self, request: &Request) {
+        *self.answered.lock() = Instant::now();
+        if request.began.elapsed() < QUICK_ANSWER {
+            *self.answered_quickly.lock() = Instant::now();
+        }
+        self.clear(Concern::Store);
+    }
+
+    pub fn is_store_away(&self) -> bool {
+        let oldest = self.requests.lock().iter().find_map(Weak::upgrade);
+        oldest.is_some_and(|it| it.began.max(*self.answered.lock()).elapsed() > STORE_PATIENCE)
+    }
+
+    /// Every replica makes a small request every few seconds.
+    pub fn is_store_slow(&self) -> bool {
+        self.answered_quickly.lock().elapsed() > STORE_PATIENCE
     }
 
     pub fn silence_of_store(&self, now: Instant) -> Option<String> {

@@ -7,6 +7,7 @@ pub mod archive;
 mod cache;
 mod disk;
 mod eviction;
+mod excerpt;
 mod feed;
 #[doc(hidden)]
 pub mod fuzz;

@@ -165,6 +165,10 @@ impl<'a> Reader<'a> {
         first: Lsn,
         needed: impl Iterator<Item = &'l Arc<Layer>>,
     ) -> Result<(), ReadError> {
+        let (disk, stripe) = (self.disk, Stripe::of(newest.page));
+        let excerpt = (!self.cursors.contains_key(&layer.id)).then(|| disk.excerpt(layer, stripe));
+        let (whole, layer) = (layer.id, excerpt.as_ref().and_then(Option::as_ref).unwrap_or(layer));
+        let needed = needed.filter(|it| it.id == whole || disk.excerpt(it, stripe).is_none());
         let cursor = match self.cursors.entry(layer.id) {
             Slot::Occupied(cursor) => cursor.into_mut(),
             Slot::Vacant(slot) => slot.insert(Cursor::new(open(self.disk, layer, needed)?)),

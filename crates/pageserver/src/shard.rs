@@ -132,6 +132,10 @@ impl Shard {
         let _ = self.applied.subscribe().wait_for(|applied| *applied >= position).await;
     }
 
+    pub fn watch_layers(&self) -> watch::Receiver<Arc<LayerMap>> {
+        self.layers.subscribe()
+    }
+
     pub async fn until_layers(&self, are_ready: impl Fn(&LayerMap) -> bool) {
         let _ = self.layers.subscribe().wait_for(|layers| are_ready(layers)).await;
     }

@@ -122,7 +122,6 @@ mod with_probes {
 
     /// Large updates on a small disk and a slow store. Eviction once took a bystander's layers.
     #[tokio::test(flavor = "multi_thread")]
-    #[ignore = "B1 is open, and this plan shows it only now and then; its scripts in tests/bugs do"]
     async fn seed_840102() {
         replay(840102).await;
     }

@@ -22,6 +22,7 @@ pub use jobs::all as jobs;
 #[cfg(test)]
 pub use {choice::candidates, pages::batches, pages::write_images};
 
+use crate::eviction;
 use crate::feed::Feed;
 use crate::health::Concern;
 use crate::ingest::Ingest;
@@ -143,7 +144,9 @@ impl Imager {
         // A stripe that cannot be read must not keep the others from being imaged.
         let mut outcome = Ok(());
         for batch in pages::batches(chosen) {
-            self.shard.until_layers(|layers| !self.shard.is_backlog_full(layers)).await;
+            self.shard
+                .until_layers(|layers| !eviction::is_backlog_too_large(&self.shard, layers))
+                .await;
             until_room(2 * batch.iter().map(Candidate::cost_bytes).sum::<u64>() as usize).await?;
             let write = move |shard: &Shard, reader: &mut Reader| {
                 let mut layers: Vec<Layer> =
@@ -160,5 +163,6 @@ impl Imager {
 }
 
 fn has_room(shard: &Shard) -> bool {
-    shard.layers().own_bytes() < shard.config.cluster.pageserver.disk_bytes / 2
+    let bound = shard.config.cluster.pageserver.disk_bytes;
+    shard.layers().own_bytes() < bound.max(eviction::backlog_bytes_max(shard)) / 2
 }

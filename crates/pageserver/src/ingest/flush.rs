@@ -51,7 +51,7 @@ fn wait_for_disk(shard: &Shard) {
     // With nothing to publish no room might ever come, since what the bucket has lost stays here.
     let is_full = || {
         let layers = shard.layers();
-        shard.is_backlog_full(&layers)
+        eviction::is_backlog_too_large(shard, &layers)
             || layers.own_changes().next().is_some() && eviction::is_full(shard, 0)
     };
     if is_full() {

@@ -127,13 +127,25 @@ impl Cursor {
 
     /// Visits the keys of one fork's entries.
     pub fn keys_of(&mut self, relation: RelFork, mut visit: impl FnMut(Key)) -> Result<(), Damage> {
+        self.entries_of(relation, |entry| {
+            visit(entry.key);
+            Ok(())
+        })
+    }
+
+    /// Visits one fork's entries, in order.
+    pub fn entries_of<E: From<Damage>>(
+        &mut self,
+        relation: RelFork,
+        mut visit: impl FnMut(Entry) -> Result<(), E>,
+    ) -> Result<(), E> {
         let blocks = &self.reader.index.blocks;
         let before = blocks.partition_point(|(first, _)| first.page.relation < relation);
         let end = blocks.partition_point(|(first, _)| first.page.relation <= relation);
         for number in before.saturating_sub(1)..end {
             self.load(number)?;
-            let keys = self.offsets.iter().map(|&at| self.entry_at(at).key);
-            keys.filter(|key| key.page.relation == relation).for_each(&mut visit);
+            let entries = self.offsets.iter().map(|&at| self.entry_at(at));
+            entries.filter(|it| it.key.page.relation == relation).try_for_each(&mut visit)?;
         }
         Ok(())
     }

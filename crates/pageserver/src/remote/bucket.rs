@@ -335,7 +335,7 @@ impl Bucket {
         loop {
             match request().await {
                 Ok(answer) => {
-                    self.health.clear(Concern::Store);
+                    self.health.note_answer(&under_way);
                     return answer;
                 }
                 Err(error) => self.pause_after(&under_way, &error).await,

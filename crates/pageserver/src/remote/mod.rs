@@ -24,6 +24,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use bucket::{Bucket, Deposed, Stored, Unreadable, manifest_path};
+#[cfg(test)]
+pub use lists::tests::layer as test_layer;
 pub use lists::{List, ListId, Root};
 
 use crate::health::Concern;
@@ -257,7 +259,7 @@ impl Remote {
         if !lineage::is_ours(shard, manifest).await? {
             let known = shard.layers();
             let waits = || known.own_changes().next().is_some() && eviction::is_stuck(shard);
-            if shard.is_backlog_full(&known) || waits() {
+            if eviction::is_backlog_too_large(shard, &known) || waits() {
                 match shard.health.has(Concern::LastCopy) {
                     true => shard.stranded.cancel(),
                     false => shard.rebuild("the disk is full, and the bucket is ahead"),
@@ -279,11 +281,18 @@ impl Remote {
         let known = shard.layers();
         let is_new = |it: &Published| !known.contains(it.layer.id) && !shard.disk.has(&it.layer);
         catalog.adopt(manifest.clone());
-        let mut warmed = cache::cold_layers(shard, &LayerMap::new(catalog));
+        let next = Arc::new(LayerMap::new(catalog));
+        let mut warmed = cache::heirs_to_keep(shard, &next);
         warmed.retain(|it| warm_up_first && is_new(it));
         let ids: HashSet<_> = warmed.iter().map(|it| it.layer.id).collect();
         let others = manifest.layers.iter().filter(|it| is_new(it) && !ids.contains(&it.layer.id));
-        let others = repair::unconfirmed(shard, others.cloned().collect());
+        let others = Vec::from_iter(others.cloned());
+        let others = async {
+            match warm_up_first {
+                true => cache::check_heirs(shard, next, others).await,
+                false => repair::unconfirmed(shard, others).await,
+            }
+        };
         let ((), mut absent) = tokio::join!(cache::warm_up(shard, warmed.clone()), others);
         warmed.retain(is_new);
         absent.extend(repair::unconfirmed(shard, warmed).await);

@@ -57,6 +57,44 @@ async fn a_disk_smaller_than_the_data_evicts_and_fetches() {
 }
 
 #[tokio::test]
+async fn ingest_does_not_wait_for_a_store_that_is_only_slow() {
+    let options = ["--pageserver-disk", "8MB", "--memory-table", "1MB"];
+    let cluster = Cluster::start_with(&options).await;
+    cluster.checkpoint().await;
+    cluster.tidemark(&["store-faults", "--latency", "1s"]).await;
+    write_megabytes(&cluster, 30).await;
+    let position = Some(cluster.position().await);
+    for name in REPLICAS {
+        let has_it = async || cluster.status_of(name).await.consumed >= position;
+        wait_until("the replica to have the log", has_it).await;
+        assert!(!cluster.log(name).contains("ingest is waiting"), "{}", cluster.log(name));
+    }
+}
+
+#[tokio::test]
+async fn a_small_table_needs_no_store_after_a_large_one_has_had_its_layers_evicted() {
+    const DISK_BYTES: u64 = 64_000_000;
+
+    let options = ["--replicas", "1", "--pageserver-disk", &DISK_BYTES.to_string()];
+    let (cluster, name) = (Cluster::start_with(&options).await, REPLICAS[0]);
+    cluster.checkpoint().await;
+    cluster.psql("CREATE TABLE small AS SELECT generate_series(1, 1000) AS n").await;
+    write_megabytes(&cluster, 60).await;
+    let (small, at) = (main_fork(&cluster, "small").await, cluster.position().await);
+    let client = client_of(&cluster, name);
+    let read =
+        async || patiently("the pages", client.pages(small, 0, 5, ReadAt::exactly(at))).await;
+    let expected = read().await.unwrap();
+    cluster.checkpoint().await;
+
+    let changes = || files(&cluster.node_dir(name).join("layers"), "changes-").into_values();
+    wait_until("the large layer to go", async || changes().all(|it| it < DISK_BYTES / 2)).await;
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    assert_eq!(read().await.unwrap(), expected);
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+}
+
+#[tokio::test]
 async fn the_caches_of_the_lakes_files_count_towards_the_bound() {
     const DISK_BYTES: u64 = 32_000_000;
 
