@@ -21,3 +21,7 @@ from the first failed upload on.
 **Checked independently, again.** In `HOW=full`, looks after 60 s still said "All is well", because no upload had been tried. The timer that flushes a quiet database skipped its turn after
 any other flush, such as a checkpoint's, so the next came up to 60 s later instead of 30. It now counts from the last flush, and that case passes.
 A lightly loaded cluster may write small layers sooner.
+
+**The timer, checked independently.** One commit a second went to two shards for four minutes, with two checkpoints at odd times, and the uploader stopped and started again.
+No commit waited more than 41 s for the bucket. The timer had no test, and now has `the_time_to_the_next_flush_counts_from_the_last_one`.
+By reading, a flush that comes while the timer waits for earlier layers to be published begins the 30 s only once they are. An upload is under way all that time, so a failing store shows.

@@ -22,8 +22,10 @@ use futures::TryStreamExt;
 use logclient::{Chunk, LogReader};
 use parking_lot::Mutex;
 
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
 
+use crate::layer_map::LayerMap;
 use crate::ledger::Ledger;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
@@ -98,7 +100,8 @@ impl Ingest {
                         .update(|status| status.commit = status.commit.max(Some(chunk.commit)));
                     self.feed(chunk).await;
                 }
-                Err(trimmed) if has_last_copy => match self.insist_on_archive(trimmed.wanted).await {
+                Err(trimmed) if has_last_copy => match self.insist_on_archive(trimmed.wanted).await
+                {
                     Some(end) => log = LogReader::new(&self.shard.config, end),
                     None => return self.shard.stranded.cancel(),
                 },
@@ -112,7 +115,9 @@ impl Ingest {
         let (mut reached, mut refusals) = (start, 0);
         while refusals < ARCHIVE_ATTEMPTS {
             let outcome = self.follow_archive(&mut reached).await;
-            let Some(error) = outcome.err().filter(|_| reached == start) else { return Some(reached) };
+            let Some(error) = outcome.err().filter(|_| reached == start) else {
+                return Some(reached);
+            };
             tracing::warn!("cannot follow the archived log: {error:#}");
             let may_pass = match error.downcast_ref() {
                 Some(object_store::Error::NotFound { .. }) => false,
@@ -120,7 +125,7 @@ impl Ingest {
                 None => error.is::<remote::Unreadable>(),
             };
             refusals += usize::from(!may_pass);
-            tokio::time::sleep(ARCHIVE_PAUSE).await;
+            sleep(ARCHIVE_PAUSE).await;
         }
         self.shard.until_applied(start).await;
         None
@@ -134,7 +139,8 @@ impl Ingest {
         ensure!(*start < end, "the log from {start} is trimmed, and not in the bucket");
         let mut pieces = Box::pin(archive::read(store, *start..end).await?);
         while let Some(bytes) = pieces.try_next().await? {
-            let chunk = Chunk { start: *start, bytes: bytes.into(), term: Default::default(), commit: end };
+            let chunk =
+                Chunk { start: *start, bytes: bytes.into(), term: Default::default(), commit: end };
             *start = chunk.end();
             self.feed(chunk).await;
         }
@@ -153,11 +159,7 @@ impl Ingest {
     pub async fn flush_by_age(&self) {
         let age = (self.shard.config.cluster.retention / 4).clamp(TABLE_AGE_MIN, TABLE_AGE_MAX);
         loop {
-            let flushed = self.shard.layers().position();
-            let sooner = self.shard.until_layers(|layers| layers.position() != flushed);
-            if tokio::time::timeout(age, sooner).await.is_ok() {
-                continue;
-            }
+            let flushed = until_no_flush(self.shard.watch_layers(), || sleep(age)).await;
             self.shard.until_layers(|layers| layers.own_changes().next().is_none()).await;
             if self.shard.layers().position() == flushed {
                 self.flush(self.shard.applied()).await;
@@ -177,5 +179,53 @@ impl Ingest {
     /// The ledger at the applied position. Blocks while a batch of records is applied.
     pub fn newest_ledger(&self) -> Ledger {
         self.ledger.lock().clone()
+    }
+}
+
+/// Gives the layers' position once it has stood for a whole wait. Each flush begins the wait anew.
+async fn until_no_flush<F: Future>(
+    mut layers: watch::Receiver<Arc<LayerMap>>,
+    wait: impl Fn() -> F,
+) -> Lsn {
+    loop {
+        let flushed = layers.borrow().position();
+        tokio::select! {
+            biased;
+            Ok(_) = layers.wait_for(|layers| layers.position() != flushed) => {}
+            _ = wait() => return flushed,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::Poll;
+
+    use super::*;
+    use crate::layer::LayerKind;
+    use crate::layer_map::Catalog;
+    use crate::remote::test_layer;
+
+    #[tokio::test]
+    async fn the_time_to_the_next_flush_counts_from_the_last_one() {
+        let (seconds, layers) = (watch::Sender::new(0), watch::Sender::default());
+        let wait = || {
+            let (mut seconds, end) = (seconds.subscribe(), *seconds.borrow() + 30);
+            async move { drop(seconds.wait_for(|now| *now >= end).await) }
+        };
+        let mut due = pin!(until_no_flush(layers.subscribe(), wait));
+        assert!(futures::poll!(&mut due).is_pending());
+
+        seconds.send_replace(1);
+        let random = &mut rand::SeedableRng::seed_from_u64(1);
+        let layer = test_layer(LayerKind::Changes, 1, 0, random).layer;
+        let catalog = Catalog { own: vec![layer.clone()], ..Catalog::default() };
+        layers.send_replace(LayerMap::new(catalog).into());
+        assert!(futures::poll!(&mut due).is_pending());
+        seconds.send_replace(30);
+        assert!(futures::poll!(&mut due).is_pending());
+        seconds.send_replace(31);
+        assert_eq!(futures::poll!(&mut due), Poll::Ready(layer.span.end));
     }
 }
