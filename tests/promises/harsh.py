@@ -41,8 +41,8 @@ def rely_on_the_bucket(run, rng):
         pass
 
 
-def lose(run, rng, pattern, ways=("deleted", "deleted", "cut short", "changed")):
-    """One of the newest or largest objects is deleted or damaged. If nobody writes it again, its last version is put back."""
+def lose(run, rng, pattern, ways=("deleted", "deleted", "cut short", "changed"), also=None):
+    """One of the newest or largest objects is deleted or damaged. If nobody writes it again, its last version is put back. `also` may find more to say."""
     run.history.add("cut asked for")
     run.cluster.run("checkpoint", timeout=60)
     found, key = [], rng.choice(["st_mtime", "st_mtime", "st_size"])
@@ -62,7 +62,7 @@ def lose(run, rng, pattern, ways=("deleted", "deleted", "cut short", "changed"))
     yield f"{name}, {how}"
     said = trouble(run)
     run.history.add("loss", t0=t0, object=name, how=how, mendable=mendable, said=said)
-    if said:
+    if also and also(name) or said:
         (run.folder / "object").write_bytes(version)
         (run.folder / "object").replace(path)
         said = trouble(run)
@@ -193,24 +193,28 @@ def on_a_disk_of_its_own(run, rng, strike):
         subprocess.run(f"umount -l {folder} && rm -r {folder} && cp -a {disk}/node {folder} && umount -l {disk}", shell=True, check=True)
 
 
+@contextlib.contextmanager
+def frozen_disk(disk):
+    subprocess.run(["fsfreeze", "-f", disk], check=True)
+    yield
+    subprocess.run(["fsfreeze", "-u", disk], check=True)
+
+
+@contextlib.contextmanager
+def filled(disk):
+    with open(disk / "filler", "wb") as filler:
+        for size in (1 << bits for bits in range(33, 11, -1)):
+            with contextlib.suppress(OSError):
+                os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, size)
+    yield
+    (disk / "filler").unlink()
+
+
 @harsh(30)
 def hung_disk(run, rng):
-    @contextlib.contextmanager
-    def frozen(disk):
-        subprocess.run(["fsfreeze", "-f", disk], check=True)
-        yield
-        subprocess.run(["fsfreeze", "-u", disk], check=True)
-    yield from on_a_disk_of_its_own(run, rng, frozen)
+    yield from on_a_disk_of_its_own(run, rng, frozen_disk)
 
 
 @harsh(30)
 def full_disk(run, rng):
-    @contextlib.contextmanager
-    def filled(disk):
-        with open(disk / "filler", "wb") as filler:
-            for size in (1 << bits for bits in range(33, 11, -1)):
-                with contextlib.suppress(OSError):
-                    os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, size)
-        yield
-        (disk / "filler").unlink()
     yield from on_a_disk_of_its_own(run, rng, filled)
