@@ -165,6 +165,18 @@ def power_loss(run, rng):
     said or rely_on_the_bucket(run, rng)
 
 
+@harsher(2)
+def vanished_machine(run, rng):
+    """A node dies, and no other hears that its connections have ended."""
+    for role in rng.sample(["leader", "safekeeper", "pageserver", "query", "gateway", "store"], 3):
+        name = run.cluster.status() and pick(run, rng, [role])
+        heal = run.cluster.impair("doom", both_ways([name], run.cluster.nodes))
+        for label in stopped(run, [name]):
+            yield label
+            heal()
+        run.recover()
+
+
 # Clocks.
 
 def with_clocks_that_can_stand(run, names):
