@@ -1,22 +1,13 @@
 //! What an extension builds without WAL survives eviction and a failover.
 
-use std::os::unix::fs::PermissionsExt;
-
-use testkit::{Cluster, run};
-use tokio::process::Command;
+use testkit::Cluster;
 use tokio_postgres::error::SqlState;
 
-use crate::{FILL, SUM, TINY};
+use crate::{FILL, SUM, TINY, compile};
 
 #[tokio::test]
 async fn indexes_that_are_logged_late_or_never_are_whole() {
-    let dir = tempfile::tempdir().unwrap();
-    std::fs::set_permissions(&dir, PermissionsExt::from_mode(0o755)).unwrap();
-    let library = dir.path().join("careless.so");
-    let headers = format!("-I/usr/include/postgresql/{}/server", pgformat::MAJOR_VERSION);
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cache/careless_index.c");
-    run(Command::new("cc").args(["-shared", "-fPIC", &headers, source, "-o"]).arg(&library)).await;
-
+    let library = compile("careless_index.c").await;
     let cluster = Cluster::start_with(TINY).await;
     let mut setup = format!(
         "CREATE EXTENSION rum; CREATE EXTENSION bloom;

@@ -3,10 +3,12 @@
 mod extensions;
 mod pins;
 
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 
-use testkit::{Cluster, wait_until};
+use tempfile::{NamedTempFile, TempPath};
+use testkit::{Cluster, run, wait_until};
+use tokio::process::Command;
 
 const CACHE_BYTES: u64 = 8 << 20;
 const TINY: &[&str] =
@@ -23,6 +25,16 @@ const TOTAL: &str = "20000100000";
 async fn cache_file(cluster: &Cluster) -> PathBuf {
     let node_dir = cluster.node_dir(&cluster.leader().await.name);
     node_dir.read_dir().unwrap().next().unwrap().unwrap().path().join("tidemark.cache")
+}
+
+/// A library for PostgreSQL, from a file in this folder.
+async fn compile(source: &str) -> TempPath {
+    let library = NamedTempFile::with_suffix(".so").unwrap().into_temp_path();
+    let headers = format!("-I/usr/include/postgresql/{}/server", pgformat::MAJOR_VERSION);
+    let source = format!("{}/tests/cache/{source}", env!("CARGO_MANIFEST_DIR"));
+    run(Command::new("cc").args(["-shared", "-fPIC", &headers, &source, "-o"]).arg(&library)).await;
+    std::fs::set_permissions(&library, PermissionsExt::from_mode(0o755)).unwrap();
+    library
 }
 
 async fn wait_until_within_bound(cluster: &Cluster) {

@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use testkit::{Cluster, wait_until};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::{FILL, SUM, TINY, TOTAL, wait_until_within_bound};
+use crate::{FILL, SUM, TINY, TOTAL, compile, wait_until_within_bound};
 
 async fn first_value(client: &Client, sql: &str) -> String {
     let messages =
@@ -173,4 +173,52 @@ async fn a_vacuum_finds_the_entries_that_splits_have_moved_behind_it() {
     let entries = "SELECT sum(live_items + dead_items - (btpo_next <> 0)::int) = (SELECT count(*) FROM t)
         FROM generate_series(1, pg_relation_size('i') / 8192 - 1) b, bt_page_stats('i', b) WHERE type = 'l'";
     assert_eq!(cluster.psql(entries).await, "t");
+}
+
+/// Writes far more than shared buffers and the cache hold. Unlike a load, an insert uses all the buffers.
+async fn evict_all_that_is_not_pinned(cluster: &Cluster) {
+    cluster.psql(&format!("CHECKPOINT; {FILL} WHERE false")).await;
+    for _ in 0..2 {
+        let insert = "INSERT INTO big SELECT n, repeat('x', 200) FROM generate_series(1, 100000) n";
+        cluster.psql(insert).await;
+        wait_until_within_bound(cluster).await;
+    }
+}
+
+/// An upsert that loses a race takes its row back, which PostgreSQL refuses for one without the token.
+#[tokio::test]
+async fn an_upsert_finds_its_token_again() {
+    let cluster = Cluster::start_with(TINY).await;
+    let (admin, upserter) = (cluster.connect().await, cluster.connect().await);
+    // In this order, the upsert pauses when its row is in the table and not yet in the unique index.
+    let table = "CREATE TABLE t (id int, n int);
+                 CREATE INDEX ON t (pause(n)); CREATE UNIQUE INDEX ON t (id)";
+    admin.batch_execute(&format!("{PAUSE}; {table}")).await.unwrap();
+    let upsert = "INSERT INTO t VALUES (1, 30000) ON CONFLICT (id) DO UPDATE SET n = t.n + 1";
+    let rival = async {
+        let waiting = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+        wait_until("the upsert to pause", async || first_value(&admin, waiting).await == "1").await;
+        admin.batch_execute("INSERT INTO t VALUES (1, 1)").await.unwrap();
+        evict_all_that_is_not_pinned(&cluster).await;
+        admin.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
+    };
+    tokio::join!(upserter.batch_execute(upsert), rival).0.unwrap();
+    assert_eq!(cluster.psql("TABLE t").await, "1|2");
+}
+
+/// A bit that came back set would show deleted rows to a scan of an index alone.
+#[tokio::test]
+async fn a_visibility_bit_stays_cleared_while_its_record_is_yet_to_come() {
+    let (cluster, library) = (Cluster::start_with(TINY).await, compile("clear_bit.c").await);
+    let setup = format!(
+        "CREATE FUNCTION clear_bit(regclass) RETURNS bool LANGUAGE c AS '{}';
+         CREATE TABLE t AS SELECT 1 AS n; VACUUM FREEZE t",
+        library.display()
+    );
+    cluster.psql(&setup).await;
+    let writer = cluster.connect().await;
+    writer.batch_execute("BEGIN; SELECT txid_current()").await.unwrap();
+    assert_eq!(first_value(&writer, "SELECT clear_bit('t')").await, "t");
+    evict_all_that_is_not_pinned(&cluster).await;
+    assert_eq!(first_value(&writer, "SELECT clear_bit('t')").await, "f");
 }
