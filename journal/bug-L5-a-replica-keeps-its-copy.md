@@ -50,3 +50,6 @@ The directory has a new file, `catalog.spare`, which earlier versions ignore.
 
 **Kept, but not put back by itself.** The files stay in `aside/` if both catalogs are damaged, if a table's skeleton is what was lost from beyond the replica's reach
 (nothing then shows that the table is unchanged), or if own layers from before a restore are all that is left of some changes and their log.
+
+**Checked independently**, these three. The scripts of L4, L5 and L6 pass. What was tried, and the two holes that it showed, are in
+[C30's journal](bug-C30-a-replica-waits-for-a-layer-it-cannot-make.md). No existing test was changed by the fix.

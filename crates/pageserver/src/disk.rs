@@ -162,9 +162,11 @@ impl Disk {
         &self.layers_dir
     }
 
-    /// Notes which of the map's layers are here, and deletes every other file.
+    /// Notes which of the map's layers are here, and deletes every other file that was not admitted.
     pub fn take_stock(&self, map: &LayerMap) -> io::Result<()> {
-        let known: HashMap<_, _> = map.layers().map(|layer| (self.path(layer), layer)).collect();
+        let admitted = self.residents();
+        let layers = map.layers().chain(admitted.iter().map(|it| &it.layer));
+        let known: HashMap<_, _> = layers.map(|layer| (self.path(layer), layer)).collect();
         for entry in fs::read_dir(&self.layers_dir)? {
             let entry = entry?;
             match known.get(&entry.path()) {

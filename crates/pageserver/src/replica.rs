@@ -189,6 +189,9 @@ async fn rebuilt_catalog(
                 fault.problem
             );
             health.report(Concern::LastCopy, problem);
+            // The bucket was not asked for these, and the old catalog may not name them.
+            let fetched = manifest.layers.iter().filter(|it| disk.has_file(&it.layer));
+            fetched.for_each(|it| disk.admit(&it.layer));
             return Ok((old, Source::Disk, lost));
         }
     }
@@ -319,6 +322,7 @@ async fn work(
             shard.retention.tick(shard.applied());
         }
     };
+    let reach = shard.layers().position();
     let follow_log = async {
         // Should the archive not reach back to here, these files are what the next rebuild keeps.
         for Published { layer, .. } in lost.iter().filter(|it| it.layer.span.end <= shard.applied())
@@ -327,6 +331,11 @@ async fn work(
         }
         shard.stranded.run_until_cancelled(replica.ingest.follow_log(!lost.is_empty())).await;
         if !shard.stranded.is_cancelled() {
+            return Source::Bucket;
+        }
+        let _ = tokio::time::timeout(FLUSH_WAIT_MAX, replica.ingest.flush(shard.applied())).await;
+        // More layers are within its reach now, and the next rebuild finds those that are lost.
+        if shard.layers().position() > reach {
             return Source::Bucket;
         }
         for published @ Published { layer, .. } in &lost {
@@ -340,7 +349,6 @@ async fn work(
                 tracing::info!("making {} again: {made:?}", layer.file_name());
             }
         }
-        let _ = tokio::time::timeout(FLUSH_WAIT_MAX, replica.ingest.flush(shard.applied())).await;
         give_up(shard, &lost).await
     };
     tokio::select! {

@@ -192,11 +192,12 @@ impl Remote {
                         lacking_since = None;
                     } else if takes_over {
                         if timeout(LOSS_PATIENCE, self.ingest.flush(position)).await.is_ok() {
-                            let mut replaced = Vec::new();
-                            for lost in layers {
-                                replaced.push((repair::stand_in(shard, &lost.layer).await?, lost));
+                            let mut claim = claim_after(shard, &latest.manifest);
+                            for lost in &layers {
+                                let layer = repair::stand_in(shard, &lost.layer).await?;
+                                replace(shard, &mut claim, lost, layer).await?;
                             }
-                            claim_with(shard, &latest, replaced).await?;
+                            shard.bucket.publish(&latest, claim).await?;
                         }
                     } else {
                         lacking_since.get_or_insert_with(Instant::now);
@@ -325,40 +326,39 @@ pub async fn leave_stand_ins(shard: &Arc<Shard>, lost: &[Published]) -> Result<(
     loop {
         let latest = shard.bucket.manifest(shard.number).await?;
         check_fit(&latest.manifest, &shard.config.cluster)?;
-        let mut replaced = Vec::new();
+        let mut claim = claim_after(shard, &latest.manifest);
         for lost in lost.iter().filter(|it| it.layer.kind == LayerKind::Changes) {
             if latest.manifest.layers.contains(lost)
                 && !repair::confirm(shard, lost).await
                 && let Ok(layer) = repair::stand_in(shard, &lost.layer).await
                 && lineage::has_the_changes_of(&layer, &lost.layer)
             {
-                replaced.push((layer, lost.clone()));
+                replace(shard, &mut claim, lost, layer).await?;
             }
         }
-        if replaced.is_empty() {
+        if claim.layers == latest.manifest.layers {
             return Ok(());
         }
-        match claim_with(shard, &latest, replaced).await {
+        match shard.bucket.publish(&latest, claim).await {
             Err(error) if error.is::<Deposed>() => {}
-            outcome => return outcome,
+            outcome => return outcome.map(drop),
         }
     }
 }
 
-/// Claims the shard with a manifest that has each of these layers in place of a lost one.
-async fn claim_with(
+/// Puts a stand-in in the bucket and in the claim. That cannot wait until others are made, since no
+/// catalog names its file, and so eviction does not keep it.
+async fn replace(
     shard: &Arc<Shard>,
-    previous: &Stored,
-    replaced: Vec<(Arc<Layer>, Published)>,
+    claim: &mut Manifest,
+    lost: &Published,
+    layer: Arc<Layer>,
 ) -> Result<()> {
-    let mut claim = claim_after(shard, &previous.manifest);
-    for (layer, lost) in replaced {
-        let published = Published { generation: claim.generation, layer };
-        repair::upload(shard, &published).await?;
-        claim.layers.retain(|it| *it != lost);
-        claim.layers.push(published);
-    }
-    shard.bucket.publish(previous, claim).await.map(drop)
+    let published = Published { generation: claim.generation, layer };
+    repair::upload(shard, &published).await?;
+    claim.layers.retain(|it| it != lost);
+    claim.layers.push(published);
+    Ok(())
 }
 
 fn claim_after(shard: &Shard, previous: &Manifest) -> Manifest {

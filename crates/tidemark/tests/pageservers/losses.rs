@@ -537,3 +537,80 @@ async fn a_replica_that_was_down_for_longer_than_the_retention_makes_unchanged_i
     let changed = cluster.connect().await.simple_query("SELECT n FROM changed").await;
     assert!(changed.is_err(), "old pages stand in for a table that has changed");
 }
+
+/// Kills the follower, and fills `t` in so many rounds. Gives the uploader, the follower, and the change
+/// layers that it has missed, oldest first.
+async fn fill_without_follower(
+    cluster: &Cluster,
+    rounds: usize,
+) -> (&'static str, &'static str, Vec<PathBuf>) {
+    cluster.checkpoint().await;
+    let (uploader, follower) = roles(cluster).await;
+    let adopted = cluster.status_of(uploader).await.archived.unwrap();
+    wait_for_manifest(cluster, follower, adopted).await;
+    cluster.kill(follower).await;
+    let (client, pages) = (cluster.connect().await, client_of(cluster, uploader));
+    client.batch_execute(&format!("{TABLE} WHERE false")).await.unwrap();
+    for round in 0..rounds {
+        let rows = "SELECT n, md5(n::text) FROM generate_series(1, 20000) n";
+        let insert = format!("INSERT INTO t {rows} WHERE n % {rounds} = {round}");
+        client.batch_execute(&insert).await.unwrap();
+        pages.checkpoint(cluster.position().await, false).await.unwrap();
+    }
+    let changes = files(&bucket_dir(cluster).await.join("pages"), "changes-").into_keys();
+    let missed = changes.filter(|it| end_of(it) > Some(format!("{:016X}", adopted.0)));
+    (uploader, follower, missed.collect())
+}
+
+/// Only the first lost layer begins within its reach. The archive takes it past the others, and no further.
+#[tokio::test]
+async fn a_replica_that_cannot_catch_up_stands_in_for_the_changes_that_it_made_on_the_way() {
+    stranded_follower_mends(3, 0).await
+}
+
+/// As it must keep the images that an earlier attempt has made again.
+#[tokio::test]
+async fn a_replica_that_goes_on_from_its_old_catalog_keeps_what_it_has_fetched() {
+    stranded_follower_mends(1, 1).await
+}
+
+/// All that the follower has missed is lost. It has the last few, and the archive has the log of the others.
+async fn stranded_follower_mends(archived: usize, fetched: usize) {
+    let cluster = Cluster::start().await;
+    let (uploader, follower, lost) = fill_without_follower(&cluster, archived + fetched).await;
+    trim_log(&cluster).await;
+    cluster.wipe(uploader).await;
+    let (archived, fetched) = lost.split_at(lost.len() - fetched);
+    for layer in fetched {
+        let copy = cluster.node_dir(follower).join("layers").join(layer.file_name().unwrap());
+        fs::copy(layer, copy).unwrap();
+    }
+    // So that it begins with a rebuild, and not by deleting what its catalog does not name.
+    flip_a_bit(&cluster.node_dir(follower).join("catalog"));
+    let log = bucket_dir(&cluster).await.join("log");
+    let gap = log.join(end_of(archived.last().unwrap()).unwrap());
+    let later_runs = files(&log, "").into_keys().filter(|run| *run > gap);
+    later_runs.chain(lost).for_each(|path| fs::remove_file(path).unwrap());
+
+    cluster.start_node(follower).await;
+    wait_until("a takeover", async || metric(&cluster, follower, "generation").await > 0).await;
+    let survey = async || cluster.try_tidemark(&["verify"]).await.is_ok();
+    wait_until("every layer to be in the bucket", survey).await;
+    assert_bucket_has_table(&cluster).await;
+}
+
+/// No catalog names a stand-in until the last is uploaded, and a full disk keeps none for so long.
+#[tokio::test]
+async fn a_replica_with_a_full_disk_stands_in_for_many_layers() {
+    let options = ["--pageserver-disk", "2MB", "--cut-interval", "1h"];
+    let cluster = Cluster::start_with(&options).await;
+    let (uploader, follower, lost) = fill_without_follower(&cluster, 60).await;
+    cluster.wipe(uploader).await;
+    lost.iter().for_each(|path| fs::remove_file(path).unwrap());
+
+    cluster.tidemark(&["store-faults", "--latency", "300ms"]).await;
+    cluster.start_node(follower).await;
+    wait_until("a takeover", async || metric(&cluster, follower, "generation").await > 0).await;
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    assert_bucket_has_table(&cluster).await;
+}
