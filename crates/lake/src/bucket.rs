@@ -56,7 +56,7 @@ const ERRATIC: &str = "damaged: its checksum is wrong, and it reads differently 
 
 impl Lost {
     /// False if the bytes may only have been damaged on the way.
-    pub(crate) fn is_certain(&self) -> bool {
+    pub fn is_certain(&self) -> bool {
         self.problem != ERRATIC
     }
 }

@@ -260,9 +260,12 @@ impl Jobs {
         tracing::warn!("table {table} is held back: {error:#}");
         let is_elsewhere =
             error.is::<Unavailable>() || error.is::<Unreadable>() || error.is::<feed::Error>();
+        // The next job may succeed only because it has no image to enter, and so end the row.
+        let is_lasting =
+            error.is::<Mismatch>() || error.downcast_ref().is_some_and(Lost::is_certain);
         let own_failures = match is_elsewhere {
             true => last.own_failures,
-            false if error.is::<Mismatch>() => 2,
+            false if is_lasting => 2,
             false => last.own_failures + 1,
         };
         let is_passing = last.may_pass(&error);

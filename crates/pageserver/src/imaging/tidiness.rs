@@ -96,7 +96,9 @@ fn untidy(
 
     let deletions = imaged.iter().filter_map(|file| Some(file.deleted.as_ref()?.added));
     let since = deletions.chain(loose.iter().map(|file| file.added)).min().unwrap_or_default();
-    let is_lost = loose.iter().flat_map(|file| file.keys()).any(|key| lost.contains(key));
+    // The image's own files may have lost a deletion vector. Earlier ones are about to be replaced.
+    let staying = files.iter().filter(|file| Some(file.position) >= imaged_at);
+    let is_lost = staying.flat_map(|file| file.keys()).any(|key| lost.contains(key));
     (loose_rows + dead_rows > 0).then(|| Untidy {
         live_rows: live(files),
         loose_rows,

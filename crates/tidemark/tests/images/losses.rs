@@ -1,6 +1,7 @@
 //! Objects of an image that the bucket has lost or damaged.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use testkit::{Cluster, wait_until};
 
@@ -196,6 +197,50 @@ async fn rows_that_are_in_no_image_yet_are_written_again_when_an_analyst_misses_
         }
     };
     wait_until("analysts to recover", is_answered).await;
+    assert_eq!(cluster.olap(&summary("t")).await, rows);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_deletion_vector_is_mended_while_its_table_keeps_changing() {
+    lost_vector_is_mended(false, "UPDATE t SET version = version WHERE id = 1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_images_lost_deletion_vector_is_mended_though_its_table_is_left_alone() {
+    lost_vector_is_mended(true, "SELECT 1").await
+}
+
+/// `meanwhile` is repeated all the time.
+async fn lost_vector_is_mended(is_imaged: bool, meanwhile: &str) {
+    let cluster = Cluster::start_with(&["--cut-interval", "1s"]).await;
+    cluster.psql(&noise("t", 500)).await;
+    match is_imaged {
+        true => cluster.compact().await,
+        false => cluster.checkpoint().await,
+    }
+    cluster.psql("UPDATE t SET version = 1 WHERE id <= 5").await;
+    cluster.checkpoint().await;
+    let vector = files(&cluster, "t").await.into_iter().find_map(|it| it.deleted).unwrap();
+    remove(&object(&cluster, &vector.blob.extent.key).await);
+    let rows = cluster.psql(&summary("t")).await;
+
+    let writer = cluster.connect().await;
+    let keep_writing = async {
+        loop {
+            writer.batch_execute(meanwhile).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let mending = async {
+        forget(&cluster, &[pageservers(&cluster), vec!["query-1".into()]].concat()).await;
+        let analyst = cluster.connect_olap().await;
+        let is_answered = async || analyst.simple_query(&summary("t")).await.is_ok();
+        wait_until("analysts to recover", is_answered).await
+    };
+    tokio::select! {
+        () = mending => {}
+        () = keep_writing => {}
+    }
     assert_eq!(cluster.olap(&summary("t")).await, rows);
 }
 

@@ -1,0 +1,16 @@
+# B24: a lost deletion vector was not mended
+
+**How it showed.** The bucket lost a vector of a table that went on changing. A query node that started afterwards could not read the table, though its pages were whole.
+
+**Cause.** The stripe was imaged again, but rows had ended since, so the image could not enter without the vector. A table is written anew after two failures in a row.
+One that is held back is offered no image, so its next job succeeded, and the count never passed one.
+By reading there was a second cause, which a test then showed: a lost vector of an image's own file was no reason to image a stripe at all.
+
+**Fix.** An object that is lost for certain has the table written anew at the first failure. The vectors of an image's files count as those of other files do.
+
+**Test.** `promises/lost_deletion_vector_is_never_mended`, and in `images/losses`: `a_lost_deletion_vector_is_mended_while_its_table_keeps_changing` and
+`an_images_lost_deletion_vector_is_mended_though_its_table_is_left_alone`.
+
+**Cost.** A table is written anew even if the object is put back a moment later.
+
+**Limits.** The loss is found only when a node that lacks the vector reads it. Until then `verify` passes, and other engines fail with the file's name. Not checked independently.
