@@ -25,3 +25,9 @@ A lightly loaded cluster may write small layers sooner.
 **The timer, checked independently.** One commit a second went to two shards for four minutes, with two checkpoints at odd times, and the uploader stopped and started again.
 No commit waited more than 41 s for the bucket. The timer had no test, and now has `the_time_to_the_next_flush_counts_from_the_last_one`.
 By reading, a flush that comes while the timer waits for earlier layers to be published begins the 30 s only once they are. An upload is under way all that time, so a failing store shows.
+
+**Checked independently**, with a proxy that failed one kind of request at a time. The status told of refused log, deletions, listings and manifests, of a missing bucket, and of layers
+that were acknowledged and dropped, and was clean again within seconds of each. A hole: while the store took no file of the lake, or gave none, all was well for the whole 80 s.
+The lake repeats its own requests, also in the publisher's process, and nobody watched those. Now one that has been under way for 30 s is a problem
+(`a_store_that_takes_no_files_of_the_lake_is_a_problem`, seen to fail before). That mend has not been checked by another.
+Still not told: writes that are refused only under `epochs/`, and reads of the lake's head that are refused at once.

@@ -1,13 +1,14 @@
 //! Requests for the lake's unchanging objects, to a store that may be slow, failing or stalled.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 
@@ -18,6 +19,35 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Bytes may be damaged on the way, so one wrong checksum does not condemn an object.
 const FETCH_ATTEMPTS: usize = 3;
+
+const REQUEST_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// This process's that are under way, oldest first.
+static REQUESTS: Mutex<Vec<Weak<Request>>> = Mutex::new(Vec::new());
+
+/// One is repeated until it succeeds, so only [`stuck_request`] tells that it does not.
+pub(crate) struct Request {
+    key: String,
+    began: Instant,
+}
+
+impl Request {
+    /// It is under way until this is dropped.
+    pub fn begin(key: &str) -> Arc<Request> {
+        let request = Arc::new(Request { key: key.into(), began: Instant::now() });
+        let mut requests = REQUESTS.lock();
+        requests.retain(|it| it.strong_count() > 0);
+        requests.push(Arc::downgrade(&request));
+        request
+    }
+}
+
+/// A problem for the status, if one of this process's requests has waited for too long.
+pub fn stuck_request() -> Option<String> {
+    let oldest = REQUESTS.lock().iter().find_map(Weak::upgrade)?;
+    (oldest.began.elapsed() > REQUEST_WAIT_MAX)
+        .then(|| format!("the object store is failing: a request for {} gets nowhere", oldest.key))
+}
 
 /// Bounds the bytes and the number of requests in flight. Each is slow, so many go at once.
 #[derive(Clone)]
@@ -111,6 +141,7 @@ impl Uploads {
         let (store, path) = (self.store.clone(), Path::from(key));
         self.started += 1;
         self.tasks.spawn(async move {
+            let _under_way = Request::begin(path.as_ref());
             while let Err(error) = store.put(&path, contents.clone().into()).await {
                 tracing::warn!("cannot upload {path} yet: {error}");
                 tokio::time::sleep(RETRY_PAUSE).await;

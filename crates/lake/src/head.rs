@@ -10,7 +10,7 @@ use bytes::Bytes;
 use object_store::{GetOptions, ObjectStore, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
 
-use crate::bucket::RETRY_PAUSE;
+use crate::bucket::{RETRY_PAUSE, Request};
 use crate::cut::Stamp;
 use crate::extent::Extent;
 use crate::sealed::{is_intact, seal_root, unseal_root};
@@ -165,6 +165,7 @@ impl StoredHead {
                 && found.age() < self.head.age()
                 || [&*self.head, &Head::default()].contains(&found)
         };
+        let _under_way = Request::begin(KEY);
         loop {
             let mode = version.clone().map_or(PutMode::Create, PutMode::Update);
             let error = match store.put_opts(&KEY.into(), bytes.clone().into(), mode.into()).await {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rows::TableId;
 
-use crate::bucket::{Lost, RETRY_PAUSE, Uploads};
+use crate::bucket::{Lost, RETRY_PAUSE, Request, Uploads};
 use crate::cache::Cache;
 use crate::cut::{Cut, DataFile, Stamp};
 use crate::data_file::FileIndex;
@@ -110,6 +110,7 @@ impl Lake {
     }
 
     pub(crate) async fn refreshed_head(&self) -> Result<StoredHead> {
+        let _under_way = Request::begin(crate::head::KEY);
         let known = self.head.lock().clone().unwrap_or_default();
         self.note_head(known.refreshed(&*self.store).await?)
     }
@@ -172,6 +173,7 @@ impl Lake {
 
     /// For bytes that the caller keeps in another form. Tries until the store gives an answer.
     pub async fn fetch_uncached(&self, extent: &Extent) -> Result<Bytes, Lost> {
+        let _under_way = Request::begin(&extent.key);
         loop {
             match self.cache.fetch_past(extent).await.map_err(|error| error.downcast()) {
                 Ok(contents) => return Ok(contents),

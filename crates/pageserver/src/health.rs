@@ -71,6 +71,7 @@ impl Health {
     pub fn status(&self) -> Status {
         let problem = self.problems.lock().values().next().cloned();
         let problem = problem.or_else(|| self.silence_of_store(Instant::now()));
+        let problem = problem.or_else(lake::stuck_request);
         let problem = problem.or_else(|| self.losses.problem());
         let mut status = Status { problem, ..self.status.lock().clone() };
         status.lost_objects.extend(self.lake.lock().upgrade().iter().flat_map(|lake| lake.lost()));

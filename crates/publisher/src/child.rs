@@ -79,12 +79,14 @@ pub async fn run() -> Result<()> {
             return Err(mending.await?.into());
         }
         orders.send_replace(new);
+        let last = Report::clone(&report.borrow());
         let now = Report {
+            problem: last.problem.or_else(lake::stuck_request),
             lost_objects: lake.lost(),
             is_held: held.get() > 0,
             is_deposed: publishing.is_finished(),
             counts: METRICS.counts(),
-            ..Report::clone(&report.borrow())
+            ..last
         };
         if link.send(&now).await.is_err() {
             break;

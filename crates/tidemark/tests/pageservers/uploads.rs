@@ -121,3 +121,19 @@ async fn a_stalled_store_holds_up_nothing_but_uploads_and_trimming() {
     cluster.tidemark(&["checkpoint", "--compact"]).await;
     assert!(files(&bucket.join("pages"), "changes").len() <= layers_before + 3);
 }
+
+/// As under a policy for one prefix. Layers and log still go up, so no request of a pageserver's own fails.
+#[tokio::test]
+async fn a_store_that_takes_no_files_of_the_lake_is_a_problem() {
+    let cluster = Cluster::start_with(&["--replicas", "1", "--cut-interval", "500ms"]).await;
+    cluster.checkpoint().await;
+    let obstacle = bucket_dir(&cluster).await.join("lake/tables");
+    std::fs::write(&obstacle, "").unwrap();
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+
+    let problem = async || cluster.status_of(REPLICAS[0]).await.problem;
+    let is_told = async || problem().await.is_some_and(|it| it.contains("lake/tables/"));
+    wait_until("the status to name the file", is_told).await;
+    std::fs::remove_file(obstacle).unwrap();
+    wait_until("all to be well", async || problem().await.is_none()).await;
+}
