@@ -23,7 +23,7 @@ Two holes were found, and their mends have not been checked by another. The test
 
 | Hole | Mend | Test |
 |---|---|---|
-| **Rows were lost.** A replica that gave up stood in only for the lost layers that began within its reach when it started. Those that it had made again from the archive went aside for good. With five layers lost and a file system of 140 MB it put back one, and the bucket could no longer start a cluster | It gives up only after an attempt that took its layers no further. Each attempt looks for losses anew, and keeps the files that the bucket's manifest names, such as images that the last one made | `a_replica_that_cannot_catch_up_stands_in_for_the_changes_that_it_made_on_the_way`, `a_replica_that_goes_on_from_its_old_catalog_keeps_what_it_has_fetched` |
+| **Rows were lost.** A replica that gave up stood in only for the lost layers that began within its reach when it started. Those that it had made again from the archive went aside for good. With five layers lost and a file system of 140 MB it put back one, and the bucket could no longer start a cluster. Now it puts back all five | It gives up only after an attempt that took its layers no further. Each attempt looks for losses anew, and keeps the files that the bucket's manifest names, such as images that the last one made | `a_replica_that_cannot_catch_up_stands_in_for_the_changes_that_it_made_on_the_way`, `a_replica_that_goes_on_from_its_old_catalog_keeps_what_it_has_fetched` |
 | All stand-ins were made before any was uploaded, also in an ordinary takeover. A full disk evicted them meanwhile, so with 60 lost layers the replica never took over | Each is uploaded as soon as it is made, as before this fix | `a_replica_with_a_full_disk_stands_in_for_many_layers` |
 
 Giving up now takes one more attempt, which on a full disk is 30 s. Left, by reading: `aside/` is also deleted if an older copy of the bucket is put in place, since that names none of the lost layers.
