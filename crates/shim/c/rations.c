@@ -33,8 +33,8 @@
 /* A process with less is never blamed for a lack of memory. */
 #define LARGE_PROCESS_BYTES (256 * MB)
 
-/* Nor is a role with fewer than so many times max_locks_per_transaction for a lack of locks. */
-#define LARGE_LOCK_SHARES 4
+/* Nor is a role whose excess is no more than so many times max_locks_per_transaction for a lack of locks. */
+#define LARGE_LOCK_SHARES 3
 
 /* A lock takes this much in a prepared transaction's file. Other things take room too, hence a bound. */
 #define PREPARED_LOCK_BYTES 32
@@ -238,9 +238,15 @@ typedef struct Locker {
     int pid;
     Oid role;
     long locks;
-    /* Those of all such sessions of its role. */
-    long roles_locks;
+    /* How far all such sessions of its role are over their shares. */
+    long roles_excess;
 } Locker;
+
+/* An application's many ordinary sessions may have more locks than the one that is to blame. */
+static long excess_of(const Locker *locker)
+{
+    return locker->locks - max_locks_per_xact;
+}
 
 static int list_lockers(Locker *lockers)
 {
@@ -254,7 +260,7 @@ static int list_lockers(Locker *lockers)
     }
     for (int i = 0; i < count; i++) {
         for (int other = 0; other < count; other++)
-            lockers[i].roles_locks += lockers[other].role == lockers[i].role ? lockers[other].locks : 0;
+            lockers[i].roles_excess += lockers[other].role == lockers[i].role ? excess_of(&lockers[other]) : 0;
     }
     return count;
 }
@@ -262,12 +268,12 @@ static int list_lockers(Locker *lockers)
 /* The order is total, so one that has not yet ended is found again, and spares the next. */
 static bool is_worse(const Locker *one, const Locker *other)
 {
-    if (one->roles_locks != other->roles_locks)
-        return one->roles_locks > other->roles_locks;
+    if (one->roles_excess != other->roles_excess)
+        return one->roles_excess > other->roles_excess;
     return one->locks != other->locks ? one->locks > other->locks : one->pid < other->pid;
 }
 
-/* The role with the most loses its largest sessions, as many as it takes, since it may have spread its locks thin. */
+/* The role with the greatest excess loses its largest sessions, as many as it takes, since it may have spread its locks thin. */
 static void end_largest_lockers(void)
 {
     static int last_ended;
@@ -284,11 +290,11 @@ static void end_largest_lockers(void)
                 worst = it;
         }
         culprit = *worst;
-        if (culprit.roles_locks <= LARGE_LOCK_SHARES * max_locks_per_xact)
+        if (culprit.roles_excess <= LARGE_LOCK_SHARES * max_locks_per_xact)
             break;
         *worst = lockers[--count];
         for (int i = 0; i < count; i++)
-            lockers[i].roles_locks -= lockers[i].role == culprit.role ? culprit.locks : 0;
+            lockers[i].roles_excess -= lockers[i].role == culprit.role ? excess_of(&culprit) : 0;
         surplus -= culprit.locks;
         if (kill(culprit.pid, SIGTERM) == 0 && ended++ == 0)
             first = culprit.pid;

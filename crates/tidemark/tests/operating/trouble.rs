@@ -145,6 +145,26 @@ async fn a_role_that_spreads_its_locks_over_sessions_loses_those() {
 }
 
 #[tokio::test]
+async fn an_applications_many_sessions_are_not_blamed_for_one_that_takes_the_rest() {
+    let cluster = Cluster::start_with(&FEW_LOCKS).await;
+    cluster.psql(ROLE).await;
+    let mut sessions = Vec::new();
+    for kind in 1..=80 {
+        let session = cluster.connect().await;
+        session.batch_execute(&format!("BEGIN; {}", take_locks(kind, 70))).await.unwrap();
+        sessions.push(session);
+    }
+    let hog = stranger(&cluster).await;
+    // It may be ended already.
+    let _ = hog.batch_execute(&format!("BEGIN; {}", take_locks(0, 4500))).await;
+    let is_ended = async || sessions.iter().chain([&hog]).any(Client::is_closed);
+    wait_until("a session to be ended", is_ended).await;
+    for session in &sessions {
+        session.batch_execute("SELECT").await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn the_runbook_leads_back_from_a_full_lock_table() {
     let cluster = Cluster::start().await;
     let prepare =
