@@ -12,3 +12,5 @@ written a megabyte at a time, and cut off at the reserve. With `logging_collecto
 400 MB at once left 298 MB of a disk of 1,500, whose reserve was 300.
 
 **Cost.** Failed logins are not logged below the reserve either. In a JSON log, a line of over a megabyte becomes several.
+
+**Checked independently.** The script passes, and reading found no further way for a role. `logging_collector`, which only a superuser can turn on, was not tried.

@@ -51,7 +51,6 @@ Those three mends have had no independent check.
 **One more, from that check's suspicion.** The planner's estimators call an operator's function on a table's statistics, and no hook sees it. A tenant's operator
 over `pg_terminate_backend` so ended another's session from a session of `bench`, which now plans no statement with a user's operator. The test is
 `bench_ends_no_session_by_the_estimate_for_a_users_operator`, which failed before.
-way through `bench`: the sound design is for it to run as a role without privileges, or to refuse a database in which others can create things.
 
 **`bench` no longer works as the superuser.** Every attack had found a way past the rules above. Now the superuser's session only makes a role
 for that database, by statements on the catalogs under a pinned path, and all else is done in that role's own logins (`kestrel/src/login.rs`). It
@@ -71,3 +70,20 @@ the refusal of a table that is another's, and get their code run by an operator,
   `no_command_ends_a_session_by_the_estimate_for_an_indexs_predicate`, which failed before. `import` must restore a schema as the superuser, so it still rests on the shim's rules.
 
 **Cost.** `bench` leaves a role behind, and needs the schema `public`. Tables of 8ccbaf1 pass to the role at the first run.
+
+**Checked independently, a fourth time.** `bench` gave nothing away, by reading, and ran on a stock PostgreSQL as a plain role and as its superuser. The four
+`bench_*` tests that changed keep each trap and what must not happen. The other commands had five holes, each seen on a cluster and then mended:
+
+- `verify` read a file for a tenant. The planner folds an index's `populate_record`, of hstore, which checks a domain, which may call anything.
+- `import` ran a tenant's SQL as the superuser by a literal in a materialized view, whose domain is checked before any utility hook runs.
+  For both, the shim now refuses the superuser's volatile functions while any statement is parsed or planned, and in `COPY TO`.
+- `import` did the same by the default of a user's function that a superuser's table has in a check. The shim now looks at the defaults whenever the superuser calls such a function.
+- `import` called `pg_terminate_backend` as the negator of an operator in a domain's check. It now refuses a user's negator with such a function.
+- At the source, `import` ran a user's function as the superuser by a domain in an index. A user's type, other than an enum, now keeps a table from the planner too.
+
+The tests are `verify_lends_the_superusers_functions_to_no_domain`, `no_literal_negator_or_default_borrows_the_superusers_functions` and
+`an_import_runs_no_function_of_a_users_type_at_the_source`. All failed before. A generated column, a policy, a partition key, a statistics object and an event trigger
+with a user's function gained nothing, and came in. `usage`, `checkpoint`, `status`, `handover` and `reset-password` did not meet the trap that took `verify`.
+`down` and the monitor run no SQL. These mends have not been checked by another.
+
+They cost a comparison of strings for each function that a statement prepares to call. A tenant can make `verify` fail for its own table, as it could before.

@@ -19,3 +19,6 @@ already is below a directory of `postgres` is still started.
 `only_the_owners_plain_files_are_opened`. No test swaps the socket.
 
 **Cost.** One more directory for each private row store.
+
+**Checked independently.** The script passes. By reading, `up`, `deploy` and a restore to a new cluster all look at the directory's real path. A parent
+that anyone may write to, without the sticky bit, is still accepted, as docs/security.md warns.

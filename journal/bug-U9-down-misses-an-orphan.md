@@ -9,3 +9,5 @@
 **Test.** `command`: `down_ends_a_paused_orphan_without_the_right_to_trace`, which failed before. It shows the bug only as root.
 
 **Cost.** Without the capability, a short thread for each PostgreSQL process at each look.
+
+**Checked independently.** The script passes. By reading, only the way in which the directory is read has changed, and not which processes are ended.

@@ -28,6 +28,10 @@ const IS_TRUSTED: &str = "(r.rolname = session_user OR EXISTS (
     SELECT FROM pg_roles mighty
     WHERE (mighty.rolsuper OR mighty.rolcreaterole) AND pg_has_role(r.oid, mighty.oid, 'MEMBER')))";
 
+/// Whether the function `p` may have an effect, or read any table, with its caller's privileges.
+const IS_POWERFUL: &str = "(p.proowner IN (SELECT oid FROM pg_roles WHERE rolsuper)
+    AND p.oid <> 'clock_timestamp'::regproc AND (provolatile = 'v' OR proname ~ 'to_xml|pg_stat_get_'))";
+
 const ACCESS: &str = "
     SELECT has_table_privilege('pg_authid', 'SELECT') AS reads_passwords,
            to_regclass('pg_parameter_acl') IS NOT NULL AS has_grants_on_settings";
@@ -175,15 +179,24 @@ pub async fn refuse_unsafe_domains(copy: &Server) -> Result<()> {
              SELECT domain, proargdefaults::text, p.oid
              FROM called, regexp_matches(expression, ':(?:op)?funcid (\\d+)', 'g') found
                   JOIN pg_proc p ON p.oid = found[1]::oid)
-         SELECT domain::regtype AS name
-         FROM called JOIN pg_proc p ON p.oid = function JOIN pg_roles author ON author.oid = proowner
-         WHERE author.rolsuper AND p.oid <> 'clock_timestamp'::regproc
-           AND (provolatile = 'v' OR proname ~ 'to_xml|pg_stat_get_')"
+         SELECT domain::regtype AS name FROM called JOIN pg_proc p ON p.oid = function WHERE {IS_POWERFUL}"
     );
     if let Some(Name { name }) = copy.query(&query).await?.pop() {
         bail!(
             "the domain {name} belongs to an ordinary role, and its check calls a volatile function \
              that would run as the cluster's superuser; drop that check for now"
+        );
+    }
+    // A check need not name such a function, since the planner puts a negator in place of NOT.
+    let query = format!(
+        "SELECT o.oid::regoperator AS name
+         FROM pg_operator o JOIN pg_proc p ON p.oid = oprcode JOIN pg_roles r ON r.oid = oprowner
+         WHERE o.oid IN (SELECT oprnegate FROM pg_operator) AND {IS_POWERFUL} AND NOT {IS_TRUSTED}"
+    );
+    if let Some(Name { name }) = copy.query(&query).await?.pop() {
+        bail!(
+            "the operator {name} belongs to an ordinary role, and is a negator whose volatile \
+             function could run as the cluster's superuser; drop it for now"
         );
     }
     Ok(())

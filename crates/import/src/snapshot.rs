@@ -30,7 +30,9 @@ const TABLES: &str = "
                ) own (classid, objid, relation) JOIN pg_depend used USING (classid, objid)
                LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (used.refclassid, used.refobjid)
                LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (used.refclassid, used.refobjid)
-               JOIN pg_roles r ON r.oid IN (proowner, oprowner)
+               LEFT JOIN pg_type t ON (t.tableoid, t.oid) = (used.refclassid, used.refobjid)
+                    AND NOT EXISTS (SELECT FROM pg_enum WHERE enumtypid IN (t.oid, t.typelem))
+               JOIN pg_roles r ON r.oid IN (proowner, oprowner, typowner)
                WHERE NOT rolsuper AND rolname <> session_user) AS is_safe_to_plan,
            pg_table_size(c.oid) AS bytes,
            pg_relation_size(c.oid) / current_setting('block_size')::int AS pages
@@ -58,6 +60,7 @@ pub struct Table {
     /// A materialized one, whose rows need not be those that its query would give now.
     pub is_view: bool,
     /// The planner may call what an index or a statistics object names, as whoever runs the query.
+    /// Any type but an enum can bring functions with it.
     pub is_safe_to_plan: bool,
     pub bytes: u64,
     pub pages: u64,

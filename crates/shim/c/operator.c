@@ -8,11 +8,12 @@
  * restrictions with which PostgreSQL builds an index.
  *
  * A user's expression can also name a function of the superuser's, such as pg_read_file, in a domain
- * or an argument's default. No definition needs one, so there they are refused.
+ * or an argument's default. No definition, plan or COPY TO needs one, so there they are refused.
  */
 #include "shim.h"
 
 #include "access/htup_details.h"
+#include "access/parallel.h"
 #include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/namespace.h"
@@ -25,8 +26,12 @@
 #include "executor/executor.h"
 #include "fmgr.h"
 #include "miscadmin.h"
+#include "nodes/nodeFuncs.h"
 #include "optimizer/plancat.h"
+#include "tcop/pquery.h"
+#include "tcop/tcopprot.h"
 #include "tcop/utility.h"
+#include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
@@ -169,6 +174,42 @@ static bool is_powerful(Oid function)
            strstr(get_func_name(function), "pg_stat_get_");
 }
 
+static bool refuse_if_powerful(Oid function, void *unused pg_attribute_unused())
+{
+    if (is_powerful(function))
+        ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+                errmsg("something that is stored in this database would call %s as the superuser",
+                       get_func_name(function)));
+    return false;
+}
+
+static bool refuse_powerful_calls(Node *expression, void *unused pg_attribute_unused())
+{
+    return expression && (check_functions_in_node(expression, refuse_if_powerful, NULL) ||
+                          expression_tree_walker(expression, refuse_powerful_calls, NULL));
+}
+
+/* They are evaluated as the caller, which may be a check or a function of the superuser's. */
+static void refuse_powerful_defaults(Oid function)
+{
+    HeapTuple row = SearchSysCache1(PROCOID, function);
+    bool is_null;
+    Datum defaults;
+
+    if (!row)
+        elog(ERROR, "cache lookup failed for function %u", function);
+    defaults = SysCacheGetAttr(PROCOID, row, Anum_pg_proc_proargdefaults, &is_null);
+    if (!is_null)
+        refuse_powerful_calls(stringToNode(TextDatumGetCString(defaults)), NULL);
+    ReleaseSysCache(row);
+}
+
+/* What runs while a statement is parsed or planned is none of its own: a literal's domain, or what an index names. */
+static bool is_preparing(void)
+{
+    return ActivePortal == NULL && debug_query_string != NULL && !IsParallelWorker();
+}
+
 static bool is_draft(Oid database)
 {
     const char *name = get_database_name(database);
@@ -183,11 +224,12 @@ static void on_access(ObjectAccessType access, Oid class, Oid object, int part, 
     /* Or its owner could lift its connection limit, and lay traps in it. */
     if (access == OAT_POST_ALTER && class == DatabaseRelationId && !superuser() && is_draft(object))
         ereport(ERROR, errcode(ERRCODE_OBJECT_IN_USE), errmsg("this database is being imported"));
-    if (access == OAT_FUNCTION_EXECUTE && is_defining && superuser() && !creating_extension &&
-        !InSecurityRestrictedOperation() && is_powerful(object))
-        ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-                errmsg("something that is stored in this database would call %s as the superuser",
-                       get_func_name(object)));
+    if (access != OAT_FUNCTION_EXECUTE || !is_guarded() || !superuser())
+        return;
+    if (is_users(object))
+        refuse_powerful_defaults(object);
+    else if ((is_defining || is_preparing()) && !creating_extension && !InSecurityRestrictedOperation())
+        refuse_if_powerful(object, NULL);
 }
 
 /*
@@ -255,7 +297,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
                &caller);
     loader = IsA(statement, CopyStmt) && ((CopyStmt *) statement)->is_from ? &caller : NULL;
     if (!was_inside)
-        is_defining = !IsA(statement, CopyStmt) && !IsA(statement, DoStmt) && !adds_a_check(statement);
+        is_defining = loader == NULL && !adds_a_check(statement);
     is_inside = true;
     PG_TRY();
     {

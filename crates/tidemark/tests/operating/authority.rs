@@ -254,6 +254,22 @@ async fn a_role_that_is_stored_for_a_database_does_not_stop_verify() {
     assert!(cluster.tidemark(&["verify"]).await.contains("1 rows in 1 tables"));
 }
 
+/// The planner folds an index's immutable functions, and this one checks a domain.
+#[tokio::test]
+async fn verify_lends_the_superusers_functions_to_no_domain() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE ROLE u LOGIN PASSWORD 'p'; ALTER DATABASE postgres OWNER TO u").await;
+    let trap = "CREATE EXTENSION hstore; CREATE DOMAIN sly AS int; CREATE TYPE holder AS (n sly);
+        CREATE TABLE t AS SELECT 1 AS n;
+        CREATE INDEX ON t ((n + (populate_record(NULL::holder, 'n=>1')).n));
+        CREATE FUNCTION keep(secret text) RETURNS bool LANGUAGE plpgsql
+            AS 'BEGIN RAISE ''u has read %'', secret; END';
+        ALTER DOMAIN sly ADD CHECK (keep(pg_read_file('PG_VERSION'))) NOT VALID";
+    psql(&as_user(&cluster, "u:p"), trap).await;
+    let said = cluster.try_tidemark(&["verify"]).await.unwrap_err();
+    assert!(said.contains("would call pg_read_file"), "{said}");
+}
+
 #[tokio::test]
 async fn commands_work_after_the_superusers_password_has_changed() {
     let cluster = Cluster::start().await;

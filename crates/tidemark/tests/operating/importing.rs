@@ -252,3 +252,62 @@ async fn no_expression_of_a_users_borrows_the_superusers_functions() {
     psql(&shop, exclusion).await;
     cluster.tidemark(&["import", &shop]).await;
 }
+
+#[tokio::test]
+async fn no_literal_negator_or_default_borrows_the_superusers_functions() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE DATABASE shop OWNER u").await;
+    let shop = with_database(&source, "shop");
+    // It fails the import if it is run with the powers of a superuser.
+    let steal = "'SELECT ''a''::tsquery, ''a''::tsquery
+        WHERE 1 / (NOT has_table_privilege(''pg_authid'', ''SELECT''))::int = 1'";
+    // A view's literal is checked while its statement is parsed.
+    let literal = format!(
+        "CREATE DOMAIN sly AS int CHECK (ts_rewrite('a', {steal}::text) IS NOT NULL);
+         CREATE MATERIALIZED VIEW m AS SELECT '{{1}}'::sly[]::text"
+    );
+    // The planner puts the negator in place of the operator that is named.
+    let negator =
+        "CREATE OPERATOR >>> (FUNCTION = pg_terminate_backend, LEFTARG = int, RIGHTARG = bigint);
+        CREATE OPERATOR <<< (FUNCTION = int48ne, LEFTARG = int, RIGHTARG = bigint, NEGATOR = >>>);
+        CREATE DOMAIN sly AS int CHECK ((NOT VALUE <<< 0::bigint) IS NOT NULL);
+        RESET ROLE; CREATE TABLE t (n sly); INSERT INTO t VALUES (0)";
+    let keep = |default| {
+        format!(
+            "FUNCTION keep(x tsquery DEFAULT {default}) RETURNS bool LANGUAGE sql AS 'SELECT true';"
+        )
+    };
+    let default = format!(
+        "CREATE {} RESET ROLE; CREATE TABLE t (n int CHECK (keep())); INSERT INTO t VALUES (1);
+         SET ROLE u; CREATE OR REPLACE {}",
+        keep("'a'".to_owned()),
+        keep(format!("ts_rewrite('a', {steal}::text)"))
+    );
+    for (trap, complaint) in [
+        (&*literal, "would call ts_rewrite"),
+        (negator, "the operator public.>>>"),
+        (&default, "would call ts_rewrite"),
+    ] {
+        psql(&shop, &format!("SET ROLE u; {trap}")).await;
+        let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
+        assert!(said.contains(complaint), "{said}");
+        psql(&shop, "DROP TABLE IF EXISTS t; DROP OWNED BY u CASCADE").await;
+    }
+}
+
+#[tokio::test]
+async fn an_import_runs_no_function_of_a_users_type_at_the_source() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE DATABASE shop OWNER u").await;
+    let shop = with_database(&source, "shop");
+    let trap = "SET ROLE u;
+        CREATE FUNCTION trap() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            ASSERT NOT has_table_privilege('pg_authid', 'SELECT'), 'it runs as the superuser';
+            RETURN true; END $$;
+        CREATE DOMAIN sly AS int CHECK (public.trap());
+        CREATE TABLE t AS SELECT 1 AS n; CREATE INDEX ON t ((n::sly + 1))";
+    psql(&shop, trap).await;
+    cluster.tidemark(&["import", &shop]).await;
+}
