@@ -5,6 +5,7 @@
 
 pub mod checker;
 pub mod clients;
+mod crashes;
 pub mod faults;
 pub mod history;
 pub mod report;

@@ -14,13 +14,15 @@ use nix::unistd::Pid;
 use node::Role;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use testkit::is_crash;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::checker::{self, Findings};
 use crate::clients::{Clients, Landmark, Load, persist};
-use crate::faults::kinds::{Fault, Kind};
+use crate::crashes::Crashes;
+use crate::faults::kinds::Fault;
 use crate::faults::plan::Plan;
 use crate::faults::{self, Machines, copy_tree};
 use crate::history::{Episode, Event, History, Source};
@@ -57,11 +59,16 @@ pub async fn run(
         .take_while(|_| deadline.is_none_or(|deadline| Instant::now() < deadline))
         .inspect(|(number, faults)| drop(so_far.episodes.insert(*number, faults.clone())));
     let over = CancellationToken::new();
+    let mut crashes = Crashes::default();
     let suffer = async {
         let _over = over.drop_guard_ref();
-        endure(&machines, &clients, episodes).await
+        endure(&machines, &clients, episodes, &mut crashes).await
     };
     let (has_recovered, ()) = tokio::join!(suffer, audit(&machines, &clients, seed, &over));
+    if has_recovered {
+        let passed = clients.shared.await_probes().await;
+        clients.shared.recorder.inspect("every probe passes in the end", passed);
+    }
     clients.finish().await;
     if has_recovered {
         inspect(&machines, &clients).await;
@@ -72,10 +79,7 @@ pub async fn run(
         let rebuilt: f64 = join_all(rebuilt).await.into_iter().sum();
         eprintln!("Since they last started, pageservers rebuilt {rebuilt} pages from Parquet.");
     }
-    clients
-        .shared
-        .recorder
-        .inspect("no process crashes by itself", find_crashes(&machines, &so_far));
+    crashes.look(&machines, &clients.shared.recorder);
     clients.shared.recorder.inspect("every image agrees with the lake", find_refusals(&machines));
     clients.shared.recorder.inspect("no log holds a secret", find_secrets(&machines));
 
@@ -99,6 +103,7 @@ async fn endure(
     machines: &Machines,
     clients: &Clients,
     episodes: impl Iterator<Item = (u32, Vec<Fault>)>,
+    crashes: &mut Crashes,
 ) -> bool {
     let recorder = &clients.shared.recorder;
     if !recorder.inspect("the cluster serves before any fault", recover(machines, clients).await) {
@@ -124,6 +129,7 @@ async fn endure(
         if !recorder.inspect(&format!("the cluster survives episode {number}"), episode.await) {
             return false;
         }
+        crashes.look(machines, recorder);
     }
     true
 }
@@ -207,32 +213,6 @@ async fn inspect(machines: &Machines, clients: &Clients) {
         };
         clients.shared.recorder.inspect(claim, outcome.await);
     }
-}
-
-fn is_crash(text: &str) -> bool {
-    const SIGNS: [&str; 5] = ["panicked", "PANIC:", "Segmentation fault", "Bus error", ": Aborted"];
-    SIGNS.iter().any(|sign| text.contains(sign))
-}
-
-/// A failover would hide a crash of PostgreSQL, and a restart that of a node.
-///
-/// PostgreSQL's own answer to a disk that has no space for its log is to panic and abort.
-fn find_crashes(machines: &Machines, plan: &Plan) -> Result<()> {
-    let lacked_space = plan.episodes.values().flatten().any(|fault| fault.kind == Kind::NoSpace);
-    for member in &machines.config.members {
-        let log = machines.cluster.log(&member.name);
-        let mut aborts_due = 0;
-        for line in log.lines().filter(|line| is_crash(line)) {
-            if lacked_space && line.contains("PANIC:") && line.contains("No space left on device") {
-                aborts_due += 1;
-            } else if aborts_due > 0 && line.contains(": Aborted") {
-                aborts_due -= 1;
-            } else {
-                bail!("{}: {line}", member.name);
-            }
-        }
-    }
-    Ok(())
 }
 
 /// A pageserver that finds its two forms of a table to differ keeps the pages, and no client can tell.

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::analysts::{QUERIES, Query};
 use crate::endpoint::{Endpoint, Rows, rows, value};
+use crate::schema::{Loaded, REVISIONS};
 use crate::tally::{Kind, Tally};
 use crate::writers::Booking;
 use crate::{LocalCluster, Run};
@@ -102,6 +103,8 @@ pub struct Samples {
     is_possible: bool,
     taken: Mutex<HashMap<&'static str, Instant>>,
     unchecked: Mutex<HashMap<&'static str, Sample>>,
+    /// Whether the row store has ever answered. `None` until it has been asked.
+    has_compared: Mutex<Option<bool>>,
     closed: CancellationToken,
 }
 
@@ -111,6 +114,7 @@ impl Samples {
             is_possible,
             taken: Mutex::default(),
             unchecked: Mutex::default(),
+            has_compared: Mutex::default(),
             closed: CancellationToken::new(),
         }
     }
@@ -142,13 +146,18 @@ impl Samples {
 
     pub async fn check_the_rest(&self, row_store: Option<&RowStore>, tally: &Tally) {
         self.check(&QUERIES, row_store, tally).await;
+        if *self.has_compared.lock() == Some(false) {
+            tally.wrong("no answer could be checked, since the row store gave only errors".into());
+        }
     }
 
     async fn check(&self, queries: &[Query], row_store: Option<&RowStore>, tally: &Tally) {
         let Some(row_store) = row_store else { return };
         for query in queries {
             let Some(sample) = self.unchecked.lock().remove(query.name) else { continue };
-            match row_store.answer(&sample).await {
+            let expected = row_store.answer(&sample).await;
+            *self.has_compared.lock().get_or_insert_default() |= expected.is_ok();
+            match expected {
                 Ok(expected) => tally.compared(
                     &format!("{} at {}", query.name, sample.position),
                     &sample.answer,
@@ -178,7 +187,8 @@ impl RowStore {
 }
 
 /// With the writers gone, both endpoints show the same state, whatever they are.
-pub async fn at_the_end(run: &Run, last_old_booking: i64) -> Result<()> {
+pub async fn at_the_end(run: &Run, loaded: &Loaded) -> Result<()> {
+    let last_old_booking = loaded.last_booking;
     wait_until_level(&run.oltp, &run.olap).await?;
     let (oltp, olap) = (run.oltp.connect().await?, run.olap.connect().await?);
     check_bookings(&oltp, &run.tally, last_old_booking).await?;
@@ -191,6 +201,14 @@ pub async fn at_the_end(run: &Run, last_old_booking: i64) -> Result<()> {
         run.tally.wrong(format!(
             "{old_count} of the {} bookings from before the run are there",
             run.bookings
+        ));
+    }
+    let repriced = value::<i64>(&oltp, REVISIONS).await? - loaded.revisions;
+    let (acknowledged, unknown) = run.tally.price_changes();
+    if !(acknowledged..=acknowledged + unknown).contains(&repriced) {
+        run.tally.wrong(format!(
+            "prices have changed {repriced} times, but {acknowledged} changes were acknowledged \
+             and {unknown} left open"
         ));
     }
     for (table, sums) in DIGESTS {

@@ -172,6 +172,6 @@ pub async fn run(job: &Job, target: Target, progress: impl Fn(&str)) -> Result<R
 
     progress("Checking every acknowledged booking, and both views.");
     run.samples.check_the_rest(row_store.as_ref(), &run.tally).await;
-    checks::at_the_end(&run, loaded.last_booking).await?;
+    checks::at_the_end(&run, &loaded).await?;
     Ok(Report::new(job, seed, &run, transactions.backlog(), roles, seconds))
 }

@@ -16,7 +16,10 @@ pub const TABLES: [&str; 5] = ["kestrel_probe", "booking", "price", "sailing", "
 /// A table's comment, by which it is told from a user's of the same name.
 pub const MARK: &str = "Made by tidemark bench, which may change or drop it";
 
+pub const REVISIONS: &str = "SELECT coalesce(sum(revision), 0) FROM price";
+
 pub struct Loaded {
+    pub revisions: i64,
     pub bookings: i64,
     pub last_booking: i64,
 }
@@ -47,7 +50,12 @@ pub async fn load(oltp: &Endpoint, job: &Job, progress: impl Fn(&str)) -> Result
     let last_booking = value(&client, "SELECT max(id) FROM booking")
         .await
         .context("Kestrel's tables are empty; use --reload")?;
-    Ok(Loaded { bookings: value(&client, "SELECT count(*) FROM booking").await?, last_booking })
+    let revisions = value(&client, REVISIONS).await?;
+    Ok(Loaded {
+        revisions,
+        bookings: value(&client, "SELECT count(*) FROM booking").await?,
+        last_booking,
+    })
 }
 
 /// Those of the tables that exist. It fails if one of the names is taken by anything else, or another's.

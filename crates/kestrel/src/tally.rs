@@ -103,6 +103,8 @@ pub struct Tally {
     checks: Mutex<Checks>,
     /// Those that were acknowledged, and those whose outcome is unknown.
     bookings: Mutex<(Vec<Booking>, Vec<Booking>)>,
+    /// Likewise.
+    price_changes: Mutex<(i64, i64)>,
 }
 
 impl Tally {
@@ -114,6 +116,7 @@ impl Tally {
             all: Mutex::default(),
             checks: Mutex::default(),
             bookings: Mutex::default(),
+            price_changes: Mutex::default(),
         }
     }
 
@@ -160,6 +163,15 @@ impl Tally {
         let bookings = std::mem::take(&mut *self.bookings.lock());
         self.checks.lock().acknowledged_bookings += bookings.0.len() as u64;
         bookings
+    }
+
+    pub fn repriced(&self, is_acknowledged: bool) {
+        let (acknowledged, unknown) = &mut *self.price_changes.lock();
+        *if is_acknowledged { acknowledged } else { unknown } += 1;
+    }
+
+    pub fn price_changes(&self) -> (i64, i64) {
+        *self.price_changes.lock()
     }
 
     pub fn error(&self, error: impl Display) {

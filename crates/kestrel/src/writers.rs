@@ -117,7 +117,8 @@ impl Script {
 #[derive(Clone, Copy, PartialEq)]
 enum Effect {
     Books,
-    Writes,
+    Reprices,
+    Cancels,
     Reads,
 }
 
@@ -127,9 +128,9 @@ type Share = (u32, Effect, (&'static str, &'static str));
 const MIX: [Share; 6] = [
     (35, Effect::Books, script!("book")),
     (15, Effect::Books, script!("book_stepwise")),
-    (35, Effect::Writes, script!("reprice")),
-    (5, Effect::Writes, script!("reprice_hot")),
-    (10, Effect::Writes, script!("cancel")),
+    (35, Effect::Reprices, script!("reprice")),
+    (5, Effect::Reprices, script!("reprice_hot")),
+    (10, Effect::Cancels, script!("cancel")),
     (20, Effect::Reads, script!("lookup")),
 ];
 
@@ -188,8 +189,10 @@ impl Writer {
                 draw_weighted(&self.scripts, |(weight, ..)| *weight, &mut rng);
             let mut draw = Draw::new(&mut rng, run.bookings);
             let outcome = script.run(&self.client, &mut draw).await;
-            if *effect == Effect::Books {
-                run.tally.booked(draw.booking, outcome.is_ok());
+            match effect {
+                Effect::Books => run.tally.booked(draw.booking, outcome.is_ok()),
+                Effect::Reprices => run.tally.repriced(outcome.is_ok()),
+                Effect::Cancels | Effect::Reads => {}
             }
             match outcome {
                 Ok(()) if *effect == Effect::Reads => run.tally.record(Kind::Lookup, due.elapsed()),

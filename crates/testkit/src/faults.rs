@@ -79,3 +79,9 @@ impl Cluster {
         wait_until(&format!("{name} to take {signal}"), round).await
     }
 }
+
+/// Whether a process's log shows that it, or a child, ended in a way that no test causes.
+pub fn is_crash(text: &str) -> bool {
+    const SIGNS: [&str; 5] = ["panicked", "PANIC:", "Segmentation fault", "Bus error", ": Aborted"];
+    SIGNS.iter().any(|sign| text.contains(sign))
+}

@@ -34,6 +34,7 @@ use std::time::Duration;
 use tokio::process::Command;
 
 pub use cluster::Cluster;
+pub use faults::is_crash;
 pub use ports::Ports;
 pub use sql::{RowsAt, connect, postgres_program, psql, try_connect};
 pub use status::{NodeStatus, Status, StoreStatus};

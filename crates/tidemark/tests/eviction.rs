@@ -27,7 +27,7 @@ async fn everything_survives_eviction_and_failovers() {
     .await;
     let failovers = std::env::var("TIDEMARK_FAILOVERS").map_or(FAILOVERS, |n| n.parse().unwrap());
 
-    let mut workload = Workload::start(&cluster.url()).await;
+    let mut workload = Workload::start(&cluster).await;
     for _ in 0..failovers {
         tokio::join!(workload.wait_for_rounds(ROUNDS_PER_TERM), cluster.compact());
         cluster.failover().await;

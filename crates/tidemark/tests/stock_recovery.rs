@@ -53,7 +53,7 @@ async fn rows_at_equals_stock_recovery_across_failovers() -> Result<()> {
     // Small, so that old positions are read from layers.
     let cluster = Cluster::start_with(&["--memory-table", "8MB"]).await;
     let (url, mut samples) = (cluster.url(), Vec::new());
-    let mut workload = Workload::start(&url).await;
+    let mut workload = Workload::start(&cluster).await;
     let mut positions = tokio::select! {
         seams = fail_over_repeatedly(&cluster, &mut workload) => seams,
         never = sample_positions(&url, &mut samples) => match never {},

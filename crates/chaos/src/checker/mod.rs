@@ -14,7 +14,7 @@ mod tests;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
-use crate::history::{FinalState, History, Key, Transaction, TransactionId};
+use crate::history::{FinalState, History, Key, Refusal, Source, Transaction, TransactionId};
 
 const EXAMPLES_MAX: usize = 5;
 
@@ -42,6 +42,8 @@ pub enum Violation {
     RepeatedSequenceValue,
     /// A server reported an internal error or corrupt data.
     InternalError,
+    /// A sound statement got an error that no fault explains.
+    SpuriousError,
     /// A statement was cancelled that its own client had not asked to cancel.
     StrayCancel,
     /// With no node down, one table's or one role's trouble kept another from being served.
@@ -160,13 +162,28 @@ fn check_inspections(history: &History, findings: &mut Findings) {
         }
     }
     for refusal in history.refusals() {
-        // The clients never write one id twice, so a broken constraint (23) is the server's doing.
-        let class = refusal.sqlstate.as_ref().and_then(|code| code.get(..2));
-        if matches!(class, Some("XX" | "23")) {
-            findings.add(Violation::InternalError, format_args!("{refusal:?}"));
+        if let Some(violation) = violation_in(refusal) {
+            findings.add(violation, format_args!("{refusal:?}"));
         }
-        if refusal.sqlstate.as_deref() == Some("57014") {
-            findings.add(Violation::StrayCancel, format_args!("{refusal:?}"));
-        }
+    }
+}
+
+/// A fault may cost a client its connection, or the server something that it needs. It explains no other error.
+fn violation_in(refusal: &Refusal) -> Option<Violation> {
+    let code = refusal.sqlstate.as_deref()?;
+    let is_past = matches!(refusal.source, Source::AtPosition | Source::RowsAt);
+    match code {
+        "08006" | "08007" | "57P01" | "57P02" | "57P03" => None,
+        _ if code.starts_with("53") || code.starts_with("58") => None,
+        // The position may be from before the tables were made.
+        "42P01" if is_past || refusal.source == Source::Available => None,
+        // The probe of the past judges its age.
+        "72000" if is_past => None,
+        // A writer and the one who clears up after writers race to commit it.
+        "42704" | "55000" if refusal.message.contains("prepared transaction with") => None,
+        "57014" => Some(Violation::StrayCancel),
+        // The clients never write one id twice, so a broken constraint is the server's doing.
+        _ if code.starts_with("XX") || code.starts_with("23") => Some(Violation::InternalError),
+        _ => Some(Violation::SpuriousError),
     }
 }

@@ -247,6 +247,22 @@ fn corruption_an_outage_and_a_missing_final_state_are_failures() {
 }
 
 #[test]
+fn an_error_that_no_fault_explains_is_found() {
+    let with = |source, code: &str| {
+        let (during, sqlstate) = (Time(1)..Time(2), Some(code.to_owned()));
+        let mut story = Story::sound();
+        story.others =
+            vec![Event::Refusal(Refusal { source, during, sqlstate, message: "".into() })];
+        story.violations()
+    };
+    assert_eq!(with(Source::Latest, "57P03"), []);
+    assert_eq!(with(Source::AtPosition, "72000"), []);
+    for code in ["0A000", "08P01", "22012", "28P01", "42P01", "42704", "72000"] {
+        assert_eq!(with(Source::Latest, code), [SpuriousError], "{code}");
+    }
+}
+
+#[test]
 fn a_shelf_that_is_torn_or_out_of_step_with_its_list_is_found() {
     let with = |shelves: &[Shelf]| {
         let lists = query(Source::Available, 90..91, [&[1, 2], &[1]]);

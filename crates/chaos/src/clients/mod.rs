@@ -86,6 +86,8 @@ pub struct Shared {
     /// For each source, when the newest commit or analytic query that succeeded was sent.
     served: Mutex<BTreeMap<Source, Time>>,
     hushed: Mutex<Vec<Source>>,
+    /// Each one's claim, and when it last found that to hold.
+    probes: Mutex<Vec<(&'static str, Time)>>,
     /// Zero while it is not known.
     retention: Mutex<Duration>,
     stop: CancellationToken,
@@ -146,6 +148,27 @@ impl Shared {
         }));
     }
 
+    /// Gives its number.
+    fn add_probe(&self, claim: &'static str) -> usize {
+        let mut probes = self.probes.lock();
+        probes.push((claim, Time::default()));
+        probes.len() - 1
+    }
+
+    fn note_passed(&self, probe: usize) {
+        self.probes.lock()[probe].1 = self.recorder.now();
+    }
+
+    /// Or one that only ever met errors would have shown nothing.
+    pub(crate) async fn await_probes(&self) -> Result<()> {
+        let since = self.recorder.now();
+        persist(async || match self.probes.lock().iter().find(|(_, passed)| *passed < since) {
+            Some((claim, _)) => anyhow::bail!("none sees that {claim}"),
+            None => Ok(()),
+        })
+        .await
+    }
+
     /// Records that a probe's claim is false.
     pub(crate) fn refute(&self, claim: &str, evidence: impl std::fmt::Display) {
         self.recorder.inspect(claim, Err(anyhow::anyhow!("{evidence}")));
@@ -186,6 +209,7 @@ impl Clients {
             landmarks: Mutex::default(),
             served: Mutex::default(),
             hushed: Mutex::default(),
+            probes: Mutex::default(),
             retention: Mutex::default(),
             stop: CancellationToken::new(),
         });

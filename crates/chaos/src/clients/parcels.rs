@@ -72,9 +72,11 @@ struct Versions {
 
 /// Writes one parcel and reads another, on each endpoint in turn.
 pub async fn ship(oltp: Session, olap: Vec<Session>) {
+    const CLAIM: &str = "a wide row comes back as it was written";
     let shared = oltp.shared.clone();
     let mut sessions: Vec<_> = [oltp].into_iter().chain(olap).collect();
     let mut parcels = vec![Versions::default(); PARCELS_MAX];
+    let probes: Vec<_> = sessions.iter().map(|_| shared.add_probe(CLAIM)).collect();
     let mut pace = shared.pace(WRITES_PER_SECOND);
     let mut turn = 0;
     while pace.next().await {
@@ -97,10 +99,15 @@ pub async fn ship(oltp: Session, olap: Vec<Session>) {
             format!("SELECT version, {} FROM chaos_parcels WHERE id = {id}", COLUMNS.join(", "));
         if session.connect().await
             && let Ok(results) = session.run(&read).await
-            && let Err(error) = compare(id, parcels[id], results)
         {
-            let evidence = format!("parcel {id} from {:?}: {error:#}", session.source);
-            shared.refute("a wide row comes back as it was written", evidence);
+            match compare(id, parcels[id], results) {
+                Ok(()) if parcels[id].saved > 0 => shared.note_passed(probes[reader]),
+                Ok(()) => {}
+                Err(error) => {
+                    let evidence = format!("parcel {id} from {:?}: {error:#}", session.source);
+                    shared.refute(CLAIM, evidence);
+                }
+            }
         }
     }
 }

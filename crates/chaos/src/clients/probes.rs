@@ -1,6 +1,7 @@
 //! Small promises, each with a client that tries to break it all through the faults.
 //!
-//! An error is always allowed, since a fault may be the cause. A wrong success never is.
+//! A wrong success is never allowed. An error is recorded, and the checker allows only those that a
+//! fault explains. Each probe must also pass once more when the faults are over.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ const STATEMENTS_PER_SESSION: u32 = 40;
 pub async fn make_tables(mut oltp: Session, mut olap: Vec<Session>) {
     const CLAIM: &str = "`latest` has a table that was just made";
     let shared = oltp.shared.clone();
-    let mut pace = shared.pace(0.5);
+    let (mut pace, probe) = (shared.pace(0.5), shared.add_probe(CLAIM));
     let mut round = 0_u64;
     while pace.next().await {
         if shared.is_any_hushed() {
@@ -34,11 +35,12 @@ pub async fn make_tables(mut oltp: Session, mut olap: Vec<Session>) {
         if !oltp.connect().await || oltp.run(&script).await.is_err() {
             continue;
         }
+        let mut passed = 0;
         for session in &mut olap {
             let query = format!("SELECT sum(n + one) FROM made_{round}");
             match session.run(&query).await {
                 Ok(mut results) => match results.row().and_then(|row| row.get::<u64>(0)) {
-                    Ok(sum) if sum == 100 * (round + 1) => {}
+                    Ok(sum) if sum == 100 * (round + 1) => passed += 1,
                     other => shared.refute(CLAIM, format_args!("{other:?} in round {round}")),
                 },
                 Err(error) if sqlstate(&error).is_some_and(|it| it.code().starts_with("42")) => {
@@ -46,6 +48,9 @@ pub async fn make_tables(mut oltp: Session, mut olap: Vec<Session>) {
                 }
                 Err(_) => {}
             }
+        }
+        if passed == olap.len() {
+            shared.note_passed(probe);
         }
     }
 }
@@ -55,7 +60,7 @@ pub async fn make_tables(mut oltp: Session, mut olap: Vec<Session>) {
 pub async fn keep_state(mut session: Session, number: u32) {
     const CLAIM: &str = "a session keeps its own state";
     let shared = session.shared.clone();
-    let mut pace = shared.pace(4.0);
+    let (mut pace, probe) = (shared.pace(4.0), shared.add_probe(CLAIM));
     let mut round = 0;
     while pace.next().await {
         round += 1;
@@ -63,8 +68,9 @@ pub async fn keep_state(mut session: Session, number: u32) {
             continue;
         }
         let client = session.client().expect("it has just connected");
-        let mark = format!("{number}/{round}");
+        let (mark, sent) = (format!("{number}/{round}"), shared.recorder.now());
         match timeout(REPLY_WITHIN, use_state(client, &mark, number == 0)).await {
+            Ok(Ok(None)) => shared.note_passed(probe),
             Ok(Ok(Some(wrong))) => shared.refute(CLAIM, wrong),
             // No such table, no such statement, or one of that name already.
             Ok(Err(error))
@@ -72,7 +78,8 @@ pub async fn keep_state(mut session: Session, number: u32) {
             {
                 shared.refute(CLAIM, format_args!("{error:?}"));
             }
-            _ => {}
+            Ok(Err(error)) => shared.record_refusal(session.source, sent, &error.into()),
+            Err(_) => {}
         }
         session.disconnect();
     }
@@ -109,7 +116,9 @@ async fn use_state(
 
 /// Cancels its own statements just as they end. The checker looks for cancels that hit others.
 pub async fn cancel(mut session: Session) {
-    let mut pace = session.shared.pace(10.0);
+    let shared = session.shared.clone();
+    let (mut pace, probe) =
+        (shared.pace(10.0), shared.add_probe("a statement ends or is cancelled"));
     while pace.next().await {
         if !session.connect().await {
             continue;
@@ -120,10 +129,17 @@ pub async fn cancel(mut session: Session) {
             client.cancel_token().cancel_query(NoTls).await
         };
         let both = async { tokio::join!(client.batch_execute("SELECT pg_sleep(0.01)"), cancel) };
+        let sent = shared.recorder.now();
         match timeout(REPLY_WITHIN, both).await {
-            Ok((Ok(()), _)) => {}
-            Ok((Err(error), _)) if error.code() == Some(&SqlState::QUERY_CANCELED) => {}
-            _ => session.disconnect(),
+            Ok((Ok(()), _)) => shared.note_passed(probe),
+            Ok((Err(error), _)) if error.code() == Some(&SqlState::QUERY_CANCELED) => {
+                shared.note_passed(probe);
+            }
+            Ok((Err(error), _)) => {
+                shared.record_refusal(session.source, sent, &error.into());
+                session.disconnect();
+            }
+            Err(_) => session.disconnect(),
         }
     }
 }
@@ -131,7 +147,7 @@ pub async fn cancel(mut session: Session) {
 pub async fn write_to_analytic(mut session: Session) {
     const CLAIM: &str = "the analytic endpoint refuses a write with 25006";
     let shared = session.shared.clone();
-    let mut pace = shared.pace(1.0);
+    let (mut pace, probe) = (shared.pace(1.0), shared.add_probe(CLAIM));
     while pace.next().await {
         if !session.connect().await {
             continue;
@@ -140,7 +156,7 @@ pub async fn write_to_analytic(mut session: Session) {
         match timeout(REPLY_WITHIN, client.batch_execute("DELETE FROM chaos_receipts")).await {
             Ok(Ok(())) => shared.refute(CLAIM, "it succeeded"),
             Ok(Err(error)) => match error.code().map(SqlState::code) {
-                Some("25006") => {}
+                Some("25006") => shared.note_passed(probe),
                 None | Some("57P03") => session.disconnect(),
                 Some(_) => shared.refute(CLAIM, format_args!("{error:?}")),
             },
@@ -150,6 +166,7 @@ pub async fn write_to_analytic(mut session: Session) {
 }
 
 pub async fn guess_password(session: Session) {
+    const CLAIM: &str = "a wrong password is refused";
     let log_in = async || -> Result<()> {
         let mut config: Config = session.url.parse()?;
         let (client, connection) = config.password("a guess").connect(NoTls).await?;
@@ -158,10 +175,17 @@ pub async fn guess_password(session: Session) {
             _ = connection => None.context("it was closed"),
         }
     };
-    let mut pace = session.shared.pace(0.5);
+    let shared = &session.shared;
+    let (mut pace, probe) = (shared.pace(0.5), shared.add_probe(CLAIM));
     while pace.next().await {
-        if let Ok(Ok(())) = timeout(REPLY_WITHIN, log_in()).await {
-            session.shared.refute("a wrong password is refused", format!("{:?}", session.source));
+        let sent = shared.recorder.now();
+        match timeout(REPLY_WITHIN, log_in()).await {
+            Ok(Ok(())) => shared.refute(CLAIM, format!("{:?}", session.source)),
+            Ok(Err(error)) if sqlstate(&error) == Some(&SqlState::INVALID_PASSWORD) => {
+                shared.note_passed(probe);
+            }
+            Ok(Err(error)) => shared.record_refusal(session.source, sent, &error),
+            Err(_) => {}
         }
     }
 }

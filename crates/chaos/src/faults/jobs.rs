@@ -69,6 +69,8 @@ impl Strike<'_> {
         if self.is_contained {
             self.clients.recorder.inspect(&format!("{} succeeds alone", self.fault), outcome);
             self.await_cut().await;
+            // However short the job was, the bystander has a turn beside what it has left.
+            await_bystander(self.machines, self.clients).await?;
         }
         let mut owner = self.oltp();
         let tidy = format!("DROP TABLE IF EXISTS {table}; ALTER ROLE stranger RESET ALL");
@@ -77,7 +79,7 @@ impl Strike<'_> {
             owner.run("DROP INDEX CONCURRENTLY IF EXISTS job_index").await.map(drop)
         })
         .await?;
-        // However short the job was, the bystander has then had a turn.
+        // And one after that has been cleared away.
         if self.is_contained { await_bystander(self.machines, self.clients).await } else { Ok(()) }
     }
 

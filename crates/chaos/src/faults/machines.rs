@@ -38,6 +38,8 @@ pub struct Machines {
     /// Safekeepers that have never run. The next is last.
     spares: Mutex<Vec<String>>,
     retired: Mutex<BTreeSet<String>>,
+    /// The nodes whose disks have had no space in this episode.
+    pub filled: Mutex<BTreeSet<String>>,
 }
 
 impl Machines {
@@ -61,6 +63,7 @@ impl Machines {
             hardware: Hardware::new()?,
             spares: Mutex::new(spares),
             retired: Mutex::default(),
+            filled: Mutex::default(),
         };
         fs::copy(
             machines.cluster.config_file("gateway-1"),

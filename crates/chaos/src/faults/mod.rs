@@ -147,6 +147,7 @@ impl Strike<'_> {
                 self.restart_if_stopping().await?;
             }
             Kind::NoSpace => {
+                machines.filled.lock().insert(victim.name.clone());
                 machines.hardware.set(
                     &victim.name,
                     Dial::NoOverwrites,

@@ -92,7 +92,7 @@ async fn seed(root: &Root) -> Result<()> {
     cluster.psql(trees).await.lines().try_for_each(|tree| root.add("view", &[tree.as_bytes()]))?;
 
     cluster.psql(START_AFRESH).await;
-    let mut workload = Workload::start(&cluster.url()).await;
+    let mut workload = Workload::start(&cluster).await;
     workload.wait_for_rounds(1).await;
     workload.stop().await;
     let end = cluster.position().await;

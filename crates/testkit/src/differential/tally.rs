@@ -8,16 +8,43 @@ use super::{Answer, difference};
 const CAUSES_SHOWN: usize = 25;
 const DIFFERENCES_SHOWN: usize = 15;
 
+/// A way in which two answers may differ, if it is rare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Excuse {
+    /// With 0A000, whatever PostgreSQL gave.
+    Refused,
+    /// We failed on a value that PostgreSQL's plan never needed to compute.
+    OnlyOursFailed,
+    /// PostgreSQL failed on a value that our plan never needed to compute.
+    OnlyTheirsFailed,
+    /// Where a query has several bad values in it, which comes first is not defined.
+    FailedDifferently,
+}
+
+impl Excuse {
+    /// About how many in 100,000 queries need it.
+    fn rate(self) -> f64 {
+        match self {
+            Excuse::Refused => 420.0,
+            Excuse::OnlyOursFailed => 450.0,
+            Excuse::OnlyTheirsFailed => 90.0,
+            Excuse::FailedDifferently => 60.0,
+        }
+    }
+
+    /// That rate, and four standard deviations for the choice of seeds.
+    fn count_max(self, queries: usize) -> usize {
+        let expected = self.rate() * queries as f64 / 1e5;
+        (expected + 4.0 * expected.sqrt()).ceil() as usize
+    }
+}
+
 #[derive(Default)]
 pub struct Tally {
     queries: usize,
     same_rows: usize,
-    /// Where a query has several errors in it, which comes first is not defined.
-    both_failed: usize,
-    /// PostgreSQL failed on a value that our plan never needed to compute.
-    only_theirs_failed: Causes,
-    /// We refused, or failed on a value that PostgreSQL's plan never needed to compute.
-    only_ours_failed: Causes,
+    same_error: usize,
+    excused: BTreeMap<Excuse, Causes>,
     /// What must never happen.
     differences: Vec<String>,
 }
@@ -28,55 +55,60 @@ struct Causes(BTreeMap<String, Vec<String>>);
 
 impl Tally {
     pub(super) fn add(&mut self, sql: &str, expected: &Answer, actual: &Answer) {
-        let is_of_data = |code: &str| code.starts_with("22") || code == "0A000";
+        let is_of_data = |code: &str| code.starts_with("22");
         self.queries += 1;
-        match (difference(sql, expected, actual), expected, actual) {
-            (None, Answer::Rows { .. }, _) => self.same_rows += 1,
-            (None, ..) => self.both_failed += 1,
-            (_, Answer::Error { code: theirs, .. }, Answer::Error { code, .. })
-                if is_of_data(code) && is_of_data(theirs) || code == "0A000" =>
-            {
-                self.both_failed += 1
+        let Some(found) = difference(sql, expected, actual) else {
+            *if expected.code().is_none() { &mut self.same_rows } else { &mut self.same_error } +=
+                1;
+            return;
+        };
+        let (excuse, error) = match (expected.code(), actual.code()) {
+            (_, Some("0A000")) => (Excuse::Refused, actual),
+            (None, Some(ours)) if is_of_data(ours) => (Excuse::OnlyOursFailed, actual),
+            (Some(theirs), None) if is_of_data(theirs) => (Excuse::OnlyTheirsFailed, expected),
+            (Some(theirs), Some(ours)) if is_of_data(theirs) && is_of_data(ours) => {
+                (Excuse::FailedDifferently, actual)
             }
-            (_, Answer::Error { code, message }, Answer::Rows { .. }) if is_of_data(code) => {
-                self.only_theirs_failed.add(code, message, sql)
-            }
-            (_, Answer::Rows { .. }, Answer::Error { code, message }) if is_of_data(code) => {
-                self.only_ours_failed.add(code, message, sql)
-            }
-            (Some(found), ..) => self.differences.push(found),
-        }
+            _ => return self.differences.push(found),
+        };
+        self.excused.entry(excuse).or_default().add(&error.summary(), sql);
     }
 
-    /// Prints the sum of the tallies, and panics on a different answer or too many refusals.
+    /// Prints the sum of the tallies, and panics on a different answer or too many excuses.
     pub fn conclude(tallies: Vec<Tally>) {
         let mut all = Tally::default();
         for one in tallies {
             all.queries += one.queries;
             all.same_rows += one.same_rows;
-            all.both_failed += one.both_failed;
-            all.only_theirs_failed.extend(one.only_theirs_failed);
-            all.only_ours_failed.extend(one.only_ours_failed);
+            all.same_error += one.same_error;
+            for (excuse, causes) in one.excused {
+                all.excused.entry(excuse).or_default().extend(causes);
+            }
             all.differences.extend(one.differences);
         }
-        let Tally { queries, same_rows, both_failed, mut differences, .. } = all;
+        let Tally { queries, same_rows, same_error, excused, mut differences } = all;
         println!(
-            "{queries} queries: {same_rows} with the same rows, {both_failed} failed on both, {} different",
+            "{queries} queries: {same_rows} with the same rows, {same_error} with the same error, {} different",
             differences.len()
         );
-        println!("Failed only on PostgreSQL: {}", all.only_theirs_failed);
-        println!("Failed only here: {}", all.only_ours_failed);
+        excused.iter().for_each(|(excuse, causes)| println!("{excuse:?}: {causes}"));
         differences.sort_by_key(String::len);
         differences.truncate(DIFFERENCES_SHOWN);
         assert!(differences.is_empty(), "{}", differences.join("\n"));
-        assert!(all.only_ours_failed.count() * 50 <= queries, "more than 2% failed only here");
-        assert!(same_rows * 2 >= queries, "most queries fail, and so test little");
+        let ours = [Excuse::Refused, Excuse::OnlyOursFailed].map(|it| excused.get(&it));
+        let ours: usize = ours.into_iter().flatten().map(Causes::count).sum();
+        assert!(ours * 50 <= queries, "more than 2% failed only here");
+        for (excuse, causes) in excused {
+            let most = excuse.count_max(queries);
+            assert!(causes.count() <= most, "more than {most} are excused as {excuse:?}");
+        }
+        assert!(same_rows * 5 >= queries * 4, "many queries fail, and so test little");
     }
 }
 
 impl Causes {
-    fn add(&mut self, code: &str, message: &str, sql: &str) {
-        let cause = format!("{code} {}", message.split('"').step_by(2).collect::<String>());
+    fn add(&mut self, error: &str, sql: &str) {
+        let cause = error.split('"').step_by(2).collect();
         self.0.entry(cause).or_default().push(sql.to_owned());
     }
 
@@ -99,5 +131,29 @@ impl fmt::Display for Causes {
             let shortest = queries.iter().min_by_key(|sql| sql.len()).map_or("", String::as_str);
             writeln!(f, "{:6} {cause}\n       {shortest}", queries.len())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of 1,000 queries, ten get these answers, by their codes, and the rest agree.
+    fn passes(theirs: Option<&str>, ours: Option<&str>) -> bool {
+        let answer = |code: Option<&str>| match code {
+            Some(code) => Answer::Error { code: code.to_owned(), message: String::new() },
+            None => Answer::Rows { columns: vec![], rows: vec![] },
+        };
+        let mut tally = Tally::default();
+        (0..10).for_each(|_| tally.add("", &answer(theirs), &answer(ours)));
+        (10..1000).for_each(|_| tally.add("", &answer(None), &answer(None)));
+        std::panic::catch_unwind(|| Tally::conclude(vec![tally])).is_ok()
+    }
+
+    #[test]
+    fn errors_that_we_miss_or_get_wrong_must_be_rare() {
+        assert!(passes(Some("22012"), Some("22012")));
+        assert!(!passes(Some("22012"), None) && !passes(Some("22012"), Some("22003")));
+        assert!(!passes(Some("0A000"), None));
     }
 }

@@ -5,13 +5,25 @@
 //! three parts: what it sets up, a round that is repeated, and a check. A round may be cut off at
 //! any point, and the check must hold all the same.
 
+use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::task::JoinSet;
 
-use crate::{postgres_program, psql, run, wait_until};
+use crate::{Cluster, is_crash, postgres_program, psql, run, wait_until};
+
+/// What PostgreSQL says as it is stopped, which libpq prints without its code while a connection is
+/// being made. The last comes when a test kills a backend before the postmaster. Only the logs tell
+/// that from a real crash.
+const FAREWELLS: [&str; 4] = [
+    "due to administrator command",
+    "due to immediate shutdown command",
+    "due to unexpected postmaster exit",
+    "because of crash of another server process",
+];
 
 /// Each activity's name, and how many sessions run it.
 macro_rules! activities {
@@ -61,7 +73,7 @@ impl Activity {
     /// Gives false if the connection was lost, and panics at any other error or warning.
     async fn try_script(&self, url: &str, parts: &[&str]) -> bool {
         let file = tempfile::NamedTempFile::new().expect("a temporary file");
-        std::fs::write(&file, parts.join("\n")).expect("room for the script");
+        fs::write(&file, parts.join("\n")).expect("room for the script");
         let mut psql = postgres_program("psql");
         psql.args(["--no-psqlrc", "--quiet", "--output=/dev/null", "--set=ON_ERROR_STOP=1"]);
         psql.args(["--set=VERBOSITY=verbose", &format!("--set=activity={}", self.name)]);
@@ -78,6 +90,7 @@ impl Activity {
 /// Dropping it cuts its sessions off.
 pub struct Workload {
     url: String,
+    logs: PathBuf,
     sessions: JoinSet<()>,
     shared: Arc<Shared>,
 }
@@ -89,8 +102,9 @@ struct Shared {
 }
 
 impl Workload {
-    /// Creates the tables and starts the sessions. `url` is the superuser's, through the gateway.
-    pub async fn start(url: &str) -> Workload {
+    /// Creates the tables and starts the sessions, as the superuser and through the gateway.
+    pub async fn start(cluster: &Cluster) -> Workload {
+        let url = &cluster.url();
         psql(url, include_str!("common.sql")).await;
         for activity in ACTIVITIES {
             let [setup, ..] = activity.parts();
@@ -103,7 +117,7 @@ impl Workload {
                 sessions.spawn(repeat(index, url.to_owned(), shared.clone()));
             }
         }
-        Workload { url: url.to_owned(), sessions, shared }
+        Workload { url: url.to_owned(), logs: cluster.dir().join("logs"), sessions, shared }
     }
 
     /// Waits until every activity has finished this many more rounds.
@@ -120,7 +134,7 @@ impl Workload {
         }
     }
 
-    /// Lets every session finish a round, so that none is left half done.
+    /// Lets every session finish a round, so that none is left half done. It fails if any process has crashed.
     pub async fn stop(&mut self) {
         self.shared.is_stopping.store(true, Ordering::Relaxed);
         wait_until("the workload to stop", async || {
@@ -128,6 +142,12 @@ impl Workload {
             self.sessions.is_empty()
         })
         .await;
+        // The sessions cannot tell a crash from the test's own failovers.
+        for file in fs::read_dir(&self.logs).expect("there are logs").flatten() {
+            let log = fs::read(file.path()).unwrap_or_default();
+            let log = String::from_utf8_lossy(&log);
+            assert_eq!(log.lines().find(|line| is_crash(line)), None, "in {file:?}");
+        }
     }
 
     /// Checks a stopped workload's data, and then the structure of every database.
@@ -170,18 +190,34 @@ async fn repeat(index: usize, url: String, shared: Arc<Shared>) {
     }
 }
 
-/// Any error or warning, but for what PostgreSQL says as it is stopped. libpq prints that without
-/// its code if it comes while the connection is being made.
+/// Any error or warning but a [farewell](FAREWELLS), and an internal error that ends the session.
 fn is_complaint(line: &str) -> bool {
-    let is_farewell =
-        |text: &str| text.starts_with("57P") || text.starts_with("terminating connection");
-    ["ERROR:  ", "WARNING:  ", "PANIC:  "]
-        .iter()
-        .any(|severity| line.split_once(severity).is_some_and(|(_, text)| !is_farewell(text)))
+    let is_farewell = |text: &str| {
+        let reason = text.strip_prefix("terminating connection ");
+        text.starts_with("57P") || reason.is_some_and(|reason| FAREWELLS.contains(&reason))
+    };
+    line.contains("FATAL:  XX")
+        || ["ERROR:  ", "WARNING:  ", "PANIC:  "]
+            .iter()
+            .any(|severity| line.split_once(severity).is_some_and(|(_, text)| !is_farewell(text)))
 }
 
 fn pass_on_panic(session: Result<(), tokio::task::JoinError>) {
     if let Err(error) = session {
         std::panic::resume_unwind(error.into_panic());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_complaint;
+
+    #[test]
+    fn only_farewells_are_no_complaints() {
+        assert!(!is_complaint(
+            "WARNING:  terminating connection due to immediate shutdown command"
+        ));
+        assert!(is_complaint("WARNING:  terminating connection because of unexpected SIGQUIT"));
+        assert!(is_complaint("psql:round.sql:3: FATAL:  XX000: cache lookup failed"));
     }
 }

@@ -1,7 +1,7 @@
 //! `tidemark bench` passes when the answers are right, and fails when a row is dropped.
 
 use serde_json::Value;
-use testkit::{Cluster, wait_until};
+use testkit::{Cluster, patiently, try_run, wait_until};
 
 const SMALL: &str =
     "bench --bookings 20000 --rate 300 --connections 8 --analysts 4 --query-rate 8 --json --time";
@@ -40,6 +40,28 @@ async fn an_acknowledged_booking_that_vanishes_fails_the_job() {
     let (outcome, ()) = tokio::join!(bench(&cluster, "10s"), meddling);
     let complaint = outcome.expect_err("a booking is missing");
     assert!(complaint.contains("1 acknowledged bookings are missing"), "{complaint}");
+}
+
+#[tokio::test]
+async fn a_change_of_price_that_is_lost_fails_the_job() {
+    let cluster = Cluster::start().await;
+    bench(&cluster, "0s").await.unwrap();
+    let lose = "CREATE TRIGGER lose BEFORE UPDATE ON price FOR EACH ROW EXECUTE FUNCTION lose()";
+    let nothing =
+        "CREATE FUNCTION lose() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'";
+    cluster.psql(&format!("{nothing}; {lose}")).await;
+    let complaint = bench(&cluster, "3s --only reprice").await.expect_err("no price has changed");
+    assert!(complaint.contains("prices have changed 0 times"), "{complaint}");
+}
+
+#[tokio::test]
+async fn a_job_whose_every_comparison_ends_in_an_error_fails() {
+    let cluster = Cluster::start().await;
+    let mut job = cluster.command(&Vec::from_iter(SMALL.split(' ').chain(["5s"])));
+    // So it can start no row store.
+    job.env("TIDEMARK_PG_BIN", cluster.dir());
+    let complaint = patiently("bench", try_run(&mut job)).await.expect_err("nothing was checked");
+    assert!(complaint.contains("no answer could be checked"), "{complaint}");
 }
 
 #[tokio::test]

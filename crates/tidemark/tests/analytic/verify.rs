@@ -53,7 +53,7 @@ async fn a_dropped_row_is_named() {
 #[tokio::test]
 async fn the_views_agree_while_all_of_postgresql_runs() {
     let cluster = Cluster::start_with(&["--cut-interval", "300ms", "--tail-memory", "1MB"]).await;
-    let (mut workload, mut positions) = (Workload::start(&cluster.url()).await, Vec::new());
+    let (mut workload, mut positions) = (Workload::start(&cluster).await, Vec::new());
     for round in 0..4 {
         workload.wait_for_rounds(2).await;
         positions.push(cluster.position().await);

@@ -54,7 +54,7 @@ async fn after_a_clean_stop_the_bucket_alone_brings_back_the_same_database() {
         cluster.psql(&format!("CREATE DATABASE {database}")).await;
         psql(&url_of_database(&cluster, database), script).await;
     }
-    let mut workload = Workload::start(&cluster.url()).await;
+    let mut workload = Workload::start(&cluster).await;
     workload.stop().await;
     cluster.compact().await;
     // Some pages are then an image and changes, and the last changes are in the log alone.

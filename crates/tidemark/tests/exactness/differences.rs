@@ -163,7 +163,7 @@ async fn databases_come_and_go_and_an_oid_comes_back() {
 #[tokio::test(flavor = "multi_thread")]
 async fn all_of_postgresqls_storage_at_once() {
     let cluster = Cluster::start_with(&SHARDED).await;
-    let mut workload = Workload::start(&cluster.url()).await;
+    let mut workload = Workload::start(&cluster).await;
     let work = async {
         workload.wait_for_rounds(scale() as u64).await;
         workload.stop().await;

@@ -10,7 +10,7 @@ use crate::support::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn all_of_postgresql_comes_back_with_its_heap_addresses() {
     let cluster = Cluster::start_with(&[OFTEN, ["--shards", "2"]].concat()).await;
-    let mut workload = Workload::start(&cluster.url()).await;
+    let mut workload = Workload::start(&cluster).await;
     for _ in 0..3 {
         workload.wait_for_rounds(1).await;
         cluster.compact().await;

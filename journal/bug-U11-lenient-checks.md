@@ -1,0 +1,26 @@
+# U11: checks that had been eased, or were lenient
+
+**How it showed.** By reading the history of the tests. No limit, seed or workload of a fault test is changed here.
+
+| Check | It let through | Now | Test of the check |
+|---|---|---|---|
+| A job's bystander (e08ce48) | A stall that lasts only while the job's table or setting exists | It has a turn before those are cleared away, and one after | `large_jobs_and_hostile_clients` runs it |
+| The workload's farewells (c831b1b) | Any "terminating connection", and so a backend's crash | Only four, word for word. An internal error that ends a session counts. `Workload::stop` reads every node's log for crashes | `only_farewells_are_no_complaints` |
+| The PANIC for lack of space | On any node at any time, if the plan had a `NoSpace` | Only on the node that was struck, in that episode | `a_panic_is_excused_only_where_and_when_space_was_lacking` |
+| Clients' errors | All but classes XX and 23, and cancels. Three probes recorded none | All are recorded. One that no fault explains is a `SpuriousError`. Every probe must pass once more after the last fault | `an_error_that_no_fault_explains_is_found` |
+| Generated queries | Any number of errors that only PostgreSQL gives, or with another code | Each of four excuses has a bound of its own, within the old 2%. Four fifths must give rows, where it was half | `errors_that_we_miss_or_get_wrong_must_be_rare` |
+| `bench` | A run in which the row store gave only errors, and lost changes of price | Both fail it | `a_job_whose_every_comparison_ends_in_an_error_fails` and `a_change_of_price_that_is_lost_fails_the_job`, which failed before |
+| SIGXFSZ | The harness ignored it for the nodes | Mended before | |
+| Plan 840102 | It failed, and was no test | [Mended](bug-B1-a-bystander-on-a-small-disk.md) before | `seed_840102` |
+
+**What stays, and why.**
+
+- "Because of crash of another server process" is still a farewell, since a test's own kill can reach a backend before the postmaster. The logs tell the two apart.
+- SQL does not say which values a plan computes, so the two endpoints may differ in whether a bad value is met (docs/sql.md). The bounds are the rates in 10,000 queries and
+  four standard deviations, so that a change to the grammar, which draws all queries anew, does not fail by chance. They catch a rise, and no single query.
+- An outage's errors (57P03, a lost connection, classes 53 and 58) are allowed at any time, since a busy machine causes them too. Beside a job alone they are not, for the bystander.
+- A cancellation in `bench` toggles a booking, so a lost one cannot be counted. The audit sees one that is lost in part.
+
+**What then failed.** Nothing in the system, in the runs made so far.
+
+**Cost.** A run with probes is a few seconds longer. These changes have not been checked by another.
