@@ -14,9 +14,14 @@ a refused `UNION ALL ... ORDER BY`, and a few literals.
 
 **Tests.** `crates/sql/tests/sql/order.sql` and `planner.sql`, and `sql/case_does_not_protect_a_nested_subquery` in tests/bugs.
 
-**Cost.** For such a subquery the outer rows are computed again, up to the first that needs it. Such a full join reads both sides twice. Neither was measured.
+**Cost.** For such a subquery the outer rows are computed again, up to the first that needs it. Such a full join holds its right side and its matches in memory. Neither was measured.
 
 **Checked independently,** before errors were kept. 50 statements: lateral items before, after and inside outer joins, guarded subqueries with volatile guards, order, errors, groups and windows, and sorts of rows with no columns. None gave wrong rows.
 A guard in the lateral join's own `ON` did not protect it, which is mended and in `corners.sql`. A guard that is a subquery (`WHERE id IN (SELECT ...)`) still does not protect a lateral item.
 
 **Left as it is.** `AND` and `OR` are not promised to protect a subquery, and in a `WHERE` they may not. A correlated subquery of a recursion's own rows is refused, as docs/sql.md says.
+
+**Checked independently, again.** 10,000 generated queries of nested outer joins, `CASE`, `COALESCE`, nulls, groups, windows and recursions gave no wrong rows. 25 failed where
+PostgreSQL did not compute the subquery, nearly all in a join's condition, and three that a6a0212 answers were too large (54001). 21 with `random()` were right or refused.
+But the full join tested its condition once for each half. With a subquery that may pick any row (`LIMIT 1` on a large table) it **lost rows of the right side, and gave others twice**.
+The unmatched rows are now those whose numbers are not among the matches. That is in `order.sql`, and has not been checked by another.

@@ -7,8 +7,10 @@ use types::named::Kind;
 use super::scope::{Field, Source, find, visible_fields};
 use super::*;
 use crate::functions::kernel;
-use crate::plan::subquery::{Guarded, Subquery, has_subquery};
-use crate::plan::{Column, JoinKind, Named, Node, Rel, Scan, SortKey, bounds, filters};
+use crate::plan::subquery::{Guarded, has_subquery};
+use crate::plan::{
+    Column, Comparison, JoinKind, Named, Node, Over, Rel, Scan, SortKey, bounds, filters,
+};
 use crate::{Part, Relation, Statement, TableColumn};
 
 /// Joins are made only once the `WHERE` is known, which keeps rows from the lateral items after them.
@@ -416,18 +418,24 @@ fn combine(kind: pb::JoinType, left: Rel, right: Rel, mut on: Scalar) -> Result<
         kept = kept.some_subqueries([&mut on], &is_for_kept)?;
         optional = optional.subqueries([&mut on])?;
         if let Some((left, right, on)) = whole.filter(|_| is_lateral(&optional, &kept)) {
-            return full_join_in_two(left.copyable(), right.copyable(), on);
+            return full_join_in_two(left, right, on);
         }
     }
     kept.lateral_join(kind, optional, on.conjuncts())
 }
 
-/// A left join, and the rows of the right side that have no match.
+/// A left join, and the rows of the right side that are not in it. The condition is tested only once,
+/// since a subquery may pick another row each time.
 fn full_join_in_two(left: Rel, right: Rel, on: Scalar) -> Result<Rel> {
     let (own, other) = (left.columns(), right.columns());
     let all = [own.clone(), other.clone()].concat();
-    let matched = combine(pb::JoinType::JoinLeft, left.clone(), right.clone(), on.clone())?;
-    let unmatched = right.restrict(Subquery::exists(left.restrict(on)?).negated())?;
+    let mut number = Over::row_number(vec![], vec![]);
+    let right = right.windows([&mut number]).repeatable();
+    let matched = combine(pb::JoinType::JoinLeft, left, right.clone(), on)?.repeatable();
+    let taken = Named::fresh(number.clone());
+    let is_taken = number.compare(Comparison::Equal, taken.reference());
+    let unmatched =
+        right.join(JoinKind::Anti, matched.clone().project(vec![taken]), vec![is_taken]);
     let nulls = own.into_iter().map(|column| Named::fresh(Scalar::null(column.ty)));
     let parts = vec![
         matched.project(all.iter().map(Named::kept).collect()),

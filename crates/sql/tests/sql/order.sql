@@ -93,3 +93,8 @@ select a.id, b.id from unit a full join unit b on a.id = b.id and exists (select
 select to_json(a), to_json(b) from unit a full join unit b on a.id = b.id and case when b.d > 0 then (select max(u.id / a.id) from unit u) end > 0
 select (select count(*) from unit a full join unit b on a.id = b.id and a.id + b.id in (select id + o.id from unit)) from unit o
 select * from unit a full join (select * from unit order by id limit 2) b on a.d = b.d and a.id * b.id not in (select d from unit) where b.id is null
+
+-- A full join has each row of either side, though its condition would not come out the same twice.
+create table picks as select n % 20 as a, n % 20 as b, n % 7 % 2 as pick from generate_series(1, 20000) n
+select count(p), count(q), count(distinct q) from generate_series(0, 19) p full join generate_series(0, 19) q on p = q and (select pick from picks where a = p and b = q limit 1) = 1
+select count(p), count(q), count(distinct q) from generate_series(0, 19) p full join generate_series(0, 19) q on p = q and random() < 0.5 and exists (select from picks where a = p and b = q)
