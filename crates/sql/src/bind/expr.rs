@@ -36,6 +36,7 @@ impl Binder<'_> {
                 path => self.column(&path),
             },
             Ast::TypeCast(cast) => self.type_cast(cast),
+            Ast::AExpr(it) if it.kind() == pb::AExprKind::AexprNullif => self.operator_expr(it),
             Ast::AExpr(operator) => Ok(self.operator_expr(operator)?.of_domain(None)),
             Ast::FuncCall(call) => self.call(call),
             Ast::SubLink(link) => self.sublink(link),

@@ -6,6 +6,7 @@ use pb::AExprKind as Kind;
 use types::Array;
 
 use super::*;
+use crate::functions::aggregate::is_row;
 use crate::functions::sortable::sortable;
 use crate::functions::{Call, cast};
 use crate::plan::{Collated, Column, Comparison};
@@ -132,7 +133,9 @@ impl Binder<'_> {
         let equality = self.resolve("=", operands, resolve::Syntax::Operator)?;
         let converted = equality.arguments[0].clone();
         let value = if cast::same_type(&original.ty, &converted.ty) { original } else { converted };
-        Ok(equality.call()?.choose(Scalar::null(value.ty.clone()), value))
+        // Only the operator for rows takes a domain's value as it is.
+        let domain = value.domain.filter(|_| is_row(&value.ty));
+        Ok(equality.call()?.choose(Scalar::null(value.ty.clone()), value).of_domain(domain))
     }
 
     fn between(&mut self, kind: Kind, subject: &AstNode, bounds: &[AstNode]) -> Result<Scalar> {

@@ -5,7 +5,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Binder;
 use super::coerce::{Category, category, common_type, is_preferred};
-use super::domain::common_domain;
+use super::domain::{UNKNOWN_DOMAIN, common_domain};
 use super::user_defined::is_of_citext;
 use crate::functions::aggregate::is_row;
 use crate::functions::collator::Collator;
@@ -128,6 +128,17 @@ impl Binder<'_> {
                 );
             }
         };
+        // What takes any enum does not take a domain over one.
+        let is_no_enum = |(declared, argument): (&Declared, &Scalar)| {
+            matches!(
+                (declared, &argument.ty),
+                (Declared::Enum | Declared::Constructed, PgType::Enum(_))
+            ) && argument.domain.is_some_and(|domain| domain != UNKNOWN_DOMAIN)
+        };
+        if parameters(function).zip(&given).any(is_no_enum) {
+            return Err(SqlState::UNDEFINED_FUNCTION
+                .error(format!("{} does not exist for a domain over that type", describe())));
+        }
         if syntax == Syntax::Operator {
             // Beside a typed operand, an untyped literal is first taken to be of the same type.
             let known = types.iter().find(|ty| ***ty != PgType::Unknown).unwrap_or(&&PgType::Text);

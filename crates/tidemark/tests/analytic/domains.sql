@@ -1,6 +1,7 @@
 CREATE DOMAIN pos AS int CHECK (VALUE > 0); CREATE DOMAIN big AS pos; CREATE DOMAIN email AS text CHECK (VALUE LIKE '%@%' OR VALUE = 'x');
 CREATE DOMAIN code AS varchar(3); CREATE DOMAIN price AS numeric(5, 2); CREATE DOMAIN tags AS text[]; CREATE DOMAIN moment AS timestamptz;
 CREATE TYPE feeling AS ENUM ('glad'); CREATE DOMAIN mood AS feeling; CREATE TYPE pair AS (p pos, s text); CREATE TYPE plain AS (a int);
+CREATE DOMAIN boxed AS plain;
 CREATE TABLE d (n int, p pos, b big, e email, c code, price price, tags tags, at moment, mood mood, ps pos[], cs code[], pair pair, plain plain);
 INSERT INTO d VALUES (1, 1, 1, 'a@b', 'abc', 1.5, '{a}', '2020-01-01', 'glad', '{1}', '{abc}', (1, 's'), ROW(1));
 CREATE VIEW shown AS SELECT p FROM d; CREATE VIEW gathered AS SELECT array_agg(p) all_p FROM d;
@@ -107,6 +108,11 @@ SELECT array_append(ps, NULL) FROM d
 SELECT array_append(array_agg(price), '1.239') FROM d
 SELECT lag(p, 1, '0') OVER () FROM d
 SELECT ARRAY[lag(price, 1, '1.239') OVER ()] FROM d
+SELECT ARRAY[nullif(plain::boxed, NULL::boxed)] FROM d
+SELECT mood = 'glad' FROM d
+SELECT max(mood) FROM d
+SELECT mood::feeling = 'glad' AND ARRAY[mood] = '{glad}' AND greatest(mood, mood) IS NOT NULL FROM d
+SELECT DISTINCT mood FROM d GROUP BY mood ORDER BY mood
 -- From here on a refusal will do.
 SELECT array_agg(p) @> ARRAY[1] FROM d
 SELECT ARRAY[tags] FROM d
