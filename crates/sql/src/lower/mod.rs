@@ -28,7 +28,7 @@ pub use series::Series;
 
 use crate::Session;
 use crate::error::external;
-use crate::physical::BOUNDED;
+use crate::physical::recursion_name;
 use crate::plan::{
     Column, Comparison, Id, JoinKind, Named, Node, Op, Rel, Scalar, Scan, estimate_rows,
 };
@@ -110,8 +110,8 @@ impl Lowering {
             Node::Recursive { id, columns, distinct, may_be_cut_short } => {
                 let is_stopped = self.stopped.take() == Some(*id);
                 let is_bounded = may_be_cut_short.load(Ordering::Relaxed) && !is_stopped;
-                let name =
-                    self.name(*id).replace(BOUNDED, "") + if is_bounded { BOUNDED } else { "" };
+                let finite = is_bounded.then(|| rel.inputs[1].finite_places());
+                let name = recursion_name(&self.name(*id), finite);
                 self.names.insert(*id, name);
                 let branches = self.branches(rel, columns)?;
                 let (first, step) = (branches[0].clone(), branches[1].clone());

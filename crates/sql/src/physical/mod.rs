@@ -23,7 +23,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionConfig;
 
 pub use opaque::explained;
-pub use recursion::BOUNDED;
+pub use recursion::recursion_name;
 
 type Operator = Arc<dyn ExecutionPlan>;
 

@@ -4,17 +4,17 @@
 //! are not, and it then loses others.
 //!
 //! A recursion that PostgreSQL would stop at a limit may be read whole here, as the held side of a
-//! join is. Nothing tells whether it has an end of its own, so it is given a bound.
+//! join is. Nothing tells whether it has an end of its own, so it is given a bound. That counts from the
+//! last time that it found something new in its tables, which it cannot do for ever.
 
 use std::fmt;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
 use datafusion::arrow::array::{BooleanArray, RecordBatch};
 use datafusion::arrow::compute::filter_record_batch;
+use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::config::ConfigOptions;
@@ -36,10 +36,9 @@ use super::Operator;
 use super::opaque::no_claims;
 use crate::error::external;
 
-/// Ends the name of a recursion that is refused if it goes on too long.
-pub const BOUNDED: &str = " (bounded)";
+const BOUNDED: &str = " bounded";
 
-/// It must pass its rounds or its rows, and its time. Few trees are that deep or that large.
+/// It must pass its rounds or its rows, and its time.
 const ROUNDS_OVER_TABLES_MAX: usize = 1000;
 /// More than the rows of two batches, which joins may save up before a limit sees any.
 const ROUNDS_MAX: usize = 20_000;
@@ -48,6 +47,14 @@ const ROUNDS_MAX: usize = 20_000;
 const ENDLESS_ROUNDS_MAX: usize = 250_000;
 const ROWS_MAX: usize = 10_000_000;
 const TIME_MAX: Duration = Duration::from_secs(2);
+
+/// DataFusion passes on only a recursion's name. So that says whether it has a bound, and then the
+/// places of the columns that can have only so many values.
+pub fn recursion_name(name: &str, finite: Option<Vec<usize>>) -> String {
+    let name = name.split_once(BOUNDED).map_or(name, |(own, _)| own);
+    let Some(places) = finite else { return name.to_owned() };
+    places.iter().fold(name.to_owned() + BOUNDED, |name, place| format!("{name} {place}"))
+}
 
 pub fn complete(operator: Operator, _: &ConfigOptions) -> Result<Operator> {
     let Some(query) = operator.downcast_ref::<RecursiveQueryExec>() else { return Ok(operator) };
@@ -58,7 +65,8 @@ pub fn complete(operator: Operator, _: &ConfigOptions) -> Result<Operator> {
         step = TermExec::over(step, Duty::Unseen { seen, is_first: false });
     }
     let name = query.name().to_owned();
-    if name.ends_with(BOUNDED) {
+    if let Some((_, places)) = name.split_once(BOUNDED) {
+        let finite = places.split(' ').filter_map(|place| place.parse().ok()).collect();
         let is_table = |it: &Operator| Ok(it.children().is_empty() && !it.is::<WorkTableExec>());
         let may_end = query.is_distinct() || step.exists(|it| Ok(it.is::<FilterExec>()))?;
         let rounds_max = match (step.exists(is_table)?, may_end) {
@@ -66,7 +74,8 @@ pub fn complete(operator: Operator, _: &ConfigOptions) -> Result<Operator> {
             (false, true) => ROUNDS_MAX,
             (false, false) => ENDLESS_ROUNDS_MAX,
         };
-        step = TermExec::over(step, Duty::Bound(Spent { rounds_max, ..Spent::default() }.into()));
+        let spent = Spent { rounds_max, finite, ..Spent::default() };
+        step = TermExec::over(step, Duty::Bound(Mutex::new(spent).into()));
     }
     Ok(Arc::new(RecursiveQueryExec::try_new(name, operator.schema(), first, step, false)?))
 }
@@ -77,6 +86,11 @@ struct Seen {
 }
 
 impl Seen {
+    fn new(schema: SchemaRef, context: &TaskContext) -> Result<Seen> {
+        let memory = MemoryConsumer::new("rows of a recursion").register(context.memory_pool());
+        Ok(Seen { rows: new_group_values(schema, &GroupOrdering::None)?, memory })
+    }
+
     /// Those of its rows that are new, each once.
     fn add(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
         let (known, mut numbers) = (self.rows.len(), vec![]);
@@ -93,19 +107,32 @@ impl Seen {
 #[derive(Default)]
 struct Spent {
     rounds_max: usize,
-    rounds: AtomicUsize,
-    rows: AtomicUsize,
-    micros: AtomicU64,
+    /// The places of the columns that can have only so many values.
+    finite: Vec<usize>,
+    /// Those values, from when it first passed its bound.
+    seen: Option<Seen>,
+    rounds: usize,
+    rows: usize,
+    time: Duration,
 }
 
 impl Spent {
-    fn add(&self, rounds: usize, rows: usize, time: Duration) -> Result<()> {
-        let micros = self.micros.fetch_add(time.as_micros() as u64, Relaxed);
-        let (rounds, rows) =
-            (self.rounds.fetch_add(rounds, Relaxed), self.rows.fetch_add(rows, Relaxed));
-        match (rounds > self.rounds_max || rows > ROWS_MAX)
-            && Duration::from_micros(micros) > TIME_MAX
+    fn is_beyond_bound(&self) -> bool {
+        (self.rounds > self.rounds_max || self.rows > ROWS_MAX) && self.time > TIME_MAX
+    }
+
+    fn add(&mut self, batch: &RecordBatch, context: &TaskContext) -> Result<()> {
+        self.rows += batch.num_rows();
+        let values = batch.project(&self.finite)?;
+        if self.seen.is_none() && !self.finite.is_empty() && self.is_beyond_bound() {
+            self.seen = Some(Seen::new(values.schema(), context)?);
+        }
+        if let Some(seen) = &mut self.seen
+            && seen.add(&values)?.num_rows() > 0
         {
+            (self.rounds, self.rows) = (0, 0);
+        }
+        match batch.num_rows() > 0 && self.is_beyond_bound() {
             true => Err(external(types::Error::unsupported(
                 "a recursion that has not ended after so many rounds or rows, and that perhaps only a LIMIT \
                  or a subquery ends (give its step a condition that ends it, or its reader an ORDER BY),",
@@ -122,7 +149,7 @@ enum Duty {
         /// The first term starts afresh, since a recursion inside another is run in each round.
         is_first: bool,
     },
-    Bound(Arc<Spent>),
+    Bound(Arc<Mutex<Spent>>),
 }
 
 struct TermExec {
@@ -185,31 +212,26 @@ impl ExecutionPlan for TermExec {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
+        let lost = || internal_datafusion_err!("a recursion has no rows");
         let (seen, is_first) = match self.duty.clone() {
             Duty::Unseen { seen, is_first } => (seen, is_first),
             Duty::Bound(spent) => {
-                spent.add(1, 0, Duration::ZERO)?;
+                spent.lock().map_err(|_| lost())?.rounds += 1;
                 let mut asked_at = Some(Instant::now());
-                let mut batches = self.input.execute(partition, context)?;
-                let timed = stream::poll_fn(move |context| {
+                let mut batches = self.input.execute(partition, context.clone())?;
+                let timed = stream::poll_fn(move |task| {
                     let since = *asked_at.get_or_insert_with(Instant::now);
-                    let batch = ready!(batches.poll_next_unpin(context));
-                    let rows = batch.iter().flatten().map(RecordBatch::num_rows).sum();
+                    let batch = ready!(batches.poll_next_unpin(task)).transpose()?;
+                    let mut spent = spent.lock().map_err(|_| lost())?;
                     asked_at = None;
-                    Poll::Ready(
-                        spent
-                            .add(0, rows, since.elapsed())
-                            .map_or_else(|it| Some(Err(it)), |()| batch),
-                    )
+                    spent.time += since.elapsed();
+                    Poll::Ready(batch.map(|batch| spent.add(&batch, &context).map(|()| batch)))
                 });
                 return Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), timed)));
             }
         };
-        let lost = || internal_datafusion_err!("a recursion has no rows");
         if is_first {
-            let memory = MemoryConsumer::new("rows of a recursion").register(context.memory_pool());
-            let rows = new_group_values(self.schema(), &GroupOrdering::None)?;
-            *seen.lock().map_err(|_| lost())? = Some(Seen { rows, memory });
+            *seen.lock().map_err(|_| lost())? = Some(Seen::new(self.schema(), &context)?);
         }
         let unseen = move |batch: Result<RecordBatch>| {
             seen.lock().map_err(|_| lost())?.as_mut().ok_or_else(lost)?.add(&batch?)

@@ -335,6 +335,39 @@ impl Rel {
         self.inputs.iter().for_each(Rel::cut_short)
     }
 
+    /// Of a recursion's step: where its columns are that have only so many values in all its rounds.
+    pub fn finite_places(&self) -> Vec<usize> {
+        let (finite, own) = (self.finite_scalars(), self.columns());
+        (0..own.len()).filter(|place| finite.contains(&own[*place].scalar())).collect()
+    }
+
+    /// What is made of tables' values alone, or equals such a thing.
+    fn finite_scalars(&self) -> Vec<Scalar> {
+        if !self.any(&|node| matches!(node, Node::WorkTable { .. })) {
+            let is_fixed = !self.any_scalar(&Scalar::is_volatile);
+            return self.columns().iter().filter(|_| is_fixed).map(Column::scalar).collect();
+        }
+        let finite: Vec<_> = self.inputs.iter().flat_map(Rel::finite_scalars).collect();
+        let is_finite = |it: &Scalar| {
+            let is_made_of_them = it.columns().iter().all(|it| finite.contains(&it.scalar()));
+            finite.contains(it) || is_made_of_them && !it.is_volatile()
+        };
+        let more = match &self.node {
+            Node::Project(outputs) => {
+                let made = outputs.iter().filter(|it| is_finite(&it.value));
+                made.map(|it| it.column.scalar()).collect()
+            }
+            Node::Filter(all)
+            | Node::Join { kind: JoinKind::Inner | JoinKind::Semi, conditions: all } => {
+                let equal = all.iter().filter(|it| it.op == Op::Compare(Comparison::Equal));
+                let tied = equal.filter(|it| it.args.iter().any(is_finite));
+                tied.flat_map(|it| it.args.clone()).collect()
+            }
+            _ => vec![],
+        };
+        [finite, more].concat()
+    }
+
     /// A plan whose copies all give the same rows.
     pub fn repeatable(self) -> Rel {
         let varies = |node: &Node| {

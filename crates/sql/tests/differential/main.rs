@@ -157,6 +157,26 @@ fn a_recursion_that_only_its_reader_ends_is_answered_or_refused() {
     })
 }
 
+/// The count only makes each round slow, so that a walk passes its time as well as its rounds.
+#[test]
+fn a_long_walk_through_a_table_is_answered_and_one_in_a_circle_is_refused() {
+    run(async || {
+        let ask = async |(id, link): (&str, &str)| {
+            let query = format!(
+                "with recursive r (id, depth) as (select 1, 1 union all select {id}, depth + 1
+                    from r join generate_series(1, 2500) g on g = {link}
+                    where (select count(*) from generate_series(1, 100000) n where n % 7 > 0) > 0)
+                select 1 / count(*) from generate_series(2500, 2600) n where n in (select id from r)"
+            );
+            let answer = tokio::spawn(async move { Engine::new().ask(&query).await });
+            testkit::patiently("an answer", answer).await.unwrap().code().map(str::to_owned)
+        };
+        let walks = [("g", "id + 1"), ("id + 1", "id + 1"), ("g", "id % 10 + 1")];
+        let codes = futures::future::join_all(walks.map(ask)).await;
+        assert_eq!(codes, [None, None, Some("0A000".to_owned())]);
+    })
+}
+
 /// A report with a count of each of hundreds of tables.
 #[test]
 fn hundreds_of_subqueries_side_by_side_are_answered() {
