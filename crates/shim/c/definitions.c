@@ -64,6 +64,7 @@ typedef struct {
 typedef struct {
     /* The relations and types that are the role's. */
     HTAB *own;
+    SnapshotData dirty;
     TupleDesc columns;
     HeapTuple row;
     int64 large_bytes;
@@ -88,8 +89,17 @@ static bool has(Census *census, Oid object)
     return hash_search(census->own, &object, HASH_FIND, NULL) != NULL;
 }
 
+/* If another transaction is making or dropping the row, or has just made it, the types that it names may not be found. */
+static bool is_settled(Census *census)
+{
+    TransactionId maker = HeapTupleHeaderGetXmin(census->row->t_data);
+
+    return !TransactionIdIsValid(census->dirty.xmax) &&
+           (TransactionIdIsCurrentTransactionId(maker) || !XidInMVCCSnapshot(maker, GetActiveSnapshot()));
+}
+
 /* The constants in a stored expression, as they print. */
-static int64 constants_bytes(const char *tree)
+static int64 constants_bytes(Census *census, const char *tree)
 {
     int64 bytes = 0;
 
@@ -99,7 +109,8 @@ static int64 constants_bytes(const char *tree)
         bool is_long;
         Oid output;
 
-        if (!constant->constisnull && constant->constlen == -1) {
+        if (!constant->constisnull && constant->constlen == -1 &&
+            (constant->consttype < FirstNormalObjectId || is_settled(census))) {
             getTypeOutputInfo(constant->consttype, &output, &is_long);
             bytes += strlen(OidOutputFunctionCall(output, constant->constvalue));
         }
@@ -116,7 +127,7 @@ static int64 value_bytes(Census *census, int column, bool is_expression)
 
     /* A stored expression is many times longer than its SQL. */
     if (is_expression && !is_null)
-        bytes = bytes / 8 + constants_bytes(TextDatumGetCString(value));
+        bytes = bytes / 8 + constants_bytes(census, TextDatumGetCString(value));
     census->large_bytes += Max(bytes - SMALL_BYTES_MAX, 0);
     return Min(bytes, SMALL_BYTES_MAX);
 }
@@ -179,15 +190,14 @@ static int64 count_bytes(void)
     HASHCTL shape = {.keysize = sizeof(Oid), .entrysize = sizeof(Oid), .hcxt = CurrentMemoryContext};
     Census census = {.own = hash_create("own objects", 256, &shape, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT)};
     MemoryContext scratch = AllocSetContextCreate(CurrentMemoryContext, "definitions", ALLOCSET_DEFAULT_SIZES);
-    SnapshotData dirty;
     int64 bytes = 0;
 
-    InitDirtySnapshot(dirty);
+    InitDirtySnapshot(census.dirty);
     /* For values that are out of line. */
     PushActiveSnapshot(GetCatalogSnapshot(RelationRelationId));
     for (size_t i = 0; i < lengthof(catalogs); i++) {
         Relation catalog = table_open(catalogs[i], AccessShareLock);
-        TableScanDesc scan = table_beginscan(catalog, &dirty, 0, NULL);
+        TableScanDesc scan = table_beginscan(catalog, &census.dirty, 0, NULL);
 
         census.columns = RelationGetDescr(catalog);
         while ((census.row = heap_getnext(scan, ForwardScanDirection)) != NULL) {

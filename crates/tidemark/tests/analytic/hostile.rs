@@ -169,6 +169,16 @@ async fn a_role_that_defines_too_much_of_any_kind_is_refused_and_no_other() {
     assert_eq!(cluster.olap("TABLE t").await, "1");
 }
 
+#[tokio::test]
+async fn definitions_are_counted_beside_a_transaction_that_makes_a_type() {
+    let cluster = Cluster::start_with(&["--set", "tidemark.definitions_limit=1MB"]).await;
+    cluster.psql("CREATE ROLE u; CREATE SCHEMA u AUTHORIZATION u").await;
+    let (first, second) = (cluster.connect().await, cluster.connect().await);
+    let open = "CREATE TYPE state AS ENUM ('new'); CREATE VIEW a AS SELECT '{new}'::state[]";
+    answer(&first, &format!("SET ROLE u; BEGIN; {open}")).await;
+    answer(&second, "SET ROLE u; CREATE VIEW b AS SELECT 1").await;
+}
+
 /// A query node with two threads in each pool.
 async fn cluster_of_two_cores() -> Cluster {
     let cluster = Cluster::start().await;
