@@ -45,6 +45,16 @@ static bool some_prepared_transaction_withdraws(void)
     return holders > 0;
 }
 
+static bool has_security_option(List *options)
+{
+    ListCell *cell;
+
+    foreach (cell, options)
+        if (strncmp(lfirst_node(DefElem, cell)->defname, "security_", strlen("security_")) == 0)
+            return true;
+    return false;
+}
+
 static bool alters_access(AlterTableStmt *statement)
 {
     ListCell *cell;
@@ -52,13 +62,11 @@ static bool alters_access(AlterTableStmt *statement)
     foreach (cell, statement->cmds) {
         AlterTableCmd *command = lfirst_node(AlterTableCmd, cell);
         AlterTableType type = command->subtype;
-        ListCell *option;
 
         if (type == AT_ChangeOwner || type == AT_EnableRowSecurity || type == AT_ForceRowSecurity)
             return true;
-        foreach (option, type == AT_SetRelOptions || type == AT_ResetRelOptions ? (List *) command->def : NIL)
-            if (strncmp(lfirst_node(DefElem, option)->defname, "security_", strlen("security_")) == 0)
-                return true;
+        if ((type == AT_SetRelOptions || type == AT_ResetRelOptions) && has_security_option((List *) command->def))
+            return true;
     }
     return false;
 }
@@ -82,6 +90,8 @@ static bool may_withdraw(Node *statement)
         return ((RenameStmt *) statement)->renameType == OBJECT_ROLE;
     case T_AlterTableStmt:
         return alters_access((AlterTableStmt *) statement);
+    case T_ViewStmt:
+        return ((ViewStmt *) statement)->replace && has_security_option(((ViewStmt *) statement)->options);
     case T_TransactionStmt:
         return ((TransactionStmt *) statement)->kind == TRANS_STMT_COMMIT_PREPARED &&
                some_prepared_transaction_withdraws();

@@ -223,7 +223,8 @@ async fn a_node_that_is_cut_off_honours_nothing_whose_withdrawal_was_acknowledge
 async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_too() {
     let cluster = Cluster::start().await;
     let setup = "CREATE ROLE ann; CREATE ROLE bo; CREATE ROLE cy; CREATE ROLE di; CREATE ROLE ed;
-        CREATE TABLE a (); CREATE TABLE b (); CREATE TABLE c (); CREATE TABLE d (); CREATE VIEW v AS SELECT";
+        CREATE TABLE a (); CREATE TABLE b (); CREATE TABLE c (); CREATE TABLE d ();
+        CREATE VIEW v AS SELECT; CREATE VIEW w AS SELECT";
     cluster.psql(setup).await;
     cluster.psql("BEGIN; REVOKE ALL ON d FROM ann; PREPARE TRANSACTION 'p'").await;
     cluster.pause("query-1").await;
@@ -236,6 +237,7 @@ async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_to
         "ALTER TABLE b OWNER TO bo",
         "ALTER TABLE c ENABLE ROW LEVEL SECURITY",
         "ALTER VIEW v SET (security_invoker)",
+        "CREATE OR REPLACE VIEW w WITH (security_invoker) AS SELECT",
         "UPDATE pg_authid SET rolcanlogin = false WHERE rolname = 'di'",
         "DROP ROLE ed",
         "COMMIT PREPARED 'p'",
