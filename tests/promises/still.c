@@ -1,5 +1,5 @@
 /* Preloaded into a node by `frozen_clock`. Its monotonic clocks lag by the nanoseconds in the file WHERE/missed. The wall clock is
-   left alone, as if it were set again at once. */
+   left alone, as if it were set again at once, unless WALL_CLOCK_TOO is defined. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -55,6 +55,9 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
     int result = NEXT(clock_gettime)(clock, now);
     if (result == 0 && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_BOOTTIME))
         *now = moved(*now, -*missed);
+#ifdef WALL_CLOCK_TOO
+    if (result == 0 && clock == CLOCK_REALTIME) *now = moved(*now, -*missed);
+#endif
     return result;
 }
 

@@ -4,7 +4,7 @@
 //! this node has not confirmed.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::select_ok;
 use node::clock::BootTime;
@@ -18,13 +18,14 @@ use crate::positions::Positions;
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
+/// It ends by either clock. A machine that was paused may have only its wall clock put right.
 #[derive(Default)]
-pub struct Lease(Mutex<BootTime>);
+pub struct Lease(Mutex<Option<(BootTime, SystemTime)>>);
 
 impl Lease {
     /// If so, a catalog that is taken after this call lacks no withdrawal that was acknowledged before it.
     pub fn is_held(&self) -> bool {
-        BootTime::now() < *self.0.lock()
+        self.0.lock().is_some_and(|(end, date)| BootTime::now() < end && SystemTime::now() < date)
     }
 
     pub async fn keep(&self, config: &NodeConfig, positions: &Positions) -> Infallible {
@@ -40,7 +41,7 @@ impl Lease {
         let (cluster, current_at) = (&config.cluster, BootTime::now());
         let position = positions.latest(Instant::now() + CATCH_UP_WAIT_MAX).await?.position;
         // Counted from when it was current, so a node that is behind cannot keep a withdrawal waiting.
-        let asked_at = BootTime::now();
+        let (asked_at, date) = (BootTime::now(), SystemTime::now());
         let length = cluster.query.roles_age_max.saturating_sub(asked_at.since(current_at));
         let renewal =
             &Renewal { epoch: cluster.epoch, name: config.name.clone(), position, length };
@@ -51,8 +52,7 @@ impl Lease {
         }));
         anyhow::ensure!(!asking.is_empty(), "there is no primary");
         let ((leader, granted), _) = select_ok(asking).await?;
-        let until = (asked_at + granted).max(*self.0.lock());
-        *self.0.lock() = until;
+        *self.0.lock() = Some((asked_at + granted, date + granted));
         roles_lease::watch(cluster, leader, position).await
     }
 }

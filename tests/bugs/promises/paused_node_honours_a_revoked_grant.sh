@@ -5,7 +5,7 @@
 up; role
 q "$OLTP" -c "CREATE TABLE pay AS SELECT 1000 AS salary" -c "GRANT SELECT ON pay TO u" || exit 2
 head -c 8 /dev/zero >"$DIR/missed"
-cc -O1 -shared -fPIC -DWHERE="\"$DIR\"" "$(dirname "$0")/../../promises/still.c" -o "$DIR/still.so" && chmod a+r "$DIR"/{missed,still.so} || exit 2
+cc -O1 -shared -fPIC ${WALL_CLOCK_TOO:+-DWALL_CLOCK_TOO} -DWHERE="\"$DIR\"" "$(dirname "$0")/../../promises/still.c" -o "$DIR/still.so" && chmod a+r "$DIR"/{missed,still.so} || exit 2
 tm node stop query-1 >/dev/null 2>&1
 LD_PRELOAD=$DIR/still.so "$BIN" query --config "$DIR/c/config/query-1.toml" >>"$DIR/c/logs/query-1.log" 2>&1 & NODE=$!
 for _ in $(seq 60); do [ "$(q "$U_OLAP" -c 'TABLE pay' 2>&1)" = 1000 ] && break; sleep 1; done
