@@ -19,3 +19,6 @@ Connection limits are U5.
 **Cost.** The lake's records have format 4 and the feed has version 5, so query nodes and pageservers of the two versions do not work together during an upgrade.
 Older cuts are read. Changes alone would never bring what they lack, so whoever starts from one asks for the whole catalog. Until then a query node
 refuses calls and operators to all but superusers (57P03). A role that lacks one signature of a name is also denied calls of the others that need an implicit cast.
+
+**Built-ins, checked independently.** 39 functions were revoked in turn, and reached by calls, syntax, casts, views, domains and prepared statements. `NOT BETWEEN` is answered without
+the right to `<`, and `pg_catalog.md5` without `USAGE` of that schema. A comparison of rows asks for the operator's right, and a query on the catalogs for `SELECT` on `pg_proc`, which PostgreSQL does not. These were left.

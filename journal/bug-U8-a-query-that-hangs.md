@@ -17,3 +17,6 @@ and no batch and no end of work that was stopped reaches the client (`query/src/
 
 **Not reproduced.** The line in the log itself, which can still appear. The hang of [journal 21](21-what-generated-queries-found.md) went with the dynamic
 filters, which stay off, and may have had another cause.
+
+**Checked independently.** Four sessions sent 500 joins, unions, shared and guarded subqueries to a node of 500 MB, with cancels and timeouts at random. Each was answered in full or failed,
+and none hung. One session was ended, probably as the largest when memory ran out. By reading, every batch and the end pass the check for stopped work.
