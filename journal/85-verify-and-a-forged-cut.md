@@ -20,3 +20,5 @@ The other forgers hold the publisher first, and read the lake's head or the REST
 | `lane` | The order and the first role's bound are asserted as before. Another role used to be refused at once, and is now refused beyond its share, which is C20's fix |
 | `succession` | The test is new since then. The edit adds a refusal |
 | `losses` | The six losses at the default retention may now also be answered, if with the right rows. The old demand for an error that names the object stands in the test with a short retention |
+
+The move of the wait into `drop_a_row` was checked independently too: both tests ask what they did, and wait for more.

@@ -22,12 +22,16 @@ read, and a small object still cannot stand for terabytes. Records below 1 GiB k
 
 **Test.** `sealed::tests::whatever_is_written_can_be_read_and_no_small_object_stands_for_more`, with 1 MiB for that bound. No cluster with such a catalog was run.
 
+**Checked independently**, both by reading and by their tests alone, since no catalog is known that panics. Nothing was found.
+
 ## Still open: others wait
 
-`admitted/catalog_writes_hold_up_latest` makes a login wait 6 s in a debug build. A profile has that time in parsing the stored queries of the 70 views that fit their owner's 128 MB.
-Three ways were weighed, and none was built.
+`admitted/catalog_writes_hold_up_latest` makes a login wait 6 s in a debug build, and 7 s in a release on a busy machine. A profile has that time in parsing the stored queries of the 70 views that fit their owner's 128 MB.
+Five ways were weighed, and none was built.
 
 - *A faster parser* would pass the script and leave the kind: thousands of small objects cost as much.
 - *Reading ahead of the commit*, as for large tables, misses `ALTER SCHEMA … RENAME`, which writes one row and has all of the schema made again. It would also
   keep objects that were made from half-written rows, which risks a wrong catalog.
+- *A limit on what one transaction may define* would refuse a restore in one transaction, and misses that renaming too, and a `GRANT` on a table that many views read.
+- *Leaving views unmade once a step has taken too long* would make the catalog depend on the machine. Replicas send changes to it, and so must agree.
 - *Making an object only when a statement names it* would mend it. A cut holds the whole catalog, so that is a new format of cuts and of the feed.

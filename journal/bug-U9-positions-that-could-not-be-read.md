@@ -11,6 +11,10 @@ has taken the name. Its grants went with it, as a dropped table's do: it is ther
 
 **Test.** `analytic/positions`: `a_dropped_database_is_read_in_its_past_by_its_owner_and_superusers`.
 
+**Checked independently.** Seven kinds of role asked for a database that was renamed and dropped, before and after another role took its name, and on an emptied node. Only the owner, a member who
+inherits and the superuser got in, and the member no longer once it was revoked. Others' tables, views on them and forced row security were refused. A prepared statement followed its position from one
+database to the other. Nothing was found.
+
 ## A cut with a lost file
 
 **How it showed.** A later cut replaces a lost Parquet file or deletion vector, but old positions are read from old cuts. They failed for good, though the pages were there.
@@ -21,6 +25,9 @@ has taken the name. Its grants went with it, as a dropped table's do: it is ther
 
 **Cost.** The table must fit the room for tails. The statement that first meets the loss on a node fails with the file's name, since it may have sent rows.
 If the file was an image, no replica has its pages and the layers beneath it have expired, then the bytes exist nowhere, and no fix is possible.
+
+**Checked independently.** One partition lost every deletion vector and another had a damaged file, on two shards. Nine positions, among deletes, a new column and `VACUUM FULL`,
+gave the primary's answers, four of them after the one error.
 
 ## A false alarm
 

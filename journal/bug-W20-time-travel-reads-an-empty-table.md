@@ -16,3 +16,5 @@ For the same reason the catalog gives pyiceberg, by its `User-Agent`, a log that
 Such files that an earlier version wrote keep their dates, until the table changes. The catalog's answers do not.
 
 **Checked independently.** Times, snapshot ids and the metadata file by its path were right or failed, but for the very start of 1970 and all before it, which read as empty. That led to the dates above.
+Those were checked again, at seven times from `-infinity` to an hour ago, by snapshot ids, and through pyiceberg. None read as empty. Asking only one table for the earliest times
+loses nothing, since every table's metadata has the same dates, and the test still asks all that it did before them.
