@@ -15,6 +15,10 @@ Making the commit status exact would have mended the lost one alone, and is a ne
 **Cost.** After such a shortage, queries on a table wait at the commit of a large transaction that was open. A leap is tried again by itself; a statement at an old position that
 meets the shortage fails once. Until there is one, the lost rows stay, within the bounds of tails.
 
+**Checked independently.** On a node with 12 MB for tails, six writers ran 289 transactions on three tables for 100 s, with savepoints, aborts, prepared transactions and four
+failovers, and room ran out again and again. Of 673 answers at `latest` and `available`, each distinct one was read again at its position by a node with room, and 12 by `rows-at`. None differed, nor in a second run with 25 MB.
+The test's later edit compares the commit from the tail, which is stricter, but had dropped the comparison after a cut. That is back.
+
 ## The publisher's rest
 
 **How it showed.** From reading. A table's rest grows fourfold with each death of the publisher, up to an hour. That count was forgotten only when no table at all was held
@@ -25,3 +29,5 @@ back, and a checkpoint passed over a resting table even if it had been mended.
 **Test.** `analytic/isolation`: `a_checkpoint_ends_the_rest_of_a_table_that_was_blamed_for_deaths`. The count has no test of its own.
 
 **Cost.** A table that does end the publisher costs each such checkpoint one restart of it.
+
+**Checked independently.** By reading: the checkpoint did not wait for that try, and made none if an ordinary cut came first. [B25](bug-B25-checkpoint-succeeds-without-a-table.md) mends both, and has not been checked by another.

@@ -139,9 +139,11 @@ impl PageClient {
     }
 
     /// Returns once the bucket alone holds everything up to `at`. With `compact`, every changed
-    /// stripe has also been imaged.
+    /// stripe has also been imaged. A table that cannot be published is an error, once the rest is done.
     pub async fn checkpoint(&self, at: Lsn, compact: bool) -> Result<(), Error> {
-        self.await_every_shard(&Question::Checkpoint { at, compact: false }).await?;
+        let question = Question::Checkpoint { at, compact: false };
+        let published =
+            futures::future::join_all(self.shards.iter().map(|it| it.ask(&question))).await;
         if compact {
             // Images are made at a cut, and the cut that they enter must wait for every shard's.
             self.await_every_shard(&Question::Image { at }).await?;
@@ -149,13 +151,12 @@ impl PageClient {
             self.await_every_shard(&Question::ImageToast).await?;
             self.await_every_shard(&Question::Checkpoint { at, compact }).await?;
         }
-        Ok(())
+        published.into_iter().try_for_each(|answer| checkpointed(answer?, &question))
     }
 
     async fn await_every_shard(&self, question: &Question) -> Result<(), Error> {
         let answers = self.ask_every_shard(question).await?;
-        let done = answers.iter().all(|answer| matches!(answer, Answer::Checkpointed));
-        if done { Ok(()) } else { Err(unexpected(question)) }
+        answers.into_iter().try_for_each(|answer| checkpointed(answer, question))
     }
 
     /// Deletes what retention no longer needs. If it is about to let go of all before `at`, that is
@@ -171,6 +172,10 @@ impl PageClient {
     async fn ask_every_shard(&self, question: &Question) -> Result<Vec<Answer>, Error> {
         try_join_all(self.shards.iter().map(|shard| shard.ask(question))).await
     }
+}
+
+fn checkpointed(answer: Answer, question: &Question) -> Result<(), Error> {
+    if matches!(answer, Answer::Checkpointed) { Ok(()) } else { Err(unexpected(question)) }
 }
 
 fn unexpected(question: &Question) -> Error {

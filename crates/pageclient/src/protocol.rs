@@ -94,8 +94,8 @@ impl Question {
     pub fn is_for_the_uploader(&self) -> bool {
         use Question::*;
         match self {
-            Image { .. } | EnterImages | ImageToast | Expire { .. } | Sweep => true,
-            Checkpoint { compact, .. } => *compact,
+            Checkpoint { .. } | Image { .. } | EnterImages | ImageToast => true,
+            Expire { .. } | Sweep => true,
             Pages { .. } | BootState { .. } | Applied | PositionAt { .. } => false,
             Hold(_) | Changed { .. } => false,
         }

@@ -191,7 +191,8 @@ async fn image_toast(replica: &Replica) -> Result<(), Refusal> {
 
 async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Refusal> {
     let has_layers = replica.shard.layers().catalog.manifest.position >= at;
-    if !compact && has_layers && replica.transcoder.has_published(at) {
+    // Only the first shard's uploader knows of tables that cannot be published.
+    if !compact && has_layers && replica.shard.number != 0 {
         return Ok(());
     }
     if !replica.remote.is_uploader() {
@@ -200,10 +201,11 @@ async fn checkpoint(replica: &Replica, at: Lsn, compact: bool) -> Result<(), Ref
     replica.reach(at).await?;
     replica.ingest.flush(at).await;
     if !compact {
-        let layers = replica.remote.checkpoint(at, false);
-        let has_cut = replica.transcoder.has_published(at);
-        let cut = async { if has_cut { Ok(()) } else { replica.transcoder.checkpoint(at).await } };
-        return tokio::try_join!(layers, cut).map(drop);
+        let layers =
+            async { if has_layers { Ok(()) } else { replica.remote.checkpoint(at, false).await } };
+        let ((), tables) = tokio::try_join!(layers, replica.transcoder.publish_all(at))?;
+        let explain = |why| format!("the store holds all up to {at} as pages, but {why}");
+        return tables.map_err(|why| Error::Failed(explain(why)).into());
     }
     replica.transcoder.enter_images().await?;
     replica.remote.checkpoint(replica.shard.layers().position(), true).await

@@ -28,7 +28,7 @@ const CHECK_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// Standard input is the socket to the pageserver.
 pub async fn run() -> Result<()> {
     let mut link = Link::new(std::io::stdin().as_fd().try_clone_to_owned()?.into())?;
-    let Start { config, generation, suspects, wanted } = link.receive().await?;
+    let Start { config, generation, suspects, retries } = link.receive().await?;
     let config = NodeConfig::parse(&config)?;
     let shares = Shares::of(&config.cluster);
     node::memory::limit(config.cluster.pageserver.publisher_bytes())?;
@@ -68,7 +68,7 @@ pub async fn run() -> Result<()> {
         orders: orders.subscribe(),
         offer: offer.subscribe(),
         report: report.clone(),
-        wanted,
+        retries,
     };
     tokio::spawn(prepare_offers(lake.clone(), orders.subscribe(), offer));
     let publishing = tokio::spawn(Cuts::publish_until_deposed(surroundings, generation, suspects));

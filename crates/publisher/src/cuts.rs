@@ -43,8 +43,8 @@ pub struct Surroundings {
     /// The last one whose images have been fetched.
     pub offer: watch::Receiver<Arc<Offer>>,
     pub report: watch::Sender<Report>,
-    /// Of the last checkpoint for which the tables that rest were woken.
-    pub wanted: Lsn,
+    /// [`Orders::retries`], as far as they have been obeyed.
+    pub retries: u64,
 }
 
 pub struct Cuts {
@@ -134,10 +134,12 @@ impl Cuts {
                 (self.around.orders.borrow().clone(), self.around.offer.borrow().clone());
             self.around.report.send_modify(|report| report.offer = Some(offer.serial));
             self.jobs.review();
-            if orders.wanted > self.around.wanted {
-                self.around.wanted = orders.wanted;
-                self.jobs.end_rests();
+            if orders.retries > self.around.retries {
+                self.around.retries = orders.retries;
+                self.forget_failures();
             }
+            let published = self.around.report.borrow().published;
+            let is_retry_awaited = published.is_some_and(|cut| cut.retries < orders.retries);
             // Images and tables that were held back are news too, though they need no log.
             let has_images = offer.cut == newest.stamp && !offer.images.is_empty();
             let is_worth_trying = |(table, lag): (&TableId, &Lag)| {
@@ -148,15 +150,24 @@ impl Cuts {
             // One that fails is tried now and then, in case the cause was not in the log.
             let is_retry_due = self.pace.has_long_rested(Instant::now())
                 && self.cursor.behind().keys().any(|table| self.jobs.may_start(*table));
-            let other_news = has_images || has_tables || is_retry_due;
+            let other_news = has_images || has_tables || is_retry_due || is_retry_awaited;
             let news = orders.applied.bytes_since(newest.position).max(other_news.into());
             let is_awaited = orders.wanted > newest.position
-                || orders.wanted > newest.complete_through && has_tables
+                || orders.wanted > settled_through(newest) && has_tables
+                || is_retry_awaited
                 || orders.outdated >= Some(newest.stamp);
             if self.pace.is_due(Instant::now(), news, is_awaited) {
                 return self.around.hold.at(Step::Start).await;
             }
             sleep(TICK).await;
+        }
+    }
+
+    /// What was wrong may have been mended, so each table is only slow until it fails again.
+    fn forget_failures(&mut self) {
+        self.jobs.end_rests();
+        for table in Vec::from_iter(self.cursor.behind().keys().copied()) {
+            self.cursor.hold_back(table, None);
         }
     }
 
@@ -277,12 +288,20 @@ impl Cuts {
         }
         let &Cut { stamp, position, complete_through, .. } = cut;
         self.around.report.send_modify(|report| {
-            let published = Published { stamp, position, complete_through, took };
+            let (settled_through, retries) = (settled_through(cut), self.around.retries);
+            let published =
+                Published { stamp, position, complete_through, settled_through, retries, took };
             report.published = Some(published).filter(|_| position > Lsn::ZERO);
             report.held_back = Arc::new(cut.cursor.behind().keys().copied().collect());
             (report.slow, report.failing, report.problem) = (slow, failing, None);
         });
     }
+}
+
+/// See [`Published::settled_through`].
+fn settled_through(cut: &Cut) -> Lsn {
+    let slow = cut.cursor.behind().values().filter(|lag| lag.failure.is_none());
+    slow.map(|lag| lag.position.unwrap_or_default()).fold(cut.complete_through, Lsn::min)
 }
 
 fn hold_back_suspects(cursor: &mut Cursor, suspects: &BTreeMap<TableId, Duration>) {

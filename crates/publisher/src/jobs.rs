@@ -156,7 +156,6 @@ impl Jobs {
             && until.is_none_or(|until| until <= Instant::now())
     }
 
-    /// A checkpoint has each table tried once, since what was wrong may have been mended.
     pub fn end_rests(&mut self) {
         self.troubles.values_mut().for_each(|trouble| trouble.until = None);
     }

@@ -25,8 +25,8 @@ pub struct Start {
     pub generation: u64,
     /// Tables that were being written when a publisher died, and how long to leave each alone.
     pub suspects: BTreeMap<TableId, Duration>,
-    /// [`Orders::wanted`] so far. A table may have ended the last publisher for its sake.
-    pub wanted: Lsn,
+    /// [`Orders::retries`] so far. A table may have ended the last publisher for their sake.
+    pub retries: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub struct Orders {
     pub applied: Lsn,
     /// A checkpoint waits for all up to here.
     pub wanted: Lsn,
+    /// How often a checkpoint has asked for the tables that fail to be tried again.
+    pub retries: u64,
     /// A checkpoint waits for a cut after this one, for images to enter.
     pub outdated: Option<Stamp>,
     /// The cuts before this have been given up for deletion.
@@ -76,6 +78,10 @@ pub struct Published {
     pub stamp: Stamp,
     pub position: Lsn,
     pub complete_through: Lsn,
+    /// The same, but that it goes back while a table that had failed is tried again.
+    pub settled_through: Lsn,
+    /// [`Orders::retries`] when it was begun.
+    pub retries: u64,
     /// `None` if it was another publisher's.
     pub took: Option<Duration>,
 }

@@ -72,8 +72,8 @@ async fn attend(
 
     let converse = async {
         let (mut link, mut counts) = (Link::new(ours)?, Counts::default());
-        let (config, wanted) = (toml::to_string(config)?, orders().wanted);
-        link.send(&Start { config, generation, suspects, wanted }).await?;
+        let (config, retries) = (toml::to_string(config)?, orders().retries);
+        link.send(&Start { config, generation, suspects, retries }).await?;
         loop {
             link.send(&orders()).await?;
             let report: Report = link.receive().await?;

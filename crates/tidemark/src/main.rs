@@ -97,7 +97,7 @@ enum Command {
     },
     /// List, replace, add or remove safekeepers, while the cluster runs
     Safekeepers(safekeepers::Options),
-    /// Wait until all that is committed is in the object store
+    /// Wait until all that is committed is in the object store and published
     Checkpoint {
         /// Also image every changed stripe, and delete what retention no longer needs
         #[arg(long)]

@@ -30,6 +30,8 @@ pub struct Transcoder {
     /// How far the newest cut that this replica knows of is complete.
     published: watch::Sender<Lsn>,
     orders: Mutex<Orders>,
+    /// The publisher's last, while this replica runs one.
+    report: watch::Sender<Report>,
     /// See [`Report::offer`].
     offer_in_use: watch::Sender<Option<u64>>,
     surveyor: tokio::sync::Mutex<Surveyor>,
@@ -38,13 +40,45 @@ pub struct Transcoder {
 
 impl Transcoder {
     pub fn new(shard: Arc<Shard>, tenure: watch::Receiver<Option<Tenure>>) -> Arc<Self> {
-        let (published, orders, offer_in_use, surveyor, survey) = Default::default();
-        Arc::new(Transcoder { shard, tenure, published, orders, offer_in_use, surveyor, survey })
+        let (published, orders, report, offer_in_use, surveyor, survey) = Default::default();
+        Arc::new(Transcoder {
+            shard,
+            tenure,
+            published,
+            orders,
+            report,
+            offer_in_use,
+            surveyor,
+            survey,
+        })
     }
 
-    /// Whether a checkpoint at `position` has no cut to wait for here.
-    pub fn has_published(&self, position: Lsn) -> bool {
-        self.shard.number != 0 || *self.published.borrow() >= position
+    /// Returns once every table is published at `position`. Those that fail are tried once more, and
+    /// the inner error names one that fails again. Any shard but the first has nothing to wait for.
+    pub async fn publish_all(&self, position: Lsn) -> Result<Result<(), String>, Refusal> {
+        if self.shard.number != 0 || self.failing_at(position, 0).await?.is_none() {
+            return Ok(Ok(()));
+        }
+        let retries = self.order(|orders| {
+            orders.retries += 1;
+            orders.retries
+        });
+        Ok(self.failing_at(position, retries).await?.map_or(Ok(()), Err))
+    }
+
+    /// Waits for a cut in which each table has either reached `position` or failed.
+    async fn failing_at(&self, position: Lsn, retries: u64) -> Result<Option<String>, Refusal> {
+        self.order(|orders| orders.wanted = orders.wanted.max(position));
+        let is_settled = |report: &Report| {
+            report
+                .published
+                .is_some_and(|it| it.settled_through >= position && it.retries >= retries)
+        };
+        let (mut report, mut tenure) = (self.report.subscribe(), self.tenure.clone());
+        tokio::select! {
+            Ok(report) = report.wait_for(is_settled) => Ok(report.failing.first().cloned()),
+            _ = tenure.wait_for(Option::is_none) => Err(not_the_uploader()),
+        }
     }
 
     /// Returns once a cut includes `position`, which must have been applied. On any shard but the
@@ -74,7 +108,7 @@ impl Transcoder {
         Ok(())
     }
 
-    fn order(&self, change: impl FnOnce(&mut Orders)) {
+    fn order<T>(&self, change: impl FnOnce(&mut Orders) -> T) -> T {
         change(&mut self.orders.lock())
     }
 
@@ -181,7 +215,8 @@ impl Transcoder {
         publisher::supervise(&self.shard.config, generation.0, orders, hear).await
     }
 
-    fn hear(&self, Report { offer, slow, failing, problem, lost_objects, .. }: Report) {
+    fn hear(&self, report: Report) {
+        let Report { offer, slow, failing, problem, lost_objects, .. } = report.clone();
         let health = &self.shard.health;
         self.offer_in_use.send_replace(offer);
         for (why, tables) in [("slow", &slow), ("failing", &failing)] {
@@ -195,5 +230,6 @@ impl Transcoder {
         health.update(|status| {
             (status.held_back, status.lost_objects) = ([failing, slow].concat(), lost_objects)
         });
+        self.report.send_replace(report);
     }
 }

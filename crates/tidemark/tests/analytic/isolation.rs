@@ -42,7 +42,11 @@ async fn a_table_that_cannot_be_read_is_named_and_comes_back_by_itself() {
     assert_eq!(answer(&reader, "SELECT sum(n) FROM good").await, "3");
     assert_eq!(refusal(&reader, "TABLE bad").await, "XX001");
     assert_eq!(cluster.olap_at(before, "TABLE bad").await, "1.00");
-    cluster.checkpoint().await;
+    // The second finds all else done, and each replica with the cut.
+    for command in [&["checkpoint", "--compact"][..], &["checkpoint"]] {
+        let why = cluster.try_tidemark(command).await.unwrap_err();
+        assert!(why.contains("postgres.public.bad is published only as of"), "{why}");
+    }
     assert_eq!(cluster.snapshot_summary("good").await.unwrap()["total-records"], "2");
     for table in ["bad", "family"] {
         assert!(cluster.snapshot_summary(table).await.unwrap_err().contains("precision and scale"));
@@ -168,11 +172,8 @@ async fn a_checkpoint_ends_the_rest_of_a_table_that_was_blamed_for_deaths() {
         async || cluster.snapshot_summary("t").await.is_err_and(|it| it.contains("died"));
     wait_until("the table to be blamed", is_blamed).await;
 
-    cluster.psql("SELECT pg_current_xact_id()").await;
     cluster.checkpoint().await;
-    let is_back =
-        async || cluster.snapshot_summary("t").await.is_ok_and(|it| it["total-records"] == "1");
-    wait_until("the table to be published", is_back).await;
+    assert_eq!(cluster.snapshot_summary("t").await.unwrap()["total-records"], "1");
 }
 
 #[tokio::test]

@@ -234,6 +234,9 @@ async fn foreseen_rows_give_way_to_committed_ones() {
     let has_room = async || attempt(&reader, "SELECT count(*) FROM t").await.is_ok();
     wait_until("room for the prepared rows", has_room).await;
     assert_exact(&reader, &writer, "a commit that was foreseen no more").await;
+    cluster.release_transcoder();
+    cluster.checkpoint().await;
+    assert_exact(&reader, &writer, "a cut").await;
 }
 
 #[tokio::test]

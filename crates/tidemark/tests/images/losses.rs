@@ -260,7 +260,8 @@ async fn a_change_to_pages_that_are_lost_holds_back_only_their_table() {
     // The primary still has the page.
     cluster.psql("UPDATE lost SET version = 1 WHERE id = 1; DELETE FROM spared WHERE id = 1").await;
     assert_eq!(cluster.olap("SELECT count(*) FROM spared").await, "499");
-    cluster.checkpoint().await;
+    let why = cluster.try_tidemark(&["checkpoint"]).await.unwrap_err();
+    assert!(why.contains("postgres.public.lost is published only as of"), "{why}");
     assert!(
         cluster
             .tidemark(&["status"])

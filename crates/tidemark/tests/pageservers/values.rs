@@ -151,7 +151,9 @@ async fn a_row_that_ends_its_worker_costs_only_its_table() {
 
     cluster.psql("INSERT INTO other VALUES (2)").await;
     assert_eq!(cluster.olap("SELECT sum(n) FROM other").await, "3");
-    cluster.checkpoint().await;
+    let why = cluster.try_tidemark(&["checkpoint"]).await.unwrap_err();
+    assert!(why.contains("postgres.public.heavy is"), "{why}");
+    assert_eq!(cluster.snapshot_summary("other").await.unwrap()["total-records"], "2");
     cluster.psql("TRUNCATE heavy; INSERT INTO heavy VALUES ('a')").await;
     assert_eq!(cluster.olap("SELECT a FROM heavy").await, "a");
     assert!(nodes.iter().all(Process::is_alive));

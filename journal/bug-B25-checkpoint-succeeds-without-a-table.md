@@ -1,0 +1,18 @@
+# B25: `checkpoint` succeeded with a table unpublished
+
+**How it showed.** With a row that cannot be written, or after two deaths of the publisher, it printed a note and exited 0, while the Iceberg catalog refused the table.
+U10's retry of such tables was not waited for, and was not made at all if an ordinary cut had reached the position first. So its test could fail by chance.
+
+**Cause.** It waited for `complete_through`, which passes over the tables that fail, and any replica could answer from the lake's head.
+
+**Fix.** The first shard's uploader answers, from its publisher's report. If a table fails, it orders one more try, in which the table counts as slow, and waits for the outcome.
+If it fails again, so does the checkpoint, with the table's name. All else is done first, with `--compact` the images too.
+
+**Tests.** `analytic/isolation`: `a_table_that_cannot_be_read_is_named_and_comes_back_by_itself` and `a_checkpoint_ends_the_rest_of_a_table_that_was_blamed_for_deaths`.
+The first, and one test each in `images/losses` and `pageservers/values`, used to expect success and now expect the error.
+
+**Cost.** While any table fails, each checkpoint takes a try of it and one more cut, and exits non-zero. `--compact` then leaves deletion to its usual pace.
+A checkpoint with nothing to do now needs an uploader whose publisher runs. No format or protocol has changed.
+
+Tables that [never reach the columnar view](../docs/limits.md#what-reaches-the-columnar-view), such as unlogged ones or those of a database whose catalogs cannot be read, are still no error.
+Not checked independently.
