@@ -12,10 +12,26 @@ An idle backend can be terminated once its gateway has given it up. If no gatewa
 
 Changing the process id that PostgreSQL itself keeps would have needed no wrappers. It was not tried, since parallel workers find their leader by that.
 
-**What is left.** Sessions that could not log in again, as after a new password, are shown by their backends' ids, and a signal reaches whichever of them is there:
-`gateway/pid_after_a_new_password_hits_a_stranger.sh`. One round of terminating must throw a user out, and by sessions' ids a busy user would dodge it.
+**After a new password.** Sessions that could not log in again were still shown by their backends' ids, so that one round of terminating threw a user out: by sessions' ids, one that was
+not listed could take a listed one's backend and stay. To the primary that is the same as a stranger in the job's backend, so no rule for signals can serve both. Now `pg_stat_activity` lists *every* such session,
+for which it asks the gateways, and each goes by its own id. Backends' ids are shown and signalled only where no gateway lists the session. While all could log in again, no gateway is asked.
+
+**What is left.** Such sessions are served only while a backend is left from before. If the one that is terminated is in the last of those, the others end with an error:
+`gateway/last_old_backend_takes_the_rest_along.sh`. Without that rule a user would stay in behind a frozen gateway, and after `NOLOGIN` PostgreSQL opens no backend anyway.
 
 **Test.** `gateway`: `signals::a_listed_id_does_not_reach_the_next_session_in_that_backend` and `signals::every_view_names_a_pooled_session_once_and_as_its_driver_does`, both seen to fail on 8ccbaf1.
 The first used to expect that the listed id is refused. It now expects that it ends the job and spares the stranger. The two older scripts pass.
 
 **Cost.** A pooled session's pid in the views is not the one in the log or in `top`. Reading the views takes a few catalog lookups for each shared backend, and each transaction two more writes to shared memory; unmeasured.
+With sessions that could not log in again, reading a view takes a round trip to each gateway, and their idle rows are not part of a transaction's copy of the view.
+
+**Checked independently.** 23 ways to read the views (target lists, lateral calls, scrolled cursors, parallel workers, JIT, ids out of range) ran 8,000 times beside writers, a killer and a new password. Nothing crashed, no bystander
+was hit, and a role without rights neither signalled nor saw another's session. The changed test is as strict as before. Three holes were mended:
+- `current_locker_pid` of `pg_stat_progress_create_index` was still a backend's id, which joined to nothing and took no signal: `signals::the_progress_of_an_index_names_the_session_that_it_waits_for`.
+- The new password, above: `signals::after_a_new_password_an_id_still_names_one_session_and_none_can_dodge_a_round`. It replaces the end of `a_listed_id_does_not_reach_the_next_session_in_that_backend`,
+  which expected the stranger to be hit. `terminating_a_roles_backends_ends_the_sessions_that_could_not_log_in_again` now has eight thieves for one, and expects 57P01 for 28000.
+  `admission::a_session_that_can_open_no_backend_keeps_nobody_out` and `moving::sessions_with_an_old_password_end_with_the_last_backend_from_before` got rid of idle backends by terminating
+  the idle rows, which now ends the sessions, as in PostgreSQL. They name the backends instead, and check what they did.
+- Two gateways could give out the same ids ([U12](bug-U12-missing-tests.md)).
+
+These mends have had no independent check. A notification still has its sender's backend's id ([W34](bug-W34-a-pooled-session-still-differs.md)).

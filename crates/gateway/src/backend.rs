@@ -96,8 +96,8 @@ impl Dialer {
         Dialer { tls: cluster.tls.clone(), key: cluster.secret.derive(GATEWAY_KEY_PURPOSE) }
     }
 
-    async fn connect(&self, leader: &Leader) -> io::Result<Link> {
-        let mut socket = TcpStream::connect(&leader.address).await?;
+    async fn connect(&self, address: &str) -> io::Result<Link> {
+        let mut socket = TcpStream::connect(address).await?;
         link::tune(&socket)?;
         if self.tls.is_required_on(&socket) {
             let request = Packet { code: protocol::SSL_REQUEST, body: Vec::new() };
@@ -125,7 +125,7 @@ impl Dialer {
         );
         let startup =
             Packet { code: startup.code, body: [ours.as_bytes(), &startup.body].concat() };
-        let mut link = self.connect(leader).await?;
+        let mut link = self.connect(&leader.address).await?;
         link.send(&startup.encode()).await?;
         let first = link.receive(GREETING_BYTES_MAX).await?;
         if protocol::is_error(&first, protocol::CANNOT_CONNECT_NOW) {
@@ -216,10 +216,17 @@ impl Dialer {
 
     /// Returns once the backend has been signalled, which is when the primary closes the connection.
     pub async fn cancel(&self, leader: &Leader, key: CancelKey) -> io::Result<()> {
-        let mut link = self.connect(leader).await?;
+        let mut link = self.connect(&leader.address).await?;
         link.send(&Packet { code: protocol::CANCEL_REQUEST, body: key.into() }.encode()).await?;
         while link.fill().await.is_ok() {}
         Ok(())
+    }
+
+    /// Returns whether the gateway at this address has the session, once it has dealt with the request.
+    pub async fn pass_cancel_on(&self, address: &str, key: &[u8]) -> io::Result<bool> {
+        let mut link = self.connect(address).await?;
+        link.send(&Packet { code: protocol::PASSED_ON_CANCEL, body: key.into() }.encode()).await?;
+        link.fill().await.map(|()| link.input == protocol::SESSION_FOUND)
     }
 }
 

@@ -1,5 +1,5 @@
 //! Finds the session that a cancel request, `pg_cancel_backend` or `pg_terminate_backend` is for.
-//! It also counts the sessions, for connection limits.
+//! It also counts the sessions for connection limits, and lists them for throwing a user out.
 //!
 //! The session itself deals with the request, and keeps its backend until that is done. So a signal
 //! cannot reach a backend that has gone on to another session.
@@ -7,6 +7,7 @@
 use std::collections::hash_map;
 use std::ops::Range;
 
+use bytes::{BufMut, BytesMut};
 use parking_lot::Mutex;
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -41,8 +42,8 @@ pub struct Directory {
 #[derive(Default)]
 struct Sessions {
     by_key: FxHashMap<CancelKey, mpsc::Sender<Request>>,
-    /// With the role and the key of each session that the primary can ask about.
-    by_id: FxHashMap<ProcessId, Option<(RoleId, CancelKey)>>,
+    /// With the identity and the key of each session that the primary can ask about.
+    by_id: FxHashMap<ProcessId, Option<(Identity, CancelKey)>>,
     counts: FxHashMap<Limited, u32>,
 }
 
@@ -73,7 +74,7 @@ impl<'a> Name<'a> {
         };
         let (sender, requests) = mpsc::channel(1);
         sessions.by_key.insert(key, sender);
-        sessions.by_id.insert(self.id, identity.map(|it| (it.role(), key)));
+        sessions.by_id.insert(self.id, identity.map(|it| (it.clone(), key)));
         let counted =
             identity.map(|it| [Limited::Role(it.role()), Limited::Database(it.database())]);
         for limited in counted.into_iter().flatten() {
@@ -84,10 +85,10 @@ impl<'a> Name<'a> {
 }
 
 impl Directory {
-    /// For the gateway that has this place among the cluster's.
-    pub fn new(place: usize) -> Directory {
+    /// For the gateway that has this number in its name.
+    pub fn new(number: u16) -> Directory {
         let first =
-            POOLED_ID_MIN + place as i32 % (POOLED_ID_MIN / IDS_PER_GATEWAY) * IDS_PER_GATEWAY;
+            POOLED_ID_MIN + i32::from(number) % (POOLED_ID_MIN / IDS_PER_GATEWAY) * IDS_PER_GATEWAY;
         Directory { ids: first..first.saturating_add(IDS_PER_GATEWAY), sessions: Mutex::default() }
     }
 
@@ -103,7 +104,22 @@ impl Directory {
     }
 
     pub fn find(&self, id: ProcessId) -> Option<(RoleId, CancelKey)> {
-        *self.sessions.lock().by_id.get(&id)?
+        self.sessions.lock().by_id.get(&id)?.as_ref().map(|(it, key)| (it.role(), *key))
+    }
+
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.sessions.lock().by_key.contains_key(key)
+    }
+
+    /// Appends the role's sessions, in the form that the shim reads.
+    pub fn list(&self, role: RoleId, output: &mut BytesMut) {
+        for (id, known) in &self.sessions.lock().by_id {
+            if let Some((identity, _)) = known.as_ref().filter(|(it, _)| it.role() == role) {
+                output.put_i32(id.0);
+                output.put_u32(identity.database().0);
+                output.put_slice(&identity.password_mark());
+            }
+        }
     }
 
     pub fn count(&self, limited: Limited) -> u32 {

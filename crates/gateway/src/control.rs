@@ -148,11 +148,16 @@ async fn answer(gateway: &Gateway, term: Term, question: BytesMut) -> io::Result
     let sessions = &gateway.cancels;
     let mut fields = &question[HEADER_BYTES..];
     let (number, id, verb) = (fields.try_get_u32()?, fields.try_get_i32()?, fields.try_get_u8()?);
+    let mut list = BytesMut::new();
     let (role, finding) = match (verb, sessions.find(ProcessId(id))) {
         (VERB_COUNT_ROLE, _) => (0, sessions.count(Limited::Role(RoleId(id as u32)))),
         (VERB_COUNT_DATABASE, _) => (0, sessions.count(Limited::Database(DatabaseId(id as u32)))),
         (VERB_RELEASE, _) => {
             (0, gateway.pools.iter().any(|it| it.release(term, ProcessId(id))).into())
+        }
+        (VERB_LIST, _) => {
+            sessions.list(RoleId(id as u32), &mut list);
+            (0, 0)
         }
         (_, None) => (0, 0),
         (VERB_CANCEL, Some((role, key))) => {
@@ -164,6 +169,6 @@ async fn answer(gateway: &Gateway, term: Term, question: BytesMut) -> io::Result
         }
         (_, Some((role, _))) => (role.0, 0),
     };
-    let fields = [number, role, finding];
-    Ok(protocol::message(CONTROL_SESSION, fields.map(u32::to_be_bytes).as_flattened()))
+    let fields = [number, role, finding].map(u32::to_be_bytes);
+    Ok(protocol::message(CONTROL_SESSION, &[fields.as_flattened(), &list].concat()))
 }

@@ -36,6 +36,7 @@ use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit};
 use node::lobby::Lobby;
 use node::{NodeConfig, Role, State, Status};
+use shim::pooling::GATEWAY_SESSIONS_MAX;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
@@ -47,7 +48,6 @@ use crate::pool::Pool;
 use crate::turns::CrowdTurns;
 use crate::workers::Workers;
 
-const SESSIONS_MAX: u64 = 50_000;
 /// Connections beyond the sessions: those still to say what they want, and those being refused.
 const NEWCOMERS: RangeInclusive<u64> = 128..=4096;
 const NEWCOMER_STAY_MIN: Duration = Duration::from_secs(3);
@@ -73,6 +73,8 @@ struct Gateway {
     /// Logins that wait for their clients without a backend, oldest first. Each ends when its entry is dropped.
     silent_logins: parking_lot::Mutex<VecDeque<oneshot::Sender<()>>>,
     cancels: cancel::Directory,
+    /// The addresses of the cluster's other gateways.
+    others: Vec<String>,
     control: Control,
     sessions_numbered: AtomicU64,
 }
@@ -105,11 +107,14 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
     // A session takes two descriptors.
     let (files_max, _) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let newcomers_max = (files_max / 32).clamp(*NEWCOMERS.start(), *NEWCOMERS.end());
-    let sessions_max = (files_max.saturating_sub(3 * newcomers_max) / 2).clamp(1, SESSIONS_MAX);
+    let sessions_max =
+        (files_max.saturating_sub(3 * newcomers_max) / 2).clamp(1, GATEWAY_SESSIONS_MAX);
     metrics::register();
     metrics::SESSIONS_MAX.set(sessions_max as i64);
     let (control, questions) = Control::new();
-    let place = config.cluster.with_role(Role::Gateway).position(|it| it.name == config.name);
+    // Not its place among the gateways, which differs between configurations while one is added or removed.
+    let number = config.name.rsplit('-').next().and_then(|it| it.parse().ok());
+    let others = config.cluster.with_role(Role::Gateway).filter(|it| it.name != config.name);
     let dialer = Arc::new(Dialer::new(&config.cluster));
     let start_pool = |worker: &Handle| {
         let pool = Arc::new(Pool::new(dialer.clone(), turns_each));
@@ -127,7 +132,8 @@ pub async fn run(config: NodeConfig, pages: axum::Router) -> Result<()> {
         logins: Lobby::new(LOGINS_MAX, LOGIN_STAY_MIN),
         login_queue: Default::default(),
         silent_logins: Default::default(),
-        cancels: cancel::Directory::new(place.unwrap_or_default()),
+        cancels: cancel::Directory::new(number.unwrap_or_default()),
+        others: others.map(|it| it.address.clone()).collect(),
         control,
         sessions_numbered: AtomicU64::new(0),
     });

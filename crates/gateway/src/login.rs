@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use node::Stream;
 use node::lobby::Visitor;
 use shim::pooling::{GATEWAY_FOR_LOGIN, LOGIN_SEED_BYTES};
@@ -56,9 +57,14 @@ pub async fn serve(
     let end = match packet {
         Err(error) => error.into(),
         Ok(Packet { code: protocol::CANCEL_REQUEST, body }) => {
-            visitor.clone().unless_thrown_out(gateway.cancels.cancel(&body)).await?;
+            visitor.clone().unless_thrown_out(cancel_anywhere(&gateway, &body)).await?;
             End::Quietly
         }
+        Ok(Packet { code: protocol::PASSED_ON_CANCEL, body }) if gateway.cancels.has(&body) => {
+            visitor.clone().unless_thrown_out(gateway.cancels.cancel(&body)).await?;
+            End::Saying(protocol::SESSION_FOUND.into())
+        }
+        Ok(Packet { code: protocol::PASSED_ON_CANCEL, .. }) => End::Quietly,
         Ok(_) if needs_tls => {
             let text = "this gateway takes only encrypted connections; use sslmode=require";
             End::fatal(protocol::INVALID_AUTHORIZATION, text)
@@ -71,6 +77,16 @@ pub async fn serve(
         End::Quietly => (BytesMut::new(), OPENING_WITHIN),
     };
     timeout(within, client.close_with(&words)).await.ok()?.ok()
+}
+
+/// A cancel request comes on a new connection, which a load balancer may give to any gateway.
+async fn cancel_anywhere(gateway: &Gateway, key: &[u8]) {
+    if gateway.cancels.has(key) {
+        return gateway.cancels.cancel(key).await;
+    }
+    let tries = gateway.others.iter().map(|it| gateway.dialer.pass_cancel_on(it, key));
+    let found = FuturesUnordered::from_iter(tries).any(async |outcome| matches!(outcome, Ok(true)));
+    timeout(HOLD_MAX, found).await.ok();
 }
 
 /// Reads a client's first packet, after the two kinds of encryption that it may ask for.

@@ -11,6 +11,9 @@ pub const VERSION_3: u32 = 3 << 16;
 pub const CANCEL_REQUEST: u32 = 80_877_102;
 pub const SSL_REQUEST: u32 = 80_877_103;
 pub const GSS_REQUEST: u32 = 80_877_104;
+/// Our own: a cancel request that one gateway passes on to another, and the answer if that has the session.
+pub const PASSED_ON_CANCEL: u32 = 0x544d_0001;
+pub const SESSION_FOUND: &[u8] = b"!";
 /// A type byte, then a length that counts itself.
 pub const HEADER_BYTES: usize = 5;
 pub const TERMINATE: &[u8] = b"X\0\0\0\x04";

@@ -27,12 +27,17 @@
 /* With room for the connections that gateways have given up, and that have not noticed yet. */
 #define CONNECTIONS_MAX 128
 
+#define ANSWER_BYTES 12
+#define LIST_BYTES_MAX (GATEWAY_SESSIONS_MAX * LISTED_SESSION_BYTES)
+
 typedef struct {
     /* Of the process that serves it, or NULL. */
     Latch *_Atomic latch;
     /* The numbers of the last question and of the last one that was answered. */
     _Atomic uint32 asked, answered;
     PooledSession answer;
+    int list_bytes;
+    char list[LIST_BYTES_MAX];
 } Connection;
 
 static struct {
@@ -69,7 +74,7 @@ static bool await_answer(Connection *connection, uint32 number)
 }
 
 /* Asks each gateway in turn, until one names a role, and adds up the other field. False if none has answered. */
-static bool ask(uint32 id, char verb, PooledSession *found)
+static bool ask(uint32 id, char verb, PooledSession *found, StringInfo list)
 {
     bool is_answered = false;
 
@@ -94,6 +99,8 @@ static bool ask(uint32 id, char verb, PooledSession *found)
             is_answered = true;
             found->role = connection->answer.role;
             found->backend += connection->answer.backend;
+            if (list != NULL)
+                appendBinaryStringInfo(list, connection->list, connection->list_bytes);
         }
         /* A question that has been given up must not be passed on later, in the next one's words. */
         connection->answered = number;
@@ -107,7 +114,7 @@ PooledSession control_ask(int32 id, char verb)
 {
     PooledSession found;
 
-    ask(id, verb, &found);
+    ask(id, verb, &found, NULL);
     return found;
 }
 
@@ -116,7 +123,17 @@ int control_count(uint32 subject, char verb)
 {
     PooledSession sum;
 
-    return ask(subject, verb, &sum) ? sum.backend : -1;
+    return ask(subject, verb, &sum, NULL) ? sum.backend : -1;
+}
+
+/* The role's sessions in the gateways that answer. */
+StringInfo control_list(Oid role)
+{
+    StringInfo list = makeStringInfo();
+    PooledSession unused;
+
+    ask(role, VERB_LIST, &unused, list);
+    return list;
 }
 
 static void send_message(StringInfo message)
@@ -151,6 +168,8 @@ static void pass_answer_on(Connection *connection, StringInfo message)
         return;
     connection->answer.role = pq_getmsgint(message, 4);
     connection->answer.backend = pq_getmsgint(message, 4);
+    connection->list_bytes = message->len - message->cursor;
+    pq_copymsgbytes(message, connection->list, connection->list_bytes);
     connection->answered = number;
     SetLatch(shared->asker);
 }
@@ -177,7 +196,7 @@ static void take_message(Connection *connection)
 
     initStringInfo(&message);
     pq_startmsgread();
-    if ((type = pq_getbyte()) == EOF || pq_getmessage(&message, 64) != 0)
+    if ((type = pq_getbyte()) == EOF || pq_getmessage(&message, sizeof(uint32) + ANSWER_BYTES + LIST_BYTES_MAX) != 0)
         proc_exit(0);
     if (type == CONTROL_SESSION)
         pass_answer_on(connection, &message);
@@ -207,6 +226,7 @@ static Connection *take_place(void)
 void control_serve(void)
 {
     Connection *connection = take_place();
+    TimestampTz heard_at = GetCurrentTimestamp();
     StringInfoData greeting;
 
     /* The login's snapshot would hold back vacuum, and its timer would end us. */
@@ -220,10 +240,14 @@ void control_serve(void)
         pass_question_on(connection);
         if ((events & WL_SOCKET_READABLE) || pq_buffer_has_data() || exchange_has_decrypted_input()) {
             take_message(connection);
+            heard_at = GetCurrentTimestamp();
             events = 0;
         } else {
+            /* Questions must not put the end off, since each waits for a gateway that has fallen silent. */
+            long left_ms = Max(0, SILENCE_MS_MAX - TimestampDifferenceMilliseconds(heard_at, GetCurrentTimestamp()));
+
             events = WaitLatchOrSocket(MyLatch, WL_LATCH_SET | WL_SOCKET_READABLE | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
-                                       MyProcPort->sock, SILENCE_MS_MAX, PG_WAIT_EXTENSION);
+                                       MyProcPort->sock, left_ms, PG_WAIT_EXTENSION);
         }
     }
     proc_exit(0);

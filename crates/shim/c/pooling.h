@@ -11,6 +11,7 @@
 #include "datatype/timestamp.h"
 #include "lib/stringinfo.h"
 #include "libpq/pqformat.h"
+#include "nodes/pg_list.h"
 #include "utils/hsearch.h"
 
 #pragma GCC visibility push(hidden)
@@ -39,6 +40,12 @@ typedef struct {
     int32 backend;
 } PooledSession;
 
+/* A pooled session that could not log in again. */
+typedef struct {
+    int32 id;
+    Oid role, database;
+} Stranded;
+
 /* Which of a gateway's sessions is in a backend, or was there last. */
 typedef struct {
     /* The number of its PGPROC, and its process id. */
@@ -60,6 +67,7 @@ void control_note_backend(void);
 void control_serve(void) pg_attribute_noreturn();
 PooledSession control_ask(int32 id, char verb);
 int control_count(uint32 subject, char verb);
+StringInfo control_list(Oid role);
 
 /* limits.c */
 void limits_init(void);
@@ -72,6 +80,7 @@ void passwords_note_login(uint64 mark);
 void passwords_serve_old(uint64 mark);
 uint64 passwords_mark_of(const char *verifier);
 bool passwords_still_admit(int backend);
+List *passwords_find_stranded(void);
 
 /* waits.c */
 bool waits_take_contention(void);

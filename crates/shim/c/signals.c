@@ -16,6 +16,8 @@
 #include "utils/fmgrprotos.h"
 
 #define HANDED_ON_WITHIN_MS 2000
+/* For a user who is being thrown out, and may have many backends in a gateway that is stuck. */
+#define HURRIED_WITHIN_MS 100
 
 /* By PostgreSQL's rules for a backend of that role. */
 static void check_right(Oid role, const char *verb)
@@ -37,10 +39,16 @@ static bool may_signal(int32 id, const char *verb)
     return OidIsValid(role);
 }
 
-/* Whoever signals the backend of a user who could not log in again is throwing that user out, and means the backend. */
+static bool is_known_by_pid(const Tenancy *it)
+{
+    return it->goes_by_pid || it->pid == MyProcPid;
+}
+
+/* A user who could not log in again must be thrown out, also if the gateway does not answer. Then the backend is meant. */
 static bool is_shared(const Tenancy *it)
 {
-    return !it->goes_by_pid && it->pid != MyProcPid && passwords_still_admit(it->backend);
+    return !is_known_by_pid(it) &&
+           (it->id == 0 || passwords_still_admit(it->backend) || OidIsValid(control_ask(it->id, VERB_FIND).role));
 }
 
 static Oid role_in(const Tenancy *it)
@@ -58,9 +66,11 @@ static Datum refuse(const Tenancy *it)
 /* Whether no session will come to this vacant backend. One that is in no pool is being handed on, unless its gateway is stuck. */
 static bool release(const Tenancy *it)
 {
+    const int within_ms = passwords_still_admit(it->backend) ? HANDED_ON_WITHIN_MS : HURRIED_WITHIN_MS;
+
     if (control_count(it->pid, VERB_RELEASE) > 0)
         return true;
-    for (int waited_ms = 0; waited_ms < HANDED_ON_WITHIN_MS && !tenants_has_changed(it); waited_ms++) {
+    for (int waited_ms = 0; waited_ms < within_ms && !tenants_has_changed(it); waited_ms++) {
         CHECK_FOR_INTERRUPTS();
         pg_usleep(1000);
     }
@@ -116,6 +126,9 @@ static Datum terminate_session(PG_FUNCTION_ARGS)
             continue;
         check_right(role_in(&it), "terminate");
         is_found = true;
+        /* The others who could not log in again may have no other backend. It goes with the last of them. */
+        if (it.is_vacant && OidIsValid(session.role) && !passwords_still_admit(it.backend))
+            continue;
         if (it.pid == session.backend || !it.is_vacant || release(&it)) {
             has_ended &= it.pid == session.backend || end_backend(it.pid, timeout);
             if (it.is_vacant)
@@ -134,10 +147,12 @@ static Datum terminate(PG_FUNCTION_ARGS)
         return pg_terminate_backend(fcinfo);
     if (id >= POOLED_ID_MIN)
         return terminate_session(fcinfo);
-    if (!tenants_find(id, &it) || !is_shared(&it))
+    if (!tenants_find(id, &it) || is_known_by_pid(&it))
         return pg_terminate_backend(fcinfo);
     check_right(role_in(&it), "terminate");
-    return it.is_vacant && release(&it) ? BoolGetDatum(end_backend(id, PG_GETARG_DATUM(1))) : refuse(&it);
+    if (it.is_vacant && release(&it))
+        PG_RETURN_BOOL(end_backend(id, PG_GETARG_DATUM(1)));
+    return tenants_find(id, &it) && is_shared(&it) ? refuse(&it) : pg_terminate_backend(fcinfo);
 }
 
 void signals_init(void)

@@ -3,17 +3,23 @@
  * one session, wherever that has gone since. Functions that take a process id take that too.
  *
  * A backend is shown by its own process id if its last session has moved on, if its session goes by that,
- * to itself, and if its sessions could not log in again: throwing a user out needs the backends.
+ * and to itself.
+ *
+ * Throwing a user out must miss no session. So pg_stat_activity has each that could not log in again, though
+ * it is in no backend. If no gateway lists the one in a backend, that is shown by its process id too.
  */
 #include "pooling.h"
 
 #include "access/htup_details.h"
+#include "catalog/pg_authid.h"
 #include "executor/executor.h"
 #include "executor/spi.h"
 #include "funcapi.h"
 #include "storage/proc.h"
+#include "utils/acl.h"
 #include "utils/array.h"
 #include "utils/backend_status.h"
+#include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
 #include "utils/memutils.h"
@@ -23,6 +29,9 @@
 
 /* The backends that are shown by a session's id, in the order of their process ids. */
 typedef struct {
+    /* The gateways are asked for these when they are first needed. */
+    List *stranded;
+    bool has_asked;
     int count;
     Tenancy at[FLEXIBLE_ARRAY_MEMBER];
 } Aliases;
@@ -50,8 +59,29 @@ static Aliases *new_aliases(int room)
 {
     Aliases *aliases = palloc(sizeof(Aliases) + room * sizeof(Tenancy));
 
-    aliases->count = 0;
+    *aliases = (Aliases) {0};
     return aliases;
+}
+
+static List *stranded_of(Aliases *aliases)
+{
+    if (!aliases->has_asked)
+        aliases->stranded = passwords_find_stranded();
+    aliases->has_asked = true;
+    return aliases->stranded;
+}
+
+static bool can_go_by_id(Aliases *aliases, const Tenancy *it)
+{
+    ListCell *cell;
+
+    if (it->backend < 0 || passwords_still_admit(it->backend))
+        return true;
+    foreach (cell, stranded_of(aliases)) {
+        if (((Stranded *) lfirst(cell))->id == it->id)
+            return true;
+    }
+    return false;
 }
 
 static Aliases *all_tenancies(void)
@@ -74,8 +104,7 @@ static Aliases *sift(Aliases *aliases, TimestampTz as_of)
     for (int i = 0; i < count; i++) {
         Tenancy it = aliases->at[i];
 
-        if (it.id != last_id && it.since <= as_of && !it.goes_by_pid && it.pid != own_pid &&
-            (it.backend < 0 || passwords_still_admit(it.backend)))
+        if (it.id != last_id && it.since <= as_of && !it.goes_by_pid && it.pid != own_pid && can_go_by_id(aliases, &it))
             aliases->at[aliases->count++] = it;
         last_id = it.id;
     }
@@ -116,12 +145,15 @@ static Datum backend_of(Datum id)
     return DatumGetInt32(id) >= POOLED_ID_MIN && tenants_find_latest(DatumGetInt32(id), &it) ? Int32GetDatum(it.pid) : id;
 }
 
-/* Goes over the rows that a function has just stored. Unless all are `wanted`, only that session's or backend's is kept. */
-static void rename_rows(FunctionCallInfo fcinfo, const Aliases *aliases, int32 wanted)
+/*
+ * Goes over the rows that a function has just stored, which may have an `other_column` of process ids.
+ * Unless all are `wanted`, only that session's or backend's is kept.
+ */
+static void rename_rows(FunctionCallInfo fcinfo, const Aliases *aliases, const char *other_column, int32 wanted)
 {
     ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
     TupleDesc columns = result->setDesc;
-    int pid = SPI_fnumber(columns, "pid") - 1, leader = SPI_fnumber(columns, "leader_pid") - 1;
+    int pid = SPI_fnumber(columns, "pid") - 1, other = other_column ? SPI_fnumber(columns, other_column) - 1 : -1;
     TupleTableSlot *row = MakeSingleTupleTableSlot(columns, &TTSOpsMinimalTuple);
     MemoryContext outer = MemoryContextSwitchTo(result->econtext->ecxt_per_query_memory);
     Tuplestorestate *renamed = tuplestore_begin_heap(result->allowedModes & SFRM_Materialize_Random, false, work_mem);
@@ -133,8 +165,8 @@ static void rename_rows(FunctionCallInfo fcinfo, const Aliases *aliases, int32 w
         slot_getallattrs(row);
         real = DatumGetInt32(row->tts_values[pid]);
         row->tts_values[pid] = shown(aliases, row->tts_values[pid]);
-        if (leader >= 0 && !row->tts_isnull[leader])
-            row->tts_values[leader] = shown(aliases, row->tts_values[leader]);
+        if (other >= 0 && !row->tts_isnull[other])
+            row->tts_values[other] = shown(aliases, row->tts_values[other]);
         if (wanted == ALL || wanted == real || wanted == DatumGetInt32(row->tts_values[pid]))
             tuplestore_putvalues(renamed, columns, row->tts_values, row->tts_isnull);
     }
@@ -143,22 +175,66 @@ static void rename_rows(FunctionCallInfo fcinfo, const Aliases *aliases, int32 w
     result->setResult = renamed;
 }
 
+static bool is_in_status(int32 id)
+{
+    Tenancy it = {0};
+
+    for (int i = pgstat_fetch_stat_numbackends(); i > 0 && it.id != id; i--)
+        tenants_read_status(pgstat_fetch_stat_beentry(i), &it);
+    return it.id == id;
+}
+
+static void fill(TupleTableSlot *row, const char *name, Datum value)
+{
+    int column = SPI_fnumber(row->tts_tupleDescriptor, name) - 1;
+
+    row->tts_values[column] = value;
+    row->tts_isnull[column] = false;
+}
+
+/* With as much as PostgreSQL would show this user. */
+static void add_idle_row(ReturnSetInfo *result, const Stranded *session)
+{
+    TupleTableSlot *row = ExecStoreAllNullTuple(MakeSingleTupleTableSlot(result->setDesc, &TTSOpsVirtual));
+
+    fill(row, "pid", Int32GetDatum(session->id));
+    fill(row, "usesysid", ObjectIdGetDatum(session->role));
+    fill(row, "datid", ObjectIdGetDatum(session->database));
+    if (has_privs_of_role(GetUserId(), session->role) || has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS)) {
+        fill(row, "state", CStringGetTextDatum("idle"));
+        fill(row, "backend_type", CStringGetTextDatum(GetBackendTypeDesc(B_BACKEND)));
+    }
+    tuplestore_puttupleslot(result->setResult, row);
+    ExecDropSingleTupleTableSlot(row);
+}
+
 static Datum activity(PG_FUNCTION_ARGS)
 {
     NullableDatum argument = fcinfo->args[0];
     int32 wanted = argument.isnull ? ALL : DatumGetInt32(argument.value);
+    Aliases *aliases = aliases_of_status(ALL);
+    ListCell *cell;
 
     fcinfo->args[0].isnull |= wanted >= POOLED_ID_MIN;
     pg_stat_get_activity(fcinfo);
     fcinfo->args[0] = argument;
-    rename_rows(fcinfo, aliases_of_status(ALL), wanted);
+    rename_rows(fcinfo, aliases, "leader_pid", wanted);
+    foreach (cell, stranded_of(aliases)) {
+        const Stranded *session = lfirst(cell);
+
+        if ((wanted == ALL || wanted == session->id) && !is_in_status(session->id))
+            add_idle_row((ReturnSetInfo *) fcinfo->resultinfo, session);
+    }
     return 0;
 }
 
 static Datum progress(PG_FUNCTION_ARGS)
 {
+    bool is_of_indexes = pg_strcasecmp(TextDatumGetCString(PG_GETARG_DATUM(0)), "CREATE INDEX") == 0;
+
     pg_stat_get_progress_info(fcinfo);
-    rename_rows(fcinfo, aliases_of_status(ALL), ALL);
+    /* The view calls it current_locker_pid. */
+    rename_rows(fcinfo, aliases_of_status(ALL), is_of_indexes ? "param6" : NULL, ALL);
     return 0;
 }
 

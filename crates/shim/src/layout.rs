@@ -157,6 +157,11 @@ pub mod pooling {
     pub const VERB_COUNT_DATABASE: u8 = b'd';
     /// Names a backend's process id. If that is idle in a pool, it is given up, and the last field is 1.
     pub const VERB_RELEASE: u8 = b'l';
+    /// Names a role's oid. The answer goes on with each of its sessions: the id, the database's oid,
+    /// and the mark of the password.
+    pub const VERB_LIST: u8 = b'i';
+    pub const LISTED_SESSION_BYTES: usize = 16;
+    pub const GATEWAY_SESSIONS_MAX: u64 = 50_000;
 }
 
 /// A shared counter with a cache line to itself. A futex on it uses the low half.
@@ -302,6 +307,9 @@ pub fn c_header() -> String {
         CONTROL_SESSION,
         VERB_FIND,
         VERB_RELEASE,
+        VERB_LIST,
+        LISTED_SESSION_BYTES,
+        GATEWAY_SESSIONS_MAX,
         SECTION_ID,
         VERB_COUNT_ROLE,
         VERB_COUNT_DATABASE,

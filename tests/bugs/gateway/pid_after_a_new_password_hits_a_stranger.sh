@@ -1,7 +1,7 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
-# What is left of B9. As stale_pid_hits_a_stranger.sh, but the role's password has been changed since its sessions logged in.
-# The views then show the backends' own ids, so that the user can be thrown out, and a signal goes to whoever is there.
+# As stale_pid_hits_a_stranger.sh, but the role's password has been changed since its sessions logged in.
+# The views then showed the backends' own ids, so that the user could be thrown out, and a signal went to whoever was there.
 up --own-backends 0 --pool-size 1 --query-nodes 0; role
 DIRECT=$(st "[x['url'] for x in n.values() if x['state']=='leading'][0]")
 U_OLTP=$U_OLTP DIRECT=$DIRECT timeout 100 "$PY" - <<'PY'

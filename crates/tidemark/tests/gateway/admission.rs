@@ -142,9 +142,11 @@ async fn a_session_that_can_open_no_backend_keeps_nobody_out() {
     let url = format!("postgresql://r:secret@127.0.0.1:{}/postgres", cluster.port());
     let (holder, waiter) = (connect(&url).await, connect(&url).await);
     holder.batch_execute("BEGIN").await.unwrap();
-    let bar = "ALTER ROLE r NOLOGIN; SELECT pg_terminate_backend(pid, 60000)
-               FROM pg_stat_activity WHERE usename = 'r' AND state = 'idle'";
-    observer.batch_execute(bar).await.unwrap();
+    // A session sees itself under its backend's own id. By any other, the session itself would be ended.
+    let own = "SELECT pid FROM pg_stat_activity WHERE usename = 'r' AND state = 'active'";
+    let idle: i32 = waiter.query_one(own, &[]).await.unwrap().get(0);
+    let bar = format!("ALTER ROLE r NOLOGIN; SELECT pg_terminate_backend({idle}, 60000)");
+    observer.batch_execute(&bar).await.unwrap();
 
     let passing = async {
         let is_refused = async || cluster.log(&leader).contains("is not permitted to log in");

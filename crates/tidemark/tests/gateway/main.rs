@@ -10,6 +10,7 @@ mod moving;
 mod pooling;
 mod raw;
 mod security;
+mod several;
 mod signals;
 mod silence;
 mod stage;

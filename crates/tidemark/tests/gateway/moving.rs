@@ -214,6 +214,14 @@ async fn sessions_with_an_old_password_end_with_the_last_backend_from_before() {
     for _ in 0..3 {
         sessions.push(log_in_as(&cluster, "ann", "old").await);
     }
+    let mut backends = Vec::new();
+    for session in &mut sessions {
+        session.query("BEGIN").await;
+        backends.push(session.backend_id().await);
+    }
+    for session in &mut sessions {
+        session.query("COMMIT").await;
+    }
     let [stalled, quick, idle] = &mut sessions[..] else { unreachable!() };
     let hers = "FROM pg_stat_activity WHERE usename = 'ann'";
     let count = async |which| ask(&admin, &format!("SELECT count(*) {hers} AND {which}")).await;
@@ -224,7 +232,10 @@ async fn sessions_with_an_old_password_end_with_the_last_backend_from_before() {
     stalled.send(&encode("Q SELECT repeat('x', 100000) FROM generate_series(1, 100000)")).await;
     wait_until("it to stall", async || count("wait_event = 'ClientWrite'").await == "1").await;
     admin.batch_execute("ALTER USER ann PASSWORD 'new'").await.unwrap();
-    terminate("state = 'idle'").await;
+    // By their own ids, that ends the idle backends and no session.
+    let end_idle =
+        format!("SELECT pg_terminate_backend(it, 60000) FROM unnest(ARRAY{backends:?}) it");
+    admin.batch_execute(&end_idle).await.unwrap();
 
     // This backend is opened after the administrator has listed those to terminate.
     assert_eq!(quick.query("BEGIN").await.last().unwrap(), "Z T");

@@ -1,10 +1,15 @@
 //! Cancelling and terminating a pooled session by the process id that it was told.
 
+use std::collections::BTreeSet;
+
 use testkit::{Cluster, wait_until};
 use tokio_postgres::Client;
 
 use crate::raw::{Raw, encode};
 use crate::{TIGHT, sqlstate};
+
+/// So that some sessions have left no trace in any backend.
+const MORE_THAN_IDLE_BACKENDS: usize = 8;
 
 async fn log_in(cluster: &Cluster, user: &str) -> Raw {
     let config = cluster.config();
@@ -12,11 +17,11 @@ async fn log_in(cluster: &Cluster, user: &str) -> Raw {
     Raw::log_in(address, password, &["user", user, "database", "postgres"]).await.0
 }
 
-async fn signal(by: &Client, verb: &str, id: i32) -> Result<bool, tokio_postgres::Error> {
+pub async fn signal(by: &Client, verb: &str, id: i32) -> Result<bool, tokio_postgres::Error> {
     Ok(by.query_one(&format!("SELECT pg_{verb}_backend({id})"), &[]).await?.get(0))
 }
 
-async fn begin_sleeping(cluster: &Cluster, session: &mut Raw) {
+pub async fn begin_sleeping(cluster: &Cluster, session: &mut Raw) {
     session.send(&encode("Q SELECT pg_sleep(1000)")).await;
     wait_for_sleepers(cluster, "1").await;
 }
@@ -27,7 +32,7 @@ async fn wait_for_sleepers(cluster: &Cluster, count: &str) {
 }
 
 #[track_caller]
-fn assert_error(said: Vec<String>, sqlstate: &str) {
+pub fn assert_error(said: Vec<String>, sqlstate: &str) {
     assert!(said.iter().any(|it| it.starts_with('E') && it.contains(sqlstate)), "{said:?}");
 }
 
@@ -81,20 +86,26 @@ async fn a_signal_reaches_the_session_that_it_names_and_no_other() {
 #[tokio::test]
 async fn terminating_a_roles_backends_ends_the_sessions_that_could_not_log_in_again() {
     let cluster = Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"]].concat()).await;
-    let url =
-        |password| format!("postgresql://ann:{password}@127.0.0.1:{}/postgres", cluster.port());
+    let address = format!("127.0.0.1:{}", cluster.port());
+    let url = |password| format!("postgresql://ann:{password}@{address}/postgres");
     let terminate =
         "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'ann'";
     for change in ["PASSWORD 'new'", "VALID UNTIL '2001-1-1'", "NOLOGIN"] {
         cluster.psql("DROP USER IF EXISTS ann; CREATE USER ann PASSWORD 'old'").await;
-        let thief = testkit::connect(&url("old")).await;
+        let mut thieves = Vec::new();
+        for _ in 0..MORE_THAN_IDLE_BACKENDS {
+            thieves.push(
+                Raw::log_in(&address, "old", &["user", "ann", "database", "postgres"]).await.0,
+            );
+        }
         cluster.psql(&format!("ALTER USER ann {change}")).await;
-        thief.batch_execute("SELECT 1").await.unwrap();
+        assert_eq!(thieves[0].query("SELECT 1").await.last().unwrap(), "Z I");
         cluster.psql(terminate).await;
         // Its backend is not for those who came with the old password.
         let _owner = testkit::try_connect(&url("new")).await;
-        let error = thief.batch_execute("SELECT 1").await.expect_err(change);
-        assert_eq!(sqlstate(&error), "28000", "{change}");
+        for mut thief in thieves {
+            assert_error(thief.query("SELECT 1").await, "57P01");
+        }
     }
 }
 
@@ -107,7 +118,7 @@ async fn start_with_ann() -> (Cluster, Client) {
     (cluster, admin)
 }
 
-async fn ids(admin: &Client, sql: &str) -> Vec<i32> {
+pub async fn ids(admin: &Client, sql: &str) -> Vec<i32> {
     admin.query(sql, &[]).await.unwrap().iter().map(|row| row.get(0)).collect()
 }
 
@@ -121,9 +132,7 @@ async fn a_listed_id_does_not_reach_the_next_session_in_that_backend() {
 
     job.query("BEGIN").await;
     let listed = list().await;
-    // A session sees itself under its backend's own id.
-    let own = job.query("SELECT '#' || pid FROM pg_stat_activity WHERE query ~ 'itself'").await;
-    let real = own[1].split_once('#').unwrap().1.parse().unwrap();
+    let real = job.backend_id().await;
     job.query("COMMIT").await;
     begin_sleeping(&cluster, &mut shop).await;
     ids(&admin, OPEN).await;
@@ -139,16 +148,61 @@ async fn a_listed_id_does_not_reach_the_next_session_in_that_backend() {
         ids(&admin, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'").await;
     assert!(signal(&admin, "cancel", sleeper[0]).await.unwrap());
     assert_error(shop.until(b'Z', 1).await, "57014");
+}
 
-    // A user who is being thrown out cannot dodge.
-    let mut other = log_in(&cluster, "ann").await;
+#[tokio::test]
+async fn after_a_new_password_an_id_still_names_one_session_and_none_can_dodge_a_round() {
+    let (cluster, admin) = start_with_ann().await;
+    let mut sessions = Vec::new();
+    for _ in 0..MORE_THAN_IDLE_BACKENDS {
+        sessions.push(log_in(&cluster, "ann").await);
+    }
+    let all = Vec::from_iter(BTreeSet::from_iter(sessions.iter().map(|it| it.process_id)));
+    wait_until("the gateway to be known", async || signal(&admin, "cancel", all[0]).await.unwrap())
+        .await;
     admin.batch_execute("ALTER USER ann PASSWORD 'new'").await.unwrap();
+    let hers = "SELECT pid FROM pg_stat_activity
+        WHERE usename = 'ann' AND datname = 'postgres' AND backend_type = 'client backend'";
+    assert_eq!(ids(&admin, &format!("{hers} AND pid >= 1 << 30 ORDER BY pid")).await, all);
+    admin.batch_execute("CREATE ROLE bob; SET ROLE bob").await.unwrap();
+    assert!(ids(&admin, hers).await.is_empty(), "a stranger is shown more than PostgreSQL shows");
+    admin.batch_execute("RESET ROLE").await.unwrap();
+
+    let (mut job, shop) = (sessions.pop().unwrap(), &mut sessions[0]);
+    job.query("BEGIN").await;
+    let listed = ids(&admin, OPEN).await[0];
+    job.query("COMMIT").await;
     shop.query("BEGIN").await;
-    let listed = list().await;
-    shop.query("COMMIT").await;
-    other.query("BEGIN").await;
     assert!(signal(&admin, "terminate", listed).await.unwrap());
-    assert_error(other.until(b'Z', 1).await, "57P01");
+    assert_error(job.until(b'Z', 1).await, "57P01");
+    assert_eq!(shop.query("COMMIT").await, ["C COMMIT\\x00", "Z I"]);
+
+    // Between the listing and the signals, one that was in no backend takes the place of one that was.
+    shop.query("BEGIN").await;
+    let round = ids(&admin, hers).await;
+    shop.query("COMMIT").await;
+    sessions[1].query("BEGIN").await;
+    for id in round {
+        signal(&admin, "terminate", id).await.unwrap();
+    }
+    for mut session in sessions {
+        assert_error(session.query("SELECT 1").await, "57P01");
+    }
+    wait_until("her backends to end", async || ids(&admin, hers).await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn the_progress_of_an_index_names_the_session_that_it_waits_for() {
+    let (cluster, admin) = start_with_ann().await;
+    let (mut holder, mut builder) =
+        (log_in(&cluster, "ann").await, log_in(&cluster, "postgres").await);
+    admin.batch_execute("ALTER TABLE t ADD n int").await.unwrap();
+    holder.query("BEGIN; INSERT INTO t VALUES (1)").await;
+    builder.send(&encode("Q CREATE INDEX CONCURRENTLY ON t (n)")).await;
+    let both = "SELECT unnest(ARRAY[pid, current_locker_pid::int])
+        FROM pg_stat_progress_create_index WHERE current_locker_pid <> 0";
+    wait_until("the wait", async || !ids(&admin, both).await.is_empty()).await;
+    assert_eq!(ids(&admin, both).await, [builder.process_id, holder.process_id]);
 }
 
 #[tokio::test]
