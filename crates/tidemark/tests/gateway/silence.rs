@@ -47,6 +47,17 @@ async fn start() -> (Cluster, Child, watch::Sender<()>, Client) {
     (cluster, gateway, deaths, own)
 }
 
+/// Only then does it learn of a reset that went to its peer alone. These settings are read from the socket.
+#[tokio::test]
+async fn a_backend_probes_its_peer_soon_and_gives_it_up_within_a_minute() {
+    let cluster = Cluster::start_with(&["--own-backends", "0", "--query-nodes", "0"]).await;
+    let within = "SELECT current_setting('tcp_keepalives_idle')::int
+        + current_setting('tcp_keepalives_interval')::int * current_setting('tcp_keepalives_count')::int";
+    for url in [cluster.url(), cluster.url_of(&cluster.leader().await.name)] {
+        assert_eq!(testkit::psql(&url, within).await, "60");
+    }
+}
+
 #[tokio::test]
 async fn a_login_whose_connection_dies_is_answered() {
     let (cluster, _gateway, deaths, _) = start().await;

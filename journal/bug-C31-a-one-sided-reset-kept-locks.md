@@ -1,0 +1,13 @@
+# C31: a reset that only the gateway heard left a backend with its locks
+
+**How it showed.** A firewall reset a connection in mid-transaction, on the gateway's side alone. The session ended, and all writers of its row hung.
+
+**Cause.** The backend waited for its next request, and so sent nothing that could have met the reset. TCP's first probe was the system's, after two hours.
+
+**Fix.** The primary's defaults probe after 10 s of quiet, then every 5 s, ten times. That also covers direct clients, and a gateway whose machine has lost power.
+
+**Test.** `gateway`: `silence::a_backend_probes_its_peer_soon_and_gives_it_up_within_a_minute` reads the values from the socket. The reset itself needs a firewall, and is in
+`promises/one_sided_reset_keeps_locks.sh`: with these values the row was free after 8 s. This has had no independent check.
+
+**Cost.** A packet every 10 s on each idle connection. A session with a backend now ends if its peer's machine cannot be reached for a minute. A session can set other values.
+While a reply is still unacknowledged TCP sends no probes, so a machine that vanishes just then is given up only when its retransmissions end, after about 15 minutes.
