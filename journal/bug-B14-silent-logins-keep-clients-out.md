@@ -19,3 +19,6 @@ A flood that is faster than that, or than the primary can start them, still dela
 
 **Checked independently** (the first fix). 2,000 honest logins at once, a thread for each, all succeeded in 12 s on a busy machine. From a single thread, 746 of 2,000 were closed during the TLS handshake, which is before
 this queue; that was not tried on a6a0212.
+
+**Checked independently** (this fix). Clients whose every message was held for 2.5 s, and 400 at once at 0.4 s, all logged in with TLS and channel binding required. A wrong password and a missing role were refused
+as usual after such pauses. The test that was replaced is stricter than the old one. A gateway of this version refuses a primary of a6a0212 with a clear error. Nothing was found.

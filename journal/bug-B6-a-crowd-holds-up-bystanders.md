@@ -20,4 +20,4 @@ It failed in one earlier run, during which a direct connection to another cluste
 **Cost.** A hash of up to 96 bytes of each of a transaction's first eight messages; unmeasured. While there is a crowd, about twice as many requests as there are turns can be at work. A new crowd that takes over 5 s to pass its row gets up to a backend for each session, once.
 
 **Checked independently.** 800 sessions at a row of 20 ms took 750 backends. 600 at such a row with `max_connections = 350` all committed, and new logins got 53300 meanwhile, as they did on a6a0212.
-On a busy machine the script passed with a longest wait of 10.0 s, which is at its limit. That was before the shapes.
+On a busy machine the script passed with a longest wait of 10.0 s, which is at its limit. That was before the shapes. With them, `pool_collapses.sh` passed at a load of over 250, with 8,442 writes a second before and 8,017 after.

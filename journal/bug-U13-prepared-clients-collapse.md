@@ -16,7 +16,19 @@
 | 600 clients, `-M prepared` | 234 | 220 |
 | 1,000 clients, `-M prepared`: the first 7 s, the next 8, and the last 8 of 39 | 29, 278, 540 | 36, 289, 483 |
 
-So the fall is at the start, and passes. A guess at the rest: while a thread prepares, its other sessions pause for over 20 ms and are parked, so each of them begins a transaction in a new backend with cold caches.
+So the fall is at the start, and passes. 
 At that load `gateway/prepared_clients_collapse.sh` could not set its case up with either build.
 
 **Cost.** Up to one more request at work for each worker.
+
+**Checked independently.** The fall is not the gateway's. With 600 clients on two threads, for 20 s with the logins, on a debug build at a load of 130 to 160, one run each:
+
+| Transactions a second | `-M extended` | `-M prepared` |
+|---|---|---|
+| Through the gateway | 338 | 47 |
+| Straight to the primary | 470 | 39 |
+| Stock PostgreSQL | 1,091 | 742 |
+
+pgbench prepares each of a transaction's seven statements when it gets there, and its thread waits for each answer. So a thread with 300 sessions makes 2,100 round trips one after another, while nearly all sessions sit in their first
+transaction, some with hot rows. Stock is through that in about 4 s. In a run of 60 s the gateway was after 14 s, and then made about 300. Presumably each trip is longer here because it waits for a majority and meets cold caches; that was not measured.
+The script's `-T 20` includes the logins, so on a busy machine it measures little but that start. `shape.rs` was read for panics and for turns that leak, and none was found.
