@@ -27,7 +27,7 @@ Excerpts alone, within an eighth of 64 MB, did not hold the catalogs.
 
 **Limits.** Excerpts do not outlive a restart. A writer that outruns the store by more than the overdraft still makes ingest wait, and is then slowed.
 
-**Checked independently.** The four scripts pass at a load of over 100, and so does C4's. For five minutes two shards with 32 MB of disk served 24 small tables beside a bulk update,
+**Checked independently.** The four scripts pass at a load of over 100, and so do C4's and `seed_840102`. For five minutes two shards with 32 MB of disk served 24 small tables beside a bulk update,
 to a primary that caches 1 MB. Pageservers were killed and emptied, their layers damaged, and the store slowed and stalled. All 8,232 sums on both endpoints were right, as were
 `bt_index_check` and `verify`, no statement failed, and the largest directory held 106 MB. Nothing was found.
 Of existing tests the fix changed only that `seed_840102` is no longer ignored.

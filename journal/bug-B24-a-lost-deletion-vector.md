@@ -9,7 +9,7 @@ By reading there was a second cause, which a test then showed: a lost vector of 
 **Fix.** An object that is lost for certain has the table written anew at the first failure. The vectors of an image's files count as those of other files do.
 
 **Test.** `promises/lost_deletion_vector_is_never_mended`, and in `images/losses`: `a_lost_deletion_vector_is_mended_while_its_table_keeps_changing` and
-`an_images_lost_deletion_vector_is_mended_though_its_table_is_left_alone`.
+`an_images_lost_deletion_vector_is_mended_though_its_table_is_left_alone`. All three fail without the fix. With a lost data file or image in the vector's place, the script's table was read again after 12 s.
 
 **Cost.** A table is written anew even if the object is put back a moment later.
 
