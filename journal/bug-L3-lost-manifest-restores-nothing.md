@@ -56,3 +56,8 @@ the log before its gap as well. So a restore now refuses when there are layers t
 
 That costs one write and one listing each time that log expires, and a restore lists the layers. Earlier versions ignore the note. A backup that *replaces* the bucket,
 with all disks lost, is the very bucket of that earlier day, and nothing can tell. `restore --dry-run` makes none of these checks.
+
+**Checked independently, a fifth time.** With two shards under load and a retention of 20 s, each shard's last six or eight manifests were put back in turn. Every restore that succeeded gave all rows. But another shard's
+layers end where a run begins only at a checkpoint or after a pause, so under steady load its old manifest was restored though its layers had been swept. Only the past was missing then; a swept
+image would have cost the present. A note of expiry beyond a manifest's oldest position now shows it to be old as well (`a_restore_takes_no_old_manifest_of_another_shard_whose_layers_have_been_swept`).
+That does not show while another shard holds the log's expiry back. This mend has not been checked independently.

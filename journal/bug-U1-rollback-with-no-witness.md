@@ -20,7 +20,7 @@ reply waits in the primary, which tells the gateway in the same instant, and may
 with the same nodes down. In that run "one intact member's return is enough" requires an election. So a rule that refuses here must wait for *every*
 safekeeper after a crash, and even that fails for a snapshot of them all. Only putting each commit in the bucket before it is acknowledged would close it.
 
-**Three narrower gaps have been closed.** Each test is in `bucket/old_disks`, and fails on 8ccbaf1. These mends have not been checked independently.
+**Three narrower gaps have been closed.** Each test is in `bucket/old_disks`, and fails on 8ccbaf1.
 
 | Gap | Mend | Test |
 |---|---|---|
@@ -38,3 +38,6 @@ With `WITNESS=gateway-1` it did so too, and now the cluster waits for the third 
 without the one that had been sent more: the gateway had not counted it. `restore` refused then, and three times each under load and after a crash of all but the gateway.
 A gateway of epoch 0, kept alive and 1.2 MB ahead of the restored log, neither stopped an election in epoch 1 nor moved `restore`. A term was won 1.1 to 1.2 s after the leader's death, three times each
 with the gateway well, frozen and dead. A primary that starts while none leads waits 0.4 s longer beside a frozen gateway, as for any witness.
+
+**Checked independently, for elections that do not end.** Nothing was found in the three mends. With two shards under load, writes went on 1 to 2 s after the leader was killed with the store stopped, and 5 to 6 s after
+two safekeepers and both primaries were started again beside a frozen pageserver and query node. They changed no earlier test.

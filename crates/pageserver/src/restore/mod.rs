@@ -112,7 +112,9 @@ impl Survey {
     async fn check_manifests_are_last(&self) -> Result<()> {
         let listings = join_all(self.shards.iter().map(|(bucket, _)| bucket.list_layers()));
         let (notes, listings) = tokio::join!(record::expiries(&*self.store), listings);
-        if let Some((path, _)) = notes?.iter().find(|(_, expired)| *expired > self.reach) {
+        let notes = notes?;
+        let expiry_beyond = |position| notes.iter().find(|it| it.1 > position).map(|it| &it.0);
+        if let Some(path) = expiry_beyond(self.reach) {
             bail!(
                 "{} is older than {path}, and the log from {} has expired; put its last version \
                  back, or move that away to give up all that came later",
@@ -127,7 +129,10 @@ impl Survey {
             let there = HashSet::<_>::from_iter(listed.iter().map(|(path, ..)| path));
             let files = layers.iter().filter(|it| it.layer.table_part().is_none());
             let missing = files.map(|it| bucket.layer_path(it)).find(|it| !there.contains(it));
-            if let Some((missing, later)) = missing.zip(self.later_round(listed, *position)) {
+            // No log expires before every shard's last manifest has let go of it.
+            let expired = expiry_beyond(stored.manifest.oldest());
+            let later = self.later_round(listed, *position).or(expired);
+            if let Some((missing, later)) = missing.zip(later) {
                 bail!(
                     "{} names {missing}, which is missing, and is older than {later}; put back its \
                      last version, or that layer",

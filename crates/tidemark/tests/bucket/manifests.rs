@@ -345,6 +345,27 @@ async fn a_restore_takes_no_old_manifest_whose_layers_have_been_swept() {
     assert_fails(cluster.try_tidemark(&["restore"]).await, MANIFEST);
 }
 
+/// Only at a checkpoint does another shard's layer end where a run of log begins.
+#[tokio::test]
+async fn a_restore_takes_no_old_manifest_of_another_shard_whose_layers_have_been_swept() {
+    let cluster = Cluster::start_with(&["--shards", "2", "--replicas", "1"]).await;
+    let (root, second) = (bucket(&cluster), "pages/1/manifest");
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    let position = cluster.position().await;
+    cluster.checkpoint().await;
+    let (layers, old) = (files(&root.join("pages/1")), fs::read(root.join(second)).unwrap());
+    add_row(&cluster).await;
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+
+    fs::write(root.join(second), old).unwrap();
+    fs::create_dir_all(root.join("epochs/expired")).unwrap();
+    fs::write(root.join(format!("epochs/expired/{:016X}", position.0)), []).unwrap();
+    let images = layers.into_keys().filter(|it| it.to_string_lossy().contains("/images-"));
+    images.for_each(|image| fs::remove_file(image).unwrap());
+    assert_fails(cluster.try_tidemark(&["restore"]).await, second);
+}
+
 #[tokio::test]
 async fn a_round_that_was_cut_short_is_restored_though_all_earlier_log_has_expired() {
     let cluster = Cluster::start_with(&["--replicas", "1"]).await;
