@@ -15,20 +15,19 @@ records at the bucket's positions, and then adopted the bucket's layers and cuts
    refuses to go on from another history's cut. `latest` refuses a position beyond the committed log. An uploader reads the manifest
    before it archives log, and `down` archives none in such a bucket.
 
-A term was considered and is no use: both histories elect the same next one. A running hash would need four bytes for each record in every layer.
+A term was considered and is no use: both histories elect the same next one.
 
 **What was left, and is mended.** All of these need a rollback that 1 does not catch, such as one with the machines' memory. Each was real. The tests are in `bucket/forks`, and fail on 8ccbaf1.
-These mends have not been checked independently.
 
 | Hole | Mend | Test |
 |---|---|---|
 | An emptied pageserver loaded the other history, served it, and claimed its manifest | It first compares the fingerprint with the safekeepers' log, and until then neither serves, ingests, claims nor trims. A file beside its catalog carries that over a restart | `an_emptied_pageserver_takes_no_other_history_…`, twice |
-| Two logs with the same record boundaries, and no commit since they parted, had one fingerprint. A prepared transaction then committed the other's row (`log/histories_without_a_commit_look_alike`) | Unless another replica has the manifest already, the log after the last commit is compared with the archive, byte for byte | `histories_that_have_not_committed_since_they_parted_are_told_apart` |
+| Two logs with the same record boundaries, and no commit since they parted, had one fingerprint. A prepared transaction then committed the other's row (`log/histories_without_a_commit_look_alike`) | The fingerprint has a hash of the records since the last commit (L15) | `histories_that_have_not_committed_since_they_parted_are_told_apart` |
 | `available`, and a cut's very position, answered from the other history | A cut that the node's own steps have not reached is compared with the log first. If it differs, every read is refused | `available_is_not_answered_from_another_historys_cut` |
 | The row store went on committing | Primaries ask the pageservers twice a second, and refuse to commit or prepare a write, with 25006. Reads and dumps go on, and so do writes once the right bucket is back. An uploader now looks every 5 s | `nothing_is_committed_beside_another_historys_bucket` |
 
-That costs an uploader one request in 5 s, and a primary a status from each pageserver twice a second. A rebuilt replica reads up to 256 MB of the safekeepers' log, usually under 16, and if it is alone
-the last archived run. A query node that starts while no pageserver answers waits 1 s for the comparison. None of that was measured.
+That costs an uploader one request in 5 s, and a primary a status from each pageserver twice a second. A rebuilt replica reads up to 256 MB of the safekeepers' log, usually under 16.
+A query node that starts while no pageserver answers waits 1 s for the comparison. None of that was measured.
 
 **What is left.**
 
@@ -36,7 +35,6 @@ the last archived run. A query node that starts while no pageserver answers wait
   in which they once did commit, and the bucket is all that differs. Only a commit that waited for the store could tell.
 - For the same reason a query node reads a cut on trust while neither a pageserver nor the safekeepers can say anything about it. So does a rebuilt replica that was restarted
   before it had compared, for as long as no safekeeper answers it. Never serving was tried first, and broke `after_a_checkpoint_the_bucket_alone_holds_everything`.
-- Two logs with one fingerprint are compared only as far as the archive reaches, and another shard's manifest can be further on. That is L15.
 - A waiting primary does not forget how far another bucket reached. If that one was mounted by mistake, restart the primaries.
 
 **Tests.** `bucket/old_disks`: `a_snapshot_of_all_nodes_is_refused_and_a_restore_keeps_what_the_bucket_has`, `a_bucket_of_another_history_is_never_adopted`, and
@@ -63,3 +61,7 @@ unless they have in the last 3 s. That costs a round of requests after most safe
 **Checked independently, a third time.** With a `cluster.toml` of epoch 0 put back over whole disks of epoch 1, running, or stopped and ahead of the bucket, `restore` refused and no row was lost.
 The test of an election without the store now keeps both pageservers up. The case that it dropped is a refusal in `a_pageserver_that_read_the_bucket_long_ago_reads_it_again`.
 Since S9's fix, `a_bucket_of_another_history_is_never_adopted` failed every time, at its login to a query node that has never been current. It now logs in with the cluster's secret, and requires the same.
+
+**Checked independently, for false alarms.** None was found. Two shards with a retention of 10 s, under transactions that mostly roll back, went several times through: an emptied pageserver, all of them emptied without the
+record of restores, a lost manifest, a failover without the store, a crash of the safekeepers or of all, a restore, and a start from the bucket alone. With L15's fix that was repeated after a rolling upgrade, and with a slow store. No log and no client spoke of another history. By reading, one
+was possible: without the record of restores, runs that a restore had given up were compared with the log. L15's fix has removed that comparison. The mends above changed no earlier test.

@@ -159,6 +159,56 @@ pub struct Fingerprint {
     pub next_xid: u64,
     /// The time in the last commit record.
     pub last_commit_micros: i64,
+    /// Of the records after that one. Unknown if an earlier version has ingested any of them.
+    pub tail: Option<TailHash>,
+}
+
+impl Fingerprint {
+    /// In all that both know.
+    pub fn agrees_with(self, other: Fingerprint) -> bool {
+        let (ours, theirs) = (self.tail.or(other.tail), other.tail.or(self.tail));
+        Fingerprint { tail: ours, ..self } == Fingerprint { tail: theirs, ..other }
+    }
+}
+
+/// Of a stretch of records. It is the sum of its parts' hashes, wherever the stretch is cut.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailHash(u64);
+
+impl TailHash {
+    pub fn of_record(end: Lsn, checksum: [u8; 4]) -> TailHash {
+        // Mixed, since a checksum is linear, and two records that exchanged their rows could cancel out.
+        let mix = |it: u64| (it ^ (it >> 32)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        TailHash(mix(mix(mix(end.0) ^ u64::from(u32::from_le_bytes(checksum)))))
+    }
+
+    pub fn and(self, next: TailHash) -> TailHash {
+        TailHash(self.0.wrapping_add(next.0))
+    }
+}
+
+/// The first two are encoded as the `Option` of the formats whose fingerprints had no tail.
+#[derive(Serialize, Deserialize)]
+enum StoredFingerprint {
+    None,
+    WithoutTail(LogEnd, u64, i64),
+    Whole(Fingerprint),
+}
+
+impl StoredFingerprint {
+    fn write<S: Serializer>(it: &Option<Fingerprint>, to: S) -> Result<S::Ok, S::Error> {
+        it.map_or(Self::None, Self::Whole).serialize(to)
+    }
+
+    fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Fingerprint>, D::Error> {
+        Ok(match Self::deserialize(from)? {
+            Self::None => None,
+            Self::WithoutTail(log_end, next_xid, last_commit_micros) => {
+                Some(Fingerprint { log_end, next_xid, last_commit_micros, tail: None })
+            }
+            Self::Whole(fingerprint) => Some(fingerprint),
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -172,12 +222,14 @@ pub struct OtherHistory {
     pub position: Lsn,
 }
 
-/// What a manifest, the lake's head and a cut each begin with. Their previous formats lack it, and
+/// What a manifest, the lake's head and a cut each begin with. Their first formats lack it, and
 /// are read as if they began with the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub owner: Option<Owner>,
     /// Of the log that a manifest or a cut was made from. The head has none.
+    #[serde(serialize_with = "StoredFingerprint::write")]
+    #[serde(deserialize_with = "StoredFingerprint::read")]
     pub fingerprint: Option<Fingerprint>,
 }
 

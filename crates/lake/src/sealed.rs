@@ -12,8 +12,9 @@ use serde::de::DeserializeOwned;
 const FORMAT: u16 = 4;
 const OLDEST_FORMAT: u16 = 2;
 
-/// Of the head and of a cut's root. In format 2 they have no [`Origin`].
-const ROOT_FORMAT: u16 = 3;
+/// Of the head and of a cut's root. In format 2 they have no [`Origin`], and in format 3 its
+/// fingerprint has no tail.
+const ROOT_FORMAT: u16 = 4;
 
 /// Those that this version reads.
 pub const HEAD_FORMATS: std::ops::RangeInclusive<u16> = OLDEST_FORMAT..=ROOT_FORMAT;
@@ -59,8 +60,8 @@ pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
 
 pub(crate) fn unseal_root<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
     match open(sealed, ROOT_FORMAT)? {
-        (ROOT_FORMAT, plain) => Ok(postcard::from_bytes(&plain)?),
-        (_, plain) => without_origin(&plain),
+        (OLDEST_FORMAT, plain) => without_origin(&plain),
+        (_, plain) => Ok(postcard::from_bytes(&plain)?),
     }
 }
 

@@ -28,7 +28,7 @@ pub fn record(plain: &[u8], second: &[u8]) -> Option<()> {
         Root::new(&manifest, &lists);
     }
     let _ = postcard::from_bytes::<Vec<Restore>>(plain);
-    let mut ledger: Ledger = postcard::from_bytes(plain).ok()?;
+    let mut ledger = Ledger::decode(plain).ok()?;
     let _ = ledger.replay(ledger.position(), second, Lsn::MAX.into()).ok()?;
     ledger.into_boot_state();
     Some(())

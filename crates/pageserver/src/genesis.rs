@@ -51,6 +51,6 @@ pub fn write_layers(
     let state = genesis.state();
     let created = Duration::from_secs(state.created_unix_seconds());
     let last_commit = (SystemTime::UNIX_EPOCH + created).into();
-    let ledger = Ledger { log_end, last_commit, state, relations };
+    let ledger = Ledger { log_end, last_commit, state, relations, tail: Some(Default::default()) };
     Ok(vec![Arc::new(images.finish(LayerKind::Images, span)?), ledger.write_snapshot(disk, span)?])
 }

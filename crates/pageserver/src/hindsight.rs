@@ -43,7 +43,7 @@ impl Hindsight {
             let entry: JournalEntry;
             (entry, journal) = postcard::take_from_bytes(journal)?;
             end = end + entry.log_bytes;
-            self.see(end, entry.commit);
+            self.see(end, entry.mark.commit());
         }
         Ok(())
     }

@@ -1,13 +1,13 @@
 //! The ledger is everything at one position that is not a page. The journal is how it moves on.
 //!
-//! The journal has an entry for every record, most of them four bytes long. So the ledger at any
+//! The journal has an entry for every record, most of them eight bytes long. So the ledger at any
 //! position is a snapshot and the journal since, and knows exactly where the log ends there.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use base::{Fingerprint, Lsn};
+use base::{Fingerprint, Lsn, TailHash};
 use pgformat::boot::BootState;
 use pgformat::state::{ClusterState, StateChange, Timestamp};
 use pgformat::wal::{self, LogEnd};
@@ -23,15 +23,32 @@ pub struct Ledger {
     pub last_commit: Timestamp,
     pub state: ClusterState,
     pub relations: Relations,
+    /// Of the records since the last commit. A snapshot has it after the rest, unless it is of format 1.
+    #[serde(skip)]
+    pub tail: Option<TailHash>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct JournalEntry {
     /// From the end of the record before to the end of this one.
     pub log_bytes: u64,
-    pub commit: Option<Timestamp>,
+    pub mark: Mark,
     pub state: Option<StateChange>,
     pub relations: Vec<RelationChange>,
+}
+
+/// What tells a record from another history's. Format 1 has only the first two.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Mark {
+    Unknown,
+    Commit(Timestamp),
+    Checksum([u8; 4]),
+}
+
+impl Mark {
+    pub fn commit(self) -> Option<Timestamp> {
+        if let Mark::Commit(time) = self { Some(time) } else { None }
+    }
 }
 
 /// Where a ledger is to stop: at this position, or before the first commit after this time.
@@ -78,7 +95,20 @@ impl Ledger {
 
     pub fn fingerprint(&self) -> Fingerprint {
         let (next_xid, last_commit_micros) = (self.state.next_xid().0, self.last_commit.0);
-        Fingerprint { log_end: self.log_end, next_xid, last_commit_micros }
+        Fingerprint { log_end: self.log_end, next_xid, last_commit_micros, tail: self.tail }
+    }
+
+    /// Moves on to the end of the next record.
+    pub fn pass(&mut self, log_end: LogEnd, mark: Mark) {
+        self.log_end = log_end;
+        self.last_commit = mark.commit().unwrap_or(self.last_commit);
+        self.tail = match mark {
+            Mark::Unknown => None,
+            Mark::Commit(_) => Some(TailHash::default()),
+            Mark::Checksum(sum) => {
+                self.tail.map(|it| it.and(TailHash::of_record(log_end.end, sum)))
+            }
+        };
     }
 
     /// Applies the records of a piece of the journal that begins at `start`, and breaks at `until`.
@@ -101,22 +131,31 @@ impl Ledger {
             let last_record = wal::next_record_start(end);
             end = end + entry.log_bytes;
             if end > self.position() {
-                if until.excludes(end, entry.commit) {
+                if until.excludes(end, entry.mark.commit()) {
                     return Ok(ControlFlow::Break(()));
                 }
-                self.last_commit = entry.commit.unwrap_or(self.last_commit);
                 entry.state.iter().for_each(|change| self.state.apply(change));
                 entry.relations.iter().for_each(|change| self.relations.apply(change, end));
-                self.log_end = LogEnd { end, last_record };
+                self.pass(LogEnd { end, last_record }, entry.mark);
             }
         }
         Ok(ControlFlow::Continue(()))
     }
 
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        Ok(postcard::to_stdvec(&(self, self.tail))?)
+    }
+
+    pub fn decode(snapshot: &[u8]) -> Result<Ledger> {
+        let (ledger, rest) = postcard::take_from_bytes(snapshot)?;
+        let tail = if rest.is_empty() { None } else { postcard::from_bytes(rest)? };
+        Ok(Ledger { tail, ..ledger })
+    }
+
     pub fn write_snapshot(&self, disk: &Disk, span: Span) -> Result<Arc<Layer>> {
         assert_eq!(self.position(), span.end, "a snapshot is of the end of a record");
         let mut writer = disk.create_layer()?;
-        writer.add_whole(span.end, &postcard::to_stdvec(self)?)?;
+        writer.add_whole(span.end, &self.encode()?)?;
         Ok(Arc::new(writer.finish(LayerKind::Snapshot, span)?))
     }
 

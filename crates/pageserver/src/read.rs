@@ -183,7 +183,7 @@ impl<'a> Reader<'a> {
         let reader =
             open(self.disk, layers.first().context("there is no snapshot")?, layers.iter())?;
         let mut ledger =
-            postcard::from_bytes(&reader.read_whole()?).context("a snapshot is malformed")?;
+            Ledger::decode(&reader.read_whole()?).context("a snapshot is malformed")?;
         self.advance_ledger(&mut ledger, at)?;
         Ok(ledger)
     }

@@ -5,11 +5,15 @@ use base::Origin;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Of layers, a manifest's lists, and the record of restores.
+/// Of images, a manifest's lists, and the record of restores.
 const STORAGE_FORMAT: u16 = 1;
 
-/// Of a manifest and the local catalog. In format 1, the manifest has no [`Origin`].
-const MANIFEST_FORMAT: u16 = 2;
+/// Of layers that hold a journal or a snapshot. In format 1 they have nothing of the records' checksums.
+const LEDGER_FORMAT: u16 = 2;
+
+/// Of a manifest and the local catalog. In format 1, the manifest has no [`Origin`], and in format 2
+/// its fingerprint has no tail.
+const MANIFEST_FORMAT: u16 = 3;
 
 /// Layers hold page changes and state changes, so their formats count too.
 fn formats(own: u16) -> [u16; 3] {
@@ -29,6 +33,12 @@ pub fn seal_manifest<T: Serialize>(value: &T) -> Vec<u8> {
     seal_as(MANIFEST_FORMAT, &postcard::to_stdvec(value).expect("stored values are plain data"))
 }
 
+/// An image keeps its format, so that one that is lost can be made again with the same bytes.
+pub fn seal_index<T: Serialize>(index: &T, has_ledger: bool) -> Vec<u8> {
+    let format = if has_ledger { LEDGER_FORMAT } else { STORAGE_FORMAT };
+    seal_as(format, &postcard::to_stdvec(index).expect("stored values are plain data"))
+}
+
 fn seal_as(format: u16, plain: &[u8]) -> Vec<u8> {
     let mut sealed: Vec<u8> = formats(format).into_iter().flat_map(u16::to_le_bytes).collect();
     sealed.extend(lz4_flex::compress_prepend_size(plain));
@@ -40,6 +50,10 @@ pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
     Ok(postcard::from_bytes(&open(sealed, STORAGE_FORMAT)?.1)?)
 }
 
+pub fn unseal_index<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
+    Ok(postcard::from_bytes(&open(sealed, LEDGER_FORMAT)?.1)?)
+}
+
 /// For a `Before`, and then a value that begins with a manifest.
 pub fn unseal_manifest<Before, T>(sealed: &[u8]) -> Result<(Before, T)>
 where
@@ -49,8 +63,8 @@ where
     let (format, plain) = open(sealed, MANIFEST_FORMAT)?;
     let (before, rest) = postcard::take_from_bytes(&plain)?;
     let value = match format {
-        MANIFEST_FORMAT => postcard::from_bytes(rest)?,
-        _ => postcard::from_bytes(&[&postcard::to_stdvec(&Origin::default())?, rest].concat())?,
+        1 => postcard::from_bytes(&[&postcard::to_stdvec(&Origin::default())?, rest].concat())?,
+        _ => postcard::from_bytes(rest)?,
     };
     Ok((before, value))
 }
@@ -85,4 +99,31 @@ pub fn decompress(compressed: &[u8]) -> Result<Vec<u8>> {
     let (plain_bytes, block) = lz4_flex::block::uncompressed_size(compressed)?;
     ensure!(plain_bytes / 256 <= block.len(), "it claims an impossible size");
     Ok(lz4_flex::decompress(block, plain_bytes)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use base::{Fingerprint, LogEnd, Lsn, Owner, TailHash};
+
+    use super::*;
+
+    #[test]
+    fn a_fingerprint_of_format_2_agrees_with_any_tail() {
+        let log_end = LogEnd { end: Lsn(80), last_record: Lsn(40) };
+        let old = postcard::to_stdvec(&(None::<Owner>, Some((log_end, 7u64, 9i64)), 5u8)).unwrap();
+        let ((), (origin, after)): (_, (Origin, u8)) = unseal_manifest(&seal_as(2, &old)).unwrap();
+        assert_eq!(after, 5);
+
+        let with = |checksum| {
+            let tail = Some(TailHash::of_record(log_end.end, [checksum; 4]));
+            Fingerprint { log_end, next_xid: 7, last_commit_micros: 9, tail }
+        };
+        let old = origin.fingerprint.unwrap();
+        assert!(old.agrees_with(with(1)) && with(2).agrees_with(old));
+        assert!(!with(1).agrees_with(with(2)));
+        assert!(!old.agrees_with(Fingerprint { next_xid: 8, ..with(1) }));
+
+        let new = Origin { fingerprint: Some(with(1)), ..origin };
+        assert_eq!(unseal_manifest(&seal_manifest(&new)).unwrap(), ((), new));
+    }
 }

@@ -97,7 +97,7 @@ impl Feed {
     ) -> Result<(Plan, Option<(CatalogUpdate, Fingerprint)>), ReadError> {
         let from = question.from.position();
         if let Some((position, theirs)) = from.zip(question.fingerprint)
-            && self.ledger(position, reader)?.fingerprint() != theirs
+            && !self.ledger(position, reader)?.fingerprint().agrees_with(theirs)
         {
             let other = OtherHistory { what: "the columnar view", position };
             return Err(pageclient::Error::Failed(other.to_string()).into());

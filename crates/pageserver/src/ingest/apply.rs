@@ -17,7 +17,7 @@ use super::Input;
 use super::fold::Job;
 use crate::health::Concern;
 use crate::layer::{Entry, EntryKind, Key};
-use crate::ledger::{JournalEntry, Ledger};
+use crate::ledger::{JournalEntry, Ledger, Mark};
 use crate::memtable::MemTable;
 use crate::metrics::METRICS;
 use crate::relations::RelationChange;
@@ -179,10 +179,10 @@ impl Batch {
             }
         }
         let log_bytes = raw.end.bytes_since(ledger.position());
-        let commit = Timestamp::of_commit(&record);
-        ledger.last_commit = commit.unwrap_or(ledger.last_commit);
-        JournalEntry { log_bytes, commit, state, relations }.append_to(&mut self.journal);
-        ledger.log_end = raw.log_end();
+        let mark =
+            Timestamp::of_commit(&record).map_or(Mark::Checksum(raw.checksum()), Mark::Commit);
+        JournalEntry { log_bytes, mark, state, relations }.append_to(&mut self.journal);
+        ledger.pass(raw.log_end(), mark);
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use pgformat::relation::RelFork;
 
 use super::*;
-use crate::sealed::{decompress, unseal};
+use crate::sealed::{decompress, unseal_index};
 
 /// The local file cannot be trusted. A disk that fails a read counts the same as one that lies.
 #[derive(Debug, thiserror::Error)]
@@ -35,7 +35,7 @@ impl LayerReader {
     pub fn open(layer: &Arc<Layer>, file: File) -> Result<LayerReader, Damage> {
         let mut reader = LayerReader { layer: layer.clone(), file, index: Index::default() };
         let index = reader.find_index().map_err(|error| reader.damage(error))?;
-        reader.index = unseal(&reader.read(index)?).map_err(|error| reader.damage(error))?;
+        reader.index = unseal_index(&reader.read(index)?).map_err(|error| reader.damage(error))?;
         if reader.index.layer != layer.id {
             return Err(reader.damage("it holds another layer"));
         }

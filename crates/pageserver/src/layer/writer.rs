@@ -10,7 +10,7 @@ use tempfile::NamedTempFile;
 
 use super::*;
 use crate::read::Page;
-use crate::sealed::seal;
+use crate::sealed::seal_index;
 
 /// A read decompresses one block in each layer that it visits, so they are small.
 const BLOCK_BYTES: usize = 8 << 10;
@@ -119,7 +119,7 @@ impl LayerWriter {
     fn end_file(&mut self, id: LayerId) -> io::Result<()> {
         self.end_block()?;
         self.index.layer = id;
-        let index = self.write(&seal(&self.index))?;
+        let index = self.write(&seal_index(&self.index, !self.index.notes.is_empty()))?;
         self.write(&index.to_trailer()).map(drop)
     }
 

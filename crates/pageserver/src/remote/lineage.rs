@@ -1,29 +1,25 @@
 //! Whether a manifest was made from this replica's log. A position alone does not say: after a
 //! rollback that nobody noticed, the log reaches the bucket's position again with other records.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use base::{Fingerprint, LogEnd, Lsn, OtherHistory};
-use bytes::Bytes;
-use futures::future::join_all;
+use base::{Fingerprint, LogEnd, Lsn, OtherHistory, TailHash};
 use logclient::{Chunk, LogReader, Trimmed};
-use node::{NodeConfig, State, Status};
+use node::NodeConfig;
 use pgformat::record::Record;
 use pgformat::state::Timestamp;
 use pgformat::wal::Scanner;
 use tokio::time::{sleep, timeout};
 
-use super::{POLL_INTERVAL, replicas, status_of};
-use crate::archive;
+use super::POLL_INTERVAL;
 use crate::health::Concern;
 use crate::layer::{Layer, LayerKind};
 use crate::manifest::Manifest;
 use crate::shard::Shard;
 
-/// Of the log before a manifest that nobody vouches for, about this much is read at most.
+/// Of the log before a manifest that was loaded, about this much is read at most.
 const COMPARED_BYTES: u64 = 256 << 20;
 
 const SAFEKEEPERS_WITHIN: Duration = Duration::from_secs(10);
@@ -55,10 +51,10 @@ pub async fn is_ours(shard: &Arc<Shard>, manifest: &Manifest) -> Result<bool> {
         theirs.is_some()
     } else if timeout(POLL_INTERVAL, shard.until_applied(position)).await.is_ok() {
         // One that an earlier version wrote, or that a restore has cut back, has none.
-        theirs.is_some()
-            && (theirs != Some(fingerprint(shard, position).await?)
-                || !is_vouched_for(shard, position).await
-                    && compare(shard, manifest, adopted.position).await? == Some(false))
+        match theirs {
+            Some(theirs) => !theirs.agrees_with(fingerprint(shard, position).await?),
+            None => false,
+        }
     } else {
         // It was committed before it was read, so only a log that was rolled back can lack it.
         let committed = logclient::committed_position(&shard.config.cluster);
@@ -75,7 +71,7 @@ pub async fn is_ours(shard: &Arc<Shard>, manifest: &Manifest) -> Result<bool> {
 /// is archived, so they have their own log from before the two could have parted.
 ///
 /// False if they no longer have it even from the manifest's position.
-pub async fn check_loaded(shard: &Shard, manifest: &Manifest) -> Result<bool, OtherHistory> {
+pub async fn check_loaded(shard: &Arc<Shard>, manifest: &Manifest) -> Result<bool, OtherHistory> {
     let (position, cluster) = (manifest.position, &shard.config.cluster);
     if manifest.origin.fingerprint.is_none() {
         return Ok(true);
@@ -87,7 +83,7 @@ pub async fn check_loaded(shard: &Shard, manifest: &Manifest) -> Result<bool, Ot
     };
     let compared = async {
         loop {
-            match compare(shard, manifest, Lsn::ZERO).await {
+            match compare(shard, manifest).await {
                 Ok(is_same) => return is_same,
                 Err(error) => tracing::warn!("cannot compare the manifest with the log: {error:#}"),
             }
@@ -101,33 +97,15 @@ pub async fn check_loaded(shard: &Shard, manifest: &Manifest) -> Result<bool, Ot
     is_same.map_or(Ok(false), |is_same| announce(shard, position, !is_same).map(|()| true))
 }
 
-/// Whether another replica has written or adopted a manifest that reaches so far.
-async fn is_vouched_for(shard: &Shard, position: Lsn) -> bool {
-    let others = replicas(shard).filter(|member| member.name != shard.config.name);
-    let statuses = join_all(others.map(|member| status_of(shard, member))).await;
-    let vouches =
-        |it: Status| it.state == State::Up && !it.is_forked && it.archived >= Some(position);
-    statuses.into_iter().flatten().any(vouches)
-}
-
-/// Whether the safekeepers' log leads to the manifest. It is known to be the same up to `from`.
-/// `None` if they have trimmed it beyond the manifest.
-async fn compare(shard: &Shard, manifest: &Manifest, from: Lsn) -> Result<Option<bool>> {
+/// Whether the safekeepers' log leads to the manifest. `None` if they have trimmed it beyond that.
+async fn compare(shard: &Arc<Shard>, manifest: &Manifest) -> Result<Option<bool>> {
     let position = manifest.position;
     let Some(theirs) = manifest.origin.fingerprint else { return Ok(Some(true)) };
     let ends = manifest.layers.iter().filter(|it| it.layer.kind == LayerKind::Changes);
     let far_back = |end: &Lsn| position.bytes_since(*end) > COMPARED_BYTES;
-    let mut from = ends.map(|it| it.layer.span.end).filter(far_back).fold(from, Lsn::max);
+    let mut from = ends.map(|it| it.layer.span.end).filter(far_back).max().unwrap_or_default();
     while from < position {
-        let is_same = async {
-            let Some(tail) = after_last_commit(shard, from, theirs).await? else {
-                return Ok(false);
-            };
-            anyhow::Ok(
-                is_vouched_for(shard, position).await || is_archived(shard, tail..position).await?,
-            )
-        };
-        match is_same.await {
+        match leads_to(shard, from, theirs).await {
             Ok(is_same) => return Ok(Some(is_same)),
             Err(error) => from = error.downcast::<Trimmed>()?.start,
         }
@@ -135,50 +113,41 @@ async fn compare(shard: &Shard, manifest: &Manifest, from: Lsn) -> Result<Option
     Ok((from == position).then_some(true))
 }
 
-/// `None` unless the log from `from` on has the fingerprint's last record, and its last commit if any.
-async fn after_last_commit(shard: &Shard, from: Lsn, theirs: Fingerprint) -> Result<Option<Lsn>> {
+/// Whether the log from `from` on gives the fingerprint. If no commit is in it, what came before is
+/// taken from the loaded layers.
+async fn leads_to(shard: &Arc<Shard>, from: Lsn, theirs: Fingerprint) -> Result<bool> {
     let start = LogEnd { end: from, last_record: Lsn::ZERO };
-    let (mut scanner, mut commit) = (Scanner::new(shard.config.cluster.id, start), None);
-    let (mut log, mut tail) = (LogReader::new(&shard.config, from), from);
-    loop {
+    let mut scanner = Scanner::new(shard.config.cluster.id, start);
+    let (mut log, base) = (LogReader::new(&shard.config, from), from.max(shard.layers().oldest()));
+    let (mut commit, mut tail) = (None, TailHash::default());
+    let log_end = 'log: loop {
         let chunk = next_chunk(&mut log).await?;
         let mut bytes = &chunk.bytes[..];
         while let Some(record) = scanner.next(&mut bytes).transpose() {
-            let Ok(record) = record else { return Ok(None) };
+            let Ok(record) = record else { return Ok(false) };
             if record.is_commit() {
-                (commit, tail) = (Timestamp::of_commit(&Record::parse(&record)?), record.end);
+                commit = Timestamp::of_commit(&Record::parse(&record)?);
+                tail = TailHash::default();
+            } else if commit.is_some() || record.end > base {
+                tail = tail.and(TailHash::of_record(record.end, record.checksum()));
             }
             if record.end >= theirs.log_end.end {
-                let is_same = record.log_end() == theirs.log_end
-                    && commit.is_none_or(|it| it.0 == theirs.last_commit_micros);
-                return Ok(is_same.then_some(tail));
+                break 'log record.log_end();
             }
         }
-    }
-}
-
-/// A fingerprint says little of what follows the last commit, so that is compared with the archived
-/// log, as far as the bucket has it whole.
-async fn is_archived(shard: &Shard, Range { start, end }: Range<Lsn>) -> Result<bool> {
-    if start == end {
-        return Ok(true);
-    }
-    let runs = archive::unbroken_runs(archive::list(shard.bucket.store()).await?, start);
-    let (mut log, mut at, mut ours) = (LogReader::new(&shard.config, start), start, Bytes::new());
-    for run in runs.iter().filter(|run| run.range.end > start && run.range.start < end) {
-        let Ok(archived) = run.read(shard.bucket.store()).await else { break };
-        let offset = |position: Lsn| position.bytes_since(run.range.start) as usize;
-        let mut theirs = &archived[offset(at)..offset(end.min(run.range.end))];
-        while !theirs.is_empty() {
-            if ours.is_empty() {
-                ours = next_chunk(&mut log).await?.bytes;
-            }
-            let piece = ours.split_to(ours.len().min(theirs.len()));
-            let Some(rest) = theirs.strip_prefix(&piece[..]) else { return Ok(false) };
-            (theirs, at) = (rest, at + piece.len() as u64);
+    };
+    let ours = match commit {
+        Some(Timestamp(last_commit_micros)) => {
+            Fingerprint { last_commit_micros, tail: Some(tail), ..theirs }
         }
-    }
-    Ok(true)
+        None => match fingerprint(shard, base).await {
+            Ok(before) => Fingerprint { tail: before.tail.map(|it| it.and(tail)), ..before },
+            // A lost layer that only the past needs must not keep the shard down.
+            Err(_) if shard.health.losses.problem().is_some() => theirs,
+            Err(error) => return Err(error),
+        },
+    };
+    Ok(theirs.agrees_with(Fingerprint { log_end, next_xid: theirs.next_xid, ..ours }))
 }
 
 async fn next_chunk(log: &mut LogReader) -> Result<Chunk> {

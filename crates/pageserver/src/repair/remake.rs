@@ -30,8 +30,7 @@ pub fn remake<'a>(
             // As the uploader makes it, so that it can be put back if the bytes come out the same.
             let mut ledger = reader.ledger(image.span.end)?;
             ledger.relations.lifetimes.forget_before(view.layers.oldest());
-            let note = postcard::to_stdvec(&ledger).map_err(anyhow::Error::from)?;
-            return Ok(Some(shard.disk.store_snapshot(&image, &note)));
+            return Ok(Some(shard.disk.store_snapshot(&image, &ledger.encode()?)));
         }
         let read = |share| read_share(&mut reader, &image, share, image.span.end);
         let pages: Vec<_> = image.stripes.iter().map(read).collect::<Result<_, _>>()?;

@@ -48,6 +48,12 @@ impl RawRecord<'_> {
             && matches!(Rmgr::Transaction.operation_name(info), Some("COMMIT" | "COMMIT_PREPARED"))
     }
 
+    /// As its header has it.
+    pub fn checksum(&self) -> [u8; 4] {
+        let header = self.bytes.get(..RECORD_HEADER_BYTES);
+        header.and_then(<[u8]>::last_chunk).copied().unwrap_or_default()
+    }
+
     pub fn log_end(&self) -> LogEnd {
         LogEnd { end: self.end, last_record: self.start }
     }

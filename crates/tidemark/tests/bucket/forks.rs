@@ -228,3 +228,62 @@ async fn histories_that_have_not_committed_since_they_parted_are_told_apart() {
     cluster.start_node("pageserver-1").await;
     wait_until("it has noticed with no ledger too", has_noticed).await;
 }
+
+/// Only the second shard has published the other history, so no archived log tells the two apart.
+#[tokio::test]
+async fn a_shard_that_was_ahead_of_the_archive_is_told_apart_without_a_commit() {
+    let options = ["--shards=2", "--replicas=1", "--query-nodes=0", "--set", "autovacuum=off"];
+    let cluster = Cluster::start_with(&options).await;
+    let (nodes, bucket) = (cluster.dir().join("nodes"), bucket(&cluster));
+    let [old_nodes, old_bucket, other] = ["1", "2", "3"].map(|it| cluster.dir().join(it));
+    let prepare = |history| format!("BEGIN; {}; PREPARE TRANSACTION 'x'", insert(history, 1));
+    cluster.psql("CREATE TABLE t (history text)").await;
+    cluster.checkpoint().await;
+    cluster.down().await;
+    copy_dir(&nodes, &old_nodes).await;
+    copy_dir(&bucket, &old_bucket).await;
+    cluster.up(&[]).await;
+    cluster.psql(&prepare("old")).await;
+    cluster.checkpoint().await;
+    cluster.tidemark(&["down", "--now"]).await;
+    copy_dir(&bucket.join("pages/1"), &other).await;
+    copy_dir(&old_nodes, &nodes).await;
+    copy_dir(&old_bucket, &bucket).await;
+
+    cluster.up(&[]).await;
+    cluster.stop_node("store-1").await;
+    cluster.psql(&prepare("new")).await;
+    cluster.stop_node("pageserver-2").await;
+    copy_dir(&other, &bucket.join("pages/1")).await;
+    cluster.start_node("store-1").await;
+    cluster.start_node("pageserver-2").await;
+    // On a slow machine this history has got further in revisions, which is as good a reason.
+    let has_noticed = async || says(&cluster, "pageserver-2", OTHER_HISTORY).await;
+    let is_older = async || says(&cluster, "pageserver-2", "is older").await;
+    wait_until("it has noticed", async || has_noticed().await || is_older().await).await;
+    cluster.wipe("pageserver-2").await;
+    cluster.start_node("pageserver-2").await;
+    wait_until("it has noticed with no ledger too", has_noticed).await;
+}
+
+#[tokio::test]
+async fn an_emptied_pageserver_takes_its_own_history_though_the_last_commit_is_trimmed() {
+    let options = ["--replicas", "1", "--query-nodes", "0", "--set", "autovacuum=off"];
+    let cluster = Cluster::start_with(&options).await;
+    cluster.psql("CREATE TABLE t (history text)").await;
+    let committed = cluster.position().await;
+    let switches = format!("{}; SELECT pg_switch_wal();", insert("new", 1)).repeat(4);
+    cluster.psql(&format!("BEGIN; {switches} {}; PREPARE TRANSACTION 'x'", insert("new", 1))).await;
+    cluster.checkpoint().await;
+    let config = NodeConfig::load(&cluster.config_file("pageserver-1")).unwrap();
+    wait_until("the commit is trimmed", async || {
+        LogReader::new(&config, Lsn::ZERO).next().await.is_err_and(|it| it.start > committed)
+    })
+    .await;
+
+    cluster.wipe("pageserver-1").await;
+    cluster.start_node("pageserver-1").await;
+    cluster.wait_for_state("pageserver-1", State::Up).await;
+    cluster.psql("COMMIT PREPARED 'x'").await;
+    assert_eq!(cluster.psql(HISTORIES).await, "new5");
+}
