@@ -28,6 +28,8 @@ const LIMITS: Limits = Limits {
     in_flight_bytes_max: 2 << 20,
     kept_bytes_max: 32 << 20,
     catch_up_bytes_per_second_min: 8 << 20,
+    // At most 3 MB, which a message of an election must hold.
+    terms_kept: 100_000,
 };
 
 const QUEUED_NOTES_MAX: usize = 64;

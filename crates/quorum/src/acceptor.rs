@@ -379,7 +379,13 @@ impl Acceptor {
         if term <= self.followed() {
             return;
         }
-        let shared = self.history().shared_with(&history, self.flushed);
+        let Some(shared) = self.history().shared_with(&history, self.flushed) else {
+            return self.effects.push(Effect::Warn(format!(
+                "the leader of term {term} is not followed, since it has forgotten term {} and all \
+                 before: if the other safekeepers are well, empty this one's directory",
+                self.followed()
+            )));
+        };
         if shared.end < self.commit() {
             return self.effects.push(Effect::Warn(format!(
                 "the leader of term {term} lacks the committed log from {} to {}, and is not \

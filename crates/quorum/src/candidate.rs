@@ -186,6 +186,7 @@ impl Candidate {
         })?;
         self.may_adopt(best.tip()).then(|| {
             let history = history.continued(ballot.term, best.flushed);
+            let history = history.shortened(self.limits.terms_kept, best.commit.end);
             Leader::new(self.timing, self.limits, history, best.flushed, known.clone(), now)
         })
     }

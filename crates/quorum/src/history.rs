@@ -23,7 +23,8 @@ struct Reign {
     from: LogEnd,
 }
 
-/// The terms of one leader's log, oldest first. The log before the first of them is term 0's.
+/// The terms of one leader's log, oldest first. The log before the first of them is committed, and counts
+/// as term 0's: it is the founders', or of terms that have been forgotten.
 ///
 /// A follower holds its leader's history, which may reach further than its own log does so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +34,11 @@ impl TermHistory {
     /// The term of the leader whose history this is.
     pub fn leader_term(&self) -> Term {
         self.0.last().map_or(Term(0), |reign| reign.term)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
     }
 
     pub fn tip(&self, end: Lsn) -> Tip {
@@ -46,13 +52,31 @@ impl TermHistory {
         TermHistory(inherited.chain([Reign { term, from: end }]).collect())
     }
 
+    /// Without all but its last `count` terms, as far as the first that is left has a committed record.
+    pub(crate) fn shortened(self, count: usize, commit: Lsn) -> TermHistory {
+        let mut surplus = self.0.len().saturating_sub(count);
+        if Rule::OnlyCommittedTermsAreForgotten.holds() {
+            let committed = self.0.partition_point(|reign| reign.from.end < commit);
+            surplus = surplus.min(committed.saturating_sub(1));
+        }
+        TermHistory(self.0[surplus..].into())
+    }
+
     /// How much of a log with this history, which ends at `end`, is also part of `other`'s.
-    pub(crate) fn shared_with(&self, other: &TermHistory, end: LogEnd) -> LogEnd {
-        let common =
-            self.0.iter().zip(other.0.iter()).take_while(|(ours, theirs)| ours == theirs).count();
-        let partings = [self, other].into_iter().filter_map(|history| history.0.get(common));
+    /// None if one has forgotten the terms by which that could be told.
+    pub(crate) fn shared_with(&self, other: &TermHistory, end: LogEnd) -> Option<LogEnd> {
+        let start = [self, other].map(|it| it.0.first().map(|reign| reign.from.end));
+        let start = start[0].max(start[1]);
+        let [(our_older, ours), (their_older, theirs)] = [self, other]
+            .map(|it| it.0.split_at(it.0.partition_point(|reign| Some(reign.from.end) < start)));
+        let common = ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
+        let begin_alike = our_older.is_empty() && their_older.is_empty();
+        if common == 0 && !begin_alike && Rule::ForgottenTermsAreNotGuessed.holds() {
+            return None;
+        }
+        let partings = [ours, theirs].into_iter().filter_map(|reigns| reigns.get(common));
         let earlier = |a: LogEnd, b: LogEnd| if b.end < a.end { b } else { a };
-        partings.map(|reign| reign.from).fold(end, earlier)
+        Some(partings.map(|reign| reign.from).fold(end, earlier))
     }
 
     /// How much of its log a member with this history may give to a peer with the history `other`.
@@ -60,7 +84,7 @@ impl TermHistory {
         if !Rule::OnlyAgreedLogIsFetched.holds() {
             return flushed.end;
         }
-        self.shared_with(other, flushed).end
+        self.shared_with(other, flushed).unwrap_or_default().end
     }
 }
 
@@ -93,9 +117,25 @@ mod tests {
     #[test]
     fn logs_part_where_the_first_of_them_changes_term() {
         let (ours, theirs) = (history(&[(1, 10), (2, 30)]), history(&[(1, 10), (3, 20)]));
-        assert_eq!(ours.shared_with(&theirs, at(40)), at(20));
-        assert_eq!(theirs.shared_with(&ours, at(40)), at(20));
-        assert_eq!(ours.shared_with(&theirs, at(15)), at(15));
-        assert_eq!(ours.shared_with(&ours, at(40)), at(40));
+        assert_eq!(ours.shared_with(&theirs, at(40)), Some(at(20)));
+        assert_eq!(theirs.shared_with(&ours, at(40)), Some(at(20)));
+        assert_eq!(ours.shared_with(&theirs, at(15)), Some(at(15)));
+        assert_eq!(ours.shared_with(&ours, at(40)), Some(at(40)));
+    }
+
+    #[test]
+    fn a_short_history_is_compared_from_its_first_term() {
+        let whole = history(&[(1, 10), (2, 20), (4, 30), (6, 40)]);
+        let short = whole.clone().shortened(1, Lsn(35));
+        assert_eq!(short, history(&[(4, 30), (6, 40)]));
+        for (other, shared) in [
+            (whole, Some(at(50))),
+            (history(&[(1, 10), (2, 20), (4, 30), (5, 35)]), Some(at(35))),
+            (history(&[(1, 10), (3, 30)]), None),
+            (history(&[(1, 10)]), None),
+        ] {
+            assert_eq!(short.shared_with(&other, at(50)), shared);
+            assert_eq!(other.shared_with(&short, at(50)), shared);
+        }
     }
 }

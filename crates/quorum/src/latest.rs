@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use base::Lsn;
+use base::{Lsn, Term};
 
 use crate::rules::Rule;
 use crate::{Gossip, MemberId, Report, Tip};
@@ -26,7 +26,8 @@ impl LatestPosition {
         // afford to, so it waits for a leader to vouch for a member that has restarted.
         let is_vouched_for =
             report.has_caught_up || !Rule::RestartedMemberCatchesUpForReaders.holds();
-        if report.remembers() && is_vouched_for {
+        // A log that ends in a forgotten term would rank below shorter ones.
+        if report.remembers() && is_vouched_for && report.last_term > Term(0) {
             self.reports.insert(member, report);
         }
         self.goal = self.goal.or_else(|| self.greatest_log_of_majority());

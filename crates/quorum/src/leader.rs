@@ -26,6 +26,8 @@ pub struct Limits {
     pub kept_bytes_max: u64,
     /// A member that lags gains at least this much on the others.
     pub catch_up_bytes_per_second_min: u64,
+    /// In the term history. A member that has missed so many must be emptied.
+    pub terms_kept: usize,
 }
 
 #[derive(Default)]

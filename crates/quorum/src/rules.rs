@@ -26,6 +26,8 @@ pub enum Rule {
     NewLeaderReissuesRoster,
     RosterIsSavedBeforeNextStep,
     LogIsCarriedBeforeNextStep,
+    OnlyCommittedTermsAreForgotten,
+    ForgottenTermsAreNotGuessed,
 }
 
 #[cfg(test)]

@@ -33,6 +33,7 @@ const LIMITS: Limits = Limits {
     in_flight_bytes_max: 60,
     kept_bytes_max: 40,
     catch_up_bytes_per_second_min: 100,
+    terms_kept: usize::MAX,
 };
 
 /// The end of the last whole record in so many bytes.

@@ -68,6 +68,8 @@ without! {
     NewLeaderReissuesRoster: two_leaders_leave_different_steps => LOST,
     RosterIsSavedBeforeNextStep: removed_members_miss_the_change => TWO_LEASES,
     LogIsCarriedBeforeNextStep: joiners_lack_the_last_commit => LOST,
+    OnlyCommittedTermsAreForgotten: many_terms_reach_one_member => "it never happened",
+    ForgottenTermsAreNotGuessed: member_misses_more_terms_than_are_kept => DIVERGED,
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use super::primary::Primary;
 use super::safekeeper::Disk;
 use super::world::{Message, Node, Packet, Weather, World};
 use super::{offset, whole_records};
@@ -18,6 +19,7 @@ use crate::{MemberId, Poll, Request};
 pub const SEEDS: u64 = 10_000;
 pub const CHANGING_SEEDS: u64 = 3_000;
 pub const READING_SEEDS: u64 = 2_000;
+const FORGETTING_SEEDS: u64 = 2_000;
 const SPARES: usize = 3;
 const STORM_STEPS: usize = 400;
 const STEP: Duration = Duration::from_millis(30);
@@ -70,35 +72,46 @@ struct Storm {
 }
 
 pub fn run_seed(seed: u64, trace: bool) -> World {
-    run_storm(seed, 0, false, trace)
+    Storm::new(seed, 0, false, trace).run()
 }
 
 /// Besides, an operator keeps asking for other members, also in the middle of a change.
 pub fn run_changing_seed(seed: u64, trace: bool) -> World {
-    run_storm(seed, SPARES, false, trace)
+    Storm::new(seed, SPARES, false, trace).run()
 }
 
 /// Besides, leaders are read from, while their clocks stand still and any others jump ahead.
 pub fn run_reading_seed(seed: u64, trace: bool) -> World {
-    run_storm(seed, if seed % 4 < 2 { 0 } else { SPARES }, true, trace)
+    Storm::new(seed, if seed % 4 < 2 { 0 } else { SPARES }, true, trace).run()
 }
 
-/// Even seeds begin with three members, and odd ones with five.
-fn run_storm(seed: u64, spares: usize, has_readers: bool, trace: bool) -> World {
-    let size = if seed.is_multiple_of(2) { 3 } else { 5 };
-    let (world, backups) = (World::with_spares(size, spares, seed), vec![None; size + spares]);
-    let mut storm = Storm { world, backups, changes_members: spares > 0, has_readers };
-    storm.world.trace = trace;
-    for node in storm.world.nodes() {
-        let rate_percent = storm.world.dice.random_range(96..=104);
-        storm.world.set_clock_rate(node, rate_percent);
-    }
-    storm.rage();
-    storm.recover();
-    storm.world
+/// Besides, a history keeps only one to three terms.
+fn run_forgetting_seed(seed: u64, trace: bool) -> World {
+    let mut storm = Storm::new(seed, if seed % 4 < 2 { 0 } else { SPARES }, false, trace);
+    storm.world.limits.terms_kept = 1 + seed as usize % 3;
+    storm.run()
 }
 
 impl Storm {
+    /// Even seeds begin with three members, and odd ones with five.
+    fn new(seed: u64, spares: usize, has_readers: bool, trace: bool) -> Storm {
+        let size = if seed.is_multiple_of(2) { 3 } else { 5 };
+        let (world, backups) = (World::with_spares(size, spares, seed), vec![None; size + spares]);
+        let mut storm = Storm { world, backups, changes_members: spares > 0, has_readers };
+        storm.world.trace = trace;
+        for node in storm.world.nodes() {
+            let rate_percent = storm.world.dice.random_range(96..=104);
+            storm.world.set_clock_rate(node, rate_percent);
+        }
+        storm
+    }
+
+    fn run(mut self) -> World {
+        self.rage();
+        self.recover();
+        self.world
+    }
+
     fn rage(&mut self) {
         // Each seed has faults of its own, because with all of them at once little else happens.
         let dice = &mut self.world.dice;
@@ -165,13 +178,17 @@ impl Storm {
         let mut appended = Vec::new();
         world.run_until("a new record is committed", |world| {
             world.run_for(STEP);
+            empty_a_stranded_member(world);
             for primary in (0..world.primaries.len()).map(Node::Primary) {
                 appended.extend(world.append(primary));
             }
             appended.iter().any(|record| world.checker.is_committed(*record))
         });
         world.ask_for_latest_position();
-        world.run_until("all members are level", |world| world.is_level() && world.has_answer());
+        world.run_until("all members are level", |world| {
+            empty_a_stranded_member(world);
+            world.is_level() && world.has_answer()
+        });
     }
 
     fn any_safekeeper(&mut self) -> Node {
@@ -288,6 +305,24 @@ impl Storm {
     }
 }
 
+/// As its warning tells the operator to: if the others are well.
+fn empty_a_stranded_member(world: &mut World) {
+    let Some(leader) =
+        world.primaries.iter().filter_map(Primary::leader).max_by_key(|it| it.term())
+    else {
+        return;
+    };
+    let saved = |member: MemberId| &world.safekeepers[member.0].disk.saved;
+    let stranded = world.machines().find(|&member| {
+        saved(member).history.leader_term() < leader.term()
+            && saved(member).history.shared_with(leader.history(), leader.inherited()).is_none()
+            && world.roster().has_majority(|other| other != member && !saved(other).rejoining)
+    });
+    if let Some(member) = stranded {
+        world.wipe(member.into());
+    }
+}
+
 fn number_from_environment(name: &str) -> Option<u64> {
     std::env::var(name).ok().map(|text| text.parse().expect("it is a number"))
 }
@@ -308,6 +343,11 @@ fn no_seed_answers_a_stale_read_whatever_the_clocks_do() {
     run_seeds(READING_SEEDS, run_reading_seed);
     let reads: u64 = (0..20).map(|seed| run_reading_seed(seed, false).checker.reads_answered).sum();
     assert!(reads > 200, "the storms leave nothing to check");
+}
+
+#[test]
+fn every_seed_keeps_one_history_while_old_terms_are_forgotten() {
+    run_seeds(FORGETTING_SEEDS, run_forgetting_seed);
 }
 
 /// Gives the mean number of rosters in a storm.

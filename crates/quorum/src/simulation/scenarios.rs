@@ -430,3 +430,44 @@ pub fn leader_whose_clock_stood_still() {
     world.run_until("it learns otherwise", |world| !world.has_won(P1));
     assert_eq!(world.checker.reads_answered, 2);
 }
+
+/// A holds a record that was never committed, in a place for which the others know no term any more.
+#[test]
+pub fn member_misses_more_terms_than_are_kept() {
+    let mut world = World::led_by_p1();
+    world.limits.terms_kept = 3;
+    world.cut(P1, &[B, C]);
+    world.append_to(P1, A);
+    world.crash(A);
+    world.heal();
+    for _ in 0..20 {
+        world.crash(P1);
+        world.elect(P1);
+        world.commit(P1);
+    }
+    assert_eq!(world.safekeeper(B).disk.saved.history.len(), 3);
+
+    world.start(A);
+    world.run_for(LEASE * 3);
+    let acknowledged = world.commit(P1);
+    assert_eq!(world.safekeeper(A).disk.saved.history.leader_term(), Term(1));
+    world.wipe(A);
+    world.settle();
+    assert!(world.has(A, acknowledged));
+}
+
+/// None of them commits, so the majority must still be able to follow the next.
+#[test]
+pub fn many_terms_reach_one_member() {
+    let mut world = World::led_by_p1();
+    world.limits.terms_kept = 2;
+    world.crash(C);
+    world.lose(|packet| packet.to == B && asks_to_follow(packet));
+    for _ in 0..5 {
+        world.crash(P1);
+        world.elect(P1);
+        world.append_to(P1, A);
+    }
+    world.heal();
+    world.commit(P1);
+}

@@ -12,8 +12,8 @@ use super::primary::{Primary, Role};
 use super::safekeeper::{Disk, Safekeeper};
 use super::{LEASE, LIMITS, Record, TIMING, offset, seat};
 use crate::{
-    Address, Candidate, Fetch, Fetched, Gossip, LatestPosition, MemberId, Note, Poll, Reply,
-    Request, Roster, Standing, Time, Tip, Wish,
+    Address, Candidate, Fetch, Fetched, Gossip, LatestPosition, Limits, MemberId, Note, Poll,
+    Reply, Request, Roster, Standing, Time, Tip, Wish,
 };
 
 const PRIMARIES: usize = 3;
@@ -121,6 +121,7 @@ type Filter = Box<dyn Fn(&Packet) -> bool>;
 pub struct World {
     pub dice: SmallRng,
     pub weather: Weather,
+    pub limits: Limits,
     pub checker: Checker,
     pub safekeepers: Vec<Safekeeper>,
     pub primaries: Vec<Primary>,
@@ -159,6 +160,7 @@ impl World {
         let mut world = World {
             dice: SmallRng::seed_from_u64(seed),
             weather: Weather::default(),
+            limits: LIMITS,
             checker: Checker::new(),
             safekeepers: (0..size).map(|id| Safekeeper::new(&founders, MemberId(id))).collect(),
             primaries: (0..PRIMARIES).map(primary).collect(),
@@ -208,7 +210,7 @@ impl World {
                 self.safekeepers[member.0].start(self.dice.random(), now);
             }
             Node::Primary(index) if matches!(self.primaries[index].role, Role::Down) => {
-                let mut candidate = Candidate::new(TIMING, LIMITS, self.dice.random());
+                let mut candidate = Candidate::new(TIMING, self.limits, self.dice.random());
                 candidate.witness_consumed(self.consumed.term, self.consumed.end);
                 self.primaries[index].role = Role::Candidate(Box::new(candidate));
             }
