@@ -41,7 +41,17 @@ and its status says why. The units of `deploy` used SIGKILL, and now send SIGTER
 **Tests.** `nothing_unlogged_is_acknowledged_between_a_stops_check_and_the_stop` and `a_signal_stops_a_leader_only_once_no_unlogged_row_would_be_lost`.
 
 **Cost.** A new route, `/unlogged-bar`. An older leader lacks it, so the race remains for the stop that upgrades it. `systemctl stop`, and so a machine's shutdown,
-waits while there are unlogged rows. The marks cost a look at the session's sequences for each such reply, not measured. These mends have had no independent check.
+waits while there are unlogged rows. The marks cost a look at the session's sequences for each such reply, not measured.
+
+**Checked independently, a fourth time.** SIGTERM or SIGINT to the node and all its children at once kept the rows, and an open transaction held up no stop. Two things were found:
+
+- A `handover` that was interrupted let the writers go on, while its last request stayed good for a second. With pageservers that caught up in that second, an acknowledged row was lost, four times of four.
+  Now a command that holds a bar sends a new kind of request, and the leader gives way to that only by fencing itself while the bar stands. An older leader has no bar, and gets the old kind.
+  That case then kept its row four times of four. The test is `a_request_for_a_handover_lapses_with_its_bar`. It sends the new request, so it was not run against the old code.
+- A command that is suspended holds the writers for as long as it is, and nothing said why. After five seconds the status now does, which the test of the race also checks. The wait itself stays:
+  if the bar lapsed, a `down` that is resumed would lose their rows.
+
+These two mends have not been checked by another. The script of the signal changed only in a comment.
 
 **Not built: keeping the rows.** Their pages could be logged at the stop. But the next boot would have to tell that stop from a crash, and pageservers would hold
 pages that later truncations, which are not logged, never reach. That takes new formats, and refusing is safe.

@@ -124,11 +124,11 @@ impl Supervisor {
         tracing::info!("won term {term} at {}", leader.inherited().end);
         metrics::TERMS.inc();
 
-        let mut incarnation = Incarnation::default();
+        let (mut incarnation, unlogged) = (Incarnation::default(), self.unlogged.clone());
         let (reason, gives_way) = tokio::select! {
             Err(reason) = self.boot_and_serve(&leader, &mut incarnation) => (reason, false),
             reason = until_leadership_is_lost(leader.progress()) => (reason, false),
-            reason = succession.until_due(&leader) => (reason, true),
+            reason = succession.until_due(&leader, &unlogged) => (reason, true),
         };
         tracing::warn!("term {term} is over: {reason:#}");
 

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::fitness::Fitness;
 use crate::throttle::Throttle;
+use crate::unlogged::Unlogged;
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const OFFER_AGE_MAX: Duration = Duration::from_secs(1);
@@ -38,6 +39,8 @@ const HANDOVER_LAG_BYTES_MAX: u64 = 16 << 20;
 enum Message {
     Offer(Reach),
     HandOver(Term),
+    /// Void once the asker's bar on unlogged writes is gone. Only for a leader that has such bars.
+    HandOverWhileBarred(Term),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -100,15 +103,17 @@ impl Succession {
     }
 
     /// For the leader. Returns with the reason, when it should give way.
-    pub async fn until_due(&self, leader: &Leader) -> anyhow::Error {
+    pub async fn until_due(&self, leader: &Leader, unlogged: &Unlogged) -> anyhow::Error {
         let mut notes = leader.notes();
         let (mut stand_in, mut outdone) = (Spell::default(), Spell::default());
         let (mut asked, mut caught_up) = (Spell::default(), Box::pin(Fuse::terminated()));
+        let mut needs_bar = false;
         loop {
             let note = tokio::select! {
                 note = notes.recv() => if let Ok(note) = note { note } else { continue },
                 () = &mut caught_up => {
-                    if asked.goes_on() && stand_in.goes_on() {
+                    let is_due = asked.goes_on() && stand_in.goes_on();
+                    if is_due && (!needs_bar || unlogged.fence_if_barred()) {
                         return anyhow!("it was asked to hand over");
                     }
                     continue;
@@ -132,9 +137,12 @@ impl Succession {
                         };
                     }
                 }
-                Ok(Message::HandOver(term)) if term == leader.term() && stand_in.goes_on() => {
+                Ok(request @ (Message::HandOver(term) | Message::HandOverWhileBarred(term)))
+                    if term == leader.term() && stand_in.goes_on() =>
+                {
                     let commit = leader.progress().borrow().commit;
                     asked.extend();
+                    needs_bar = matches!(request, Message::HandOverWhileBarred(_));
                     // Pageservers that are close behind may have died, or be cut off from the log.
                     if self.throttle.lag_bytes(commit) <= HANDOVER_LAG_BYTES_MAX
                         && caught_up.is_terminated()
@@ -149,10 +157,12 @@ impl Succession {
 }
 
 /// Asks the leader of `term` to give way, which it does once another primary is ready.
-pub async fn ask_for_handover(cluster: &ClusterConfig, term: Term) -> Infallible {
+pub async fn ask_for_handover(cluster: &ClusterConfig, term: Term, has_bar: bool) -> Infallible {
     let messenger = Messenger::start(&Directory::of(cluster));
+    let request =
+        if has_bar { Message::HandOverWhileBarred(term) } else { Message::HandOver(term) };
     loop {
-        messenger.send(Message::HandOver(term).note());
+        messenger.send(request.note());
         sleep(REPEAT_INTERVAL).await;
     }
 }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use shim::Channel;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// Followed by the postmaster's process id. The answer is `true` or `false`.
 pub const UNLOGGED_ROWS_PATH: &str = "/unlogged-rows";
@@ -24,7 +24,10 @@ pub const UNLOGGED_BAR_PATH: &str = "/unlogged-bar";
 
 const CALLER_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+const BAR_IS_LONG_AFTER: Duration = Duration::from_secs(5);
 
+const BARRED_FOR_LONG: &str = "writers of unlogged tables and sequences wait for a \"tidemark\" \
+    command that is to stop this primary; if it has been suspended or hangs, end it";
 const STOP_PUT_OFF: &str = "it has been told to stop, and will once no unlogged table has rows and no \
     unlogged sequence has been used; \"tidemark handover --discard-unlogged\" or SIGKILL discards them";
 
@@ -38,6 +41,7 @@ pub struct Unlogged {
 #[derive(Default)]
 struct Shared {
     bars: usize,
+    long_bars: usize,
     stops_put_off: usize,
     channel: Weak<Channel>,
 }
@@ -70,8 +74,12 @@ impl Unlogged {
             let bar = this.count(|shared| &mut shared.bars);
             let (answer, stream) = node::admin::accept_stream(request);
             tokio::spawn(async move {
+                let (began, mut long) = (Instant::now(), None);
                 let (_bar, Ok(mut caller)) = (bar, stream.await) else { return };
                 while caller.write_all(&[0]).await.and(caller.flush().await).is_ok() {
+                    if began.elapsed() > BAR_IS_LONG_AFTER {
+                        long.get_or_insert_with(|| this.count(|shared| &mut shared.long_bars));
+                    }
                     sleep(CALLER_CHECK_INTERVAL).await;
                 }
             });
@@ -101,8 +109,19 @@ impl Unlogged {
         }
     }
 
+    /// False if there is no bar, since a command's check has then lapsed.
+    pub fn fence_if_barred(&self) -> bool {
+        let shared = self.shared.lock();
+        if let Some(channel) = shared.channel.upgrade().filter(|_| shared.bars > 0) {
+            channel.fence();
+        }
+        shared.bars > 0
+    }
+
     pub fn complaint(&self) -> Option<String> {
-        (self.shared.lock().stops_put_off > 0).then(|| STOP_PUT_OFF.to_owned())
+        let shared = self.shared.lock();
+        let put_off = (shared.stops_put_off > 0).then_some(STOP_PUT_OFF);
+        (shared.long_bars > 0).then_some(BARRED_FOR_LONG).or(put_off).map(str::to_owned)
     }
 
     async fn has_rows(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Planned interruptions: `tidemark handover`, and `tidemark restart`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -38,7 +39,7 @@ pub struct Unlogged {
 
 /// Keeps unlogged relations as a check has found them, until it is dropped.
 #[derive(Default)]
-pub struct Bars(Vec<Box<dyn Send>>);
+pub struct Bars(BTreeMap<String, Box<dyn Send>>);
 
 impl Unlogged {
     /// Fails if the leader has rows that would end with it. With a `name`, only if that node leads.
@@ -59,7 +60,7 @@ impl Unlogged {
             let Ok(before) = ask().await else { continue };
             let bar = node::admin::open_stream(cluster, member, primary::UNLOGGED_BAR_PATH);
             if let Ok(Ok(bar)) = timeout(UNLOGGED_ANSWER_WITHIN, bar).await {
-                bars.0.push(Box::new(bar));
+                bars.0.insert(member.name.clone(), Box::new(bar));
             }
             let Some(pid) = ask().await.unwrap_or(before).postmaster_pid else { continue };
             let path = format!("{}/{pid}", primary::UNLOGGED_ROWS_PATH);
@@ -95,8 +96,8 @@ impl Unlogged {
 
 pub async fn handover(dir: &ClusterDir, options: ClusterOptions, unlogged: Unlogged) -> Result<()> {
     let cluster = dir.load_unless(options.config.as_deref())?;
-    let _bars = unlogged.check(dir, &cluster, None).await?;
-    output(hand_over(&cluster).await?)
+    let bars = unlogged.check(dir, &cluster, None).await?;
+    output(hand_over(&cluster, &bars).await?)
 }
 
 pub async fn leader(cluster: &ClusterConfig) -> Result<&Member> {
@@ -104,7 +105,7 @@ pub async fn leader(cluster: &ClusterConfig) -> Result<&Member> {
 }
 
 /// Gives the name of the new leader.
-async fn hand_over(cluster: &ClusterConfig) -> Result<String> {
+async fn hand_over(cluster: &ClusterConfig, bars: &Bars) -> Result<String> {
     // An earlier handover, whose command was interrupted, may still be under way.
     let deadline = Instant::now() + HANDOVER_WITHIN;
     let primaries = loop {
@@ -133,12 +134,13 @@ async fn hand_over(cluster: &ClusterConfig) -> Result<String> {
             sleep(POLL_EVERY).await;
         }
     };
+    let has_bar = bars.0.contains_key(&old.name);
     let (new, gap) = tokio::select! {
         outcome = timeout(HANDOVER_WITHIN, succeeded) => outcome.context(
             "no other primary has taken over; that takes one which reaches the safekeepers, the \
              pageservers and a gateway, and pageservers that are not far behind",
         )?,
-        never = primary::ask_for_handover(cluster, term) => match never {},
+        never = primary::ask_for_handover(cluster, term, has_bar) => match never {},
     };
     ensure!(new.name != old.name, "no other primary could boot, and {} leads again", old.name);
     progress(format_args!(
@@ -178,12 +180,12 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
     // The leader is the last of the primaries, so one handover is enough.
     nodes.sort_by_key(|(member, status)| (member.role, status.state == State::Leading));
     for (member, _) in nodes {
-        let _bars = unlogged.check(dir, &cluster, Some(&member.name)).await?;
+        let bars = unlogged.check(dir, &cluster, Some(&member.name)).await?;
         let primaries = ask_primaries(&cluster).await;
         if primaries.len() > 1
             && leader_among(&primaries).is_some_and(|it| it.0.name == member.name)
         {
-            hand_over(&cluster).await?;
+            hand_over(&cluster, &bars).await?;
         }
         nodes::stop(dir, &member.name).await?;
         nodes::start(dir, &member.name).await?;

@@ -244,10 +244,37 @@ async fn nothing_unlogged_is_acknowledged_between_a_stops_check_and_the_stop() {
     })
     .await;
     cluster.psql("CREATE TABLE logged AS TABLE cart").await;
+    let leader = cluster.leader().await;
+    wait_until("the status says why", async || {
+        let problem = cluster.status_of(&leader.name).await.problem;
+        problem.is_some_and(|it| it.contains("writers of unlogged"))
+    })
+    .await;
     assert!(writers.try_join_next().is_none());
     down.kill().await.unwrap();
     drop(lock);
     testkit::patiently("they go on without the bar", writers.join_all()).await;
+}
+
+#[tokio::test]
+async fn a_request_for_a_handover_lapses_with_its_bar() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE UNLOGGED TABLE cart AS SELECT 1").await;
+    let (config, leader) = (cluster.config(), cluster.leader().await);
+    let term = cluster.status_of(&leader.name).await.term.unwrap();
+    let test = async {
+        // That nothing happens can only be shown by waiting. It would take half a second.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert_eq!(cluster.psql("TABLE cart").await, "1");
+        let member = config.members.iter().find(|it| it.name == leader.name).unwrap();
+        let _bar = node::admin::open_stream(&config, member, primary::UNLOGGED_BAR_PATH).await;
+        cluster.leader_after(&leader).await;
+    };
+    // As from a command that has been interrupted, whose requests are still on their way.
+    tokio::select! {
+        () = test => {}
+        never = primary::ask_for_handover(&config, term, true) => match never {},
+    }
 }
 
 #[tokio::test]
