@@ -103,7 +103,10 @@ void drop_orphans(void)
     ListedPlaceholder *first = listed_from(MyDatabaseId, 0);
     Snapshot snapshot;
 
-    if (channel->read_only || first == NULL || first->database != MyDatabaseId || is_listed_with(first, SWEPT) ||
+    /* Not in a transaction that has written: it would go by its own changes, which may yet be undone. */
+    if (channel->read_only || channel->forked || TransactionIdIsValid(GetTopTransactionIdIfAny()))
+        return;
+    if (first == NULL || first->database != MyDatabaseId || is_listed_with(first, SWEPT) ||
         TransactionIdFollows(ReadNextTransactionId(), ShmemVariableCache->xidWarnLimit))
         return;
     snapshot = RegisterSnapshot(GetLatestSnapshot());

@@ -174,7 +174,7 @@ static uint64 group_bytes(const char *name, const char *label)
     return bytes;
 }
 
-/* Control groups have two versions. The kernel takes back cached files before it kills. */
+/* Control groups have two versions. The kernel takes back cached files, and their names, before it kills. */
 static bool group_is_short(uint64 reserve_bytes)
 {
     uint64 limit, used, cached;
@@ -183,7 +183,8 @@ static bool group_is_short(uint64 reserve_bytes)
         return false;
     if ((limit = group_bytes("memory.max", "")) != 0) {
         used = group_bytes("memory.current", "");
-        cached = group_bytes("memory.stat", "active_file ") + group_bytes("memory.stat", "inactive_file ");
+        cached = group_bytes("memory.stat", "active_file ") + group_bytes("memory.stat", "inactive_file ") +
+                 group_bytes("memory.stat", "slab_reclaimable ");
     } else {
         limit = group_bytes("memory.limit_in_bytes", "");
         used = group_bytes("memory.usage_in_bytes", "");

@@ -176,6 +176,23 @@ async fn storage_that_a_failover_cut_off_is_dropped_and_no_other() -> Result<()>
 }
 
 #[tokio::test]
+async fn no_storage_is_dropped_for_a_change_that_is_undone() -> Result<()> {
+    let cluster = Cluster::start_with(&["--set", "autovacuum=off"]).await;
+    cluster.psql("CREATE DATABASE other").await;
+    cluster.failover().await;
+    // In a pipeline the two share a transaction, which is no block. PostgreSQL refuses the second.
+    let script = cluster.dir().join("pipeline.sql");
+    let delete = "DELETE FROM pg_database WHERE datname = 'other'";
+    std::fs::write(&script, format!("\\startpipeline\n{delete};\nVACUUM;\n\\endpipeline\n"))?;
+    let mut pgbench = postgres_program("pgbench");
+    pgbench.args(["-n", "-t1", "-Mextended", "-f"]).arg(&script).arg(url_in(&cluster, "postgres"));
+    let refusal = String::from_utf8(pgbench.output().await?.stderr)?;
+    assert!(refusal.contains("VACUUM cannot"), "{refusal}");
+    assert_eq!(psql(&url_in(&cluster, "other"), "SELECT 1").await, "1");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_prepared_transaction_keeps_no_lost_one_open() -> Result<()> {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE TABLE t (n int)").await;

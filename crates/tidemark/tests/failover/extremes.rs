@@ -75,6 +75,23 @@ async fn the_largest_session_is_ended_before_a_containers_limit_is_reached() {
 }
 
 #[tokio::test]
+async fn a_container_that_is_full_of_cached_names_is_not_short_of_memory() {
+    let group = tempfile::tempdir().unwrap();
+    std::fs::set_permissions(&group, PermissionsExt::from_mode(0o755)).unwrap();
+    for (name, label) in [("stat", "slab_reclaimable "), ("current", ""), ("max", "")] {
+        let path = group.path().join(format!("memory.{name}"));
+        std::fs::write(path, format!("{label}{}\n", 1 << 30)).unwrap();
+    }
+    let setting = format!("--set=tidemark.memory_group={}", group.path().display());
+    let reserve = "--set=tidemark.memory_reserve=32MB";
+    let cluster =
+        Cluster::start_with(&[&setting, reserve, "--set=min_dynamic_shared_memory=0"]).await;
+    // Its plan takes a large segment of shared memory.
+    let query = "SELECT bool_and(relname <> repeat('x', 6000000)) FROM pg_class";
+    assert_eq!(cluster.psql(&format!("SET force_parallel_mode = on; {query}")).await, "t");
+}
+
+#[tokio::test]
 async fn a_nodes_log_does_not_grow_for_ever() {
     let cluster = Cluster::start().await;
     let path = cluster.dir().join("logs/gateway-1.log");
