@@ -1,7 +1,5 @@
 # U10: things that had no bound
 
-None of these mends has had an independent check.
-
 ## Storage that a failover cut off
 
 **How it showed.** A table that was being filled when the primary died kept its 30 MB for good.
@@ -17,16 +15,35 @@ and `VACUUM FULL` of mapped catalogs left no stray file and no missing one, and 
 
 **Cost.** One scan of `pg_class` for each database and incarnation. A database to which nobody connects is not looked at.
 
+**Checked independently.** Two runs killed the leader 55 times under rewrites, drops, savepoints, prepared transactions that outlived it, temporary and unlogged tables,
+`VACUUM FULL` of mapped catalogs and databases that reuse an OID. In one the OID counter kept wrapping around. 706 files were dropped, none was missing or left over,
+155 old positions read rightly, and `verify` agreed. One hole was found: in a pipeline, `VACUUM` went by its own transaction's changes before PostgreSQL refused it, so a superuser's
+`DELETE FROM pg_database` that was rolled back deleted that database. Now no transaction that has written looks, nor any beside another history's bucket.
+The first has the test `no_storage_is_dropped_for_a_change_that_is_undone`. Neither has been checked by another.
+
 ## Foreseen rows of a lost transaction
 
-**Cause.** A boot's checkpoint tells readers only that all before the oldest prepared transaction are over. Later ones stayed open, and query nodes kept room for their rows.
+**How it showed.** A large transaction is lost in a failover while an older one is prepared. Its foreseen rows stayed on each query node until a later boot, and another
+table that needed their room was refused at `latest`.
 
-**Fix.** If a transaction is prepared, the boot logs one ordinary abort record for the lost ones after it, a million at most.
+**Cause.** A boot's checkpoint tells readers only that all before the oldest prepared transaction are over. Later ones stayed open. One that is prepared, or just stays open,
+kept its room in the same way.
+
+**Fix.** If a transaction is prepared, the boot logs one ordinary abort record for the lost ones after it, a million at most. And when committed rows find no room,
+a query node gives up all that it has foreseen. Those rows are read at their commit, if that comes.
 Moving the bound in the state instead was rejected: a node of an earlier version would then take the prepared transaction for lost.
 
-**Test.** `failover_state::a_prepared_transaction_keeps_no_lost_one_open`. It looks at the state that readers use, and not at their memory.
+**Tests.** `failover_state::a_prepared_transaction_keeps_no_lost_one_open`, which looks at the state that readers use, and
+`analytic/large_transactions`: `foreseen_rows_give_way_to_committed_ones`.
 
-**Cost.** Such a boot reads the commit status since that transaction, and logs about 1 KB more.
+**Cost.** Such a boot reads the commit status since that transaction, and logs about 1 KB more. After a shortage, queries on a table wait at the commit of a large transaction
+that was open. A leap is tried again by itself; a statement at an old position that meets the shortage fails once.
+
+**Checked independently.** On a node with 12 MB for tails, six writers ran 289 transactions on three tables for 100 s, with savepoints, aborts, prepared transactions and four
+failovers, and room ran out again and again. Of 673 answers at `latest` and `available`, each distinct one was read again at its position by a node with room, and 12 by `rows-at`. None differed, nor in a second run with 25 MB.
+The test's later edit compares the commit from the tail, which is stricter, but had dropped the comparison after a cut. That is back.
+
+**The abort was checked apart:** the two runs above prepared 135 transactions, some with subtransactions, and ended them before or after a failover. Nothing was found.
 
 ## A container's memory
 
@@ -39,6 +56,9 @@ Both use files that stand in for a control group. It was not run under a real li
 
 **Cost.** In a container, shared buffers are now at most an eighth of its limit.
 
+**Checked independently.** The kernel's cache of names counted as used, though it is taken back as files are, so a container could seem full for good. It no longer does with version 2 of
+control groups; version 1 does not report it. The test is `a_container_that_is_full_of_cached_names_is_not_short_of_memory`, with stand-ins again. That mend has not been checked by another.
+
 ## Logs
 
 **Fix.** The log file of a node that `up` has started begins again at 256 MB, and its last 32 MB are kept beside it. Under a service manager the journal has its own bound.
@@ -47,12 +67,34 @@ Both use files that stand in for a control group. It was not run under a real li
 
 **Cost.** Older lines go, and so can one that is written at that moment.
 
+**Checked independently**, by reading alone. Nothing was found.
+
 ## The publisher's rest
 
-By reading, it is bounded: by an hour, and it is forgotten after a cut in which no table failed (`publisher/src/parent.rs`).
+**How it showed.** From reading. A table's rest grows fourfold with each death of the publisher, up to an hour. That count was forgotten only when no table at all was held
+back, and a checkpoint passed over a resting table even if it had been mended.
 
-## Still open: the term history
+**Fix.** A table's count is forgotten once a cut has it level. A checkpoint that needs a new cut ends all rests, once: the publisher that follows a death does not do so for the same checkpoint.
 
-`admitted/term_history_is_never_pruned` shows about 18 bytes for each term, in each safekeeper's control file. Elections send the history whole, and at about a million terms it
-passes the 17 MB of a frame. Failovers never get there, but primaries that fail to boot for days on end could. No mend was tried: histories are compared from their first term,
-so pruning changes the quorum's rule for where two logs part, and needs the simulator.
+**Test.** `analytic/isolation`: `a_checkpoint_ends_the_rest_of_a_table_that_was_blamed_for_deaths`. The count has no test of its own.
+
+**Cost.** A table that does end the publisher costs each such checkpoint one restart of it.
+
+**Checked independently.** By reading: the checkpoint did not wait for that try, and made none if an ordinary cut came first. [B25](bug-B25-checkpoint-succeeds-without-a-table.md) mends both, and has not been checked by another.
+
+## The term history
+
+**How it showed.** `admitted/term_history_is_never_pruned` shows about 18 bytes for each term, in each safekeeper's control file. Elections send the history whole, and at about a million terms it
+would pass the 17 MB of a frame. Failovers never get there, but primaries that fail to boot for days on end could.
+
+**Fix.** A new leader keeps the last 100,000 terms, and always one with a committed record. Histories are compared from the later of their first terms, which is as before for whole ones.
+A safekeeper that lacks that term refuses to follow. A reader of the latest position does not count a member whose log ends before its history begins.
+
+**Tests.** In the simulator, with one to three terms kept: `every_seed_keeps_one_history_while_old_terms_are_forgotten`, `member_misses_more_terms_than_are_kept` and
+`many_terms_reach_one_member`. The last two fail without their rules. No real cluster was taken to 100,000 terms, and this has had no independent check.
+
+**Cost.** A safekeeper that has missed 100,000 terms must be emptied. No message or file changes its form, but a safekeeper of an earlier version refuses a history that has been shortened.
+
+**Still open.** The script wants no growth over twelve terms, and still fails. Forgetting a term as soon as every member is past it would do that. But a disk that comes back from an old copy
+could then not tell its own log from another history's, and would have to drop it, perhaps with the last copy of commits that a rollback has lost (L2). And every upgrade would meet shortened histories.
+That is too high a price for 3 MB.
