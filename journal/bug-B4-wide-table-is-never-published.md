@@ -21,3 +21,11 @@ And the publisher kept the last file in memory while it wrote the next.
 
 **Left.** Workers still need several times a long value's size. With 2GB, a value that is 96 MB once it is decompressed is not decoded, and three rows of 61 MB on one page, or one such
 `jsonb`, are published but not imaged. Each is an error that names the table. `columnar/long_value_exhausts_a_worker` shows it.
+
+**An attempt that was not kept.** With three copies fewer in the worker (the decompressed bytes become the column's buffer, Arrow's stream has room enough not to double, and the report is
+not copied), the 96 MB value was read. But the publisher then had no room to write it, and the row of `a_row_that_ends_its_worker_costs_only_its_table` no longer ended its worker.
+The images are another matter: a page is imaged with all that it points to, in one file in memory, so that takes a section with several data files.
+
+**Checked independently.** Tables of 257 to 1,600 columns, of some 100 types and arrays of them with their edge values and nulls, one of 45,000 rows, and values of 17 to 34 MB in wide and narrow tables
+were published, changed, imaged, and restored from the bucket alone. Both endpoints gave the same rows at each stage, `verify_heapam` found nothing, and after the restore DuckDB and pyiceberg read
+every table right. Nothing was found. The move of `is_publisher` changes no test.
