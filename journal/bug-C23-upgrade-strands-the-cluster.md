@@ -18,3 +18,6 @@ cluster a safekeeper, a pageserver, a query node and a gateway were each refused
 
 **Cost.** With an outside store that does not answer, `up` and `restart` begin 10 s later.
 A node that is not beside the store waits for one read, or 10 s, until it has once been answered with something in its directory.
+
+**Checked independently.** The script passes with a build of 47bbd8f, and reading found no hole. `a_later_format_is_refused_by_name` asserts all that it did, but for the node's
+staying up. Its refusal of the head now comes from the look at the start, by the same decoder, so no test changes the head's format under a running node.
