@@ -21,7 +21,7 @@
 - An outage's errors (57P03, a lost connection, classes 53 and 58) are allowed at any time, since a busy machine causes them too. Beside a job alone they are not, for the bystander.
 - A cancellation in `bench` toggles a booking, so a lost one cannot be counted. The audit sees one that is lost in part.
 
-**What then failed.** Nothing in the system, in one run each of 16 kept plans, the workload under eviction and 11,500 generated queries. The list of errors
+**What then failed.** Nothing in the system, in one run each of 19 kept plans, the workload under eviction and 11,500 generated queries. The list of errors
 at first lacked a table that is missing at a position from before it was made, which is right.
 
 **Cost.** A run with probes is a few seconds longer. These changes have not been checked by another.
