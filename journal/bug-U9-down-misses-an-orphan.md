@@ -11,3 +11,6 @@
 **Cost.** Without the capability, a short thread for each PostgreSQL process at each look.
 
 **Checked independently.** The script passes. By reading, only the way in which the directory is read has changed, and not which processes are ended.
+
+**A test that was wrong.** `down_ends_paused_and_orphaned_processes_and_no_others` failed once, at a load of 200. It paused the nodes one by one, the leader before the spare, which had the
+time to take over, as it should, and so had a process more. The spare is now paused first. The assertions are unchanged.

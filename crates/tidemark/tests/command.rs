@@ -118,8 +118,11 @@ async fn down_ends_paused_and_orphaned_processes_and_no_others() {
         .unwrap();
     let _session = cluster.connect().await;
     let before = cluster.status().await;
-    for node in &before.nodes {
-        cluster.pause(&node.name).await;
+    // The spare primary first and the leader next, so that neither reacts to the others' silence.
+    let mut names: Vec<_> = before.nodes.iter().map(|node| &node.name).collect();
+    names.sort_by_key(|name| (!name.starts_with("primary"), **name == leader.name));
+    for name in names {
+        cluster.pause(name).await;
     }
     for (paused, before) in cluster.status().await.nodes.iter().zip(&before.nodes) {
         assert_eq!((paused.state, &paused.pids), (State::Down, &before.pids));
