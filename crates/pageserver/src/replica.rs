@@ -179,7 +179,7 @@ async fn rebuilt_catalog(
     let lost = repair::lost_heirs(bucket, shard, lake, disk, &old, &leftovers, &manifest).await;
     let (lost, faults): (Vec<_>, Vec<_>) = lost.into_iter().unzip();
     if let Some(fault) = faults.first() {
-        aside::keep(disk, &config.dir, &old, &leftovers, &lost)
+        aside::keep(disk, &config.dir, &old, &leftovers, &manifest, &lost)
             .context("cannot set layers aside")?;
         if source != Source::BucketAlone
             && let Some(old) = to_go_on_from(config, bucket, disk, old, &manifest).await?

@@ -192,12 +192,12 @@ impl Remote {
                         lacking_since = None;
                     } else if takes_over {
                         if timeout(LOSS_PATIENCE, self.ingest.flush(position)).await.is_ok() {
-                            let mut claim = claim_after(shard, &latest.manifest);
-                            for lost in &layers {
+                            let mut stand_ins = StandIns::after(&latest);
+                            for lost in layers {
                                 let layer = repair::stand_in(shard, &lost.layer).await?;
-                                replace(shard, &mut claim, lost, layer).await?;
+                                stand_ins.upload(shard, lost, layer).await?;
                             }
-                            shard.bucket.publish(&latest, claim).await?;
+                            stand_ins.publish(shard).await?;
                         }
                     } else {
                         lacking_since.get_or_insert_with(Instant::now);
@@ -326,39 +326,70 @@ pub async fn leave_stand_ins(shard: &Arc<Shard>, lost: &[Published]) -> Result<(
     loop {
         let latest = shard.bucket.manifest(shard.number).await?;
         check_fit(&latest.manifest, &shard.config.cluster)?;
-        let mut claim = claim_after(shard, &latest.manifest);
+        let mut stand_ins = StandIns::after(&latest);
         for lost in lost.iter().filter(|it| it.layer.kind == LayerKind::Changes) {
             if latest.manifest.layers.contains(lost)
                 && !repair::confirm(shard, lost).await
                 && let Ok(layer) = repair::stand_in(shard, &lost.layer).await
                 && lineage::has_the_changes_of(&layer, &lost.layer)
             {
-                replace(shard, &mut claim, lost, layer).await?;
+                stand_ins.upload(shard, lost.clone(), layer).await?;
             }
         }
-        if claim.layers == latest.manifest.layers {
-            return Ok(());
-        }
-        match shard.bucket.publish(&latest, claim).await {
+        match stand_ins.publish(shard).await {
             Err(error) if error.is::<Deposed>() => {}
-            outcome => return outcome.map(drop),
+            outcome => return outcome,
         }
     }
 }
 
-/// Puts a stand-in in the bucket and in the claim. That cannot wait until others are made, since no
-/// catalog names its file, and so eviction does not keep it.
-async fn replace(
-    shard: &Arc<Shard>,
-    claim: &mut Manifest,
-    lost: &Published,
-    layer: Arc<Layer>,
-) -> Result<()> {
-    let published = Published { generation: claim.generation, layer };
-    repair::upload(shard, &published).await?;
-    claim.layers.retain(|it| it != lost);
-    claim.layers.push(published);
-    Ok(())
+/// Layers that are in the bucket under the next generation, each to take the place of a lost one.
+struct StandIns {
+    previous: Stored,
+    for_lost: Vec<(Published, Published)>,
+}
+
+impl StandIns {
+    fn after(previous: &Stored) -> StandIns {
+        StandIns { previous: previous.clone(), for_lost: Vec::new() }
+    }
+
+    /// This cannot wait until others are made, since no catalog names the file, and so eviction does
+    /// not keep it.
+    async fn upload(&mut self, shard: &Arc<Shard>, lost: Published, new: Arc<Layer>) -> Result<()> {
+        let generation = Generation(self.previous.manifest.generation.0 + 1);
+        let stand_in = Published { generation, layer: new };
+        repair::upload(shard, &stand_in).await?;
+        self.for_lost.push((lost, stand_in));
+        Ok(())
+    }
+
+    /// Claims the shard with them. A busy uploader has published again by now. They fit its later
+    /// manifests too, and it sweeps nothing of the next generation.
+    async fn publish(self, shard: &Shard) -> Result<()> {
+        let mut previous = self.previous;
+        loop {
+            let mut claim = claim_after(shard, &previous.manifest);
+            for (lost, stand_in) in &self.for_lost {
+                if previous.manifest.layers.contains(lost) {
+                    claim.layers.retain(|it| it != lost);
+                    claim.layers.push(stand_in.clone());
+                }
+            }
+            if claim.layers == previous.manifest.layers {
+                return Ok(());
+            }
+            match shard.bucket.publish(&previous, claim).await {
+                Err(error) if error.is::<Deposed>() => {}
+                outcome => return outcome.map(drop),
+            }
+            let later = shard.bucket.manifest(shard.number).await?;
+            let (old, new) = (&previous.manifest, &later.manifest);
+            check_fit(new, &shard.config.cluster)?;
+            ensure!(new.generation == old.generation && new.revision > old.revision, Deposed);
+            previous = later;
+        }
+    }
 }
 
 fn claim_after(shard: &Shard, previous: &Manifest) -> Manifest {

@@ -1,8 +1,9 @@
 //! What an old directory had of a lost layer. It is kept until the loss is over, whatever else is tried.
 //!
 //! ```text
-//! aside/for-<layer>       empty; names a layer that the bucket has lost
-//! aside/<layer>           a second name for a file of layers/, which a rebuild would delete
+//! aside/for-<layer>                 empty; names a layer that the bucket has lost
+//! aside/seen-<revision>-<position>  empty; of a manifest that named such a layer
+//! aside/<layer>                     a second name for a file of layers/, which a rebuild would delete
 //! aside/catalog-<position>
 //! ```
 
@@ -22,10 +23,12 @@ use crate::disk::Disk;
 use crate::layer::{Layer, LayerId, LayerKind};
 use crate::layer_map::LayerMap;
 use crate::manifest::{Manifest, Published};
+use crate::remote::check_fit;
 use crate::shard::Shard;
 
 const DIRECTORY: &str = "aside";
 const REASON: &str = "for-";
+const SEEN: &str = "seen-";
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A file that a rebuild would delete.
@@ -67,6 +70,7 @@ pub fn keep(
     dir: &Path,
     old: &LayerMap,
     leftovers: &[Leftover],
+    manifest: &Manifest,
     lost: &[Published],
 ) -> io::Result<()> {
     let mut kept = Vec::from_iter(
@@ -86,6 +90,7 @@ pub fn keep(
     for Published { layer, .. } in lost {
         File::create(aside.join(format!("{REASON}{}", layer.file_name())))?;
     }
+    File::create(aside.join(format!("{SEEN}{}-{}", manifest.revision, manifest.position.0)))?;
     // The reasons come first, since files that have none are deleted.
     File::open(&aside)?.sync_all()?;
     for Leftover { name, .. } in kept {
@@ -108,8 +113,7 @@ pub async fn run(shard: &Arc<Shard>) {
     while let Ok(names) = names_in(&aside) {
         let files = names.iter().filter_map(|name| aside.join(name).metadata().ok());
         shard.disk.set_aside_bytes(files.filter(|it| it.nlink() == 1).map(|it| it.len()).sum());
-        let reasons = names.iter().filter_map(|name| name.strip_prefix(REASON)?.parse().ok());
-        if are_over(shard, reasons.collect()).await {
+        if are_losses_over(shard, &names).await {
             let aside = aside.clone();
             if let Err(error) = shard.blocking(move |_| fs::remove_dir_all(aside)).await {
                 tracing::warn!("cannot delete what was set aside: {error}");
@@ -120,14 +124,28 @@ pub async fn run(shard: &Arc<Shard>) {
     shard.disk.set_aside_bytes(0);
 }
 
-async fn are_over(shard: &Arc<Shard>, losses: HashSet<LayerId>) -> bool {
+async fn are_losses_over(shard: &Arc<Shard>, names: &[String]) -> bool {
     let Ok(latest) = shard.bucket.manifest(shard.number).await else { return false };
+    // An older copy of the bucket names none of the lost layers either, nor does another's bucket.
+    let Manifest { revision, position, .. } = *latest.manifest;
+    if names.iter().filter_map(|name| seen(name)).any(|it| revision < it.0 || position < it.1)
+        || check_fit(&latest.manifest, &shard.config.cluster).is_err()
+    {
+        return false;
+    }
+    let losses: HashSet<LayerId> =
+        names.iter().filter_map(|name| name.strip_prefix(REASON)?.parse().ok()).collect();
     for published in latest.manifest.layers.iter().filter(|it| losses.contains(&it.layer.id)) {
         if shard.health.losses.contains(published.layer.id) || !confirm(shard, published).await {
             return false;
         }
     }
     true
+}
+
+fn seen(name: &str) -> Option<(u64, Lsn)> {
+    let (revision, position) = name.strip_prefix(SEEN)?.split_once('-')?;
+    Some((revision.parse().ok()?, Lsn(position.parse().ok()?)))
 }
 
 fn names_in(dir: &Path) -> io::Result<Vec<String>> {

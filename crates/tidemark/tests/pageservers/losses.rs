@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use pageclient::PageClient;
 use pgformat::wal::segment_name;
-use testkit::{Cluster, wait_until};
+use testkit::{Cluster, run, wait_until};
+use tokio::process::Command;
 
 use crate::replicas::wait_until_trimmed;
 use crate::support::*;
@@ -462,6 +464,53 @@ async fn a_replica_that_has_only_some_of_a_lost_layer_comes_up_and_keeps_that_as
 }
 
 #[tokio::test]
+async fn what_is_aside_outlasts_an_older_copy_of_the_bucket() {
+    let cluster = Cluster::start_with(&["--query-nodes", "0"]).await;
+    let bucket = bucket_dir(&cluster).await;
+    let [older, newer] = ["older", "newer"].map(|name| cluster.dir().join(name));
+    cluster.checkpoint().await;
+    cluster.stop_node("store-1").await;
+    run(Command::new("cp").arg("--archive").arg(&bucket).arg(&older)).await;
+    cluster.start_node("store-1").await;
+
+    // The follower has a file that no catalog names, and so cannot stand in with it.
+    let (uploader, follower, lost) = fill_without_follower(&cluster, 1).await;
+    let (dir, lost) = (cluster.node_dir(follower), lost.first().unwrap());
+    let mut name = lost.file_name().unwrap().to_str().unwrap().to_owned();
+    name.replace_range(name.len() - 8.., "00000000");
+    fs::copy(lost, dir.join("layers").join(&name)).unwrap();
+    flip_a_bit(&dir.join("catalog"));
+    trim_log(&cluster).await;
+    cluster.compact().await;
+    cluster.wipe(uploader).await;
+    let object = fs::read(lost).unwrap();
+    fs::remove_file(lost).unwrap();
+    lose_archived_log(&cluster).await;
+    cluster.start_node(follower).await;
+    wait_until("a takeover", async || metric(&cluster, follower, "generation").await > 0).await;
+    let kept = dir.join("aside").join(name);
+    assert!(kept.exists());
+
+    let exchange = async |out: &PathBuf, other: &PathBuf| {
+        cluster.stop_node("store-1").await;
+        fs::rename(&bucket, out).and_then(|()| fs::rename(other, &bucket)).unwrap();
+        cluster.start_node("store-1").await;
+    };
+    cluster.stop_node(follower).await;
+    exchange(&newer, &older).await;
+    cluster.start_node(follower).await;
+    let has_noticed = async || cluster.log(follower).contains("older");
+    wait_until("the replica to notice", has_noticed).await;
+    // Nothing is to happen, so there is nothing to wait for.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!(kept.exists());
+
+    exchange(&older, &newer).await;
+    fs::write(lost, object).unwrap();
+    wait_until("what was set aside to go", async || !kept.exists()).await;
+}
+
+#[tokio::test]
 async fn a_replica_that_cannot_catch_up_stands_in_for_the_changes_that_it_has() {
     let cluster = Cluster::start_with(&["--memory-table", "1MB"]).await;
     cluster.checkpoint().await;
@@ -612,5 +661,36 @@ async fn a_replica_with_a_full_disk_stands_in_for_many_layers() {
     cluster.start_node(follower).await;
     wait_until("a takeover", async || metric(&cluster, follower, "generation").await > 0).await;
     cluster.tidemark(&["store-faults", "--clear"]).await;
+    assert_bucket_has_table(&cluster).await;
+}
+
+/// The uploader lacks them too, and publishes more often than all the stand-ins can be uploaded.
+#[tokio::test]
+async fn a_replica_stands_in_for_many_layers_beside_a_busy_uploader() {
+    let cluster = Cluster::start_with(&["--cut-interval", "1h"]).await;
+    let (uploader, follower, lost) = fill_without_follower(&cluster, 40).await;
+    // A replica starts from the newest snapshot.
+    cluster.compact().await;
+    cluster.wipe(uploader).await;
+    lost.iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.start_node(uploader).await;
+    wait_until("an uploader", async || metric(&cluster, uploader, "generation").await > 0).await;
+
+    cluster.tidemark(&["store-faults", "--latency", "300ms"]).await;
+    cluster.start_node(follower).await;
+    let keep_publishing = async {
+        loop {
+            cluster.psql("SELECT pg_current_xact_id()").await;
+            let _ = client_of(&cluster, uploader).checkpoint(cluster.position().await, false).await;
+            tokio::time::sleep(Duration::from_secs(3)).await;
+        }
+    };
+    let has_taken_over = async || metric(&cluster, follower, "generation").await > 0;
+    tokio::select! {
+        () = wait_until("a takeover", has_taken_over) => {}
+        () = keep_publishing => {}
+    }
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    cluster.verify().await;
     assert_bucket_has_table(&cluster).await;
 }
