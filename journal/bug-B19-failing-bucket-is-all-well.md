@@ -29,5 +29,9 @@ By reading, a flush that comes while the timer waits for earlier layers to be pu
 **Checked independently**, with a proxy that failed one kind of request at a time. The status told of refused log, deletions, listings and manifests, of a missing bucket, and of layers
 that were acknowledged and dropped, and was clean again within seconds of each. A hole: while the store took no file of the lake, or gave none, all was well for the whole 80 s.
 The lake repeats its own requests, also in the publisher's process, and nobody watched those. Now one that has been under way for 30 s is a problem
-(`a_store_that_takes_no_files_of_the_lake_is_a_problem`, seen to fail before). That mend has not been checked by another.
-Still not told: writes that are refused only under `epochs/`, and reads of the lake's head that are refused at once.
+(`a_store_that_takes_no_files_of_the_lake_is_a_problem`, seen to fail before).
+
+**Checked independently**, that mend, by reading and by its test. Two things were still not told: a store that refused requests only under `epochs/`, and reads of the lake's head that failed at once,
+so that no one request was ever old. Following the cuts, finding expired log and mending the bucket's records now each count as one request until they succeed, and after 30 s their error is the problem.
+Tests in `pageservers/uploads`, seen to fail before: `a_head_that_cannot_be_read_is_a_problem` and `a_store_that_takes_no_note_of_expiry_is_a_problem`. Refused writes of the records have no test.
+This last mend has not been checked by another.

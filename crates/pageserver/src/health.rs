@@ -90,6 +90,25 @@ impl Health {
         request
     }
 
+    /// Repeats a request to the store until it succeeds. If that takes too long, its error is a problem.
+    pub async fn persevere<T, F>(&self, pause: Duration, attempt: impl Fn() -> F) -> T
+    where
+        F: Future<Output = anyhow::Result<T>>,
+    {
+        let request = self.begin_request();
+        loop {
+            let failure = match attempt().await {
+                Ok(answer) => return answer,
+                Err(error) => format!("{error:#}"),
+            };
+            tracing::warn!("{failure}");
+            if request.began.elapsed() > STORE_SILENCE_MAX {
+                *request.failure.lock() = Some(failure);
+            }
+            tokio::time::sleep(pause).await;
+        }
+    }
+
     pub fn note_answer(&self, request: &Request) {
         *self.answered.lock() = Instant::now();
         if request.began.elapsed() < QUICK_ANSWER {

@@ -420,9 +420,9 @@ async fn until_forked(shard: &Arc<Shard>) -> OtherHistory {
 /// Gives the bucket its deed and its record of restores, whenever it is without one.
 async fn keep_records(shard: &Shard) -> Infallible {
     loop {
-        if let Err(error) = write_records(shard).await {
-            tracing::warn!("cannot mend the bucket's records: {error:#}");
-        }
+        let mend =
+            || async { write_records(shard).await.context("cannot mend the bucket's records") };
+        shard.health.persevere(RECORDS_INTERVAL, mend).await;
         sleep(RECORDS_INTERVAL).await;
     }
 }

@@ -2,9 +2,11 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use base::Lsn;
+use futures::FutureExt;
 use object_store::path::Path;
 use tokio::time::sleep;
 
@@ -12,6 +14,9 @@ use super::{POLL_INTERVAL, Survey, Transcoder};
 use crate::manifest::{Generation, Manifest};
 use crate::remote::{Deposed, sweep};
 use crate::{archive, restore};
+
+/// Each attempt lists the whole log.
+const LOG_RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 impl Transcoder {
     pub(super) async fn keep_sweeping(&self, ours: Generation) {
@@ -29,8 +34,8 @@ impl Transcoder {
         }
         let survey = self.survey().await?;
         let oldest = least_oldest(&survey.manifests);
-        let (lake, log) =
-            tokio::try_join!(self.in_lake(ours, &survey, oldest), self.in_log(oldest))?;
+        let in_log = self.shard.health.persevere(LOG_RETRY_PAUSE, || self.in_log(oldest));
+        let (lake, log) = tokio::try_join!(self.in_lake(ours, &survey, oldest), in_log.map(Ok))?;
         Ok([lake, log].concat())
     }
 

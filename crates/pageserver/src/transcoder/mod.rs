@@ -7,7 +7,7 @@ mod survey;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use base::Lsn;
 use pageclient::protocol::Refusal;
 use parking_lot::Mutex;
@@ -145,12 +145,10 @@ impl Transcoder {
 
     async fn follow_cuts(&self) {
         loop {
-            match self.shard.lake.refresh().await {
-                Ok(_) => {
-                    self.shard.lake.complete_through().into_iter().for_each(|it| self.note_cut(it))
-                }
-                Err(error) => tracing::warn!("cannot follow the cuts: {error:#}"),
-            }
+            let refresh =
+                || async { self.shard.lake.refresh().await.context("cannot follow the cuts") };
+            self.shard.health.persevere(POLL_INTERVAL, refresh).await;
+            self.shard.lake.complete_through().into_iter().for_each(|it| self.note_cut(it));
             sleep(POLL_INTERVAL).await;
         }
     }

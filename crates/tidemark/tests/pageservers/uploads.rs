@@ -137,3 +137,49 @@ async fn a_store_that_takes_no_files_of_the_lake_is_a_problem() {
     std::fs::remove_file(obstacle).unwrap();
     wait_until("all to be well", async || problem().await.is_none()).await;
 }
+
+/// As under a policy that forbids reading it, the answer comes at once.
+#[tokio::test]
+async fn a_head_that_cannot_be_read_is_a_problem() {
+    let cluster = Cluster::start_with(&["--replicas", "1", "--cut-interval", "500ms"]).await;
+    cluster.checkpoint().await;
+    // Or the next cut would write it again.
+    cluster.hold_transcoder();
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.held_transcoder().await;
+    std::fs::remove_file(bucket_dir(&cluster).await.join("lake/head")).unwrap();
+
+    let problem = async || cluster.status_of(REPLICAS[0]).await.problem;
+    let is_told = async || problem().await.is_some_and(|it| it.contains("lake/head"));
+    wait_until("the status to name the head", is_told).await;
+    cluster.release_transcoder();
+    wait_until("all to be well", async || problem().await.is_none()).await;
+}
+
+/// Nothing that has expired is deleted meanwhile.
+#[tokio::test]
+async fn a_store_that_takes_no_note_of_expiry_is_a_problem() {
+    let cluster = Cluster::start_with(&["--replicas", "1", "--retention", "2s"]).await;
+    let obstacle = bucket_dir(&cluster).await.join("epochs/expired");
+    let is_placed = async || {
+        let _ = std::fs::remove_dir_all(&obstacle);
+        std::fs::write(&obstacle, "").is_ok()
+    };
+    wait_until("a file in the directory's place", is_placed).await;
+
+    let problem = async || cluster.status_of(REPLICAS[0]).await.problem;
+    let keep_compacting = async {
+        loop {
+            cluster.psql("SELECT pg_current_xact_id()").await;
+            let _ = cluster.try_tidemark(&["checkpoint", "--compact"]).await;
+        }
+    };
+    let is_told =
+        async || problem().await.is_some_and(|it| it.contains("store") || it.contains("epochs/"));
+    tokio::select! {
+        () = wait_until("the status to tell", is_told) => {}
+        () = keep_compacting => {}
+    }
+    std::fs::remove_file(&obstacle).unwrap();
+    wait_until("all to be well", async || problem().await.is_none()).await;
+}
