@@ -13,4 +13,7 @@ By reading there was a second cause, which a test then showed: a lost vector of 
 
 **Cost.** A table is written anew even if the object is put back a moment later.
 
-**Limits.** The loss is found only when a node that lacks the vector reads it. Until then `verify` passes, and other engines fail with the file's name. Not checked independently.
+**Checked independently**, with the promise check's `lost_data_file` and `lost_deletion_vector` (seed 300601). All seven losses were mended or never met, but one took 53 s, which is [B31](bug-B31-a-lost-file-waits-for-two-cuts.md).
+
+**`verify` passed** while only caches had such a vector, or a file that was in no image yet, and the runbook then lets the directories go. It now reads those of the newest cut from the bucket too, and
+`checkpoint --compact`, which it advises, replaces them. That costs it one more read of each. Test, seen to fail before: `verify_fails_for_a_file_of_the_cut_that_only_caches_have`. This has not been checked by another.

@@ -152,7 +152,11 @@ impl Cuts {
                 && self.cursor.behind().keys().any(|table| self.jobs.may_start(*table));
             let other_news = has_images || has_tables || is_retry_due || is_retry_awaited;
             let news = orders.applied.bytes_since(newest.position).max(other_news.into());
+            let is_mending = |table: &TableId| self.jobs.may_mend(*table);
+            let mends_a_loss =
+                has_images && orders.mends_a_loss || self.cursor.behind().keys().any(is_mending);
             let is_awaited = orders.wanted > newest.position
+                || mends_a_loss && self.pace.may_mend(Instant::now())
                 || orders.wanted > settled_through(newest) && has_tables
                 || is_retry_awaited
                 || orders.outdated >= Some(newest.stamp);

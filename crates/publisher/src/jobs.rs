@@ -76,6 +76,8 @@ struct Trouble {
     until: Option<Instant>,
     /// Failures in a row that writing the table anew from its pages might get round.
     own_failures: u32,
+    /// It has met a lost object, and has not been written anew for that yet.
+    is_mendable: bool,
 }
 
 impl Trouble {
@@ -154,6 +156,13 @@ impl Jobs {
         !self.running.contains_key(&table)
             && self.rounds.may_start(table)
             && until.is_none_or(|until| until <= Instant::now())
+    }
+
+    /// Whether a cut now would write it anew for a lost object, or take it as it has been written anew.
+    pub fn may_mend(&self, table: TableId) -> bool {
+        let is_done = |job: &Job| job.is_done(table, &self.rounds);
+        self.troubles.get(&table).is_some_and(|trouble| trouble.is_mendable)
+            && (self.may_start(table) || self.running.get(&table).is_some_and(is_done))
     }
 
     pub fn end_rests(&mut self) {
@@ -260,8 +269,8 @@ impl Jobs {
         let is_elsewhere =
             error.is::<Unavailable>() || error.is::<Unreadable>() || error.is::<feed::Error>();
         // The next job may succeed only because it has no image to enter, and so end the row.
-        let is_lasting =
-            error.is::<Mismatch>() || error.downcast_ref().is_some_and(Lost::is_certain);
+        let is_lost = error.downcast_ref().is_some_and(Lost::is_certain);
+        let is_lasting = is_lost || error.is::<Mismatch>();
         let own_failures = match is_elsewhere {
             true => last.own_failures,
             false if is_lasting => 2,
@@ -270,7 +279,8 @@ impl Jobs {
         let is_passing = last.may_pass(&error);
         let rest = (last.rest * 2).clamp(REST_MIN, REST_MAX).max(took * 4 * u32::from(!is_passing));
         let until = Some(Instant::now() + rest);
-        self.troubles.insert(table, Trouble { is_slow, rest, until, own_failures });
+        let is_mendable = is_lost && is_passing;
+        self.troubles.insert(table, Trouble { is_slow, rest, until, own_failures, is_mendable });
         Err((!is_passing).then(|| format!("{error:#}")))
     }
 }

@@ -42,6 +42,8 @@ pub struct Orders {
     /// The cuts before this have been given up for deletion.
     pub expired: Lsn,
     pub offer: Arc<Offer>,
+    /// Some of its images would replace a file that the bucket has lost.
+    pub mends_a_loss: bool,
 }
 
 /// The images in the shards' manifests that should enter the next cut.

@@ -16,6 +16,9 @@ const INTERVALS_MAX: u32 = 6;
 /// With this much new log, a cut of few files does not wait for the interval to end.
 const LOG_BYTES_URGENT: u64 = 128 << 20;
 
+/// A table cannot be read until a cut has replaced its lost file. This is for one that fails to.
+const MENDING_INTERVAL: Duration = Duration::from_secs(3);
+
 pub struct Pace {
     interval: Duration,
     /// When the last cut began, and how many objects it wrote.
@@ -33,6 +36,10 @@ impl Pace {
 
     pub fn has_long_rested(&self, now: Instant) -> bool {
         self.last.is_none_or(|(started, _)| now >= started + self.interval * INTERVALS_MAX)
+    }
+
+    pub fn may_mend(&self, now: Instant) -> bool {
+        self.last.is_none_or(|(started, _)| now >= started + MENDING_INTERVAL)
     }
 
     pub fn is_due(&self, now: Instant, new_log_bytes: u64, is_awaited: bool) -> bool {

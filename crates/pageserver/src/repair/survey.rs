@@ -1,12 +1,13 @@
 //! Whether the bucket alone would do. It takes no pageserver.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
 use futures::StreamExt;
 use futures::future::try_join_all;
-use lake::{CacheLimits, Lake};
+use lake::{CacheLimits, Cut, Extent, Lake};
 use node::ClusterConfig;
 use tokio::sync::Semaphore;
 
@@ -25,8 +26,8 @@ const CACHE: CacheLimits = CacheLimits { disk_bytes: 64 << 20, memory_bytes: 64 
 
 const IN_MEMORY_BYTES_MAX: u32 = 256 << 20;
 
-/// Reads every layer that a manifest names, and says what is wrong with one that is lost. Of a
-/// table's images only the newest count, since a lost one is not put back but replaced.
+/// Reads every layer that a manifest names and the newest cut's rows, and says what is wrong with an
+/// object that is lost. Of a table's images only the newest count, since a lost one is replaced.
 pub async fn lost_object(cluster: &ClusterConfig, progress: impl Fn()) -> Result<Option<String>> {
     let (store, cache) = (node::bucket::open(&cluster.store)?, tempfile::tempdir()?);
     let lake = Lake::open(store.clone(), cluster.identity(), cache.path(), CACHE)?;
@@ -64,7 +65,40 @@ pub async fn lost_object(cluster: &ClusterConfig, progress: impl Fn()) -> Result
         let after = needed(bucket.manifest(number).await?);
         Ok(faults.into_iter().find(|(it, _)| after.contains(it)).map(|(_, fault)| fault.problem))
     };
-    Ok(try_join_all((0..cluster.shards).map(survey)).await?.into_iter().flatten().next())
+    let (of_layers, of_cut) = tokio::try_join!(
+        try_join_all((0..cluster.shards).map(survey)),
+        lost_of_cut(lake, &cut, room, progress)
+    )?;
+    Ok(of_layers.into_iter().flatten().next().or(of_cut))
+}
+
+async fn lost_of_cut(
+    lake: &Lake,
+    cut: &Cut,
+    room: &Semaphore,
+    progress: &impl Fn(),
+) -> Result<Option<String>> {
+    let check = |extent: Extent| async move {
+        let _room = room.acquire_many(extent.bytes.min(IN_MEMORY_BYTES_MAX.into()) as u32).await;
+        let lost = lake.fetch_uncached(&extent).await.err();
+        progress();
+        Some((extent, lost?))
+    };
+    let checks = futures::stream::iter(beside_images(cut)).map(check).buffer_unordered(CHECKS_MAX);
+    let lost: Vec<_> = checks.filter_map(std::future::ready).collect().await;
+    if lost.is_empty() {
+        return Ok(None);
+    }
+    lake.refresh().await?;
+    let after = beside_images(&*lake.cut_at_or_before(Lsn::MAX).await?);
+    Ok(lost.into_iter().find(|(it, _)| after.contains(it)).map(|(_, lost)| lost.to_string()))
+}
+
+/// What a reader of the cut's rows needs, and no layer names.
+fn beside_images(cut: &Cut) -> HashSet<Extent> {
+    let loose = cut.files().filter(|file| !file.is_image).map(|file| &file.contents);
+    let vectors = cut.files().filter_map(|file| Some(&file.deleted.as_ref()?.blob.extent));
+    loose.chain(vectors).cloned().collect()
 }
 
 /// The layers that a rebuild would take in place of what the old directory has, and the bucket has lost.

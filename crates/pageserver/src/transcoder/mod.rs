@@ -139,6 +139,16 @@ impl Transcoder {
         }
     }
 
+    /// Cuts can be a minute apart, and analysts cannot read a table whose cut has a lost file.
+    async fn keep_urging(&self) {
+        loop {
+            let offer = self.survey.borrow().offer.clone();
+            let mends_a_loss = survey::mends_a_loss(&self.shard, &offer).await;
+            self.order(|orders| orders.mends_a_loss = mends_a_loss);
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     pub async fn run(&self) {
         tokio::join!(self.follow_cuts(), self.publish_in_turn());
     }
@@ -177,6 +187,7 @@ impl Transcoder {
                         () = self.publish_until_deposed(generation) => {}
                         () = self.keep_sweeping(generation) => {}
                         () = self.keep_surveying() => {}
+                        () = self.keep_urging() => {}
                     }
                     self.hear(Report::default());
                 }

@@ -9,6 +9,7 @@ use lake::{Cut, StripeImage};
 use pgformat::relation::Fork;
 use publisher::Offer;
 
+use crate::imaging::losses;
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::Manifest;
 use crate::remote::all_manifests;
@@ -53,6 +54,22 @@ impl Surveyor {
         self.last = Arc::new(Survey { manifests, offer });
         Ok(self.last.clone())
     }
+}
+
+/// Whether an image would take rows from a file that some node has found lost.
+pub async fn mends_a_loss(shard: &Shard, offer: &Offer) -> bool {
+    if offer.images.is_empty() {
+        return false;
+    }
+    let lost = losses::reported(shard).await;
+    if lost.is_empty() {
+        return false;
+    }
+    let Ok(cut) = shard.lake.cut_at_or_before(Lsn::MAX).await else { return false };
+    offer.images.iter().any(|image| {
+        let files = cut.tables.get(&image.table).into_iter().flat_map(|table| table.files());
+        image.replaces(files).iter().flat_map(|file| file.keys()).any(|key| lost.contains(key))
+    })
 }
 
 /// Each stripe's newest image, if it would replace rows of the cut.

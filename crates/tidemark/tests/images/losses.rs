@@ -210,6 +210,58 @@ async fn an_images_lost_deletion_vector_is_mended_though_its_table_is_left_alone
     lost_vector_is_mended(true, "SELECT 1").await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_image_replaces_a_lost_file_without_waiting_for_the_next_cut() {
+    lost_file_is_mended_between_cuts(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_is_written_anew_for_a_lost_file_without_waiting_for_the_next_cut() {
+    lost_file_is_mended_between_cuts(true).await
+}
+
+/// Many busy tables make cuts rare too. A publisher that has no copy cannot end a row of the file.
+async fn lost_file_is_mended_between_cuts(publisher_lacks_it: bool) {
+    let cluster = Cluster::start_with(&["--cut-interval", "1h"]).await;
+    cluster.psql(&noise("t", 500)).await;
+    cluster.checkpoint().await;
+    remove(&object(&cluster, &files(&cluster, "t").await[0].contents.key).await);
+    cluster.psql("UPDATE t SET version = 1 WHERE id <= 5").await;
+    let mut forgetful = vec!["query-1".into()];
+    if publisher_lacks_it {
+        forgetful.extend(pageservers(&cluster));
+    }
+    forget(&cluster, &forgetful).await;
+
+    let analyst = cluster.connect_olap().await;
+    let is_answered = async || analyst.simple_query(&summary("t")).await.is_ok();
+    wait_until("analysts to recover", is_answered).await;
+    assert_eq!(cluster.olap(&summary("t")).await, cluster.psql(&summary("t")).await);
+}
+
+/// The runbook lets the directories be emptied once `verify` has passed.
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_fails_for_a_file_of_the_cut_that_only_caches_have() {
+    let cluster = Cluster::start_with(&["--cut-interval", "1h"]).await;
+    cluster.psql(&noise("t", 500)).await;
+    cluster.compact().await;
+    for is_vector in [true, false] {
+        cluster.psql("UPDATE t SET version = version + 1 WHERE id <= 5").await;
+        cluster.checkpoint().await;
+        cluster.verify().await;
+        let extent = |file: lake::DataFile| match is_vector {
+            true => file.deleted.map(|vector| vector.blob.extent),
+            false => (!file.is_image).then_some(file.contents),
+        };
+        let key = files(&cluster, "t").await.into_iter().find_map(extent).unwrap().key;
+        remove(&object(&cluster, &key).await);
+        let error = cluster.try_tidemark(&["verify"]).await.expect_err("an object is lost");
+        assert!(error.contains(&*key), "{error}");
+        cluster.compact().await;
+        cluster.verify().await;
+    }
+}
+
 /// `meanwhile` is repeated all the time.
 async fn lost_vector_is_mended(is_imaged: bool, meanwhile: &str) {
     let cluster = Cluster::start_with(&["--cut-interval", "1s"]).await;
