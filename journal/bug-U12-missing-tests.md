@@ -11,6 +11,8 @@ Their races last microseconds, so each test in `cache/pins` holds one open while
 
 The rules themselves were right.
 
+**Checked independently.** The change to `cache/extensions` only moves its compiler's command into a function that both tests call, with the same flags. Its statements and assertions are the same, so it is as strict.
+
 ## Several gateways
 
 **What was missing.** A deployment has two gateways, and every test had one.
