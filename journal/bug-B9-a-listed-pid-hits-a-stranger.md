@@ -34,4 +34,6 @@ was hit, and a role without rights neither signalled nor saw another's session. 
   the idle rows, which now ends the sessions, as in PostgreSQL. They name the backends instead, and check what they did.
 - Two gateways could give out the same ids ([U12](bug-U12-missing-tests.md)).
 
-These mends have had no independent check. A notification still has its sender's backend's id ([W34](bug-W34-a-pooled-session-still-differs.md)).
+Those mends were checked independently too. 24 pooled sessions, eight of them busy, were thrown out in one round after each of eight changes (passwords, expiry, `NOLOGIN`, a limit of 0, `CONNECT`, a closed database).
+All were listed and ended, terminating one ended no other, and no other role was hit. After a rename, or no change, 16 or 17 stayed: that was [W34](bug-W34-a-pooled-session-still-differs.md), since whose mend the gateways list every pooled session, and none stays.
+The four changed tests are as strict as before: they keep their assertions, or expect a session's own end in place of a stranger's. 28000 is still checked in `moving`.

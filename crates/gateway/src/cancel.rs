@@ -1,11 +1,12 @@
 //! Finds the session that a cancel request, `pg_cancel_backend` or `pg_terminate_backend` is for.
-//! It also counts the sessions for connection limits, and lists them for throwing a user out.
+//! It also counts the sessions for connection limits, and lists them for `pg_stat_activity`.
 //!
 //! The session itself deals with the request, and keeps its backend until that is done. So a signal
 //! cannot reach a backend that has gone on to another session.
 
 use std::collections::hash_map;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{BufMut, BytesMut};
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use shim::pooling::POOLED_ID_MIN;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::luggage::Identity;
 use crate::protocol::{CancelKey, DatabaseId, ProcessId, RoleId};
@@ -42,9 +44,19 @@ pub struct Directory {
 #[derive(Default)]
 struct Sessions {
     by_key: FxHashMap<CancelKey, mpsc::Sender<Request>>,
-    /// With the identity and the key of each session that the primary can ask about.
-    by_id: FxHashMap<ProcessId, Option<(Identity, CancelKey)>>,
+    /// With the role and the key of each session that the primary can ask about.
+    by_id: FxHashMap<ProcessId, Option<(RoleId, CancelKey)>>,
+    /// Those that are pooled, until they are told to end.
+    listed: FxHashMap<ProcessId, Arc<Mutex<Listing>>>,
     counts: FxHashMap<Limited, u32>,
+}
+
+/// What `pg_stat_activity` says of a session that is in no backend.
+struct Listing {
+    role: RoleId,
+    database: DatabaseId,
+    application: Vec<u8>,
+    idle_since: Instant,
 }
 
 /// A session's name in the cluster, from before its login.
@@ -58,6 +70,17 @@ pub struct Entry<'a> {
     pub key: CancelKey,
     pub requests: mpsc::Receiver<Request>,
     counted: Option<[Limited; 2]>,
+    listing: Option<Arc<Mutex<Listing>>>,
+}
+
+impl Entry<'_> {
+    /// Called before the session leaves a backend.
+    pub fn note_idle(&self, application: &[u8]) {
+        if let Some(mut listing) = self.listing.as_ref().map(|it| it.lock()) {
+            application.clone_into(&mut listing.application);
+            listing.idle_since = Instant::now();
+        }
+    }
 }
 
 impl<'a> Name<'a> {
@@ -74,13 +97,18 @@ impl<'a> Name<'a> {
         };
         let (sender, requests) = mpsc::channel(1);
         sessions.by_key.insert(key, sender);
-        sessions.by_id.insert(self.id, identity.map(|it| (it.clone(), key)));
+        sessions.by_id.insert(self.id, identity.map(|it| (it.role(), key)));
+        let listing = identity.filter(|_| told == self.id).map(|it| {
+            let (role, database, idle_since) = (it.role(), it.database(), Instant::now());
+            Arc::new(Mutex::new(Listing { role, database, application: Vec::new(), idle_since }))
+        });
+        sessions.listed.extend(listing.clone().map(|it| (self.id, it)));
         let counted =
             identity.map(|it| [Limited::Role(it.role()), Limited::Database(it.database())]);
         for limited in counted.into_iter().flatten() {
             *sessions.counts.entry(limited).or_default() += 1;
         }
-        Entry { name: self, key, requests, counted }
+        Entry { name: self, key, requests, counted, listing }
     }
 }
 
@@ -104,21 +132,27 @@ impl Directory {
     }
 
     pub fn find(&self, id: ProcessId) -> Option<(RoleId, CancelKey)> {
-        self.sessions.lock().by_id.get(&id)?.as_ref().map(|(it, key)| (it.role(), *key))
+        *self.sessions.lock().by_id.get(&id)?
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
         self.sessions.lock().by_key.contains_key(key)
     }
 
-    /// Appends the role's sessions, in the form that the shim reads.
-    pub fn list(&self, role: RoleId, output: &mut BytesMut) {
-        for (id, known) in &self.sessions.lock().by_id {
-            if let Some((identity, _)) = known.as_ref().filter(|(it, _)| it.role() == role) {
-                output.put_i32(id.0);
-                output.put_u32(identity.database().0);
-                output.put_slice(&identity.password_mark());
-            }
+    pub fn has_pooled(&self) -> bool {
+        !self.sessions.lock().listed.is_empty()
+    }
+
+    /// Appends the pooled sessions, in the form that the shim reads.
+    pub fn list(&self, output: &mut BytesMut) {
+        for (id, listing) in &self.sessions.lock().listed {
+            let listing = listing.lock();
+            output.put_i32(id.0);
+            output.put_u32(listing.role.0);
+            output.put_u32(listing.database.0);
+            output.put_u64(listing.idle_since.elapsed().as_micros() as u64);
+            output.put_slice(&listing.application);
+            output.put_u8(0);
         }
     }
 
@@ -132,8 +166,10 @@ impl Directory {
     }
 
     /// Returns the backend that the session is in. No other session will have it.
-    pub async fn terminate(&self, key: &[u8]) -> Option<ProcessId> {
-        self.request(key, Request::Terminate).await
+    pub async fn terminate(&self, key: CancelKey) -> Option<ProcessId> {
+        let backend = self.request(&key, Request::Terminate).await;
+        self.sessions.lock().listed.remove(&ProcessId::of(key));
+        backend
     }
 
     async fn request<T>(&self, key: &[u8], kind: fn(oneshot::Sender<T>) -> Request) -> Option<T> {
@@ -154,6 +190,7 @@ impl Drop for Entry<'_> {
     fn drop(&mut self) {
         let mut sessions = self.name.directory.sessions.lock();
         sessions.by_key.remove(&self.key);
+        sessions.listed.remove(&self.name.id);
         for limited in self.counted.into_iter().flatten() {
             match sessions.counts.get_mut(&limited) {
                 Some(count @ 2..) => *count -= 1,

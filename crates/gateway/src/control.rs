@@ -92,7 +92,9 @@ async fn try_to_open(gateway: &Gateway, leader: &Leader) -> Option<Link> {
 async fn open(gateway: &Gateway, leader: &Leader) -> Result<Link, End> {
     // PostgreSQL wants a name, though the login never gets as far as looking it up.
     let startup = Packet { code: protocol::VERSION_3, body: b"user\0gateway\0\0".into() };
-    let mut backend = gateway.dialer.greet(leader, GATEWAY_FOR_CONTROL, "", &startup).await?;
+    let particulars = if gateway.cancels.has_pooled() { " pooled" } else { "" };
+    let mut backend =
+        gateway.dialer.greet(leader, GATEWAY_FOR_CONTROL, particulars, &startup).await?;
     gateway.dialer.log_in(&mut backend).await?;
     Ok(backend.link)
 }
@@ -156,7 +158,7 @@ async fn answer(gateway: &Gateway, term: Term, question: BytesMut) -> io::Result
             (0, gateway.pools.iter().any(|it| it.release(term, ProcessId(id))).into())
         }
         (VERB_LIST, _) => {
-            sessions.list(RoleId(id as u32), &mut list);
+            sessions.list(&mut list);
             (0, 0)
         }
         (_, None) => (0, 0),
@@ -165,7 +167,7 @@ async fn answer(gateway: &Gateway, term: Term, question: BytesMut) -> io::Result
             (role.0, 0)
         }
         (VERB_TERMINATE, Some((role, key))) => {
-            (role.0, sessions.terminate(&key).await.map_or(0, |it| it.0 as u32))
+            (role.0, sessions.terminate(key).await.map_or(0, |it| it.0 as u32))
         }
         (_, Some((role, _))) => (role.0, 0),
     };

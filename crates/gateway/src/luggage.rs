@@ -179,7 +179,6 @@ pub struct Luggage {
     /// As the client was told it.
     pub process_id: ProcessId,
     logged_in: Moment,
-    libraries: Vec<u8>,
     settings: Arc<[u8]>,
     pub likeness: Likeness,
     pub crowding: Crowding,
@@ -214,7 +213,6 @@ impl Luggage {
                 _ if self.is_given_up => {}
                 SECTION_UNNAMED => self.unnamed = section.into(),
                 SECTION_PARAMETERS => section.clone_into(&mut self.parameters),
-                SECTION_LIBRARIES => section.clone_into(&mut self.libraries),
                 SECTION_SETTINGS => {
                     self.settings = section.into();
                     furnishing.settings = Some(self.settings.clone());
@@ -237,6 +235,11 @@ impl Luggage {
         self.crowding.note(report.has(FLAG_CONTENDED));
         furnishing.warm_for = (!report.has(FLAG_MIXED)).then_some(self.likeness);
         Ok(())
+    }
+
+    pub fn application_name(&self) -> &[u8] {
+        let name = self.parameters.split(|&it| it == 0).next().unwrap_or_default();
+        &name[..name.len().min(APPLICATION_NAME_BYTES_MAX)]
     }
 
     fn weigh(&mut self) {
@@ -283,7 +286,6 @@ impl Luggage {
                 put(SECTION_NEWCOMER, &[]);
             }
             put(SECTION_ID, &self.process_id.0.to_be_bytes());
-            put(SECTION_LIBRARIES, &self.libraries);
             if furnishing.settings.as_ref() != Some(&self.settings) {
                 furnishing.settings = Some(self.settings.clone());
                 put(SECTION_SETTINGS, &self.settings);

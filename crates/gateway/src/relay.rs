@@ -14,7 +14,7 @@ use crate::backend::{Arrival, Backend};
 use crate::link::Link;
 use crate::luggage::{Luggage, Report};
 use crate::pool::Pool;
-use crate::protocol::{End, HEADER_BYTES, Header, violation};
+use crate::protocol::{End, Header, violation};
 use crate::silence::{Debt, Wait};
 use crate::workers;
 
@@ -181,14 +181,6 @@ impl<'a> Relay<'a> {
             let (input, output) = (&mut self.backend.replies, &mut self.client.output);
             pass(input, output, &mut self.reply_bytes_left);
             let Some(header) = Header::read(input)? else { return Ok(false) };
-            if header.kind == b'A' {
-                let Some(sender) = input.get_mut(HEADER_BYTES..HEADER_BYTES + 4) else {
-                    return Ok(false);
-                };
-                if sender == [0; 4] {
-                    sender.copy_from_slice(&self.luggage.process_id.0.to_be_bytes());
-                }
-            }
             self.reply_bytes_left = header.bytes;
             if !matches!(header.kind, b'Z' | MESSAGE_SESSION) {
                 self.debt.note_reply(header.kind);

@@ -84,6 +84,7 @@ impl<'a> Session<'a> {
         let mut turn = None;
         loop {
             backend.last_visit = Some(visit);
+            session.cancels.note_idle(session.luggage.application_name());
             seat.leave(backend);
             drop(turn);
             session.await_request().await?;

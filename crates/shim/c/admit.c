@@ -166,8 +166,11 @@ static void on_authentication(Port *port, int status)
         lobby_admit();
     if (core != NULL)
         take_particulars(core);
-    if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_CONTROL) == 0)
+    if (purpose != NULL && strcmp(purpose, GATEWAY_FOR_CONTROL) == 0) {
+        if (core != NULL && strchr(core, ' ') != NULL)
+            control_note_pooled();
         control_serve();
+    }
     verifier = verifier_for(port, &detail);
     /* Only a private row store has a socket file, and whoever can reach that can read its pages. */
     if (!is_for_pool && port->raddr.addr.ss_family != AF_UNIX)
@@ -179,6 +182,8 @@ static void on_authentication(Port *port, int status)
         placement_begin(atoi(core));
     if (next_hook)
         next_hook(port, status);
+    libraries_load();
+    notifications_begin();
     if (purpose != NULL)
         session_begin(is_for_pool ? OPENED_FOR_POOL : OPENED_BY_LOGIN, passwords_mark_of(verifier));
 }
@@ -200,7 +205,9 @@ void admit_init(void)
     tenants_init();
     views_init();
     signals_init();
+    notifications_init();
     caches_init();
+    readings_init();
     sequences_init();
     next_hook = ClientAuthentication_hook;
     ClientAuthentication_hook = on_authentication;

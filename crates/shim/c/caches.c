@@ -51,6 +51,7 @@ static TimestampTz reloaded_at;
 
 /* The same two for PL/pgSQL's functions alone, and the catalogs that they were compiled by. */
 static bool has_foreign_functions, has_outdated_functions;
+static bool spares_running_functions;
 
 /* Whether a plan here may hold the result of a user's function, which is IMMUTABLE only by its author's word. */
 static bool is_planning, has_folded;
@@ -81,17 +82,28 @@ static void invalidate_users_relations(void)
     list_free(ids);
 }
 
-/* PL/pgSQL compiles a function again when its row in pg_proc is not the one that it remembers. */
-static void invalidate_compiled_functions(void)
+static void for_each_compiled(void (*action)(PLpgSQL_function *))
 {
     HASH_SEQ_STATUS scan;
 
-    has_foreign_functions = has_outdated_functions = false;
     if (compiled_functions == NULL && (compiled_functions = find_table("PLpgSQL function hash")) == NULL)
         return;
     hash_seq_init(&scan, compiled_functions);
     for (CompiledFunction *entry; (entry = hash_seq_search(&scan)) != NULL;)
-        entry->function->fn_xmin = InvalidTransactionId;
+        action(entry->function);
+}
+
+/* PL/pgSQL compiles a function again when its row in pg_proc is not the one that it remembers. */
+static void invalidate(PLpgSQL_function *function)
+{
+    if (!spares_running_functions || function->use_count == 0)
+        function->fn_xmin = InvalidTransactionId;
+}
+
+static void invalidate_compiled_functions(void)
+{
+    has_foreign_functions = has_outdated_functions = false;
+    for_each_compiled(invalidate);
 }
 
 /* A session's own backend would compile a function at its first call, by the catalogs as they are then. */
@@ -125,18 +137,19 @@ static void note_constant(const char *text)
         has_outdated_functions |= strcasestr(text, MOMENTS[i]) != NULL;
 }
 
-#define NOTING(input) \
+#define NOTING(input, has_date, has_zone) \
     static Datum noting_##input(PG_FUNCTION_ARGS) \
     { \
         note_constant(PG_GETARG_CSTRING(0)); \
+        readings_note_moment(PG_GETARG_CSTRING(0), has_date, has_zone); \
         return input(fcinfo); \
     }
 
-NOTING(date_in)
-NOTING(time_in)
-NOTING(timetz_in)
-NOTING(timestamp_in)
-NOTING(timestamptz_in)
+NOTING(date_in, true, false)
+NOTING(time_in, false, false)
+NOTING(timetz_in, false, true)
+NOTING(timestamp_in, true, false)
+NOTING(timestamptz_in, true, true)
 
 static PlannedStmt *on_planning(Query *query, const char *text, int options, ParamListInfo parameters)
 {
@@ -200,6 +213,33 @@ void caches_drop_foreign(void)
     invalidate_users_relations();
     invalidate_compiled_functions();
     statements_forget_costs();
+}
+
+/* Dropping what others have left takes the session's own along, so it is done before there is something to keep. */
+void caches_keep_what_follows(void)
+{
+    spares_running_functions = true;
+    PG_TRY();
+    {
+        caches_drop_foreign();
+    }
+    PG_FINALLY();
+    {
+        spares_running_functions = false;
+    }
+    PG_END_TRY();
+}
+
+static void look_at_if_valid(PLpgSQL_function *function)
+{
+    if (TransactionIdIsValid(function->fn_xmin))
+        readings_look_at(function);
+}
+
+/* CREATE FUNCTION compiles one, and does not run it. */
+void caches_note_new_function(void)
+{
+    for_each_compiled(look_at_if_valid);
 }
 
 /* What others left no longer suits this session, and what it leaves may suit nobody. */

@@ -28,13 +28,15 @@
 #define CONNECTIONS_MAX 128
 
 #define ANSWER_BYTES 12
-#define LIST_BYTES_MAX (GATEWAY_SESSIONS_MAX * LISTED_SESSION_BYTES)
+#define LIST_BYTES_MAX (GATEWAY_SESSIONS_MAX * LISTED_SESSION_BYTES_MAX)
 
 typedef struct {
     /* Of the process that serves it, or NULL. */
     Latch *_Atomic latch;
     /* The numbers of the last question and of the last one that was answered. */
     _Atomic uint32 asked, answered;
+    /* It has left a question unanswered, and has said nothing since. The views do not wait for it again. */
+    _Atomic bool is_late;
     PooledSession answer;
     int list_bytes;
     char list[LIST_BYTES_MAX];
@@ -46,6 +48,8 @@ static struct {
     Latch *_Atomic asker;
     /* A session's id in the high half, and a verb. */
     _Atomic uint64 question;
+    /* Until then, the views need not wait for any gateway. */
+    _Atomic bool has_met_pooled;
     Connection connections[CONNECTIONS_MAX];
     /* By the number of a backend's PGPROC. They tell it from a later one with the same process id. */
     int32 cancel_keys[MAX_BACKENDS];
@@ -91,7 +95,7 @@ static bool ask(uint32 id, char verb, PooledSession *found, StringInfo list)
         Latch *latch = connection->latch;
         uint32 number;
 
-        if (latch == NULL)
+        if (latch == NULL || (verb == VERB_LIST && connection->is_late))
             continue;
         number = ++connection->asked;
         SetLatch(latch);
@@ -101,6 +105,8 @@ static bool ask(uint32 id, char verb, PooledSession *found, StringInfo list)
             found->backend += connection->answer.backend;
             if (list != NULL)
                 appendBinaryStringInfo(list, connection->list, connection->list_bytes);
+        } else {
+            connection->is_late = true;
         }
         /* A question that has been given up must not be passed on later, in the next one's words. */
         connection->answered = number;
@@ -126,14 +132,31 @@ int control_count(uint32 subject, char verb)
     return ask(subject, verb, &sum, NULL) ? sum.backend : -1;
 }
 
-/* The role's sessions in the gateways that answer. */
-StringInfo control_list(Oid role)
+void control_note_pooled(void)
 {
-    StringInfo list = makeStringInfo();
+    shared->has_met_pooled = true;
+}
+
+/* The pooled sessions of the gateways that answer. */
+List *control_list(void)
+{
+    StringInfo answers = makeStringInfo();
+    List *sessions = NIL;
     PooledSession unused;
 
-    ask(role, VERB_LIST, &unused, list);
-    return list;
+    if (shared->has_met_pooled)
+        ask(0, VERB_LIST, &unused, answers);
+    while (answers->cursor < answers->len) {
+        ListedSession *session = palloc(sizeof(ListedSession));
+
+        session->id = pq_getmsgint(answers, 4);
+        session->role = pq_getmsgint(answers, 4);
+        session->database = pq_getmsgint(answers, 4);
+        session->idle_since = GetCurrentTimestamp() - pq_getmsgint64(answers);
+        session->application = pq_getmsgrawstring(answers);
+        sessions = lappend(sessions, session);
+    }
+    return sessions;
 }
 
 static void send_message(StringInfo message)
@@ -198,6 +221,7 @@ static void take_message(Connection *connection)
     pq_startmsgread();
     if ((type = pq_getbyte()) == EOF || pq_getmessage(&message, sizeof(uint32) + ANSWER_BYTES + LIST_BYTES_MAX) != 0)
         proc_exit(0);
+    connection->is_late = false;
     if (type == CONTROL_SESSION)
         pass_answer_on(connection, &message);
     else
@@ -216,6 +240,7 @@ static Connection *take_place(void)
         Latch *vacant = NULL;
 
         if (atomic_compare_exchange_strong(&shared->connections[i].latch, &vacant, MyLatch)) {
+            shared->connections[i].is_late = false;
             before_shmem_exit(on_exit_of, PointerGetDatum(&shared->connections[i]));
             return &shared->connections[i];
         }

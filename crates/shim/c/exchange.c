@@ -139,6 +139,7 @@ static bool begin_message(void)
     messages_taken++;
     is_parsing_unnamed = false;
     muted = "";
+    readings_expect(PREPARING_NOTHING);
     finish_moving_in();
     if (message[0] == MESSAGE_SESSION) {
         resume(message, length);
@@ -151,6 +152,10 @@ static bool begin_message(void)
         return true;
     }
     is_parsing_unnamed = message[0] == 'P' && length > HEADER_BYTES && message[HEADER_BYTES] == '\0';
+    if (message[0] == 'P')
+        readings_expect(is_parsing_unnamed ? PREPARING_UNNAMED : PREPARING_NAMED);
+    if (message[0] == 'B')
+        readings_note_bind();
     bytes_left = length;
     return true;
 }
@@ -255,25 +260,6 @@ static void report_session(void)
     }
 }
 
-/* Clients know their own notifications by their process id, which the gateway has given out and fills in. */
-static int put_own_notification(const char *body, size_t length)
-{
-    char *copy = palloc0(length);
-    int status;
-
-    memcpy(copy + sizeof(int32), body + sizeof(int32), length - sizeof(int32));
-    status = socket_methods->putmessage('A', copy, length);
-    pfree(copy);
-    return status;
-}
-
-static bool is_from_this_backend(const char *notification)
-{
-    uint32 pid = pg_hton32(MyProcPid);
-
-    return memcmp(notification, &pid, sizeof(pid)) == 0;
-}
-
 static int put_message(char type, const char *body, size_t length)
 {
     /* A message of ours has failed. */
@@ -281,10 +267,10 @@ static int put_message(char type, const char *body, size_t length)
         has_failed_to_move_in = true;
     if (type == '1' && is_parsing_unnamed)
         unnamed_note_parsed();
+    if (type == '1')
+        readings_note_prepared();
     if (muted[0] != '\0' && strchr(muted, type) != NULL)
         return 0;
-    if (type == 'A' && stage == SHARED && is_from_this_backend(body) && !session_knows_backend())
-        return put_own_notification(body, length);
     is_mid_request &= type != 'Z';
     is_cancel_owed &= type != 'Z';
     if (type == 'Z' && body[0] == 'I' && stage != NOT_SHARED && input.cursor == input.len)

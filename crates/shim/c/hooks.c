@@ -342,6 +342,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     withdrawals_note_utility(plan->utilityStmt);
     if (IsA(plan->utilityStmt, CreatedbStmt))
         plan = with_file_copy(plan);
+    if (IsA(plan->utilityStmt, NotifyStmt))
+        plan = notifications_label(plan);
     if (vacuums_database(plan->utilityStmt) && context == PROCESS_UTILITY_TOPLEVEL && !IsTransactionBlock())
         drop_orphans();
     /* It may make PostgreSQL forget which file a sequence had, or that it was used. */
@@ -349,7 +351,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
         sequences_mark_unlogged(has_set_sequence);
     (next_utility_hook ? next_utility_hook : standard_ProcessUtility)(plan, text, read_only_tree, context, parameters,
                                                                       environment, destination, completion);
-    session_note_utility_end();
+    session_note_utility_end(plan->utilityStmt);
     if (resets_sequences)
         sequences_discard();
     if (IsA(plan->utilityStmt, CreatedbStmt))

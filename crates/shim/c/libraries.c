@@ -2,6 +2,7 @@
 #include "pooling.h"
 
 #include "fmgr.h"
+#include "utils/guc_tables.h"
 
 /* These keep nothing of a session beyond the reach of caches.c. Nor do the encodings' converters. */
 static const char *const FORGETFUL[] = {
@@ -12,14 +13,12 @@ static const char *const FORGETFUL[] = {
     "unaccent.so",   "uuid-ossp.so",
 };
 
-/* Forgetful too, but a session that has used one may go on to ask for its settings. So they follow it. */
-static const char *const FOLLOWING[] = {"pg_trgm.so", "plpgsql.so", "vector.so"};
-
-/* A bit for each of those: whether it is loaded here, and whether the gateway knows that the session has it. */
-static uint8 loaded, carried;
+/* Forgetful too, but they bring settings, which any session would see. So every backend has them, a direct one too. */
+static const char *const EVERYWHERE[] = {"pg_trgm.so", "plpgsql.so", "vector.so"};
 
 /* Of the list of loaded libraries, when it was last looked at. */
 static Size list_bytes = 1;
+static int defined_count;
 
 static int index_of(const char *file, const char *const *files, int count)
 {
@@ -31,13 +30,32 @@ static int index_of(const char *file, const char *const *files, int count)
 static void note_library(const char *path)
 {
     const char *file = last_dir_separator(path) ? last_dir_separator(path) + 1 : path;
-    int following = index_of(file, FOLLOWING, lengthof(FOLLOWING));
 
-    if (following >= 0)
-        loaded |= 1 << following;
-    else if (index_of(file, FORGETFUL, lengthof(FORGETFUL)) < 0 && strncmp(file, "utf8_and_", strlen("utf8_and_")) != 0 &&
-             strcmp(path, "/proc/self/fd/" CppAsString2(LIBRARY_FD)) != 0)
+    if (index_of(file, EVERYWHERE, lengthof(EVERYWHERE)) < 0 && index_of(file, FORGETFUL, lengthof(FORGETFUL)) < 0 &&
+        strncmp(file, "utf8_and_", strlen("utf8_and_")) != 0 &&
+        strcmp(path, "/proc/self/fd/" CppAsString2(LIBRARY_FD)) != 0)
         session_pin();
+}
+
+/* Called at every login. */
+void libraries_load(void)
+{
+    for (size_t i = 0; i < lengthof(EVERYWHERE); i++) {
+        if (access(psprintf("%s/%s", pkglib_path, EVERYWHERE[i]), R_OK) == 0)
+            load_file(psprintf("$libdir/%s", EVERYWHERE[i]), false);
+    }
+}
+
+/* Any other that brings settings after the login keeps its session. */
+static void check_defined_settings(void)
+{
+    int count = 0;
+
+    for each_setting(setting)
+        count += !(setting->flags & GUC_CUSTOM_PLACEHOLDER);
+    if (defined_count != 0 && defined_count != count)
+        session_pin();
+    defined_count = count;
 }
 
 void libraries_check(void)
@@ -48,29 +66,11 @@ void libraries_check(void)
     if (bytes == list_bytes)
         return;
     settings_note_unknown_change();
+    check_defined_settings();
     paths = palloc(bytes);
     SerializeLibraryState(bytes, paths);
     for (char *path = paths + list_bytes - 1; *path != '\0'; path += strlen(path) + 1)
         note_library(path);
     pfree(paths);
     list_bytes = bytes;
-}
-
-void libraries_report(StringInfo report)
-{
-    if (carried != loaded)
-        add_section(report, SECTION_LIBRARIES, &loaded, sizeof(loaded));
-    carried = loaded;
-}
-
-void libraries_resume(StringInfo section)
-{
-    carried = section->len > 0 ? pq_getmsgbyte(section) : 0;
-    for (size_t i = 0; i < lengthof(FOLLOWING); i++) {
-        if (carried & ~loaded & (1 << i)) {
-            need_transaction();
-            load_file(psprintf("$libdir/%s", FOLLOWING[i]), false);
-            libraries_check();
-        }
-    }
 }

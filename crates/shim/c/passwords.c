@@ -41,14 +41,12 @@ void passwords_init(void)
     logins = map_zeros(MAX_BACKENDS * sizeof(Login));
 }
 
-static bool are_alike(const Login *one, const Login *other)
-{
-    return one->mark == other->mark && one->role == other->role && one->database == other->database;
-}
-
 static bool is_like_mine(const Login *other, int kind)
 {
-    return other->kind == kind && are_alike(other, &logins[MyProc->pgprocno]);
+    const Login *mine = &logins[MyProc->pgprocno];
+
+    return other->kind == kind && other->mark == mine->mark && other->role == mine->role &&
+           other->database == mine->database;
 }
 
 static bool has_original(void)
@@ -106,8 +104,10 @@ uint64 passwords_mark_of(const char *verifier)
     return verifier ? hash_bytes_extended((const unsigned char *) verifier, strlen(verifier), 0) : 0;
 }
 
-static bool could_be_repeated(const Login *login)
+/* Whether the sessions of the backend with this number could log in again. */
+bool passwords_still_admit(int backend)
 {
+    const Login *login = &logins[backend];
     HeapTuple tuple = SearchSysCacheCopy1(AUTHOID, ObjectIdGetDatum(login->role));
     Form_pg_authid role = tuple != NULL ? (Form_pg_authid) GETSTRUCT(tuple) : NULL;
     HeapTuple its_database = SearchSysCacheCopy1(DATABASEOID, ObjectIdGetDatum(login->database));
@@ -118,49 +118,4 @@ static bool could_be_repeated(const Login *login)
            (role->rolsuper || (role->rolconnlimit != 0 && database->datconnlimit != 0)) &&
            passwords_mark_of(get_role_password(NameStr(role->rolname), &detail)) == login->mark &&
            pg_database_aclcheck(login->database, login->role, ACL_CONNECT) == ACLCHECK_OK;
-}
-
-/* Whether the sessions of the backend with this number could log in again. */
-bool passwords_still_admit(int backend)
-{
-    return could_be_repeated(&logins[backend]);
-}
-
-static List *add_sessions_of(const Login *login, List *stranded)
-{
-    StringInfo listed = control_list(login->role);
-
-    while (listed->cursor < listed->len) {
-        int32 id = pq_getmsgint(listed, 4);
-        Oid database = pq_getmsgint(listed, 4);
-
-        if ((uint64) pq_getmsgint64(listed) == login->mark && database == login->database) {
-            Stranded *session = palloc(sizeof(Stranded));
-
-            *session = (Stranded) {id, login->role, database};
-            stranded = lappend(stranded, session);
-        }
-    }
-    return stranded;
-}
-
-/* Those that no backend is left for are as good as ended. So while all could log in again, no gateway is asked. */
-List *passwords_find_stranded(void)
-{
-    Login *kinds = palloc(MaxBackends * sizeof(Login));
-    List *stranded = NIL;
-
-    for (int i = 0, count = 0; i < MaxBackends; i++) {
-        int first = 0;
-
-        if (logins[i].kind == ABSENT)
-            continue;
-        kinds[count] = logins[i];
-        while (!are_alike(&kinds[first], &kinds[count]))
-            first++;
-        if (first == count && !could_be_repeated(&kinds[count++]))
-            stranded = add_sessions_of(&kinds[first], stranded);
-    }
-    pfree(kinds);
-    return stranded;
 }

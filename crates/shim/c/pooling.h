@@ -23,6 +23,7 @@
 struct config_generic;
 struct CachedPlanSource;
 struct PgBackendStatus;
+struct PLpgSQL_function;
 struct Port;
 
 /* How a backend came to be. */
@@ -40,11 +41,13 @@ typedef struct {
     int32 backend;
 } PooledSession;
 
-/* A pooled session that could not log in again. */
+/* A pooled session, as its gateway lists it. */
 typedef struct {
     int32 id;
     Oid role, database;
-} Stranded;
+    TimestampTz idle_since;
+    const char *application;
+} ListedSession;
 
 /* Which of a gateway's sessions is in a backend, or was there last. */
 typedef struct {
@@ -54,10 +57,12 @@ typedef struct {
     /* The session's, or 0. */
     int32 id;
     TimestampTz since;
-    /* The session stays for good, and is known by the backend's process id. */
+    /* The session has had the backend from its login on, and is known by the backend's process id. */
     bool goes_by_pid;
     /* The gateway may be giving the backend to another session. */
     bool is_vacant;
+    /* The session has asked for its process id, and keeps the backend for good. */
+    bool stays;
     uint64 word;
 } Tenancy;
 
@@ -67,7 +72,8 @@ void control_note_backend(void);
 void control_serve(void) pg_attribute_noreturn();
 PooledSession control_ask(int32 id, char verb);
 int control_count(uint32 subject, char verb);
-StringInfo control_list(Oid role);
+void control_note_pooled(void);
+List *control_list(void);
 
 /* limits.c */
 void limits_init(void);
@@ -80,7 +86,6 @@ void passwords_note_login(uint64 mark);
 void passwords_serve_old(uint64 mark);
 uint64 passwords_mark_of(const char *verifier);
 bool passwords_still_admit(int backend);
-List *passwords_find_stranded(void);
 
 /* waits.c */
 bool waits_take_contention(void);
@@ -91,7 +96,8 @@ void tenants_begin(int32 id, bool goes_by_pid);
 void tenants_note_report(bool may_leave);
 void tenants_note_request(void);
 void tenants_note_move(int32 id);
-void tenants_go_by_pid(void);
+void tenants_note_stay(void);
+int32 tenants_own_id(void);
 bool tenants_read(int backend, Tenancy *tenancy);
 bool tenants_find(int32 pid, Tenancy *tenancy);
 bool tenants_find_latest(int32 id, Tenancy *tenancy);
@@ -104,6 +110,10 @@ void views_init(void);
 
 /* signals.c */
 void signals_init(void);
+
+/* notifications.c */
+void notifications_init(void);
+void notifications_begin(void);
 
 /* exchange.c */
 struct ssl_st *exchange_tls(void);
@@ -119,7 +129,6 @@ void session_resume(StringInfo sections);
 bool session_holds_locks(void);
 bool session_is_worn(void);
 void session_pin(void);
-bool session_knows_backend(void);
 void need_transaction(void);
 void add_section(StringInfo report, char tag, const void *bytes, size_t length);
 HTAB *find_table(const char *name);
@@ -131,12 +140,24 @@ void caches_note_other_settings(void);
 void caches_note_function(Oid function);
 bool caches_are_mixed(void);
 void caches_drop_foreign(void);
+void caches_keep_what_follows(void);
+void caches_note_new_function(void);
 void caches_resume(bool is_like_last);
 
 /* libraries.c */
+void libraries_load(void);
 void libraries_check(void);
-void libraries_report(StringInfo report);
-void libraries_resume(StringInfo section);
+
+/* readings.c */
+typedef enum { PREPARING_NOTHING, PREPARING_UNNAMED, PREPARING_NAMED } Preparing;
+void readings_init(void);
+void readings_begin(void);
+void readings_expect(Preparing what);
+void readings_note_moment(const char *text, bool has_date, bool has_zone);
+void readings_note_prepared(void);
+void readings_note_bind(void);
+void readings_look_at(struct PLpgSQL_function *function);
+bool readings_keep_session(void);
 
 /* changes.c */
 void changes_watch(void);
@@ -165,6 +186,7 @@ struct CachedPlanSource *statements_build(StringInfoData body);
 
 /* unnamed.c */
 void unnamed_begin(void);
+struct CachedPlanSource *last_saved_plan(void);
 void unnamed_note_parsed(void);
 bool unnamed_report(StringInfo report);
 void unnamed_resume(StringInfo section);

@@ -17,7 +17,7 @@
 
 static Opening opened;
 static uint64 password;
-static bool is_shared, has_reported, is_pinned, knows_backend;
+static bool is_shared, has_reported, is_pinned;
 
 static HTAB *portals, *locks;
 
@@ -64,6 +64,7 @@ void session_begin(Opening opening, uint64 password_mark)
     settings_begin();
     statements_begin();
     unnamed_begin();
+    readings_begin();
     parameters_begin();
     exchange_begin();
 }
@@ -89,8 +90,7 @@ void session_note_function(Oid function)
             sequences_restore();
         break;
     case F_PG_BACKEND_PID:
-        knows_backend = true;
-        tenants_go_by_pid();
+        tenants_note_stay();
         session_pin();
         break;
     case F_SETSEED:
@@ -98,21 +98,23 @@ void session_note_function(Oid function)
     }
 }
 
-/* Whether the session has asked for this backend's process id, and so goes by that. */
-bool session_knows_backend(void)
-{
-    return knows_backend;
-}
-
 void session_note_utility(Node *statement)
 {
     exchange_cancel_if_owed();
     if (IsA(statement, ListenStmt) || IsA(statement, LoadStmt))
         session_pin();
+    if (is_shared)
+        readings_expect(IsA(statement, PrepareStmt) ? PREPARING_NAMED : PREPARING_NOTHING);
+    if (IsA(statement, CreateFunctionStmt))
+        caches_keep_what_follows();
 }
 
-void session_note_utility_end(void)
+void session_note_utility_end(Node *statement)
 {
+    if (IsA(statement, PrepareStmt))
+        readings_note_prepared();
+    if (is_shared && IsA(statement, CreateFunctionStmt))
+        caches_note_new_function();
     if (is_shared)
         settings_check_for_new();
 }
@@ -170,7 +172,7 @@ static bool holds_something(void)
     GetTempNamespaceState(&temporary_schema, &its_toast);
     return OidIsValid(temporary_schema) || NLocBuffer > 0 || session_holds_locks() ||
            hash_get_num_entries(portals) > 0 || GetSessionUserId() != GetAuthenticatedUserId() ||
-           IdleSessionTimeout > 0 || ExitOnAnyError;
+           IdleSessionTimeout > 0 || ExitOnAnyError || readings_keep_session();
 }
 
 static bool report_state(StringInfo report)
@@ -178,7 +180,6 @@ static bool report_state(StringInfo report)
     if (is_pinned)
         return false;
     libraries_check();
-    libraries_report(report);
     parameters_report(report);
     return !is_pinned && !holds_something() && settings_report(report) && statements_report(report) &&
            unnamed_report(report) && sequences_report(report) && !is_pinned;
@@ -261,9 +262,7 @@ void session_resume(StringInfo sections)
         StringInfoData section = {.len = pq_getmsgint(sections, 4)};
 
         section.data = unconstify(char *, pq_getmsgbytes(sections, section.len));
-        if (tag == SECTION_LIBRARIES)
-            libraries_resume(&section);
-        else if (tag == SECTION_SETTINGS)
+        if (tag == SECTION_SETTINGS)
             is_like_last = settings_resume(&section);
         else if (tag == SECTION_DEFINITION)
             statements_define(&section);

@@ -239,7 +239,11 @@ void lobby_admit(void);
 struct Node;
 void session_note_function(Oid function);
 void session_note_utility(struct Node *statement);
-void session_note_utility_end(void);
+void session_note_utility_end(struct Node *statement);
+
+/* notifications.c */
+struct PlannedStmt;
+struct PlannedStmt *notifications_label(const struct PlannedStmt *original);
 
 /* rewrites.c */
 void rewrites_init(void);

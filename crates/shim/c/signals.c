@@ -41,7 +41,15 @@ static bool may_signal(int32 id, const char *verb)
 
 static bool is_known_by_pid(const Tenancy *it)
 {
-    return it->goes_by_pid || it->pid == MyProcPid;
+    return it->goes_by_pid || it->stays || it->pid == MyProcPid;
+}
+
+/* No gateway need be asked where the caller is, or a session that stays. */
+static int32 pid_if_certain(int32 id)
+{
+    Tenancy it;
+
+    return id >= POOLED_ID_MIN && tenants_find_latest(id, &it) && (it.stays || it.pid == MyProcPid) ? it.pid : id;
 }
 
 /* A user who could not log in again must be thrown out, also if the gateway does not answer. Then the backend is meant. */
@@ -91,7 +99,7 @@ static bool cancel_session(int32 id)
 
 static Datum cancel(PG_FUNCTION_ARGS)
 {
-    int32 id = PG_GETARG_INT32(0);
+    int32 id = pid_if_certain(PG_GETARG_INT32(0));
     Tenancy it;
 
     if (id >= POOLED_ID_MIN) {
@@ -140,7 +148,7 @@ static Datum terminate_session(PG_FUNCTION_ARGS)
 
 static Datum terminate(PG_FUNCTION_ARGS)
 {
-    int32 id = PG_GETARG_INT32(0);
+    int32 id = pid_if_certain(PG_GETARG_INT32(0));
     Tenancy it;
 
     if (PG_GETARG_INT64(1) < 0)
@@ -148,7 +156,7 @@ static Datum terminate(PG_FUNCTION_ARGS)
     if (id >= POOLED_ID_MIN)
         return terminate_session(fcinfo);
     if (!tenants_find(id, &it) || is_known_by_pid(&it))
-        return pg_terminate_backend(fcinfo);
+        return DirectFunctionCall2(pg_terminate_backend, Int32GetDatum(id), PG_GETARG_DATUM(1));
     check_right(role_in(&it), "terminate");
     if (it.is_vacant && release(&it))
         PG_RETURN_BOOL(end_backend(id, PG_GETARG_DATUM(1)));

@@ -10,7 +10,8 @@
 /* A word has the session's id in its high half. The low half has these, and counts the changes. */
 #define GOES_BY_PID 1
 #define VACANT 2
-#define ONE_CHANGE 4
+#define STAYS 4
+#define ONE_CHANGE 8
 
 typedef struct {
     /* Zero unless this is a gateway's backend that may be shared. */
@@ -36,7 +37,7 @@ static Place *own;
 
 static struct {
     int32 id;
-    bool goes_by_pid, is_vacant;
+    bool goes_by_pid, is_vacant, stays;
     uint32 changes;
 } now;
 
@@ -48,7 +49,8 @@ void tenants_init(void)
 static void publish(void)
 {
     now.changes += ONE_CHANGE;
-    own->word = (uint64) now.id << 32 | now.changes | (now.goes_by_pid ? GOES_BY_PID : 0) | (now.is_vacant ? VACANT : 0);
+    own->word = (uint64) now.id << 32 | now.changes | (now.goes_by_pid ? GOES_BY_PID : 0) | (now.is_vacant ? VACANT : 0) |
+                (now.stays ? STAYS : 0);
 }
 
 static void withdraw(int code pg_attribute_unused(), Datum unused pg_attribute_unused())
@@ -85,6 +87,8 @@ void tenants_note_report(bool may_leave)
     }
     own = &places[MyProc->pgprocno];
     before_shmem_exit(withdraw, 0);
+    if (!now.goes_by_pid)
+        control_note_pooled();
     tenants_note_move(now.id);
     own->pid = MyProcPid;
 }
@@ -97,12 +101,18 @@ void tenants_note_request(void)
     }
 }
 
-void tenants_go_by_pid(void)
+void tenants_note_stay(void)
 {
-    if (own != NULL && !now.goes_by_pid) {
-        now.goes_by_pid = true;
+    if (own != NULL && !now.stays) {
+        now.stays = true;
         publish();
     }
+}
+
+/* What this session's driver was told. */
+int32 tenants_own_id(void)
+{
+    return own == NULL || now.goes_by_pid ? MyProcPid : now.id;
 }
 
 bool tenants_read(int backend, Tenancy *tenancy)
@@ -117,6 +127,7 @@ bool tenants_read(int backend, Tenancy *tenancy)
     tenancy->id = tenancy->word >> 32;
     tenancy->goes_by_pid = tenancy->word & GOES_BY_PID;
     tenancy->is_vacant = tenancy->word & VACANT;
+    tenancy->stays = tenancy->word & STAYS;
     return true;
 }
 

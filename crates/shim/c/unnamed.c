@@ -35,6 +35,11 @@ void unnamed_begin(void)
     MemoryContextSwitchTo(outer);
 }
 
+CachedPlanSource *last_saved_plan(void)
+{
+    return dlist_container(CachedPlanSource, node, saved_plans->prev);
+}
+
 static void note_drop(void *unused pg_attribute_unused())
 {
     unnamed = NULL;
@@ -57,7 +62,7 @@ static void fill_in(const CachedPlanSource *built)
 /* Called when PostgreSQL says that a Parse of it is complete. */
 void unnamed_note_parsed(void)
 {
-    unnamed = dlist_container(CachedPlanSource, node, saved_plans->prev);
+    unnamed = last_saved_plan();
     on_drop.func = note_drop;
     MemoryContextRegisterResetCallback(unnamed->context, &on_drop);
     has_changed = !unnamed_is_due();

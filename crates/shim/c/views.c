@@ -2,11 +2,10 @@
  * The views show a pooled session by the id that its driver was told, so that an id which was read names
  * one session, wherever that has gone since. Functions that take a process id take that too.
  *
- * A backend is shown by its own process id if its last session has moved on, if its session goes by that,
- * and to itself.
+ * A backend is shown by its own process id if its last session has moved on, or if its session goes by that.
  *
- * Throwing a user out must miss no session. So pg_stat_activity has each that could not log in again, though
- * it is in no backend. If no gateway lists the one in a backend, that is shown by its process id too.
+ * pg_stat_activity has each pooled session, though it is in no backend. Throwing a user out must miss none. So if
+ * no gateway lists a session that could not log in again, its backend is shown by its process id too.
  */
 #include "pooling.h"
 
@@ -30,7 +29,7 @@
 /* The backends that are shown by a session's id, in the order of their process ids. */
 typedef struct {
     /* The gateways are asked for these when they are first needed. */
-    List *stranded;
+    List *listed;
     bool has_asked;
     int count;
     Tenancy at[FLEXIBLE_ARRAY_MEMBER];
@@ -63,22 +62,23 @@ static Aliases *new_aliases(int room)
     return aliases;
 }
 
-static List *stranded_of(Aliases *aliases)
+static List *listed_of(Aliases *aliases)
 {
     if (!aliases->has_asked)
-        aliases->stranded = passwords_find_stranded();
+        aliases->listed = control_list();
     aliases->has_asked = true;
-    return aliases->stranded;
+    return aliases->listed;
 }
 
 static bool can_go_by_id(Aliases *aliases, const Tenancy *it)
 {
+    int32 own_pid = MyProc->lockGroupLeader ? MyProc->lockGroupLeader->pid : MyProcPid;
     ListCell *cell;
 
-    if (it->backend < 0 || passwords_still_admit(it->backend))
+    if (it->backend < 0 || it->pid == own_pid || passwords_still_admit(it->backend))
         return true;
-    foreach (cell, stranded_of(aliases)) {
-        if (((Stranded *) lfirst(cell))->id == it->id)
+    foreach (cell, listed_of(aliases)) {
+        if (((ListedSession *) lfirst(cell))->id == it->id)
             return true;
     }
     return false;
@@ -96,7 +96,7 @@ static Aliases *all_tenancies(void)
 /* Keeps those that are shown. One that came after `as_of` is not the session that was looked at. */
 static Aliases *sift(Aliases *aliases, TimestampTz as_of)
 {
-    int32 own_pid = MyProc->lockGroupLeader ? MyProc->lockGroupLeader->pid : MyProcPid, last_id = 0;
+    int32 last_id = 0;
     int count = aliases->count;
 
     qsort(aliases->at, count, sizeof(Tenancy), by_id_latest_first);
@@ -104,7 +104,7 @@ static Aliases *sift(Aliases *aliases, TimestampTz as_of)
     for (int i = 0; i < count; i++) {
         Tenancy it = aliases->at[i];
 
-        if (it.id != last_id && it.since <= as_of && !it.goes_by_pid && it.pid != own_pid && can_go_by_id(aliases, &it))
+        if (it.id != last_id && it.since <= as_of && !it.goes_by_pid && can_go_by_id(aliases, &it))
             aliases->at[aliases->count++] = it;
         last_id = it.id;
     }
@@ -175,13 +175,23 @@ static void rename_rows(FunctionCallInfo fcinfo, const Aliases *aliases, const c
     result->setResult = renamed;
 }
 
-static bool is_in_status(int32 id)
+static int by_value(const void *one, const void *other)
 {
-    Tenancy it = {0};
+    return *(const int32 *) one - *(const int32 *) other;
+}
 
-    for (int i = pgstat_fetch_stat_numbackends(); i > 0 && it.id != id; i--)
-        tenants_read_status(pgstat_fetch_stat_beentry(i), &it);
-    return it.id == id;
+/* The ids in this transaction's copy of the backends' status, in order. */
+static int32 *ids_in_status(int count)
+{
+    int32 *ids = palloc(count * sizeof(int32));
+    Tenancy it;
+
+    for (int i = 0; i < count; i++) {
+        tenants_read_status(pgstat_fetch_stat_beentry(i + 1), &it);
+        ids[i] = Max(it.id, 0);
+    }
+    qsort(ids, count, sizeof(int32), by_value);
+    return ids;
 }
 
 static void fill(TupleTableSlot *row, const char *name, Datum value)
@@ -193,15 +203,17 @@ static void fill(TupleTableSlot *row, const char *name, Datum value)
 }
 
 /* With as much as PostgreSQL would show this user. */
-static void add_idle_row(ReturnSetInfo *result, const Stranded *session)
+static void add_idle_row(ReturnSetInfo *result, const ListedSession *session)
 {
     TupleTableSlot *row = ExecStoreAllNullTuple(MakeSingleTupleTableSlot(result->setDesc, &TTSOpsVirtual));
 
     fill(row, "pid", Int32GetDatum(session->id));
     fill(row, "usesysid", ObjectIdGetDatum(session->role));
     fill(row, "datid", ObjectIdGetDatum(session->database));
+    fill(row, "application_name", CStringGetTextDatum(session->application));
     if (has_privs_of_role(GetUserId(), session->role) || has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS)) {
         fill(row, "state", CStringGetTextDatum("idle"));
+        fill(row, "state_change", TimestampTzGetDatum(session->idle_since));
         fill(row, "backend_type", CStringGetTextDatum(GetBackendTypeDesc(B_BACKEND)));
     }
     tuplestore_puttupleslot(result->setResult, row);
@@ -213,16 +225,20 @@ static Datum activity(PG_FUNCTION_ARGS)
     NullableDatum argument = fcinfo->args[0];
     int32 wanted = argument.isnull ? ALL : DatumGetInt32(argument.value);
     Aliases *aliases = aliases_of_status(ALL);
+    int count = pgstat_fetch_stat_numbackends();
+    const int32 *present = ids_in_status(count);
     ListCell *cell;
 
     fcinfo->args[0].isnull |= wanted >= POOLED_ID_MIN;
     pg_stat_get_activity(fcinfo);
     fcinfo->args[0] = argument;
     rename_rows(fcinfo, aliases, "leader_pid", wanted);
-    foreach (cell, stranded_of(aliases)) {
-        const Stranded *session = lfirst(cell);
+    if (wanted != ALL && (wanted < POOLED_ID_MIN || bsearch(&wanted, present, count, sizeof(int32), by_value)))
+        return 0;
+    foreach (cell, listed_of(aliases)) {
+        const ListedSession *session = lfirst(cell);
 
-        if ((wanted == ALL || wanted == session->id) && !is_in_status(session->id))
+        if ((wanted == ALL || wanted == session->id) && !bsearch(&session->id, present, count, sizeof(int32), by_value))
             add_idle_row((ReturnSetInfo *) fcinfo->resultinfo, session);
     }
     return 0;
@@ -236,6 +252,11 @@ static Datum progress(PG_FUNCTION_ARGS)
     /* The view calls it current_locker_pid. */
     rename_rows(fcinfo, aliases_of_status(ALL), is_of_indexes ? "param6" : NULL, ALL);
     return 0;
+}
+
+static Datum own_id(PG_FUNCTION_ARGS pg_attribute_unused())
+{
+    PG_RETURN_INT32(tenants_own_id());
 }
 
 static Datum backend_pid(PG_FUNCTION_ARGS)
@@ -312,6 +333,7 @@ static Datum log_memory(PG_FUNCTION_ARGS)
 
 void views_init(void)
 {
+    replace_builtin(F_PG_BACKEND_PID, own_id);
     replace_builtin(F_PG_STAT_GET_ACTIVITY, activity);
     replace_builtin(F_PG_STAT_GET_PROGRESS_INFO, progress);
     replace_builtin(F_PG_STAT_GET_BACKEND_PID, backend_pid);

@@ -51,7 +51,7 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
-    pub const POOLING_VERSION: u8 = 6;
+    pub const POOLING_VERSION: u8 = 7;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
@@ -62,6 +62,7 @@ pub mod pooling {
     /// The second. The core that the gateway's thread is bound to, or -1. For a client's login there
     /// follow, each after a space: the session's id, 1 if it will keep the backend and else 0, and
     /// [`LOGIN_SEED_BYTES`] in hex, which are the random bytes of its password exchange.
+    /// For a control connection there follows " pooled" if the gateway has such sessions already.
     pub const GATEWAY_CORE_PARAMETER: &str = "tidemark.gateway_core";
     pub const LOGIN_SEED_BYTES: usize = 48;
     /// An authentication request with the primary's epoch and term, 64 bits each, the backend's cancel
@@ -111,7 +112,6 @@ pub mod pooling {
     /// Whether the role is a superuser in one byte, a mark of its password in eight, two oids, and
     /// the names as startup parameters.
     pub const SECTION_IDENTITY: u8 = b'I';
-    pub const SECTION_LIBRARIES: u8 = b'B';
     pub const SECTION_SETTINGS: u8 = b'S';
     /// From the shim only: 64 bits that are the same for settings under which caches can be shared.
     pub const SECTION_LIKENESS: u8 = b'L';
@@ -122,7 +122,7 @@ pub mod pooling {
     pub const SECTION_SEQUENCES: u8 = b'Q';
     /// A definition without an id, or empty if there is no unnamed statement.
     pub const SECTION_UNNAMED: u8 = b'U';
-    /// What the client has been told by ParameterStatus.
+    /// What the client has been told by ParameterStatus. It begins with `application_name`.
     pub const SECTION_PARAMETERS: u8 = b'R';
     /// From the shim only, in every report unless both are 0: `statement_timeout` and
     /// `idle_session_timeout` in milliseconds, 32 bits each.
@@ -137,7 +137,6 @@ pub mod pooling {
     pub const DEFINITION_ID_BYTES: usize = 16;
 
     /// A pooled session is told a process id from here up, which is above any that Linux gives out.
-    /// In its own notifications the shim leaves 0 for the gateway to fill in.
     pub const POOLED_ID_MIN: i32 = 1 << 30;
 
     /// On a control connection. The gateway sends a backend's cancel key. The shim answers with one
@@ -157,10 +156,11 @@ pub mod pooling {
     pub const VERB_COUNT_DATABASE: u8 = b'd';
     /// Names a backend's process id. If that is idle in a pool, it is given up, and the last field is 1.
     pub const VERB_RELEASE: u8 = b'l';
-    /// Names a role's oid. The answer goes on with each of its sessions: the id, the database's oid,
-    /// and the mark of the password.
+    /// Names nothing. The answer goes on with each pooled session: its id, the oids of its role
+    /// and database, the microseconds since it left a backend in 64 bits, and its `application_name`.
     pub const VERB_LIST: u8 = b'i';
-    pub const LISTED_SESSION_BYTES: usize = 16;
+    pub const APPLICATION_NAME_BYTES_MAX: usize = 63;
+    pub const LISTED_SESSION_BYTES_MAX: usize = 20 + APPLICATION_NAME_BYTES_MAX + 1;
     pub const GATEWAY_SESSIONS_MAX: u64 = 50_000;
 }
 
@@ -281,7 +281,6 @@ pub fn c_header() -> String {
         FLAG_WORN,
         FLAG_MIXED,
         SECTION_IDENTITY,
-        SECTION_LIBRARIES,
         SECTION_SETTINGS,
         SECTION_LIKENESS,
         SECTION_DEFINITION,
@@ -308,7 +307,7 @@ pub fn c_header() -> String {
         VERB_FIND,
         VERB_RELEASE,
         VERB_LIST,
-        LISTED_SESSION_BYTES,
+        LISTED_SESSION_BYTES_MAX,
         GATEWAY_SESSIONS_MAX,
         SECTION_ID,
         VERB_COUNT_ROLE,

@@ -1,6 +1,6 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
-# A pooled session "gets the answers that its own backend would give". These are the answers that docs/limits.md lists as different. Each
+# A pooled session "gets the answers that its own backend would give". These are the answers that docs/limits.md listed as different. Each
 # conversation is held with the primary itself, and then through the pool while other sessions use it between the steps.
 up --own-backends 0 --pool-size 1 --query-nodes 0
 DIRECT=$(st "[x['url'] for x in n.values() if x['state']=='leading'][0]")

@@ -142,9 +142,9 @@ async fn a_session_that_can_open_no_backend_keeps_nobody_out() {
     let url = format!("postgresql://r:secret@127.0.0.1:{}/postgres", cluster.port());
     let (holder, waiter) = (connect(&url).await, connect(&url).await);
     holder.batch_execute("BEGIN").await.unwrap();
-    // A session sees itself under its backend's own id. By any other, the session itself would be ended.
-    let own = "SELECT pid FROM pg_stat_activity WHERE usename = 'r' AND state = 'active'";
-    let idle: i32 = waiter.query_one(own, &[]).await.unwrap().get(0);
+    // By the session's id, the session itself would be ended.
+    let idle =
+        crate::backend_id(&cluster, async |sql| waiter.batch_execute(sql).await.unwrap()).await;
     let bar = format!("ALTER ROLE r NOLOGIN; SELECT pg_terminate_backend({idle}, 60000)");
     observer.batch_execute(&bar).await.unwrap();
 

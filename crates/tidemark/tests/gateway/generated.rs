@@ -46,9 +46,13 @@ fn is_harmless(name: &str) -> bool {
         || (name.starts_with("idle_") && name.ends_with("session_timeout"))
 }
 
-const CONSTANTS: &str = r"(1 / 3.0)::float8::text, 'ab'::bytea::text, '01/02/2020 03:04'::timestamptz,
-    '2020-01-02 03:04 EST'::timestamptz, '-1 2:03'::interval, '{NULL}'::text[], NULL::int = NULL, 'a\\b',
+const CONSTANTS: &str = r"(1 / 3.0)::float8::text, 'ab'::bytea::text, :keeping NULL::int = NULL, 'a\\b',
     to_tsvector('cats'), 'A' ~* 'a', to_char(1.5, 'L9D9'), quote_ident('a')";
+
+/// A session that meets these keeps its backend, and then leaves no trace for that reason alone.
+const KEEPING_CONSTANTS: &str = "'01/02/2020 03:04'::timestamptz,
+    '2020-01-02 03:04 EST'::timestamptz, '-1 2:03'::interval, '{NULL}'::text[],";
+const KEEPING_DECLARATION: &str = "amount account.balance%TYPE := 19.4949; feeling mood := 'glad';";
 
 const PROBES: &[&str] = &[
     "SELECT public.settings()",
@@ -128,7 +132,6 @@ impl Generator<'_> {
             }
             _ => self.say(session, &format!("logs in user={user}")),
         }
-        // A library that another session has loaded shows in its settings, so all load them.
         self.say(session, "Q DO 'BEGIN END'; SELECT public.show_limit()");
         let prepare = |(number, probe)| match number % 2 {
             0 => format!("P p{number} {probe} | S"),
@@ -221,6 +224,16 @@ fn answers(mut said: Vec<Vec<String>>) -> Vec<Vec<String>> {
 
 #[tokio::test]
 async fn sessions_with_other_settings_leave_no_trace() {
+    compare(KEEPING_CONSTANTS, KEEPING_DECLARATION).await;
+}
+
+#[tokio::test]
+async fn sessions_with_other_settings_leave_no_trace_though_none_keeps_its_backend() {
+    compare("", "amount whole.account.balance%TYPE := 19.4949; feeling text := 'glad';").await;
+}
+
+async fn compare(more_constants: &str, declaration: &str) {
+    let constants = CONSTANTS.replace(":keeping", more_constants);
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let (seed, count) = (number("TIDEMARK_SEED", 1), number("TIDEMARK_CONVERSATIONS", 8));
     let (cluster, primary) = start().await;
@@ -241,12 +254,12 @@ async fn sessions_with_other_settings_leave_no_trace() {
         let shown = settings.iter().filter(|it| !is_harmless(&it.name));
         let shown = shown.map(|it| format!("pg_catalog.current_setting('{}', true)", it.name));
         let schema = SCHEMA.replace(":settings", &shown.collect::<Vec<_>>().join(", "));
-        let schema = schema.replace(":constants", CONSTANTS);
+        let schema = schema.replace(":constants", &constants).replace(":declaration", declaration);
         let lines = Generator {
             user: ["postgres", "visitor"].choose(&mut rng).unwrap(),
             rng: &mut rng,
             settings,
-            probes: PROBES.iter().map(|it| it.replace(":constants", CONSTANTS)).collect(),
+            probes: PROBES.iter().map(|it| it.replace(":constants", &constants)).collect(),
             habits: Default::default(),
             lines: Vec::new(),
         }

@@ -21,7 +21,7 @@ CREATE FUNCTION in_sql() RETURNS text STABLE LANGUAGE sql AS 'SELECT public.sett
 CREATE FUNCTION in_expression() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN public.settings(); END';
 CREATE FUNCTION in_query() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT public.settings() FROM account); END';
 CREATE FUNCTION in_declaration() RETURNS text LANGUAGE plpgsql AS $$
-    DECLARE amount account.balance%TYPE := 19.4949; feeling mood := 'glad';
+    DECLARE :declaration
     BEGIN RETURN concat(amount, feeling < 'sad'); END $$;
 CREATE FUNCTION in_names() RETURNS text LANGUAGE plpgsql AS $$
     DECLARE balance int := 1; BEGIN RETURN (SELECT balance FROM public.account); END $$;

@@ -46,6 +46,18 @@ async fn log_in(cluster: &Cluster, node: &str) -> Raw {
     Raw::log_in_with(&config.tls, address, password.reveal(), &["user", "postgres"]).await.0
 }
 
+/// The process id of the backend that `run` has its statement run in. Only the log tells a pooled session's.
+async fn backend_id<T>(cluster: &Cluster, run: impl AsyncFnOnce(&str) -> T) -> i32 {
+    let (primary, mark) =
+        (cluster.leader().await.name, format!("mark {:x}", rand::random::<u64>()));
+    run(&format!("DO $$BEGIN RAISE LOG '{mark}'; END$$")).await;
+    let find = async || {
+        let log = cluster.log(&primary);
+        log.split_once(&format!("] LOG:  {mark}"))?.0.rsplit_once('[')?.1.parse().ok()
+    };
+    testkit::wait_for("the line in the log", find).await
+}
+
 /// With an idea of `primary-1` that only the gateway has, such as a proxy's address.
 async fn restart_gateway_with(cluster: &Cluster, change: impl FnOnce(&mut Member)) -> Child {
     let file = cluster.config_file("gateway-1");

@@ -5,7 +5,7 @@ use tokio_postgres::Client;
 
 use crate::raw::{Raw, encode};
 use crate::stage::{Company, differences, start, transcript};
-use crate::{TIGHT, connect_many, log_in};
+use crate::{TIGHT, backend_id, connect_many, log_in};
 
 async fn start_with(options: &[&str]) -> Cluster {
     Cluster::start_with(&[&TIGHT[..], &["--query-nodes", "0"], options].concat()).await
@@ -121,8 +121,6 @@ async fn a_function_is_compiled_no_earlier_than_a_sessions_own_backend_would() {
         "b Q SELECT balance()",
         "c Q ALTER TABLE account ALTER balance TYPE numeric(12, 4); UPDATE account SET balance = 1.2345; SELECT balance()",
         "a Q SELECT 1",
-        "b Q SELECT stamp() = now()",
-        "c Q SELECT stamp() = now()",
         "a Q SELECT kept()",
         "a Q UPDATE account SET balance = 7",
         // Someone sits in the backend that the login has brought.
@@ -135,6 +133,9 @@ async fn a_function_is_compiled_no_earlier_than_a_sessions_own_backend_would() {
         // The pool has enough idle backends, so it closes the one that this login brings.
         "newer Q SELECT kept()",
         "all are pooled",
+        // These keep their backends from here on.
+        "b Q SELECT stamp() = now()",
+        "c Q SELECT stamp() = now()",
     ];
     assert_same_answers(&cluster, Company::None, &lines).await;
 }
@@ -217,7 +218,7 @@ async fn sessions_with_an_old_password_end_with_the_last_backend_from_before() {
     let mut backends = Vec::new();
     for session in &mut sessions {
         session.query("BEGIN").await;
-        backends.push(session.backend_id().await);
+        backends.push(backend_id(&cluster, async |sql| session.query(sql).await).await);
     }
     for session in &mut sessions {
         session.query("COMMIT").await;
@@ -400,6 +401,116 @@ async fn statements_with_many_parameters_are_not_left_in_the_gateway() {
     for number in 0..10 {
         statements.push(session.prepare_typed(&format!("SELECT {number}"), &types).await.unwrap());
     }
-    let backend = "SELECT pid FROM pg_stat_activity WHERE query LIKE '%mine%' AND state = 'active'";
-    assert_ne!(ask(&session, backend).await, ask(&other, backend).await);
+    let backend_of = async |it| backend_id(&cluster, async |sql| ask(it, sql).await).await;
+    assert_ne!(backend_of(&session).await, backend_of(&other).await);
+}
+
+const OTHER_READING: &str = "SET DateStyle = DMY; SET TimeZone = 'Asia/Tokyo';
+    SET IntervalStyle = sql_standard; SET array_nulls = off";
+
+#[tokio::test]
+async fn a_prepared_constant_keeps_its_reading() {
+    let (cluster, _) = start().await;
+    let mut lines = Vec::new();
+    for constant in [
+        "date '01/02/2020'::text",
+        "'{01/02/2020}'::timestamp[]::text",
+        "extract(epoch FROM timestamptz '2020-01-01')",
+        "timetz '01:02'",
+        "timestamptz 'now' = now()",
+        "time 'now' = localtime",
+        "extract(epoch FROM interval '-1 2:03')",
+        "('{NULL}'::text[])[1] IS NULL",
+    ] {
+        lines.extend([
+            format!("a Q PREPARE p AS SELECT {constant}"),
+            format!("b P p SELECT {constant} | S"),
+        ]);
+        for step in [OTHER_READING, "EXECUTE p", "DISCARD ALL"] {
+            lines.extend(["a", "b"].map(|session| format!("{session} Q {step}")));
+        }
+    }
+    // These are read the same anywhere, or are no part of a statement that lasts.
+    let plain = "date '2020-01-02', timestamptz '2020-01-02T03:04:05.6+07', timestamptz 'infinity',
+        interval '-1 day', interval '1 day 2:03', '{1}'::int[]";
+    lines.extend([
+        format!("a P p SELECT {plain}, $1::date | B p 01/02/2020 | E | S"),
+        "b P _ SELECT timestamptz 'now' = now() | S".into(),
+        "b B _ | E | S".into(),
+        "b P _ SELECT date '01/02/2020' | B _ | E | S".into(),
+        "c Q PREPARE p (date) AS SELECT $1; EXECUTE p('01/02/2020'); SELECT date '01/02/2020'"
+            .into(),
+        "c P q SELECT date '01/02/2020', nonsense | S".into(),
+        "a Q SELECT 1".into(),
+        "all are pooled".into(),
+    ]);
+    assert_same_answers(&cluster, Company::Noisy, &lines).await;
+}
+
+#[tokio::test]
+async fn a_function_keeps_its_reading_of_constants_and_of_types() {
+    let (cluster, _) = start().await;
+    let schemas = r#"x Q SET client_min_messages = error; DROP SCHEMA IF EXISTS whole, cents CASCADE;
+        CREATE SCHEMA whole CREATE TABLE account (balance numeric(12, 0)) CREATE TABLE "My book" (n numeric(12, 0));
+        CREATE SCHEMA cents CREATE TABLE account (balance numeric(12, 2)) CREATE TABLE "My book" (n numeric(12, 2));
+        CREATE DOMAIN whole.amount AS numeric(12, 0); CREATE DOMAIN cents.amount AS numeric(12, 2)"#;
+    let mut lines = vec![schemas.to_owned(), "x Q SET check_function_bodies = off".to_owned()];
+    let create = |name: &str, body: &str| {
+        format!("CREATE FUNCTION public.{name}() RETURNS text LANGUAGE plpgsql AS $${body}$$")
+    };
+    let typed = |name: &str| format!("DECLARE it {name} := 19.49; BEGIN RETURN it; END");
+    let bodies = [
+        typed("account.balance%TYPE"),
+        typed(r#"CONSTANT "My book" . N % type"#),
+        typed("amount"),
+        "DECLARE it account%ROWTYPE; BEGIN it.balance := 19.49; RETURN it; END".to_owned(),
+        "BEGIN RETURN date '01/02/2020'; END".to_owned(),
+        "BEGIN RETURN (SELECT timestamptz 'now' = now()); END".to_owned(),
+    ];
+    for (n, body) in bodies.iter().enumerate() {
+        lines.extend([
+            format!("x Q {}", create(&format!("f{n}"), body)),
+            format!("s{n} Q SET search_path = whole; SELECT public.f{n}()"),
+        ]);
+    }
+    // Its author has compiled it.
+    let last = bodies.len();
+    let own = create(&format!("f{last}"), &bodies[0]);
+    lines.push(format!("s{last} Q SET search_path = whole; {own}"));
+    // Others use every backend that is free.
+    for step in ["BEGIN", "COMMIT"] {
+        lines.extend((0..=2 * last).map(|n| format!("other{n} Q {step}")));
+    }
+    // After another search path, PostgreSQL too reads the constants again.
+    for change in [OTHER_READING, "SET search_path = cents"] {
+        lines.extend((0..=last).map(|n| format!("s{n} Q {change}; SELECT public.f{n}()")));
+    }
+    assert_same_answers(&cluster, Company::None, &lines).await;
+
+    let lines = [
+        schemas.to_owned(),
+        format!("a Q {}", create("qualified", &typed("whole.account.balance%TYPE"))),
+        format!("a Q {} SET search_path = whole", create("fixed", &bodies[0])),
+        format!("a Q {}", create("plain", "BEGIN RETURN date '2020-01-02' + 7 % 2; END")),
+        "b Q SELECT qualified(), fixed(), plain()".to_owned(),
+        "a Q SELECT 1".to_owned(),
+        "all are pooled".to_owned(),
+    ];
+    assert_same_answers(&cluster, Company::Noisy, &lines).await;
+}
+
+#[tokio::test]
+async fn the_libraries_that_others_have_loaded_do_not_show() {
+    let (cluster, _) = start().await;
+    let look = "b Q SELECT name FROM pg_settings WHERE name ~ '^p.*[.]' ORDER BY 1";
+    let lines = [
+        look,
+        "a Q CREATE EXTENSION pg_trgm; SELECT show_limit(); DO 'BEGIN END'",
+        look,
+        "b Q SET plpgsql.nonsense = 1",
+        "all are pooled",
+        "a Q CREATE EXTENSION pg_prewarm",
+        look,
+    ];
+    assert_same_answers(&cluster, Company::None, &lines).await;
 }

@@ -133,13 +133,6 @@ impl Raw {
         self.send(&encode(&format!("Q {sql}"))).await;
         self.until(b'Z', 1).await
     }
-
-    /// Of the backend that it is in, which does not keep it there. A session sees itself under that id.
-    pub async fn backend_id(&mut self) -> i32 {
-        let own =
-            "SELECT '#' || pid FROM pg_stat_activity WHERE state = 'active' AND query ~ 'itself'";
-        self.query(own).await[1].split_once('#').unwrap().1.parse().unwrap()
-    }
 }
 
 /// Leaves out what differs between any two runs: process ids, tables' oids, and where an error arose.

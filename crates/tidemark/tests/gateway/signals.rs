@@ -6,7 +6,7 @@ use testkit::{Cluster, wait_until};
 use tokio_postgres::Client;
 
 use crate::raw::{Raw, encode};
-use crate::{TIGHT, sqlstate};
+use crate::{TIGHT, backend_id, sqlstate};
 
 /// So that some sessions have left no trace in any backend.
 const MORE_THAN_IDLE_BACKENDS: usize = 8;
@@ -132,7 +132,7 @@ async fn a_listed_id_does_not_reach_the_next_session_in_that_backend() {
 
     job.query("BEGIN").await;
     let listed = list().await;
-    let real = job.backend_id().await;
+    let real = backend_id(&cluster, async |sql| job.query(sql).await).await;
     job.query("COMMIT").await;
     begin_sleeping(&cluster, &mut shop).await;
     ids(&admin, OPEN).await;
@@ -244,4 +244,66 @@ async fn every_view_names_a_pooled_session_once_and_as_its_driver_does() {
         signal(&admin, "terminate", id).await.unwrap();
     }
     wait_until("her backends to end", async || ids(&admin, hers).await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_pooled_session_has_one_id_to_itself_to_its_listeners_and_while_it_is_idle() {
+    let (cluster, admin) = start_with_ann().await;
+    let mut sessions = Vec::new();
+    for _ in 0..MORE_THAN_IDLE_BACKENDS {
+        sessions.push(log_in(&cluster, "ann").await);
+    }
+    let all = Vec::from_iter(BTreeSet::from_iter(sessions.iter().map(|it| it.process_id)));
+    let hers =
+        "SELECT pid FROM pg_stat_activity WHERE usename = 'ann' AND pid >= 1 << 30 ORDER BY 1";
+    wait_until("all to be listed", async || ids(&admin, hers).await == all).await;
+    sessions[1].query("SET application_name = mine").await;
+    let admin = testkit::connect(&cluster.url_of(&cluster.failover().await.name)).await;
+    wait_until("the next primary to list them", async || ids(&admin, hers).await == all).await;
+    let mine = "SELECT pid FROM pg_stat_activity
+        WHERE application_name = 'mine' AND state = 'idle' AND state_change < clock_timestamp()";
+    assert_eq!(ids(&admin, mine).await, [sessions[1].process_id]);
+
+    let mut listener = crate::log_in(&cluster, &cluster.leader().await.name).await;
+    listener.query("LISTEN news").await;
+    let longest = "x".repeat(7999);
+    let notices = [
+        ("NOTIFY news".to_owned(), ""),
+        ("NOTIFY news, 'twice'; SELECT pg_notify('news', 'twice')".to_owned(), "twice"),
+        ("SELECT pg_notify('news', NULL)".to_owned(), ""),
+        (format!("NOTIFY news, '{longest}'"), &longest),
+    ];
+    // It hears of them only when the senders have made room for one another.
+    listener.query("BEGIN").await;
+    for (session, (sql, _)) in sessions.iter_mut().zip(&notices) {
+        session.query(sql).await;
+    }
+    listener.send(&encode("Q COMMIT")).await;
+    for (session, (_, payload)) in sessions.iter().zip(&notices) {
+        let heard = loop {
+            if let (b'A', body) = listener.receive().await.unwrap() {
+                break body;
+            }
+        };
+        let text = format!("news\0{payload}\0");
+        assert_eq!(heard, [&session.process_id.to_be_bytes(), text.as_bytes()].concat());
+    }
+
+    let session = &mut sessions[0];
+    for own in [
+        "pid FROM pg_stat_activity WHERE state = 'active'",
+        "pid FROM pg_locks WHERE relation = 'pg_locks'::regclass",
+        "pg_backend_pid()",
+    ] {
+        let said = session.query(&format!("SELECT '#' || {own}")).await;
+        let id = format!("#{}", session.process_id);
+        assert!(said.iter().any(|it| it.ends_with(&id)), "{own}: {said:?}");
+    }
+    let round = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+        WHERE usename = 'ann' AND pid <> pg_backend_pid()";
+    assert_eq!(session.query(round).await.last().unwrap(), "Z I");
+    assert_eq!(ids(&admin, hers).await, [session.process_id]);
+    for other in &mut sessions[1..] {
+        assert_error(other.query("SELECT 1").await, "57P01");
+    }
 }
