@@ -39,5 +39,5 @@ less often, until the role is near its limit. On the smallest node that is every
 **Left.** The share is of a role in a database, so several roles together, or one that may create roles or databases, can still fill a node. What a role had before is kept.
 
 **The share, checked independently.** While one transaction had made a type and a view with a constant of it, the role's other definitions failed with "cache lookup failed for type".
-Such constants are now printed only once they are committed: `definitions_are_counted_beside_a_transaction_that_makes_a_type`. That has not been checked by another.
+Such constants are now printed only once they are committed: `definitions_are_counted_beside_a_transaction_that_makes_a_type`. Another's check of that found [C33](bug-C33-definitions-fail-beside-a-dropped-type.md).
 600 tables, views and added columns took about as long as a superuser's. A role that is over its share can still truncate, rewrite, retype and drop, but not replace a view, make an index or `REINDEX CONCURRENTLY`.

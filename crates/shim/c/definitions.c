@@ -23,14 +23,18 @@
 #include "catalog/pg_type.h"
 #include "common/hashfn.h"
 #include "executor/instrument.h"
+#include "storage/lmgr.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
+#include "utils/resowner.h"
 #include "utils/snapmgr.h"
+#include "utils/typcache.h"
 
 #define KB ((int64) 1 << 10)
 
@@ -64,7 +68,6 @@ typedef struct {
 typedef struct {
     /* The relations and types that are the role's. */
     HTAB *own;
-    SnapshotData dirty;
     TupleDesc columns;
     HeapTuple row;
     int64 large_bytes;
@@ -89,31 +92,73 @@ static bool has(Census *census, Oid object)
     return hash_search(census->own, &object, HASH_FIND, NULL) != NULL;
 }
 
-/* If another transaction is making or dropping the row, or has just made it, the types that it names may not be found. */
-static bool is_settled(Census *census)
+/* Locks a type and its parts. It fails, and does not wait, if another transaction is making, changing or dropping any. */
+static bool hold_type(Oid type)
 {
-    TransactionId maker = HeapTupleHeaderGetXmin(census->row->t_data);
+    LOCKTAG tag;
+    TupleDesc fields;
 
-    return !TransactionIdIsValid(census->dirty.xmax) &&
-           (TransactionIdIsCurrentTransactionId(maker) || !XidInMVCCSnapshot(maker, GetActiveSnapshot()));
+    check_stack_depth();
+    CHECK_FOR_INTERRUPTS();
+    if (type < FirstNormalObjectId)
+        return true;
+    SET_LOCKTAG_OBJECT(tag, MyDatabaseId, TypeRelationId, type, 0);
+    if (LockAcquire(&tag, AccessShareLock, false, true) == LOCKACQUIRE_NOT_AVAIL)
+        return false;
+    AcceptInvalidationMessages();
+    switch (get_typtype(type)) {
+    case '\0':
+        return false;
+    case TYPTYPE_DOMAIN:
+        return hold_type(getBaseType(type));
+    case TYPTYPE_RANGE:
+        return hold_type(get_range_subtype(type));
+    case TYPTYPE_MULTIRANGE:
+        return hold_type(get_multirange_range(type));
+    case TYPTYPE_COMPOSITE:
+        if (!ConditionalLockRelationOid(get_typ_typrelid(type), AccessShareLock))
+            return false;
+        fields = lookup_rowtype_tupdesc_copy(type, -1);
+        /* A dropped one has no type. */
+        for (int i = 0; i < fields->natts; i++)
+            if (!hold_type(TupleDescAttr(fields, i)->atttypid))
+                return false;
+        return true;
+    default:
+        return hold_type(get_element_type(type));
+    }
+}
+
+/* Nothing, if it cannot be printed just now. */
+static int64 printed_bytes(Const *constant)
+{
+    ResourceOwner outer = CurrentResourceOwner, own = ResourceOwnerCreate(outer, "a constant's types");
+    int64 bytes = 0;
+    bool is_long;
+    Oid output;
+
+    CurrentResourceOwner = own;
+    if (hold_type(constant->consttype)) {
+        getTypeOutputInfo(constant->consttype, &output, &is_long);
+        bytes = strlen(OidOutputFunctionCall(output, constant->constvalue));
+    }
+    ResourceOwnerRelease(own, RESOURCE_RELEASE_LOCKS, false, false);
+    CurrentResourceOwner = outer;
+    ResourceOwnerDelete(own);
+    return bytes;
 }
 
 /* The constants in a stored expression, as they print. */
-static int64 constants_bytes(Census *census, const char *tree)
+static int64 constants_bytes(const char *tree)
 {
     int64 bytes = 0;
 
     while ((tree = strstr(tree, "{CONST :consttype ")) != NULL) {
         size_t length = strcspn(tree, "}") + 1;
         Const *constant = stringToNode(pnstrdup(tree, length));
-        bool is_long;
-        Oid output;
 
-        if (!constant->constisnull && constant->constlen == -1 &&
-            (constant->consttype < FirstNormalObjectId || is_settled(census))) {
-            getTypeOutputInfo(constant->consttype, &output, &is_long);
-            bytes += strlen(OidOutputFunctionCall(output, constant->constvalue));
-        }
+        if (!constant->constisnull && constant->constlen == -1)
+            bytes += printed_bytes(constant);
         tree += length;
     }
     return bytes;
@@ -127,7 +172,7 @@ static int64 value_bytes(Census *census, int column, bool is_expression)
 
     /* A stored expression is many times longer than its SQL. */
     if (is_expression && !is_null)
-        bytes = bytes / 8 + constants_bytes(census, TextDatumGetCString(value));
+        bytes = bytes / 8 + constants_bytes(TextDatumGetCString(value));
     census->large_bytes += Max(bytes - SMALL_BYTES_MAX, 0);
     return Min(bytes, SMALL_BYTES_MAX);
 }
@@ -190,14 +235,15 @@ static int64 count_bytes(void)
     HASHCTL shape = {.keysize = sizeof(Oid), .entrysize = sizeof(Oid), .hcxt = CurrentMemoryContext};
     Census census = {.own = hash_create("own objects", 256, &shape, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT)};
     MemoryContext scratch = AllocSetContextCreate(CurrentMemoryContext, "definitions", ALLOCSET_DEFAULT_SIZES);
+    SnapshotData dirty;
     int64 bytes = 0;
 
-    InitDirtySnapshot(census.dirty);
+    InitDirtySnapshot(dirty);
     /* For values that are out of line. */
     PushActiveSnapshot(GetCatalogSnapshot(RelationRelationId));
     for (size_t i = 0; i < lengthof(catalogs); i++) {
         Relation catalog = table_open(catalogs[i], AccessShareLock);
-        TableScanDesc scan = table_beginscan(catalog, &census.dirty, 0, NULL);
+        TableScanDesc scan = table_beginscan(catalog, &dirty, 0, NULL);
 
         census.columns = RelationGetDescr(catalog);
         while ((census.row = heap_getnext(scan, ForwardScanDirection)) != NULL) {

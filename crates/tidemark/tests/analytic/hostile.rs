@@ -177,6 +177,12 @@ async fn definitions_are_counted_beside_a_transaction_that_makes_a_type() {
     let open = "CREATE TYPE state AS ENUM ('new'); CREATE VIEW a AS SELECT '{new}'::state[]";
     answer(&first, &format!("SET ROLE u; BEGIN; {open}")).await;
     answer(&second, "SET ROLE u; CREATE VIEW b AS SELECT 1").await;
+
+    // Nor does the count wait for one that changes a type, and might drop it.
+    let nested = "CREATE TYPE part AS (s state); CREATE TYPE whole AS (p part[]);
+        CREATE VIEW c AS SELECT '(\"{(new)}\")'::whole IS NULL";
+    answer(&first, &format!("{nested}; COMMIT; BEGIN; ALTER TYPE part ADD ATTRIBUTE n int")).await;
+    answer(&second, "SET lock_timeout = '20s'; CREATE VIEW d AS SELECT 1").await;
 }
 
 /// A query node with two threads in each pool.
