@@ -16,6 +16,7 @@
 #include "catalog/pg_class.h"
 #include "executor/executor.h"
 #include "storage/lock.h"
+#include "storage/procsignal.h"
 #include "tcop/tcopprot.h"
 #include "utils/resowner.h"
 #include "utils/wait_event.h"
@@ -151,6 +152,8 @@ static void on_release(ResourceReleasePhase phase, bool is_commit pg_attribute_u
     pgstat_report_wait_start(PG_WAIT_EXTENSION);
     for (uint64 known; (known = channel->withdrawals_known) < awaited && !ProcDiePending;) {
         exit_if_fenced();
+        /* DROP DATABASE waits until every backend has closed its files. */
+        ProcessProcSignalBarrier();
         wait_for_change(&channel->withdrawals_known, known, ALL_WAITERS);
     }
     pgstat_report_wait_end();
