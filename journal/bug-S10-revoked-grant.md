@@ -24,6 +24,6 @@ A query node of an earlier version asks for no lease, and is not waited for beyo
 **Left as it was.** The first superuser's sessions from before an outage go on in it, even if that role is made an ordinary one meanwhile.
 
 **Checked independently.** 20 ways to withdraw were tried, also with the pageservers paused, and five ways to end a login, on two nodes. `CREATE OR REPLACE VIEW ... WITH (security_invoker)` did not wait.
-It now does, which has not been checked by another. None of 374 revocations was honoured while leaders were killed or paused beside a paused node or pageservers. With a node paused, one took 66 s and the next 18 ms.
-272 that waited held up no login and no insert, and a cancel, a timeout, a handover or `down` let none return early. `DROP DATABASE` does wait for them. Beside bulk loads one took 0.4 s at most.
-`available` answered in a lost majority, but not in one that began after a minute with no primary. The two older tests that were changed are as strict. See also [S11](bug-S11-a-paused-node-keeps-its-lease.md).
+It now does. Read by another, who found no further statement: a replacement that drops the option shows the reader nothing that it could not read. None of 374 revocations was honoured while leaders were killed or paused beside a paused node or pageservers. With a node paused, one took 66 s and the next 18 ms.
+272 that waited held up no login and no insert, and a cancel, a timeout, a handover or `down` let none return early. `DROP DATABASE` did wait for them ([B29](bug-B29-drop-database-waits-for-a-withdrawal.md)). Beside bulk loads one took 0.4 s at most.
+`available` answered in a lost majority, but not in one that began after a minute with no primary ([B28](bug-B28-available-after-a-minute-without-a-primary.md)). The two older tests that were changed are as strict. See also [S11](bug-S11-a-paused-node-keeps-its-lease.md).

@@ -5,7 +5,7 @@ The node went on in an outage, and read the table at `available`.
 
 **Cause.** It counted the lease by the boot clock alone, which had not seen the pause.
 
-**Fix.** The lease ends by the boot clock or by the wall clock, whichever is first (`query/src/lease.rs`). It has not been checked by another.
+**Fix.** The lease ends by the boot clock or by the wall clock, whichever is first (`query/src/lease.rs`). Checked independently, by reading and by its script.
 
 **Test.** `promises/paused_node_honours_a_revoked_grant` in tests/bugs.
 

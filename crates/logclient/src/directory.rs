@@ -9,12 +9,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
+use node::clock::BootTime;
 use node::{ClusterConfig, Status};
 use parking_lot::Mutex;
 use quorum::{Gossip, MemberId, Report, Roster, Seat, Standing};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::protocol::configured_seats;
@@ -171,6 +172,31 @@ impl Directory {
     pub async fn census_of(&self, matters: impl Fn(&Seat) -> bool, deadline: Instant) -> Census {
         let complete = self.census_when(|census| census.has_heard_all(&matters));
         timeout_at(deadline, complete).await.unwrap_or_else(|_| self.census())
+    }
+
+    /// Whether no primary holds a lease during `length`, which begins one lease after this call.
+    ///
+    /// A member that would vote has granted none for a lease, so answers that are closer than that leave no gap.
+    pub async fn stays_leaderless(&self, length: Duration) -> bool {
+        let (lease, start) = (self.state.cluster.lease, BootTime::now());
+        let watch = async |mut link: Link| {
+            let mut last_asked = start;
+            loop {
+                let asked = BootTime::now();
+                let report = timeout(lease, link.poll(0, Gossip::default())).await.ok()?.ok()?;
+                if !report.would_vote || BootTime::now().since(last_asked) > lease * 3 / 4 {
+                    return None;
+                }
+                if asked.since(start) > lease + length {
+                    return Some((link.seat().id, report));
+                }
+                last_asked = asked;
+                sleep(lease / 8).await;
+            }
+        };
+        let reports = join_all(self.links().into_iter().map(watch)).await;
+        let reports = reports.into_iter().flatten().collect();
+        Census { reports, ..self.census() }.is_confirmed()
     }
 
     /// A new link to each safekeeper that is worth asking now.

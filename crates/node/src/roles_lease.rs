@@ -15,6 +15,8 @@ pub const RENEW_PATH: &str = "/roles-lease/1/renew";
 /// Takes a position. It answers once a right has been withdrawn beyond that, or after [`WATCH_TIME`].
 pub const WATCH_PATH: &str = "/roles-lease/1/watch";
 pub const WATCH_TIME: Duration = Duration::from_millis(500);
+/// Where no primary has had the safekeepers' lease for longer than this, a query node may take its own unasked.
+pub const LAPSE: Duration = Duration::from_secs(2);
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(3);
 

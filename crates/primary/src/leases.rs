@@ -15,7 +15,7 @@ use base::Lsn;
 use futures::future::join_all;
 use logclient::Progress;
 use node::clock::BootTime;
-use node::roles_lease::{RENEW_PATH, Renewal, WATCH_PATH, WATCH_TIME};
+use node::roles_lease::{LAPSE, RENEW_PATH, Renewal, WATCH_PATH, WATCH_TIME};
 use node::{ClusterConfig, Member, Role, State};
 use parking_lot::Mutex;
 use shim::Channel;
@@ -37,6 +37,8 @@ struct OfTerm {
     /// Where the last withdrawal's commit record ends.
     withdrawn: watch::Sender<Lsn>,
     nodes: Mutex<BTreeMap<String, Lease>>,
+    /// The end of this primary's own lease, when it last looked.
+    led_until: Mutex<BootTime>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -72,11 +74,12 @@ impl Leases {
         inherited_end: Lsn,
     ) {
         channel.set_withdrawals_known(inherited_end);
+        let led_until = Mutex::new(progress.borrow().lease_until);
         // An earlier primary may have granted any of them one, but only before this term was won.
         let inherited = Lease { confirmed: Lsn::ZERO, until: end_of(cluster.query.roles_age_max) };
         let nodes = cluster.with_role(Role::Query).map(|it| (it.name.clone(), inherited)).collect();
         let (nodes, withdrawn) = (Mutex::new(nodes), watch::Sender::default());
-        let term = Arc::new(OfTerm { cluster, channel, progress, withdrawn, nodes });
+        let term = Arc::new(OfTerm { cluster, channel, progress, withdrawn, nodes, led_until });
         *self.0.lock() = Arc::downgrade(&term);
         let queries = term.cluster.with_role(Role::Query);
         tokio::join!(term.follow_shim(), join_all(queries.map(|it| term.look_after(it))));
@@ -96,15 +99,23 @@ impl OfTerm {
         // What a node asks for outlasts all that it had. But its requests can overtake each other.
         let earlier = if lease.confirmed == Lsn::ZERO { BootTime::default() } else { lease.until };
         *lease = Lease { confirmed: renewal.position, until: earlier.max(end_of(length)) };
-        self.release(&nodes);
+        self.release(&mut nodes);
         Some(length)
     }
 
     /// Under the lock, so that no lease is granted to a node that lacks what is being acknowledged.
-    fn release(&self, nodes: &BTreeMap<String, Lease>) {
+    fn release(&self, nodes: &mut BTreeMap<String, Lease>) {
+        // Read first, so that it has nothing from after a lapse that is not seen below.
+        let withdrawn = *self.withdrawn.borrow();
+        let led_until =
+            std::mem::replace(&mut *self.led_until.lock(), self.progress.borrow().lease_until);
         let now = BootTime::now();
+        // Any of them may have found that no primary led, and taken one.
+        if now.since(led_until) > LAPSE {
+            nodes.values_mut().for_each(|it| it.until = end_of(self.cluster.query.roles_age_max));
+        }
         let confirmed = nodes.values().filter(|it| it.until > now).map(|it| it.confirmed);
-        self.channel.set_withdrawals_known(confirmed.fold(*self.withdrawn.borrow(), Lsn::min));
+        self.channel.set_withdrawals_known(confirmed.fold(withdrawn, Lsn::min));
     }
 
     async fn until_withdrawn_beyond(&self, position: Lsn) {
@@ -120,7 +131,7 @@ impl OfTerm {
             let wait = move || channel.wait_for_withdrawal(seen, LOOK_INTERVAL);
             let Ok(withdrawn) = tokio::task::spawn_blocking(wait).await else { return };
             self.withdrawn.send_if_modified(|it| std::mem::replace(it, withdrawn) != withdrawn);
-            self.release(&self.nodes.lock());
+            self.release(&mut self.nodes.lock());
         }
     }
 
@@ -145,7 +156,7 @@ impl OfTerm {
                 if let Some(same) = nodes.get_mut(&node.name).filter(|it| **it == lease) {
                     same.until = BootTime::default();
                 }
-                self.release(&nodes);
+                self.release(&mut nodes);
             } else if complained_of.replace(lease.until) != Some(lease.until) {
                 tracing::info!(
                     "a withdrawal of rights waits for {}, or for its lease to end in {left:.0?}",

@@ -1,15 +1,16 @@
 //! For how long this node may go by the roles and privileges that it has, without knowing that they are the latest.
 //!
 //! The leading primary grants that time, and until it is over acknowledges no withdrawal of a right that
-//! this node has not confirmed.
+//! this node has not confirmed. While none leads, the node takes it: whoever leads next assumes that it has.
 
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
 
 use futures::future::select_ok;
+use logclient::Directory;
 use node::clock::BootTime;
-use node::roles_lease::{self, Renewal};
-use node::{NodeConfig, Role};
+use node::roles_lease::{self, LAPSE, Renewal, WATCH_TIME};
+use node::{ClusterConfig, NodeConfig, Role};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -30,9 +31,34 @@ impl Lease {
 
     pub async fn keep(&self, config: &NodeConfig, positions: &Positions) -> Infallible {
         loop {
-            if self.renew(config, positions).await.is_err() {
-                sleep(RETRY_INTERVAL).await;
+            let renewed = async {
+                while self.renew(config, positions).await.is_err() {
+                    sleep(RETRY_INTERVAL).await;
+                }
+            };
+            let meanwhile = async {
+                sleep(WATCH_TIME).await;
+                loop {
+                    sleep(WATCH_TIME).await;
+                    self.take_if_leaderless(&config.cluster, positions).await;
+                }
+            };
+            tokio::select! {
+                () = renewed => {}
+                never = meanwhile => never,
             }
+        }
+    }
+
+    async fn take_if_leaderless(&self, cluster: &ClusterConfig, positions: &Positions) {
+        // The leader's clock may be a tenth slower.
+        let lapse = LAPSE + LAPSE / 8;
+        let length = cluster.lease + lapse + cluster.query.roles_age_max;
+        let end = (BootTime::now() + length, SystemTime::now() + length);
+        if Directory::of(cluster).stays_leaderless(lapse).await
+            && positions.latest(Instant::now() + LAPSE).await.is_ok()
+        {
+            *self.0.lock() = Some(end);
         }
     }
 
