@@ -24,4 +24,6 @@ A guard in the lateral join's own `ON` did not protect it, which is mended and i
 **Checked independently, again.** 10,000 generated queries of nested outer joins, `CASE`, `COALESCE`, nulls, groups, windows and recursions gave no wrong rows. 25 failed where
 PostgreSQL did not compute the subquery, nearly all in a join's condition, and three that a6a0212 answers were too large (54001). 21 with `random()` were right or refused.
 But the full join tested its condition once for each half. With a subquery that may pick any row (`LIMIT 1` on a large table) it **lost rows of the right side, and gave others twice**.
-The unmatched rows are now those whose numbers are not among the matches. That is in `order.sql`, and has not been checked by another.
+The unmatched rows are now those whose numbers are not among the matches. That is in `order.sql`.
+
+**That full join, checked independently.** 510 new queries had it nested, correlated, lateral, in recursions and shared, over duplicates and empty sides, and with conditions that vary. Two were refused, and the rest had PostgreSQL's rows.

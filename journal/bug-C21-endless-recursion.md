@@ -30,4 +30,5 @@ A sort that PostgreSQL drops for a condition (`WHERE n = 5 ORDER BY n LIMIT 1`) 
 **The bound, checked independently.** It refused ordinary queries: a chain of 3,000 rows in a table of 300,000, under `IN`, `NOT EXISTS`, a scalar subquery or a join's `LIMIT`.
 Now a step's columns that are made of tables' values, or equal such a value, are watched once the bound is passed, and a new value there starts the count afresh. There are only so many.
 A walk in a circle is refused after twice the rounds, or after going round. A long walk that selects no such column is still refused, and so is a long count with no table.
-`differential`: `a_long_walk_through_a_table_is_answered_and_one_in_a_circle_is_refused`. That has not been checked by another.
+`differential`: `a_long_walk_through_a_table_is_answered_and_one_in_a_circle_is_refused`.
+Checked independently with 19 walks and circles, by text, `jsonb` and outer joins and beside volatile columns: each ended, with the right rows or a refusal.

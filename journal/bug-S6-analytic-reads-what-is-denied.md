@@ -20,5 +20,9 @@ Connection limits are U5.
 Older cuts are read. Changes alone would never bring what they lack, so whoever starts from one asks for the whole catalog. Until then a query node
 refuses calls and operators to all but superusers (57P03). A role that lacks one signature of a name is also denied calls of the others that need an implicit cast.
 
-**Built-ins, checked independently.** 39 functions were revoked in turn, and reached by calls, syntax, casts, views, domains and prepared statements. `NOT BETWEEN` is answered without
-the right to `<`, and `pg_catalog.md5` without `USAGE` of that schema. A comparison of rows asks for the operator's right, and a query on the catalogs for `SELECT` on `pg_proc`, which PostgreSQL does not. These were left.
+**Built-ins, checked independently.** 39 functions were revoked in turn, and reached by calls, syntax, casts, views, domains and prepared statements. `NOT BETWEEN` was answered without
+the right to `<`, and `pg_catalog.md5` without `USAGE` of that schema. A comparison of rows asked for the operator's right, and a query on the catalogs for `SELECT` on `pg_proc`, which PostgreSQL does not.
+
+**Those four.** Syntax now takes the right to the operators that PostgreSQL would call, and none to those that only stand in for them: so also `NOT IN`, `<> ALL` and a `jsonb` subscript.
+A query that names `pg_catalog`, as `integer` and `EXTRACT` do, takes `USAGE` of it. One that does not no longer takes it to find a table. `analytic/access`: `syntax_takes_the_privileges_that_it_takes_on_postgresql`.
+It costs a second lookup for each item of a `NOT IN`.

@@ -66,18 +66,21 @@ const CLOSED_RELATIONS: [&str; 21] = [
 ];
 const TABLE_STATISTICS: &str = "pg_statistic";
 
-/// The first of the called names `$1` that is no system function's, or of these and the attributes
-/// `$2` that would read a table, or describe or change the server that answers. This is for a clear
-/// error. What is unsafe is refused by that server itself, however it is reached.
-const CLOSED_FUNCTION: &str = "
-    WITH system AS (
-        SELECT proname FROM pg_proc
-        WHERE proname = ANY ($1::name[] || $2::name[]) AND oid < 16384)
-    (SELECT unnest($1::name[]) EXCEPT SELECT proname FROM system)
-    UNION ALL
-    SELECT proname FROM system
-    WHERE proname ~ '^set_config$|_to_xml|^pg_(stat_|show_|is_in_|backend_|postmaster_|config|cursor|current_|prepared_)|^inet_(client|server)_|^txid_'
-    LIMIT 1";
+/// How the names begin of functions that would describe the server that answers.
+const CLOSED_FUNCTIONS: [&str; 12] = [
+    "inet_client_",
+    "inet_server_",
+    "pg_backend_",
+    "pg_config",
+    "pg_current_",
+    "pg_cursor",
+    "pg_is_in_",
+    "pg_postmaster_",
+    "pg_prepared_",
+    "pg_show_",
+    "pg_stat_",
+    "txid_",
+];
 
 /// With those that users make up.
 const PASSED_SETTINGS: [&str; 8] = [
@@ -145,13 +148,7 @@ impl SystemCatalogs {
 
         tables.check_introspection(query)?;
         let visit = self.connect(&query.sql, self.server_at(tables), tables, session).await?;
-        let (called, attributes) =
-            (Vec::from_iter(&query.functions), Vec::from_iter(&query.attributes));
-        let names = [(&called as _, Type::NAME_ARRAY), (&attributes as _, Type::NAME_ARRAY)];
-        if let Some(row) =
-            visit.client.query_typed(CLOSED_FUNCTION, &names).await.map_err(relayed)?.first()
-        {
-            let name: &str = row.try_get(0).map_err(relayed)?;
+        if let Some(name) = visit.closed_function(query).await? {
             return Err(Error::unsupported(format!(
                 "function {name} in a query on the system catalogs"
             )));
@@ -235,7 +232,9 @@ impl SystemCatalogs {
         };
         let passed = session.settings.iter().filter(|(name, _)| is_passed(name));
         let (names, values): (Vec<_>, Vec<_>) = passed.unzip();
-        let set = "SELECT set_config(name, value, false) FROM unnest($1, $2) given (name, value)";
+        // `unnest` of two would take the right to use `pg_catalog`.
+        let set = "SELECT set_config(name, value, false)
+            FROM ROWS FROM (unnest($1), unnest($2)) given (name, value)";
         let arguments = [(&names as _, Type::TEXT_ARRAY), (&values as _, Type::TEXT_ARRAY)];
         client.query_typed(set, &arguments).await.map_err(relayed)?;
         let zone = session.zone.clone();
@@ -263,6 +262,32 @@ impl SystemCatalogs {
 }
 
 impl Visit<'_> {
+    /// A called name that is no system function's, or a name or attribute of one that would read a table,
+    /// or describe or change the server that answers. This is for a clear error. What is unsafe is
+    /// refused by that server itself, however it is reached.
+    async fn closed_function<'q>(&self, query: &'q Introspection) -> Result<Option<&'q String>> {
+        let names = Vec::from_iter(query.functions.union(&query.attributes));
+        let sql = "SELECT proname FROM pg_catalog.pg_proc WHERE proname = ANY ($1) AND oid < 16384";
+        let found = self.client.query_typed(sql, &[(&names, Type::NAME_ARRAY)]).await;
+        let denials = [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::FEATURE_NOT_SUPPORTED];
+        let system: Vec<String> = match found.map_err(relayed) {
+            Ok(rows) => {
+                rows.iter().map(|row| row.try_get(0).map_err(relayed)).collect::<Result<_>>()?
+            }
+            // For a role that may not ask, any of them may be one.
+            Err(error) if denials.contains(&error.code) => names.iter().copied().cloned().collect(),
+            Err(error) => return Err(error),
+        };
+        Ok(names.into_iter().find(|name| match system.contains(name) {
+            true => {
+                *name == "set_config"
+                    || name.contains("_to_xml")
+                    || CLOSED_FUNCTIONS.iter().any(|closed| name.starts_with(closed))
+            }
+            false => query.functions.contains(*name),
+        }))
+    }
+
     /// A parameter of a type that only catalogs have, such as `regclass`, is left unknown.
     pub async fn describe(&self, declared: &[u32]) -> Result<Description> {
         let statement = self.prepare(declared.iter().copied()).await?;

@@ -190,6 +190,9 @@ impl Tables {
         if Arc::ptr_eq(self.reading.catalog(), &self.rights.catalog) {
             return Ok(());
         }
+        if query.names_system_schema {
+            sql::Catalog::check_usage(self, "pg_catalog")?;
+        }
         let (catalog, database) = (self.reading.catalog().clone(), self.database.clone());
         let (now, then) = (&self.rights, Rights { role: self.reader, catalog, database });
         let may_differ = now.database.builtins != then.database.builtins
@@ -283,8 +286,12 @@ impl sql::Catalog for Tables {
             return self.neighbours.activity(self.rights.clone()).map(Some);
         }
         let Some(table) = self.database.table(schema, name) else {
-            let is_closed = self.database.schema(schema).is_some() && !self.may_search(schema);
-            return if is_closed { Err(denied("schema", schema)) } else { Ok(None) };
+            // That one is searched without the privilege. A query that names it has been checked.
+            return if schema == "pg_catalog" {
+                Ok(None)
+            } else {
+                self.check_usage(schema).map(|()| None)
+            };
         };
         let rights = self.rights_on(table)?;
         rights.check(table, &[])?;
@@ -320,6 +327,11 @@ impl sql::Catalog for Tables {
         self.database.table(schema, name).is_some_and(|table| {
             !self.rights_on(table).is_ok_and(|rights| rights.may_read_table_oid(table))
         })
+    }
+
+    fn check_usage(&self, schema: &str) -> Result<()> {
+        let is_closed = self.database.schema(schema).is_some() && !self.may_search(schema);
+        if is_closed { Err(denied("schema", schema)) } else { Ok(()) }
     }
 
     /// A view lends nothing for the functions that it calls.

@@ -27,6 +27,11 @@ pub trait Catalog: Send + Sync {
         false
     }
 
+    /// Fails if the schema exists, and the reader may not use it.
+    fn check_usage(&self, _schema: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// Fails unless the reader may call PostgreSQL's own function or operator on values of these types.
     fn check_call(&self, _name: &str, _types: &[u32]) -> Result<()> {
         Ok(())

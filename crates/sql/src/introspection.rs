@@ -26,6 +26,7 @@ pub struct Introspection {
     pub functions: BTreeSet<String>,
     /// Names after a dot. PostgreSQL takes `x.f` for `f(x)` if `x` has no such column.
     pub attributes: BTreeSet<String>,
+    pub names_system_schema: bool,
 }
 
 #[derive(Default)]
@@ -42,14 +43,36 @@ impl Query {
     pub fn as_introspection(&self) -> Option<Introspection> {
         // As JSON, because that way no kind of node can be overlooked.
         let mut search = Search::default();
-        search.visit(&serde_json::to_value(self.tree()).ok()?);
+        let json = serde_json::to_value(self.tree()).ok()?;
+        search.visit(&json);
         let is_closed = search.other_relations.is_subset(&search.common_tables);
         if !search.names_catalogs || search.names_other_schemas || !is_closed {
             return None;
         }
         let mut tree = self.tree().clone();
         name_truth_values(&mut tree);
-        Some(Introspection { sql: text_of(&tree)?, ..search.found })
+        let names_system_schema = names_system_schema(&json);
+        Some(Introspection { sql: text_of(&tree)?, names_system_schema, ..search.found })
+    }
+}
+
+/// Whether it names `pg_catalog`. SQL's own syntax, such as `integer` or `EXTRACT`, does so too.
+pub(crate) fn has_system_schema(tree: &impl serde::Serialize) -> bool {
+    serde_json::to_value(tree).map_or(true, |tree| names_system_schema(&tree))
+}
+
+fn names_system_schema(node: &Json) -> bool {
+    match node {
+        // A type's name with no place in the text was not written by the user.
+        Json::Object(_) if node["names"].is_array() && node["location"] == 0 => false,
+        Json::Object(fields) => {
+            node["schemaname"] == "pg_catalog" || fields.values().any(names_system_schema)
+        }
+        Json::Array(items) => {
+            matches!(words(node)[..], [.., "pg_catalog", _])
+                || items.iter().any(names_system_schema)
+        }
+        _ => false,
     }
 }
 

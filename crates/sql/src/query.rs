@@ -12,6 +12,7 @@ use types::{Error, PgType, Result, SqlState, Value, Zone};
 
 use crate::bind::{Binder, Bound};
 use crate::error::from_planning;
+use crate::introspection::has_system_schema;
 use crate::lower::Lowering;
 use crate::plan::{Named, bounds};
 use crate::{Catalog, Session};
@@ -26,6 +27,8 @@ pub struct Query(Arc<SelectStmt>, Purpose);
 #[derive(Clone, Debug)]
 enum Purpose {
     Plain,
+    /// It is being prepared with a parameter whose type is named with `pg_catalog`.
+    WithSystemType,
     /// Its literals are read under the settings that it was prepared with.
     Prepared(Zone),
     /// Its columns are assigned to parameters of these types.
@@ -68,6 +71,10 @@ impl Query {
     /// The arguments of an `EXECUTE`, as the types that its statement takes.
     pub fn assigned_to(self, types: Vec<PgType>) -> Query {
         Query(self.0, Purpose::Arguments(types))
+    }
+
+    pub(crate) fn with_declared(self, types: &[pg_query::Node]) -> Query {
+        if has_system_schema(&types) { Query(self.0, Purpose::WithSystemType) } else { self }
     }
 
     pub(crate) fn for_set_config(self, may_be_users: bool) -> Query {
@@ -117,8 +124,13 @@ impl Query {
     }
 
     fn bind(&self, binder: &mut Binder) -> Result<Bound> {
+        let is_qualified =
+            matches!(self.1, Purpose::WithSystemType | Purpose::SetConfig { may_be_users: false });
+        binder.check_system_schema().or_else(|denial| {
+            if is_qualified || has_system_schema(self.tree()) { Err(denial) } else { Ok(()) }
+        })?;
         match &self.1 {
-            Purpose::Plain => {}
+            Purpose::Plain | Purpose::WithSystemType => {}
             Purpose::Prepared(zone) => binder.read_literals_in(zone),
             Purpose::Arguments(types) => return binder.arguments_of_execute(&self.0, types),
             Purpose::SetConfig { may_be_users } => {
@@ -130,7 +142,8 @@ impl Query {
         }
         let mut bound = binder.subquery(&self.0)?;
         for field in &mut bound.fields {
-            field.value = binder.with_domain_named(binder.with_row_type(field.value.clone())?);
+            let value = binder.with_domains_modifier(field.value.clone())?;
+            field.value = binder.with_domain_named(binder.with_row_type(value)?);
         }
         Ok(bound)
     }

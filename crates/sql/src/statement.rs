@@ -122,7 +122,7 @@ fn statement(node: AstNode) -> Result<Statement> {
             Statement::Prepare {
                 name: prepare.name.clone(),
                 types: types.collect::<Result<_>>()?,
-                query: query(&prepare.query)?,
+                query: query(&prepare.query)?.with_declared(&prepare.argtypes),
             }
         }
         Ast::ExecuteStmt(execute) => Statement::Execute {

@@ -3,7 +3,7 @@
 use types::named::Kind;
 use types::{Error, PgType, Result, SqlState, Value};
 
-use super::domain::{common_domain, is_array_of_domain};
+use super::domain::{common_domain, has_domains_modifier, is_array_of_domain};
 use super::{Binder, Bound, pb};
 use crate::functions::{cast, decimal};
 use crate::plan::{Collated, Op, Scalar, fold::fold};
@@ -46,6 +46,15 @@ pub fn is_preferred(ty: &PgType) -> bool {
     use PgType::*;
     matches!(ty, Bool | Float8 | Oid | Text | Timestamptz(_) | Interval(_))
         || *ty.kind() == Kind::Inet
+}
+
+/// The type that values keep together, with its modifier, if none of them has to be converted.
+pub fn shared_type(values: &[Scalar]) -> Option<&PgType> {
+    let ty = &values.first()?.ty;
+    let keeps_modifier = common_domain(values.iter().map(|value| value.domain)).is_some()
+        || !values.iter().any(has_domains_modifier);
+    let is_shared = *ty != PgType::Unknown && values.iter().all(|value| value.ty == *ty);
+    (is_shared && keeps_modifier).then_some(ty)
 }
 
 /// The type that `CASE`, `UNION` and their like give these types, without a modifier.
@@ -176,7 +185,7 @@ impl Binder<'_> {
 
     fn unify_base_types(&mut self, values: Vec<Scalar>, construct: &str) -> Result<Vec<Scalar>> {
         Collated::checked(&values)?;
-        if values.iter().all(|value| value.ty == values[0].ty && value.ty != PgType::Unknown) {
+        if shared_type(&values).is_some() {
             return Ok(values);
         }
         let mut ty = common_type(values.iter().map(|value| &value.ty), construct)?;

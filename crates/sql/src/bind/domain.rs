@@ -1,5 +1,5 @@
 //! Which domain an expression is of. A value is held and computed on as its base type, so this shows
-//! only in `pg_typeof` and in the type of an array that is made of it.
+//! only in `pg_typeof`, in a result's modifier, and in the type of an array that is made of it.
 
 use std::sync::Arc;
 
@@ -24,6 +24,11 @@ pub fn common_domain(domains: impl IntoIterator<Item = Option<u32>>) -> Option<u
         (a, b) => (a == b).then_some(a),
     };
     domains.into_iter().reduce(both)?
+}
+
+/// A domain's value that is converted to the base type does not take the modifier along.
+pub fn has_domains_modifier(value: &Scalar) -> bool {
+    value.ty.modifier() != -1 && value.domain.is_some_and(|domain| domain != UNKNOWN_DOMAIN)
 }
 
 pub fn is_array_of_domain(ty: &PgType) -> bool {
@@ -128,6 +133,17 @@ impl<'a> Binder<'a> {
             _ => return self.enter_domain(array, domain),
         }
         Ok(array)
+    }
+
+    /// A result column of a domain is described by the base type and the domain's modifier.
+    pub fn with_domains_modifier(&self, value: Scalar) -> Result<Scalar> {
+        match value.domain.and_then(|domain| self.definitions.types.get(&domain)) {
+            Some(own) if own.ty.modifier() != -1 && cast::same_type(&own.ty, &value.ty) => {
+                let domain = value.domain;
+                Ok(cast::convert(value, &own.ty)?.of_domain(domain))
+            }
+            _ => Ok(value),
+        }
     }
 
     /// A result column as the client gets it. In binary, an array names the type of its elements.

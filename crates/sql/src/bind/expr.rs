@@ -198,6 +198,10 @@ impl Binder<'_> {
         }
         let domain = common_domain(values.iter().map(|value| value.domain));
         let domain = domain.filter(|_| element.is_none());
+        let modifier = match (element, domain) {
+            (None, None) => coerce::shared_type(&values).map_or(-1, PgType::modifier),
+            _ => -1,
+        };
         let ty = match element {
             Some(element) if nested => cast::array_of(element)?,
             Some(element) => element.clone(),
@@ -206,7 +210,8 @@ impl Binder<'_> {
                     SqlState::INDETERMINATE_DATATYPE.error("cannot determine type of empty array")
                 );
             }
-            None => coerce::common_type(values.iter().map(|value| &value.ty), "ARRAY")?,
+            None => coerce::common_type(values.iter().map(|value| &value.ty), "ARRAY")?
+                .with_modifier(modifier),
         };
         let values =
             values.into_iter().map(|value| self.cast(value, &ty)).collect::<Result<_>>()?;
@@ -222,7 +227,7 @@ impl Binder<'_> {
                 "array",
                 |call| call.each_row(|all| Ok(Value::Array(Array::list(all)))),
                 values,
-                self.array_type(&ty, domain)?,
+                self.array_type(&ty, domain)?.with_modifier(modifier),
             )
         })
     }
@@ -272,13 +277,8 @@ impl Binder<'_> {
                 }
                 let key = self.cast(key, &PgType::Text)?;
                 let path = |call: &Call| call.each_row(|keys| Ok(Value::Array(Array::list(keys))));
-                self.operator(
-                    "#>",
-                    vec![
-                        json,
-                        Scalar::total("array", path, vec![key], cast::array_of(&PgType::Text)?),
-                    ],
-                )
+                let path = Scalar::total("array", path, vec![key], cast::array_of(&PgType::Text)?);
+                self.with_our_operators(|binder| binder.operator("#>", vec![json, path]))
             }
             _ => Err(SqlState::DATATYPE_MISMATCH.error("jsonb subscript does not support slices")),
         })

@@ -44,6 +44,12 @@ impl Binder<'_> {
         let source = Source {
             name: calls.first().map(|(name, _)| name.clone()),
             is_scalar: calls.iter().all(|(_, call)| !is_row(&call.ty)),
+            row_type: match calls.iter().map(|(_, call)| &call.ty).collect::<Vec<_>>()[..] {
+                [ty @ PgType::Printed(own)] if is_row(ty) && !item.ordinality => {
+                    Some((**own).clone())
+                }
+                _ => None,
+            },
             ..Source::default()
         };
         let alias = item.alias.as_ref().filter(|_| calls.len() == 1);

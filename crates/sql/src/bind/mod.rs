@@ -58,6 +58,8 @@ pub struct Binder<'a> {
     is_in_view: bool,
     /// It has met `COLLATE "default"`, which leaves no trace in a query's result columns.
     names_default_collation: bool,
+    /// PostgreSQL would not call the operators that are being bound, so they take no privilege.
+    are_operators_ours: bool,
     depth: usize,
 }
 
@@ -82,6 +84,7 @@ impl<'a> Binder<'a> {
             session_at_prepare: None,
             is_in_view: false,
             names_default_collation: false,
+            are_operators_ours: false,
             depth: 0,
         }
     }
@@ -107,6 +110,18 @@ impl<'a> Binder<'a> {
         let result = bind(self);
         self.depth -= 1;
         result
+    }
+
+    /// For operators that only stand in for what PostgreSQL does, on operands that are already bound.
+    fn with_our_operators<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let before = std::mem::replace(&mut self.are_operators_ours, true);
+        let result = bind(self);
+        self.are_operators_ours = before;
+        result
+    }
+
+    pub fn check_system_schema(&self) -> Result<()> {
+        self.catalog.check_usage("pg_catalog")
     }
 
     /// The value of an expression that must be constant. While describing it may not be known.

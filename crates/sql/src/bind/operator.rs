@@ -5,6 +5,7 @@ use std::slice::from_ref;
 use pb::AExprKind as Kind;
 use types::Array;
 
+use super::domain::has_domains_modifier;
 use super::*;
 use crate::functions::aggregate::is_row;
 use crate::functions::sortable::sortable;
@@ -93,21 +94,28 @@ impl Binder<'_> {
                     .collect::<Result<_>>()?;
                 Ok(if name == "=" { Scalar::and(tests) } else { Scalar::or(tests) })
             }
-            "<" | "<=" | ">" | ">=" => {
-                let last = self.operator(name, pairs.pop().ok_or_else(incomplete)?)?;
-                // The first pair that is not equal decides.
-                let mut parts = vec![];
-                for pair in pairs {
-                    let equal = repeatable(self.operator("=", pair.clone())?, "a row comparison")?;
-                    parts
-                        .push(equal.compare(Comparison::NotDistinct, Scalar::bool(true)).negated());
-                    parts.push(self.operator(name, pair)?);
-                }
-                parts.push(last);
-                Ok(Scalar::new(Op::Case, parts, PgType::Bool))
-            }
+            "<" | "<=" | ">" | ">=" => self.with_our_operators(|it| it.order_rows(name, pairs)),
             _ => Err(Error::unsupported(format!("operator {name} of rows"))),
         }
+    }
+
+    /// The first pair that is not equal decides.
+    fn order_rows(&mut self, name: &str, mut pairs: Vec<Vec<Scalar>>) -> Result<Scalar> {
+        let last = self.operator(name, pairs.pop().ok_or_else(incomplete)?)?;
+        let mut parts = vec![];
+        for pair in pairs {
+            let equal = repeatable(self.operator("=", pair.clone())?, "a row comparison")?;
+            parts.push(equal.compare(Comparison::NotDistinct, Scalar::bool(true)).negated());
+            parts.push(self.operator(name, pair)?);
+        }
+        parts.push(last);
+        Ok(Scalar::new(Op::Case, parts, PgType::Bool))
+    }
+
+    /// The opposite of `<>`. It is planned as `=`, but takes the privilege on what PostgreSQL calls.
+    pub(super) fn not_unequal(&mut self, left: Operand, right: Operand) -> Result<Scalar> {
+        self.apply("<>", left.clone(), right.clone())?;
+        self.with_our_operators(|binder| binder.apply("=", left, right))
     }
 
     fn not_distinct(&mut self, left: &AstNode, right: &AstNode) -> Result<Scalar> {
@@ -132,7 +140,9 @@ impl Binder<'_> {
         let original = operands[0].clone();
         let equality = self.resolve("=", operands, resolve::Syntax::Operator)?;
         let converted = equality.arguments[0].clone();
-        let value = if cast::same_type(&original.ty, &converted.ty) { original } else { converted };
+        let is_kept =
+            cast::same_type(&original.ty, &converted.ty) && !has_domains_modifier(&original);
+        let value = if is_kept { original } else { converted };
         // Only the operator for rows takes a domain's value as it is.
         let domain = value.domain.filter(|_| is_row(&value.ty));
         Ok(equality.call()?.choose(Scalar::null(value.ty.clone()), value).of_domain(domain))
@@ -143,18 +153,18 @@ impl Binder<'_> {
         let are_rows = self.are_rows(subject, bounds)?;
         let subject = self.repeated(subject, are_rows, "BETWEEN")?;
         let (low, high) = (self.operand(low, are_rows)?, self.operand(high, are_rows)?);
-        let mut within = |low: &Operand, high: &Operand| -> Result<Scalar> {
-            let above = self.apply(">=", subject.clone(), low.clone())?;
-            Ok(Scalar::and(vec![above, self.apply("<=", subject.clone(), high.clone())?]))
+        let is_within = matches!(kind, Kind::AexprBetween | Kind::AexprBetweenSym);
+        let mut test = |low: &Operand, high: &Operand| -> Result<Scalar> {
+            let mut to = |name, bound: &Operand| self.apply(name, subject.clone(), bound.clone());
+            Ok(match is_within {
+                true => Scalar::and(vec![to(">=", low)?, to("<=", high)?]),
+                false => Scalar::or(vec![to("<", low)?, to(">", high)?]),
+            })
         };
-        let test = match kind {
-            Kind::AexprBetween | Kind::AexprNotBetween => within(&low, &high)?,
-            _ => Scalar::or(vec![within(&low, &high)?, within(&high, &low)?]),
-        };
-        Ok(if matches!(kind, Kind::AexprBetween | Kind::AexprBetweenSym) {
-            test
-        } else {
-            test.negated()
+        Ok(match kind {
+            Kind::AexprBetween | Kind::AexprNotBetween => test(&low, &high)?,
+            Kind::AexprBetweenSym => Scalar::or(vec![test(&low, &high)?, test(&high, &low)?]),
+            _ => Scalar::and(vec![test(&low, &high)?, test(&high, &low)?]),
         })
     }
 
@@ -183,7 +193,10 @@ impl Binder<'_> {
                 *item = self.cast(item.clone(), &common)?;
             }
         }
-        let tests = items.into_iter().map(|item| self.apply("=", subject.clone(), item));
+        let tests = items.into_iter().map(|item| match name {
+            "=" => self.apply("=", subject.clone(), item),
+            _ => self.not_unequal(subject.clone(), item),
+        });
         let any = Scalar::or(tests.collect::<Result<_>>()?);
         Ok(if name == "=" { any } else { any.negated() })
     }

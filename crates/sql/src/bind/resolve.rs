@@ -139,7 +139,7 @@ impl Binder<'_> {
             return Err(SqlState::UNDEFINED_FUNCTION
                 .error(format!("{} does not exist for a domain over that type", describe())));
         }
-        if syntax == Syntax::Operator {
+        if syntax == Syntax::Operator && !self.are_operators_ours {
             // Beside a typed operand, an untyped literal is first taken to be of the same type.
             let known = types.iter().find(|ty| ***ty != PgType::Unknown).unwrap_or(&&PgType::Text);
             let oid = |ty: &&PgType| if **ty == PgType::Unknown { known } else { ty }.oid();

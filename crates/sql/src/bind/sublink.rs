@@ -4,8 +4,8 @@ use pb::SubLinkType as Kind;
 use types::Array;
 
 use super::*;
-use crate::functions::Call;
 use crate::functions::aggregate::{Input, array_agg};
+use crate::functions::{Call, cast};
 use crate::plan::subquery::Subquery;
 use crate::plan::{Comparison, Named, Node, Rel};
 
@@ -94,8 +94,14 @@ impl Binder<'_> {
         let domain = value.domain;
         if link.sub_link_type() == Kind::ArraySublink {
             let ty = domain.map(|_| self.array_type(&value.ty, domain)).transpose()?;
+            let modifier = value.ty.modifier();
             let array = array_agg(&Input { order: inner.order, ..Input::of(value) })?;
-            let array = ty.into_iter().fold(array, Scalar::relabel);
+            let modified = array.ty.with_modifier(modifier);
+            let array = match ty {
+                Some(ty) => array.relabel(ty),
+                None if modifier != -1 => cast::convert(array, &modified)?,
+                None => array,
+            };
             let empty = Scalar::constant(Value::Array(Array::default()), array.ty.clone());
             return Ok(aggregated(inner.rel, array.or_else(empty)));
         }
@@ -121,7 +127,6 @@ impl Binder<'_> {
             return Err(SqlState::SYNTAX_ERROR.error("subquery has the wrong number of columns"));
         }
         let values: Vec<Scalar> = inner.fields.into_iter().map(|field| field.value).collect();
-        let (name, inverted) = if !any && name == "<>" { ("=", false) } else { (name, !any) };
 
         // The subject belongs to the outer query, which passes it in as a parameter.
         let mut stand_ins = vec![];
@@ -132,7 +137,10 @@ impl Binder<'_> {
                 _ => Named::intern(&mut stand_ins, &repeatable(value, "IN, ANY or ALL")?),
             });
         }
-        let test = self.apply(name, inside.clone(), values.clone())?;
+        let (test, inverted) = match (name, any) {
+            ("<>", false) => (self.not_unequal(inside.clone(), values.clone())?, false),
+            _ => (self.apply(name, inside.clone(), values.clone())?, !any),
+        };
         if test.ty != PgType::Bool {
             let message =
                 format!("row comparison operator must yield type boolean, not type {}", test.ty);

@@ -83,9 +83,10 @@ impl Binder<'_> {
         };
         select.with_clause.iter().try_for_each(|with| self.with(with))?;
         let first = self.subquery(first)?;
-        // Later rows may be of any length or scale.
+        // Later rows may be of any scale, unless one is declared.
+        let declared = |ty: &PgType| if ty.modifier() == -1 { ty.plain() } else { ty.clone() };
         let columns: Vec<Column> =
-            first.fields.iter().map(|field| Column::fresh(field.value.ty.plain())).collect();
+            first.fields.iter().map(|field| Column::fresh(declared(&field.value.ty))).collect();
         let read = |(field, column): (&Field, &Column)| Field {
             name: field.name.clone(),
             value: Named { column: column.clone(), value: field.value.clone() }.reference(),
@@ -131,7 +132,7 @@ impl Binder<'_> {
             let overall = coerce::common_type([old, new], "UNION")?;
             if leaves_domain
                 || !cast::same_type(old, &overall)
-                || old.modifier() != -1 && old != new
+                || old.modifier() != -1 && coerce::shared_type(&pair).is_none()
             {
                 return Err(SqlState::DATATYPE_MISMATCH.error(format!(
                     "recursive query \"{}\" has a column whose type overall is not that in its non-recursive term",

@@ -1,5 +1,6 @@
 //! The analytic endpoint is no way round PostgreSQL's roles, as they are now.
 
+use futures::future::join_all;
 use testkit::{Cluster, try_connect};
 use tokio_postgres::Client;
 
@@ -220,12 +221,37 @@ async fn a_node_that_is_cut_off_honours_nothing_whose_withdrawal_was_acknowledge
 }
 
 #[tokio::test]
+async fn available_answers_if_the_majority_is_lost_long_after_the_primaries() {
+    let cluster = Cluster::start().await;
+    let setup =
+        "CREATE TABLE t AS SELECT 1; CREATE ROLE ann LOGIN PASSWORD 'x'; GRANT SELECT ON t TO ann";
+    cluster.psql(setup).await;
+    let _node = restart_with_lease(&cluster, "8s").await;
+    let ann = session_of(&cluster, "ann:x").await;
+    answer(&ann, "TABLE t; SET tidemark.read_at = 'available'; SET tidemark.max_wait = '1s'").await;
+    // The node cannot be current without a primary that was paused in the middle of a commit.
+    testkit::wait_until("an answer", async || {
+        let nodes = ["primary-1", "primary-2", "safekeeper-1", "safekeeper-2"];
+        cluster.wait_until_whole().await;
+        join_all(nodes[..2].iter().map(|node| cluster.pause(node))).await;
+        // Any lease that a primary has granted is over by then.
+        tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+        join_all(nodes[2..].iter().map(|node| cluster.pause(node))).await;
+        let outcome = attempt(&ann, "TABLE t").await;
+        join_all(nodes.map(|node| cluster.resume(node))).await;
+        outcome.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_too() {
     let cluster = Cluster::start().await;
     let setup = "CREATE ROLE ann; CREATE ROLE bo; CREATE ROLE cy; CREATE ROLE di; CREATE ROLE ed;
         CREATE TABLE a (); CREATE TABLE b (); CREATE TABLE c (); CREATE TABLE d ();
         CREATE VIEW v AS SELECT; CREATE VIEW w AS SELECT";
     cluster.psql(setup).await;
+    cluster.psql("CREATE DATABASE spare").await;
     cluster.psql("BEGIN; REVOKE ALL ON d FROM ann; PREPARE TRANSACTION 'p'").await;
     cluster.pause("query-1").await;
     cluster.tidemark(&["handover"]).await;
@@ -255,7 +281,8 @@ async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_to
     // They hold no locks meanwhile.
     answer(&admin, "CREATE ROLE flo; GRANT SELECT ON a TO flo; DROP TABLE b, c").await;
     answer(&admin, "BEGIN; REVOKE ALL ON a FROM flo; ROLLBACK; INSERT INTO a DEFAULT VALUES").await;
-    assert!(!waiting.iter().any(|it| it.is_finished()));
+    answer(&admin, "DROP DATABASE spare").await;
+    assert!(all_wait().await);
 
     // Nobody waits for a node that is surely gone.
     cluster.kill("query-1").await;
@@ -377,6 +404,54 @@ async fn what_is_revoked_of_postgresqls_own_functions_and_views_is_denied() {
     cluster.psql("REVOKE EXECUTE ON FUNCTION set_config FROM PUBLIC").await;
     let outcome = attempt(&ann, "SELECT pg_catalog.set_config('a.b', 'c', false)").await;
     assert_eq!(outcome.unwrap_err().0, "42501");
+}
+
+#[tokio::test]
+async fn syntax_takes_the_privileges_that_it_takes_on_postgresql() {
+    let cluster = Cluster::start().await;
+    let objects = "CREATE ROLE ann LOGIN PASSWORD 'x'; CREATE TABLE t AS SELECT 1 n, 'a' s, '[1]'::jsonb j;
+        CREATE VIEW hashed AS SELECT pg_catalog.md5(s)::varchar FROM t; GRANT SELECT ON t, hashed TO ann";
+    cluster.psql(objects).await;
+    let (on_rows, ann) = (cluster.connect().await, session_of(&cluster, "ann:x").await);
+    answer(&on_rows, "SET SESSION AUTHORIZATION ann").await;
+    let queries = [
+        "SELECT n BETWEEN 0 AND 2 FROM t",
+        "SELECT n NOT BETWEEN 0 AND 2 FROM t",
+        "SELECT n NOT BETWEEN SYMMETRIC 2 AND 0 FROM t",
+        "SELECT n NOT IN (2, 3) FROM t",
+        "SELECT n <> ALL (SELECT 2) FROM t",
+        "SELECT (n, n) < (1, 2) FROM t",
+        "SELECT j[0] FROM t",
+        "SELECT md5(s) FROM t",
+        "SELECT pg_catalog.md5(s) FROM t",
+        "SELECT n::bigint FROM t",
+        "SELECT n OPERATOR(pg_catalog.+) 1 FROM t",
+        "SELECT set_config('a.b', 'c', false)",
+        "SELECT pg_catalog.set_config('a.b', 'c', false)",
+        "TABLE hashed",
+        "PREPARE p (integer) AS SELECT $1; DEALLOCATE p",
+        "SELECT md5(a.amname) FROM pg_am a WHERE a.oid = 2",
+    ];
+    let mut denied = vec![];
+    for revoked in [
+        "FUNCTION int4lt, int4ne, jsonb_extract_path",
+        "FUNCTION int4eq, int4ge",
+        "SCHEMA pg_catalog",
+        "pg_proc",
+    ] {
+        cluster.psql(&format!("REVOKE ALL ON {revoked} FROM PUBLIC")).await;
+        denied.push(0);
+        for query in queries {
+            let expected = attempt(&on_rows, query).await.unwrap_or_else(|(code, _)| code);
+            *denied.last_mut().unwrap() += usize::from(expected == "42501");
+            let outcome = attempt(&ann, query).await.unwrap_or_else(|(code, _)| code);
+            assert_eq!(outcome, expected, "{query} without {revoked}");
+        }
+        cluster.psql(&format!("GRANT ALL ON {revoked} TO ann")).await;
+    }
+    assert_eq!(denied, [4, 1, 5, 0]);
+    let outcome = attempt(&ann, "SELECT pg_backend_pid() FROM pg_am").await;
+    assert_eq!(outcome.unwrap_err().0, "0A000");
 }
 
 #[tokio::test]

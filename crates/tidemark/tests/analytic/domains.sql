@@ -113,6 +113,22 @@ SELECT mood = 'glad' FROM d
 SELECT max(mood) FROM d
 SELECT mood::feeling = 'glad' AND ARRAY[mood] = '{glad}' AND greatest(mood, mood) IS NOT NULL FROM d
 SELECT DISTINCT mood FROM d GROUP BY mood ORDER BY mood
+SELECT ARRAY[price::numeric(5, 2), 1::numeric(5, 2)] FROM d
+SELECT ARRAY[[c::varchar(3)]] FROM d
+SELECT ARRAY[c::varchar(3), c] FROM d
+SELECT ARRAY(SELECT price::numeric(4, 1) FROM d)
+SELECT (ARRAY[at::timestamptz(1)])[1] FROM d
+SELECT lag(price, 1, '1.239') OVER () FROM d
+SELECT first_value(c) OVER () FROM d
+SELECT mode() WITHIN GROUP (ORDER BY price) FROM d
+SELECT unnest(cs) FROM d
+SELECT nullif(price, 1) FROM d
+SELECT coalesce(price, 1::numeric(5, 2)) FROM d
+SELECT c FROM d UNION SELECT 'abc'::varchar(3)
+WITH RECURSIVE r (a) AS (SELECT ARRAY[c::varchar(3)] FROM d UNION ALL SELECT a || a FROM r WHERE false) TABLE r
+WITH RECURSIVE r (a, n) AS (SELECT price::numeric(5, 2), 1 FROM d UNION SELECT a, n + 1 FROM r WHERE n < 3) TABLE r
+WITH RECURSIVE r (a) AS (SELECT c::varchar(3) FROM d UNION ALL SELECT c FROM d, r WHERE false) TABLE r
+SELECT x FROM d, unnest(ARRAY[plain]) x
 -- From here on a refusal will do.
 SELECT array_agg(p) @> ARRAY[1] FROM d
 SELECT ARRAY[tags] FROM d
