@@ -12,13 +12,10 @@ What remains is who may read, and bytes that exist nowhere.
 **8. `checkpoint` returns once all is published.** It was false, and is mended: [B25](bug-B25-checkpoint-succeeds-without-a-table.md).
 
 **9. A cut is atomic across tables.** A cut is published whole or not at all, and tables with one `tidemark.lsn` are consistent. But on a slow store another engine found a
-transaction's row in one table and none of its rows in another, which was held back. That is B26, and open: `columnar/a_cut_has_half_a_transaction`.
-Waiting for the slow table would break the promise that a large transaction keeps no other from being published. Refusing it would take it from other engines during every load, and two
-tables that are loaded one after the other could still come from two cuts. Neither was built.
+transaction's row in one table and none of its rows in another, which was held back. That is mended: [B26](bug-B26-half-a-transaction-in-a-cut.md).
 
 **10. `available` does not wait.** True of a session's first statement, and in an outage: 6 ms without a majority. It is false for a table that is behind at a position which the session has read. That is
-B27, and open: `columnar/available_waits_for_a_table`. A block has one position and a session never goes back ([W32](bug-W32-available-goes-back.md)), so the other choices are to fail at once where
-a short wait gives the answer, or to begin as far back as the slowest table of all. Neither was built. An ordinary role's *login* is refused after 5 s without a majority, which is what S9 requires.
+[B27](bug-B27-available-waits-for-a-table.md), which is open. An ordinary role's *login* is refused after 5 s without a majority, which is what S9 requires.
 
 **12. Outside readers see the same rows.** True since W18 and W19, and limits.md no longer says otherwise. DuckDB's `max` and `>` found NaN, and so did pyiceberg's `IS NAN`.
 A filter on a date column with an infinity failed for the column's name. pyiceberg's `>` does not hold for NaN, which is its own rule and not a missing row.

@@ -58,7 +58,18 @@ pub struct Cut {
     /// The tables that need writing even if none of their rows changes.
     pub(crate) untidy: BTreeSet<TableId>,
     pub(crate) unfinished: Option<Unfinished>,
+    /// `None` if its publisher did not know.
+    pub(crate) shown: Option<Shown>,
     pub(crate) parts: Parts,
+}
+
+/// The transactions that a cut shows in one table, and that another may lack.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Shown {
+    /// Any transaction up to here may be one.
+    pub unknown_through: Lsn,
+    /// No later one wrote this table.
+    pub last: BTreeMap<TableId, Lsn>,
 }
 
 /// What the tables that were still being written when a cut was published may bring to later ones.
@@ -83,6 +94,12 @@ impl Cut {
 
     pub fn is_held_back(&self, table: TableId) -> bool {
         self.cursor.behind().contains_key(&table)
+    }
+
+    /// Whether the table, as it was at `position`, may lack its part of a transaction that this cut shows.
+    pub(crate) fn lacks_what_is_shown(&self, table: TableId, position: Lsn) -> bool {
+        let last = |it: &Shown| it.last.get(&table).copied().max(Some(it.unknown_through));
+        self.shown.as_ref().and_then(last).unwrap_or(self.position) > position
     }
 
     /// Those that are at the cut's own position.

@@ -17,7 +17,7 @@ use rows::{Catalog, Cursor, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::{self, Lost};
-use crate::cut::{Cut, DataFile, Family, Listing, Stamp, Table, Unfinished};
+use crate::cut::{Cut, DataFile, Family, Listing, Shown, Stamp, Table, Unfinished};
 use crate::extent::{Blob, Extent};
 use crate::publisher::is_untidy;
 use crate::reader::{EXPANSION, Lake};
@@ -36,6 +36,8 @@ pub struct Root {
     /// The catalog without its tables.
     frame: Listing,
     sections: Vec<Listing>,
+    #[serde(deserialize_with = "types::added::since::<5, _, _>")]
+    shown: Option<Shown>,
 }
 
 pub type Section = Vec<Member>;
@@ -134,8 +136,17 @@ pub fn write(cut: Cut, base: &Cut, touched: &BTreeSet<TableId>) -> Vec<u8> {
         (new, _) => object.add(&new),
     };
     let start = object.0.len() as u64;
-    let root =
-        Root { origin, position, stamp, complete_through, cursor, unfinished, frame, sections };
+    let root = Root {
+        origin,
+        position,
+        stamp,
+        complete_through,
+        cursor,
+        unfinished,
+        frame,
+        sections,
+        shown: cut.shown,
+    };
     [object.0, seal_root(&root), start.to_le_bytes().into()].concat()
 }
 
@@ -218,6 +229,7 @@ impl Lake {
             complete_through: root.complete_through,
             cursor: root.cursor.clone(),
             unfinished: root.unfinished,
+            shown: root.shown.clone(),
             ..Cut::clone(&last)
         };
         cut.cursor.fingerprint = root.origin.fingerprint;

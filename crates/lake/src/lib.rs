@@ -27,7 +27,7 @@ pub mod sealed;
 mod statistics;
 
 pub use bucket::{Lost, Unavailable, Uploads, stuck_request};
-pub use cut::{Cut, DataFile, Stamp, StoredFile, Table, Unfinished};
+pub use cut::{Cut, DataFile, Shown, Stamp, StoredFile, Table, Unfinished};
 pub use data_file::{ColumnChunk, FileReader, FileWriter, LiveRows, ROW_GROUP_ROWS, Values};
 pub use digest::{Digest, StoredRows};
 pub use extent::Extent;

@@ -21,7 +21,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 
-use crate::cut::{Cut, DataFile, Family, Stamp};
+use crate::cut::{Cut, DataFile, Stamp};
 use crate::iceberg::Warehouse;
 use crate::reader::Lake;
 
@@ -39,8 +39,10 @@ const HELD_BACK: &str = "tidemark.held-back-from";
 const YEAR_ONE_MS: i64 = -62_135_596_800_000;
 
 const LONG_HELD_BACK: &str = "some partition or heir has long been behind; read each of them";
-const RENAMED: &str = "it is still being written, and its last snapshot is from before it got this \
-    name or lost its heirs; try again";
+const REDEFINED: &str = "it is still being written, and its last snapshot is from before it was \
+    renamed, altered or rewritten; try again";
+const LACKS_A_PART: &str = "it is still being written, and its last snapshot may lack its part of a \
+    transaction that other tables show; try again";
 const SHARED_VECTORS: &str = "an older version wrote its deletion vectors in a form that DuckDB \
     misreads; the next cut writes them again, and `tidemark checkpoint` makes one";
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
@@ -204,7 +206,10 @@ async fn table(
         // The name was looked up at the newest cut, and the rows are those of an earlier one.
         let then = catalog.lake.cut_at_or_before(position).await.map_err(unavailable)?;
         if then.position != position || identity(&then, found.id) != identity(&cut, found.id) {
-            return Err(unavailable(anyhow!("{schema}.{name}: {RENAMED}")));
+            return Err(unavailable(anyhow!("{schema}.{name}: {REDEFINED}")));
+        }
+        if members.iter().any(|member| cut.lacks_what_is_shown(member.id, position)) {
+            return Err(unavailable(anyhow!("{schema}.{name}: {LACKS_A_PART}")));
         }
     }
     let mut metadata = snapshot.metadata(&groups, &catalog.warehouse, position);
@@ -219,10 +224,11 @@ async fn table(
     Ok(Json(json!({"metadata-location": location, "metadata": metadata, "config": {}})))
 }
 
-/// What a table is asked for by, and whether that stands for other tables' rows too.
-fn identity(cut: &Cut, id: TableId) -> Option<([&str; 3], bool)> {
+/// What a table is asked for by, and all that can change its rows though none is written.
+fn identity(cut: &Cut, id: TableId) -> Option<impl PartialEq> {
     let (database, table) = (cut.catalog.databases.get(&id.database)?, cut.catalog.table(id)?);
-    Some(([&database.name, &table.schema, &table.name], Family::is_headed_by(table)))
+    let members = database.family(table).into_iter().map(|it| (it.id, it.file(), &it.columns));
+    Some(([&database.name, &table.schema, &table.name], Vec::from_iter(members)))
 }
 
 impl Catalog {

@@ -13,8 +13,8 @@ const FORMAT: u16 = 4;
 const OLDEST_FORMAT: u16 = 2;
 
 /// Of the head and of a cut's root. In format 2 they have no [`Origin`], and in format 3 its
-/// fingerprint has no tail.
-const ROOT_FORMAT: u16 = 4;
+/// fingerprint has no tail. In format 4 a root does not say what it has [shown](crate::Shown).
+const ROOT_FORMAT: u16 = 5;
 
 /// Those that this version reads.
 pub const HEAD_FORMATS: std::ops::RangeInclusive<u16> = OLDEST_FORMAT..=ROOT_FORMAT;
@@ -59,10 +59,11 @@ pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
 }
 
 pub(crate) fn unseal_root<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
-    match open(sealed, ROOT_FORMAT)? {
-        (OLDEST_FORMAT, plain) => without_origin(&plain),
-        (_, plain) => Ok(postcard::from_bytes(&plain)?),
-    }
+    let (format, plain) = open(sealed, ROOT_FORMAT)?;
+    types::added::reading_format(format, || match format {
+        OLDEST_FORMAT => without_origin(&plain),
+        _ => Ok(postcard::from_bytes(&plain)?),
+    })
 }
 
 pub(crate) fn without_origin<T: DeserializeOwned>(plain: &[u8]) -> Result<T> {

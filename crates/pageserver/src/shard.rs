@@ -18,6 +18,7 @@ use crate::disk::Disk;
 use crate::eviction::{self, Eviction};
 use crate::feed::Ledgers;
 use crate::health::Health;
+use crate::ingest::Writers;
 use crate::layer::{Damage, Layer, LayerKind};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::memory::Shares;
@@ -51,6 +52,8 @@ pub struct Shard {
     pub work: TaskTracker,
     pub retention: Retention,
     pub ledgers: Arc<Ledgers>,
+    /// Only the first shard keeps them.
+    pub writers: Mutex<Writers>,
     /// Keeps the uploader from deleting the layers that this replica has yet to fetch.
     holder: Holder,
     adopted: Mutex<Hold>,
@@ -98,6 +101,7 @@ impl Shard {
             stranded: CancellationToken::new(),
             work: TaskTracker::new(),
             ledgers: Arc::default(),
+            writers: Mutex::default(),
             retention,
             adopted: Mutex::new(holder.following(layers.catalog.manifest.position)),
             holder,

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::cuts::{Cuts, Surroundings};
 use crate::messages::{Link, Offer, Orders, Report, Start};
+use crate::ties::Inbox;
 use crate::{Hold, Shares, blame};
 
 /// The threads that write tables. They change nothing that others share, so a panic on one need cost
@@ -57,6 +58,7 @@ pub async fn run() -> Result<()> {
 
     let (orders, offer, report) =
         (watch::Sender::default(), watch::Sender::default(), watch::Sender::default());
+    let inbox = watch::Sender::<Inbox>::default();
     let interval = config.cluster.pageserver.cut_interval.max(CHECK_INTERVAL_MIN);
     let mending = tokio::spawn(lake.clone().mend_cuts(interval));
     let held = IntGauge::new("held", "held")?;
@@ -69,15 +71,17 @@ pub async fn run() -> Result<()> {
         offer: offer.subscribe(),
         report: report.clone(),
         retries,
+        inbox: inbox.clone(),
     };
     tokio::spawn(prepare_offers(lake.clone(), orders.subscribe(), offer));
     let publishing = tokio::spawn(Cuts::publish_until_deposed(surroundings, generation, suspects));
 
-    while let Ok(new) = link.receive::<Orders>().await {
+    while let Ok(mut new) = link.receive::<Orders>().await {
         if mending.is_finished() {
             // The next publisher has no such cut in memory, and so writes every table anew.
             return Err(mending.await?.into());
         }
+        inbox.send_modify(|inbox| inbox.add(std::mem::take(&mut new.commits)));
         orders.send_replace(new);
         let last = Report::clone(&report.borrow());
         let now = Report {

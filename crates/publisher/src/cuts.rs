@@ -20,6 +20,7 @@ use crate::jobs::{Done, Jobs, Source};
 use crate::messages::{Offer, Orders, Published, Report};
 use crate::pace::Pace;
 use crate::parent::SUSPECT_REST_MIN;
+use crate::ties::{Inbox, Ties};
 use crate::{Hold, Shares, Step, TICK};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(500);
@@ -45,6 +46,7 @@ pub struct Surroundings {
     pub report: watch::Sender<Report>,
     /// [`Orders::retries`], as far as they have been obeyed.
     pub retries: u64,
+    pub inbox: watch::Sender<Inbox>,
 }
 
 pub struct Cuts {
@@ -52,6 +54,7 @@ pub struct Cuts {
     feed: FeedClient,
     pace: Pace,
     jobs: Jobs,
+    ties: Ties,
     /// The newest cut's, with each table that has been written since where that has left it.
     cursor: Cursor,
     /// Since the newest cut, oldest first.
@@ -114,9 +117,11 @@ impl Cuts {
             jobs: Jobs::new(
                 feed.clone(),
                 around.threads.clone(),
+                around.hold.clone(),
                 Shares::of(&around.config).streams,
                 suspects,
             ),
+            ties: Ties::new(around.inbox.clone()),
             holder: Holder::start(&around.config),
             written: Vec::new(),
             _hold: None,
@@ -184,8 +189,12 @@ impl Cuts {
         let mut changes =
             gather(&mut diff, Shares::of(&self.around.config).buffer_bytes as usize).await?;
         let start = std::mem::replace(&mut self.cursor, diff.into_cursor());
-        self.jobs.rounds.note_families(&target.catalog);
+        self.ties.advance(&newest.cursor, target.position).await;
+        let ties = self.ties.among(&target.catalog);
+        let tied = ties.iter().filter(|tie| tie.is_pending(&start)).map(|tie| &tie.tables);
+        self.jobs.rounds.note_families(&target.catalog, tied.clone());
         self.jobs.retain(|table, _| self.cursor.behind().contains_key(&table));
+        self.jobs.review();
 
         let mut draft = publisher.draft(target.position, target.catalog.clone())?;
         let mut images = BTreeMap::<_, Vec<StripeImage>>::new();
@@ -193,7 +202,8 @@ impl Cuts {
         let bases = BTreeMap::from_iter(self.written.iter().map(|it| (it.id, it.table.clone())));
         let mut tables: BTreeSet<_> = draft.untidy_tables();
         tables.extend(changes.keys().chain(&reset).chain(images.keys()).chain(bases.keys()));
-        tables.extend(self.cursor.behind().keys());
+        // A tied table stays with its round even if its rows have come out the same.
+        tables.extend(self.cursor.behind().keys().chain(tied.flatten()));
         tables.retain(|id| target.catalog.table(*id).is_some_and(|table| table.file().is_some()));
         // The tables that were written last are the busy ones, which a crowd must not hold up.
         let mut tables = Vec::from_iter(tables);
@@ -219,6 +229,7 @@ impl Cuts {
         self.jobs.wait(started).await;
         self.take_ended_jobs();
         self.hold_what_is_needed();
+        draft.set_shown(self.ties.shown(&ties, &self.cursor, &target.catalog));
 
         self.around.hold.at(Step::Drafted).await;
         let (unfinished, expired) = (self.jobs.unfinished(), self.around.orders.borrow().expired);

@@ -11,6 +11,8 @@ use crate::TICK;
 #[derive(Clone, Copy)]
 pub enum Step {
     Start,
+    /// The table with this oid is about to be written. Only it waits, and the file may list several.
+    Table(u32),
     /// Some of the cut's objects may be in the bucket.
     Drafted,
     /// All of them are, and the head does not name the cut.
@@ -27,6 +29,7 @@ pub enum Step {
     GarbageDeleted,
 }
 
+#[derive(Clone)]
 pub struct Hold {
     file: PathBuf,
     held: IntGauge,
@@ -50,6 +53,7 @@ impl Hold {
     pub async fn at(&self, step: Step) {
         let name = match step {
             Step::Start => "",
+            Step::Table(oid) => &oid.to_string(),
             Step::Drafted => "drafted",
             Step::Uploaded => "uploaded",
             Step::Published => "published",
@@ -59,7 +63,8 @@ impl Hold {
             Step::GarbageDeleted => "garbage-deleted",
         };
         let mut held = None;
-        while std::fs::read_to_string(&self.file).is_ok_and(|text| text.trim() == name) {
+        let is_named = |text: String| text.trim().split(',').any(|it| it == name);
+        while std::fs::read_to_string(&self.file).is_ok_and(is_named) {
             held.get_or_insert_with(|| {
                 self.held.inc();
                 Held(&self.held)

@@ -17,8 +17,8 @@ use tokio::task::JoinError;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::blame;
 use crate::rounds::{Progress, Rounds};
+use crate::{Hold, Step, blame};
 
 /// How long a cut waits for its tables. One that took longer the last time is not waited for.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -40,6 +40,7 @@ pub enum Source {
 pub struct Jobs {
     feed: FeedClient,
     threads: Handle,
+    hold: Hold,
     streams: Arc<Semaphore>,
     streams_of_many: Arc<Semaphore>,
     /// Is charged with the memory of jobs beyond the number that can be told apart.
@@ -108,6 +109,7 @@ impl Jobs {
     pub fn new(
         feed: FeedClient,
         threads: Handle,
+        hold: Hold,
         streams: usize,
         suspects: &BTreeMap<TableId, Duration>,
     ) -> Jobs {
@@ -120,6 +122,7 @@ impl Jobs {
         Jobs {
             feed,
             threads,
+            hold,
             streams,
             streams_of_many: Semaphore::new(STREAMS_OF_MANY).into(),
             overflow,
@@ -205,8 +208,9 @@ impl Jobs {
         let streams =
             if matches!(lane, Lane::Many) { &self.streams_of_many } else { &self.streams };
         let (feed, streams, target) = (self.feed.clone(), streams.clone(), to.clone());
-        let unfinished = writer.unfinished();
+        let (unfinished, hold) = (writer.unfinished(), self.hold.clone());
         let work = async move {
+            hold.at(Step::Table(table.oid)).await;
             let done = match source {
                 Source::AtHand { is_reset, changes, cursor } => {
                     write(writer, is_reset, changes).await.map(|written| Done { written, cursor })

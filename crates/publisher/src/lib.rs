@@ -6,6 +6,7 @@
 
 mod blame;
 mod child;
+mod commits;
 mod cuts;
 mod hold;
 mod jobs;
@@ -13,10 +14,12 @@ mod messages;
 mod pace;
 mod parent;
 mod rounds;
+mod ties;
 
 use std::time::Duration;
 
 pub use child::{THREAD, run};
+pub use commits::{CommitNews, Commits};
 pub use hold::{Hold, Step};
 pub use messages::{Offer, Orders, Report};
 pub use parent::{COMMAND, supervise};

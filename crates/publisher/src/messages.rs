@@ -1,6 +1,7 @@
 //! What a pageserver and its publisher tell each other. Both run the same program.
 //!
 //! After the [`Start`], each message is all that its sender has to say, so only the last one counts.
+//! The exception is [`Orders::commits`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio_util::bytes::Bytes;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
+
+use crate::CommitNews;
 
 #[derive(Serialize, Deserialize)]
 pub struct Start {
@@ -44,6 +47,8 @@ pub struct Orders {
     pub offer: Arc<Offer>,
     /// Some of its images would replace a file that the bucket has lost.
     pub mends_a_loss: bool,
+    /// Each is told once.
+    pub commits: CommitNews,
 }
 
 /// The images in the shards' manifests that should enter the next cut.

@@ -72,10 +72,10 @@ async fn attend(
 
     let converse = async {
         let (mut link, mut counts) = (Link::new(ours)?, Counts::default());
-        let (config, retries) = (toml::to_string(config)?, orders().retries);
-        link.send(&Start { config, generation, suspects, retries }).await?;
+        let (config, mut newest) = (toml::to_string(config)?, orders());
+        link.send(&Start { config, generation, suspects, retries: newest.retries }).await?;
         loop {
-            link.send(&orders()).await?;
+            link.send(&newest).await?;
             let report: Report = link.receive().await?;
             if report.counts != counts {
                 METRICS.add(&report.counts, &std::mem::replace(&mut counts, report.counts.clone()));
@@ -85,6 +85,7 @@ async fn attend(
             }
             hear(report);
             sleep(TICK / 2).await;
+            newest = orders();
         }
     };
     let Err(error) = converse.await else { return Ok(()) };

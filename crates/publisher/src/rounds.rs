@@ -2,6 +2,7 @@
 //!
 //! A parent can be published only with all its members at one position. So their jobs for one position
 //! are a *round*: a cut takes all of them or none, and no member begins another job meanwhile.
+//! Tables that [a transaction ties together](crate::ties) count as one family too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,6 +11,8 @@ use base::Lsn;
 use rows::{Catalog, TableId};
 use tokio::time::Instant;
 
+use crate::commits::Groups;
+
 /// How long a round is waited for, from when it began or one of its jobs last ended.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// For a member that was slow the last time too, whose parent would otherwise never move.
@@ -17,7 +20,7 @@ const PATIENCE_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Rounds {
-    parents: BTreeMap<TableId, TableId>,
+    families: Groups<TableId>,
     /// By family and position.
     awaited: BTreeSet<(TableId, Lsn)>,
 }
@@ -28,18 +31,24 @@ pub enum Progress {
 }
 
 impl Rounds {
-    pub fn note_families(&mut self, catalog: &Catalog) {
-        self.parents.clear();
+    /// The rounds must then be reviewed.
+    pub fn note_families<'a>(
+        &mut self,
+        catalog: &Catalog,
+        tied: impl Iterator<Item = &'a BTreeSet<TableId>>,
+    ) {
+        self.families = Groups::default();
         for parent in catalog.all_tables() {
             let children = parent.children.iter().map(|&oid| TableId { oid, ..parent.id });
-            self.parents.extend(children.map(|child| (child, parent.id)));
+            children.for_each(|child| self.families.join(child, parent.id));
+        }
+        for (one, other) in tied.flat_map(|tables| tables.iter().zip(tables.iter().skip(1))) {
+            self.families.join(*one, *other);
         }
     }
 
-    /// Its topmost ancestor, or else itself.
     fn family(&self, table: TableId) -> TableId {
-        let line = std::iter::successors(Some(table), |it| self.parents.get(it).copied());
-        line.take(self.parents.len() + 1).last().unwrap_or(table)
+        self.families.least(table)
     }
 
     /// Given each job's table, the position that it is for, and how far it is.
@@ -76,8 +85,10 @@ mod tests {
     fn partitions_move_together_unless_one_takes_long() {
         let [top, middle, quick, slow, idle, other] =
             [1, 2, 3, 4, 5, 6].map(|oid| TableId { database: 5, oid });
-        let parents = [(middle, top), (quick, middle), (slow, top), (idle, top)].into();
-        let (mut rounds, since) = (Rounds { parents, ..Rounds::default() }, Instant::now());
+        let (mut rounds, since) = (Rounds::default(), Instant::now());
+        for (child, parent) in [(middle, top), (quick, middle), (slow, top), (idle, top)] {
+            rounds.families.join(child, parent);
+        }
         let at = |seconds| since + Duration::from_secs(seconds);
         let running = |was_slow| Progress::Running { since, was_slow };
         for (now, progress, is_over) in [

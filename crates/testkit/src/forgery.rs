@@ -74,6 +74,7 @@ impl Cluster {
                 false => written.push(writer.finish().await.unwrap()),
             }
         }
+        draft.set_shown(Default::default());
         let uploaded = draft.finish(cursor, &mut written, None, Lsn::ZERO).await.unwrap();
         forger.publish(uploaded).await.unwrap();
         position

@@ -21,6 +21,14 @@ impl Cluster {
         std::fs::rename(&staged, staged.with_extension("")).expect("the file was just written");
     }
 
+    /// These tables take as long to write as it takes to release the transcoder. Cuts go on.
+    pub async fn hold_tables(&self, tables: &[&str]) {
+        let tables = tables.join(",");
+        let query = format!("SELECT array_to_string('{{{tables}}}'::regclass[]::oid[], ',')");
+        let oids = self.psql(&query).await;
+        self.pageservers().iter().for_each(|name| self.hold_transcoder_of(name, &oids));
+    }
+
     pub fn release_transcoder(&self) {
         for name in self.pageservers() {
             let _ = std::fs::remove_file(self.node_dir(&name).join("hold-transcoder"));

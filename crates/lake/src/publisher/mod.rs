@@ -19,7 +19,7 @@ use base::{Lsn, Origin};
 use rows::{Catalog, Changes, Cursor, TableId};
 
 use crate::bucket::{InFlight, Lost, Uploads};
-use crate::cut::{Cut, DataFile, Family, Stamp, Table, Unfinished};
+use crate::cut::{Cut, DataFile, Family, Shown, Stamp, Table, Unfinished};
 use crate::cut_object;
 use crate::extent::Extent;
 use crate::head::{CUTS_PER_PAGE, Deposed, Entry, Head, StoredHead};
@@ -110,7 +110,7 @@ impl Publisher {
     pub fn draft(&self, position: Lsn, catalog: Arc<Catalog>) -> Result<Draft<'_>> {
         ensure!(position >= self.newest.position, "a cut at {position} would not be the newest");
         let (stamp, merging) = (self.newest.stamp.successor(), Merging::new());
-        Ok(Draft { publisher: self, position, stamp, catalog, merging })
+        Ok(Draft { publisher: self, position, stamp, catalog, merging, shown: None })
     }
 
     /// The one write that makes a cut visible. It waits for as long as the store does not answer.
@@ -133,6 +133,7 @@ pub struct Draft<'a> {
     stamp: Stamp,
     catalog: Arc<Catalog>,
     merging: Merging,
+    shown: Option<Shown>,
 }
 
 /// Brings one table to the position of a draft. It may outlast the draft, and be for a later cut.
@@ -194,6 +195,11 @@ impl Draft<'_> {
         Ok(TableWriter { table, base, images, small_files, draft: None, output })
     }
 
+    /// Without this, other engines are refused every table that the cut holds back.
+    pub fn set_shown(&mut self, shown: Shown) {
+        self.shown = Some(shown);
+    }
+
     fn output(&self, lane: Lane) -> Output {
         let Publisher { lake, warehouse, lanes, .. } = self.publisher;
         Output {
@@ -222,7 +228,7 @@ impl Draft<'_> {
         expired: Lsn,
     ) -> Result<Uploaded> {
         let mut output = self.output(Lane::Small);
-        let Draft { publisher, position, stamp, catalog, .. } = self;
+        let Draft { publisher, position, stamp, catalog, mut shown, .. } = self;
         let (previous, base) = (publisher.head.clone(), &publisher.newest);
         let mut tables = base.tables.clone();
         tables.extend(written.iter().map(|it| (it.id, it.table.clone())));
@@ -259,6 +265,12 @@ impl Draft<'_> {
             }
         }
         touched.extend(heads);
+        if let Some(shown) = &mut shown {
+            let older = families.values().filter(|family| family.whole_at.is_some());
+            let members = older.flat_map(|family| &family.members);
+            let older = BTreeSet::from_iter(members.chain(cursor.behind().keys()));
+            shown.last.retain(|table, _| older.contains(table));
+        }
 
         let mut next = Head::clone(&previous.head);
         next.forget_before(expired);
@@ -284,6 +296,7 @@ impl Draft<'_> {
             families,
             untidy,
             unfinished,
+            shown,
             parts,
         };
         let object = cut_object::write(cut, base, &touched);

@@ -8,7 +8,7 @@ use logclient::Chunk;
 use pageclient::Stripe;
 use parking_lot::Mutex;
 use pgformat::record::Record;
-use pgformat::redo::{Effect, Splitter};
+use pgformat::redo::{Effect, Splitter, written_heap};
 use pgformat::state::{Timestamp, relation_events};
 use pgformat::wal::{RawRecord, Scanner};
 use tokio::sync::mpsc;
@@ -176,6 +176,13 @@ impl Batch {
                 if self.table.write().add(Entry { key, kind, bytes: change.bytes }) {
                     self.to_fold.push(key);
                 }
+            }
+        }
+        if shard.number == 0 {
+            if let Some((xid, file)) = ledger.state.widen(record.xid).zip(written_heap(&record)) {
+                shard.writers.lock().note_write(xid, file, ledger.state.next_xid());
+            } else if let Some(effect) = state.as_ref().and_then(|it| it.effect.as_ref()) {
+                shard.writers.lock().note_effect(effect, raw.end);
             }
         }
         let log_bytes = raw.end.bytes_since(ledger.position());

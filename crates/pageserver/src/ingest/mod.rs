@@ -11,6 +11,7 @@
 mod apply;
 mod flush;
 mod fold;
+mod writers;
 
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
@@ -30,6 +31,7 @@ use crate::ledger::Ledger;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
 use crate::{archive, remote};
+pub use writers::Writers;
 
 const CHUNKS_QUEUED_MAX: usize = 4;
 const FOLD_BATCHES_QUEUED_MAX: usize = 4096;
@@ -67,6 +69,7 @@ impl Ingest {
         shard
             .health
             .update(|status| (status.consumed, status.term) = (Some(ledger.position()), None));
+        *shard.writers.lock() = Writers::new(ledger.position(), ledger.state.next_xid());
         let ledger = Arc::new(Mutex::new(ledger));
         let (inputs, to_apply) = mpsc::channel(CHUNKS_QUEUED_MAX);
         let (fold_jobs, to_fold) = sync_channel(FOLD_BATCHES_QUEUED_MAX);

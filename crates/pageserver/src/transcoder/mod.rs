@@ -202,10 +202,10 @@ impl Transcoder {
     }
 
     async fn publish_until_deposed(&self, generation: Generation) {
-        let orders = || Orders {
-            applied: self.shard.applied(),
-            offer: self.survey.borrow().offer.clone(),
-            ..self.orders.lock().clone()
+        let orders = || {
+            let (applied, offer) = (self.shard.applied(), self.survey.borrow().offer.clone());
+            let commits = self.shard.writers.lock().take_news(applied);
+            Orders { applied, offer, commits, ..self.orders.lock().clone() }
         };
         let (mut held, mut last) = (None, None);
         let hear = |report: Report| {

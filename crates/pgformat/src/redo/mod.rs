@@ -16,6 +16,7 @@ use std::ops::Range;
 use base::Lsn;
 use serde::{Deserialize, Serialize};
 
+pub use self::heap::written_heap;
 pub use self::visibility::visibility_map_blocks;
 use crate::page::{self, PageBytes, PageError};
 use crate::record::{BadImage, BlockRef, Record, Rmgr, Truncated};

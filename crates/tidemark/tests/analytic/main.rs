@@ -13,6 +13,7 @@ mod positions;
 mod protocol;
 mod statements;
 mod styles;
+mod ties;
 mod tools;
 mod verify;
 

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::visibility::{self, ALL_FROZEN, BOTH_BITS};
 use super::{Problem, Result, Split};
-use crate::record::{Reader, Rmgr};
+use crate::record::{Reader, Record, Rmgr};
+use crate::relation::RelFile;
 
 const INSERT: u8 = 0x00;
 const DELETE: u8 = 0x10;
@@ -142,6 +143,16 @@ impl Xmax {
     /// Deletes, updates and locks all begin with these fields, and a byte of flags.
     fn read(main: &mut Reader<'_>) -> Result<(Self, u8)> {
         Ok((Self { id: main.u32()?, slot: main.u16()?, bits: main.u8()? }, main.u8()?))
+    }
+}
+
+/// The file in which the record's transaction adds or ends a row version. A lock does neither.
+pub fn written_heap(record: &Record) -> Option<RelFile> {
+    match (record.rmgr, record.rmgr.operation(record.info)) {
+        (Rmgr::Heap, INSERT | DELETE | UPDATE | HOT_UPDATE) | (Rmgr::Heap2, MULTI_INSERT) => {
+            Some(record.block(0)?.page.relation.file)
+        }
+        _ => None,
     }
 }
 

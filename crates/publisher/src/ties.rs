@@ -1,0 +1,171 @@
+//! Keeps account of the transactions that tie a table to others, for as long as it may lack one.
+//!
+//! Tied tables are written in the same [round](crate::rounds). If one is left behind all the same, the
+//! cut says what it lacks, and other engines are refused it. Wherever this is inexact, it ties too much.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use base::Lsn;
+use lake::Shown;
+use pgformat::relation::RelFile;
+use rows::{Catalog, Cursor, TableId};
+use tokio::sync::watch;
+
+use crate::commits::{CommitNews, Commits};
+
+/// Of each list of commits. Beyond that, its oldest are taken together.
+const SPANS_MAX: usize = 128;
+
+/// A cut's position may come from another replica than the one that tells of commits.
+const NEWS_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// What the pageserver has told, and no cut has reached.
+#[derive(Default)]
+pub struct Inbox {
+    through: Lsn,
+    /// `None` until the first news.
+    unknown_through: Option<Lsn>,
+    spans: VecDeque<Commits>,
+}
+
+impl Inbox {
+    pub fn add(&mut self, news: CommitNews) {
+        let missed = self.unknown_through.unwrap_or(news.told_through);
+        (self.through, self.unknown_through) =
+            (news.through, Some(missed.max(news.unknown_through)));
+        push(&mut self.spans, news.commits);
+    }
+}
+
+fn push(spans: &mut VecDeque<Commits>, newest: Option<Commits>) {
+    spans.extend(newest);
+    if spans.len() > SPANS_MAX
+        && let Some(second) = spans.remove(1)
+    {
+        spans[0].append(second);
+    }
+}
+
+pub struct Ties {
+    inbox: watch::Sender<Inbox>,
+    /// About one for each cut that some table has not reached. Oldest first.
+    spans: VecDeque<Commits>,
+    /// A parent can be older than all its members, and so than the spans.
+    shown: Shown,
+}
+
+/// Tables that transactions between two positions wrote together.
+pub struct Tie {
+    first: Lsn,
+    last: Lsn,
+    pub tables: BTreeSet<TableId>,
+    /// They also changed the catalogs, or a file that is no table's any more.
+    is_in_every_cut: bool,
+}
+
+impl Tie {
+    /// Whether any of its tables that can be written is yet to get these transactions.
+    pub fn is_pending(&self, cursor: &Cursor) -> bool {
+        let mut healthy = self.tables.iter().filter(|table| cursor.failure(**table).is_none());
+        self.tables.len() > 1 && healthy.any(|table| cursor.position_of(*table) < Some(self.last))
+    }
+}
+
+impl Ties {
+    pub fn new(inbox: watch::Sender<Inbox>) -> Ties {
+        Ties { inbox, spans: VecDeque::new(), shown: Shown::default() }
+    }
+
+    /// Takes in the commits up to a cut's position. `published` is the cursor of the cut before it.
+    pub async fn advance(&mut self, published: &Cursor, position: Lsn) {
+        let positions = published.behind().values().map(|lag| lag.position);
+        let oldest = positions.fold(published.position(), Option::min);
+        self.spans.retain(|span| Some(span.last) > oldest);
+
+        let mut inbox = self.inbox.subscribe();
+        let has_all = inbox.wait_for(|inbox| inbox.through >= position);
+        let has_all = tokio::time::timeout(NEWS_WAIT_MAX, has_all).await.is_ok();
+        self.inbox.send_modify(|inbox| {
+            self.shown.unknown_through =
+                inbox.unknown_through.filter(|_| has_all).unwrap_or(position).min(position);
+            let reached = inbox.spans.partition_point(|span| span.last <= position);
+            let append = |mut all: Commits, later| {
+                all.append(later);
+                all
+            };
+            push(&mut self.spans, inbox.spans.drain(..reached).reduce(append));
+            push(&mut self.spans, inbox.spans.pop_front_if(|span| span.first <= position));
+        });
+    }
+
+    pub fn among(&self, catalog: &Catalog) -> Vec<Tie> {
+        // A value is written out of line only together with its row.
+        let toast = BTreeSet::from_iter(catalog.all_tables().filter_map(|it| it.toast_file()));
+        let mut ties = Vec::new();
+        for span in &self.spans {
+            let groups = span.together.sets().map(|files| (files, false));
+            let alone = span.with_catalogs.iter().map(|file| (vec![*file], true));
+            for (mut files, with_catalogs) in groups.chain(alone) {
+                files.retain(|file| !toast.contains(file));
+                let table_in = |file: &RelFile| Some(catalog.table_in(*file)?.id);
+                let tables = BTreeSet::from_iter(files.iter().filter_map(table_in));
+                let is_in_every_cut = with_catalogs || tables.len() < files.len();
+                if is_in_every_cut || tables.len() > 1 {
+                    ties.push(Tie { first: span.first, last: span.last, tables, is_in_every_cut });
+                }
+            }
+        }
+        ties
+    }
+
+    /// For a cut that has each table where `cursor` says.
+    pub fn shown(&mut self, ties: &[Tie], cursor: &Cursor, catalog: &Catalog) -> Shown {
+        note_shown(&mut self.shown.last, ties, cursor);
+        self.shown.last.retain(|table, _| catalog.table(*table).is_some());
+        self.shown.clone()
+    }
+}
+
+fn note_shown(shown: &mut BTreeMap<TableId, Lsn>, ties: &[Tie], cursor: &Cursor) {
+    for tie in ties {
+        let tables = tie.tables.iter().map(|table| cursor.position_of(*table));
+        let newest = if tie.is_in_every_cut { cursor.position() } else { tables.max().flatten() };
+        let Some(newest) = newest.filter(|newest| *newest >= tie.first) else { continue };
+        for table in &tie.tables {
+            let last = shown.entry(*table).or_default();
+            *last = newest.min(tie.last).max(*last);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn commit(position: u64, numbers: [u32; 2]) -> CommitNews {
+        let mut commits = Commits::at(Lsn(position));
+        let [one, other] = numbers.map(|number| RelFile { database: 5, number });
+        commits.together.join(one, other);
+        let (through, told_through) = (Lsn(position), Lsn(position - 1));
+        CommitNews { through, told_through, commits: Some(commits), ..CommitNews::default() }
+    }
+
+    #[tokio::test]
+    async fn no_commit_is_forgotten_and_what_was_not_told_counts_as_unknown() {
+        let mut ties = Ties::new(watch::Sender::default());
+        for n in 1..=1000 {
+            ties.inbox.send_modify(|inbox| inbox.add(commit(100 + n, [n as u32, n as u32 + 1])));
+            if n > 500 {
+                ties.advance(&Cursor::default(), Lsn(100 + n)).await;
+            }
+        }
+        assert!(ties.spans.len() <= SPANS_MAX && ties.shown.unknown_through == Lsn(100));
+        let mut all = Commits::at(Lsn::ZERO);
+        ties.spans.iter().for_each(|span| all.append(span.clone()));
+        assert_eq!(Vec::from_iter(all.together.sets().map(|set| set.len())), [1001]);
+
+        ties.advance(&Cursor::default(), Lsn(2000)).await;
+        assert_eq!(ties.shown.unknown_through, Lsn(2000));
+    }
+}

@@ -1,0 +1,16 @@
+# B27: `available` can wait for a table
+
+Open.
+
+**How it shows.** `available` "does not wait". But once a block or a session has read a position, a statement that names a table which is still taking in a large change there
+waits for it, and fails with 57P03 after `max_wait`. `columnar/available_waits_for_a_table` shows it. No answer is wrong, and a new session is answered at once.
+
+**Cause.** Three promises meet. A block has one position, a session never goes back ([W32](bug-W32-available-goes-back.md)), and one table holds up no other. So the first
+statement reads a position that the slow table has not reached, and the node does not have that table's rows at any position that the next may use.
+
+**What was weighed.** None of these was built.
+
+- *Fail at once.* It keeps the word, and turns every wait of a few hundred milliseconds, after any large commit, into an error. A session that wants this sets a short `tidemark.max_wait`.
+- *Begin as far back as the slowest table of all.* Nothing waits then, but one load makes `available` minutes old for every table, and hides the tables that were made since.
+- *Go back for that statement.* That was W32, a wrong answer.
+- *Read the table from the pageservers.* That is the same large change, and so the same wait.
