@@ -139,12 +139,13 @@ impl Cuts {
                 (self.around.orders.borrow().clone(), self.around.offer.borrow().clone());
             self.around.report.send_modify(|report| report.offer = Some(offer.serial));
             self.jobs.review();
-            if orders.retries > self.around.retries {
-                self.around.retries = orders.retries;
-                self.forget_failures();
-            }
+            self.around.retries = self.around.retries.max(orders.retries);
             let published = self.around.report.borrow().published;
             let is_retry_awaited = published.is_some_and(|cut| cut.retries < orders.retries);
+            // Each time, since a cut that fails brings the failures back.
+            if is_retry_awaited {
+                self.forget_failures();
+            }
             // Images and tables that were held back are news too, though they need no log.
             let has_images = offer.cut == newest.stamp && !offer.images.is_empty();
             let is_worth_trying = |(table, lag): (&TableId, &Lag)| {
@@ -175,6 +176,8 @@ impl Cuts {
     /// What was wrong may have been mended, so each table is only slow until it fails again.
     fn forget_failures(&mut self) {
         self.jobs.end_rests();
+        // A try that is under way may be for a position before the mending.
+        self.jobs.retain(|table, _| self.cursor.failure(table).is_none());
         for table in Vec::from_iter(self.cursor.behind().keys().copied()) {
             self.cursor.hold_back(table, None);
         }

@@ -70,9 +70,11 @@ pub async fn bench(dir: &ClusterDir, options: BenchOptions) -> Result<()> {
     let run_afresh = async |job: &Job| {
         if let Some(LocalCluster { config, .. }) = &target.cluster {
             progress("Waiting for the object store to hold all that has been committed.");
-            PageClient::new(config)
-                .checkpoint(status::committed_position(config).await?, false)
-                .await?;
+            let position = status::committed_position(config).await?;
+            // Somebody else's table that cannot be published takes nothing from a trial.
+            if let Err(error) = PageClient::new(config).checkpoint(position, false).await {
+                progress(format_args!("Note: {error}."));
+            }
         }
         run(job).await
     };

@@ -177,6 +177,26 @@ async fn a_checkpoint_ends_the_rest_of_a_table_that_was_blamed_for_deaths() {
 }
 
 #[tokio::test]
+async fn a_checkpoint_does_not_fail_for_a_try_from_before_the_table_was_mended() {
+    let cluster = Cluster::start_with(&["--cut-interval", "200ms", "--replicas", "1"]).await;
+    cluster.psql("CREATE TABLE bad (amount numeric(5, 2))").await;
+    cluster.checkpoint().await;
+    cluster.psql(&format!("INSERT INTO bad {UNREADABLE_ROW}")).await;
+    cluster.try_tidemark(&["checkpoint"]).await.unwrap_err();
+    cluster.hold_tables(&["bad"]).await;
+    cluster.held_transcoder().await;
+
+    cluster.psql("DELETE FROM bad; INSERT INTO bad VALUES (1)").await;
+    let release = async {
+        let is_tried_again = async || cluster.snapshot_summary("bad").await.is_ok();
+        wait_until("the checkpoint to order a try", is_tried_again).await;
+        cluster.release_transcoder();
+    };
+    tokio::join!(cluster.checkpoint(), release);
+    assert_eq!(cluster.snapshot_summary("bad").await.unwrap()["total-records"], "1");
+}
+
+#[tokio::test]
 async fn a_step_is_computed_once_for_all_query_nodes() {
     let cluster = Cluster::start_with(&["--query-nodes", "4", "--replicas", "1"]).await;
     let writer = cluster.connect().await;
