@@ -22,7 +22,9 @@ read, and a small object still cannot stand for terabytes. Records below 1 GiB k
 
 **Test.** `sealed::tests::whatever_is_written_can_be_read_and_no_small_object_stands_for_more`, with 1 MiB for that bound. No cluster with such a catalog was run.
 
-**Checked independently**, both by reading and by their tests alone, since no catalog is known that panics. Nothing was found.
+**Checked independently.** The first check was by reading alone, though this file said that it had run the tests. They have now been run, and pass.
+The first never meets the hook that ends a node, so panics were also planted in the making of a table, in a whole cluster. One that came once changed no answer. One that came every time
+failed that database's queries with the reason, until the table was dropped. Another database stayed fresh, no node ended, and `verify` passed afterwards.
 
 ## Still open: others wait
 
