@@ -47,11 +47,15 @@ waits while there are unlogged rows. The marks cost a look at the session's sequ
 
 - A `handover` that was interrupted let the writers go on, while its last request stayed good for a second. With pageservers that caught up in that second, an acknowledged row was lost, four times of four.
   Now a command that holds a bar sends a new kind of request, and the leader gives way to that only by fencing itself while the bar stands. An older leader has no bar, and gets the old kind.
-  That case then kept its row four times of four. The test is `a_request_for_a_handover_lapses_with_its_bar`. It sends the new request, so it was not run against the old code.
+  That case then kept its row four times of four. Its test sends the new request, so it was not run against the old code.
 - A command that is suspended holds the writers for as long as it is, and nothing said why. After five seconds the status now does, which the test of the race also checks. The wait itself stays:
   if the bar lapsed, a `down` that is resumed would lose their rows.
 
-These two mends have not been checked by another. The script of the signal changed only in a comment.
+The script of the signal changed only in a comment.
+
+**Checked independently, a fifth time.** The leader took any bar for the asker's. So a late request, or one whose bar's connection had broken, discarded the rows as soon as another
+command set a bar, even one that was about to be refused. Now the leader sets a bar of its own and looks for rows itself, as at a signal. That test had expected the handover in just this case.
+It is now `a_late_request_for_a_handover_discards_no_unlogged_rows`, expects the row to stay, and failed before. It costs a handover two more looks. This mend has not been checked by another.
 
 **Not built: keeping the rows.** Their pages could be logged at the stop. But the next boot would have to tell that stop from a crash, and pageservers would hold
 pages that later truncations, which are not logged, never reach. That takes new formats, and refusing is safe.

@@ -39,8 +39,8 @@ const HANDOVER_LAG_BYTES_MAX: u64 = 16 << 20;
 enum Message {
     Offer(Reach),
     HandOver(Term),
-    /// Void once the asker's bar on unlogged writes is gone. Only for a leader that has such bars.
-    HandOverWhileBarred(Term),
+    /// The leader looks for unlogged rows itself, since the asker may be gone. Only for one that has bars.
+    HandOverIfNothingIsLost(Term),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -107,18 +107,19 @@ impl Succession {
         let mut notes = leader.notes();
         let (mut stand_in, mut outdone) = (Spell::default(), Spell::default());
         let (mut asked, mut caught_up) = (Spell::default(), Box::pin(Fuse::terminated()));
-        let mut needs_bar = false;
         loop {
             let note = tokio::select! {
-                note = notes.recv() => if let Ok(note) = note { note } else { continue },
-                () = &mut caught_up => {
-                    let is_due = asked.goes_on() && stand_in.goes_on();
-                    if is_due && (!needs_bar || unlogged.fence_if_barred()) {
-                        return anyhow!("it was asked to hand over");
-                    }
-                    continue;
-                }
-            };
+                            note = notes.recv() => if let Ok(note) = note { note } else { continue },
+                            (may_go, bar) = &mut caught_up => {
+                                if may_go && asked.goes_on() && stand_in.goes_on() {
+                                    if let Some(bar) = &bar {
+             unlogged.fence(bar);
+            }
+                                    return anyhow!("it was asked to hand over");
+                                }
+                                continue;
+                            }
+                        };
             let own = self.reach();
             match postcard::from_bytes(&note) {
                 Ok(Message::Offer(rival)) if rival.can_replace(own) => {
@@ -137,17 +138,22 @@ impl Succession {
                         };
                     }
                 }
-                Ok(request @ (Message::HandOver(term) | Message::HandOverWhileBarred(term)))
-                    if term == leader.term() && stand_in.goes_on() =>
-                {
+                Ok(
+                    request @ (Message::HandOver(term) | Message::HandOverIfNothingIsLost(term)),
+                ) if term == leader.term() && stand_in.goes_on() => {
                     let commit = leader.progress().borrow().commit;
                     asked.extend();
-                    needs_bar = matches!(request, Message::HandOverWhileBarred(_));
+                    let may_lose = matches!(request, Message::HandOver(_));
                     // Pageservers that are close behind may have died, or be cut off from the log.
                     if self.throttle.lag_bytes(commit) <= HANDOVER_LAG_BYTES_MAX
                         && caught_up.is_terminated()
                     {
-                        caught_up.set(self.pages.until_applied(commit).fuse());
+                        let prepare = async move {
+                            self.pages.until_applied(commit).await;
+                            let bar = if may_lose { None } else { unlogged.bar_if_empty().await };
+                            (may_lose || bar.is_some(), bar)
+                        };
+                        caught_up.set(prepare.fuse());
                     }
                 }
                 Ok(_) | Err(_) => {}
@@ -160,7 +166,7 @@ impl Succession {
 pub async fn ask_for_handover(cluster: &ClusterConfig, term: Term, has_bar: bool) -> Infallible {
     let messenger = Messenger::start(&Directory::of(cluster));
     let request =
-        if has_bar { Message::HandOverWhileBarred(term) } else { Message::HandOver(term) };
+        if has_bar { Message::HandOverIfNothingIsLost(term) } else { Message::HandOver(term) };
     loop {
         messenger.send(request.note());
         sleep(REPEAT_INTERVAL).await;

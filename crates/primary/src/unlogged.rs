@@ -94,12 +94,8 @@ impl Unlogged {
     pub async fn fence_when_empty(&self) {
         let mut put_off = None;
         loop {
-            // The first look spares the writers of a table that has rows anyway.
-            if !self.has_rows().await {
-                let _bar = self.count(|shared| &mut shared.bars);
-                if !self.has_rows().await {
-                    return self.shared.lock().channel.upgrade().map_or((), |it| it.fence());
-                }
+            if let Some(bar) = self.bar_if_empty().await {
+                return self.fence(&bar);
             }
             put_off.get_or_insert_with(|| {
                 tracing::warn!("{STOP_PUT_OFF}");
@@ -109,13 +105,17 @@ impl Unlogged {
         }
     }
 
-    /// False if there is no bar, since a command's check has then lapsed.
-    pub fn fence_if_barred(&self) -> bool {
-        let shared = self.shared.lock();
-        if let Some(channel) = shared.channel.upgrade().filter(|_| shared.bars > 0) {
+    /// While the bar is kept, the incarnation can end with no loss.
+    pub async fn bar_if_empty(&self) -> Option<Counted> {
+        // The first look spares the writers of a table that has rows anyway.
+        let bar = (!self.has_rows().await).then(|| self.count(|shared| &mut shared.bars))?;
+        (!self.has_rows().await).then_some(bar)
+    }
+
+    pub fn fence(&self, _bar: &Counted) {
+        if let Some(channel) = self.shared.lock().channel.upgrade() {
             channel.fence();
         }
-        shared.bars > 0
     }
 
     pub fn complaint(&self) -> Option<String> {
@@ -148,7 +148,7 @@ impl Unlogged {
 }
 
 /// One in a counter, until it is dropped.
-struct Counted {
+pub struct Counted {
     shared: Arc<Mutex<Shared>>,
     counter: fn(&mut Shared) -> &mut usize,
 }

@@ -257,7 +257,7 @@ async fn nothing_unlogged_is_acknowledged_between_a_stops_check_and_the_stop() {
 }
 
 #[tokio::test]
-async fn a_request_for_a_handover_lapses_with_its_bar() {
+async fn a_late_request_for_a_handover_discards_no_unlogged_rows() {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE UNLOGGED TABLE cart AS SELECT 1").await;
     let (config, leader) = (cluster.config(), cluster.leader().await);
@@ -267,7 +267,13 @@ async fn a_request_for_a_handover_lapses_with_its_bar() {
         tokio::time::sleep(Duration::from_secs(3)).await;
         assert_eq!(cluster.psql("TABLE cart").await, "1");
         let member = config.members.iter().find(|it| it.name == leader.name).unwrap();
-        let _bar = node::admin::open_stream(&config, member, primary::UNLOGGED_BAR_PATH).await;
+        // As of another command, which is about to be refused.
+        let bar = node::admin::open_stream(&config, member, primary::UNLOGGED_BAR_PATH).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert_eq!(cluster.psql("TABLE cart").await, "1");
+        drop(bar.unwrap());
+        // The handover may cut off the reply.
+        let _ = cluster.connect().await.batch_execute("TRUNCATE cart").await;
         cluster.leader_after(&leader).await;
     };
     // As from a command that has been interrupted, whose requests are still on their way.
