@@ -19,7 +19,10 @@ and `VACUUM FULL` of mapped catalogs left no stray file and no missing one, and 
 `VACUUM FULL` of mapped catalogs and databases that reuse an OID. In one the OID counter kept wrapping around. 706 files were dropped, none was missing or left over,
 155 old positions read rightly, and `verify` agreed. One hole was found: in a pipeline, `VACUUM` went by its own transaction's changes before PostgreSQL refused it, so a superuser's
 `DELETE FROM pg_database` that was rolled back deleted that database. Now no transaction that has written looks, nor any beside another history's bucket.
-The first has the test `no_storage_is_dropped_for_a_change_that_is_undone`. Neither has been checked by another.
+The first has the test `no_storage_is_dropped_for_a_change_that_is_undone`.
+
+**Checked independently, again.** Both were read. One run swept beside open drops, truncations, rewrites and changes of type that keep an index, a prepared drop, `VACUUM FULL` of mapped catalogs,
+a reused OID and a serializable default. Nothing went while a transaction with 100 subtransactions was prepared over two failovers. Then 26 files did, and after another failover `pg_amcheck` and `verify` agreed, also at an old position.
 
 ## Foreseen rows of a lost transaction
 
