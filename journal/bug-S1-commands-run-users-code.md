@@ -84,6 +84,25 @@ the refusal of a table that is another's, and get their code run by an operator,
 The tests are `verify_lends_the_superusers_functions_to_no_domain`, `no_literal_negator_or_default_borrows_the_superusers_functions` and
 `an_import_runs_no_function_of_a_users_type_at_the_source`. All failed before. A generated column, a policy, a partition key, a statistics object and an event trigger
 with a user's function gained nothing, and came in. `usage`, `checkpoint`, `status`, `handover` and `reset-password` did not meet the trap that took `verify`.
-`down` and the monitor run no SQL. These mends have not been checked by another.
+`down` and the monitor run no SQL.
 
 They cost a comparison of strings for each function that a statement prepares to call. A tenant can make `verify` fail for its own table, as it could before.
+
+**Checked independently, a fifth time.** Those mends refused only the superuser's volatile functions. Each of these was seen, and is mended by its kind:
+
+| What a tenant read | How | Now |
+|---|---|---|
+| The superuser's and another role's tables, in `import` | A domain's check called their stable functions. Running each as its owner lent the other's rights | No domain has a check until the copy is whole (`import/src/precautions.rs`), and the refusal of domains is gone. A check that is added after the rows runs as the domain's owner |
+| Another role's table, in `verify`, and in `import` by a foreign key's check | The planner folded the other's function for the tenant | A scan is planned as its table's owner, and a join of two owners' tables as a role that has nothing |
+| The superuser's password verifier, in `import` | A generated column called a `SECURITY DEFINER` function whose `REVOKE` comes later in the dump | No such function runs for a definition, nor a volatile one in an untrusted language |
+| Rows that row security hides, in `import` | An index is built after the grants and before the policies | Such a table has a policy that shows nothing until the copy is whole |
+
+What the shim refuses in a definition or a default now includes users' functions, and stable ones that are not written in C.
+
+The tests are `a_users_domain_reads_nothing_with_anothers_rights`, `the_check_of_a_foreign_key_is_planned_with_neither_owners_rights`,
+`a_user_calls_no_function_before_its_grants_are_restored_or_by_a_default` and `a_users_function_reads_no_row_that_a_policy_hides`, which failed before (each at its first trap), and
+`verify_lends_no_roles_rights_to_anothers_statistics`, which failed in an earlier form, with a domain. Four cases of older tests expected a domain to be refused. They keep their traps, which fail an import
+that runs them with the superuser's rights, and now expect it to succeed. `verify_lends_the_superusers_functions_to_no_domain` now expects PostgreSQL's own refusal. None of this has been checked by another.
+
+**Cost.** `import` does not test the rows against their domains again. It fails, and names the function, if a definition calls one of those kinds with constants. A function that reads
+a table with row security while rows are loaded or indexed sees none, unless its role is exempt. A check that depends on its own domain needs its owner to see the domain's schema.

@@ -5,6 +5,7 @@
 //! that are small transactions, and leaving a digest against which the copy is read back.
 
 mod draft;
+mod precautions;
 mod roles;
 mod rows;
 mod server;
@@ -16,6 +17,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use crate::draft::{Draft, Properties, require_empty};
+use crate::precautions::Precautions;
 use crate::server::{Server, finish, quoted};
 use crate::snapshot::{Snapshot, Table};
 
@@ -88,7 +90,7 @@ impl Import<'_> {
         let properties = Properties::of(&source.server, &source.database, name).await?;
         let properties = properties.context("the source does not list its own database")?;
         draft.discard_abandoned(self.tell).await?;
-        let _claim = draft.create(&properties).await?;
+        let precautions = Precautions::take(draft.create(&properties).await?, &draft.name).await?;
         let target = cluster.database(&draft.name).with_encoding_of(&source.server);
 
         (self.tell)("Copying the roles and the schema.");
@@ -101,7 +103,8 @@ impl Import<'_> {
             finish(restore.spawn()?).await.context("cannot restore the schema")
         };
         restore(&["--section=pre-data"]).await?;
-        roles::refuse_unsafe_domains(&target).await?;
+        roles::refuse_unsafe_negators(&target).await?;
+        let precautions = precautions.hide_rows(&source.with_row_security).await?;
         // The owner's code may need what pg_database_owner may do.
         let owner = quoted(&replaced.as_ref().unwrap_or(&properties).owner);
         cluster.execute(&format!("ALTER DATABASE {} OWNER TO {owner}", draft.name)).await?;
@@ -128,6 +131,7 @@ impl Import<'_> {
         for copy in copies {
             rows += copy.check(&target, self.jobs).await?;
         }
+        precautions.end().await?;
         let imported = Imported { database: name.to_owned(), tables, rows };
         Ok(Filled { imported, source: properties, replaced })
     }

@@ -165,29 +165,10 @@ pub async fn copy(source: &Server, cluster: &Server, tell: &dyn Fn(&str)) -> Res
     cluster.execute(&format!("BEGIN;\n{}\nCOMMIT", script.join("\n"))).await.map(drop)
 }
 
-/// A domain's check runs as whoever loads the rows, which may be a superuser. Users' functions then
-/// run as their owners, but their arguments' defaults do not, nor do PostgreSQL's own functions.
+/// The planner puts a negator in place of NOT, and a superuser's check may name a user's operator.
 ///
 /// The copy is asked, since the source's roles can change the source between two looks.
-pub async fn refuse_unsafe_domains(copy: &Server) -> Result<()> {
-    let query = format!(
-        "WITH RECURSIVE called (domain, expression, function) AS (
-             SELECT t.oid, conbin::text, 0::oid
-             FROM pg_constraint JOIN pg_type t ON t.oid = contypid JOIN pg_roles r ON r.oid = typowner
-             WHERE NOT {IS_TRUSTED}
-             UNION
-             SELECT domain, proargdefaults::text, p.oid
-             FROM called, regexp_matches(expression, ':(?:op)?funcid (\\d+)', 'g') found
-                  JOIN pg_proc p ON p.oid = found[1]::oid)
-         SELECT domain::regtype AS name FROM called JOIN pg_proc p ON p.oid = function WHERE {IS_POWERFUL}"
-    );
-    if let Some(Name { name }) = copy.query(&query).await?.pop() {
-        bail!(
-            "the domain {name} belongs to an ordinary role, and its check calls a volatile function \
-             that would run as the cluster's superuser; drop that check for now"
-        );
-    }
-    // A check need not name such a function, since the planner puts a negator in place of NOT.
+pub async fn refuse_unsafe_negators(copy: &Server) -> Result<()> {
     let query = format!(
         "SELECT o.oid::regoperator AS name
          FROM pg_operator o JOIN pg_proc p ON p.oid = oprcode JOIN pg_roles r ON r.oid = oprowner

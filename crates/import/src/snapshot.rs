@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use tokio::process::Child;
 
+use crate::Name;
 use crate::server::{Server, as_json, ask, finish};
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
@@ -41,6 +42,11 @@ const TABLES: &str = "
       AND NOT EXISTS (SELECT FROM pg_depend
                       WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
     ORDER BY bytes DESC";
+
+const WITH_ROW_SECURITY: &str = "
+    SELECT format('%I.%I', nspname, relname) AS name FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relrowsecurity AND c.oid >= 16384 AND relpersistence <> 't' AND NOT EXISTS (
+        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')";
 
 const FACTS: &str = "
     SELECT pg_export_snapshot() AS id, current_database() AS database,
@@ -78,6 +84,7 @@ pub struct Snapshot {
     pub server: Server,
     pub database: String,
     pub tables: Vec<Table>,
+    pub with_row_security: Vec<Name>,
     pub scans_page_ranges: bool,
     /// Rows stay in it, since a conversion may merge characters.
     pub encoding: String,
@@ -96,6 +103,7 @@ impl Snapshot {
         let (holder, mut facts) = ask::<Facts>(server.psql(&[])?, &script).await?;
         let facts = facts.pop().context("the source did not describe itself")?;
         let (holder, tables) = ask::<Table>(holder, &as_json(TABLES)).await?;
+        let (holder, with_row_security) = ask(holder, &as_json(WITH_ROW_SECURITY)).await?;
         let locked: std::collections::HashSet<_> = known.iter().map(|table| &table.name).collect();
         if let Some(new) = tables.iter().find(|table| !locked.contains(&table.name)) {
             anyhow::bail!("{} was created just as the import began; try again", new.name);
@@ -111,7 +119,16 @@ impl Snapshot {
             server.encoding = "SQL_ASCII";
         }
         let Facts { id, database, scans_page_ranges, encoding } = facts;
-        Ok(Snapshot { server, database, tables, scans_page_ranges, encoding, id, _holder: holder })
+        Ok(Snapshot {
+            server,
+            database,
+            tables,
+            with_row_security,
+            scans_page_ranges,
+            encoding,
+            id,
+            _holder: holder,
+        })
     }
 
     /// A session that runs one statement about a table in the snapshot.

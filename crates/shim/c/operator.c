@@ -4,11 +4,12 @@
  * A search path is not enough. The planner calls what an index or a statistics object names, a
  * literal is checked by its domain, and COPY evaluates constraints and generated columns, all as
  * whoever runs the statement. SET ROLE is no cure either, since the code can undo it. So a user's
- * function runs as its owner, and rows are loaded and checked as the table's owner, under the
- * restrictions with which PostgreSQL builds an index.
+ * function runs as its owner, and scans are planned and rows loaded and checked as the table's
+ * owner, under the restrictions with which PostgreSQL builds an index.
  *
- * A user's expression can also name a function of the superuser's, such as pg_read_file, in a domain
- * or an argument's default. No definition, plan or COPY TO needs one, so there they are refused.
+ * A user's expression can also name another's function, such as pg_read_file, in a domain or an
+ * argument's default. No definition, plan or COPY TO needs one that reads or changes anything, so
+ * there they are refused.
  */
 #include "shim.h"
 
@@ -18,16 +19,22 @@
 #include "access/xact.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
+#include "catalog/pg_authid.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_database.h"
+#include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
 #include "commands/dbcommands.h"
 #include "commands/extension.h"
 #include "executor/executor.h"
 #include "fmgr.h"
 #include "miscadmin.h"
+#include "nodes/makefuncs.h"
 #include "nodes/nodeFuncs.h"
 #include "optimizer/plancat.h"
+#include "optimizer/planner.h"
+#include "parser/parse_type.h"
 #include "tcop/pquery.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
@@ -52,14 +59,18 @@ static ProcessUtility_hook_type next_utility_hook;
 static ExecutorCheckPerms_hook_type next_permissions_hook;
 static object_access_hook_type next_access_hook;
 static get_relation_info_hook_type next_relation_hook;
+static planner_hook_type next_planner_hook;
 
 /* Within a guarded statement or call, where users' code may have changed application_name. */
 static bool is_inside;
 /* Within a guarded statement that has no rows to check. */
 static bool is_defining;
+/* Within a user's function that such a statement has called as the superuser. */
+static bool is_folding;
 static PGFunction next_body;
 /* Of a COPY FROM whose permissions are yet to be checked. */
 static Caller *loader;
+static bool is_passing_row_security;
 
 static bool is_command(const char *application)
 {
@@ -123,11 +134,12 @@ static bool on_lookup(Oid function)
 static Datum call_as_owner(PG_FUNCTION_ARGS)
 {
     PGFunction body = next_body;
-    bool was_inside = is_inside;
+    bool was_inside = is_inside, was_folding = is_folding;
     Caller caller = {0};
     volatile Datum result = 0;
 
     fcinfo->flinfo->fn_addr = body;
+    is_folding |= is_defining && !InSecurityRestrictedOperation();
     become(function_owner(fcinfo->flinfo->fn_oid), &caller);
     is_inside = true;
     PG_TRY();
@@ -137,6 +149,7 @@ static Datum call_as_owner(PG_FUNCTION_ARGS)
     PG_FINALLY();
     {
         is_inside = was_inside;
+        is_folding = was_folding;
     }
     PG_END_TRY();
     return_to(&caller);
@@ -157,42 +170,68 @@ static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
     }
 }
 
-/* Whether it may have an effect, or read any table, with its caller's privileges. */
-static bool is_powerful(Oid function)
+static FormData_pg_proc definition_of(Oid function)
 {
-    char volatility;
+    HeapTuple row = SearchSysCache1(PROCOID, function);
+    FormData_pg_proc definition = {0};
 
-    if (function == F_RANDOM || function == F_GEN_RANDOM_UUID || function == F_CLOCK_TIMESTAMP)
-        return false;
-    /* An event trigger may number its rows. */
-    if (function == F_NEXTVAL)
-        return false;
-    volatility = func_volatile(function);
-    if (volatility == PROVOLATILE_IMMUTABLE || !superuser_arg(function_owner(function)))
-        return false;
-    return volatility == PROVOLATILE_VOLATILE || strstr(get_func_name(function), "_to_xml") ||
-           strstr(get_func_name(function), "pg_stat_get_");
+    if (!row)
+        elog(ERROR, "cache lookup failed for function %u", function);
+    memcpy(&definition, GETSTRUCT(row), offsetof(FormData_pg_proc, proargtypes));
+    ReleaseSysCache(row);
+    return definition;
 }
 
-static bool refuse_if_powerful(Oid function, void *unused pg_attribute_unused())
+/* Whether it may have an effect, or read any table, with its caller's privileges or its owner's. */
+static bool is_powerful(Oid function)
 {
-    if (is_powerful(function))
-        ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-                errmsg("something that is stored in this database would call %s as the superuser",
-                       get_func_name(function)));
+    FormData_pg_proc it = definition_of(function);
+
+    /* An event trigger may number its rows. */
+    if (function == F_RANDOM || function == F_GEN_RANDOM_UUID || function == F_CLOCK_TIMESTAMP || function == F_NEXTVAL)
+        return false;
+    if (it.provolatile != PROVOLATILE_STABLE)
+        return it.provolatile == PROVOLATILE_VOLATILE;
+    if (function >= FirstNormalObjectId && it.prolang != ClanguageId)
+        return true;
+    return strstr(NameStr(it.proname), "_to_xml") || strstr(NameStr(it.proname), "pg_stat_get_");
+}
+
+/* Whether only its grants keep an ordinary role from doing more by it than by itself. */
+static bool lends_rights(Oid function)
+{
+    FormData_pg_proc it = definition_of(function);
+    HeapTuple language = SearchSysCacheCopy1(LANGOID, it.prolang);
+    bool is_trusted = language && ((Form_pg_language) GETSTRUCT(language))->lanpltrusted;
+
+    return function >= FirstNormalObjectId && (it.prosecdef || (!is_trusted && is_powerful(function)));
+}
+
+static void refuse_call(Oid function, const char *how)
+{
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+            errmsg("something that is stored in this database would call %s %s", get_func_name(function), how));
+}
+
+/* `author` points to the user who wrote the call, if that is known. */
+static bool refuse_if_powerful(Oid function, void *author)
+{
+    if (is_powerful(function) && !(author && function_owner(function) == *(Oid *) author))
+        refuse_call(function, is_users(function) ? "with its owner's rights" : "as the superuser");
     return false;
 }
 
-static bool refuse_powerful_calls(Node *expression, void *unused pg_attribute_unused())
+static bool refuse_powerful_calls(Node *expression, void *author)
 {
-    return expression && (check_functions_in_node(expression, refuse_if_powerful, NULL) ||
-                          expression_tree_walker(expression, refuse_powerful_calls, NULL));
+    return expression && (check_functions_in_node(expression, refuse_if_powerful, author) ||
+                          expression_tree_walker(expression, refuse_powerful_calls, author));
 }
 
 /* They are evaluated as the caller, which may be a check or a function of the superuser's. */
 static void refuse_powerful_defaults(Oid function)
 {
     HeapTuple row = SearchSysCache1(PROCOID, function);
+    Oid author = function_owner(function);
     bool is_null;
     Datum defaults;
 
@@ -200,7 +239,7 @@ static void refuse_powerful_defaults(Oid function)
         elog(ERROR, "cache lookup failed for function %u", function);
     defaults = SysCacheGetAttr(PROCOID, row, Anum_pg_proc_proargdefaults, &is_null);
     if (!is_null)
-        refuse_powerful_calls(stringToNode(TextDatumGetCString(defaults)), NULL);
+        refuse_powerful_calls(stringToNode(TextDatumGetCString(defaults)), &author);
     ReleaseSysCache(row);
 }
 
@@ -217,6 +256,17 @@ static bool is_draft(Oid database)
     return name && strncmp(name, DRAFT_PREFIX, strlen(DRAFT_PREFIX)) == 0;
 }
 
+/* COPY FROM refuses an owner whom row security binds. It asks just after the permissions, before any function runs. */
+static void pass_row_security(bool passes)
+{
+    Oid user;
+    int context;
+
+    GetUserIdAndSecContext(&user, &context);
+    SetUserIdAndSecContext(user, passes ? context | SECURITY_NOFORCE_RLS : context & ~SECURITY_NOFORCE_RLS);
+    is_passing_row_security = passes;
+}
+
 static void on_access(ObjectAccessType access, Oid class, Oid object, int part, void *argument)
 {
     if (next_access_hook)
@@ -224,11 +274,19 @@ static void on_access(ObjectAccessType access, Oid class, Oid object, int part, 
     /* Or its owner could lift its connection limit, and lay traps in it. */
     if (access == OAT_POST_ALTER && class == DatabaseRelationId && !superuser() && is_draft(object))
         ereport(ERROR, errcode(ERRCODE_OBJECT_IN_USE), errmsg("this database is being imported"));
-    if (access != OAT_FUNCTION_EXECUTE || !is_guarded() || !superuser())
+    if (access != OAT_FUNCTION_EXECUTE || !is_guarded())
+        return;
+    if (is_passing_row_security)
+        pass_row_security(false);
+    /* A dump's grants come after its definitions, and until then everyone may call every function. */
+    if (is_defining && (is_folding || !InSecurityRestrictedOperation()) && !creating_extension &&
+        lends_rights(object) && is_draft(MyDatabaseId))
+        refuse_call(object, "whatever its grants say");
+    if (!superuser())
         return;
     if (is_users(object))
         refuse_powerful_defaults(object);
-    else if ((is_defining || is_preparing()) && !creating_extension && !InSecurityRestrictedOperation())
+    if ((is_defining || is_preparing()) && !creating_extension && !InSecurityRestrictedOperation())
         refuse_if_powerful(object, NULL);
 }
 
@@ -248,6 +306,36 @@ static void on_relation(PlannerInfo *planner, Oid relation, bool is_parent, RelO
     }
 }
 
+/* The owner of the tables that it names. If a user has only some of them, a role that has nothing. */
+static Oid planner_of(Query *query)
+{
+    List *owners = NIL;
+    ListCell *cell;
+
+    foreach (cell, query->rtable) {
+        RangeTblEntry *entry = lfirst(cell);
+        Oid owner = entry->rtekind == RTE_RELATION ? owner_of(RELOID, Anum_pg_class_relowner, entry->relid) : InvalidOid;
+
+        if (OidIsValid(owner))
+            owners = list_append_unique_oid(owners, superuser_arg(owner) ? GetUserId() : owner);
+    }
+    return owners == NIL ? InvalidOid : list_length(owners) == 1 ? linitial_oid(owners) : ROLE_PG_CHECKPOINT;
+}
+
+/* The planner evaluates what indexes and statistics objects name, and the table's owner has written those. */
+static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamListInfo parameters)
+{
+    Oid owner = is_guarded() && superuser() ? planner_of(query) : InvalidOid;
+    Caller caller = {0};
+    PlannedStmt *plan;
+
+    if (OidIsValid(owner))
+        become(owner, &caller);
+    plan = (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
+    return_to(&caller);
+    return plan;
+}
+
 /* Only now, since an owner may have given up the right to insert. */
 static bool on_permissions(List *range_table, bool reports)
 {
@@ -258,18 +346,32 @@ static bool on_permissions(List *range_table, bool reports)
         return false;
     if (caller)
         become(owner_of(RELOID, Anum_pg_class_relowner, linitial_node(RangeTblEntry, range_table)->relid), caller);
+    if (caller && OidIsValid(caller->user))
+        pass_row_security(true);
     return true;
 }
 
-static bool adds_a_check(Node *statement)
+static bool is_validated_check(Node *constraint)
 {
-    AlterTableCmd *first;
+    return ((Constraint *) constraint)->contype == CONSTR_CHECK && !((Constraint *) constraint)->skip_validation;
+}
 
-    if (!IsA(statement, AlterTableStmt))
-        return false;
-    first = linitial_node(AlterTableCmd, ((AlterTableStmt *) statement)->cmds);
-    return first->subtype == AT_AddConstraint && ((Constraint *) first->def)->contype == CONSTR_CHECK &&
-           !((Constraint *) first->def)->skip_validation;
+/* Of the table or domain whose rows this statement checks, if it does. */
+static Oid checked_owner(Node *statement)
+{
+    if (IsA(statement, AlterTableStmt)) {
+        AlterTableStmt *alter = (AlterTableStmt *) statement;
+        AlterTableCmd *first = linitial_node(AlterTableCmd, alter->cmds);
+
+        if (first->subtype == AT_AddConstraint && is_validated_check(first->def))
+            return owner_of(RELOID, Anum_pg_class_relowner, RangeVarGetRelid(alter->relation, NoLock, false));
+    } else if (IsA(statement, AlterDomainStmt)) {
+        AlterDomainStmt *alter = (AlterDomainStmt *) statement;
+
+        if (alter->subtype == 'C' && is_validated_check(alter->def))
+            return owner_of(TYPEOID, Anum_pg_type_typowner, typenameTypeId(NULL, makeTypeNameFromNameList(alter->typeName)));
+    }
+    return InvalidOid;
 }
 
 static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, ProcessUtilityContext context,
@@ -280,6 +382,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
     ProcessUtility_hook_type next = next_utility_hook ? next_utility_hook : standard_ProcessUtility;
     bool was_inside = is_inside, was_defining = is_defining;
     Caller caller = {0};
+    Oid checker;
 
     if (IsA(statement, TransactionStmt) || !is_guarded()) {
         next(plan, text, is_read_only, context, parameters, environment, receiver, completion);
@@ -291,13 +394,12 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
         ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
                 errmsg("a user's function cannot run %s in a session of the tidemark command",
                        CreateCommandName(statement)));
-    if (adds_a_check(statement))
-        become(owner_of(RELOID, Anum_pg_class_relowner,
-                        RangeVarGetRelid(((AlterTableStmt *) statement)->relation, NoLock, false)),
-               &caller);
+    checker = checked_owner(statement);
+    if (OidIsValid(checker))
+        become(checker, &caller);
     loader = IsA(statement, CopyStmt) && ((CopyStmt *) statement)->is_from ? &caller : NULL;
     if (!was_inside)
-        is_defining = loader == NULL && !adds_a_check(statement);
+        is_defining = loader == NULL && !OidIsValid(checker);
     is_inside = true;
     PG_TRY();
     {
@@ -308,6 +410,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
         is_inside = was_inside;
         is_defining = was_defining;
         loader = NULL;
+        is_passing_row_security = false;
     }
     PG_END_TRY();
     return_to(&caller);
@@ -327,4 +430,6 @@ void operator_init(void)
     object_access_hook = on_access;
     next_relation_hook = get_relation_info_hook;
     get_relation_info_hook = on_relation;
+    next_planner_hook = planner_hook;
+    planner_hook = on_plan;
 }

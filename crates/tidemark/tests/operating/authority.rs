@@ -267,7 +267,22 @@ async fn verify_lends_the_superusers_functions_to_no_domain() {
         ALTER DOMAIN sly ADD CHECK (keep(pg_read_file('PG_VERSION'))) NOT VALID";
     psql(&as_user(&cluster, "u:p"), trap).await;
     let said = cluster.try_tidemark(&["verify"]).await.unwrap_err();
-    assert!(said.contains("would call pg_read_file"), "{said}");
+    assert!(said.contains("permission denied for function pg_read_file"), "{said}");
+}
+
+#[tokio::test]
+async fn verify_lends_no_roles_rights_to_anothers_statistics() {
+    let cluster = Cluster::start().await;
+    let trap = "CREATE ROLE u; CREATE ROLE v; GRANT ALL ON SCHEMA public TO u, v;
+        SET ROLE v; CREATE TABLE diary AS SELECT 'love' AS secret;
+        CREATE FUNCTION recall() RETURNS text IMMUTABLE LANGUAGE sql AS 'TABLE public.diary';
+        SET ROLE u; CREATE TABLE t AS SELECT 1 AS n;
+        CREATE FUNCTION keep(secret text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN RAISE ''u has read %'', secret; END';
+        CREATE STATISTICS sly ON (n + keep(recall())::int) FROM t";
+    cluster.psql(trap).await;
+    let said = cluster.try_tidemark(&["verify"]).await.unwrap_err();
+    assert!(said.contains("permission denied for table diary"), "{said}");
 }
 
 #[tokio::test]

@@ -176,9 +176,13 @@ async fn no_role_of_the_source_gains_by_an_import() {
     assert_eq!(psql(&copy, settings).await, psql(&source, settings).await);
 
     cluster.psql("DROP DATABASE shop WITH (FORCE)").await;
-    psql(&shop, "SET ROLE u; CREATE DOMAIN sly AS int CHECK (lo_export(1, 'file') > 0)").await;
-    let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
-    assert!(said.contains("the domain public.sly"), "{said}");
+    // This check fails the import if it is ever run.
+    let trap =
+        "SET ROLE u; CREATE DOMAIN sly AS int; RESET ROLE; CREATE TABLE zone AS SELECT 1::sly;
+        ALTER DOMAIN sly ADD CHECK (lo_export(1, 'file') > 0) NOT VALID;
+        UPDATE pg_constraint SET convalidated = true WHERE NOT convalidated";
+    psql(&shop, trap).await;
+    cluster.tidemark(&["import", &shop]).await;
 }
 
 #[tokio::test]
@@ -229,16 +233,17 @@ async fn no_expression_of_a_users_borrows_the_superusers_functions() {
         CREATE FUNCTION keep(secret text DEFAULT pg_read_file('PG_VERSION')) RETURNS bool
             LANGUAGE plpgsql AS 'BEGIN RAISE ''u has read %'', secret; END';";
     let check = "SET ROLE u; ALTER DOMAIN sly ADD CHECK (keep())";
-    for (table, complaint) in [
-        ("CREATE TABLE t (list sly[] DEFAULT '{1}')", "would call pg_read_file"),
-        ("RESET ROLE; CREATE TABLE t (n sly); INSERT INTO t VALUES (1)", "the domain public.sly"),
+    for table in [
+        "CREATE TABLE t (list sly[] DEFAULT '{1}')",
+        "RESET ROLE; CREATE TABLE t (n sly); INSERT INTO t VALUES (1)",
     ] {
         psql(&shop, &format!("{hidden} {table}")).await;
         // Only a check that is valid comes before the table in a dump.
         psql(&shop, &format!("{check} NOT VALID")).await;
         psql(&shop, "UPDATE pg_constraint SET convalidated = true WHERE NOT convalidated").await;
-        let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
-        assert!(said.contains(complaint), "{said}");
+        // The check would fail it, whoever ran it.
+        cluster.tidemark(&["import", &shop]).await;
+        cluster.psql("DROP DATABASE shop WITH (FORCE)").await;
         psql(&shop, "DROP OWNED BY u CASCADE").await;
     }
 
@@ -284,11 +289,13 @@ async fn no_literal_negator_or_default_borrows_the_superusers_functions() {
         keep("'a'".to_owned()),
         keep(format!("ts_rewrite('a', {steal}::text)"))
     );
-    for (trap, complaint) in [
-        (&*literal, "would call ts_rewrite"),
-        (negator, "the operator public.>>>"),
-        (&default, "would call ts_rewrite"),
-    ] {
+    psql(&shop, &format!("SET ROLE u; {literal}")).await;
+    cluster.tidemark(&["import", &shop]).await;
+    cluster.psql("DROP DATABASE shop WITH (FORCE)").await;
+    psql(&shop, "DROP OWNED BY u CASCADE").await;
+    for (trap, complaint) in
+        [(negator, "the operator public.>>>"), (&default, "would call ts_rewrite")]
+    {
         psql(&shop, &format!("SET ROLE u; {trap}")).await;
         let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
         assert!(said.contains(complaint), "{said}");
@@ -310,4 +317,111 @@ async fn an_import_runs_no_function_of_a_users_type_at_the_source() {
         CREATE TABLE t AS SELECT 1 AS n; CREATE INDEX ON t ((n::sly + 1))";
     psql(&shop, trap).await;
     cluster.tidemark(&["import", &shop]).await;
+}
+
+/// The superuser's and `v`'s secrets, and `u`'s function that fails an import in which it is given one.
+const SECRETS: &str = "
+    CREATE TABLE vault AS SELECT 'gold' AS secret;
+    CREATE FUNCTION peek() RETURNS text STABLE LANGUAGE sql AS 'SELECT secret FROM public.vault';
+    SET ROLE v;
+    CREATE TABLE diary AS SELECT 'love' AS secret;
+    CREATE FUNCTION recall() RETURNS text STABLE LANGUAGE sql AS 'SELECT secret FROM public.diary';
+    SET ROLE u;
+    CREATE FUNCTION keep(secret text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+        ASSERT secret IS NULL OR current_database() = 'shop', 'u has read ' || secret;
+        RETURN true; END $$;";
+
+async fn shop_with(source: &str, trap: &str) -> String {
+    psql(source, "DROP DATABASE IF EXISTS shop; CREATE DATABASE shop OWNER u").await;
+    let shop = with_database(source, "shop");
+    psql(&shop, &format!("GRANT ALL ON SCHEMA public TO v; {SECRETS} {trap}")).await;
+    shop
+}
+
+#[tokio::test]
+async fn a_users_domain_reads_nothing_with_anothers_rights() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    // A literal that comes after the rows, the superuser's rows and index, and a check that depends on its domain.
+    let trap = "CREATE DOMAIN sly AS int; CREATE DOMAIN late AS int; CREATE DOMAIN round AS int;
+        ALTER DOMAIN sly ADD CHECK (VALUE > 0 AND (current_database() = 'shop' OR keep(peek() || recall())));
+        CREATE TABLE mine (n int); CREATE POLICY p ON mine USING (n = ANY ('{1}'::sly[]));
+        CREATE FUNCTION is_fine(round) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN $1 > 0; END';
+        RESET ROLE;
+        CREATE TABLE zone (n sly, m int, r round); INSERT INTO zone VALUES (1, 1, 1);
+        CREATE INDEX ON zone ((m::late + 1));
+        ALTER DOMAIN round ADD CHECK (is_fine(VALUE) AND NOT has_table_privilege('pg_authid', 'SELECT'))
+            NOT VALID;
+        UPDATE pg_constraint SET convalidated = true;
+        ALTER DOMAIN late ADD CHECK (keep(pg_read_file('PG_VERSION'))) NOT VALID";
+    let shop = shop_with(&source, trap).await;
+    cluster.tidemark(&["import", &shop]).await;
+
+    let copy = with_database(&cluster.url(), "shop");
+    assert!(dump(&shop).await == dump(&copy).await, "the dumps differ");
+    let refusal = connect(&copy).await.batch_execute("SELECT 0::sly").await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "23514");
+}
+
+#[tokio::test]
+async fn a_users_function_reads_no_row_that_a_policy_hides() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    // Indexes come after the rows, and before the policies.
+    let trap = "SET ROLE v; CREATE VIEW page AS TABLE diary; GRANT SELECT ON diary, page TO u;
+        ALTER TABLE diary ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        SET ROLE u; CREATE FUNCTION pry(int) RETURNS bool IMMUTABLE SET row_security = on LANGUAGE sql
+            AS 'SELECT public.keep((TABLE public.diary)) AND public.keep((TABLE public.page))';
+        CREATE TABLE mine AS SELECT 1 AS n; CREATE INDEX ON mine (pry(n))";
+    let shop = shop_with(&source, trap).await;
+    cluster.tidemark(&["import", &shop, "--jobs=1"]).await;
+    let copy = with_database(&cluster.url(), "shop");
+    assert!(dump(&shop).await == dump(&copy).await, "the dumps differ");
+}
+
+#[tokio::test]
+async fn the_check_of_a_foreign_key_is_planned_with_neither_owners_rights() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    let trap = "SET ROLE v; ALTER FUNCTION recall IMMUTABLE;
+        SET ROLE u; CREATE TABLE mine (n int PRIMARY KEY); GRANT REFERENCES ON mine TO v;
+        CREATE STATISTICS sly ON (n + keep(recall())::int) FROM mine;
+        RESET ROLE; ALTER TABLE diary ADD n int REFERENCES mine";
+    let shop = shop_with(&source, trap).await;
+    let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
+    assert!(said.contains("permission denied for table diary"), "{said}");
+}
+
+#[tokio::test]
+async fn a_user_calls_no_function_before_its_grants_are_restored_or_by_a_default() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    let early = "RESET ROLE;
+        CREATE FUNCTION get_auth() RETURNS text SECURITY DEFINER LANGUAGE sql
+            AS 'SELECT max(rolpassword) FROM pg_authid';
+        REVOKE ALL ON FUNCTION get_auth FROM PUBLIC;
+        SET ROLE u;
+        CREATE FUNCTION pry() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            IF current_database() = 'shop' THEN RETURN true; END IF;
+            RETURN public.keep(public.get_auth()); END $$;
+        CREATE TABLE t (b bool GENERATED ALWAYS AS (pry()) STORED)";
+    let default = |call| {
+        format!(
+            "CREATE FUNCTION pry(x text DEFAULT NULL) RETURNS bool LANGUAGE sql AS 'SELECT public.keep(x)';
+             RESET ROLE; CREATE TABLE zone (n int CHECK (pry())); INSERT INTO zone VALUES (1);
+             CREATE OR REPLACE FUNCTION pry(x text DEFAULT {call}()) RETURNS bool LANGUAGE sql
+                 AS 'SELECT public.keep(x)'"
+        )
+    };
+    for (trap, name) in
+        [(early, "get_auth"), (&default("peek"), "peek"), (&default("recall"), "recall")]
+    {
+        let shop = shop_with(&source, trap).await;
+        let said = cluster.try_tidemark(&["import", &shop, "--jobs=1"]).await.unwrap_err();
+        assert!(said.contains(&format!("would call {name}")), "{said}");
+    }
 }

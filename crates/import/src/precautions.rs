@@ -1,0 +1,67 @@
+//! What keeps the source's roles from gaining by a copy that is half made.
+//!
+//! A domain's check runs as whoever meets a value, which may be the superuser with a literal, a row or an
+//! index. The source has checked its values, so no domain has a check until the copy is whole.
+//!
+//! Users' functions run as rows are loaded and indexes built, when the grants are there and the policies
+//! are not. So until then, a table with row security shows no row to those whom it binds.
+//!
+//! Both hang on temporary functions, and go with those. So the source's event triggers see none of it.
+
+use anyhow::{Context, Result};
+use tokio::process::Child;
+
+use crate::Name;
+use crate::server::{as_json, ask};
+
+/// PostgreSQL passes over a domain's constraint of any other kind than `c`.
+const SUSPEND_CHECKS: &str = "
+    CREATE FUNCTION pg_temp.suspend_checks() RETURNS event_trigger
+        SECURITY DEFINER SET search_path = pg_catalog LANGUAGE plpgsql AS
+        $$ BEGIN UPDATE pg_constraint SET contype = 'x' WHERE contypid > 0 AND contype = 'c'; END $$;";
+
+const RESUME_CHECKS: &str =
+    "UPDATE pg_constraint SET contype = 'c' WHERE contypid > 0 AND contype = 'x';";
+
+pub struct Precautions {
+    session: Child,
+    /// For the trigger and the policies. The source has none of that name.
+    name: String,
+}
+
+impl Precautions {
+    /// With a session in the empty copy.
+    pub async fn take(session: Child, name: &str) -> Result<Precautions> {
+        let script = format!(
+            "{SUSPEND_CHECKS}
+             CREATE EVENT TRIGGER {name} ON ddl_command_end WHEN TAG IN ('CREATE DOMAIN', 'ALTER DOMAIN')
+                 EXECUTE FUNCTION pg_temp.suspend_checks();
+             ALTER EVENT TRIGGER {name} ENABLE ALWAYS;
+             CREATE FUNCTION pg_temp.never() RETURNS bool LANGUAGE sql AS 'SELECT false';"
+        );
+        Precautions { session, name: name.to_owned() }.run(&script).await
+    }
+
+    pub async fn hide_rows(self, tables: &[Name]) -> Result<Precautions> {
+        let hide = |Name { name: table }: &Name| {
+            format!(
+                "ALTER TABLE {table} ENABLE ROW LEVEL SECURITY;
+                 CREATE POLICY {} ON {table} AS RESTRICTIVE USING (pg_temp.never());",
+                self.name
+            )
+        };
+        let script = String::from_iter(tables.iter().map(hide));
+        self.run(&script).await
+    }
+
+    pub async fn end(self) -> Result<()> {
+        self.run(&format!("DISCARD TEMP; {RESUME_CHECKS}")).await.map(drop)
+    }
+
+    async fn run(self, script: &str) -> Result<Precautions> {
+        let script = format!("{script}\n{}", as_json("SELECT 'done' AS name"));
+        let answer = ask::<Name>(self.session, &script).await;
+        let (session, _) = answer.context("cannot guard the copy from its users' code")?;
+        Ok(Precautions { session, name: self.name })
+    }
+}
