@@ -8,5 +8,7 @@
 
 **Test.** In `images/losses`, with an hour between cuts, both seen to fail before: `an_image_replaces_a_lost_file_without_waiting_for_the_next_cut` and
 `a_table_is_written_anew_for_a_lost_file_without_waiting_for_the_next_cut`.
+The promise check on seed 300601 then held through eleven such losses, at a lighter load, and `latest` failed for 10 s at most. That is not this fix alone: `verify` now names the file, and the check
+then compacts, as it advises. `storage/stress.py` was clean on the same build for three minutes, on seed 300631 with two shards.
 
 **Cost.** A loss brings a few cuts beyond the pace, with their objects. Statements still fail with the file's name until the image is made and published. Not checked independently.
