@@ -8,6 +8,6 @@
 **Fix.** The count locks a constant's type and all its parts without waiting, for as long as it prints it. One that is being made, changed or dropped counts only as it is stored.
 That replaces the test of who had written the view.
 
-**Test.** `analytic/hostile`: `definitions_are_counted_beside_a_transaction_that_makes_a_type`.
+**Test.** `analytic/hostile`: `definitions_are_counted_beside_a_transaction_that_makes_a_type`. The 600 rounds now have no error.
 
 **Cost.** A few locks for each constant of a user's type. Unmeasured.

@@ -22,6 +22,6 @@ when it is read at the very position of an older version's cut. `array_agg(email
 **Checked independently.** The first change was read, and its tests and scripts were run. No new cases were tried.
 
 **Checked independently, again.** 700 queries over 18 domains. `NULLIF` dropped a domain over a composite, and comparisons, `min` and `max` of a domain over an enum were answered where
-PostgreSQL has no such operator. Both are mended and in `domains.sql`, and held in 400 expressions of another's.
+PostgreSQL has no such operator. Both are mended and in `domains.sql`, and held in another's 480 expressions over such types.
 Modifiers in a result's description are [W35](bug-W35-type-modifiers-of-results.md).
 `catalog_definitions.sql` asks for PostgreSQL's answer where it asked for a refusal, which is as strict.
