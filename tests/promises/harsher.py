@@ -179,11 +179,11 @@ def vanished_machine(run, rng):
 
 # Clocks.
 
-def with_clocks_that_can_stand(run, names):
-    """Restarts those nodes with still.c. Returns a context in which they are paused with their clocks, and so do not know for how long."""
+def with_clocks(run, names, flags=""):
+    """Restarts those nodes with still.c. Returns the file that says by how much their clocks lag."""
     cluster, folder = run.cluster, Path(tempfile.mkdtemp(dir=run.folder))
     (folder / "missed").write_bytes(bytes(8))
-    subprocess.run(f"cc -O1 -shared -fPIC -DWHERE='\"{folder}\"' {Path(__file__).parent}/still.c -o {folder}/still.so && chmod -R a+rX {folder}", shell=True, check=True)
+    subprocess.run(f"cc -O1 {flags} -shared -fPIC -DWHERE='\"{folder}\"' {Path(__file__).parent}/still.c -o {folder}/still.so && chmod -R a+rX {folder}", shell=True, check=True)
     for _ in stopped(run, names):
         for name in names:
             for _ in range(10):  # The threads of a killed process may still hold its port.
@@ -192,6 +192,12 @@ def with_clocks_that_can_stand(run, names):
                         [cluster.binary, name.rpartition("-")[0], "--config", cluster.dir / f"config/{name}.toml", "--own-session"], stdin=subprocess.DEVNULL,
                         stdout=log, stderr=log, env={"LD_PRELOAD": f"{folder}/still.so", "PATH": os.environ["PATH"]}, group=GID + cluster.number(name)).wait(2)
     run.recover()
+    return folder / "missed"
+
+
+def with_clocks_that_can_stand(run, names):
+    """Returns a context in which those nodes are paused with their clocks, and so do not know for how long."""
+    cluster, missed = run.cluster, with_clocks(run, names)
 
     @contextlib.contextmanager
     def standing():
@@ -201,7 +207,7 @@ def with_clocks_that_can_stand(run, names):
         time.sleep(0.2)  # The clocks must not go back, so they stand for less than the processes do.
         t0 = now()
         yield
-        with open(folder / "missed", "r+b") as file:
+        with open(missed, "r+b") as file:
             file.write(struct.pack("q", int((now() - t0) * 1e9)))
         send(pids, SIGCONT)
     return standing()

@@ -1,4 +1,5 @@
 """Draws queries whose answers have only one right order. A relation has the whole numbers a, b and c, and a key: rows that agree in it are equal."""
+import re
 
 TABLES = [("SELECT id AS a, v AS b, g AS c FROM churn", "a"), ("SELECT g AS a, id AS b, v AS c FROM churn WHERE id % 50 = 7", "b"), ("SELECT id AS a, g AS b, v AS c FROM few", "a"),
           ("SELECT g AS a, v AS b, id AS c FROM few", "c"), ("SELECT 1 AS a, id AS b, NULL::int AS c FROM few", "b")]
@@ -51,3 +52,28 @@ def query(rng):
     else:
         text += order(rng, key)
     return text + page(rng) * (rng.random() < 0.7)
+
+
+# For each column of `odd`, what gives its type. A capital in braces is an operand of that column's type. Nothing here skips an operand that would fail.
+FORMS = {
+    "i": "{I} + {I}; {I} * {I}; {I} / {I}; {I} % {I}; abs({I}); {N}::int; {F}::int; {T}::int; length({T}); strpos({T}, {T}); ascii({T}); scale({N}); {I} >> {I}; gcd({I}, {I});"
+         "({N} < {F})::int; ({T} < {T})::int; ({T} LIKE {T})::int; ({T} ILIKE {T})::int; ({V} = {V})::int; ({Z} >= {Z})::int; ({J} < {J})::int; ({J} @> {J})::int; {Z}::date - {Z}::date",
+    "n": "{N} + {N}; {N} - {I}; {N} * {N}; {N} / {N}; {N} % {N}; round({N}, {I} % 9); trunc({N}); ceil({N}); {F}::numeric; {T}::numeric; {N}::numeric(7, 2); sqrt({N}); div({N}, {N});"
+         "extract(epoch FROM {Z}); extract(week FROM {Z}); extract(isoyear FROM {Z}); extract(second FROM {V}); extract(epoch FROM {V}); greatest({N}, {N}); trim_scale({N})",
+    "f": "{F} + {F}; {F} * {N}; {F} / {F}; round({F}); {N}::float8; {T}::float8; {F}::float4::float8; sqrt({F}); sign({F}); least({F}, {F}); date_part('doy', {Z}); date_part('epoch', {V})",
+    "t": "{T} || {T}; upper({T}); lower({T}); initcap({T}); left({T}, {I}); right({T}, {I}); substr({T}, {I}, {I}); lpad({T}, {I} % 50, {T}); btrim({T}, {T}); split_part({T}, ',', {I});"
+         "translate({T}, {T}, {T}); reverse({T}); quote_literal({T}); quote_ident({T}); {T}::char(3)::text; {N}::text; {F}::text; {Z}::text; {V}::text; {J}::text; {J} ->> {T}; {J} ->> {I};"
+         "concat({T}, {N}, {F}); to_char({Z}, 'IYYY-IW Dy HH12:MI:SS.US BC'); to_char({N}, 'FM9990.09'); to_char({F}, '999G999D99'); string_to_array({T}, {T})::text; ARRAY[{T}, {T}]::text",
+    "z": "{Z} + {V}; {Z} - {V}; date_trunc('week', {Z}); date_trunc('century', {Z}); date_trunc('day', {Z}, 'America/New_York'); to_timestamp({F}); ({Z}::date + {I})::timestamptz;"
+         "({Z} AT TIME ZONE 'Europe/Oslo')::timestamptz; {Z}::timestamptz(0); date_bin({V}, {Z}, {Z})",
+    "v": "{V} + {V}; -{V}; {V} * {F}; {V} / {F}; {Z} - {Z}; age({Z}, {Z}); justify_interval({V}); justify_hours({V}); {T}::interval; date_trunc('hour', {V}); {Z}::time - {Z}::time",
+    "j": "{J} || {J}; {J} -> {I}; {J} - {T}; to_jsonb({N}); to_jsonb({F}); to_jsonb({Z}); to_jsonb({V}); jsonb_build_object({T}, {J}); jsonb_build_array({T}, {F}); jsonb_strip_nulls({J}); {T}::jsonb",
+}
+
+
+def expression(rng):
+    def draw(kind, depth):
+        if not depth:
+            return f"{rng.choice('ab')}.{kind}"
+        return "(" + re.sub(r"\{(\w)\}", lambda operand: draw(operand[1].lower(), rng.randrange(depth)), rng.choice(FORMS[kind].split(";")).strip()) + ")"
+    return f"SELECT {draw(rng.choice(list(FORMS)), rng.randint(1, 3))}::text FROM odd a, odd b WHERE a.id = {rng.randint(1, 5000)} AND b.id = {rng.randint(1, 5000)}"

@@ -1,5 +1,5 @@
 /* Preloaded into a node by `frozen_clock`. Its monotonic clocks lag by the nanoseconds in the file WHERE/missed. The wall clock is
-   left alone, as if it were set again at once, unless WALL_CLOCK_TOO is defined. */
+   left alone, as if it were set again at once, unless WALL_CLOCK_TOO is defined. With WALL_CLOCK_ALONE, only it lags. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -53,14 +53,17 @@ static struct timespec moved(struct timespec time, int64_t by) {
 
 int clock_gettime(clockid_t clock, struct timespec *now) {
     int result = NEXT(clock_gettime)(clock, now);
+#ifndef WALL_CLOCK_ALONE
     if (result == 0 && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_BOOTTIME))
         *now = moved(*now, -*missed);
-#ifdef WALL_CLOCK_TOO
+#endif
+#if defined WALL_CLOCK_TOO || defined WALL_CLOCK_ALONE
     if (result == 0 && clock == CLOCK_REALTIME) *now = moved(*now, -*missed);
 #endif
     return result;
 }
 
+#ifndef WALL_CLOCK_ALONE
 /* The kernel takes a futex's deadline by its own clock. */
 long syscall(long number, ...) {
     long a[6];
@@ -75,3 +78,4 @@ long syscall(long number, ...) {
     }
     return NEXT(syscall)(number, a[0], a[1], a[2], a[3], a[4], a[5]);
 }
+#endif
