@@ -7,7 +7,8 @@
 **Fix.** The primary's defaults probe after 10 s of quiet, then every 5 s, ten times. That also covers direct clients, and a gateway whose machine has lost power.
 
 **Test.** `gateway`: `silence::a_backend_probes_its_peer_soon_and_gives_it_up_within_a_minute` reads the values from the socket. The reset itself needs a firewall, and is in
-`promises/one_sided_reset_keeps_locks.sh`: with these values the row was free after 8 s. This has had no independent check.
+`promises/one_sided_reset_keeps_locks.sh`: with these values the row was free after 8 s.
 
 **Cost.** A packet every 10 s on each idle connection. A session with a backend now ends if its peer's machine cannot be reached for a minute. A session can set other values.
-While a reply is still unacknowledged TCP sends no probes, so a machine that vanishes just then is given up only when its retransmissions end, after about 15 minutes.
+
+Checked independently: seed 290301 now holds. A machine that vanished while a reply was unacknowledged still kept its locks, which is [C32](bug-C32-a-peer-that-vanishes-before-a-reply.md).

@@ -1,9 +1,13 @@
 /* Where a backend sleeps: it tries not to, and what it waits for tells the gateway how much work to send. */
 #include "pooling.h"
 
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <semaphore.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 
+#include "libpq/libpq-be.h"
 #include "storage/proc.h"
 #include "storage/s_lock.h"
 #include "utils/wait_event.h"
@@ -11,6 +15,7 @@
 #define SPIN_NS 50000
 #define PARKED_AFTER_MS 25
 #define ASLEEP_AFTER_MS 1
+#define LOOK_AT_PEER_EVERY_MS 5000
 
 /* A transaction that has slept for locks this often was in a crowd. Once or twice is chance. */
 #define CONTENDED_SLEEPS 4
@@ -68,6 +73,42 @@ static const void *head_of_lock_queue(void)
     return lock != NULL ? lock->waitProcs.links.next : NULL;
 }
 
+/* One that does not read is not silent: it answers the probes of its window, though those may be minutes apart. */
+static bool peer_is_silent(Port *port)
+{
+    int64 limit_seconds = pq_getkeepalivesidle(port) + (int64) pq_getkeepalivesinterval(port) * pq_getkeepalivescount(port);
+    struct tcp_info info;
+    socklen_t length = sizeof(info);
+
+    return getsockopt(port->sock, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
+           (info.tcpi_retransmits > 0 || info.tcpi_probes > 1) && info.tcpi_last_ack_recv > 1000 * limit_seconds;
+}
+
+/*
+ * TCP sends no keepalives while bytes are unacknowledged, so a peer that vanished just before a reply would keep
+ * its locks for a quarter of an hour. TCP_USER_TIMEOUT would also end a peer that is only slow to read.
+ */
+static int wait_for_peer(int set, struct epoll_event *events, int room)
+{
+    /* It outlasts a wait, since signals may end each one sooner. */
+    static uint64 next_look_ms;
+    int count = 0, unacknowledged_bytes;
+
+    while (count == 0) {
+        uint64 now_ms = now_ns(CLOCK_MONOTONIC) / 1000000;
+
+        if (now_ms >= next_look_ms) {
+            next_look_ms = now_ms + LOOK_AT_PEER_EVERY_MS;
+            if (ioctl(MyProcPort->sock, SIOCOUTQ, &unacknowledged_bytes) < 0 || unacknowledged_bytes == 0)
+                return REAL(epoll_wait)(set, events, room, -1);
+            if (peer_is_silent(MyProcPort))
+                shutdown(MyProcPort->sock, SHUT_RDWR);
+        }
+        count = REAL(epoll_wait)(set, events, room, next_look_ms - now_ms);
+    }
+    return count;
+}
+
 /*
  * PostgreSQL sleeps here for users' locks, timers and other servers. A long sleep, unless it is in a
  * queue that moves, means that the backend's slowness says nothing about the primary's.
@@ -94,5 +135,7 @@ int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
         }
         note_sleeps(CONTENDED_SLEEPS);
     }
+    if ((event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE) && timeout_ms < 0 && MyProcPort != NULL)
+        return wait_for_peer(set, events, room);
     return REAL(epoll_wait)(set, events, room, timeout_ms);
 }

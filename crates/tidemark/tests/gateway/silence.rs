@@ -1,10 +1,12 @@
 //! Connections between the gateway and the primary that die without a word, while new ones work.
 
+use futures::TryStreamExt;
+use socket2::{SockFilter, SockRef};
 use testkit::{Cluster, patiently};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
 use tokio::sync::watch;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, Config, NoTls};
 
 use crate::raw::Raw;
 use crate::{restart_gateway_with, sqlstate};
@@ -56,6 +58,39 @@ async fn a_backend_probes_its_peer_soon_and_gives_it_up_within_a_minute() {
     for url in [cluster.url(), cluster.url_of(&cluster.leader().await.name)] {
         assert_eq!(testkit::psql(&url, within).await, "60");
     }
+}
+
+/// Keepalives do not find such a peer, since TCP sends none while the reply is unacknowledged.
+#[tokio::test]
+async fn a_peer_that_vanishes_before_a_reply_loses_its_locks_and_a_slow_reader_does_not() {
+    const SOON: &str = "SET tcp_keepalives_idle = 2; SET tcp_keepalives_interval = 1; SET tcp_keepalives_count = 5";
+    let cluster = Cluster::start_with(&["--primaries", "1", "--query-nodes", "0"]).await;
+    let leader = cluster.leader().await;
+    let url = cluster.url_of(&leader.name);
+    let (waiter, reader) = (testkit::connect(&url).await, testkit::connect(&url).await);
+    reader.batch_execute(SOON).await.unwrap();
+    let long = "COPY (SELECT repeat('x', 1000) FROM generate_series(1, 50000)) TO STDOUT";
+    let rows = reader.copy_out(long).await.unwrap();
+
+    let socket = TcpStream::connect(&leader.address).await.unwrap();
+    let twin = SockRef::from(&socket).try_clone().unwrap();
+    let mut config: Config = url.parse().unwrap();
+    let config = config.ssl_mode(tokio_postgres::config::SslMode::Disable);
+    let (holder, connection) = config.connect_raw(socket, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    holder.batch_execute(SOON).await.unwrap();
+    waiter.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+    tokio::spawn(async move { holder.batch_execute("SELECT pg_advisory_lock(1)").await });
+    let waits = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+    testkit::wait_for("the holder's request", async || waiter.query_opt(waits, &[]).await.unwrap())
+        .await;
+    let drop_every_packet = SockFilter::new(nix::libc::BPF_RET as u16, 0, 0, 0);
+    twin.attach_filter(&[drop_every_packet]).unwrap();
+    let again = waiter.batch_execute("SELECT pg_advisory_unlock(1); SELECT pg_advisory_lock(1)");
+    patiently("the lock", again).await.unwrap();
+
+    let bytes = rows.try_fold(0, async |bytes, row| Ok(bytes + row.len()));
+    assert_eq!(bytes.await.unwrap(), 50000 * 1001);
 }
 
 #[tokio::test]
