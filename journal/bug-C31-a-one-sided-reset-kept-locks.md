@@ -12,3 +12,5 @@
 **Cost.** A packet every 10 s on each idle connection. A session with a backend now ends if its peer's machine cannot be reached for a minute. A session can set other values.
 
 Checked independently: seed 290301 now holds. A machine that vanished while a reply was unacknowledged still kept its locks, which is [C32](bug-C32-a-peer-that-vanishes-before-a-reply.md).
+
+**Checked independently.** Without the three defaults the test reads 7,875 s and fails. The script passes for a pooled session and for one with its own backend, each after 8 s. No other kind of reset was tried.

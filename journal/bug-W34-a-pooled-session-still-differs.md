@@ -23,11 +23,13 @@ At first every reading of `pg_stat_activity` took 3 s while no majority answered
 
 **Test.** `gateway`: `moving::a_prepared_constant_keeps_its_reading`, `moving::a_function_keeps_its_reading_of_constants_and_of_types`, `moving::the_libraries_that_others_have_loaded_do_not_show` and
 `signals::a_pooled_session_has_one_id_to_itself_to_its_listeners_and_while_it_is_idle`. Each was seen to fail on 22a2756.
+120 sessions of asyncpg and psycopg, with prepared dates as parameters and a trigger with `%TYPE` and `pg_notify`, shared 9 backends. `pool_collapses.sh` passed, with 15,455 writes a second before and 18,433 after.
+The fix has had no independent check.
 
 Some tests had to change, and that has had no independent check. All still compare the same answers.
 - Three conversations said "all are pooled" of sessions that now stay. One closes its statements first, one has the lines with `'now'` after that check, and the tenants whose columns disagree have a twin whose columns agree.
 - Most sessions of `generated` now stay. So it runs a second time without those constants and declarations.
-- Tests that need a backend's own id take it from the log.
+- Tests that need a backend's own id take it from the log, and B9's open script counts the rows that have a `backend_start`.
 
 **Cost.**
 - Sessions that keep their backends count against `max_connections`, 2,200 by default. The likeliest cause is a `timestamptz` constant without an offset in a named statement or a function. Parameters do not count.
