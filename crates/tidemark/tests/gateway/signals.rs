@@ -302,7 +302,7 @@ async fn a_pooled_session_has_one_id_to_itself_to_its_listeners_and_while_it_is_
     let round = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
         WHERE usename = 'ann' AND pid <> pg_backend_pid()";
     assert_eq!(session.query(round).await.last().unwrap(), "Z I");
-    assert_eq!(ids(&admin, hers).await, [session.process_id]);
+    wait_until("it to be alone", async || ids(&admin, hers).await == [session.process_id]).await;
     for other in &mut sessions[1..] {
         assert_error(other.query("SELECT 1").await, "57P01");
     }
