@@ -9,6 +9,7 @@ mod lists;
 mod publish;
 mod put_back;
 pub mod sweep;
+mod swept;
 mod trim;
 
 use std::collections::HashSet;
@@ -27,6 +28,7 @@ pub use bucket::{Bucket, Deposed, Stored, Unreadable, manifest_path};
 #[cfg(test)]
 pub use lists::tests::layer as test_layer;
 pub use lists::{List, ListId, Root};
+pub use swept::Swept;
 
 use crate::health::Concern;
 use crate::ingest::Ingest;
@@ -127,7 +129,10 @@ impl Remote {
 
     async fn follow_then_upload(&self, patience: &mut Duration) -> Result<Infallible> {
         let shard = &self.shard;
-        let previous = self.follow(patience).await?;
+        // A replica with an empty disk has nothing else by which to know an old manifest.
+        let swept = async { Ok(Swept::list(&shard.bucket, shard.number).await) };
+        let (swept, previous) = tokio::try_join!(swept, self.follow(patience))?;
+        swept.check(&previous.manifest)?;
         let claim = claim_after(shard, &previous.manifest);
         let generation = claim.generation;
         let claimed = shard.bucket.publish(&previous, claim).await?;

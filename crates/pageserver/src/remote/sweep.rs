@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::Lsn;
+use futures::future::try_join_all;
 use object_store::path::Path;
 use publisher::{Hold, Step};
 use tokio::time::{Instant, sleep};
 
-use super::Deposed;
+use super::{Deposed, Swept};
 use crate::manifest::Generation;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
@@ -68,9 +69,23 @@ pub async fn layers(shard: &Shard, ours: Generation) -> Result<Vec<Path>> {
 /// What was found is garbage only if this replica was still the uploader when it looked. That is
 /// checked even with nothing to delete, which is how an idle uploader learns that it was deposed.
 pub async fn delete(shard: &Shard, ours: Generation, garbage: &[Path]) -> Result<()> {
-    if super::manifest_of(shard, shard.number).await?.generation != ours {
+    let manifest = super::manifest_of(shard, shard.number).await?;
+    if manifest.generation != ours {
         return Err(Deposed.into());
     }
+    if garbage.is_empty() {
+        return Ok(());
+    }
+    // The first shard sweeps the lake, on the word of all.
+    let shards = (0..shard.config.cluster.shards).filter(|it| [0, *it].contains(&shard.number));
+    let note = async |number| {
+        let revision = match number == shard.number {
+            true => manifest.revision,
+            false => super::manifest_of(shard, number).await?.revision,
+        };
+        anyhow::Ok(Swept::note(&shard.bucket, number, revision).await)
+    };
+    let garbage = [garbage, &try_join_all(shards.map(note)).await?.concat()].concat();
     let hold = Hold::new(&shard.config.dir, &METRICS.transcoder_held);
     for batch in garbage.chunks(DELETED_AT_ONCE) {
         hold.at(Step::GarbageFound).await;

@@ -27,7 +27,7 @@ use crate::layer::{Layer, LayerId, LayerKind};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Generation, Manifest};
 use crate::read::{ReadError, Reader, View};
-use crate::remote::{Bucket, Deposed, Root, Stored, manifest_path};
+use crate::remote::{Bucket, Deposed, Root, Stored, Swept, manifest_path};
 use crate::sealed::seal_manifest;
 use crate::{archive, witness};
 pub use copy::Target;
@@ -111,7 +111,16 @@ impl Survey {
     /// delete it. An upload that was cut short leaves later layers and log too, and must be restored.
     async fn check_manifests_are_last(&self) -> Result<()> {
         let listings = join_all(self.shards.iter().map(|(bucket, _)| bucket.list_layers()));
-        let (notes, listings) = tokio::join!(record::expiries(&*self.store), listings);
+        // Each manifest is read again, since its uploader may still be at work.
+        let check_swept = async |number: u32| {
+            let bucket = &self.shards[number as usize].0;
+            let swept = Swept::list(bucket, number).await;
+            swept.check(&bucket.manifest(number).await?.manifest)
+        };
+        let checks = try_join_all((0..self.cluster.shards).map(check_swept));
+        let (notes, listings, checks) =
+            tokio::join!(record::expiries(&*self.store), listings, checks);
+        checks?;
         let notes = notes?;
         let expiry_beyond = |position| notes.iter().find(|it| it.1 > position).map(|it| &it.0);
         if let Some(path) = expiry_beyond(self.reach) {

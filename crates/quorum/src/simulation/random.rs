@@ -319,6 +319,7 @@ fn empty_a_stranded_member(world: &mut World) {
             && world.roster().has_majority(|other| other != member && !saved(other).rejoining)
     });
     if let Some(member) = stranded {
+        assert!(world.limits.terms_kept < usize::MAX, "whole histories can always be compared");
         world.wipe(member.into());
     }
 }

@@ -366,6 +366,60 @@ async fn a_restore_takes_no_old_manifest_of_another_shard_whose_layers_have_been
     assert_fails(cluster.try_tidemark(&["restore"]).await, second);
 }
 
+/// The first shard is stopped before its layers expire, and so holds the log back.
+#[tokio::test]
+async fn a_manifest_from_before_a_sweep_is_neither_claimed_nor_restored() {
+    let options = ["--shards=2", "--replicas=1", "--retention=5s", "--lake-grace=1s"];
+    let cluster = Cluster::start_with(&options).await;
+    let (root, second) = (bucket(&cluster), "pages/1/manifest");
+    let (pages, [backup, last]) =
+        (root.join("pages/1"), ["1", "2"].map(|it| cluster.dir().join(it)));
+    let manifest = |dir: &Path| fs::read(dir.join("manifest")).unwrap();
+    let position = cluster.position().await;
+    let has_snapshot = |is_later: bool| {
+        files(&pages).keys().any(|layer| {
+            let end = layer.to_str().unwrap().split_once("/snapshot-").map(|it| &it.1[17..33]);
+            end.is_some_and(|end| (u64::from_str_radix(end, 16).unwrap() > position.0) == is_later)
+        })
+    };
+    let hold = cluster.rows_at(position).await;
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    wait_until("a later snapshot", async || {
+        add_row(&cluster).await;
+        has_snapshot(true)
+    })
+    .await;
+    add_row(&cluster).await;
+    let rows = cluster.psql(COUNT).await;
+    change_bucket(&cluster, async |_| copy_dir(&pages, &backup).await).await;
+    cluster.stop_node("pageserver-1").await;
+    drop(hold);
+    wait_until("a sweep", async || !has_snapshot(false)).await;
+
+    cluster.wipe("pageserver-2").await;
+    change_bucket(&cluster, async |_| {
+        copy_dir(&pages, &last).await;
+        put_back(&backup, &pages).await;
+    })
+    .await;
+    cluster.start_node("pageserver-2").await;
+    wait_until("it has noticed", async || {
+        assert!(manifest(&pages) == manifest(&backup), "it has been claimed");
+        cluster.status_of("pageserver-2").await.problem.is_some_and(|it| it.contains(second))
+    })
+    .await;
+
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    copy_dir(&last, &pages).await;
+    fs::write(root.join(second), manifest(&backup)).unwrap();
+    assert_fails(cluster.try_tidemark(&["restore"]).await, second);
+    fs::write(root.join(second), manifest(&last)).unwrap();
+    cluster.tidemark(&["restore"]).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(COUNT).await, rows);
+}
+
 #[tokio::test]
 async fn a_round_that_was_cut_short_is_restored_though_all_earlier_log_has_expired() {
     let cluster = Cluster::start_with(&["--replicas", "1"]).await;
