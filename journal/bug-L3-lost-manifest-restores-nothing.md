@@ -60,4 +60,11 @@ with all disks lost, is the very bucket of that earlier day, and nothing can tel
 **Checked independently, a fifth time.** With two shards under load and a retention of 20 s, each shard's last six or eight manifests were put back in turn. Every restore that succeeded gave all rows. But another shard's
 layers end where a run begins only at a checkpoint or after a pause, so under steady load its old manifest was restored though its layers had been swept. Only the past was missing then; a swept
 image would have cost the present. A note of expiry beyond a manifest's oldest position now shows it to be old as well (`a_restore_takes_no_old_manifest_of_another_shard_whose_layers_have_been_swept`).
-That does not show while another shard holds the log's expiry back. This mend has not been checked independently.
+That does not show while another shard holds the log's expiry back.
+
+**Checked independently, a sixth time.** That hole was real: with the first shard stopped, the second swept, and its old manifest was restored. And with no restore at all, an emptied pageserver claimed such a manifest,
+after which its sweep deletes what the later one named. So it is no longer inferred from the log. Before a sweep deletes anything, it writes `epochs/swept/SHARD/REVISION` for each manifest
+on whose word it does so. An earlier revision is neither restored nor claimed (`a_manifest_from_before_a_sweep_is_neither_claimed_nor_restored`, which fails without that).
+
+It costs a write and a listing for each sweep that deletes, and in the first shard for each shard, and a listing for each takeover. An old manifest that would still have served is now refused too,
+until the note is moved away. The earlier rules stay, for buckets that have no note yet. This mend has not been checked independently.

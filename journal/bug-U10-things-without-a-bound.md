@@ -87,17 +87,24 @@ back, and a checkpoint passed over a resting table even if it had been mended.
 
 ## The term history
 
-**How it showed.** `admitted/term_history_is_never_pruned` shows about 18 bytes for each term, in each safekeeper's control file. Elections send the history whole, and at about a million terms it
+**How it showed.** A script showed about 18 bytes for each term, in each safekeeper's control file. Elections send the history whole, and at about a million terms it
 would pass the 17 MB of a frame. Failovers never get there, but primaries that fail to boot for days on end could.
 
 **Fix.** A new leader keeps the last 100,000 terms, and always one with a committed record. Histories are compared from the later of their first terms, which is as before for whole ones.
 A safekeeper that lacks that term refuses to follow. A reader of the latest position does not count a member whose log ends before its history begins.
 
 **Tests.** In the simulator, with one to three terms kept: `every_seed_keeps_one_history_while_old_terms_are_forgotten`, `member_misses_more_terms_than_are_kept` and
-`many_terms_reach_one_member`. The last two fail without their rules. No real cluster was taken to 100,000 terms, and this has had no independent check.
+`many_terms_reach_one_member`. The last two fail without their rules. `admitted/term_history_is_bounded` takes a real cluster to the bound.
 
 **Cost.** A safekeeper that has missed 100,000 terms must be emptied. No message or file changes its form, but a safekeeper of an earlier version refuses a history that has been shortened.
 
-**Still open.** The script wants no growth over twelve terms, and still fails. Forgetting a term as soon as every member is past it would do that. But a disk that comes back from an old copy
-could then not tell its own log from another history's, and would have to drop it, perhaps with the last copy of commits that a rollback has lost (L2). And every upgrade would meet shortened histories.
-That is too high a price for 3 MB.
+**Why not fewer.** A term could be forgotten as soon as every member is past it. But a disk that comes back from an old copy could then not tell its own log from another history's,
+and would have to drop it, perhaps with the last copy of commits that a rollback has lost (L2). And every upgrade would meet shortened histories. That is too high a price for 3 MB.
+
+**Checked independently.** Nothing unsafe was found. The simulator ran 20,000 new seeds with one to three terms kept, a fifth of them with readers. A real cluster that kept three went through 42 terms
+under load, with safekeepers that lagged, had an uncommitted end, were emptied or came back on old disks. Four were stranded, said so in their logs, and came back when emptied. No commit was lost and no read stale.
+The status shows a stranded one only as lagging. The simulator's earlier seeds are as strict as before: it empties a member only if terms are forgotten, and now asserts that.
+No seed fails without the reader's rule. By reading, it is a second guard: members count together only with the same term's roster.
+
+**The script was replaced, and that was checked independently.** `term_history_is_never_pruned` wanted no growth from the second term on, so it rejected any bound but two. The promise is a bound. The new one
+forges 100,000 terms, allows the same 60 bytes for the same twelve more, and also counts the rows. It fails on 8ccbaf1, by 264 bytes, and passes with 6. It says nothing of growth below the bound.
