@@ -63,8 +63,9 @@ image would have cost the present. A note of expiry beyond a manifest's oldest p
 That does not show while another shard holds the log's expiry back.
 
 **Checked independently, a sixth time.** That hole was real: with the first shard stopped, the second swept, and its old manifest was restored. And with no restore at all, an emptied pageserver claimed such a manifest,
-after which its sweep deletes what the later one named. So it is no longer inferred from the log. Before a sweep deletes anything, it writes `epochs/swept/SHARD/REVISION` for each manifest
-on whose word it does so. An earlier revision is neither restored nor claimed (`a_manifest_from_before_a_sweep_is_neither_claimed_nor_restored`, which fails without that).
+after which its sweep deletes what the later one named. So it is no longer inferred from the log. Before a sweep deletes anything, it writes `epochs/swept/SHARD/EPOCH-REVISION` for each manifest
+on whose word it does so. An earlier one is not claimed, nor restored if anything that it names is missing, in the lake either
+(`a_manifest_from_before_a_sweep_is_neither_claimed_nor_restored`, which fails without that).
 
-It costs a write and a listing for each sweep that deletes, and in the first shard for each shard, and a listing for each takeover. An old manifest that would still have served is now refused too,
-until the note is moved away. The earlier rules stay, for buckets that have no note yet. This mend has not been checked independently.
+It costs a write and a listing for each sweep that deletes, and in the first shard for each shard, and a listing for each takeover. A pageserver also refuses an old manifest that would still have served,
+until the note is moved away. `restore` did so at first, which broke a test that restores one with all its layers. The earlier rules stay, for buckets that have no note yet. This mend has not been checked independently.

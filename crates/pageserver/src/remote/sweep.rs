@@ -79,11 +79,11 @@ pub async fn delete(shard: &Shard, ours: Generation, garbage: &[Path]) -> Result
     // The first shard sweeps the lake, on the word of all.
     let shards = (0..shard.config.cluster.shards).filter(|it| [0, *it].contains(&shard.number));
     let note = async |number| {
-        let revision = match number == shard.number {
-            true => manifest.revision,
-            false => super::manifest_of(shard, number).await?.revision,
+        let manifest = match number == shard.number {
+            true => manifest.clone(),
+            false => super::manifest_of(shard, number).await?,
         };
-        anyhow::Ok(Swept::note(&shard.bucket, number, revision).await)
+        anyhow::Ok(Swept::note(&shard.bucket, number, &manifest).await)
     };
     let garbage = [garbage, &try_join_all(shards.map(note)).await?.concat()].concat();
     let hold = Hold::new(&shard.config.dir, &METRICS.transcoder_held);

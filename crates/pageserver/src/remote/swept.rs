@@ -1,10 +1,11 @@
-//! Notes of the manifests on whose word objects were deleted: `epochs/swept/<shard>/<revision>`.
+//! Notes of the manifests on whose word objects were deleted: `epochs/swept/<shard>/<epoch>-<revision>`.
 //!
 //! An earlier manifest may name what is gone, and does not name what took its place, which a sweep on
 //! its word would delete. Each note has a name of its own, so a backup that is copied over the bucket
 //! leaves the last in place.
 
 use anyhow::{Result, bail};
+use base::Epoch;
 use object_store::path::Path;
 
 use super::{Bucket, manifest_path};
@@ -14,21 +15,22 @@ use crate::sealed::seal;
 /// Of one shard. List them before reading the manifest that is to be checked.
 pub struct Swept {
     shard: u32,
-    notes: Vec<(u64, Path)>,
+    notes: Vec<((Epoch, u64), Path)>,
 }
 
 impl Swept {
     pub async fn list(bucket: &Bucket, shard: u32) -> Swept {
         let parse = |path: Path| {
             let name = path.filename().filter(|_| path.parts().count() == 4)?;
-            Some((u64::from_str_radix(name, 16).ok()?, path))
+            let (epoch, revision) = name.split_once('-')?;
+            Some(((Epoch(epoch.parse().ok()?), revision.parse().ok()?), path))
         };
         let paths = bucket.list(&directory(shard)).await;
         Swept { shard, notes: paths.into_iter().filter_map(parse).collect() }
     }
 
     pub fn check(&self, manifest: &Manifest) -> Result<()> {
-        match self.notes.iter().max().filter(|(revision, _)| *revision > manifest.revision) {
+        match self.notes.iter().max().filter(|it| it.0 > (manifest.epoch, manifest.revision)) {
             None => Ok(()),
             Some((_, path)) => bail!(
                 "{} is older than {path}, and may name what has been deleted since; put its last \
@@ -39,11 +41,12 @@ impl Swept {
     }
 
     /// Gives the notes that this one makes needless.
-    pub async fn note(bucket: &Bucket, shard: u32, revision: u64) -> Vec<Path> {
-        let path = Path::from(format!("{}/{revision:016X}", directory(shard)));
+    pub async fn note(bucket: &Bucket, shard: u32, manifest: &Manifest) -> Vec<Path> {
+        let Manifest { epoch, revision, .. } = *manifest;
+        let path = Path::from(format!("{}/{epoch}-{revision}", directory(shard)));
         let write = bucket.put(&path, seal(&revision).into());
         let ((), Swept { notes, .. }) = tokio::join!(write, Swept::list(bucket, shard));
-        notes.into_iter().filter(|it| it.0 < revision).map(|(_, path)| path).collect()
+        notes.into_iter().filter(|it| it.0 < (epoch, revision)).map(|(_, path)| path).collect()
     }
 }
 

@@ -165,7 +165,7 @@ pub async fn read_object(shard: &Arc<Shard>, published: &Published) -> Result<By
 }
 
 /// The objects that a layer is fetched from.
-fn paths(bucket: &Bucket, published: &Published) -> Vec<Path> {
+pub fn paths(bucket: &Bucket, published: &Published) -> Vec<Path> {
     match published.layer.table_part() {
         Some(part) => part.extents.iter().map(|extent| Path::from(&*extent.key)).collect(),
         None => vec![bucket.layer_path(published)],

@@ -29,7 +29,7 @@ use crate::manifest::{Generation, Manifest};
 use crate::read::{ReadError, Reader, View};
 use crate::remote::{Bucket, Deposed, Root, Stored, Swept, manifest_path};
 use crate::sealed::seal_manifest;
-use crate::{archive, witness};
+use crate::{archive, repair, witness};
 pub use copy::Target;
 pub(crate) use record::note_expiry;
 pub use record::{Restore, Restores, take_founders_ticket};
@@ -111,13 +111,7 @@ impl Survey {
     /// delete it. An upload that was cut short leaves later layers and log too, and must be restored.
     async fn check_manifests_are_last(&self) -> Result<()> {
         let listings = join_all(self.shards.iter().map(|(bucket, _)| bucket.list_layers()));
-        // Each manifest is read again, since its uploader may still be at work.
-        let check_swept = async |number: u32| {
-            let bucket = &self.shards[number as usize].0;
-            let swept = Swept::list(bucket, number).await;
-            swept.check(&bucket.manifest(number).await?.manifest)
-        };
-        let checks = try_join_all((0..self.cluster.shards).map(check_swept));
+        let checks = try_join_all((0..self.cluster.shards).map(|it| self.check_not_swept(it)));
         let (notes, listings, checks) =
             tokio::join!(record::expiries(&*self.store), listings, checks);
         checks?;
@@ -150,6 +144,19 @@ impl Survey {
             }
         }
         Ok(())
+    }
+
+    /// An earlier manifest does as well as the last only while all that it names is there.
+    async fn check_not_swept(&self, number: u32) -> Result<()> {
+        let bucket = &self.shards[number as usize].0;
+        let swept = Swept::list(bucket, number).await;
+        // Read again, since its uploader may still be at work.
+        let manifest = bucket.manifest(number).await?.manifest;
+        let Err(refusal) = swept.check(&manifest) else { return Ok(()) };
+        let (layers, lake) = tokio::join!(bucket.list_layers(), bucket.list(lake::DIRECTORY));
+        let there = HashSet::<_>::from_iter(layers.into_iter().map(|(path, ..)| path).chain(lake));
+        let mut named = manifest.layers.iter().flat_map(|it| repair::paths(bucket, it));
+        if named.all(|path| there.contains(&path)) { Ok(()) } else { Err(refusal) }
     }
 
     /// For a log that has a gap, with no note of its expiry.
