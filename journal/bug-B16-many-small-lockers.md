@@ -13,4 +13,4 @@ role with the most, as many at once as bring the table back to its size. Session
 
 **Checked independently.** The fix harmed an application with one role: its 80 sessions of 70 locks each were blamed for another role's one session of 4,500, and
 lost sessions. Now only what a session has beyond its share counts. The test is `an_applications_many_sessions_are_not_blamed_for_one_that_takes_the_rest`, which failed before.
-That mend has not been checked by another.
+That mend was checked independently, by reading and by running the tests of the lock table again. Nothing was found.

@@ -24,4 +24,9 @@
 **What then failed.** Nothing in the system, in one run each of 19 kept plans, the workload under eviction and 11,500 generated queries. The list of errors
 at first lacked a table that is missing at a position from before it was made, which is right.
 
-**Cost.** A run with probes is a few seconds longer. These changes have not been checked by another.
+**Cost.** A run with probes is a few seconds longer.
+
+**Checked independently.** By reading, each check is at least as strict as before. The generated queries have fixed seeds, and the run of 1,500 used 5, 10, 1 and 0 of its 17, 18, 6 and 5 excuses.
+One claim was not true: the ordinary clients recorded no error of a login. Now they record a refused password, role or database, and still no other. The test is
+`a_client_whose_login_is_refused_records_that`, which failed before. Plans 3, 6, 10, 12, 505 and 701 then passed once each. That mend has not been checked by another.
+The checker takes 72000 at `latest` for spurious, though docs/limits.md allows it after a query node has stood still for 15 s. Plan 9 pauses one for 12 s. That was not seen, and is left as it is.

@@ -4,8 +4,9 @@
 
 use std::path::Path;
 
-use chaos::clients::Load;
+use chaos::clients::{Clients, Endpoints, Load};
 use chaos::faults::plan::Plan;
+use testkit::{Cluster, wait_until};
 
 async fn replay(seed: u64) {
     let plan = format!("{}/../chaos/plans/{seed}.jsonl", env!("CARGO_MANIFEST_DIR"));
@@ -51,6 +52,19 @@ async fn seed_112() {
 #[tokio::test(flavor = "multi_thread")]
 async fn seed_312() {
     replay(312).await
+}
+
+#[tokio::test]
+async fn a_client_whose_login_is_refused_records_that() {
+    let cluster = Cluster::start().await;
+    let olap = vec![cluster.url_of("query-1").replacen('@', "wrong@", 1)];
+    let endpoints = Endpoints { oltp: cluster.url(), primaries: vec![], olap };
+    let clients = Clients::start(endpoints, Load { rate: 10, writers: 1 }, 0).await.unwrap();
+    wait_until("the refusal to be recorded", async || {
+        let history = clients.shared.recorder.take();
+        history.refusals().any(|refusal| refusal.sqlstate.as_deref() == Some("28P01"))
+    })
+    .await;
 }
 
 mod with_probes {

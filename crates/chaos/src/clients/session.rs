@@ -36,7 +36,7 @@ impl Session {
         Session { reply_within: testkit::PATIENCE, ..self }
     }
 
-    /// Says whether there is a connection now. Failures are not recorded: a waiting primary
+    /// Says whether there is a connection now. An outage is not recorded: a waiting primary
     /// refuses all day.
     pub async fn connect(&mut self) -> bool {
         if self.connection.is_none() && self.try_connect().await.is_err() {
@@ -51,7 +51,14 @@ impl Session {
             // A scan would lock the whole of a young table against serializable writers.
             config.options("-c enable_seqscan=off -c jit=off");
         }
-        let (client, connection) = timeout(self.reply_within, config.connect(NoTls)).await??;
+        let sent = self.shared.recorder.now();
+        let login = timeout(self.reply_within, config.connect(NoTls)).await?;
+        let (client, connection) = login.map_err(anyhow::Error::from).inspect_err(|error| {
+            // Of the password, the role or the database.
+            if sqlstate(error).is_some_and(|it| matches!(&it.code()[..2], "28" | "3D")) {
+                self.shared.record_refusal(self.source, sent, error);
+            }
+        })?;
         let driver = tokio::spawn(async { drop(connection.await) });
         self.connection = Some((client, AbortOnDropHandle::new(driver)));
         Ok(())
