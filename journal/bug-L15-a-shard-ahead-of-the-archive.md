@@ -20,5 +20,6 @@ A random id for each term would not do: machines that come back with their memor
 **Cost.** Four bytes for each record but a commit, in each shard's layers. The time was not measured. Manifests are of format 3, layers with a journal or a snapshot of format 2, and the lake's
 head and cuts of format 4. The feed's protocol is version 6. A snapshot of format 1 that is lost still serves reads when it is made again, but has other bytes, and is named as lost until it expires.
 
-**What is left.** A replica with a ledger checks every record. One with an empty disk checks what the safekeepers have of the last 256 MB, and, if no commit is in that, only
-what is within the retention. None of this has been checked independently.
+**Checked independently.** An empty replica checked only what was within the retention, and that missed a fork: L16. No false alarm was found. Two shards under transactions that mostly rolled back went through
+failovers, crashes, emptied pageservers and query nodes, prepared transactions, compactions and restores, once just after an upgrade from a6a0212. `try-upgrade` passed from 8ccbaf1, rolling and killed, and from
+a6a0212, stopped and from the bucket. The unit test passes, and fails if the tail is not compared or the earlier form not read.

@@ -51,6 +51,7 @@ pub fn write_layers(
     let state = genesis.state();
     let created = Duration::from_secs(state.created_unix_seconds());
     let last_commit = (SystemTime::UNIX_EPOCH + created).into();
-    let ledger = Ledger { log_end, last_commit, state, relations, tail: Some(Default::default()) };
+    let (tail, landmarks) = (Some(Default::default()), Vec::new());
+    let ledger = Ledger { log_end, last_commit, state, relations, tail, landmarks };
     Ok(vec![Arc::new(images.finish(LayerKind::Images, span)?), ledger.write_snapshot(disk, span)?])
 }

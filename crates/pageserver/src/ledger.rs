@@ -9,13 +9,16 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use base::{Fingerprint, Lsn, TailHash};
 use pgformat::boot::BootState;
-use pgformat::state::{ClusterState, StateChange, Timestamp};
+use pgformat::state::{ClusterState, Effect, StateChange, Timestamp};
 use pgformat::wal::{self, LogEnd};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Disk;
 use crate::layer::{Layer, LayerKind, Span};
 use crate::relations::{RelationChange, Relations};
+
+/// For 64 GB of log without a commit.
+const LANDMARKS_MAX: usize = 4096;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ledger {
@@ -26,6 +29,16 @@ pub struct Ledger {
     /// Of the records since the last commit. A snapshot has it after the rest, unless it is of format 1.
     #[serde(skip)]
     pub tail: Option<TailHash>,
+    /// What that was where the safekeepers' log may begin: in each segment, and at each boot, since a
+    /// restore is followed by one. So their log can be compared when the journal has expired.
+    #[serde(skip)]
+    pub landmarks: Vec<Landmark>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Landmark {
+    pub end: Lsn,
+    pub tail: TailHash,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,7 +112,10 @@ impl Ledger {
     }
 
     /// Moves on to the end of the next record.
-    pub fn pass(&mut self, log_end: LogEnd, mark: Mark) {
+    pub fn pass(&mut self, log_end: LogEnd, mark: Mark, state: Option<&StateChange>) {
+        let effect = state.and_then(|change| change.effect.as_ref());
+        let is_landmark = matches!(effect, Some(Effect::ShutdownCheckpoint(_)))
+            || wal::segment_start(log_end.end) > self.position();
         self.log_end = log_end;
         self.last_commit = mark.commit().unwrap_or(self.last_commit);
         self.tail = match mark {
@@ -109,6 +125,14 @@ impl Ledger {
                 self.tail.map(|it| it.and(TailHash::of_record(log_end.end, sum)))
             }
         };
+        match (mark, self.tail) {
+            (Mark::Checksum(_), Some(tail)) if is_landmark => {
+                self.landmarks.push(Landmark { end: log_end.end, tail });
+                self.landmarks.drain(..self.landmarks.len().saturating_sub(LANDMARKS_MAX));
+            }
+            (Mark::Checksum(_), _) => {}
+            (Mark::Commit(_) | Mark::Unknown, _) => self.landmarks.clear(),
+        }
     }
 
     /// Applies the records of a piece of the journal that begins at `start`, and breaks at `until`.
@@ -136,20 +160,22 @@ impl Ledger {
                 }
                 entry.state.iter().for_each(|change| self.state.apply(change));
                 entry.relations.iter().for_each(|change| self.relations.apply(change, end));
-                self.pass(LogEnd { end, last_record }, entry.mark);
+                self.pass(LogEnd { end, last_record }, entry.mark, entry.state.as_ref());
             }
         }
         Ok(ControlFlow::Continue(()))
     }
 
     pub fn encode(&self) -> Result<Vec<u8>> {
-        Ok(postcard::to_stdvec(&(self, self.tail))?)
+        Ok(postcard::to_stdvec(&(self, self.tail, &self.landmarks))?)
     }
 
     pub fn decode(snapshot: &[u8]) -> Result<Ledger> {
         let (ledger, rest) = postcard::take_from_bytes(snapshot)?;
-        let tail = if rest.is_empty() { None } else { postcard::from_bytes(rest)? };
-        Ok(Ledger { tail, ..ledger })
+        let (tail, rest) =
+            if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest)? };
+        let landmarks = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
+        Ok(Ledger { tail, landmarks, ..ledger })
     }
 
     pub fn write_snapshot(&self, disk: &Disk, span: Span) -> Result<Arc<Layer>> {

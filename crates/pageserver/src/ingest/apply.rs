@@ -188,8 +188,8 @@ impl Batch {
         let log_bytes = raw.end.bytes_since(ledger.position());
         let mark =
             Timestamp::of_commit(&record).map_or(Mark::Checksum(raw.checksum()), Mark::Commit);
+        ledger.pass(raw.log_end(), mark, state.as_ref());
         JournalEntry { log_bytes, mark, state, relations }.append_to(&mut self.journal);
-        ledger.pass(raw.log_end(), mark);
         Ok(())
     }
 }

@@ -10,16 +10,17 @@ use logclient::{Chunk, LogReader, Trimmed};
 use node::NodeConfig;
 use pgformat::record::Record;
 use pgformat::state::Timestamp;
-use pgformat::wal::Scanner;
+use pgformat::wal::{SEGMENT_BYTES, Scanner};
 use tokio::time::{sleep, timeout};
 
 use super::POLL_INTERVAL;
 use crate::health::Concern;
 use crate::layer::{Layer, LayerKind};
+use crate::ledger::Landmark;
 use crate::manifest::Manifest;
 use crate::shard::Shard;
 
-/// Of the log before a manifest that was loaded, about this much is read at most.
+/// Of the log before a manifest that was loaded, about this much is read, unless it has no commit.
 const COMPARED_BYTES: u64 = 256 << 20;
 
 const SAFEKEEPERS_WITHIN: Duration = Duration::from_secs(10);
@@ -104,8 +105,18 @@ async fn compare(shard: &Arc<Shard>, manifest: &Manifest) -> Result<Option<bool>
     let ends = manifest.layers.iter().filter(|it| it.layer.kind == LayerKind::Changes);
     let far_back = |end: &Lsn| position.bytes_since(*end) > COMPARED_BYTES;
     let mut from = ends.map(|it| it.layer.span.end).filter(far_back).max().unwrap_or_default();
+    let ledger = shard.read(move |shard, reader| shard.ledgers.at(position, reader)).await;
+    let landmarks = match ledger {
+        Ok(ledger) => ledger.landmarks.clone(),
+        Err(_) if shard.health.losses.problem().is_some() => Vec::new(),
+        Err(error) => return Err(error.into()),
+    };
+    // The histories may have parted anywhere after the last commit.
+    if landmarks.first().is_some_and(|it| it.end.0 <= from.0 + SEGMENT_BYTES) {
+        from = Lsn::ZERO;
+    }
     while from < position {
-        match leads_to(shard, from, theirs).await {
+        match leads_to(shard, from, theirs, &landmarks).await {
             Ok(is_same) => return Ok(Some(is_same)),
             Err(error) => from = error.downcast::<Trimmed>()?.start,
         }
@@ -114,11 +125,18 @@ async fn compare(shard: &Arc<Shard>, manifest: &Manifest) -> Result<Option<bool>
 }
 
 /// Whether the log from `from` on gives the fingerprint. If no commit is in it, what came before is
-/// taken from the loaded layers.
-async fn leads_to(shard: &Arc<Shard>, from: Lsn, theirs: Fingerprint) -> Result<bool> {
+/// taken from the loaded layers or, where those have expired, from a landmark.
+async fn leads_to(
+    shard: &Arc<Shard>,
+    from: Lsn,
+    theirs: Fingerprint,
+    landmarks: &[Landmark],
+) -> Result<bool> {
     let start = LogEnd { end: from, last_record: Lsn::ZERO };
     let mut scanner = Scanner::new(shard.config.cluster.id, start);
-    let (mut log, base) = (LogReader::new(&shard.config, from), from.max(shard.layers().oldest()));
+    let (mut log, oldest) = (LogReader::new(&shard.config, from), shard.layers().oldest());
+    let landmark = landmarks.iter().find(|it| (from..oldest).contains(&it.end));
+    let base = landmark.map_or(from.max(oldest), |it| it.end);
     let (mut commit, mut tail) = (None, TailHash::default());
     let log_end = 'log: loop {
         let chunk = next_chunk(&mut log).await?;
@@ -136,11 +154,12 @@ async fn leads_to(shard: &Arc<Shard>, from: Lsn, theirs: Fingerprint) -> Result<
             }
         }
     };
-    let ours = match commit {
-        Some(Timestamp(last_commit_micros)) => {
+    let ours = match (commit, landmark) {
+        (Some(Timestamp(last_commit_micros)), _) => {
             Fingerprint { last_commit_micros, tail: Some(tail), ..theirs }
         }
-        None => match fingerprint(shard, base).await {
+        (None, Some(before)) => Fingerprint { tail: Some(before.tail.and(tail)), ..theirs },
+        (None, None) => match fingerprint(shard, base).await {
             Ok(before) => Fingerprint { tail: before.tail.map(|it| it.and(tail)), ..before },
             // A lost layer that only the past needs must not keep the shard down.
             Err(_) if shard.health.losses.problem().is_some() => theirs,

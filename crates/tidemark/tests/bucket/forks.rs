@@ -287,3 +287,69 @@ async fn an_emptied_pageserver_takes_its_own_history_though_the_last_commit_is_t
     cluster.psql("COMMIT PREPARED 'x'").await;
     assert_eq!(cluster.psql(HISTORIES).await, "new5");
 }
+
+/// The journal from where the two parted has expired, and the safekeepers have no commit.
+#[tokio::test]
+async fn an_emptied_pageserver_tells_histories_apart_beyond_the_retention() {
+    let short = ["--retention=1s", "--cut-interval=1s", "--lake-grace=1s"];
+    let options = ["--replicas=1", "--query-nodes=0", "--set", "autovacuum=off"];
+    let cluster = Cluster::start_with(&[&options[..], &short].concat()).await;
+    let (nodes, bucket) = (cluster.dir().join("nodes"), bucket(&cluster));
+    let [old_nodes, old_bucket, other] = ["1", "2", "3"].map(|it| cluster.dir().join(it));
+    let prepare = |history| format!("BEGIN; {}; PREPARE TRANSACTION 'x'", insert(history, 1));
+    let same_end =
+        "SELECT pg_switch_wal(), pg_logical_emit_message(false, '', ''), pg_switch_wal()";
+    cluster.psql("CREATE TABLE t (history text)").await;
+    let committed = cluster.position().await;
+    let switches = format!("{}; SELECT pg_switch_wal();", insert("not", 1)).repeat(4);
+    cluster.psql(&format!("BEGIN; {switches} ROLLBACK")).await;
+    cluster.checkpoint().await;
+    let config = NodeConfig::load(&cluster.config_file("pageserver-1")).unwrap();
+    wait_until("the commit is trimmed", async || {
+        LogReader::new(&config, Lsn::ZERO).next().await.is_err_and(|it| it.start > committed)
+    })
+    .await;
+    cluster.down().await;
+    copy_dir(&nodes, &old_nodes).await;
+    copy_dir(&bucket, &old_bucket).await;
+    cluster.up(&[]).await;
+    cluster.psql(&prepare("old")).await;
+    // A compaction would commit.
+    let expire = async || {
+        let position = cluster.position().await.0 as f64;
+        wait_until("expiry", async || {
+            cluster.checkpoint().await;
+            cluster.metric("pageserver-1", "tidemark_pageserver_oldest_position").await >= position
+        })
+        .await
+    };
+    let mut ends = 0;
+    wait_until("an end that the primary has added nothing to", async || {
+        ends += 1;
+        cluster.psql(same_end).await;
+        expire().await;
+        cluster.position().await.0.is_multiple_of(16 << 20)
+    })
+    .await;
+    cluster.wipe("pageserver-1").await;
+    cluster.start_node("pageserver-1").await;
+    cluster.wait_for_state("pageserver-1", State::Up).await;
+    cluster.tidemark(&["down", "--now"]).await;
+    copy_dir(&bucket, &other).await;
+    copy_dir(&old_nodes, &nodes).await;
+    copy_dir(&old_bucket, &bucket).await;
+
+    cluster.up(&[]).await;
+    cluster.psql(&prepare("new")).await;
+    for _ in 0..ends {
+        cluster.psql(same_end).await;
+    }
+    cluster.wipe("pageserver-1").await;
+    exchange_buckets(&cluster, &other).await;
+    cluster.start_node("pageserver-1").await;
+    wait_until("it has noticed", async || {
+        assert_ne!(cluster.status_of("pageserver-1").await.state, State::Up);
+        says(&cluster, "pageserver-1", OTHER_HISTORY).await
+    })
+    .await;
+}
