@@ -13,3 +13,5 @@ beside a node that had long been paused, `REVOKE` returned at once, and after su
 **Cost.** After such a lapse a withdrawal waits up to 66 s for a silent node, as after a failover. While no primary answers it, a node polls each safekeeper up to eight times a second.
 
 **As it was.** A node that is cut off from a primary that does lead counts its minute from then. That primary cannot tell it from a dead one, so otherwise every withdrawal would wait for a dead node.
+
+**Checked independently.** It let a revoked grant be honoured: [S12](bug-S12-a-lease-that-no-leader-assumed.md), whose first test is also that of the leader's half.

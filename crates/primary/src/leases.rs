@@ -96,9 +96,8 @@ impl OfTerm {
             return None;
         }
         let length = renewal.length.min(self.cluster.query.roles_age_max);
-        // What a node asks for outlasts all that it had. But its requests can overtake each other.
-        let earlier = if lease.confirmed == Lsn::ZERO { BootTime::default() } else { lease.until };
-        *lease = Lease { confirmed: renewal.position, until: earlier.max(end_of(length)) };
+        // The node may never hear of this one, and keep a longer one.
+        *lease = Lease { confirmed: renewal.position, until: lease.until.max(end_of(length)) };
         self.release(&mut nodes);
         Some(length)
     }
@@ -106,9 +105,10 @@ impl OfTerm {
     /// Under the lock, so that no lease is granted to a node that lacks what is being acknowledged.
     fn release(&self, nodes: &mut BTreeMap<String, Lease>) {
         // Read first, so that it has nothing from after a lapse that is not seen below.
-        let withdrawn = *self.withdrawn.borrow();
-        let led_until =
-            std::mem::replace(&mut *self.led_until.lock(), self.progress.borrow().lease_until);
+        let Progress { commit, lease_until, .. } = *self.progress.borrow();
+        // One that no majority has yet may be missing from a node that takes its own lease later.
+        let withdrawn = commit.min(*self.withdrawn.borrow());
+        let led_until = std::mem::replace(&mut *self.led_until.lock(), lease_until);
         let now = BootTime::now();
         // Any of them may have found that no primary led, and taken one.
         if now.since(led_until) > LAPSE {
@@ -131,6 +131,8 @@ impl OfTerm {
             let wait = move || channel.wait_for_withdrawal(seen, LOOK_INTERVAL);
             let Ok(withdrawn) = tokio::task::spawn_blocking(wait).await else { return };
             self.withdrawn.send_if_modified(|it| std::mem::replace(it, withdrawn) != withdrawn);
+            let mut progress = self.progress.clone();
+            timeout(LOOK_INTERVAL, progress.wait_for(|it| it.commit >= withdrawn)).await.ok();
             self.release(&mut self.nodes.lock());
         }
     }

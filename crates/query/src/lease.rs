@@ -30,9 +30,11 @@ impl Lease {
     }
 
     pub async fn keep(&self, config: &NodeConfig, positions: &Positions) -> Infallible {
+        // A leader assumes no more than it would grant, and nothing of a node that it does not know.
+        let last_granted = &Mutex::new(Duration::ZERO);
         loop {
             let renewed = async {
-                while self.renew(config, positions).await.is_err() {
+                while self.renew(config, positions, last_granted).await.is_err() {
                     sleep(RETRY_INTERVAL).await;
                 }
             };
@@ -40,7 +42,8 @@ impl Lease {
                 sleep(WATCH_TIME).await;
                 loop {
                     sleep(WATCH_TIME).await;
-                    self.take_if_leaderless(&config.cluster, positions).await;
+                    let length = *last_granted.lock();
+                    self.take_if_leaderless(&config.cluster, positions, length).await;
                 }
             };
             tokio::select! {
@@ -50,10 +53,15 @@ impl Lease {
         }
     }
 
-    async fn take_if_leaderless(&self, cluster: &ClusterConfig, positions: &Positions) {
+    async fn take_if_leaderless(
+        &self,
+        cluster: &ClusterConfig,
+        positions: &Positions,
+        length: Duration,
+    ) {
         // The leader's clock may be a tenth slower.
         let lapse = LAPSE + LAPSE / 8;
-        let length = cluster.lease + lapse + cluster.query.roles_age_max;
+        let length = cluster.lease + lapse + length;
         let end = (BootTime::now() + length, SystemTime::now() + length);
         if Directory::of(cluster).stays_leaderless(lapse).await
             && positions.latest(Instant::now() + LAPSE).await.is_ok()
@@ -63,7 +71,12 @@ impl Lease {
     }
 
     /// Returns when the next renewal is due.
-    async fn renew(&self, config: &NodeConfig, positions: &Positions) -> anyhow::Result<()> {
+    async fn renew(
+        &self,
+        config: &NodeConfig,
+        positions: &Positions,
+        last_granted: &Mutex<Duration>,
+    ) -> anyhow::Result<()> {
         let (cluster, current_at) = (&config.cluster, BootTime::now());
         let position = positions.latest(Instant::now() + CATCH_UP_WAIT_MAX).await?.position;
         // Counted from when it was current, so a node that is behind cannot keep a withdrawal waiting.
@@ -79,6 +92,7 @@ impl Lease {
         anyhow::ensure!(!asking.is_empty(), "there is no primary");
         let ((leader, granted), _) = select_ok(asking).await?;
         *self.0.lock() = Some((asked_at + granted, date + granted));
+        *last_granted.lock() = granted;
         roles_lease::watch(cluster, leader, position).await
     }
 }

@@ -185,8 +185,12 @@ async fn restart_with_lease(cluster: &Cluster, length: &str) -> tokio::process::
     // So the primary finds that the old process, with its longer lease, is gone.
     cluster.psql("ALTER ROLE postgres LOGIN").await;
     std::fs::write(&file, config.replace(age, &format!("roles_age_max = {length:?}"))).unwrap();
+    run_query_node(cluster, &file).await
+}
+
+async fn run_query_node(cluster: &Cluster, config: &std::path::Path) -> tokio::process::Child {
     let mut node = tokio::process::Command::new(Cluster::binary());
-    node.args(["query", "--config"]).arg(&file).stderr(std::process::Stdio::null());
+    node.args(["query", "--config"]).arg(config).stderr(std::process::Stdio::null());
     let node = node.kill_on_drop(true).spawn().unwrap();
     let is_up = async || try_connect(&cluster.url_of("query-1")).await.is_ok();
     testkit::wait_until("the query node", is_up).await;
@@ -242,6 +246,60 @@ async fn available_answers_if_the_majority_is_lost_long_after_the_primaries() {
         outcome.is_ok()
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_node_that_the_primaries_do_not_know_takes_no_lease_of_its_own() {
+    let cluster = Cluster::start().await;
+    let setup =
+        "CREATE TABLE t AS SELECT 1; CREATE ROLE ann LOGIN PASSWORD 'x'; GRANT SELECT ON t TO ann";
+    cluster.psql(setup).await;
+    let file = cluster.config_file("query-1");
+    let renamed = std::fs::read_to_string(&file).unwrap().replace("\"query-1\"", "\"query-9\"");
+    let file = cluster.dir().join("query-9.toml");
+    std::fs::write(&file, renamed).unwrap();
+    cluster.stop_node("query-1").await;
+    let _node = run_query_node(&cluster, &file).await;
+    let ann = session_of(&cluster, "ann:x").await;
+    answer(&ann, "TABLE t; SET tidemark.read_at = 'available'; SET tidemark.max_wait = '1s'").await;
+
+    join_all(["primary-1", "primary-2"].map(|node| cluster.pause(node))).await;
+    // Time enough to take one. On a slower machine this only shows less.
+    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+    join_all(["safekeeper-1", "safekeeper-2"].map(|node| cluster.pause(node))).await;
+    assert_eq!(refusal(&ann, "TABLE t").await, "57P03");
+}
+
+#[tokio::test]
+async fn withdrawals_wait_again_once_a_silent_node_may_have_taken_its_own_lease() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE ROLE ann; CREATE ROLE bo").await;
+    let other = if cluster.leader().await.name == "primary-1" { "primary-2" } else { "primary-1" };
+    cluster.stop_node(other).await;
+    let _node = restart_with_lease(&cluster, "1s").await;
+    cluster.pause("query-1").await;
+    let (early, withdraw) = (cluster.connect().await, "ALTER ROLE ann NOLOGIN");
+    answer(&early, withdraw).await;
+
+    // It is made while the node has no lease, and reaches a majority after the node could take one.
+    let majority = ["safekeeper-1", "safekeeper-2"];
+    join_all(majority.map(|node| cluster.pause(node))).await;
+    let early = tokio::spawn(async move { early.batch_execute(withdraw).await });
+    tokio::time::sleep(cluster.config().lease + node::roles_lease::LAPSE * 5 / 4).await;
+    join_all(majority.map(|node| cluster.resume(node))).await;
+
+    let (late, watcher) = (cluster.connect().await, cluster.connect().await);
+    let late = tokio::spawn(async move { answer(&late, "ALTER ROLE bo NOLOGIN").await });
+    testkit::wait_until("each to wait or end", async || {
+        let waiting: usize = answer(&watcher, WAITING).await.parse().unwrap();
+        waiting + usize::from(early.is_finished()) + usize::from(late.is_finished()) == 2
+    })
+    .await;
+    assert!(!late.is_finished());
+    // It fails if the lapse was so long that it ended the term.
+    assert!(!early.is_finished() || early.await.unwrap().is_err());
+    cluster.kill("query-1").await;
+    late.await.unwrap();
 }
 
 #[tokio::test]
