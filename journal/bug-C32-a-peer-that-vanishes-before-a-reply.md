@@ -7,7 +7,7 @@
 **Fix.** A backend that waits for its peer with such bytes looks at the socket every 5 s (`shim/c/waits.c`). If TCP is trying again, and has heard nothing for as long as
 the session's `tcp_keepalives_*` allow, a minute by default, it shuts the socket. `tcp_user_timeout` was not tried: on Linux it also ends a peer that is alive and does not read, such as `pg_dump | less`.
 
-**Test.** `gateway`: `silence::a_peer_that_vanishes_before_a_reply_loses_its_locks_and_a_slow_reader_does_not`, and `promises/peer_that_vanishes_before_a_reply_keeps_locks`. Both fail without the fix. Not checked independently.
+**Test.** `gateway`: `silence::a_peer_that_vanishes_before_a_reply_loses_its_locks_and_a_slow_reader_does_not`, and `promises/peer_that_vanishes_before_a_reply_keeps_locks`. Both fail without the fix. With it the script's rows were free after 65 s. Not checked independently.
 
 **Cost.** Each wait for a request sets a timer, which was not measured. A backend that becomes idle wakes once more.
 
