@@ -12,11 +12,18 @@
 | `pg_backend_pid()` and the session's own row have the backend's id | | Both have the driver's id |
 | A notification has the id of the sender's backend | PostgreSQL writes its own process id into the queue | The sender puts its id before the payload, and the listener's backend takes it off (`notifications.c`). If there is no room, the sender keeps its backend |
 
-**What is left.** `gateway/pooled_session_follows_changes_sooner.sh` has four cases. In the first three a pooled session reads something anew, by what is in force then, where its own backend would go on with the old reading:
-- A PL/pgSQL function after the catalogs have changed, such as a `%TYPE` after `ALTER TABLE`. Any function may meet that, so every session that has run one would have to keep its backend.
-- A statement or a function after a setting that only the parser or the compiler looks at, such as `transform_null_equals`. Nothing was built.
-- A `'now'` in an SQL function that a saved plan has inlined. The planner does not say whether its plan will be saved. Nothing was built.
-- The row of a session that is in no backend lacks its last statement and most of its times.
+**Mended in the check.** That part has had no independent check itself.
+- `= NULL`, XML constants, and a constant in an SQL function that a saved plan has inlined keep a session too. The planner's text tells whose plan it is making.
+- An idle session's row has its last statement: a backend copies that to shared memory when the next session moves in (`traces.c`). That also tells which backend's row is out of date.
+  Before, a session could be shown with an earlier statement and `state_change`, from a backend that it had used before its last.
+- The tests are `moving::a_comparison_with_null_an_xml_constant_and_an_inlined_moment_keep_their_reading` and `signals::an_idle_sessions_row_has_its_last_statement_for_those_who_may_see_it`. Both fail on a9fd914.
+- It costs a copy of up to 1 kB at each move, unmeasured, and up to 69 MB of shared memory as sessions come and go.
+
+**What is left.** `gateway/pooled_session_follows_changes_sooner.sh` has three cases that still differ.
+- A PL/pgSQL function after the catalogs have changed, such as a `%TYPE` after `ALTER TABLE`, or after a setting of its compiler has. The pooled session gets what a new login would.
+  The old reading exists only in the backend that compiled it, and nobody knows beforehand that a change will come. So every session that has run a function would have to keep its backend, and
+  logins would be refused at `max_connections`, which is worse. Nothing was built.
+- The row of a session that is in no backend lacks `backend_start` and the client's address.
 
 **Tried first.** Keeping the session of every function with a `%TYPE` was not built, since it ends the pool for tenants with a schema each. Nor was carrying the values along: they would outlive invalidations.
 At first every reading of `pg_stat_activity` took 3 s while no majority answered, which two tests of `holding` found.
@@ -24,16 +31,21 @@ At first every reading of `pg_stat_activity` took 3 s while no majority answered
 **Test.** `gateway`: `moving::a_prepared_constant_keeps_its_reading`, `moving::a_function_keeps_its_reading_of_constants_and_of_types`, `moving::the_libraries_that_others_have_loaded_do_not_show` and
 `signals::a_pooled_session_has_one_id_to_itself_to_its_listeners_and_while_it_is_idle`. Each was seen to fail on 22a2756.
 120 sessions of asyncpg and psycopg, with prepared dates as parameters and a trigger with `%TYPE` and `pg_notify`, shared 9 backends. `pool_collapses.sh` passed, with 15,455 writes a second before and 18,433 after.
-The fix has had no independent check.
 
-Some tests had to change, and that has had no independent check. All still compare the same answers.
+**Checked independently.** The fix caused [C34](bug-C34-a-broken-library-kept-everyone-out.md) and [B33](bug-B33-a-terminated-session-stayed-in-the-view.md). These held: another role's signals and sight; joins of `pg_backend_pid()` with `pg_locks`,
+`pg_stat_ssl`, blockers, progress and workers, also under JIT; payloads at the limit in two encodings; a rolling and a stopped upgrade from a6a0212. 60 sessions of asyncpg and psycopg shared 8 backends.
+
+Some tests had to change. All still compare the same answers.
 - Three conversations said "all are pooled" of sessions that now stay. One closes its statements first, one has the lines with `'now'` after that check, and the tenants whose columns disagree have a twin whose columns agree.
 - Most sessions of `generated` now stay. So it runs a second time without those constants and declarations.
 - Tests that need a backend's own id take it from the log, and B9's open script counts the rows that have a `backend_start`.
 
+Checked independently: they are as strict as before, but for two. A wait that a9fd914 put in is gone again (B33). The first pass of `generated` now has 0.002 moves among caches for each transaction, so all rests on the second, which has 0.8
+and did not check that. Now it does. `= NULL` has joined the constants that only the first pass has, which nobody else has checked.
+
 **Cost.**
 - Sessions that keep their backends count against `max_connections`, 2,200 by default. The likeliest cause is a `timestamptz` constant without an offset in a named statement or a function. Parameters do not count.
-- Every backend behaves as PostgreSQL does with those libraries in `session_preload_libraries`: a wrong `SET plpgsql.…` fails at once. pgvector was not installed where this was tested.
+- Every backend behaves as PostgreSQL does with those libraries in `session_preload_libraries`: a wrong `SET plpgsql.…` fails at once. A wrong one among a login's options fails the login, where it was a warning. pgvector was not installed where this was tested.
 - With pooled sessions, reading `pg_stat_activity` takes a round trip to each gateway, and once 3 s if one has just frozen or no majority answers. It no longer counts backends.
 - `pg_backend_pid()` of a pooled session is not the id in the log or in `top`.
 - The pooling protocol is now version 7, so gateways and primaries are upgraded together. No stored format changes.

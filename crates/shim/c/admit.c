@@ -203,6 +203,7 @@ void admit_init(void)
     limits_init();
     passwords_init();
     tenants_init();
+    traces_init();
     views_init();
     signals_init();
     notifications_init();

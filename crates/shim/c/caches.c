@@ -154,6 +154,7 @@ NOTING(timestamptz_in, true, true)
 static PlannedStmt *on_planning(Query *query, const char *text, int options, ParamListInfo parameters)
 {
     const bool was_planning = is_planning;
+    const uint64 read_count = readings_count();
     PlannedStmt *plan;
 
     is_planning = true;
@@ -166,6 +167,8 @@ static PlannedStmt *on_planning(Query *query, const char *text, int options, Par
         is_planning = was_planning;
     }
     PG_END_TRY();
+    if (readings_count() != read_count)
+        readings_note_plan(text);
     return plan;
 }
 

@@ -37,13 +37,28 @@ static void note_library(const char *path)
         session_pin();
 }
 
+/* One that is missing or broken keeps nobody out. Whoever uses it is told what is wrong. */
+static void try_to_load(const char *file)
+{
+    MemoryContext outer = CurrentMemoryContext;
+
+    PG_TRY();
+    {
+        load_file(psprintf("$libdir/%s", file), false);
+    }
+    PG_CATCH();
+    {
+        MemoryContextSwitchTo(outer);
+        FlushErrorState();
+    }
+    PG_END_TRY();
+}
+
 /* Called at every login. */
 void libraries_load(void)
 {
-    for (size_t i = 0; i < lengthof(EVERYWHERE); i++) {
-        if (access(psprintf("%s/%s", pkglib_path, EVERYWHERE[i]), R_OK) == 0)
-            load_file(psprintf("$libdir/%s", EVERYWHERE[i]), false);
-    }
+    for (size_t i = 0; i < lengthof(EVERYWHERE); i++)
+        try_to_load(EVERYWHERE[i]);
 }
 
 /* Any other that brings settings after the login keeps its session. */

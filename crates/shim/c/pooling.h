@@ -22,9 +22,11 @@
 
 struct config_generic;
 struct CachedPlanSource;
+struct ParseState;
 struct PgBackendStatus;
 struct PLpgSQL_function;
 struct Port;
+struct Query;
 
 /* How a backend came to be. */
 typedef enum {
@@ -48,6 +50,14 @@ typedef struct {
     TimestampTz idle_since;
     const char *application;
 } ListedSession;
+
+/* A session's last statement, in the backend that it came to at `since`. */
+typedef struct {
+    int32 id;
+    Oid role;
+    TimestampTz since, query_start;
+    char query[1024];
+} Trace;
 
 /* Which of a gateway's sessions is in a backend, or was there last. */
 typedef struct {
@@ -105,6 +115,11 @@ bool tenants_has_changed(const Tenancy *tenancy);
 void tenants_forget(const Tenancy *tenancy);
 void tenants_read_status(const struct PgBackendStatus *status, Tenancy *tenancy);
 
+/* traces.c */
+void traces_init(void);
+void traces_leave(int32 id, TimestampTz since);
+bool traces_find(const ListedSession *session, Trace *trace);
+
 /* views.c */
 void views_init(void);
 
@@ -156,6 +171,9 @@ void readings_expect(Preparing what);
 void readings_note_moment(const char *text, bool has_date, bool has_zone);
 void readings_note_prepared(void);
 void readings_note_bind(void);
+void readings_note_query(struct ParseState *state, struct Query *query);
+uint64 readings_count(void);
+void readings_note_plan(const char *text);
 void readings_look_at(struct PLpgSQL_function *function);
 bool readings_keep_session(void);
 
@@ -187,6 +205,7 @@ struct CachedPlanSource *statements_build(StringInfoData body);
 /* unnamed.c */
 void unnamed_begin(void);
 struct CachedPlanSource *last_saved_plan(void);
+struct CachedPlanSource *lasting_plan_of(const char *text);
 void unnamed_note_parsed(void);
 bool unnamed_report(StringInfo report);
 void unnamed_resume(StringInfo section);

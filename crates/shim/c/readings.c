@@ -12,8 +12,10 @@
 #include "access/transam.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
-#include "parser/parse_node.h"
+#include "nodes/nodeFuncs.h"
+#include "parser/parse_expr.h"
 #include "plpgsql.h"
+#include "storage/sinval.h"
 #include "utils/builtins.h"
 #include "utils/catcache.h"
 #include "utils/fmgroids.h"
@@ -33,22 +35,31 @@ static void (*constants_context)(void *);
 
 static Preparing preparing;
 static bool has_read;
+static uint64 read_count;
 
 /* The statements that keep the session. The unnamed one does so only until it is run: drivers leave it behind. */
 static int named_count;
 static bool has_unnamed;
 
-static void note_constant(void)
+static bool is_in_function(const ParseState *state)
 {
-    const ParseState *state = ((ParseCallbackState *) error_context_stack->arg)->pstate;
-    bool is_in_function = state != NULL && state->p_pre_columnref_hook != NULL && state->p_paramref_hook != NULL;
+    return state != NULL && state->p_pre_columnref_hook != NULL && state->p_paramref_hook != NULL;
+}
 
-    if (is_in_function)
+static void note_reading(const ParseState *state)
+{
+    read_count++;
+    if (is_in_function(state))
         session_pin();
     else
         has_read = true;
-    if (is_in_function || preparing == PREPARING_NAMED)
+    if (is_in_function(state) || preparing == PREPARING_NAMED)
         caches_keep_what_follows();
+}
+
+static void note_constant(void)
+{
+    note_reading(((ParseCallbackState *) error_context_stack->arg)->pstate);
 }
 
 static bool is_constant(void)
@@ -108,8 +119,41 @@ static Datum read_array(PG_FUNCTION_ARGS)
     return array_in(fcinfo);
 }
 
+/* By xmloption. */
+static Datum read_xml(PG_FUNCTION_ARGS)
+{
+    if (is_constant())
+        note_constant();
+    return xml_in(fcinfo);
+}
+
+static bool is_null_constant(Node *node)
+{
+    node = strip_implicit_coercions(node);
+    return IsA(node, Const) && ((Const *) node)->constisnull;
+}
+
+static bool has_null_operand(Node *node, void *unused)
+{
+    const List *operands = node != NULL && IsA(node, OpExpr) ? ((OpExpr *) node)->args : NIL;
+
+    if (node != NULL && IsA(node, Query))
+        return query_tree_walker((Query *) node, has_null_operand, unused, 0);
+    return (list_length(operands) == 2 && (is_null_constant(linitial(operands)) || is_null_constant(lsecond(operands)))) ||
+           expression_tree_walker(node, has_null_operand, unused);
+}
+
+/* transform_null_equals says what "= NULL" is. While it is on, the query no longer shows where that stood. */
+void readings_note_query(ParseState *state, Query *query)
+{
+    if ((preparing == PREPARING_NAMED || is_in_function(state)) && strcasestr(state->p_sourcetext, "null") != NULL &&
+        (Transform_null_equals || has_null_operand((Node *) query, NULL)))
+        note_reading(state);
+}
+
 void readings_init(void)
 {
+    replace_builtin(F_XML_IN, read_xml);
     replace_builtin(F_INTERVAL_IN, read_interval);
     replace_builtin(F_CASH_IN, read_money);
     replace_builtin(F_ARRAY_IN, read_array);
@@ -133,6 +177,38 @@ static void call_on_drop(MemoryContext memory, MemoryContextCallbackFunction fun
 
     callback->func = function;
     MemoryContextRegisterResetCallback(memory, callback);
+}
+
+static bool calls_on_drop(MemoryContext memory, MemoryContextCallbackFunction function)
+{
+    MemoryContextCallback *callback = memory->reset_cbs;
+
+    while (callback != NULL && callback->func != function)
+        callback = callback->next;
+    return callback != NULL;
+}
+
+uint64 readings_count(void)
+{
+    return read_count;
+}
+
+/* Called when the planner has read such a constant in an SQL function, which it may have put into a plan that is saved. */
+void readings_note_plan(const char *text)
+{
+    CachedPlanSource *plan = lasting_plan_of(text);
+    const uint64 invalidations = SharedInvalidMessageCounter;
+    bool was_valid;
+
+    if (plan == NULL || calls_on_drop(plan->context, on_drop_of_statement))
+        return;
+    call_on_drop(plan->context, on_drop_of_statement);
+    named_count++;
+    was_valid = plan->is_valid;
+    caches_keep_what_follows();
+    /* This one is the session's own now. */
+    if (invalidations == SharedInvalidMessageCounter)
+        plan->is_valid = was_valid;
 }
 
 /* Called when PostgreSQL has saved the statement. */
@@ -260,13 +336,10 @@ static void was_looked_at(void *unused pg_attribute_unused())
 /* Once each time that it has been compiled. Other sessions' functions do not outlive a change of the catalogs. */
 void readings_look_at(PLpgSQL_function *function)
 {
-    MemoryContextCallback *mark = function->fn_cxt->reset_cbs;
     HeapTuple row;
     bool is_null;
 
-    while (mark != NULL && mark->func != was_looked_at)
-        mark = mark->next;
-    if (mark != NULL || !OidIsValid(function->fn_oid) ||
+    if (calls_on_drop(function->fn_cxt, was_looked_at) || !OidIsValid(function->fn_oid) ||
         (row = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function->fn_oid))) == NULL)
         return;
     if (!sets_search_path(row) &&

@@ -148,7 +148,8 @@ static Datum terminate_session(PG_FUNCTION_ARGS)
 
 static Datum terminate(PG_FUNCTION_ARGS)
 {
-    int32 id = pid_if_certain(PG_GETARG_INT32(0));
+    /* Another's gateway is always told. It may not notice the backend's end, and would go on listing the session. */
+    int32 id = PG_GETARG_INT32(0) == tenants_own_id() ? MyProcPid : PG_GETARG_INT32(0);
     Tenancy it;
 
     if (PG_GETARG_INT64(1) < 0)

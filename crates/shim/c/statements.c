@@ -65,6 +65,7 @@ static void on_analysis(ParseState *state, Query *query, JumbleState *jumble)
     /* A text is parsed again in each backend, and always by the standard. */
     if (!standard_conforming_strings)
         session_pin();
+    readings_note_query(state, query);
 }
 
 void statements_begin(void)

@@ -53,8 +53,10 @@ static void publish(void)
                 (now.stays ? STAYS : 0);
 }
 
+/* Late, so that whoever waits for the session's end finds it until its locks and its row are gone. */
 static void withdraw(int code pg_attribute_unused(), Datum unused pg_attribute_unused())
 {
+    tenants_note_move(0);
     own->pid = 0;
 }
 
@@ -70,6 +72,8 @@ void tenants_note_move(int32 id)
     volatile PgBackendStatus *status = MyBEEntry;
     Label label = {GetCurrentTimestamp(), id};
 
+    if (now.id != id && now.id != 0 && !now.goes_by_pid)
+        traces_leave(now.id, own->since);
     PGSTAT_BEGIN_WRITE_ACTIVITY(status);
     memcpy(LABEL_OF(status), &label, sizeof(label));
     PGSTAT_END_WRITE_ACTIVITY(status);
@@ -86,7 +90,7 @@ void tenants_note_report(bool may_leave)
         return;
     }
     own = &places[MyProc->pgprocno];
-    before_shmem_exit(withdraw, 0);
+    on_shmem_exit(withdraw, 0);
     if (!now.goes_by_pid)
         control_note_pooled();
     tenants_note_move(now.id);

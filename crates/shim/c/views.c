@@ -23,6 +23,7 @@
 #include "utils/fmgrprotos.h"
 #include "utils/memutils.h"
 #include "utils/timestamp.h"
+#include "utils/wait_event.h"
 
 #define ALL (-1)
 
@@ -38,6 +39,11 @@ typedef struct {
 static int by_pid(const void *one, const void *other)
 {
     return ((const Tenancy *) one)->pid - ((const Tenancy *) other)->pid;
+}
+
+static int by_id(const void *one, const void *other)
+{
+    return ((const Tenancy *) one)->id - ((const Tenancy *) other)->id;
 }
 
 static int by_id_latest_first(const void *one, const void *other)
@@ -126,6 +132,7 @@ static Aliases *aliases_of_status(int32 only)
             continue;
         it->backend = tenants_find(it->pid, &now) ? now.backend : -1;
         it->goes_by_pid = it->backend >= 0 && now.goes_by_pid && now.id == it->id;
+        it->is_vacant = pgstat_fetch_stat_beentry(i)->st_state == STATE_IDLE;
         aliases->count++;
     }
     return sift(aliases, DT_NOEND);
@@ -175,25 +182,6 @@ static void rename_rows(FunctionCallInfo fcinfo, const Aliases *aliases, const c
     result->setResult = renamed;
 }
 
-static int by_value(const void *one, const void *other)
-{
-    return *(const int32 *) one - *(const int32 *) other;
-}
-
-/* The ids in this transaction's copy of the backends' status, in order. */
-static int32 *ids_in_status(int count)
-{
-    int32 *ids = palloc(count * sizeof(int32));
-    Tenancy it;
-
-    for (int i = 0; i < count; i++) {
-        tenants_read_status(pgstat_fetch_stat_beentry(i + 1), &it);
-        ids[i] = Max(it.id, 0);
-    }
-    qsort(ids, count, sizeof(int32), by_value);
-    return ids;
-}
-
 static void fill(TupleTableSlot *row, const char *name, Datum value)
 {
     int column = SPI_fnumber(row->tts_tupleDescriptor, name) - 1;
@@ -206,6 +194,7 @@ static void fill(TupleTableSlot *row, const char *name, Datum value)
 static void add_idle_row(ReturnSetInfo *result, const ListedSession *session)
 {
     TupleTableSlot *row = ExecStoreAllNullTuple(MakeSingleTupleTableSlot(result->setDesc, &TTSOpsVirtual));
+    Trace trace;
 
     fill(row, "pid", Int32GetDatum(session->id));
     fill(row, "usesysid", ObjectIdGetDatum(session->role));
@@ -215,9 +204,39 @@ static void add_idle_row(ReturnSetInfo *result, const ListedSession *session)
         fill(row, "state", CStringGetTextDatum("idle"));
         fill(row, "state_change", TimestampTzGetDatum(session->idle_since));
         fill(row, "backend_type", CStringGetTextDatum(GetBackendTypeDesc(B_BACKEND)));
+        fill(row, "wait_event_type", CStringGetTextDatum(pgstat_get_wait_event_type(WAIT_EVENT_CLIENT_READ)));
+        fill(row, "wait_event", CStringGetTextDatum(pgstat_get_wait_event(WAIT_EVENT_CLIENT_READ)));
+        fill(row, "query", CStringGetTextDatum(""));
+        if (traces_find(session, &trace)) {
+            fill(row, "query", CStringGetTextDatum(pgstat_clip_activity(trace.query)));
+            fill(row, "query_start", TimestampTzGetDatum(trace.query_start));
+        }
+    } else {
+        fill(row, "query", CStringGetTextDatum("<insufficient privilege>"));
     }
     tuplestore_puttupleslot(result->setResult, row);
     ExecDropSingleTupleTableSlot(row);
+}
+
+/* The listed sessions that no backend's row describes. A backend that one has used before its last loses its alias. */
+static List *find_absent(Aliases *aliases)
+{
+    List *absent = NIL;
+    ListCell *cell;
+    Trace trace;
+
+    qsort(aliases->at, aliases->count, sizeof(Tenancy), by_id);
+    foreach (cell, listed_of(aliases)) {
+        ListedSession *session = lfirst(cell);
+        Tenancy key = {.id = session->id}, *it = bsearch(&key, aliases->at, aliases->count, sizeof(Tenancy), by_id);
+
+        if (it != NULL && it->is_vacant && traces_find(session, &trace) && trace.since > it->since)
+            it->goes_by_pid = true;
+        if (it == NULL || it->goes_by_pid)
+            absent = lappend(absent, session);
+    }
+    sift(aliases, DT_NOEND);
+    return absent;
 }
 
 static Datum activity(PG_FUNCTION_ARGS)
@@ -225,20 +244,17 @@ static Datum activity(PG_FUNCTION_ARGS)
     NullableDatum argument = fcinfo->args[0];
     int32 wanted = argument.isnull ? ALL : DatumGetInt32(argument.value);
     Aliases *aliases = aliases_of_status(ALL);
-    int count = pgstat_fetch_stat_numbackends();
-    const int32 *present = ids_in_status(count);
+    List *absent = wanted == ALL || wanted >= POOLED_ID_MIN ? find_absent(aliases) : NIL;
     ListCell *cell;
 
     fcinfo->args[0].isnull |= wanted >= POOLED_ID_MIN;
     pg_stat_get_activity(fcinfo);
     fcinfo->args[0] = argument;
     rename_rows(fcinfo, aliases, "leader_pid", wanted);
-    if (wanted != ALL && (wanted < POOLED_ID_MIN || bsearch(&wanted, present, count, sizeof(int32), by_value)))
-        return 0;
-    foreach (cell, listed_of(aliases)) {
+    foreach (cell, absent) {
         const ListedSession *session = lfirst(cell);
 
-        if ((wanted == ALL || wanted == session->id) && !bsearch(&session->id, present, count, sizeof(int32), by_value))
+        if (wanted == ALL || wanted == session->id)
             add_idle_row((ReturnSetInfo *) fcinfo->resultinfo, session);
     }
     return 0;

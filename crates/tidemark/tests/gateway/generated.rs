@@ -6,6 +6,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use testkit::Cluster;
 
+use crate::gauge;
 use crate::stage::{Company, differences, start, transcript};
 
 const SCHEMA: &str = include_str!("generated.sql");
@@ -46,12 +47,12 @@ fn is_harmless(name: &str) -> bool {
         || (name.starts_with("idle_") && name.ends_with("session_timeout"))
 }
 
-const CONSTANTS: &str = r"(1 / 3.0)::float8::text, 'ab'::bytea::text, :keeping NULL::int = NULL, 'a\\b',
+const CONSTANTS: &str = r"(1 / 3.0)::float8::text, 'ab'::bytea::text, :keeping 'a\\b',
     to_tsvector('cats'), 'A' ~* 'a', to_char(1.5, 'L9D9'), quote_ident('a')";
 
 /// A session that meets these keeps its backend, and then leaves no trace for that reason alone.
 const KEEPING_CONSTANTS: &str = "'01/02/2020 03:04'::timestamptz,
-    '2020-01-02 03:04 EST'::timestamptz, '-1 2:03'::interval, '{NULL}'::text[],";
+    '2020-01-02 03:04 EST'::timestamptz, '-1 2:03'::interval, '{NULL}'::text[], NULL::int = NULL,";
 const KEEPING_DECLARATION: &str = "amount account.balance%TYPE := 19.4949; feeling mood := 'glad';";
 
 const PROBES: &[&str] = &[
@@ -229,10 +230,13 @@ async fn sessions_with_other_settings_leave_no_trace() {
 
 #[tokio::test]
 async fn sessions_with_other_settings_leave_no_trace_though_none_keeps_its_backend() {
-    compare("", "amount whole.account.balance%TYPE := 19.4949; feeling text := 'glad';").await;
+    let declaration = "amount whole.account.balance%TYPE := 19.4949; feeling text := 'glad';";
+    let cold_share = compare("", declaration).await;
+    assert!(cold_share > 0.25, "the sessions have hardly shared backends: {cold_share}");
 }
 
-async fn compare(more_constants: &str, declaration: &str) {
+/// Returns how often a session has met another's caches, for each transaction.
+async fn compare(more_constants: &str, declaration: &str) -> f64 {
     let constants = CONSTANTS.replace(":keeping", more_constants);
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let (seed, count) = (number("TIDEMARK_SEED", 1), number("TIDEMARK_CONVERSATIONS", 8));
@@ -247,7 +251,7 @@ async fn compare(more_constants: &str, declaration: &str) {
     });
 
     let mut to_draw = settings.iter().cycle();
-    let mut found = Vec::new();
+    let (mut found, mut cold_moves) = (Vec::new(), 0);
     for round in 0..count {
         let drawn = to_draw.by_ref().take(SETTINGS_PER_CONVERSATION);
         let settings: Vec<_> = drawn.chain(&tenants).collect();
@@ -271,7 +275,11 @@ async fn compare(more_constants: &str, declaration: &str) {
         };
         let own = hold(&primary, Company::None).await;
         for company in [Company::None, Company::Displacing] {
+            let before = gauge(&cluster, "cold_moves_total").await;
             let all = differences(&lines, &own, &hold("gateway-1", company).await);
+            if matches!(company, Company::None) {
+                cold_moves += gauge(&cluster, "cold_moves_total").await - before;
+            }
             let describe =
                 |first| format!("{round}, {company:?}: {} differ, first {first}", all.len());
             found.extend(all.first().map(describe));
@@ -282,4 +290,5 @@ async fn compare(more_constants: &str, declaration: &str) {
         "with the seed {seed}, conversation {}",
         found.join("\n\nconversation ")
     );
+    cold_moves as f64 / (count as f64 * TRANSACTIONS as f64)
 }

@@ -514,3 +514,41 @@ async fn the_libraries_that_others_have_loaded_do_not_show() {
     ];
     assert_same_answers(&cluster, Company::None, &lines).await;
 }
+
+#[tokio::test]
+async fn a_comparison_with_null_an_xml_constant_and_an_inlined_moment_keep_their_reading() {
+    let (cluster, _) = start().await;
+    let mut lines = vec![
+        "x Q CREATE FUNCTION moment() RETURNS timestamptz LANGUAGE sql AS $$SELECT timestamptz 'now'$$".to_owned(),
+        "x Q CREATE FUNCTION fresh() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN moment() = now(); END'".into(),
+        "x Q CREATE FUNCTION unknown() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN 1 = NULL; END'".into(),
+    ];
+    for (n, (before, statement, after)) in [
+        ("SELECT 1", "SELECT 1 = NULL", "SET transform_null_equals = on"),
+        ("SET transform_null_equals = on", "SELECT (SELECT NULL = 1)", "RESET ALL"),
+        ("SELECT 1", "SELECT unknown()", "SET transform_null_equals = on"),
+        ("SELECT 1", "SELECT 'text'::xml", "SET xmloption = document"),
+        ("SELECT 1", "SELECT moment() = now()", "SELECT 1"),
+        ("SELECT 1", "SELECT fresh()", "SET work_mem = 77"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let prepare = format!("PREPARE p AS {statement}");
+        for step in [before, &prepare, "EXECUTE p", "EXECUTE p", after, "EXECUTE p"] {
+            lines.push(format!("s{n} Q {step}"));
+        }
+    }
+    assert_same_answers(&cluster, Company::Displacing, &lines).await;
+
+    let lines = [
+        &lines[0],
+        "a Q CREATE TABLE t (n int); PREPARE p AS UPDATE t SET n = NULL WHERE n IS NOT NULL",
+        "b Q SELECT moment() = now(), 1 = NULL",
+        "b P _ SELECT moment() = now(), 1 = NULL | B _ | E | S",
+        "c Q PREPARE p AS SELECT moment() = now(); EXECUTE p; DEALLOCATE p",
+        "a Q SELECT 1",
+        "all are pooled",
+    ];
+    assert_same_answers(&cluster, Company::Noisy, &lines).await;
+}

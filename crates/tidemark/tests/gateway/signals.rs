@@ -302,8 +302,49 @@ async fn a_pooled_session_has_one_id_to_itself_to_its_listeners_and_while_it_is_
     let round = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
         WHERE usename = 'ann' AND pid <> pg_backend_pid()";
     assert_eq!(session.query(round).await.last().unwrap(), "Z I");
-    wait_until("it to be alone", async || ids(&admin, hers).await == [session.process_id]).await;
+    assert_eq!(ids(&admin, hers).await, [session.process_id]);
     for other in &mut sessions[1..] {
         assert_error(other.query("SELECT 1").await, "57P01");
     }
+}
+
+#[tokio::test]
+async fn a_terminated_session_is_in_no_view_once_it_has_been_waited_for() {
+    let (cluster, admin) = start_with_ann().await;
+    // Its gateway does not read on, and so does not see the backend end.
+    let mut stalled = log_in(&cluster, "ann").await;
+    stalled.query("SELECT pg_backend_pid()").await;
+    stalled.send(&encode("Q SELECT repeat('x', 1000) FROM generate_series(1, 1000000)")).await;
+    let writes = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'ClientWrite'";
+    wait_until("it to stall", async || ids(&admin, writes).await == [stalled.process_id]).await;
+    let id = stalled.process_id;
+    admin.batch_execute(&format!("SELECT pg_terminate_backend({id}, 60000)")).await.unwrap();
+    let own = format!("SELECT pid FROM pg_stat_activity WHERE pid = {id}");
+    assert!(ids(&admin, &own).await.is_empty());
+}
+
+#[tokio::test]
+async fn an_idle_sessions_row_has_its_last_statement_for_those_who_may_see_it() {
+    let (cluster, admin) = start_with_ann().await;
+    let mut sessions = Vec::new();
+    for _ in 0..MORE_THAN_IDLE_BACKENDS {
+        sessions.push(log_in(&cluster, "ann").await);
+    }
+    let rows = "SELECT pid || query FROM pg_stat_activity WHERE usename = 'ann' AND pid >= 1 << 30";
+    let read = async || {
+        let rows = admin.query(rows, &[]).await.unwrap();
+        BTreeSet::from_iter(rows.iter().map(|row| row.get::<_, String>(0)))
+    };
+    // They leave their ids in many backends, and then go on in few.
+    for sql in ["BEGIN", "COMMIT", "SELECT"] {
+        for session in &mut sessions {
+            session.query(&format!("{sql} -- {}", session.process_id)).await;
+        }
+    }
+    let last = sessions.iter().map(|it| format!("{0}SELECT -- {0}", it.process_id)).collect();
+    wait_until("the last statements", async || read().await == last).await;
+
+    admin.batch_execute("CREATE ROLE bob; SET ROLE bob").await.unwrap();
+    let hidden = sessions.iter().map(|it| format!("{}<insufficient privilege>", it.process_id));
+    assert_eq!(read().await, hidden.collect());
 }
