@@ -26,12 +26,20 @@ read, and a small object still cannot stand for terabytes. Records below 1 GiB k
 The first never meets the hook that ends a node, so panics were also planted in the making of a table, in a whole cluster. One that came once changed no answer. One that came every time
 failed that database's queries with the reason, until the table was dropped. Another database stayed fresh, no node ended, and `verify` passed afterwards.
 
+## Long constants in views
+
+**How it showed.** `admitted/catalog_writes_hold_up_latest` made a login wait 6 s in a debug build. A profile had that time in parsing the stored queries of the 70 views that fit their owner's 128 MB.
+
+**Fix.** The parser made a node and a string of each byte of a constant. It now reads them as bytes, and takes words in one piece. The script passes: 1.2 s in a debug build on a busy machine.
+
+**Test.** That script, and `view::tree::tests::a_constants_bytes_take_a_byte_each`. Not checked independently.
+
 ## Still open: others wait
 
-`admitted/catalog_writes_hold_up_latest` makes a login wait 6 s in a debug build, and 7 s in a release on a busy machine. A profile has that time in parsing the stored queries of the 70 views that fit their owner's 128 MB.
-Five ways were weighed, and none was built.
+That parser mends one case and not the kind. With it, `admitted/many_objects_hold_up_latest` renames a schema of 6,000 views, and another role's query fails after 7 s in the same build.
+Five more ways were weighed, and none was built.
 
-- *A faster parser* would pass the script and leave the kind: thousands of small objects cost as much.
+- *One budget for all of an owner's views*, the small ones too, would make ordinary views unreadable where one role owns thousands, and would not bound tables.
 - *Reading ahead of the commit*, as for large tables, misses `ALTER SCHEMA … RENAME`, which writes one row and has all of the schema made again. It would also
   keep objects that were made from half-written rows, which risks a wrong catalog.
 - *A limit on what one transaction may define* would refuse a restore in one transaction, and misses that renaming too, and a `GRANT` on a table that many views read.

@@ -152,16 +152,15 @@ impl Scope<'_> {
 
     fn constant(&self, node: &Node) -> Result {
         let type_oid = node.number("consttype")?;
-        // The value is a length and then `[ 1 -2 3 ]`.
-        let [_, _, bytes @ .., _] = node.values("constvalue") else {
-            return self.cast("NULL".into(), type_oid, -1);
+        let bytes = match node.values("constvalue") {
+            [Tree::Nothing] => return self.cast("NULL".into(), type_oid, -1),
+            [_length, Tree::Bytes(bytes)] => bytes,
+            _ => return Err(malformed()),
         };
-        let bytes = bytes.iter().map(|byte| Ok(byte.number::<i16>()? as u8));
-        let bytes = bytes.collect::<Result<Vec<_>>>()?;
         let text = match node.number("constlen")? {
-            ZERO_TERMINATED => String::from_utf8_lossy(&bytes).trim_end_matches('\0').to_owned(),
+            ZERO_TERMINATED => String::from_utf8_lossy(bytes).trim_end_matches('\0').to_owned(),
             VARIABLE => {
-                let contents = Datum::read(&mut Reader::new(&bytes)).and_then(Datum::inline);
+                let contents = Datum::read(&mut Reader::new(bytes)).and_then(Datum::inline);
                 self.names.print(type_oid, &contents.map_err(|_| malformed())?)?
             }
             length => {

@@ -1,7 +1,6 @@
 //! The text form of a node tree: `{KIND :field value …}`, `(lists)`, words, and `<>` for nothing.
 
-use std::iter::Peekable;
-use std::str::{Chars, FromStr};
+use std::str::FromStr;
 
 use super::{Result, Unsupported, unsupported};
 
@@ -11,19 +10,21 @@ pub const DEPTH_MAX: usize = 300;
 pub enum Tree {
     Nothing,
     Word(String),
+    /// A constant's, which are written `[ 1 -2 3 ]`.
+    Bytes(Vec<u8>),
     List(Vec<Tree>),
     Node(Node),
 }
 
 pub struct Node {
     pub kind: String,
-    /// Only a constant's bytes are more than one value.
+    /// Only a constant has more than one value: its length, and its bytes.
     fields: Vec<(String, Vec<Tree>)>,
 }
 
 impl Tree {
     pub fn parse(text: &str) -> Result<Tree> {
-        Parser(text.chars().peekable()).tree(0)
+        Parser(text).tree(0)
     }
 
     /// A list's items, without the letter that marks a list of numbers.
@@ -89,7 +90,8 @@ pub fn malformed() -> Unsupported {
     unsupported("a query tree of an unexpected shape")
 }
 
-struct Parser<'a>(Peekable<Chars<'a>>);
+/// What is left of the text.
+struct Parser<'a>(&'a str);
 
 impl Parser<'_> {
     fn tree(&mut self, depth: usize) -> Result<Tree> {
@@ -108,6 +110,9 @@ impl Parser<'_> {
             while self.takes(':') {
                 // The first value may be a name that begins with a colon.
                 let (name, mut values) = (self.word()?, vec![self.tree(depth + 1)?]);
+                if name == "constvalue" && self.takes('[') {
+                    values.push(Tree::Bytes(self.bytes()?));
+                }
                 while !matches!(self.peek(), Some(':' | '}')) {
                     values.push(self.tree(depth + 1)?);
                 }
@@ -122,18 +127,52 @@ impl Parser<'_> {
 
     fn word(&mut self) -> Result {
         let mut word = String::new();
-        while let Some(next) = self.0.next_if(|next| !" \n\t(){}".contains(*next)) {
-            word.extend(if next == '\\' { self.0.next() } else { Some(next) });
+        loop {
+            let is_end =
+                |it| matches!(it, b' ' | b'\n' | b'\t' | b'(' | b')' | b'{' | b'}' | b'\\');
+            let (plain, rest) =
+                self.0.split_at(self.0.bytes().position(is_end).unwrap_or(self.0.len()));
+            word.push_str(plain);
+            self.0 = rest;
+            let Some(mut escaped) = rest.strip_prefix('\\').map(str::chars) else { break };
+            word.extend(escaped.next());
+            self.0 = escaped.as_str();
         }
         if word.is_empty() { Err(malformed()) } else { Ok(word) }
     }
 
+    /// As words they would take fifty times their size, and every `latest` waits while they are read.
+    fn bytes(&mut self) -> Result<Vec<u8>> {
+        let (numbers, rest) = self.0.split_once(']').ok_or_else(malformed)?;
+        self.0 = rest;
+        let byte = |number: &str| number.parse::<i16>().map(|it| it as u8).map_err(|_| malformed());
+        numbers.split_ascii_whitespace().map(byte).collect()
+    }
+
     fn takes(&mut self, wanted: char) -> bool {
-        self.peek() == Some(wanted) && self.0.next().is_some()
+        let is_next = self.peek() == Some(wanted);
+        if is_next {
+            self.0 = &self.0[wanted.len_utf8()..];
+        }
+        is_next
     }
 
     fn peek(&mut self) -> Option<char> {
-        while self.0.next_if(|next| " \n\t".contains(*next)).is_some() {}
-        self.0.peek().copied()
+        self.0 = self.0.trim_start_matches([' ', '\n', '\t']);
+        self.0.chars().next()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_constants_bytes_take_a_byte_each() {
+        let tree = Tree::parse(r"{X :name [ :other \(é\ ]\\ :constvalue 3 [ 1 -2 200 ] :last <>}");
+        let Ok(Tree::Node(node)) = tree else { panic!("it is a node") };
+        assert_eq!([node.word("name"), node.word("other")], ["[", r"(é ]\"]);
+        assert!(matches!(node.values("constvalue"), [_, Tree::Bytes(it)] if *it == [1, 254, 200]));
+        assert!(!node.has("last"));
     }
 }
