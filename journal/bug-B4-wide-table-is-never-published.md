@@ -19,13 +19,31 @@ And the publisher kept the last file in memory while it wrote the next.
 
 **Cost.** Wide tables have no dictionaries and may compress less. A very long row has a file of its own, whose upload is waited for. Unmeasured. Old files are read as before.
 
-**Left.** Workers still need several times a long value's size. With 2GB, a value that is 96 MB once it is decompressed is not decoded, and three rows of 61 MB on one page, or one such
-`jsonb`, are published but not imaged. Each is an error that names the table. `columnar/long_value_exhausts_a_worker` shows it.
-
-**An attempt that was not kept.** With three copies fewer in the worker (the decompressed bytes become the column's buffer, Arrow's stream has room enough not to double, and the report is
-not copied), the 96 MB value was read. But the publisher then had no room to write it, and the row of `a_row_that_ends_its_worker_costs_only_its_table` no longer ended its worker.
-The images are another matter: a page is imaged with all that it points to, in one file in memory, so that takes a section with several data files.
-
 **Checked independently.** Tables of 257 to 1,600 columns, of some 100 types and arrays of them with their edge values and nulls, one of 45,000 rows, and values of 17 to 34 MB in wide and narrow tables
 were published, changed, imaged, and restored from the bucket alone. Both endpoints gave the same rows at each stage, `verify_heapam` found nothing, and after the restore DuckDB and pyiceberg read
 every table right. Nothing was found. The move of `is_publisher` changes no test.
+
+## A value that decompresses to 96 MB
+
+**How it showed.** With 2GB it was neither read nor published: `columnar/long_value_exhausts_a_worker`.
+
+**Cause.** Copies. A worker had the value five times. The publisher's job may have about 280 MB, and copied it twice for our own bounds, and then three times or more in Parquet's writer.
+
+**Fix.**
+
+- In the worker, the decompressed bytes become the column's buffer, Arrow's stream has room enough not to double, and the report is not copied.
+- A text's bounds are cut short before they are copied.
+- Each text or `bytea` of a long row is compressed from where it lies, into a page of our own making (`chunk_of`). It is an ordinary plain page, so no format changes.
+
+**Tests.** `analytic/isolation`: `a_value_that_decompresses_to_nearly_twice_a_rows_limit_is_read_and_published`. `exactness/outside`: `a_long_rows_other_values` has other engines read such pages.
+
+**A test that changed.** The row of `a_row_that_ends_its_worker_costs_only_its_table`, 124 MB, is now read and published. It has a fifth value, of 0.99 MB, so that it still ends its worker.
+The assertions are the same. That change, and this fix, have not been checked independently.
+
+**Attempts that failed.** The worker's part alone left the publisher without room. Writing long values without a dictionary was worse: the library then reserves twice the page to compress it, and rows
+of 61 MB failed again. Leaving their pages plain until the row group ends still has three copies.
+
+## Left
+
+A worker has a row twice, so one within about 1 MB of the limit on what it may decode to is still too much. And three rows of 61 MB on one page, or one such `jsonb`, are published but not imaged:
+a page is imaged with all that it points to, in one file in memory, so that takes a section with several data files. `columnar/page_of_long_values_is_never_imaged` shows it. Each is an error that names the table.

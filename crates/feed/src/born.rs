@@ -17,12 +17,16 @@ use rows::{Batch, Column};
 /// Before each message: a marker, and the length of its description.
 const PREFIX_BYTES: usize = 8;
 const VIEW_BYTES: usize = 16;
+/// More than a column's description and padding take. Each also has a bitmap of nulls.
+const COLUMN_OVERHEAD_BYTES: usize = 1024;
 
 pub fn encode(born: &Batch) -> Result<Bytes, ArrowError> {
     let addresses: ArrayRef = Arc::new(born.addresses.clone());
     let arrays = std::iter::once(addresses).chain(born.values.columns().iter().cloned());
     let batch = RecordBatch::try_new(schema(&born.columns).into(), arrays.collect())?;
-    let bytes = Vec::with_capacity(batch.get_array_memory_size());
+    // With too little room it would double, and take a long value's size again.
+    let besides = batch.num_columns() * (COLUMN_OVERHEAD_BYTES + batch.num_rows() / 8);
+    let bytes = Vec::with_capacity(batch.get_array_memory_size() + besides);
     let mut writer = StreamWriter::try_new(bytes, batch.schema_ref())?;
     writer.write(&batch)?;
     Ok(writer.into_inner()?.into())

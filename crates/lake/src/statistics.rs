@@ -26,6 +26,11 @@ pub enum Bound {
 impl Bound {
     /// The least and the greatest value, if there is any and the type has bounds.
     pub fn of(values: &dyn Array, ty: &PgType) -> Option<(Bound, Bound)> {
+        Bound::beginnings_of(values, ty, usize::MAX)
+    }
+
+    /// The same, with no more than so many bytes of a text.
+    fn beginnings_of(values: &dyn Array, ty: &PgType, bytes_max: usize) -> Option<(Bound, Bound)> {
         fn integers<T: ArrowNumericType<Native: Into<i128>>>(
             values: &dyn Array,
         ) -> Option<(Bound, Bound)> {
@@ -33,9 +38,8 @@ impl Bound {
             let (least, greatest) = (aggregate::min(values)?, aggregate::max(values)?);
             Some((Bound::Integer(least.into()), Bound::Integer(greatest.into())))
         }
-        let bytes = |least: &[u8], greatest: &[u8]| {
-            Some((Bound::Bytes(least.into()), Bound::Bytes(greatest.into())))
-        };
+        let beginning = |it: &[u8]| Bound::Bytes(it[..it.len().min(bytes_max)].into());
+        let bytes = |least: &[u8], greatest: &[u8]| Some((beginning(least), beginning(greatest)));
         match values.data_type() {
             DataType::Int16 => integers::<Int16Type>(values),
             DataType::Int32 => integers::<Int32Type>(values),
@@ -89,8 +93,10 @@ pub struct ColumnStatistics {
 
 impl ColumnStatistics {
     pub fn of(number: i16, values: &dyn Array, ty: &PgType, overflowed: u64) -> ColumnStatistics {
-        let (lower, upper) =
-            Bound::of(values, ty).filter(|_| Withheld::rows(values).is_empty()).unzip();
+        // One byte more tells that a text must be shortened.
+        let (lower, upper) = Bound::beginnings_of(values, ty, TEXT_BOUND_BYTES + 1)
+            .filter(|_| Withheld::rows(values).is_empty())
+            .unzip();
         let (lower, upper) = match ty {
             // They rule nothing out, and only tell this file from one that has bounds in its footer.
             PgType::Float4 | PgType::Float8 => {

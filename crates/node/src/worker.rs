@@ -283,13 +283,21 @@ impl Worker {
     }
 }
 
-/// Appends a length, and so many bytes.
+/// Appends a frame.
 fn frame(message: &impl Serialize, mut out: Vec<u8>) -> io::Result<Vec<u8>> {
     // Measuring is cheap, and a vector that grows by doubling would need twice the room.
-    let length = postcard::experimental::serialized_size(message).map_err(io::Error::other)?;
-    out.reserve_exact(size_of::<u64>() + length);
-    out.extend((length as u64).to_le_bytes());
+    out.reserve_exact(size_of::<u64>() + length(message)?);
+    write_frame(message, out)
+}
+
+/// A length, and so many bytes.
+fn write_frame<W: io::Write>(message: &impl Serialize, mut out: W) -> io::Result<W> {
+    out.write_all(&(length(message)? as u64).to_le_bytes())?;
     postcard::to_io(message, out).map_err(io::Error::other)
+}
+
+fn length(message: &impl Serialize) -> io::Result<usize> {
+    postcard::experimental::serialized_size(message).map_err(io::Error::other)
 }
 
 fn parse<T: DeserializeOwned>(frame: Vec<u8>) -> io::Result<T> {

@@ -1,6 +1,6 @@
 //! A worker's own side: it takes a job, puts itself under that job's limits, and reports.
 
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::marker::PhantomData;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -12,7 +12,7 @@ use nix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{IDLE_BYTES_MAX, Job, Order, Report, frame, parse};
+use super::{IDLE_BYTES_MAX, Job, Order, Report, parse, write_frame};
 
 pub(super) const ENVIRONMENT: [(&str, &str); 4] = [
     // glibc then gives back what a large job has freed, and keeps what small ones use again and again.
@@ -24,6 +24,7 @@ pub(super) const ENVIRONMENT: [(&str, &str); 4] = [
 ];
 
 const BACKGROUND_NICENESS: i32 = 5;
+const SEND_BUFFER_BYTES: usize = 64 << 10;
 
 /// A kind of job that a worker can do.
 pub struct Kind {
@@ -60,7 +61,8 @@ struct Socket(BufReader<UnixStream>);
 
 impl Socket {
     fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
-        self.0.get_mut().write_all(&frame(message, Vec::new())?)
+        // A report can be most of a job's memory, so no copy is made of it.
+        write_frame(message, BufWriter::with_capacity(SEND_BUFFER_BYTES, self.0.get_mut()))?.flush()
     }
 
     fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {

@@ -282,6 +282,19 @@ async fn the_longest_rows_are_published_with_the_least_memory() {
 }
 
 #[tokio::test]
+async fn a_value_that_decompresses_to_nearly_twice_a_rows_limit_is_read_and_published() {
+    let cluster = Cluster::start_with(&["--pageserver-memory", "2GB", "--replicas", "1"]).await;
+    let rows = "
+        CREATE TABLE packed (value text COMPRESSION lz4);
+        INSERT INTO packed SELECT string_agg(md5(n::text) || repeat('x', 28), '') FROM generate_series(1, 1600000) n";
+    cluster.psql(rows).await;
+    cluster.checkpoint().await;
+    assert_eq!(cluster.snapshot_summary("packed").await.unwrap()["total-records"], "1");
+    let digest = "SELECT md5(value) FROM packed";
+    assert_eq!(cluster.olap(digest).await, cluster.psql(digest).await);
+}
+
+#[tokio::test]
 async fn nothing_counts_as_published_that_a_parent_lacks() {
     let cluster = Cluster::start_with(&["--cut-interval", "200ms"]).await;
     let setup = "

@@ -137,6 +137,22 @@ async fn a_wide_table_and_a_long_row() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_long_rows_other_values() {
+    let cluster = Cluster::start().await;
+    let columns = Vec::from_iter((0..260).map(|n| format!("c{n} numeric(10, 2)"))).join(", ");
+    let tables = format!(
+        "CREATE TABLE narrow (note text, data bytea, empty text, absent text, list text[], amount numeric(5, 2));
+         ALTER TABLE narrow ALTER note SET STORAGE EXTERNAL, ALTER data SET STORAGE EXTERNAL;
+         CREATE TABLE wide (LIKE narrow INCLUDING STORAGE, {columns});
+         INSERT INTO narrow VALUES (repeat('é', 9 << 20), '\\x00ff', '', NULL, '{{a, NULL}}', 'NaN'),
+             ('short', repeat('m', 33 << 20)::bytea, '', NULL, NULL, 1), ('a', NULL, 'b', 'c', '{{}}', 2);
+         INSERT INTO wide TABLE narrow"
+    );
+    cluster.psql(&tables).await;
+    check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_filter_finds_nan() {
     let cluster = Cluster::start_with(&OFTEN).await;
     let setup = "

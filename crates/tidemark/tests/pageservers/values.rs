@@ -142,8 +142,8 @@ async fn a_row_that_ends_its_worker_costs_only_its_table() {
     // Each value is within its own bound, and the row within its, but no worker has room for it.
     let setup = "
         CREATE TABLE other AS SELECT 1 AS n;
-        CREATE TABLE heavy (a text, b text, c text, d text);
-        INSERT INTO heavy SELECT v, v, v, v FROM repeat('x', 31000000) v";
+        CREATE TABLE heavy (a text, b text, c text, d text, e text);
+        INSERT INTO heavy SELECT v, v, v, v, left(v, 990000) FROM repeat('x', 31000000) v";
     cluster.psql(setup).await;
     let (_, why) = refusal(&cluster, "SELECT count(*) FROM heavy").await;
     assert!(why.contains("that a worker can have"), "{why}");

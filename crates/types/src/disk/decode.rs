@@ -1,6 +1,10 @@
 //! Builds a column from stored values.
 
+use std::borrow::Cow;
+
 use arrow_array::ArrayRef;
+use arrow_array::builder::GenericByteViewBuilder;
+use arrow_array::types::ByteViewType;
 use pgformat::heap::Malformed;
 use pgformat::toast::Datum;
 
@@ -13,6 +17,9 @@ const MISFIT: Malformed = Malformed("a value does not fit its column's type");
 
 /// What a value takes in its column at most, besides the bytes of a long one.
 const CELL_BYTES: usize = 16;
+
+/// Arrow would give a value of this length a buffer to itself anyway.
+const OWN_BUFFER_BYTES_MIN: usize = 2 << 20;
 
 /// Every method takes what it makes out of a budget. If that runs out it fails with
 /// [`super::TOO_LARGE`], and after any error the column is as it was.
@@ -93,7 +100,8 @@ impl<'a> Decoder<'a> {
     #[inline]
     fn decode(&mut self, datum: Datum, may_have_mark: bool, meter: &mut Meter) -> Result<()> {
         use PgType::{Bpchar, Bytea, Json, Opaque, Text, Varchar};
-        let bytes = &*contents(datum, meter)?;
+        let contents = contents(datum, meter)?;
+        let bytes = &*contents;
         // The common types go straight in, and long values are not copied on the way.
         match (&mut self.column, &self.stored.ty) {
             (ColumnBuilder::Int2(column), _) => {
@@ -106,14 +114,23 @@ impl<'a> Decoder<'a> {
                 column.append_value(i64::from_le_bytes(fixed(bytes)?))
             }
             (ColumnBuilder::Text(column), Text | Varchar(_) | Bpchar(_) | Json) => {
-                column.append_value(utf8(bytes)?)
+                let text = utf8(bytes)?;
+                if is_kept_whole(&contents) {
+                    adopt(column, contents)?
+                } else {
+                    column.append_value(text)
+                }
             }
             (ColumnBuilder::Bytes(column), Bytea | Opaque(_)) => {
                 // Nothing else can begin with the mark: no text has a zero byte.
                 if !may_have_mark && bytes.starts_with(MARK.as_bytes()) {
                     return Err(Malformed("a value looks like one that is withheld"));
                 }
-                column.append_value(bytes)
+                if is_kept_whole(&contents) {
+                    adopt(column, contents)?
+                } else {
+                    column.append_value(bytes)
+                }
             }
             (ColumnBuilder::Decimal { values, scale }, ty) => {
                 let precision = ty.decimal().ok_or(MISFIT)?.0;
@@ -123,6 +140,20 @@ impl<'a> Decoder<'a> {
         }
         Ok(())
     }
+}
+
+fn is_kept_whole(contents: &[u8]) -> bool {
+    contents.len() >= OWN_BUFFER_BYTES_MIN
+}
+
+/// What a value was decompressed into becomes a buffer of the column.
+fn adopt<T: ByteViewType>(
+    column: &mut GenericByteViewBuilder<T>,
+    contents: Cow<[u8]>,
+) -> Result<()> {
+    let length = contents.len() as u32;
+    let block = column.append_block(contents.into_owned().into());
+    column.try_append_view(block, 0, length).map_err(|_| MISFIT)
 }
 
 /// PostgreSQL takes a function's word for the modifier of the rows that it returns, so a column can
