@@ -14,10 +14,13 @@ The first, and one test each in `images/losses` and `pageservers/values`, used t
 **Cost.** While any table fails, each checkpoint takes a try of it and one more cut, and exits non-zero. `--compact` then leaves deletion to its usual pace.
 A checkpoint with nothing to do now needs an uploader whose publisher runs. No format or protocol has changed.
 
-Tables that [never reach the columnar view](../docs/limits.md#what-reaches-the-columnar-view), such as unlogged ones or those of a database whose catalogs cannot be read, are still no error.
+Tables that [never reach the columnar view](../docs/limits.md#what-reaches-the-columnar-view), such as unlogged ones or those of a database that is not UTF8, are still no error.
 
 **Checked independently.** The three changed tests are as strict: each keeps its other assertions, and now requires the table's name. Three needless failures were found and mended.
 
 - A try that had begun before the table was mended counted as the checkpoint's, so it failed for a row that was gone. Such a try is now dropped. `a_checkpoint_does_not_fail_for_a_try_from_before_the_table_was_mended` failed without that.
 - A cut that failed during the try brought the old failure back. It is now forgotten until a cut is published. From reading, and with no test.
-- `bench --search` ended if anybody's table was failing. It now prints a note. From reading, and with no test.
+- `bench --search` ended if anybody's table was failing. It now prints a note. A test of `analytic/bench` has that case.
+
+**A database whose catalogs cannot be read** has no tables in a cut, so none failed, and `checkpoint` still exited 0. It is now named, there and in the status, as a failing table is.
+`a_checkpoint_names_a_database_whose_catalogs_cannot_be_read` failed without that.

@@ -26,3 +26,8 @@ Clusters of a6a0212 and 22a2756 came up with their lakes, and went on.
 
 **Weighed, and not built.** Refusing every held-back table would take a busy parent from other engines for good. Making the request wait for the table would have a join read two cuts as a rule.
 Serving all tables as of the slowest would let one load stop them all.
+
+**Checked independently.** A cluster of a6a0212 with two shards was upgraded, and written for 8 minutes in all, in chains of ties with savepoints, prepared transactions, `COPY`, partitions, DDL and rewrites,
+while tables were held and publishers and uploaders ended. In 164 readings of one cut, pyiceberg found no half transaction and no wrong row, nor after a restart and a restore.
+Kestrel's job beside a load of 2 million rows, on a store with 1 to 3 s of latency, met no refusal. The scripts of B1, B2 and B3 pass.
+The fix had caused [B34](bug-B34-healthy-tables-are-refused.md) and [B35](bug-B35-ties-without-a-bound.md).

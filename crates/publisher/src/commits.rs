@@ -66,6 +66,10 @@ impl<T: Ord + Copy> Groups<T> {
         }
     }
 
+    pub fn join_all(&mut self, members: &BTreeSet<T>) {
+        members.iter().zip(members.iter().skip(1)).for_each(|(one, other)| self.join(*one, *other));
+    }
+
     /// Of the set that it is in, or else itself.
     pub fn least(&self, member: T) -> T {
         std::iter::successors(Some(member), |it| self.0.get(it).copied()).last().unwrap_or(member)

@@ -121,7 +121,7 @@ impl Cuts {
                 Shares::of(&around.config).streams,
                 suspects,
             ),
-            ties: Ties::new(around.inbox.clone()),
+            ties: Ties::new(around.inbox.clone(), newest.position),
             holder: Holder::start(&around.config),
             written: Vec::new(),
             _hold: None,
@@ -193,8 +193,12 @@ impl Cuts {
             gather(&mut diff, Shares::of(&self.around.config).buffer_bytes as usize).await?;
         let start = std::mem::replace(&mut self.cursor, diff.into_cursor());
         self.ties.advance(&newest.cursor, target.position).await;
+        if target.catalog.databases != newest.catalog.databases {
+            self.ties.note_redefinition(target.position);
+        }
         let ties = self.ties.among(&target.catalog);
-        let tied = ties.iter().filter(|tie| tie.is_pending(&start)).map(|tie| &tie.tables);
+        let altered = target.catalog.changed_tables(&newest.catalog);
+        let tied = self.ties.waiting(&ties, &start, &altered).into_iter();
         self.jobs.rounds.note_families(&target.catalog, tied.clone());
         self.jobs.retain(|table, _| self.cursor.behind().contains_key(&table));
         self.jobs.review();
@@ -288,7 +292,12 @@ impl Cuts {
     }
 
     fn announce(&self, cut: &Cut, took: Option<Duration>) {
-        let (mut slow, mut failing) = (Vec::new(), Vec::new());
+        let unreadable = cut.catalog.databases.values().filter_map(|database| {
+            let (name, why) = (&database.name, database.defect()?);
+            Some(format!("database {name} is not published: its catalogs cannot be read: {why}"))
+        });
+        let (mut slow, mut failing) =
+            (Vec::new(), Vec::from_iter(unreadable.take(TABLES_NAMED_MAX)));
         for (&table, Lag { position, failure }) in cut.cursor.behind() {
             let name = cut.catalog.name_of(table);
             let state = match position {

@@ -71,6 +71,7 @@ pub struct Report {
     pub held_back: Arc<BTreeSet<TableId>>,
     /// A sentence for each of the first of them.
     pub slow: Vec<String>,
+    /// And for each database whose catalogs cannot be read.
     pub failing: Vec<String>,
     /// Why no cut is published at all.
     pub problem: Option<String>,

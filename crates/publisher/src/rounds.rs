@@ -42,9 +42,7 @@ impl Rounds {
             let children = parent.children.iter().map(|&oid| TableId { oid, ..parent.id });
             children.for_each(|child| self.families.join(child, parent.id));
         }
-        for (one, other) in tied.flat_map(|tables| tables.iter().zip(tables.iter().skip(1))) {
-            self.families.join(*one, *other);
-        }
+        tied.for_each(|tables| self.families.join_all(tables));
     }
 
     fn family(&self, table: TableId) -> TableId {

@@ -12,10 +12,13 @@ use pgformat::relation::RelFile;
 use rows::{Catalog, Cursor, TableId};
 use tokio::sync::watch;
 
-use crate::commits::{CommitNews, Commits};
+use crate::commits::{CommitNews, Commits, Groups};
 
 /// Of each list of commits. Beyond that, its oldest are taken together.
 const SPANS_MAX: usize = 128;
+
+/// In those oldest. Beyond that they are forgotten, since a table can stay behind for ever.
+const FILES_MAX: usize = 100_000;
 
 /// A cut's position may come from another replica than the one that tells of commits.
 const NEWS_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -32,19 +35,25 @@ pub struct Inbox {
 impl Inbox {
     pub fn add(&mut self, news: CommitNews) {
         let missed = self.unknown_through.unwrap_or(news.told_through);
+        let forgotten = push(&mut self.spans, news.commits);
         (self.through, self.unknown_through) =
-            (news.through, Some(missed.max(news.unknown_through)));
-        push(&mut self.spans, news.commits);
+            (news.through, Some(missed.max(news.unknown_through).max(forgotten)));
     }
 }
 
-fn push(spans: &mut VecDeque<Commits>, newest: Option<Commits>) {
+/// Gives the last commit that it has forgotten to make room, or zero.
+#[must_use]
+fn push(spans: &mut VecDeque<Commits>, newest: Option<Commits>) -> Lsn {
     spans.extend(newest);
     if spans.len() > SPANS_MAX
         && let Some(second) = spans.remove(1)
     {
         spans[0].append(second);
+        if let Some(oldest) = spans.pop_front_if(|it| it.file_count() > FILES_MAX) {
+            return oldest.last;
+        }
     }
+    Lsn::ZERO
 }
 
 pub struct Ties {
@@ -53,28 +62,38 @@ pub struct Ties {
     spans: VecDeque<Commits>,
     /// A parent can be older than all its members, and so than the spans.
     shown: Shown,
+    forgotten_through: Lsn,
+    /// Every cut from here on has defined the same things.
+    redefined_at: Lsn,
 }
 
 /// Tables that transactions between two positions wrote together.
 pub struct Tie {
     first: Lsn,
     last: Lsn,
-    pub tables: BTreeSet<TableId>,
-    /// They also changed the catalogs, or a file that is no table's any more.
+    tables: BTreeSet<TableId>,
+    /// They also changed the catalogs, or a file that is no table's any more, and a cut may show that.
     is_in_every_cut: bool,
 }
 
 impl Tie {
     /// Whether any of its tables that can be written is yet to get these transactions.
-    pub fn is_pending(&self, cursor: &Cursor) -> bool {
+    fn is_pending(&self, cursor: &Cursor) -> bool {
         let mut healthy = self.tables.iter().filter(|table| cursor.failure(**table).is_none());
         self.tables.len() > 1 && healthy.any(|table| cursor.position_of(*table) < Some(self.last))
     }
 }
 
 impl Ties {
-    pub fn new(inbox: watch::Sender<Inbox>) -> Ties {
-        Ties { inbox, spans: VecDeque::new(), shown: Shown::default() }
+    /// `position` is the newest cut's.
+    pub fn new(inbox: watch::Sender<Inbox>, position: Lsn) -> Ties {
+        let (spans, shown, forgotten_through) = Default::default();
+        Ties { inbox, spans, shown, forgotten_through, redefined_at: position }
+    }
+
+    /// The cut there defines something otherwise than the one before it. A temporary table never does that.
+    pub fn note_redefinition(&mut self, position: Lsn) {
+        self.redefined_at = self.redefined_at.max(position);
     }
 
     /// Takes in the commits up to a cut's position. `published` is the cursor of the cut before it.
@@ -87,15 +106,17 @@ impl Ties {
         let has_all = inbox.wait_for(|inbox| inbox.through >= position);
         let has_all = tokio::time::timeout(NEWS_WAIT_MAX, has_all).await.is_ok();
         self.inbox.send_modify(|inbox| {
-            self.shown.unknown_through =
-                inbox.unknown_through.filter(|_| has_all).unwrap_or(position).min(position);
             let reached = inbox.spans.partition_point(|span| span.last <= position);
             let append = |mut all: Commits, later| {
                 all.append(later);
                 all
             };
-            push(&mut self.spans, inbox.spans.drain(..reached).reduce(append));
-            push(&mut self.spans, inbox.spans.pop_front_if(|span| span.first <= position));
+            let whole = inbox.spans.drain(..reached).reduce(append);
+            for span in [whole, inbox.spans.pop_front_if(|span| span.first <= position)] {
+                self.forgotten_through = self.forgotten_through.max(push(&mut self.spans, span));
+            }
+            let untold = inbox.unknown_through.filter(|_| has_all).unwrap_or(position);
+            self.shown.unknown_through = untold.max(self.forgotten_through).min(position);
         });
     }
 
@@ -110,13 +131,41 @@ impl Ties {
                 files.retain(|file| !toast.contains(file));
                 let table_in = |file: &RelFile| Some(catalog.table_in(*file)?.id);
                 let tables = BTreeSet::from_iter(files.iter().filter_map(table_in));
-                let is_in_every_cut = with_catalogs || tables.len() < files.len();
+                let is_in_every_cut = (with_catalogs || tables.len() < files.len())
+                    && self.redefined_at >= span.first;
                 if is_in_every_cut || tables.len() > 1 {
                     ties.push(Tie { first: span.first, last: span.last, tables, is_in_every_cut });
                 }
             }
         }
         ties
+    }
+
+    /// The sets of tables that are to wait for each other, from where `start` has them. That is to keep
+    /// all of them readable, so none waits in a chain where one would be refused for being held back.
+    pub fn waiting<'a>(
+        &self,
+        ties: &'a [Tie],
+        start: &Cursor,
+        altered: &BTreeSet<TableId>,
+    ) -> Vec<&'a BTreeSet<TableId>> {
+        let pending = ties.iter().filter(|tie| tie.is_pending(start));
+        let (mut waiting, mut chains) =
+            (Vec::from_iter(pending.map(|tie| &tie.tables)), Groups::default());
+        waiting.iter().for_each(|tables| chains.join_all(tables));
+        let mut loose = BTreeSet::new();
+        for tie in ties {
+            let shown = if tie.is_in_every_cut { tie.last } else { Lsn::ZERO };
+            let needed = Some(shown.max(self.shown.unknown_through));
+            let is_refused = |table: &&TableId| {
+                start.failure(**table).is_none()
+                    && (start.position_of(**table) < needed || altered.contains(table))
+            };
+            loose.extend(tie.tables.iter().filter(is_refused).map(|table| chains.least(*table)));
+        }
+        waiting
+            .retain(|tables| tables.first().is_some_and(|it| !loose.contains(&chains.least(*it))));
+        waiting
     }
 
     /// For a cut that has each table where `cursor` says.
@@ -153,7 +202,7 @@ mod tests {
 
     #[tokio::test]
     async fn no_commit_is_forgotten_and_what_was_not_told_counts_as_unknown() {
-        let mut ties = Ties::new(watch::Sender::default());
+        let mut ties = Ties::new(watch::Sender::default(), Lsn::ZERO);
         for n in 1..=1000 {
             ties.inbox.send_modify(|inbox| inbox.add(commit(100 + n, [n as u32, n as u32 + 1])));
             if n > 500 {
@@ -167,5 +216,29 @@ mod tests {
 
         ties.advance(&Cursor::default(), Lsn(2000)).await;
         assert_eq!(ties.shown.unknown_through, Lsn(2000));
+    }
+
+    #[tokio::test]
+    async fn a_table_that_never_catches_up_or_a_cut_that_never_comes_takes_bounded_memory() {
+        const FILES_EACH: u32 = 100;
+        for has_cuts in [true, false] {
+            let mut ties = Ties::new(watch::Sender::default(), Lsn::ZERO);
+            for n in 1..=2000 {
+                let mut news = commit(u64::from(n), [0, 1]);
+                let files = (n * FILES_EACH..).map(|number| RelFile { database: 5, number });
+                news.commits
+                    .as_mut()
+                    .unwrap()
+                    .with_catalogs
+                    .extend(files.take(FILES_EACH as usize));
+                ties.inbox.send_modify(|inbox| inbox.add(news));
+                if has_cuts || n == 2000 {
+                    ties.advance(&Cursor::default(), Lsn(n.into())).await;
+                }
+            }
+            let files: usize = ties.spans.iter().map(Commits::file_count).sum();
+            assert!(files <= FILES_MAX + SPANS_MAX * (FILES_EACH as usize + 1), "{files}");
+            assert_eq!(ties.shown.unknown_through.0 + 1, ties.spans[0].first.0);
+        }
     }
 }

@@ -20,6 +20,9 @@ use crate::Error;
 
 const TEMPORARY: u8 = b't';
 
+/// Cuts have these words, and they tell such a database from one that is damaged.
+pub const NOT_UTF8: &str = "its encoding is not UTF8";
+
 /// A database, with all that is needed to move it on. A copy shares all with its original.
 #[derive(Clone, Default)]
 pub struct Reading {
@@ -56,7 +59,7 @@ impl Reading {
     pub fn advance(mut self, row: &PgDatabase, scanner: &mut Scanner) -> Result<Reading, Error> {
         let outcome = match row.is_utf8 {
             true => self.read_despite_bugs(scanner),
-            false => Err(Error::Unreadable("its encoding is not UTF8".into())),
+            false => Err(Error::Unreadable(NOT_UTF8.into())),
         };
         match outcome {
             Ok(()) => Ok(self.described_by(row)),

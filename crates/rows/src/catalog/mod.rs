@@ -235,6 +235,11 @@ impl Catalog {
 }
 
 impl Database {
+    /// Its failure, unless it is of a kind that is never meant to reach the columnar view.
+    pub fn defect(&self) -> Option<&str> {
+        self.failure.as_deref().filter(|why| *why != database::NOT_UTF8)
+    }
+
     pub fn schema(&self, name: &str) -> Option<&Arc<Schema>> {
         self.schemas.named("", name).next()
     }

@@ -75,4 +75,12 @@ async fn a_part_of_the_mix_says_so_and_a_wrong_answer_ends_a_search() {
     cluster.psql("DELETE FROM booking WHERE id = 5").await;
     let complaint = bench(&cluster, "2s --search").await.expect_err("the audit fails");
     assert_eq!(complaint.matches(" a second for ").count(), 1, "the search went on: {complaint}");
+
+    // Somebody else's table that cannot be published does not end it before that.
+    let row = crate::isolation::UNREADABLE_ROW;
+    cluster.psql(&format!("CREATE TABLE bad (amount numeric(5, 2)); INSERT INTO bad {row}")).await;
+    let complaint = bench(&cluster, "2s --search").await.expect_err("the audit fails");
+    let is_note = |line: &str| line.contains("Note: ") && line.contains("postgres.public.bad");
+    let last = complaint.trim_end().lines().last().unwrap();
+    assert!(complaint.lines().any(is_note) && !last.contains("public.bad"), "{complaint}");
 }

@@ -7,7 +7,8 @@ use testkit::{Cluster, wait_for, wait_until};
 use crate::{answer, attempt, position, query_metric, refusal};
 
 /// PostgreSQL stores it, and it is not a `numeric(5, 2)`.
-const UNREADABLE_ROW: &str = "SELECT * FROM unnest(ARRAY[ROW(1.234)]) AS (amount numeric(5, 2))";
+pub const UNREADABLE_ROW: &str =
+    "SELECT * FROM unnest(ARRAY[ROW(1.234)]) AS (amount numeric(5, 2))";
 
 async fn uploader(cluster: &Cluster) -> String {
     let find = async || {
@@ -194,6 +195,30 @@ async fn a_checkpoint_does_not_fail_for_a_try_from_before_the_table_was_mended()
     };
     tokio::join!(cluster.checkpoint(), release);
     assert_eq!(cluster.snapshot_summary("bad").await.unwrap()["total-records"], "1");
+}
+
+#[tokio::test]
+async fn a_checkpoint_names_a_database_whose_catalogs_cannot_be_read() {
+    let cluster = Cluster::start_with(&["--cut-interval", "200ms", "--replicas", "1"]).await;
+    // This one is never meant to be published.
+    cluster.psql("CREATE DATABASE latin ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0").await;
+    let allow_nulls = "UPDATE pg_attribute SET attnotnull = false
+        WHERE attrelid = 'pg_cast'::regclass AND attname = 'castcontext'";
+    cluster.psql(&format!("CREATE TABLE t AS SELECT 1 AS n; {allow_nulls}")).await;
+    cluster.compact().await;
+
+    cluster
+        .psql("INSERT INTO pg_cast VALUES (1, 1, 1, 0, NULL, 'b'); INSERT INTO t SELECT 2")
+        .await;
+    for command in [&["checkpoint"][..], &["checkpoint", "--compact"]] {
+        let why = cluster.try_tidemark(command).await.unwrap_err();
+        assert!(why.contains("database postgres is not published"), "{why}");
+    }
+
+    cluster.psql("DELETE FROM pg_cast WHERE oid = 1").await;
+    cluster.checkpoint().await;
+    assert_eq!(cluster.snapshot_summary("t").await.unwrap()["total-records"], "2");
+    assert_eq!(cluster.olap("SELECT sum(n) FROM t").await, "3");
 }
 
 #[tokio::test]

@@ -96,3 +96,36 @@ async fn tables_of_one_transaction_wait_for_each_other_and_no_other_does() {
     cluster.checkpoint().await;
     assert_eq!([rows(&cluster, "receipt").await, rows(&cluster, "scan").await], [Some(1); 2]);
 }
+
+#[tokio::test]
+async fn a_table_that_would_be_refused_while_it_waits_does_not_wait() {
+    let cluster = cluster_with(&["scan", "receipt", "staging", "bystander"], "").await;
+    let tie = "INSERT INTO scan VALUES (NULL); INSERT INTO receipt VALUES (NULL)";
+    let changes = [
+        "INSERT INTO staging TABLE receipt; INSERT INTO receipt VALUES (NULL); TRUNCATE staging",
+        "ALTER TABLE receipt ADD extra integer",
+    ];
+    for (change, round) in changes.into_iter().zip(1..) {
+        let transactions = [tie, change, "INSERT INTO bystander VALUES (NULL)"];
+        commit_beside_slow(&cluster, &["scan"], &transactions).await;
+        wait_until("the bystander", async || rows(&cluster, "bystander").await == Some(round))
+            .await;
+        assert_eq!(rows(&cluster, "receipt").await, Some(round + 1), "{change}");
+        assert_eq!(rows(&cluster, "scan").await, None, "{change}");
+        cluster.release_transcoder();
+        cluster.checkpoint().await;
+    }
+}
+
+#[tokio::test]
+async fn a_temporary_table_ties_nothing() {
+    let cluster = cluster_with(&["loaded", "bystander"], "").await;
+    let transactions = [
+        "CREATE TEMP TABLE staging ON COMMIT DROP AS SELECT 1 AS n; INSERT INTO loaded TABLE staging",
+        "INSERT INTO bystander VALUES (1)",
+    ];
+    commit_beside_slow(&cluster, &["loaded"], &transactions).await;
+
+    wait_until("the bystander", async || rows(&cluster, "bystander").await == Some(1)).await;
+    assert_eq!(rows(&cluster, "loaded").await, Some(0));
+}
