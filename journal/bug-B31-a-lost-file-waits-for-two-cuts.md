@@ -11,4 +11,7 @@
 The promise check on seed 300601 then held through eleven such losses, at a lighter load, and `latest` failed for 10 s at most. That is not this fix alone: `verify` now names the file, and the check
 then compacts, as it advises. `storage/stress.py` was clean on the same build for three minutes, on seed 300631 with two shards.
 
-**Cost.** A loss brings a few cuts beyond the pace, with their objects. Statements still fail with the file's name until the image is made and published. Not checked independently.
+**Cost.** A loss brings a few cuts beyond the pace, with their objects. Statements still fail with the file's name until the image is made and published.
+
+**Checked independently.** A hole: a table that met the loss only after its cut had stopped waiting for it, at 10 s, kept the pace after all. Its failed job now brings a cut about too
+(`a_slow_table_is_written_anew_for_a_lost_file_without_waiting_for_the_next_cut`, seen to fail before). By reading, so did one whose second try met a failing store; that mend has no test. Neither has been checked by another.

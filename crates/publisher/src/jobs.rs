@@ -164,8 +164,14 @@ impl Jobs {
     /// Whether a cut now would write it anew for a lost object, or take it as it has been written anew.
     pub fn may_mend(&self, table: TableId) -> bool {
         let is_done = |job: &Job| job.is_done(table, &self.rounds);
-        self.troubles.get(&table).is_some_and(|trouble| trouble.is_mendable)
-            && (self.may_start(table) || self.running.get(&table).is_some_and(is_done))
+        let done = self.running.get(&table).filter(|job| is_done(job));
+        match self.troubles.get(&table) {
+            Some(trouble) if trouble.is_mendable => done.is_some() || self.may_start(table),
+            Some(trouble) if trouble.own_failures >= 2 => false,
+            // It may have met the loss after its cut had stopped waiting for it.
+            _ => done
+                .is_some_and(|job| matches!(&job.outcome, Some(Ok((Err(it), _))) if is_lost(it))),
+        }
     }
 
     pub fn end_rests(&mut self) {
@@ -273,7 +279,7 @@ impl Jobs {
         let is_elsewhere =
             error.is::<Unavailable>() || error.is::<Unreadable>() || error.is::<feed::Error>();
         // The next job may succeed only because it has no image to enter, and so end the row.
-        let is_lost = error.downcast_ref().is_some_and(Lost::is_certain);
+        let is_lost = is_lost(&error);
         let is_lasting = is_lost || error.is::<Mismatch>();
         let own_failures = match is_elsewhere {
             true => last.own_failures,
@@ -283,10 +289,14 @@ impl Jobs {
         let is_passing = last.may_pass(&error);
         let rest = (last.rest * 2).clamp(REST_MIN, REST_MAX).max(took * 4 * u32::from(!is_passing));
         let until = Some(Instant::now() + rest);
-        let is_mendable = is_lost && is_passing;
+        let is_mendable = (is_lost || last.is_mendable) && is_passing;
         self.troubles.insert(table, Trouble { is_slow, rest, until, own_failures, is_mendable });
         Err((!is_passing).then(|| format!("{error:#}")))
     }
+}
+
+fn is_lost(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(Lost::is_certain)
 }
 
 fn explain(error: JoinError) -> anyhow::Error {

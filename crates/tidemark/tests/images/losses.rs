@@ -239,6 +239,35 @@ async fn lost_file_is_mended_between_cuts(publisher_lacks_it: bool) {
     assert_eq!(cluster.olap(&summary("t")).await, cluster.psql(&summary("t")).await);
 }
 
+/// Its cut has been published without it by the time that it meets the loss.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_table_is_written_anew_for_a_lost_file_without_waiting_for_the_next_cut() {
+    let options = ["--cut-interval", "1h", "--replicas", "1", "--query-nodes", "0"];
+    let cluster = Cluster::start_with(&options).await;
+    cluster.psql(&noise("t", 500)).await;
+    cluster.checkpoint().await;
+    let lost = files(&cluster, "t").await.remove(0).contents.key;
+    remove(&object(&cluster, &lost).await);
+    cluster.psql("UPDATE t SET version = 1 WHERE id <= 5").await;
+    let (oid, updated) =
+        (cluster.psql("SELECT 't'::regclass::oid").await, cluster.position().await);
+
+    let name = &pageservers(&cluster)[0];
+    cluster.wipe(name).await;
+    std::fs::create_dir(cluster.node_dir(name)).unwrap();
+    cluster.hold_transcoder_of(name, "");
+    cluster.start_node(name).await;
+    let has_update = async || cluster.status_of(name).await.consumed >= Some(updated);
+    wait_until("the replica to have the update", has_update).await;
+    cluster.held_transcoder().await;
+    cluster.hold_transcoder_of(name, &oid);
+    let is_held_back = async || !cluster.status_of(name).await.held_back.is_empty();
+    wait_until("a cut without the table", is_held_back).await;
+    cluster.release_transcoder();
+    let is_replaced = async || files(&cluster, "t").await.iter().all(|it| it.contents.key != lost);
+    wait_until("the table to be written anew", is_replaced).await;
+}
+
 /// The runbook lets the directories be emptied once `verify` has passed.
 #[tokio::test(flavor = "multi_thread")]
 async fn verify_fails_for_a_file_of_the_cut_that_only_caches_have() {
