@@ -33,5 +33,7 @@ The lake repeats its own requests, also in the publisher's process, and nobody w
 
 **Checked independently**, that mend, by reading and by its test. Two things were still not told: a store that refused requests only under `epochs/`, and reads of the lake's head that failed at once,
 so that no one request was ever old. Following the cuts, finding expired log and mending the bucket's records now each count as one request until they succeed, and after 30 s their error is the problem.
-Tests in `pageservers/uploads`, seen to fail before: `a_head_that_cannot_be_read_is_a_problem` and `a_store_that_takes_no_note_of_expiry_is_a_problem`. Refused writes of the records have no test.
-This last mend has not been checked by another.
+Tests in `pageservers/uploads`, seen to fail before: `a_head_that_cannot_be_read_is_a_problem` and `a_store_that_takes_no_note_of_expiry_is_a_problem`.
+
+**Checked independently.** Both cases of the script pass, and a busy cluster with a retention of 4 s reported no problem in two minutes. Refused writes of the records now have a test too, seen to fail without
+the mend: `a_store_that_does_not_take_the_record_of_restores_is_a_problem`, in `bucket/manifests`. The deed goes the same way, and has none of its own.

@@ -9,4 +9,6 @@ The follower's disk stayed the only copy for as long as the load lasted.
 
 **Test.** `pageservers/losses`: `a_replica_stands_in_for_many_layers_beside_a_busy_uploader`, seen to fail before.
 
-**Cost.** None. Not checked independently.
+**Cost.** None.
+
+**Checked independently**, by its test and by reading, against sweeps, retention, a rival's claim and an exchanged bucket. Nothing was found.

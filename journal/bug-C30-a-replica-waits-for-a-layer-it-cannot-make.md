@@ -32,4 +32,4 @@ Giving up now takes one more attempt, which on a full disk is 30 s.
 
 **One more hole.** `aside/` was deleted if an older copy of the bucket was put in place, since that names none of the lost layers. The folder now records the revision and position of each
 manifest that had a loss, and stays while the bucket's is behind either, or is of another cluster or epoch. Test, seen to fail before: `what_is_aside_outlasts_an_older_copy_of_the_bucket`.
-The cost: after a restore to an earlier position the folder stays until the cluster has passed both again. That mend has not been checked by another.
+The cost: after a restore to an earlier position the folder stays until the cluster has passed both again. Checked independently, by reading, by its test and by the scripts of L4, L5, L6 and C30. Nothing was found.

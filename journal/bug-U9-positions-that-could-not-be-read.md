@@ -33,3 +33,4 @@ gave the primary's answers, four of them after the one error.
 
 "table … cannot be read: a value lacks some of its chunks" was logged for rows that were only being foreseen: a subtransaction's row can point to chunks of its parent.
 Those are read again at the commit, so it is neither logged nor counted now. Test: `analytic/large_transactions`: `rows_that_cannot_be_foreseen_raise_no_alarm`.
+Checked independently: it is as strict. Every node is still paused before the same assertions, and no limit has changed. Only a primary's listed processes can change as others fall silent, and a takeover was never what it tested.

@@ -478,6 +478,25 @@ async fn a_lost_or_damaged_record_of_restores_is_written_again() {
     assert_the_bucket_alone_has(&cluster, "3").await;
 }
 
+/// A restore would refuse meanwhile.
+#[tokio::test]
+async fn a_store_that_does_not_take_the_record_of_restores_is_a_problem() {
+    let cluster = start().await;
+    assert_the_bucket_alone_has(&cluster, "1").await;
+    let record = bucket(&cluster).join("epochs/restores");
+    let is_placed = async || {
+        let _ = fs::remove_file(&record);
+        fs::create_dir(&record).is_ok()
+    };
+    wait_until("a directory in the record's place", is_placed).await;
+
+    let problems = async || cluster.status().await.nodes.into_iter().filter_map(|it| it.problem);
+    let is_told = async || problems().await.any(|it| it.contains("cannot write epochs/restores"));
+    wait_until("the status to name the record", is_told).await;
+    fs::remove_dir(&record).unwrap();
+    wait_until("all to be well", async || record.exists() && problems().await.count() == 0).await;
+}
+
 #[tokio::test]
 async fn an_earlier_uploader_does_not_put_its_manifest_in_place_of_a_later_one() {
     let cluster = start().await;
