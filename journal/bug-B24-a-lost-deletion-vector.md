@@ -16,4 +16,8 @@ By reading there was a second cause, which a test then showed: a lost vector of 
 **Checked independently**, with the promise check's `lost_data_file` and `lost_deletion_vector` (seed 300601). All seven losses were mended or never met, but one took 53 s, which is [B31](bug-B31-a-lost-file-waits-for-two-cuts.md).
 
 **`verify` passed** while only caches had such a vector, or a file that was in no image yet, and the runbook then lets the directories go. It now reads those of the newest cut from the bucket too, and
-`checkpoint --compact`, which it advises, replaces them. That costs it one more read of each. Test, seen to fail before: `verify_fails_for_a_file_of_the_cut_that_only_caches_have`. This has not been checked by another.
+`checkpoint --compact`, which it advises, replaces them. That costs it one more read of each. Test, seen to fail before: `verify_fails_for_a_file_of_the_cut_that_only_caches_have`.
+
+**Checked independently.** The script passes. `verify` passed 68 times in a row beside writes, truncations, drops and compactions, with two shards and a retention of 4 s, and no node reported a problem.
+It failed once all vectors were deleted, and once all files outside images were, in plain, partitioned, inherited, toasted and columnless tables, and passed after `checkpoint --compact`.
+It did not read Iceberg's metadata, which is [B32](bug-B32-lost-iceberg-metadata.md).

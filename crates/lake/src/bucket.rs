@@ -18,7 +18,7 @@ use crate::metrics::METRICS;
 pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Bytes may be damaged on the way, so one wrong checksum does not condemn an object.
-const FETCH_ATTEMPTS: usize = 3;
+pub const FETCH_ATTEMPTS: usize = 3;
 
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(30);
 

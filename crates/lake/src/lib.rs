@@ -18,6 +18,7 @@ pub mod fuzz;
 mod garbage;
 mod head;
 mod iceberg;
+mod lost_metadata;
 pub mod metrics;
 mod publisher;
 mod reader;
@@ -34,6 +35,7 @@ pub use extent::Extent;
 pub use garbage::{DIRECTORY, Kept};
 pub use head::{Deposed, KEY as HEAD_KEY, check_format, newest_position};
 pub use iceberg::Warehouse;
+pub use lost_metadata::LostMetadata;
 pub use publisher::{
     Draft, Lane, Mismatch, Publisher, StripeImage, TableWriter, Uploaded, Written, image_name,
     table_directory,

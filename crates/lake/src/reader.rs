@@ -19,6 +19,7 @@ use crate::data_file::FileIndex;
 use crate::extent::{Blob, Extent};
 use crate::head::{Entry, StoredHead};
 use crate::iceberg::puffin;
+use crate::lost_metadata::LostMetadata;
 use crate::metrics::METRICS;
 use crate::sealed::unseal;
 
@@ -45,6 +46,7 @@ pub struct Lake {
     head: Mutex<Option<StoredHead>>,
     /// A cut that is known to have been published.
     expected: Mutex<Option<Stamp>>,
+    pub(crate) lost_metadata: Mutex<LostMetadata>,
 }
 
 #[derive(Clone)]
@@ -91,6 +93,7 @@ impl Lake {
             last_cut: Mutex::default(),
             head: Mutex::default(),
             expected: Mutex::default(),
+            lost_metadata: Mutex::default(),
         }))
     }
 

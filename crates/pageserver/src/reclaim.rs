@@ -57,6 +57,7 @@ pub async fn sweep(replica: &Replica) -> Result<(), Refusal> {
             tokio::try_join!(sweep::layers(shard, ours), replica.transcoder.garbage(ours))?;
         sweep::delete(shard, ours, &[layers, shared].concat()).await
     };
-    let (swept, ()) = tokio::join!(sweep, repair::look_for_losses(shard));
-    swept.map_err(|error| Refusal::Unavailable(format!("{error:#}")))
+    let (swept, (), mended) =
+        tokio::join!(sweep, repair::look_for_losses(shard), replica.transcoder.mend_metadata());
+    swept.map_err(|error| Refusal::Unavailable(format!("{error:#}"))).and(mended)
 }

@@ -156,11 +156,14 @@ impl Cuts {
             // One that fails is tried now and then, in case the cause was not in the log.
             let is_retry_due = self.pace.has_long_rested(Instant::now())
                 && self.cursor.behind().keys().any(|table| self.jobs.may_start(*table));
-            let other_news = has_images || has_tables || is_retry_due || is_retry_awaited;
+            let lacks_metadata = !newest.tables_that_lack(&orders.lost_metadata).is_empty();
+            let other_news =
+                has_images || has_tables || lacks_metadata || is_retry_due || is_retry_awaited;
             let news = orders.applied.bytes_since(newest.position).max(other_news.into());
             let is_mending = |table: &TableId| self.jobs.may_mend(*table);
-            let mends_a_loss =
-                has_images && orders.mends_a_loss || self.cursor.behind().keys().any(is_mending);
+            let mends_a_loss = has_images && orders.mends_a_loss
+                || lacks_metadata
+                || self.cursor.behind().keys().any(is_mending);
             let is_awaited = orders.wanted > newest.position
                 || mends_a_loss && self.pace.may_mend(Instant::now())
                 || orders.wanted > settled_through(newest) && has_tables
@@ -203,6 +206,7 @@ impl Cuts {
         self.jobs.retain(|table, _| self.cursor.behind().contains_key(&table));
         self.jobs.review();
 
+        publisher.do_without(self.around.orders.borrow().lost_metadata.clone());
         let mut draft = publisher.draft(target.position, target.catalog.clone())?;
         let mut images = BTreeMap::<_, Vec<StripeImage>>::new();
         offer.images.iter().for_each(|it| images.entry(it.table).or_default().push(it.clone()));

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use base::Lsn;
 use futures::{SinkExt, StreamExt};
 use lake::metrics::Counts;
-use lake::{Stamp, StripeImage};
+use lake::{LostMetadata, Stamp, StripeImage};
 use rows::TableId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,7 @@ pub struct Orders {
     pub offer: Arc<Offer>,
     /// Some of its images would replace a file that the bucket has lost.
     pub mends_a_loss: bool,
+    pub lost_metadata: LostMetadata,
     /// Each is told once.
     pub commits: CommitNews,
 }

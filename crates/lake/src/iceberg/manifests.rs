@@ -53,13 +53,8 @@ pub struct ManifestWriter<'a> {
 }
 
 impl ManifestWriter<'_> {
-    /// The manifest of these files, or of their deletion vectors.
-    pub fn manifest(
-        &self,
-        key: String,
-        content: Content,
-        files: &[DataFile],
-    ) -> Result<(Manifest, Vec<u8>)> {
+    /// The manifest of these files, or of their deletion vectors. It has no key yet.
+    pub fn manifest(&self, content: Content, files: &[DataFile]) -> Result<(Manifest, Vec<u8>)> {
         let entries: Vec<_> = match content {
             Content::Data => files.iter().map(|file| self.data_entry(file)).collect(),
             Content::Deletes => files.iter().filter_map(|file| self.vector_entry(file)).collect(),
@@ -79,7 +74,7 @@ impl ManifestWriter<'_> {
         };
         let oldest_file = entries.iter().filter_map(|entry| entry.sequence_number).min();
         let manifest = Manifest {
-            key,
+            key: String::new(),
             bytes: contents.len() as u64,
             content,
             written: self.stamp,

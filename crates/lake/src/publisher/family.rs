@@ -98,6 +98,7 @@ async fn write(
             && before.snapshot.schema.fields == schema.fields
             && before.is_whole_in(base)
             && ids.iter().all(is_unchanged)
+            && !output.is_any_lost(before.snapshot.keys())
     };
     if let Some(before) = before.filter(is_same) {
         return Ok(Some(Family { whole_at: None, ..before.clone() }));

@@ -24,6 +24,7 @@ use crate::cut_object;
 use crate::extent::Extent;
 use crate::head::{CUTS_PER_PAGE, Deposed, Entry, Head, StoredHead};
 use crate::iceberg::{Schema, Warehouse};
+use crate::lost_metadata::{LostMetadata, checked_extension};
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 use crate::sealed::seal;
@@ -42,6 +43,7 @@ pub struct Publisher {
     newest: Arc<Cut>,
     /// For each [`Lane`].
     lanes: [InFlight; 3],
+    lost_metadata: LostMetadata,
 }
 
 /// Each has its own room for uploads, so that small tables never wait behind large ones, or many.
@@ -94,12 +96,18 @@ impl Publisher {
                 cut => break cut?,
             }
         };
-        Ok(Publisher { lake, warehouse, head, newest, lanes: lanes(u64::MAX) })
+        let (lanes, lost_metadata) = (lanes(u64::MAX), LostMetadata::default());
+        Ok(Publisher { lake, warehouse, head, newest, lanes, lost_metadata })
     }
 
     /// Bounds what each lane has on its way to the bucket.
     pub fn limit_uploads(&mut self, bytes: u64) {
         self.lanes = lanes(bytes);
+    }
+
+    /// Later drafts write these files anew.
+    pub fn do_without(&mut self, lost: LostMetadata) {
+        self.lost_metadata = lost;
     }
 
     pub fn newest(&self) -> &Arc<Cut> {
@@ -176,6 +184,8 @@ impl Draft<'_> {
         ids.extend(untidy);
         let both = |id: &TableId| self.catalog.table(*id).zip(tables.get(id));
         ids.retain(|id| both(id).is_some_and(|(now, files)| is_untidy(now, files)));
+        let lacking = self.publisher.newest.tables_that_lack(&self.publisher.lost_metadata);
+        ids.extend(lacking.into_iter().filter(|id| both(id).is_some()));
         ids
     }
 
@@ -201,10 +211,11 @@ impl Draft<'_> {
     }
 
     fn output(&self, lane: Lane) -> Output {
-        let Publisher { lake, warehouse, lanes, .. } = self.publisher;
+        let Publisher { lake, warehouse, lanes, lost_metadata, .. } = self.publisher;
         Output {
             lake: lake.clone(),
             warehouse: warehouse.clone(),
+            lost_metadata: lost_metadata.clone(),
             position: self.position,
             stamp: self.stamp,
             attempt: rand::random(),
@@ -253,9 +264,11 @@ impl Draft<'_> {
             earlier: BTreeMap::new(),
             is_any_behind: false,
         };
+        let lacking = base.tables_that_lack(&publisher.lost_metadata);
+        let is_touched = |id| touched.contains(&id) || lacking.contains(&id);
         for database in catalog.databases.values() {
             for parent in database.tables.values().filter(|table| Family::is_headed_by(table)) {
-                let family = if database.family(parent).iter().any(|it| touched.contains(&it.id)) {
+                let family = if database.family(parent).iter().any(|it| is_touched(it.id)) {
                     heads.push(parent.id);
                     writer.write(parent.id, &mut output).await?
                 } else {
@@ -355,6 +368,7 @@ impl TableWriter {
 struct Output {
     lake: Arc<Lake>,
     warehouse: Warehouse,
+    lost_metadata: LostMetadata,
     position: Lsn,
     stamp: Stamp,
     /// Keeps this attempt's objects apart from those of any other with the same stamp.
@@ -371,6 +385,22 @@ impl Output {
         self.keys += 1;
         let (stamp, attempt, number) = (self.stamp.0, self.attempt, self.keys);
         format!("{directory}/{stamp:016x}-{attempt:016x}-{number}.{extension}")
+    }
+
+    async fn upload_metadata(
+        &mut self,
+        table_directory: &str,
+        extension: &str,
+        bytes: Vec<u8>,
+    ) -> String {
+        let extension = checked_extension(&bytes, extension);
+        let key = self.new_key(&format!("{table_directory}/metadata"), &extension);
+        self.uploads.start(&key, bytes.into()).await;
+        key
+    }
+
+    fn is_any_lost<'k>(&self, keys: impl IntoIterator<Item = &'k str>) -> bool {
+        keys.into_iter().any(|key| self.lost_metadata.contains(key))
     }
 
     /// For what the publisher will read again.

@@ -161,6 +161,7 @@ impl TableDraft {
         let has_same_files = !self.is_reset && self.born.is_empty() && self.older.is_unchanged();
         let base = self.base.clone();
         if let Some(base) = base.as_ref().filter(|it| has_same_files && it.columns == self.columns)
+            && !output.is_any_lost(base.metadata_keys())
         {
             return Ok(base.clone());
         }
@@ -218,7 +219,8 @@ impl TableDraft {
         let old_files = before.map_or(&[][..], |group| &group.files);
         let all = || old_files.iter().chain(added);
         let has_lost_rows = all().any(|file| self.older.has_lost_rows(file));
-        if !has_lost_rows && added.is_empty() {
+        let before = before.filter(|group| !output.is_any_lost(group.manifest_keys()));
+        if before.is_some() && !has_lost_rows && added.is_empty() {
             return Ok(before.cloned());
         }
         let has_same_vectors = !has_lost_rows && added.iter().all(|file| file.deleted.is_none());
@@ -232,8 +234,8 @@ impl TableDraft {
             Some(before) => before.data_manifest.clone(),
             None => self.write_manifest(Content::Data, &files, schema, output).await?,
         };
-        let delete_manifest = if has_same_vectors {
-            before.and_then(|before| before.delete_manifest.clone())
+        let delete_manifest = if let Some(before) = before.filter(|_| has_same_vectors) {
+            before.delete_manifest.clone()
         } else if files.iter().any(|file| file.deleted.is_some()) {
             Some(self.write_manifest(Content::Deletes, &files, schema, output).await?)
         } else {
@@ -275,9 +277,8 @@ impl TableDraft {
         schema: &Schema,
         output: &mut Output,
     ) -> Result<Manifest> {
-        let key = output.new_key(&format!("{}/metadata", self.directory), "avro");
-        let (manifest, contents) = manifest_writer(schema, output).manifest(key, content, files)?;
-        output.uploads.start(&manifest.key, contents.into()).await;
+        let (mut manifest, contents) = manifest_writer(schema, output).manifest(content, files)?;
+        manifest.key = output.upload_metadata(&self.directory, "avro", contents).await;
         Ok(manifest)
     }
 }
@@ -294,13 +295,12 @@ pub async fn write_snapshot(
     groups: &[&Group],
     output: &mut Output,
 ) -> Result<Snapshot> {
-    let metadata_directory = format!("{directory}/metadata");
-    let snapshot = Snapshot {
+    let mut snapshot = Snapshot {
         table_uuid: previous.map_or_else(|| uuid::Uuid::new_v4().as_u128(), |it| it.table_uuid),
         stamp: output.stamp,
         first_row_id: previous.map_or(0, |previous| previous.next_row_id),
-        manifest_list_key: output.new_key(&metadata_directory, "list.avro"),
-        metadata_key: output.new_key(&metadata_directory, "metadata.json"),
+        manifest_list_key: String::new(),
+        metadata_key: String::new(),
         next_row_id,
         directory,
         schema,
@@ -308,9 +308,11 @@ pub async fn write_snapshot(
     let data = groups.iter().map(|group| &group.data_manifest);
     let manifests = data.chain(groups.iter().flat_map(|group| &group.delete_manifest));
     let list = manifest_writer(&snapshot.schema, output).list(snapshot.first_row_id, manifests)?;
-    output.uploads.start(&snapshot.manifest_list_key, list.into()).await;
-    let metadata = snapshot.metadata(groups, &output.warehouse, output.position);
-    output.uploads.start(&snapshot.metadata_key, metadata.to_string().into()).await;
+    snapshot.manifest_list_key =
+        output.upload_metadata(&snapshot.directory, "list.avro", list).await;
+    let metadata = snapshot.metadata(groups, &output.warehouse, output.position).to_string();
+    snapshot.metadata_key =
+        output.upload_metadata(&snapshot.directory, "metadata.json", metadata.into()).await;
     Ok(snapshot)
 }
 

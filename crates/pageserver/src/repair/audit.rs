@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use base::Lsn;
 use futures::StreamExt;
 use object_store::path::Path;
 use tokio::time::{sleep, timeout};
@@ -68,11 +69,20 @@ async fn keep_listing<F: Future<Output = usize>>(
 async fn list_layers(shard: &Arc<Shard>) -> usize {
     let directory = format!("pages/{}", shard.number);
     let (listed, ()) = tokio::join!(list(shard, &directory), shard.bucket.put_back_lists());
-    listed
+    listed.len()
 }
 
 async fn list_images(shard: &Arc<Shard>) -> usize {
-    list(shard, lake::DIRECTORY).await
+    // Taken before the listing, as the manifest is. The first shard's uploader runs the publisher.
+    let cut =
+        if shard.number == 0 { shard.lake.cut_at_or_before(Lsn::MAX).await.ok() } else { None };
+    let listed = list(shard, lake::DIRECTORY).await;
+    let count = listed.len();
+    if let Some(cut) = cut {
+        let is_lost = move |key: &str| !listed.contains(&Path::from(key));
+        shard.blocking(move |shard| shard.lake.note_lost_metadata(&cut, is_lost)).await;
+    }
+    count
 }
 
 async fn list_log(shard: &Arc<Shard>) -> usize {
@@ -81,20 +91,21 @@ async fn list_log(shard: &Arc<Shard>) -> usize {
     listed.inspect_err(|it| tracing::warn!("cannot check the archived log: {it:#}")).unwrap_or(0)
 }
 
-/// Mends the layers that should have an object in the directory, and have none.
-async fn list(shard: &Arc<Shard>, directory: &str) -> usize {
+/// Mends the layers that should have an object in the directory, and have none. Gives the listing.
+async fn list(shard: &Arc<Shard>, directory: &str) -> HashSet<Path> {
     // Taken before the listing, so that all of its objects had been written by then.
     let manifest = shard.layers().catalog.manifest.clone();
     let listed: HashSet<_> = shard.bucket.list(directory).await.into_iter().collect();
-    let (directory, count) = (Path::from(directory), listed.len());
+    let directory = Path::from(directory);
     let find = move |shard: &Shard| {
         let is_absent = |path: &Path| path.prefix_matches(&directory) && !listed.contains(path);
         let suspects =
             manifest.layers.iter().filter(|it| paths(&shard.bucket, it).iter().any(is_absent));
-        suspects.cloned().collect()
+        (suspects.cloned().collect(), listed)
     };
-    mend_all(shard, shard.blocking(find).await).await;
-    count
+    let (suspects, listed) = shard.blocking(find).await;
+    mend_all(shard, suspects).await;
+    listed
 }
 
 /// A listing does not show damage. This reads one layer in each interval between cuts, and leaves

@@ -26,7 +26,7 @@ const CACHE: CacheLimits = CacheLimits { disk_bytes: 64 << 20, memory_bytes: 64 
 
 const IN_MEMORY_BYTES_MAX: u32 = 256 << 20;
 
-/// Reads every layer that a manifest names and the newest cut's rows, and says what is wrong with an
+/// Reads every layer that a manifest names and the newest cut's files, and says what is wrong with an
 /// object that is lost. Of a table's images only the newest count, since a lost one is replaced.
 pub async fn lost_object(cluster: &ClusterConfig, progress: impl Fn()) -> Result<Option<String>> {
     let (store, cache) = (node::bucket::open(&cluster.store)?, tempfile::tempdir()?);
@@ -86,12 +86,16 @@ async fn lost_of_cut(
     };
     let checks = futures::stream::iter(beside_images(cut)).map(check).buffer_unordered(CHECKS_MAX);
     let lost: Vec<_> = checks.filter_map(std::future::ready).collect().await;
-    if lost.is_empty() {
+    let lost_metadata = lake.read_metadata(cut, progress).await;
+    if lost.is_empty() && lost_metadata.is_empty() {
         return Ok(None);
     }
     lake.refresh().await?;
-    let after = beside_images(&*lake.cut_at_or_before(Lsn::MAX).await?);
-    Ok(lost.into_iter().find(|(it, _)| after.contains(it)).map(|(_, lost)| lost.to_string()))
+    let newest = lake.cut_at_or_before(Lsn::MAX).await?;
+    let after = beside_images(&newest);
+    let of_rows = lost.into_iter().find(|(it, _)| after.contains(it)).map(|it| it.1.to_string());
+    let of_metadata = newest.metadata().find(|(_, key)| lost_metadata.contains(*key));
+    Ok(of_rows.or(of_metadata.map(|(_, key)| format!("{key} in the bucket is missing or damaged"))))
 }
 
 /// What a reader of the cut's rows needs, and no layer names.

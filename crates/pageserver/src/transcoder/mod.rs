@@ -108,6 +108,26 @@ impl Transcoder {
         Ok(())
     }
 
+    /// Returns once a cut does without the files of Iceberg's metadata that are missing or damaged.
+    pub async fn mend_metadata(&self) -> Result<(), Refusal> {
+        if self.shard.number != 0 {
+            return Ok(());
+        }
+        let lake = &self.shard.lake;
+        let newest = async || {
+            let cut = lake.cut_at_or_before(Lsn::MAX).await;
+            cut.map_err(|error| Refusal::Unavailable(format!("{error:#}")))
+        };
+        let mut cut = newest().await?;
+        let lost = Arc::new(lake.read_metadata(&cut, || ()).await);
+        while !cut.tables_that_lack(&lost).is_empty() {
+            lake.note_lost_metadata(&cut, |key| lost.contains(key));
+            self.news().await?;
+            cut = newest().await?;
+        }
+        Ok(())
+    }
+
     fn order<T>(&self, change: impl FnOnce(&mut Orders) -> T) -> T {
         change(&mut self.orders.lock())
     }
@@ -205,7 +225,8 @@ impl Transcoder {
         let orders = || {
             let (applied, offer) = (self.shard.applied(), self.survey.borrow().offer.clone());
             let commits = self.shard.writers.lock().take_news(applied);
-            Orders { applied, offer, commits, ..self.orders.lock().clone() }
+            let lost_metadata = self.shard.lake.lost_metadata();
+            Orders { applied, offer, commits, lost_metadata, ..self.orders.lock().clone() }
         };
         let (mut held, mut last) = (None, None);
         let hear = |report: Report| {

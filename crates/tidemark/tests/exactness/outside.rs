@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
-use testkit::{Cluster, run};
+use base::Lsn;
+use lake::{CacheLimits, Lake};
+use testkit::{Cluster, run, wait_until};
 use tokio::process::Command;
 
 use crate::churn::{self, Churn};
@@ -120,6 +122,51 @@ async fn a_parent_has_the_rows_of_its_partitions_and_heirs() {
         check(&cluster).await;
         cluster.compact().await;
     }
+}
+
+/// No node reads it, and these tables do not change again.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_metadata_is_written_anew() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let setup = "
+        CREATE TABLE parent (n int) PARTITION BY RANGE (n);
+        CREATE TABLE part PARTITION OF parent DEFAULT;
+        CREATE TABLE childless (n int) PARTITION BY RANGE (n);
+        INSERT INTO parent SELECT generate_series(1, 1000)";
+    cluster.psql(setup).await;
+    cluster.compact().await;
+    cluster.psql("DELETE FROM parent WHERE n = 7").await;
+    cluster.checkpoint().await;
+    let bucket = cluster.status().await.store.dir.unwrap();
+    let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
+    let (store, limits) = (
+        node::bucket::open(&config.store),
+        CacheLimits { disk_bytes: 1 << 26, memory_bytes: 1 << 26 },
+    );
+    let lake = Lake::open(store.unwrap(), config.identity(), cache.path(), limits).unwrap();
+    let metadata = async || {
+        lake.refresh().await.unwrap();
+        let cut = lake.cut_at_or_before(Lsn::MAX).await.unwrap();
+        Vec::from_iter(cut.metadata().map(|(_, key)| bucket.join(key)))
+    };
+
+    metadata().await.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    wait_until("new metadata", async || metadata().await.iter().all(|path| path.exists())).await;
+    read(&cluster).await;
+
+    // A listing does not show this.
+    cluster.compact().await;
+    cluster.verify().await;
+    for path in metadata().await.iter().filter(|it| !it.to_string_lossy().ends_with("list.avro")) {
+        let mut bytes = std::fs::read(path).unwrap();
+        bytes[0] ^= 4;
+        std::fs::write(path, bytes).unwrap();
+    }
+    let error = cluster.try_tidemark(&["verify"]).await.expect_err("metadata is damaged");
+    assert!(error.contains("/metadata/"), "{error}");
+    cluster.compact().await;
+    cluster.verify().await;
+    read(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

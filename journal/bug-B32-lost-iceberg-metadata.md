@@ -1,0 +1,16 @@
+# B32: a lost file of Iceberg's metadata was never written again
+
+**How it showed.** By reading [B24](bug-B24-a-lost-deletion-vector.md)'s fix, and then in a test. A table's manifests, manifest list and metadata file were deleted, and after two minutes nothing had replaced them.
+Other engines need them to read the table. Neither the status nor `verify` looked at them, and `checkpoint --compact` leaves a tidy table alone.
+
+**Cause.** No node reads these files, so none missed them. They were written only when the table's files changed.
+
+**Fix.** The listing of the lake that the uploader makes anyway is compared with the newest cut's metadata too. The publisher writes a table's lost files anew, from the cut alone, without waiting for the pace.
+Each file now has its checksum in its name. `verify` reads them all and fails for one that is missing or damaged, and `checkpoint --compact` returns once it is replaced.
+
+**Test.** `exactness/outside`: `lost_metadata_is_written_anew`, seen to fail without the comparison. DuckDB and pyiceberg read the tables after each mend.
+
+A cluster of a6a0212 came up, passed `verify`, and had its deleted manifests replaced within 16 s.
+
+**Cost.** `verify` and `checkpoint --compact` read three or four more small objects for each table. The names of new metadata files are longer; no format has changed, and an older name is checked only for being there.
+Not checked independently.
