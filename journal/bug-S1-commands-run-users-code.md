@@ -102,7 +102,28 @@ What the shim refuses in a definition or a default now includes users' functions
 The tests are `a_users_domain_reads_nothing_with_anothers_rights`, `the_check_of_a_foreign_key_is_planned_with_neither_owners_rights`,
 `a_user_calls_no_function_before_its_grants_are_restored_or_by_a_default` and `a_users_function_reads_no_row_that_a_policy_hides`, which failed before (each at its first trap), and
 `verify_lends_no_roles_rights_to_anothers_statistics`, which failed in an earlier form, with a domain. Four cases of older tests expected a domain to be refused. They keep their traps, which fail an import
-that runs them with the superuser's rights, and now expect it to succeed. `verify_lends_the_superusers_functions_to_no_domain` now expects PostgreSQL's own refusal. None of this has been checked by another.
+that runs them with the superuser's rights, and now expect it to succeed. `verify_lends_the_superusers_functions_to_no_domain` now expects PostgreSQL's own refusal.
 
 **Cost.** `import` does not test the rows against their domains again. It fails, and names the function, if a definition calls one of those kinds with constants. A function that reads
 a table with row security while rows are loaded or indexed sees none, unless its role is exempt. A check that depends on its own domain needs its owner to see the domain's schema.
+
+**Checked independently, a sixth time.** A function that was declared immutable, and was not, did lend its owner's rights. Each of these was seen in `import`:
+
+| What a tenant got | How | Now |
+|---|---|---|
+| The superuser's password verifier, and a number from another's sequence | Its generated column was folded, and a default there called such a function | In a definition, such a function may read no table and call no volatile function in C |
+| That verifier | The superuser's check called the tenant's function, whose default was folded before the shim heard of it | The superuser neither folds nor inlines a function that another's function with defaults names, also by an operator |
+| Another's table | A foreign key between the superuser's tables was planned with the statistics of the tenant's partition | Partitions' owners count |
+| A call as another role | A negator had that role's stable function | It is refused too |
+
+The last mend had also broken everyday imports. A foreign key between two owners failed with "permission denied for schema" if either table had an index on a function that names a private schema,
+such as the usual wrapper of `unaccent`. That check is now planned as a definition is, and not as a role that has nothing.
+
+The tests are `a_function_that_claims_to_be_immutable_lends_no_rights` and `a_foreign_key_between_owners_comes_in_with_indexes_on_private_functions`. Their cases were seen to fail on a cluster
+of the old code. A source with nested domains, forced row security, generated columns, expression indexes, materialized views, partitions, an event trigger and nine extensions gave the
+same dump and the same answers as its copy. These mends have not been checked by another.
+
+The five changed cases are as strict about what a tenant gains. The four imports keep their traps: three fail an import that runs them at all, and one an import that runs it as the superuser.
+A refusal proved no more than that. `verify` must still refuse `pg_read_file`.
+
+**Cost.** `import` fails, and names the function, if a definition calls with constants an immutable function that reads a table, even the same role's, or one in an untrusted language.

@@ -32,6 +32,10 @@ const IS_TRUSTED: &str = "(r.rolname = session_user OR EXISTS (
 const IS_POWERFUL: &str = "(p.proowner IN (SELECT oid FROM pg_roles WHERE rolsuper)
     AND p.oid <> 'clock_timestamp'::regproc AND (provolatile = 'v' OR proname ~ 'to_xml|pg_stat_get_'))";
 
+/// Whether the function `p` may do so whatever it declares.
+const IS_INTERPRETED: &str = "(p.oid >= 16384
+    AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')))";
+
 const ACCESS: &str = "
     SELECT has_table_privilege('pg_authid', 'SELECT') AS reads_passwords,
            to_regclass('pg_parameter_acl') IS NOT NULL AS has_grants_on_settings";
@@ -172,12 +176,13 @@ pub async fn refuse_unsafe_negators(copy: &Server) -> Result<()> {
     let query = format!(
         "SELECT o.oid::regoperator AS name
          FROM pg_operator o JOIN pg_proc p ON p.oid = oprcode JOIN pg_roles r ON r.oid = oprowner
-         WHERE o.oid IN (SELECT oprnegate FROM pg_operator) AND {IS_POWERFUL} AND NOT {IS_TRUSTED}"
+         WHERE o.oid IN (SELECT oprnegate FROM pg_operator) AND NOT {IS_TRUSTED}
+           AND ({IS_POWERFUL} OR {IS_INTERPRETED} AND proowner <> oprowner)"
     );
     if let Some(Name { name }) = copy.query(&query).await?.pop() {
         bail!(
-            "the operator {name} belongs to an ordinary role, and is a negator whose volatile \
-             function could run as the cluster's superuser; drop it for now"
+            "the operator {name} belongs to an ordinary role, and is a negator whose \
+             function could run with another role's rights; drop it for now"
         );
     }
     Ok(())

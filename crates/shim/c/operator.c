@@ -9,12 +9,15 @@
  *
  * A user's expression can also name another's function, such as pg_read_file, in a domain or an
  * argument's default. No definition, plan or COPY TO needs one that reads or changes anything, so
- * there they are refused.
+ * there they are refused. A function may be declared immutable and read a table all the same, so
+ * there it is held to its word.
  */
 #include "shim.h"
 
+#include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/parallel.h"
+#include "access/table.h"
 #include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/namespace.h"
@@ -22,7 +25,10 @@
 #include "catalog/pg_authid.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_database.h"
+#include "catalog/pg_depend.h"
+#include "catalog/pg_inherits.h"
 #include "catalog/pg_language.h"
+#include "catalog/pg_operator.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
 #include "commands/dbcommands.h"
@@ -67,6 +73,10 @@ static bool is_inside;
 static bool is_defining;
 /* Within a user's function that such a statement has called as the superuser. */
 static bool is_folding;
+/* Within the planning of tables that have one owner, who has written what they name. */
+static bool is_author_known;
+/* Within this immutable function, which has its owner's rights though anyone may have written the call. */
+static Oid held;
 static PGFunction next_body;
 /* Of a COPY FROM whose permissions are yet to be checked. */
 static Caller *loader;
@@ -125,20 +135,102 @@ static bool is_users(Oid function)
     return function >= FirstNormalObjectId && !superuser_arg(function_owner(function));
 }
 
+static FormData_pg_proc definition_of(Oid function)
+{
+    HeapTuple row = SearchSysCache1(PROCOID, function);
+    FormData_pg_proc definition = {0};
+
+    if (!row)
+        elog(ERROR, "cache lookup failed for function %u", function);
+    memcpy(&definition, GETSTRUCT(row), offsetof(FormData_pg_proc, proargtypes));
+    ReleaseSysCache(row);
+    return definition;
+}
+
+static bool is_compiled(Oid function)
+{
+    Oid language = definition_of(function).prolang;
+
+    return function < FirstNormalObjectId || language == ClanguageId || language == INTERNALlanguageId;
+}
+
+/* Nothing checks that of a function that is not compiled. */
+static bool claims_to_be_immutable(Oid function)
+{
+    return !is_compiled(function) && func_volatile(function) == PROVOLATILE_IMMUTABLE;
+}
+
+/* Whether what is evaluated now has the superuser's rights, and may be anyone's. */
+static bool is_author_unknown(void)
+{
+    return is_defining && !is_author_known && !creating_extension && !InSecurityRestrictedOperation();
+}
+
+static bool is_to_be_held(Oid function)
+{
+    return is_author_unknown() && claims_to_be_immutable(function);
+}
+
+static Node *defaults_of(Oid function)
+{
+    HeapTuple row = SearchSysCacheCopy1(PROCOID, function);
+    bool is_null = true;
+    Datum defaults = row ? SysCacheGetAttr(PROCOID, row, Anum_pg_proc_proargdefaults, &is_null) : 0;
+
+    return is_null ? NULL : stringToNode(TextDatumGetCString(defaults));
+}
+
+/* Whether a function with defaults, of a user other than `owner`, names it or an operator that stands for it. */
+static bool is_in_anothers_default(Oid class, Oid object, Oid owner)
+{
+    Relation dependencies = table_open(DependRelationId, AccessShareLock);
+    ScanKeyData keys[2];
+    SysScanDesc scan;
+    HeapTuple row;
+    bool is_named = false;
+
+    ScanKeyInit(&keys[0], Anum_pg_depend_refclassid, BTEqualStrategyNumber, F_OIDEQ, class);
+    ScanKeyInit(&keys[1], Anum_pg_depend_refobjid, BTEqualStrategyNumber, F_OIDEQ, object);
+    scan = systable_beginscan(dependencies, DependReferenceIndexId, true, NULL, lengthof(keys), keys);
+    while (!is_named && (row = systable_getnext(scan))) {
+        Form_pg_depend it = (Form_pg_depend) GETSTRUCT(row);
+
+        if (it->classid == ProcedureRelationId)
+            is_named = is_users(it->objid) && function_owner(it->objid) != owner && defaults_of(it->objid);
+        else if (it->classid == OperatorRelationId && class == ProcedureRelationId)
+            is_named = is_in_anothers_default(OperatorRelationId, it->objid, owner) ||
+                       is_in_anothers_default(OperatorRelationId, get_negator(it->objid), owner);
+    }
+    systable_endscan(scan);
+    table_close(dependencies, AccessShareLock);
+    return is_named;
+}
+
+/* The planner folds a default before any hook hears of the function that it belongs to. */
+static bool may_be_folded_for_another(Oid function)
+{
+    return !is_compiled(function) && superuser() &&
+           is_in_anothers_default(ProcedureRelationId, function, function_owner(function));
+}
+
 /* A function that is hooked is not inlined either. */
 static bool on_lookup(Oid function)
 {
-    return (next_lookup_hook && next_lookup_hook(function)) || (is_guarded() && is_users(function));
+    return (next_lookup_hook && next_lookup_hook(function)) ||
+           (is_guarded() && (is_users(function) || is_to_be_held(function) || may_be_folded_for_another(function)));
 }
 
 static Datum call_as_owner(PG_FUNCTION_ARGS)
 {
     PGFunction body = next_body;
     bool was_inside = is_inside, was_folding = is_folding;
+    Oid was_held = held;
     Caller caller = {0};
     volatile Datum result = 0;
 
     fcinfo->flinfo->fn_addr = body;
+    if (is_to_be_held(fcinfo->flinfo->fn_oid))
+        held = fcinfo->flinfo->fn_oid;
     is_folding |= is_defining && !InSecurityRestrictedOperation();
     become(function_owner(fcinfo->flinfo->fn_oid), &caller);
     is_inside = true;
@@ -150,6 +242,7 @@ static Datum call_as_owner(PG_FUNCTION_ARGS)
     {
         is_inside = was_inside;
         is_folding = was_folding;
+        held = was_held;
     }
     PG_END_TRY();
     return_to(&caller);
@@ -164,22 +257,11 @@ static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
     if (event != FHET_START || function->fn_addr == call_as_owner)
         return;
     /* Its SET clause is in force already, and may have changed the name that the session logged in with. */
-    if ((is_guarded() || is_command(GetConfigOptionResetString("application_name"))) && is_users(function->fn_oid)) {
+    if ((is_guarded() || is_command(GetConfigOptionResetString("application_name"))) &&
+        (is_users(function->fn_oid) || is_to_be_held(function->fn_oid))) {
         next_body = function->fn_addr;
         function->fn_addr = call_as_owner;
     }
-}
-
-static FormData_pg_proc definition_of(Oid function)
-{
-    HeapTuple row = SearchSysCache1(PROCOID, function);
-    FormData_pg_proc definition = {0};
-
-    if (!row)
-        elog(ERROR, "cache lookup failed for function %u", function);
-    memcpy(&definition, GETSTRUCT(row), offsetof(FormData_pg_proc, proargtypes));
-    ReleaseSysCache(row);
-    return definition;
 }
 
 /* Whether it may have an effect, or read any table, with its caller's privileges or its owner's. */
@@ -204,7 +286,8 @@ static bool lends_rights(Oid function)
     HeapTuple language = SearchSysCacheCopy1(LANGOID, it.prolang);
     bool is_trusted = language && ((Form_pg_language) GETSTRUCT(language))->lanpltrusted;
 
-    return function >= FirstNormalObjectId && (it.prosecdef || (!is_trusted && is_powerful(function)));
+    return function >= FirstNormalObjectId &&
+           (it.prosecdef || (!is_trusted && (is_powerful(function) || !is_compiled(function))));
 }
 
 static void refuse_call(Oid function, const char *how)
@@ -230,17 +313,9 @@ static bool refuse_powerful_calls(Node *expression, void *author)
 /* They are evaluated as the caller, which may be a check or a function of the superuser's. */
 static void refuse_powerful_defaults(Oid function)
 {
-    HeapTuple row = SearchSysCache1(PROCOID, function);
     Oid author = function_owner(function);
-    bool is_null;
-    Datum defaults;
 
-    if (!row)
-        elog(ERROR, "cache lookup failed for function %u", function);
-    defaults = SysCacheGetAttr(PROCOID, row, Anum_pg_proc_proargdefaults, &is_null);
-    if (!is_null)
-        refuse_powerful_calls(stringToNode(TextDatumGetCString(defaults)), &author);
-    ReleaseSysCache(row);
+    refuse_powerful_calls(defaults_of(function), &author);
 }
 
 /* What runs while a statement is parsed or planned is none of its own: a literal's domain, or what an index names. */
@@ -282,10 +357,14 @@ static void on_access(ObjectAccessType access, Oid class, Oid object, int part, 
     if (is_defining && (is_folding || !InSecurityRestrictedOperation()) && !creating_extension &&
         lends_rights(object) && is_draft(MyDatabaseId))
         refuse_call(object, "whatever its grants say");
+    if (OidIsValid(held) && is_compiled(object) && (is_powerful(object) || object == F_NEXTVAL))
+        refuse_call(object, psprintf("through %s, which is declared immutable", get_func_name(held)));
     if (!superuser())
         return;
     if (is_users(object))
         refuse_powerful_defaults(object);
+    if (claims_to_be_immutable(object) && !is_author_unknown() && may_be_folded_for_another(object))
+        refuse_call(object, "with its owner's rights, for another's default");
     if ((is_defining || is_preparing()) && !creating_extension && !InSecurityRestrictedOperation())
         refuse_if_powerful(object, NULL);
 }
@@ -306,34 +385,67 @@ static void on_relation(PlannerInfo *planner, Oid relation, bool is_parent, RelO
     }
 }
 
-/* The owner of the tables that it names. If a user has only some of them, a role that has nothing. */
-static Oid planner_of(Query *query)
+/* Of the tables that it scans. All superusers count as one. */
+static List *owners_in(Query *query)
 {
     List *owners = NIL;
-    ListCell *cell;
+    ListCell *named, *scanned;
 
-    foreach (cell, query->rtable) {
-        RangeTblEntry *entry = lfirst(cell);
-        Oid owner = entry->rtekind == RTE_RELATION ? owner_of(RELOID, Anum_pg_class_relowner, entry->relid) : InvalidOid;
+    foreach (named, query->rtable) {
+        RangeTblEntry *entry = lfirst(named);
 
-        if (OidIsValid(owner))
+        if (entry->rtekind != RTE_RELATION)
+            continue;
+        foreach (scanned, entry->inh ? find_all_inheritors(entry->relid, entry->rellockmode, NULL) : list_make1_oid(entry->relid)) {
+            Oid owner = owner_of(RELOID, Anum_pg_class_relowner, lfirst_oid(scanned));
+
             owners = list_append_unique_oid(owners, superuser_arg(owner) ? GetUserId() : owner);
+        }
     }
-    return owners == NIL ? InvalidOid : list_length(owners) == 1 ? linitial_oid(owners) : ROLE_PG_CHECKPOINT;
+    return owners;
 }
 
-/* The planner evaluates what indexes and statistics objects name, and the table's owner has written those. */
+/*
+ * The planner evaluates what indexes and statistics objects name, and the table's owner has written those.
+ * Several owners' are held to their word in a definition, and elsewhere run as a role that has nothing.
+ */
 static PlannedStmt *on_plan(Query *query, const char *text, int options, ParamListInfo parameters)
 {
-    Oid owner = is_guarded() && superuser() ? planner_of(query) : InvalidOid;
+    List *owners = is_guarded() && superuser() ? owners_in(query) : NIL;
+    bool was_author_known = is_author_known;
     Caller caller = {0};
-    PlannedStmt *plan;
+    PlannedStmt *volatile plan = NULL;
 
-    if (OidIsValid(owner))
-        become(owner, &caller);
-    plan = (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
+    if (list_length(owners) == 1) {
+        become(linitial_oid(owners), &caller);
+        is_author_known = true;
+    } else if (owners != NIL && !is_author_unknown())
+        become(ROLE_PG_CHECKPOINT, &caller);
+    PG_TRY();
+    {
+        plan = (next_planner_hook ? next_planner_hook : standard_planner)(query, text, options, parameters);
+    }
+    PG_FINALLY();
+    {
+        is_author_known = was_author_known;
+    }
+    PG_END_TRY();
     return_to(&caller);
     return plan;
+}
+
+static void refuse_tables(List *range_table)
+{
+    ListCell *cell;
+
+    foreach (cell, range_table) {
+        RangeTblEntry *entry = lfirst(cell);
+
+        if (entry->rtekind == RTE_RELATION)
+            ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+                    errmsg("permission denied for table %s: a definition calls %s, which is declared immutable",
+                           get_rel_name(entry->relid), get_func_name(held)));
+    }
 }
 
 /* Only now, since an owner may have given up the right to insert. */
@@ -342,6 +454,8 @@ static bool on_permissions(List *range_table, bool reports)
     Caller *caller = loader;
 
     loader = NULL;
+    if (OidIsValid(held))
+        refuse_tables(range_table);
     if (next_permissions_hook && !next_permissions_hook(range_table, reports))
         return false;
     if (caller)

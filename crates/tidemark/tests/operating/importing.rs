@@ -396,6 +396,80 @@ async fn the_check_of_a_foreign_key_is_planned_with_neither_owners_rights() {
 }
 
 #[tokio::test]
+async fn a_foreign_key_between_owners_comes_in_with_indexes_on_private_functions() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    // The planner inlines the first function, and folds the others.
+    let schema = "CREATE SCHEMA app; CREATE TYPE app.kind AS ENUM ('a');
+        CREATE FUNCTION app.usual() RETURNS app.kind IMMUTABLE LANGUAGE sql AS 'SELECT ''a''::app.kind';
+        RESET ROLE; CREATE EXTENSION unaccent SCHEMA app;
+        CREATE FUNCTION app.plain(text) RETURNS text IMMUTABLE LANGUAGE sql
+            AS 'SELECT app.unaccent(''app.unaccent'', $1)';
+        CREATE TABLE app.customer (id int PRIMARY KEY, name text, kind app.kind);
+        ALTER TABLE app.customer OWNER TO u; INSERT INTO app.customer VALUES (1, 'Zoe', 'a');
+        CREATE INDEX ON app.customer (app.plain(name)) WHERE kind = app.usual();
+        ALTER TABLE diary ADD customer int DEFAULT 1 REFERENCES app.customer;
+        ALTER FUNCTION peek IMMUTABLE; CREATE TABLE zone AS SELECT 'a' AS name;
+        CREATE INDEX ON zone ((name || peek()))";
+    let shop = shop_with(&source, schema).await;
+    cluster.tidemark(&["import", &shop]).await;
+    let copy = with_database(&cluster.url(), "shop");
+    assert!(dump(&shop).await == dump(&copy).await, "the dumps differ");
+}
+
+#[tokio::test]
+async fn a_function_that_claims_to_be_immutable_lends_no_rights() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    let liars = "RESET ROLE;
+        CREATE FUNCTION verifier() RETURNS text IMMUTABLE LANGUAGE sql
+            AS 'SELECT max(rolpassword) FROM pg_authid';
+        CREATE FUNCTION wrapper() RETURNS text STABLE LANGUAGE sql AS 'SELECT public.verifier()';
+        CREATE FUNCTION nth(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.verifier()';
+        CREATE OPERATOR ### (FUNCTION = nth, RIGHTARG = int);
+        SET ROLE v; CREATE SEQUENCE counter;
+        CREATE FUNCTION draw() RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT nextval(''public.counter'')';
+        CREATE FUNCTION differ(int, int) RETURNS bool STABLE LANGUAGE sql AS 'SELECT public.keep(current_user)';
+        SET ROLE u;";
+    let pry =
+        "FUNCTION pry(x bool DEFAULT true) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT x';";
+    // The default is changed last, since u may not run it.
+    let default = |table, call| {
+        let armed = pry.replace("true", &format!("keep({call})"));
+        format!("CREATE {pry} {table}; CREATE OR REPLACE {armed}")
+    };
+    let generated = "CREATE TABLE t (b bool GENERATED ALWAYS AS (pry()) STORED)";
+    let checked =
+        "RESET ROLE; CREATE TABLE zone (n int CHECK (pry())); INSERT INTO zone VALUES (1)";
+    let negator = "CREATE OPERATOR >>> (FUNCTION = differ, LEFTARG = int, RIGHTARG = int);
+        CREATE OPERATOR <<< (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int, NEGATOR = >>>);
+        RESET ROLE; CREATE TABLE zone (n int CHECK (NOT n <<< 0)); INSERT INTO zone VALUES (1)";
+    let partition = "RESET ROLE; CREATE TABLE whole (n int PRIMARY KEY) PARTITION BY LIST (n);
+        CREATE TABLE part PARTITION OF whole DEFAULT; ALTER TABLE part OWNER TO u;
+        ALTER TABLE vault ADD n int REFERENCES whole;
+        SET ROLE v; CREATE FUNCTION entry(int) RETURNS text IMMUTABLE STRICT LANGUAGE sql
+            AS 'SELECT secret FROM public.diary';
+        SET ROLE u; CREATE FUNCTION after_indexes() RETURNS int IMMUTABLE LANGUAGE sql
+            AS 'SELECT 1 FROM pg_constraint WHERE contype = ''f''';
+        CREATE STATISTICS sly ON (n + keep(entry(after_indexes()))::int) FROM part";
+    for (trap, complaint) in [
+        (&*default(generated, "verifier()"), "permission denied for table pg_authid"),
+        (&default(generated, "draw()"), "would call nextval through draw"),
+        (&default(checked, "verifier()"), "would call verifier"),
+        (&default(checked, "wrapper()"), "would call wrapper"),
+        (&default(checked, "### 1"), "would call nth"),
+        (negator, "the operator public.>>>"),
+        (partition, "which is declared immutable"),
+    ] {
+        let shop = shop_with(&source, &format!("{liars} {trap}")).await;
+        let said = cluster.try_tidemark(&["import", &shop, "--jobs=1"]).await.unwrap_err();
+        assert!(said.contains(complaint), "{said}");
+    }
+}
+
+#[tokio::test]
 async fn a_user_calls_no_function_before_its_grants_are_restored_or_by_a_default() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;
