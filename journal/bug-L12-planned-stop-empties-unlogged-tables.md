@@ -55,7 +55,11 @@ The script of the signal changed only in a comment.
 
 **Checked independently, a fifth time.** The leader took any bar for the asker's. So a late request, or one whose bar's connection had broken, discarded the rows as soon as another
 command set a bar, even one that was about to be refused. Now the leader sets a bar of its own and looks for rows itself, as at a signal. That test had expected the handover in just this case.
-It is now `a_late_request_for_a_handover_discards_no_unlogged_rows`, expects the row to stay, and failed before. It costs a handover two more looks. This mend has not been checked by another.
+It is now `a_late_request_for_a_handover_discards_no_unlogged_rows`, expects the row to stay, and failed before. It costs a handover two more looks.
+
+**Checked independently, a sixth time.** The renamed test is stricter: it keeps the first check, forbids the loss that the old one expected, and still requires the handover.
+The mend had one fault. A `--discard-unlogged` that was given up while the pageservers lagged left its wait behind, and a later request that was to keep the rows completed it, with no look.
+Now only the latest request counts. The test is `a_request_to_discard_unlogged_rows_is_not_revived_by_one_to_keep_them`, which failed before. This mend has not been checked by another.
 
 **Not built: keeping the rows.** Their pages could be logged at the stop. But the next boot would have to tell that stop from a crash, and pageservers would hold
 pages that later truncations, which are not logged, never reach. That takes new formats, and refusing is safe.

@@ -107,19 +107,21 @@ impl Succession {
         let mut notes = leader.notes();
         let (mut stand_in, mut outdone) = (Spell::default(), Spell::default());
         let (mut asked, mut caught_up) = (Spell::default(), Box::pin(Fuse::terminated()));
+        // Only the latest request counts, though an earlier one may have begun the wait.
+        let mut may_lose = false;
         loop {
             let note = tokio::select! {
-                            note = notes.recv() => if let Ok(note) = note { note } else { continue },
-                            (may_go, bar) = &mut caught_up => {
-                                if may_go && asked.goes_on() && stand_in.goes_on() {
-                                    if let Some(bar) = &bar {
-             unlogged.fence(bar);
-            }
-                                    return anyhow!("it was asked to hand over");
-                                }
-                                continue;
-                            }
-                        };
+                note = notes.recv() => if let Ok(note) = note { note } else { continue },
+                bar = &mut caught_up => {
+                    if (may_lose || Option::is_some(&bar)) && asked.goes_on() && stand_in.goes_on() {
+                        if let Some(bar) = &bar {
+                            unlogged.fence(bar);
+                        }
+                        return anyhow!("it was asked to hand over");
+                    }
+                    continue;
+                }
+            };
             let own = self.reach();
             match postcard::from_bytes(&note) {
                 Ok(Message::Offer(rival)) if rival.can_replace(own) => {
@@ -143,15 +145,14 @@ impl Succession {
                 ) if term == leader.term() && stand_in.goes_on() => {
                     let commit = leader.progress().borrow().commit;
                     asked.extend();
-                    let may_lose = matches!(request, Message::HandOver(_));
+                    may_lose = matches!(request, Message::HandOver(_));
                     // Pageservers that are close behind may have died, or be cut off from the log.
                     if self.throttle.lag_bytes(commit) <= HANDOVER_LAG_BYTES_MAX
                         && caught_up.is_terminated()
                     {
                         let prepare = async move {
                             self.pages.until_applied(commit).await;
-                            let bar = if may_lose { None } else { unlogged.bar_if_empty().await };
-                            (may_lose || bar.is_some(), bar)
+                            if may_lose { None } else { unlogged.bar_if_empty().await }
                         };
                         caught_up.set(prepare.fuse());
                     }

@@ -284,6 +284,29 @@ async fn a_late_request_for_a_handover_discards_no_unlogged_rows() {
 }
 
 #[tokio::test]
+async fn a_request_to_discard_unlogged_rows_is_not_revived_by_one_to_keep_them() {
+    let cluster = Cluster::start().await;
+    let (session, insert) = (cluster.connect().await, "INSERT INTO sale VALUES (1);");
+    let tables = "CREATE UNLOGGED TABLE cart AS SELECT 1; CREATE TABLE sale (n int);";
+    session.batch_execute(&format!("{tables} {insert}")).await.unwrap();
+    let (config, leader) = (cluster.config(), cluster.leader().await);
+    let term = cluster.status_of(&leader.name).await.term.unwrap();
+    let ask = async |has_bar, seconds| {
+        let asking = primary::ask_for_handover(&config, term, has_bar);
+        tokio::time::timeout(Duration::from_secs(seconds), asking).await.unwrap_err();
+    };
+    let pageservers = ["pageserver-1", "pageserver-2"];
+    futures::future::join_all(pageservers.map(|name| cluster.pause(name))).await;
+    session.batch_execute(insert).await.unwrap();
+    ask(false, 1).await;
+    ask(true, 1).await;
+    // That nothing happens can only be shown by waiting.
+    let resume = futures::future::join_all(pageservers.map(|name| cluster.resume(name)));
+    tokio::join!(ask(true, 3), resume);
+    assert_eq!(cluster.psql("TABLE cart").await, "1");
+}
+
+#[tokio::test]
 async fn a_signal_stops_a_leader_only_once_no_unlogged_row_would_be_lost() {
     let cluster = Cluster::start().await;
     for is_postmaster in [true, false] {
