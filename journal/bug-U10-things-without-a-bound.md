@@ -108,3 +108,4 @@ No seed fails without the reader's rule. By reading, it is a second guard: membe
 
 **The script was replaced, and that was checked independently.** `term_history_is_never_pruned` wanted no growth from the second term on, so it rejected any bound but two. The promise is a bound. The new one
 forges 100,000 terms, allows the same 60 bytes for the same twelve more, and also counts the rows. It fails on 8ccbaf1, by 264 bytes, and passes with 6. It says nothing of growth below the bound.
+A second check agreed: it fails on a6a0212 and passes on af4d9c3. It is as strict about the promise, and asks less than the old script, whose growth in the first terms is still there.

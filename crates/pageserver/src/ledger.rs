@@ -30,7 +30,8 @@ pub struct Ledger {
     #[serde(skip)]
     pub tail: Option<TailHash>,
     /// What that was where the safekeepers' log may begin: in each segment, and at each boot, since a
-    /// restore is followed by one. So their log can be compared when the journal has expired.
+    /// restore is followed by one. So their log can be compared when the journal has expired. The first
+    /// is the commit's own.
     #[serde(skip)]
     pub landmarks: Vec<Landmark>,
 }
@@ -39,6 +40,12 @@ pub struct Ledger {
 pub struct Landmark {
     pub end: Lsn,
     pub tail: TailHash,
+}
+
+impl Landmark {
+    pub fn is_commit(&self) -> bool {
+        self.tail == TailHash::default()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,13 +132,13 @@ impl Ledger {
                 self.tail.map(|it| it.and(TailHash::of_record(log_end.end, sum)))
             }
         };
-        match (mark, self.tail) {
-            (Mark::Checksum(_), Some(tail)) if is_landmark => {
-                self.landmarks.push(Landmark { end: log_end.end, tail });
-                self.landmarks.drain(..self.landmarks.len().saturating_sub(LANDMARKS_MAX));
-            }
-            (Mark::Checksum(_), _) => {}
-            (Mark::Commit(_) | Mark::Unknown, _) => self.landmarks.clear(),
+        let begins_again = !matches!(mark, Mark::Checksum(_));
+        if begins_again {
+            self.landmarks.clear();
+        }
+        if let Some(tail) = self.tail.filter(|_| is_landmark || begins_again) {
+            self.landmarks.push(Landmark { end: log_end.end, tail });
+            self.landmarks.drain(..self.landmarks.len().saturating_sub(LANDMARKS_MAX));
         }
     }
 

@@ -158,6 +158,9 @@ async fn leads_to(
         (Some(Timestamp(last_commit_micros)), _) => {
             Fingerprint { last_commit_micros, tail: Some(tail), ..theirs }
         }
+        (None, _) if landmarks.iter().any(|it| it.is_commit() && it.end > from) => {
+            return Ok(false);
+        }
         (None, Some(before)) => Fingerprint { tail: Some(before.tail.and(tail)), ..theirs },
         (None, None) => match fingerprint(shard, base).await {
             Ok(before) => Fingerprint { tail: before.tail.map(|it| it.and(tail)), ..before },

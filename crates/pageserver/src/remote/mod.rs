@@ -129,10 +129,8 @@ impl Remote {
 
     async fn follow_then_upload(&self, patience: &mut Duration) -> Result<Infallible> {
         let shard = &self.shard;
-        // A replica with an empty disk has nothing else by which to know an old manifest.
-        let swept = async { Ok(Swept::list(&shard.bucket, shard.number).await) };
-        let (swept, previous) = tokio::try_join!(swept, self.follow(patience))?;
-        swept.check(&previous.manifest)?;
+        let previous = self.follow(patience).await?;
+        check_not_swept(shard, &previous).await?;
         let claim = claim_after(shard, &previous.manifest);
         let generation = claim.generation;
         let claimed = shard.bucket.publish(&previous, claim).await?;
@@ -196,6 +194,7 @@ impl Remote {
                         // There is a newer manifest, which does without them.
                         lacking_since = None;
                     } else if takes_over {
+                        check_not_swept(shard, &latest).await?;
                         if timeout(LOSS_PATIENCE, self.ingest.flush(position)).await.is_ok() {
                             let mut stand_ins = StandIns::after(&latest);
                             for lost in layers {
@@ -331,6 +330,7 @@ pub async fn leave_stand_ins(shard: &Arc<Shard>, lost: &[Published]) -> Result<(
     loop {
         let latest = shard.bucket.manifest(shard.number).await?;
         check_fit(&latest.manifest, &shard.config.cluster)?;
+        check_not_swept(shard, &latest).await?;
         let mut stand_ins = StandIns::after(&latest);
         for lost in lost.iter().filter(|it| it.layer.kind == LayerKind::Changes) {
             if latest.manifest.layers.contains(lost)
@@ -395,6 +395,17 @@ impl StandIns {
             previous = later;
         }
     }
+}
+
+/// Just before each claim. A replica that was emptied or cut off has nothing else by which to know an
+/// old manifest.
+async fn check_not_swept(shard: &Shard, claimed: &Stored) -> Result<()> {
+    let swept = Swept::list(&shard.bucket, shard.number).await;
+    // Its uploader may have gone on since it was read, and then the claim fails by itself.
+    if swept.check(&claimed.manifest).is_err() {
+        swept.check(&*manifest_of(shard, shard.number).await?)?;
+    }
+    Ok(())
 }
 
 fn claim_after(shard: &Shard, previous: &Manifest) -> Manifest {

@@ -12,7 +12,7 @@ use logclient::LogReader;
 use object_store::path::Path;
 use tokio::time::timeout;
 
-use super::{Stored, replicas, status_of};
+use super::{Stored, Swept, replicas, status_of};
 use crate::manifest::{Generation, Manifest};
 use crate::restore::Restores;
 use crate::shard::Shard;
@@ -30,11 +30,17 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     let has_log = check_log(shard, &known).await?;
 
     let (layers, lake) = tokio::join!(bucket.list_layers(), bucket.list(lake::DIRECTORY));
+    let swept = Swept::list(bucket, shard.number).await;
     if let Some((path, ..)) = layers.iter().find(|(_, of, _)| *of > known.generation) {
         bail!("{path} is of a later uploader");
     }
     // The last uploader's manifest names nothing that was swept. What it lacks is a loss like any other.
     let is_last = known.uploader == shard.config.name;
+    // Unless its disk is an old one.
+    let may_lack = |key: &str, is_last: bool| {
+        ensure!(is_last, "{key} is missing too");
+        swept.check(&known).with_context(|| format!("{key} is missing too"))
+    };
     let would_show_later = !layers.is_empty();
     // Otherwise nothing but another replica can say that it has taken over since.
     if !has_log && !would_show_later {
@@ -50,17 +56,16 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     }
     let there: HashSet<Path> = layers.into_iter().map(|(path, ..)| path).chain(lake).collect();
     for key in known.layers.iter().flat_map(|it| it.layer.lake_keys()) {
-        ensure!(
-            is_last && would_show_later || there.contains(&Path::from(key)),
-            "{key} is missing too"
-        );
+        if !there.contains(&Path::from(key)) {
+            may_lack(key, is_last && would_show_later)?;
+        }
     }
     for published in known.layers.iter().filter(|it| it.layer.table_part().is_none()) {
         let (path, layer) = (bucket.layer_path(published), published.layer.clone());
         if !there.contains(&path) {
             match shard.blocking(move |shard| shard.disk.object(&layer)).await {
                 Ok(object) => bucket.put(&path, object.into()).await,
-                Err(_) => ensure!(is_last, "{path} is missing too"),
+                Err(_) => may_lack(path.as_ref(), is_last)?,
             }
         }
     }

@@ -7,12 +7,13 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use base::Lsn;
 use futures::FutureExt;
+use futures::future::join_all;
 use object_store::path::Path;
 use tokio::time::sleep;
 
 use super::{POLL_INTERVAL, Survey, Transcoder};
 use crate::manifest::{Generation, Manifest};
-use crate::remote::{Deposed, sweep};
+use crate::remote::{Deposed, Swept, sweep};
 use crate::{archive, restore};
 
 /// Each attempt lists the whole log.
@@ -32,7 +33,11 @@ impl Transcoder {
         if self.shard.number != 0 {
             return Ok(Vec::new());
         }
+        let others = 1..self.shard.config.cluster.shards;
+        let swept = join_all(others.map(|it| Swept::list(&self.shard.bucket, it))).await;
         let survey = self.survey().await?;
+        // One that was put back does not name all that its shard's last one needs.
+        swept.iter().zip(&survey.manifests[1..]).try_for_each(|(swept, it)| swept.check(it))?;
         let oldest = least_oldest(&survey.manifests);
         let in_log = self.shard.health.persevere(LOG_RETRY_PAUSE, || self.in_log(oldest));
         let (lake, log) = tokio::try_join!(self.in_lake(ours, &survey, oldest), in_log.map(Ok))?;

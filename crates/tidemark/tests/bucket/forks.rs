@@ -14,6 +14,8 @@ const HISTORIES: &str = "SELECT string_agg(DISTINCT history, ' ') || count(*) FR
 const GENERATION: &str = "tidemark_pageserver_generation";
 const MANIFEST: &str = "pages/0/manifest";
 const OTHER_HISTORY: &str = "of another history";
+const SAME_END: &str =
+    "SELECT pg_switch_wal(), pg_logical_emit_message(false, '', ''), pg_switch_wal()";
 
 fn insert(history: &str, rows: u32) -> String {
     format!("INSERT INTO t SELECT '{history}' FROM generate_series(1, {rows})")
@@ -288,17 +290,48 @@ async fn an_emptied_pageserver_takes_its_own_history_though_the_last_commit_is_t
     assert_eq!(cluster.psql(HISTORIES).await, "new5");
 }
 
-/// The journal from where the two parted has expired, and the safekeepers have no commit.
+#[derive(PartialEq)]
+enum Parting {
+    AfterTrim,
+    /// The safekeepers' log then begins in the middle of a segment.
+    AfterRestore,
+    /// Only the other history has it.
+    AtCommit,
+}
+
 #[tokio::test]
 async fn an_emptied_pageserver_tells_histories_apart_beyond_the_retention() {
+    part_beyond_the_retention(Parting::AfterTrim).await;
+}
+
+#[tokio::test]
+async fn an_emptied_pageserver_tells_histories_apart_that_parted_just_after_a_restore() {
+    part_beyond_the_retention(Parting::AfterRestore).await;
+}
+
+#[tokio::test]
+async fn an_emptied_pageserver_tells_histories_apart_by_a_commit_that_has_expired() {
+    part_beyond_the_retention(Parting::AtCommit).await;
+}
+
+/// The journal from where the two parted has expired, and the safekeepers have no commit.
+async fn part_beyond_the_retention(parting: Parting) {
     let short = ["--retention=1s", "--cut-interval=1s", "--lake-grace=1s"];
     let options = ["--replicas=1", "--query-nodes=0", "--set", "autovacuum=off"];
     let cluster = Cluster::start_with(&[&options[..], &short].concat()).await;
     let (nodes, bucket) = (cluster.dir().join("nodes"), bucket(&cluster));
     let [old_nodes, old_bucket, other] = ["1", "2", "3"].map(|it| cluster.dir().join(it));
     let prepare = |history| format!("BEGIN; {}; PREPARE TRANSACTION 'x'", insert(history, 1));
-    let same_end =
-        "SELECT pg_switch_wal(), pg_logical_emit_message(false, '', ''), pg_switch_wal()";
+    let write = async |history, commits| {
+        if parting != Parting::AtCommit {
+            return drop(cluster.psql(&prepare(history)).await);
+        }
+        cluster.psql("SELECT pg_switch_wal()").await;
+        cluster.psql(&if commits { insert(history, 1) } else { prepare(history) }).await;
+        let room = "4096 - (pg_current_wal_insert_lsn() - '0/0') % 8192";
+        let pad = format!("SELECT pg_logical_emit_message(false, '', repeat('x', ({room})::int))");
+        cluster.psql(&pad).await;
+    };
     cluster.psql("CREATE TABLE t (history text)").await;
     let committed = cluster.position().await;
     let switches = format!("{}; SELECT pg_switch_wal();", insert("not", 1)).repeat(4);
@@ -309,11 +342,17 @@ async fn an_emptied_pageserver_tells_histories_apart_beyond_the_retention() {
         LogReader::new(&config, Lsn::ZERO).next().await.is_err_and(|it| it.start > committed)
     })
     .await;
+    if parting == Parting::AfterRestore {
+        cluster.psql(&format!("BEGIN; {}; ROLLBACK", insert("not", 1))).await;
+        cluster.down().await;
+        fs::remove_dir_all(&nodes).unwrap();
+        cluster.up(&[]).await;
+    }
     cluster.down().await;
     copy_dir(&nodes, &old_nodes).await;
     copy_dir(&bucket, &old_bucket).await;
     cluster.up(&[]).await;
-    cluster.psql(&prepare("old")).await;
+    write("old", true).await;
     // A compaction would commit.
     let expire = async || {
         let position = cluster.position().await.0 as f64;
@@ -326,7 +365,7 @@ async fn an_emptied_pageserver_tells_histories_apart_beyond_the_retention() {
     let mut ends = 0;
     wait_until("an end that the primary has added nothing to", async || {
         ends += 1;
-        cluster.psql(same_end).await;
+        cluster.psql(SAME_END).await;
         expire().await;
         cluster.position().await.0.is_multiple_of(16 << 20)
     })
@@ -340,16 +379,52 @@ async fn an_emptied_pageserver_tells_histories_apart_beyond_the_retention() {
     copy_dir(&old_bucket, &bucket).await;
 
     cluster.up(&[]).await;
-    cluster.psql(&prepare("new")).await;
+    write("new", false).await;
     for _ in 0..ends {
-        cluster.psql(same_end).await;
+        cluster.psql(SAME_END).await;
     }
+    assert_an_emptied_pageserver_refuses(&cluster, &other).await;
+}
+
+#[tokio::test]
+async fn an_emptied_pageserver_tells_histories_apart_that_parted_far_back() {
+    let options = ["--replicas=1", "--query-nodes=0", "--set", "autovacuum=off"];
+    let cluster = Cluster::start_with(&options).await;
+    let (nodes, bucket) = (cluster.dir().join("nodes"), bucket(&cluster));
+    let [old_nodes, old_bucket, other] = ["1", "2", "3"].map(|it| cluster.dir().join(it));
+    let prepare = |history| format!("BEGIN; {}; PREPARE TRANSACTION 'x'", insert(history, 1));
+    // Each but the first adds a segment, and so they pass the 256 MB.
+    let ends = 19;
+    cluster.psql("CREATE TABLE t (history text)").await;
+    cluster.down().await;
+    copy_dir(&nodes, &old_nodes).await;
+    copy_dir(&bucket, &old_bucket).await;
+    cluster.up(&[]).await;
+    cluster.psql(&prepare("old")).await;
+    cluster.psql(SAME_END).await;
+    cluster.checkpoint().await;
+    cluster.psql(&format!("{SAME_END};").repeat(ends - 1)).await;
+    cluster.checkpoint().await;
+    cluster.tidemark(&["down", "--now"]).await;
+    copy_dir(&bucket, &other).await;
+    copy_dir(&old_nodes, &nodes).await;
+    copy_dir(&old_bucket, &bucket).await;
+
+    cluster.up(&[]).await;
+    cluster.psql(&prepare("new")).await;
+    // So that nothing is trimmed.
+    cluster.stop_node("store-1").await;
+    cluster.psql(&format!("{SAME_END};").repeat(ends)).await;
+    assert_an_emptied_pageserver_refuses(&cluster, &other).await;
+}
+
+async fn assert_an_emptied_pageserver_refuses(cluster: &Cluster, other: &Path) {
     cluster.wipe("pageserver-1").await;
-    exchange_buckets(&cluster, &other).await;
+    exchange_buckets(cluster, other).await;
     cluster.start_node("pageserver-1").await;
     wait_until("it has noticed", async || {
         assert_ne!(cluster.status_of("pageserver-1").await.state, State::Up);
-        says(&cluster, "pageserver-1", OTHER_HISTORY).await
+        says(cluster, "pageserver-1", OTHER_HISTORY).await
     })
     .await;
 }

@@ -1,7 +1,7 @@
 //! The few objects that are replaced, when they are lost, damaged or copied.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use node::{Role, State};
 use testkit::{Cluster, wait_until};
@@ -418,6 +418,88 @@ async fn a_manifest_from_before_a_sweep_is_neither_claimed_nor_restored() {
     cluster.tidemark(&["restore"]).await;
     cluster.up(&[]).await;
     assert_eq!(cluster.psql(COUNT).await, rows);
+}
+
+const SECOND: &str = "pages/1/manifest";
+const NOTES: &str = "epochs/swept/1/";
+
+/// As if the second shard had gone much further, and swept.
+async fn note_a_later_sweep(cluster: &Cluster) {
+    change_bucket(cluster, async |root| {
+        fs::create_dir_all(root.join(NOTES)).unwrap();
+        fs::write(root.join(NOTES).join("0-1000"), []).unwrap();
+    })
+    .await;
+}
+
+async fn names_the_note(cluster: &Cluster, name: &str) -> bool {
+    cluster.status_of(name).await.problem.is_some_and(|it| it.contains(NOTES))
+}
+
+/// As one that was cut off while the uploader went on, and then finds a backup.
+#[tokio::test]
+async fn a_follower_claims_no_manifest_from_before_a_sweep_that_it_has_missed() {
+    let cluster = Cluster::start_with(&["--shards=2", "--query-nodes=0"]).await;
+    cluster.checkpoint().await;
+    let [mut leader, mut follower] = ["pageserver-3", "pageserver-4"];
+    if cluster.metric(follower, GENERATION).await > 0.0 {
+        (leader, follower) = (follower, leader);
+    }
+    note_a_later_sweep(&cluster).await;
+    cluster.stop_node(leader).await;
+    wait_until("it has noticed", async || {
+        assert_eq!(cluster.metric(follower, GENERATION).await, 0.0, "it has been claimed");
+        names_the_note(&cluster, follower).await
+    })
+    .await;
+}
+
+/// Its pageserver's disk is an old one too, so it takes itself for the last uploader.
+#[tokio::test]
+async fn a_lost_manifest_is_not_written_again_from_one_whose_layers_have_been_swept() {
+    let cluster = Cluster::start_with(&["--shards=2", "--replicas=1", "--query-nodes=0"]).await;
+    let root = bucket(&cluster);
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    cluster.stop_node("pageserver-2").await;
+    note_a_later_sweep(&cluster).await;
+    let pages = files(&root.join("pages/1"));
+    let is_first = |it: &&PathBuf| it.to_str().unwrap().contains("/images-");
+    let swept = pages.keys().find(is_first).unwrap();
+    let on_disk = files(&cluster.dir().join("nodes/pageserver-2"));
+    let copies = on_disk.keys().filter(|it| it.file_name() == swept.file_name());
+    change_bucket(&cluster, async |_| {
+        copies.chain([swept]).for_each(|it| fs::remove_file(it).unwrap());
+        fs::remove_file(root.join(SECOND)).unwrap();
+    })
+    .await;
+    cluster.start_node("pageserver-2").await;
+    let log = cluster.dir().join("logs/pageserver-2.log");
+    wait_until("it has noticed", async || {
+        assert!(!root.join(SECOND).exists(), "it has been written");
+        fs::read_to_string(&log).unwrap().contains(NOTES)
+    })
+    .await;
+}
+
+/// What only the last manifest names would seem to be garbage.
+#[tokio::test]
+async fn the_lake_is_not_swept_on_the_word_of_another_shards_old_manifest() {
+    let options = ["--shards=2", "--replicas=1", "--query-nodes=0", "--retention=5s"];
+    let cluster = Cluster::start_with(&options).await;
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    cluster.stop_node("pageserver-1").await;
+    note_a_later_sweep(&cluster).await;
+    let unnamed = bucket(&cluster).join("lake/0000000000000000-unnamed.parquet");
+    change_bucket(&cluster, async |_| fs::write(&unnamed, []).unwrap()).await;
+    cluster.start_node("pageserver-1").await;
+    let log = cluster.dir().join("logs/pageserver-1.log");
+    wait_until("it has noticed", async || {
+        assert!(unnamed.exists(), "it has been swept");
+        fs::read_to_string(&log).unwrap().contains(NOTES)
+    })
+    .await;
 }
 
 #[tokio::test]
