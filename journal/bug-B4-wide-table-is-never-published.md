@@ -38,7 +38,12 @@ every table right. Nothing was found. The move of `is_publisher` changes no test
 **Tests.** `analytic/isolation`: `a_value_that_decompresses_to_nearly_twice_a_rows_limit_is_read_and_published`. `exactness/outside`: `a_long_rows_other_values` has other engines read such pages.
 
 **A test that changed.** The row of `a_row_that_ends_its_worker_costs_only_its_table`, 124 MB, is now read and published. It has a fifth value, of 0.99 MB, so that it still ends its worker.
-The assertions are the same. That change, and this fix, have not been checked independently.
+The assertions are the same.
+
+**Checked independently.** Nothing was found. Rows of 17 MB and more, in a narrow and a wide table, had text with multibyte characters at the bounds' cut, `bytea`, `jsonb`, arrays, nulls and empty strings, compressed and not.
+The query node, DuckDB and pyiceberg read them as the primary does, also with filters: when published, when imaged, and after the pageserver was wiped. The long `jsonb` was withheld, so only the query node's reading of it was compared.
+The first test and `long_value_exhausts_a_worker` fail on af4d9c3. `a_long_rows_other_values` passes there too: it guards the new pages. The changed test is as strict, and passes on af4d9c3. Its worker
+ends from a fifth value of 0.5 MB on, and not with 0.25 MB. The two scripts have every check of the one that they were split from, and a `checkpoint` besides.
 
 **Attempts that failed.** The worker's part alone left the publisher without room. Writing long values without a dictionary was worse: the library then reserves twice the page to compress it, and rows
 of 61 MB failed again. Leaving their pages plain until the row group ends still has three copies.

@@ -19,10 +19,11 @@
 - The tests are `moving::a_comparison_with_null_an_xml_constant_and_an_inlined_moment_keep_their_reading` and `signals::an_idle_sessions_row_has_its_last_statement_for_those_who_may_see_it`. Both fail on a9fd914.
 - It costs a copy of up to 1 kB at each move, unmeasured, and up to 69 MB of shared memory as sessions come and go.
 
-**What is left.** `gateway/pooled_session_follows_changes_sooner.sh` has three cases that still differ.
+**What is left.** `gateway/pooled_session_follows_changes_sooner.sh` has four cases that still differ.
 - A PL/pgSQL function after the catalogs have changed, such as a `%TYPE` after `ALTER TABLE`, or after a setting of its compiler has. The pooled session gets what a new login would.
   The old reading exists only in the backend that compiled it, and nobody knows beforehand that a change will come. So every session that has run a function would have to keep its backend, and
   logins would be refused at `max_connections`, which is worse. Nothing was built.
+- `= NULL` in an SQL function that a saved plan has inlined, after `SET transform_null_equals`. The planner analyses that body without calling any hook. Parsing it a second time might tell, which was not tried.
 - The row of a session that is in no backend lacks `backend_start` and the client's address.
 
 **Tried first.** Keeping the session of every function with a `%TYPE` was not built, since it ends the pool for tenants with a schema each. Nor was carrying the values along: they would outlive invalidations.
@@ -41,7 +42,8 @@ Some tests had to change. All still compare the same answers.
 - Tests that need a backend's own id take it from the log, and B9's open script counts the rows that have a `backend_start`.
 
 Checked independently: they are as strict as before, but for two. A wait that a9fd914 put in is gone again (B33). The first pass of `generated` now has 0.002 moves among caches for each transaction, so all rests on the second, which has 0.8
-and did not check that. Now it does. `= NULL` has joined the constants that only the first pass has, which nobody else has checked.
+and did not check that. Now it does. `= NULL` has joined the constants that only the first pass has. That was checked independently, by reading, and is as strict: it now keeps a session, so the second pass would share
+no backend with it, and that pass still shows each drawn setting's own value in every cache.
 
 **Cost.**
 - Sessions that keep their backends count against `max_connections`, 2,200 by default. The likeliest cause is a `timestamptz` constant without an offset in a named statement or a function. Parameters do not count.

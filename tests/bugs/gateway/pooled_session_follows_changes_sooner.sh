@@ -9,6 +9,7 @@ import os, sys, psycopg
 SCHEMA = """DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE TABLE account (balance numeric(12, 0));
   CREATE FUNCTION amount() RETURNS text LANGUAGE plpgsql AS 'DECLARE it account.balance%TYPE := 19.49; BEGIN RETURN it; END';
   CREATE FUNCTION named() RETURNS int LANGUAGE plpgsql AS 'DECLARE n int := 1; BEGIN RETURN (SELECT n FROM (SELECT 2) it (n)); END';
+  CREATE FUNCTION unknown() RETURNS bool LANGUAGE sql AS 'SELECT 1 = NULL';
   CREATE FUNCTION moment() RETURNS timestamptz LANGUAGE sql AS $$SELECT timestamptz 'now'$$"""
 CASES = {  # A step in a list is another connection's. The last answer is compared. :id is what the session's driver was told.
  "a variable's type, after its column's has changed": ["SELECT amount()", ["ALTER TABLE account ALTER balance TYPE numeric(12, 2)"], "SELECT amount()"],
@@ -16,6 +17,7 @@ CASES = {  # A step in a list is another connection's. The last answer is compar
  "a moment in a function that a prepared plan has inlined": ["PREPARE p AS SELECT moment() = now()", "EXECUTE p", "EXECUTE p"],
  "what pg_stat_activity says of an idle session": ["SELECT 1", ["SELECT query FROM pg_stat_activity WHERE pid = :id"]],
  "a function's names, after a setting of the compiler has changed": ["SET plpgsql.variable_conflict = use_variable", "SELECT named()", "SET plpgsql.variable_conflict = use_column", "SELECT named()"],
+ "a comparison with NULL in a function that a prepared plan has inlined": ["PREPARE p AS SELECT unknown()", "EXECUTE p", "SET transform_null_equals = on", "EXECUTE p"],
  "when an idle session logged in": ["SELECT 1", ["SELECT backend_start IS NOT NULL FROM pg_stat_activity WHERE pid = :id"]],
 }
 def run(url, steps):
