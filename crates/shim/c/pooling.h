@@ -97,6 +97,9 @@ void passwords_serve_old(uint64 mark);
 uint64 passwords_mark_of(const char *verifier);
 bool passwords_still_admit(int backend);
 
+/* silence.c */
+bool silence_has_lasted(int socket, int64_t limit_ms);
+
 /* waits.c */
 bool waits_take_contention(void);
 

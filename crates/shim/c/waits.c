@@ -2,7 +2,6 @@
 #include "pooling.h"
 
 #include <linux/sockios.h>
-#include <netinet/tcp.h>
 #include <semaphore.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -73,15 +72,11 @@ static const void *head_of_lock_queue(void)
     return lock != NULL ? lock->waitProcs.links.next : NULL;
 }
 
-/* One that does not read is not silent: it answers the probes of its window, though those may be minutes apart. */
 static bool peer_is_silent(Port *port)
 {
     int64 limit_seconds = pq_getkeepalivesidle(port) + (int64) pq_getkeepalivesinterval(port) * pq_getkeepalivescount(port);
-    struct tcp_info info;
-    socklen_t length = sizeof(info);
 
-    return getsockopt(port->sock, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
-           (info.tcpi_retransmits > 0 || info.tcpi_probes > 1) && info.tcpi_last_ack_recv > 1000 * limit_seconds;
+    return silence_has_lasted(port->sock, 1000 * limit_seconds);
 }
 
 /*

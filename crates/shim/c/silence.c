@@ -1,0 +1,21 @@
+/* What TCP knows of a peer. The kernel's header for that clashes with the one that PostgreSQL's include. */
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <sys/socket.h>
+
+/*
+ * One that does not read is not silent: it answers the probes of its closed window, though those may be minutes apart.
+ * If it closed that on bytes that were under way, these serve as the probes, and TCP soon gives up by itself if they go unanswered.
+ */
+__attribute__((visibility("hidden"))) bool silence_has_lasted(int socket, int64_t limit_ms)
+{
+    /* A kernel that does not tell of the window leaves this. */
+    struct tcp_info info = {.tcpi_snd_wnd = 1};
+    socklen_t length = sizeof(info);
+
+    return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
+           ((info.tcpi_retransmits > 0 && info.tcpi_snd_wnd > 0) || info.tcpi_probes > 1) &&
+           info.tcpi_last_ack_recv > limit_ms && info.tcpi_last_data_recv > limit_ms;
+}
