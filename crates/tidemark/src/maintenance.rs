@@ -10,7 +10,7 @@ use clap::Args;
 use node::{ClusterConfig, Member, Role, State, Status};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster_dir::ClusterDir;
+use crate::cluster_dir::{ClusterDir, remove_file, write_private};
 use crate::nodes::{self, POLL_EVERY};
 use crate::{output, progress, status};
 
@@ -165,6 +165,7 @@ fn leader_among<'a>(primaries: &[(&'a Member, Status)]) -> Option<(&'a Member, T
 /// One node at a time, each with this program, so that it is also how a cluster is upgraded.
 pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
     let mut cluster = dir.load()?;
+    resume_restart(dir, &cluster, unlogged).await?;
     crate::preflight::check(dir, &mut cluster).await?;
     unlogged.check(dir, &cluster, None).await?;
     let mut nodes: Vec<_> = cluster.members.iter().zip(status::ask_all(&cluster).await).collect();
@@ -187,11 +188,33 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
         {
             hand_over(&cluster, &bars).await?;
         }
-        nodes::stop(dir, &member.name).await?;
-        nodes::start(dir, &member.name).await?;
+        restart_node(dir, &member.name).await?;
         await_caught_up(&cluster, member).await?;
     }
     progress("Restarted every node.");
+    Ok(())
+}
+
+async fn restart_node(dir: &ClusterDir, name: &str) -> Result<()> {
+    write_private(&dir.restarting_file(), name.as_bytes())?;
+    nodes::stop(dir, name).await?;
+    nodes::start(dir, name).await?;
+    remove_file(&dir.restarting_file())
+}
+
+/// A `restart` that was interrupted may have left one node ended, paused or half started.
+async fn resume_restart(
+    dir: &ClusterDir,
+    cluster: &ClusterConfig,
+    unlogged: Unlogged,
+) -> Result<()> {
+    let Ok(name) = std::fs::read_to_string(dir.restarting_file()) else { return Ok(()) };
+    let nodes = cluster.members.iter().zip(status::ask_all(cluster).await);
+    let down = nodes.filter(|(_, status)| status.state == State::Down);
+    if down.map(|(member, _)| &member.name).eq([&name]) {
+        let _bars = unlogged.check(dir, cluster, Some(&name)).await?;
+        restart_node(dir, &name).await?;
+    }
     Ok(())
 }
 

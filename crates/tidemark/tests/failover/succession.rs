@@ -138,6 +138,26 @@ async fn handovers_and_a_restart_of_every_node_lose_nothing() {
 }
 
 #[tokio::test]
+async fn a_restart_that_ended_between_a_stop_and_a_start_can_be_run_again() {
+    let cluster = Cluster::start().await;
+    cluster.wait_until_whole().await;
+    // Each run ends where it cannot open the log of the node that it has just stopped.
+    let log = |name| cluster.dir().join(format!("logs/{name}.log"));
+    let names = ["safekeeper-2", "store-1"];
+    for name in names {
+        fs::remove_file(log(name)).unwrap();
+        fs::create_dir(log(name)).unwrap();
+    }
+    for _ in names {
+        let error = cluster.try_tidemark(&["restart"]).await.unwrap_err();
+        let name = names.iter().find(|name| error.contains(&format!("{name}.log")));
+        fs::remove_dir(log(name.expect(&error))).unwrap();
+    }
+    cluster.tidemark(&["restart"]).await;
+    cluster.wait_until_whole().await;
+}
+
+#[tokio::test]
 async fn a_planned_stop_discards_no_unlogged_rows_unasked() {
     let cluster = testkit::Cluster::start().await;
     cluster.psql("CREATE UNLOGGED TABLE cart (id serial PRIMARY KEY)").await;
