@@ -5,17 +5,23 @@
 #include <stdint.h>
 #include <sys/socket.h>
 
+#define ANSWER_WITHIN_MS 1000
+
 /*
  * One that does not read is not silent: it answers the probes of its closed window, though those may be minutes apart.
  * If it closed that on bytes that were under way, these serve as the probes, and TCP soon gives up by itself if they go unanswered.
+ * Once it reads again, TCP may still sit out its pause, so the last try must be one that had no answer.
  */
 __attribute__((visibility("hidden"))) bool silence_has_lasted(int socket, int64_t limit_ms)
 {
     /* A kernel that does not tell of the window leaves this. */
     struct tcp_info info = {.tcpi_snd_wnd = 1};
     socklen_t length = sizeof(info);
+    bool is_resent_in_vain;
 
-    return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 &&
-           ((info.tcpi_retransmits > 0 && info.tcpi_snd_wnd > 0) || info.tcpi_probes > 1) &&
-           info.tcpi_last_ack_recv > limit_ms && info.tcpi_last_data_recv > limit_ms;
+    if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length) < 0)
+        return false;
+    is_resent_in_vain = info.tcpi_retransmits > 0 && info.tcpi_snd_wnd > 0 &&
+                        info.tcpi_last_data_sent > ANSWER_WITHIN_MS && info.tcpi_last_data_sent < info.tcpi_last_ack_recv;
+    return (is_resent_in_vain || info.tcpi_probes > 1) && info.tcpi_last_ack_recv > limit_ms && info.tcpi_last_data_recv > limit_ms;
 }
