@@ -6,6 +6,6 @@
 
 **Fix.** It notes the node in the file `restarting` before it stops it. If that node alone is down at the next `restart`, it is first stopped and started. Any other is refused as before.
 
-**Test.** `failover/succession`: `a_restart_that_ended_between_a_stop_and_a_start_can_be_run_again`. The same steps by hand are refused on af4d9c3. Not checked independently.
+**Test.** `failover/succession`: `a_restart_that_ended_between_a_stop_and_a_start_can_be_run_again`. The same steps by hand are refused on af4d9c3. `restart` was also killed after twelve delays from 0.1 to 2.5 s, seven of which left the note, and each succeeded when run again. Not checked independently.
 
 **Cost.** A small file is written and deleted for each node.
