@@ -31,4 +31,12 @@ One claim was not true: the ordinary clients recorded no error of a login. Now t
 `a_client_whose_login_is_refused_records_that`, which failed before. Plans 3, 6, 10, 12, 505 and 701 then passed once each. That mend was checked independently, by reading: it only records more.
 The checker takes 72000 at `latest` for spurious, though docs/limits.md allows it after a query node has stood still for 15 s. Plan 9 pauses one for 12 s. That was not seen.
 No harness can keep a pause from stretching on a busy machine, so it is now measured. The error that names a frozen node is allowed only after a pause of 14.5 s or more (the hold, less one renewal),
-and until that episode has recovered. A pause that keeps to its plan is judged as before, and no plan changed. The test is `a_lapsed_hold_is_excused_only_by_a_freeze_that_outlasted_it`. That change has not been checked by another.
+and until that episode has recovered. No plan changed. The test is `a_lapsed_hold_is_excused_only_by_a_freeze_that_outlasted_it`.
+
+**That change was checked independently,** by reading. It is as strict for every kept plan that runs as planned, since their longest pause of a query node is 12 s. **It is not for drawn plans.**
+One fault in 43 is drawn to last 35 to 45 s, and after such a pause the error is now allowed where it was a violation. There the earlier check forbade what the documents allow. The check of a6a0212 allowed it everywhere.
+
+Nor is the allowance exactly what was promised at a6a0212. promises.md said only that "a hold that lapsed is an error". limits.md gave 72000 to a reader that was frozen or cut off for 15 s, if its position then expired.
+
+- It is wider: 14.5 s, with the time to stop and resume the node counted in; statements that begin after the node has woken, until the episode has recovered; and the error's own word that the position expired.
+- It is narrower: a node that was cut off for as long, or paused within a rollback, is not excused. A drawn plan could still fail for that documented error.
