@@ -11,3 +11,5 @@ That replaces the test of who had written the view.
 **Test.** `analytic/hostile`: `definitions_are_counted_beside_a_transaction_that_makes_a_type`. The 600 rounds now have no error.
 
 **Cost.** A few locks for each constant of a user's type. Unmeasured.
+
+**Checked independently.** What could not be printed counted as nothing: [C35](bug-C35-constants-of-a-locked-type-are-free.md).

@@ -129,11 +129,11 @@ static bool hold_type(Oid type)
     }
 }
 
-/* Nothing, if it cannot be printed just now. */
+/* -1, if it cannot be printed just now. */
 static int64 printed_bytes(Const *constant)
 {
     ResourceOwner outer = CurrentResourceOwner, own = ResourceOwnerCreate(outer, "a constant's types");
-    int64 bytes = 0;
+    int64 bytes = -1;
     bool is_long;
     Oid output;
 
@@ -148,20 +148,23 @@ static int64 printed_bytes(Const *constant)
     return bytes;
 }
 
-/* The constants in a stored expression, as they print. */
+/* The constants in a stored expression, as they print. Any that cannot be printed may be long. */
 static int64 constants_bytes(const char *tree)
 {
-    int64 bytes = 0;
+    int64 bytes = 0, least_bytes = 0;
 
     while ((tree = strstr(tree, "{CONST :consttype ")) != NULL) {
         size_t length = strcspn(tree, "}") + 1;
         Const *constant = stringToNode(pnstrdup(tree, length));
+        int64 printed = !constant->constisnull && constant->constlen == -1 ? printed_bytes(constant) : 0;
 
-        if (!constant->constisnull && constant->constlen == -1)
-            bytes += printed_bytes(constant);
+        if (printed < 0)
+            least_bytes = SMALL_BYTES_MAX;
+        else
+            bytes += printed;
         tree += length;
     }
-    return bytes;
+    return Max(bytes, least_bytes);
 }
 
 static int64 value_bytes(Census *census, int column, bool is_expression)

@@ -183,6 +183,14 @@ async fn definitions_are_counted_beside_a_transaction_that_makes_a_type() {
         CREATE VIEW c AS SELECT '(\"{(new)}\")'::whole IS NULL";
     answer(&first, &format!("{nested}; COMMIT; BEGIN; ALTER TYPE part ADD ATTRIBUTE n int")).await;
     answer(&second, "SET lock_timeout = '20s'; CREATE VIEW d AS SELECT 1").await;
+
+    // What cannot be printed meanwhile is not free.
+    answer(&first, "ROLLBACK").await;
+    let views =
+        "CREATE DOMAIN n@ numeric; «CREATE VIEW v@_# AS SELECT '{1e60000}'::n@[] IS NULL; »10";
+    answer(&second, &expand(&views.replace('@', "1"))).await;
+    answer(&first, "BEGIN; DROP DOMAIN n1 CASCADE").await;
+    assert_eq!(refusal(&second, &expand(&views.replace('@', "2"))).await, "53400");
 }
 
 /// A query node with two threads in each pool.
