@@ -9,3 +9,5 @@
 **Test.** `analytic/access`: `only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_too`, which now drops a database and then asserts that all still wait.
 
 **Cost.** None. `DROP DATABASE` can still wait a second for it, and a database cannot be dropped while a session in it waits.
+
+**Checked independently**, by reading and by its test. That is stricter than before: `all_wait` makes the old assertion, and also counts those that wait.

@@ -26,3 +26,6 @@ the right to `<`, and `pg_catalog.md5` without `USAGE` of that schema. A compari
 **Those four.** Syntax now takes the right to the operators that PostgreSQL would call, and none to those that only stand in for them: so also `NOT IN`, `<> ALL` and a `jsonb` subscript.
 A query that names `pg_catalog`, as `integer` and `EXTRACT` do, takes `USAGE` of it. One that does not no longer takes it to find a table. `analytic/access`: `syntax_takes_the_privileges_that_it_takes_on_postgresql`.
 It costs a second lookup for each item of a `NOT IN`.
+
+**Those four, checked independently.** 46 pieces of syntax after each of 14 revocations got PostgreSQL's outcome or a refusal, but for one: `GROUP BY` is answered without the right to `int4eq`.
+That shows nothing that the role cannot read, and was left (docs/security.md).

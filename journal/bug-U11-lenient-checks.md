@@ -41,9 +41,6 @@ Nor is the allowance exactly what was promised at a6a0212. promises.md said only
 - It is wider: 14.5 s, with the time to stop and resume the node counted in; statements that begin after the node has woken, until the episode has recovered; and the error's own word that the position expired.
 - It is narrower: a node that was cut off for as long, or paused within a rollback, is not excused. A drawn plan could still fail for that documented error.
 
-`a_client_whose_login_is_refused_records_that`, which failed before. Plans 3, 6, 10, 12, 505 and 701 then passed once each. That mend has not been checked by another.
-The checker takes 72000 at `latest` for spurious, though docs/limits.md allows it after a query node has stood still for 15 s. Plan 9 pauses one for 12 s. That was not seen, and is left as it is.
-
 **The generated comparison, corrected.** It failed on the seeds 7322000..7370000. In four queries PostgreSQL's bad value had the code 0A000, which the test took for an error of form. In three we met another bad value first.
 In one (7367953) `'NaN'::numeric::int` stood behind a `FILTER` that is always null, which docs/sql.md lets protect it; where a row passes the filter, we fail as PostgreSQL does.
 Four such messages now count as bad values, under the same limits. In 72 more each side met another error first, where 51 were allowed. PostgreSQL is now asked again row by row, and only

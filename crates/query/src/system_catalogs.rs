@@ -368,7 +368,10 @@ fn columns_of(statement: &Statement, zone: &Zone) -> Vec<Field> {
         let (oid, name) = (column.type_().oid(), column.type_().name().to_owned());
         let printer = Printer::of_builtin(&name).filter(|_| zone.style.is_plain());
         let kind = printer.map_or(Kind::Other, Kind::Simple);
-        let printed = || PgType::Printed(NamedType { oid, array_oid: 0, name, kind }.into());
+        let printed = || {
+            PgType::Printed(NamedType { oid, array_oid: 0, name, kind }.into())
+                .with_modifier(column.type_modifier())
+        };
         let ty = PgType::builtin(oid, column.type_modifier());
         let ty = ty.filter(|ty| zone.style.is_plain() || !has_styles(ty)).unwrap_or_else(printed);
         Field { name: column.name().to_owned(), ty }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow_schema::DataType;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::Printer;
 use crate::named::{self, Kind, NamedType};
 
 /// A type with its modifier. A domain is its base type, as it is in PostgreSQL's results.
@@ -257,6 +258,7 @@ impl PgType {
             | PgType::Timestamptz(Some(precision)) => i32::from(*precision),
             PgType::Interval(Some(modifier)) => *modifier,
             PgType::Array(array) => array.element.modifier(),
+            _ if let Kind::Bits(length) = self.kind() => *length,
             _ => -1,
         }
     }
@@ -283,6 +285,11 @@ impl PgType {
                 element: array.element.with_modifier(modifier),
                 ..**array
             })),
+            PgType::Printed(own) if matches!(own.oid, named::BIT | named::VARBIT) => {
+                let plain = Kind::Simple(Printer::Bits);
+                let kind = if modifier < 0 { plain } else { Kind::Bits(modifier) };
+                PgType::Printed(Arc::new(NamedType { kind, ..(**own).clone() }))
+            }
             other => other.clone(),
         }
     }

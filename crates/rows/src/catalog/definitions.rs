@@ -132,7 +132,7 @@ impl Builder<'_, '_> {
         }
         self.owner.set(row.owner);
         let (schema, name) = (self.schema_name(row.namespace)?.to_owned(), row.name.clone());
-        let ty = self.interpret(oid, -1).map_or_else(|| self.uninterpreted(oid), |it| it.ty);
+        let ty = self.describe(oid, -1).map_or_else(|| self.uninterpreted(oid), |it| it.1);
         Some(UserType { oid, schema, name, ty, domain: self.constraints(row) })
     }
 

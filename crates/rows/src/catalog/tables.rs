@@ -88,11 +88,11 @@ impl Builder<'_, '_> {
 
     fn column(&self, attribute: &PgAttribute, missing: Option<Vec<u8>>) -> Column {
         self.begin_column();
-        let stored = self.resolve(attribute);
+        let (stored, pg_type) = self.resolve(attribute);
         Column {
             number: attribute.number,
             name: attribute.name.clone(),
-            pg_type: stored.ty.clone(),
+            pg_type,
             not_null: attribute.is_not_null,
             domain: self.domain(attribute.type_oid),
             collation: self.own_collation(attribute.collation),

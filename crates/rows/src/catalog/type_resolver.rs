@@ -21,13 +21,20 @@ const DEPTH_MAX: u32 = 16;
 const OVERHEAD_BYTES: usize = 8;
 
 impl Builder<'_, '_> {
-    pub fn resolve(&self, column: &PgAttribute) -> Stored {
-        let known = self.interpret(column.type_oid, column.modifier);
+    pub fn resolve(&self, column: &PgAttribute) -> (Stored, PgType) {
+        let known = self.describe(column.type_oid, column.modifier);
         known.unwrap_or_else(|| self.opaque(column.type_oid, column.layout))
     }
 
-    /// `None` if the type, or any part of it, is one that we cannot read, or if it is too large.
     pub fn interpret(&self, oid: Oid, modifier: i32) -> Option<Stored> {
+        Some(self.describe(oid, modifier)?.0)
+    }
+
+    /// `None` if the type, or any part of it, is one that we cannot read, or if it is too large.
+    ///
+    /// The second is the type for queries, which also has the lengths of bit strings and the domains of fields.
+    /// The first must not have those, or it would differ from the one in older cuts, whose rows must still fit.
+    pub fn describe(&self, oid: Oid, modifier: i32) -> Option<(Stored, PgType)> {
         Walk { builder: self, parts: 0 }.interpret(oid, modifier, 0)
     }
 
@@ -37,8 +44,9 @@ impl Builder<'_, '_> {
         self.type_row(oid).filter(|row| row.kind == b'd').map(|row| row.oid)
     }
 
-    fn opaque(&self, oid: Oid, layout: Layout) -> Stored {
-        Stored { layout, ty: self.uninterpreted(oid), form: Form::Plain }
+    fn opaque(&self, oid: Oid, layout: Layout) -> (Stored, PgType) {
+        let ty = self.uninterpreted(oid);
+        (Stored { layout, ty: ty.clone(), form: Form::Plain }, ty)
     }
 
     pub fn uninterpreted(&self, oid: Oid) -> PgType {
@@ -66,7 +74,7 @@ struct Walk<'b, 'a, 's> {
 }
 
 impl Walk<'_, '_, '_> {
-    fn interpret(&mut self, oid: Oid, modifier: i32, depth: u32) -> Option<Stored> {
+    fn interpret(&mut self, oid: Oid, modifier: i32, depth: u32) -> Option<(Stored, PgType)> {
         let builder = self.builder;
         self.parts += 1;
         if self.parts > PARTS_MAX || depth > DEPTH_MAX {
@@ -81,45 +89,52 @@ impl Walk<'_, '_, '_> {
             (PgType::builtin(oid, -1).unwrap_or_else(own), form)
         };
         let bound_type = || Some(builder.under(|rows| &rows.ranges, oid).next()?.bound_type);
+        let mut described = None;
         let (ty, form) = match (row.kind, builder.element(oid)) {
             (b'd', _) => return inner(row.base.0, row.base.1),
             (b'e', _) => (PgType::Enum(share(builder.enum_type(row, depth)?)), Form::Plain),
             (b'r', _) => {
-                let bound = inner(bound_type()?, -1)?;
+                let (bound, _) = inner(bound_type()?, -1)?;
                 let kind = Kind::Range(bound.ty.clone());
                 printed(Form::Range(bound.into()), kind)
             }
             (b'm', _) => {
-                let bound = inner(bound_type()?, -1)?;
+                let (bound, _) = inner(bound_type()?, -1)?;
                 let kind = Kind::Multirange(bound.ty.clone());
                 printed(Form::Multirange(bound.into()), kind)
             }
             (b'c', _) => {
                 let field = |field: &&PgAttribute| {
                     builder.pay_for(&field.name, depth)?;
-                    let stored = match field.is_dropped {
+                    let (stored, ty) = match field.is_dropped {
                         true => builder.opaque(field.type_oid, field.layout),
                         false => inner(field.type_oid, field.modifier)?,
                     };
                     let missing = builder.missing_value(field).ok()?;
-                    Some(Field { stored, is_dropped: field.is_dropped, missing })
+                    Some((Field { stored, is_dropped: field.is_dropped, missing }, ty))
                 };
                 let declared = builder.attributes(row.relation);
-                let stored: Vec<_> = declared.iter().map(field).collect::<Option<_>>()?;
-                let live = declared.iter().zip(&stored).filter(|(field, _)| !field.is_dropped);
-                let kind = Kind::Composite {
-                    is_collated: live.clone().any(|(field, _)| has_own_collation(field.collation)),
-                    has_domains: live.clone().any(|(it, _)| builder.domain(it.type_oid).is_some()),
-                    fields: live
-                        .map(|(it, own)| (it.name.clone(), own.stored.ty.clone()))
-                        .collect(),
+                let all: Vec<_> = declared.iter().map(field).collect::<Option<_>>()?;
+                let live = || declared.iter().zip(&all).filter(|(field, _)| !field.is_dropped);
+                let domains = Vec::from_iter(live().map(|(it, _)| builder.domain(it.type_oid)));
+                let has_domains = domains.iter().any(Option::is_some);
+                let kind = |ty: fn(&(Field, PgType)) -> &PgType, domains| Kind::Composite {
+                    is_collated: live().any(|(field, _)| has_own_collation(field.collation)),
+                    fields: live().map(|(it, own)| (it.name.clone(), ty(own).clone())).collect(),
+                    has_domains,
+                    domains,
                 };
-                printed(Form::Composite(share(stored)), kind)
+                let whole = kind(|own| &own.1, if has_domains { domains } else { vec![] });
+                described = Some(printed(Form::Plain, whole).0);
+                let kind = kind(|own| &own.0.stored.ty, vec![]);
+                printed(Form::Composite(share(all.into_iter().map(|it| it.0).collect())), kind)
             }
             (b'b', Some(element)) if row.delimiter == b',' => {
-                let element = inner(element, modifier)?;
-                let ty = Arc::new(ArrayType { oid, element: element.ty.clone(), domain: None });
-                (PgType::Array(ty), Form::Array(element.into()))
+                let array =
+                    |element| PgType::Array(Arc::new(ArrayType { oid, element, domain: None }));
+                let (element, ty) = inner(element, modifier)?;
+                described = Some(array(ty));
+                (array(element.ty.clone()), Form::Array(element.into()))
             }
             (b'b', None) => match PgType::builtin(oid, modifier) {
                 Some(ty) if !matches!(ty, PgType::Printed(_)) => (ty, Form::Plain),
@@ -135,6 +150,7 @@ impl Walk<'_, '_, '_> {
             },
             _ => return None,
         };
-        Some(Stored { layout: row.layout, ty, form })
+        let described = described.unwrap_or_else(|| ty.with_modifier(modifier));
+        Some((Stored { layout: row.layout, ty, form }, described))
     }
 }

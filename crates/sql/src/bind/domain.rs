@@ -87,6 +87,9 @@ impl<'a> Binder<'a> {
         };
         let domain = match (row.ty.kind(), &row.op) {
             (Kind::Composite { has_domains: false, .. }, _) => None,
+            (Kind::Composite { domains, .. }, _) if let Some(named) = domains.get(place) => {
+                self.domain_of_column(&field.ty, *named)
+            }
             _ if made_by(row) == "row" => row.args.get(place).and_then(|it| it.domain),
             (_, Op::Unnest) if made_by(&row.args[0]) != "unnest" => None,
             _ => self.definitions.types.values().any(is_over_it).then_some(UNKNOWN_DOMAIN),

@@ -230,7 +230,8 @@ impl Binder<'_> {
         source.row_type = self.catalog.row_type(&schema, name).map(|[oid, array_oid]| {
             let fields =
                 bound.fields.iter().map(|it| (it.name.clone(), it.value.ty.clone())).collect();
-            let kind = Kind::Composite { fields, is_collated: false, has_domains: false };
+            let kind =
+                Kind::Composite { fields, is_collated: false, has_domains: false, domains: vec![] };
             NamedType { oid, array_oid, name: name.clone(), kind }
         });
         Item::new(bound, source, table.alias.as_ref())

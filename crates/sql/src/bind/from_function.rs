@@ -50,6 +50,8 @@ impl Binder<'_> {
                 }
                 _ => None,
             },
+            is_of_domain: matches!(&calls[..], [(_, call)] if call.domain.is_some())
+                && !item.ordinality,
             ..Source::default()
         };
         let alias = item.alias.as_ref().filter(|_| calls.len() == 1);

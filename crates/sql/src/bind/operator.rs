@@ -140,6 +140,9 @@ impl Binder<'_> {
         let original = operands[0].clone();
         let equality = self.resolve("=", operands, resolve::Syntax::Operator)?;
         let converted = equality.arguments[0].clone();
+        if original.ty == PgType::Unknown && is_row(&converted.ty) {
+            return Err(Error::unsupported("NULLIF of a literal and a row"));
+        }
         let is_kept =
             cast::same_type(&original.ty, &converted.ty) && !has_domains_modifier(&original);
         let value = if is_kept { original } else { converted };

@@ -35,6 +35,8 @@ pub struct Source {
     pub denies_table_oid: bool,
     /// If it is a table or a view, the type of its rows. Aliases do not rename their fields.
     pub row_type: Option<NamedType>,
+    /// Its whole row is of a domain over that type.
+    pub is_of_domain: bool,
     /// On the optional side of an outer join, a column that is null where it has no row.
     pub presence: Option<Scalar>,
 }
@@ -152,7 +154,7 @@ impl Binder<'_> {
         }
         let fields = source.fields.iter().map(|field| Ok((field.name.clone(), field.read()?)));
         let mut row = source.where_present(record(fields.collect::<Result<_>>()?));
-        let row_type = source.row_type.clone();
+        let (row_type, is_of_domain) = (source.row_type.clone(), source.is_of_domain);
         if let Some(NamedType { kind: Kind::Composite { fields, .. }, .. }) = &row_type {
             let declared = PgType::Record(fields.clone());
             if declared != row.ty {
@@ -160,7 +162,7 @@ impl Binder<'_> {
             }
         }
         self.row_types.extend(row_type.map(|it| (row.ty.clone(), PgType::Printed(it.into()))));
-        Ok(row)
+        Ok(row.of_domain(is_of_domain.then_some(super::domain::UNKNOWN_DOMAIN)))
     }
 
     /// A result column as the client gets it. A table's whole row is computed on as a record, and takes

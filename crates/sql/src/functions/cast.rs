@@ -391,6 +391,10 @@ fn apply_modifier(value: Scalar, to: &PgType) -> Scalar {
         PgType::Interval(Some(_)) => {
             kernel!(|call| (i: Interval) i.constrain(call.result.modifier()))
         }
+        _ if matches!(to.kind(), Kind::Bits(_)) => kernel!(|call| (bits: Text) {
+            let padding = std::iter::repeat('0').take_while(|_| call.result.oid() == types::named::BIT);
+            bits.chars().chain(padding).take(call.result.modifier() as usize).collect::<String>()
+        }),
         _ => return value.relabel(to.clone()),
     };
     Scalar::call("constrain", kernel, vec![value], to.clone())

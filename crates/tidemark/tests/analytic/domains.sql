@@ -4,9 +4,31 @@ CREATE TYPE feeling AS ENUM ('glad'); CREATE DOMAIN mood AS feeling; CREATE TYPE
 CREATE DOMAIN boxed AS plain;
 CREATE TABLE d (n int, p pos, b big, e email, c code, price price, tags tags, at moment, mood mood, ps pos[], cs code[], pair pair, plain plain);
 INSERT INTO d VALUES (1, 1, 1, 'a@b', 'abc', 1.5, '{a}', '2020-01-01', 'glad', '{1}', '{abc}', (1, 's'), ROW(1));
+CREATE DOMAIN flags AS bit(4); CREATE TYPE tagged AS (b bit(2), c code, cs code[], v varchar(3)); CREATE TYPE cut AS (b bit(2), w varbit(2));
+CREATE TABLE m AS SELECT B'101'::bit(3) b, B'110'::varbit(5) w, B'1011'::flags f, ARRAY[B'10']::bit(2)[] bs, 'ab'::varchar(3) v, '(10,ab,{a},ab)'::tagged t;
 CREATE VIEW shown AS SELECT p FROM d; CREATE VIEW gathered AS SELECT array_agg(p) all_p FROM d;
 CREATE TABLE names AS SELECT table_name FROM information_schema.tables WHERE table_name = 'd';
 
+SELECT b FROM m
+SELECT w FROM m
+SELECT f FROM m
+SELECT bs FROM m
+SELECT bs[1] FROM m
+SELECT (t).b FROM m
+SELECT ARRAY[b] FROM m
+SELECT coalesce(b, b) FROM m
+SELECT coalesce(b, f) FROM m
+SELECT lag(b) OVER () FROM m
+SELECT b FROM m UNION ALL SELECT bs[1] FROM m
+SELECT b::flags FROM m
+SELECT (b, w)::cut FROM m
+SELECT coalesce(v, (t).c) FROM m
+SELECT coalesce(v, (t).v) FROM m
+SELECT lag((t).c) OVER () FROM m
+SELECT array_agg((t).c) FROM m
+SELECT array_agg((t).v) FROM m
+SELECT array_agg((t).cs[1]) FROM m
+SELECT array_agg(x.c) FROM m, unnest(ARRAY[t]) x
 SELECT array_agg(p) FROM d
 SELECT array_agg(p::int) FROM d
 SELECT array_agg(+p) FROM d
@@ -139,3 +161,5 @@ SELECT array_agg(u.p) FROM d, unnest(ARRAY[pair]) u
 SELECT array_agg(p) FROM (SELECT (pair).* FROM d) s
 SELECT coalesce(array_agg(p) FILTER (WHERE false), ARRAY[-max(n)]) FROM d
 SELECT coalesce(array_agg(c) FILTER (WHERE false), '{abcd}') FROM d
+SELECT nullif(NULL, plain) FROM d
+SELECT array_agg(x) FROM d, unnest(ARRAY[plain::boxed]) x

@@ -27,6 +27,7 @@ pub fn encode(text: &str, ty: &NamedType, encoding: Encoding, out: &mut Vec<u8>)
         }
         Kind::Simple(Printer::TextSearchVector) => text_search_vector(text, encoding, out)?,
         Kind::Simple(printer) => out.extend(simple(*printer)?),
+        Kind::Bits(_) => out.extend(simple(Printer::Bits)?),
         Kind::MacAddress => out.extend(simple(Printer::MacAddress)?),
         Kind::Money => out.extend(text.parse::<Money>()?.cents.to_be_bytes()),
         Kind::Inet | Kind::Cidr => {

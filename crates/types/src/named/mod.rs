@@ -47,17 +47,24 @@ pub enum Kind {
         is_collated: bool,
         /// Whether some field is of a domain. `fields` has its base type, without the constraints.
         has_domains: bool,
+        /// Each field's domain, or its elements'. Empty if that is not known.
+        #[serde(deserialize_with = "crate::added::since::<6, _, _>")]
+        domains: Vec<Option<u32>>,
     },
     /// Only passed through, as text or in binary.
     Simple(Printer),
     /// Only passed through, as text.
     Other,
+    /// A `bit` or `varbit` with a declared length. Without one it is `Simple`.
+    Bits(i32),
 }
 
 pub const INET: u32 = 869;
 pub const CIDR: u32 = 650;
 pub const MACADDR: u32 = 829;
 pub const MONEY: u32 = 790;
+pub const BIT: u32 = 1560;
+pub const VARBIT: u32 = 1562;
 pub const JSONPATH: u32 = 4072;
 
 /// PostgreSQL's own types of this sort that queries can name and compute on.
