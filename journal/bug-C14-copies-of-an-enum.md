@@ -41,3 +41,5 @@ less often, until the role is near its limit. On the smallest node that is every
 **The share, checked independently.** While one transaction had made a type and a view with a constant of it, the role's other definitions failed with "cache lookup failed for type".
 Such constants are now printed only once they are committed: `definitions_are_counted_beside_a_transaction_that_makes_a_type`. Another's check of that found [C33](bug-C33-definitions-fail-beside-a-dropped-type.md).
 600 tables, views and added columns took about as long as a superuser's. A role that is over its share can still truncate, rewrite, retype and drop, but not replace a view, make an index or `REINDEX CONCURRENTLY`.
+
+**Still open.** In `columnar/many_roles_exhaust_a_node` one role makes 120, with 600 functions each. At b7f1eee a query node of 200 MB had 483, and another role's query failed. With one role it had 78.

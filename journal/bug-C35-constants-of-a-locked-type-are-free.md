@@ -10,3 +10,6 @@ That allowance, 132 MB, can still be filled in this way (docs/limits.md). It has
 **Test.** `analytic/hostile`: `definitions_are_counted_beside_a_transaction_that_makes_a_type`.
 
 **Cost.** While a type is being changed, a role near its limit is refused sooner.
+
+**Still open.** In `columnar/locked_types_pass_a_roles_share` a role whose share is 11 MB makes 120 views that print as 103 MB. At b7f1eee a query node of 200 MB had 262 in one run and 198 in another,
+and queries failed. Without the locks the role is refused after 12 views.

@@ -29,3 +29,4 @@ It costs a second lookup for each item of a `NOT IN`.
 
 **Those four, checked independently.** 46 pieces of syntax after each of 14 revocations got PostgreSQL's outcome or a refusal, but for one: `GROUP BY` is answered without the right to `int4eq`.
 That shows nothing that the role cannot read, and was left (docs/security.md).
+It is open, and `security/group_by_ignores_a_revoked_equality` shows it.

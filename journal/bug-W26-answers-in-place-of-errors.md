@@ -25,3 +25,13 @@ when it is read at the very position of an older version's cut. `array_agg(email
 PostgreSQL has no such operator. Both are mended and in `domains.sql`, and held in another's 480 expressions over such types.
 Modifiers in a result's description are [W35](bug-W35-type-modifiers-of-results.md).
 `catalog_definitions.sql` asks for PostgreSQL's answer where it asked for a refusal, which is as strict.
+
+**The generated comparison's correction (051a9bb, [U11](bug-U11-lenient-checks.md)), checked independently,** by reading. For rows it is as strict, and no seed, workload or number changed.
+For errors it is stricter than at a6a0212, which excused every 0A000 of PostgreSQL's and any two codes of bad values. **It is less strict than just before,** in two ways.
+
+- The four messages were a failure if we gave rows or an error of class 22. Now they take a bounded excuse. There the test was wrong: docs/sql.md promised at a6a0212 too that neither
+  the order of errors is fixed, nor whether an unneeded value is computed. But a rare miss of one of these four errors would now pass.
+- A query for which one row gives our code counts as the same error, with no bound. The bound of 60 in 100,000 was set for all that fail differently, and now holds only for the rest: 16 of 72 in that run.
+  Only the code is compared, and tables that are cut down to one row or none can give an error that the whole ones do not.
+
+To be as strict, the cleared queries need a bound of their own, and the four errors fixed cases. Neither was done.
