@@ -13,4 +13,10 @@ Each file now has its checksum in its name. `verify` reads them all and fails fo
 A cluster of a6a0212 came up, passed `verify`, and had its deleted manifests replaced within 16 s.
 
 **Cost.** `verify` and `checkpoint --compact` read three or four more small objects for each table. The names of new metadata files are longer; no format has changed, and an older name is checked only for being there.
-Not checked independently.
+
+**Checked independently**, on b7f1eee. A damaged metadata file was named by `verify`, and `checkpoint --compact` then returned. Two cases are open, and no fix was tried:
+
+- `Cut::metadata` leaves out tables and parents that are held back, though the catalog may serve them. So the listing, `verify` and `checkpoint --compact` pass over their files until they have caught up,
+  and "reads them all" above is too much. In `columnar/verify_skips_a_held_back_tables_metadata`, `verify` passed without a word while the catalog named a manifest list that was gone.
+- `has_metadata` asks again for ever after any error but "not found". In `columnar/unreadable_metadata_holds_up_compaction`, one file cannot be read. `checkpoint --compact` had not returned after 45 s,
+  though the status named the file. `verify` gave up after 30 s, said that it left the bucket out, and exited 0. By reading, it then also keeps quiet about any other lost object that it has found.

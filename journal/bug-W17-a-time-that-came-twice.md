@@ -13,6 +13,8 @@ either of which can be asked for. They read as far as the pageserver's own clock
 within that stall ambiguous too, and they are refused.
 
 **Left.** A clock that steps back by less than a second cannot be told from commits that overtake each other, and may hide that much.
+This is open: with a step of 0.9 s, `storage/small_step_of_the_clock_hides_commits` counts 0 of 3 rows by `read_at`, and all with no step. `restore --to` was not run for it.
+No fix was tried, and none is shown to be impossible: the primary could keep its stamps from going back.
 
 **Checked independently**, with two shards. The test fails on a6a0212, which answers. Of 100 times within a load of 300 commits a second and a bulk insert, none was refused or saw a later row.
 With one commit an hour behind, a time just before it was refused, and those after it were right. With one an hour ahead and then a failover, a time after it was refused, and was right
