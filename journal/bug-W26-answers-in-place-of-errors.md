@@ -34,4 +34,4 @@ For errors it is stricter than at a6a0212, which excused every 0A000 of PostgreS
 - A query for which one row gives our code counts as the same error, with no bound. The bound of 60 in 100,000 was set for all that fail differently, and now holds only for the rest: 16 of 72 in that run.
   Only the code is compared, and tables that are cut down to one row or none can give an error that the whole ones do not.
 
-To be as strict, the cleared queries need a bound of their own, and the four errors fixed cases. Neither was done.
+To be as strict, the cleared queries need a bound of their own, and the four errors fixed cases. Neither was done, so the correction was undone, and the test again fails on those seeds.

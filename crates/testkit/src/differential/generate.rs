@@ -11,14 +11,12 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio_postgres::Client;
 
+use super::Endpoint;
 pub use super::tally::Tally;
-use super::tally::is_of_data;
-use super::{Answer, Endpoint};
 
 const ZONES: [&str; 4] = ["UTC", "America/New_York", "Asia/Kathmandu", "Australia/Lord_Howe"];
 const QUERIES_PER_ZONE: u64 = 50;
 const QUERIES_PER_WORLD: u64 = 250;
-const TABLES: [(&str, u32); 2] = [("edge", 60), ("ordinary", 250)];
 
 /// Worlds take turns in this many databases, which can be run side by side.
 pub const LANES: u64 = 6;
@@ -57,28 +55,11 @@ pub async fn run_lane(
         }
         let random = &mut StdRng::seed_from_u64(seed);
         let sql = grammar.draw("query", random.random_range(0..=3), random);
-        let (mut expected, actual) =
+        let (expected, actual) =
             tokio::join!(reference.ask(&sql), crate::patiently(&sql, ours.ask(&sql)));
-        if is_of_data(&expected) && is_of_data(&actual) && expected.code() != actual.code() {
-            expected = on_some_row(reference, &sql, actual.code()).await.unwrap_or(expected);
-        }
         tally.add(&format!("{sql} -- seed {seed}, in {zone}"), &expected, &actual);
     }
     tally
-}
-
-/// Which bad row a query meets first is not defined. This looks for one on which PostgreSQL fails with `code`.
-async fn on_some_row(mut reference: &Client, sql: &str, code: Option<&str>) -> Option<Answer> {
-    for id in 1..=TABLES[1].1 {
-        let deletes = TABLES.map(|(table, _)| format!("DELETE FROM {table} WHERE id <> {id};"));
-        reference.batch_execute(&format!("BEGIN; {}", deletes.concat())).await.unwrap();
-        let answer = reference.ask(sql).await;
-        reference.batch_execute("ROLLBACK").await.unwrap();
-        if answer.code() == code {
-            return Some(answer);
-        }
-    }
-    None
 }
 
 /// The statements that make a world's tables, and those that then change them.
@@ -87,7 +68,7 @@ fn world(number: u64) -> [String; 2] {
         (Grammar::new(include_str!("data.txt")), &mut StdRng::seed_from_u64(number));
     let columns = grammar.draw("columns", 0, random);
     let (mut older, mut newer) = ("SET timezone = 'UTC';".to_owned(), String::new());
-    for (table, rows) in TABLES {
+    for (table, rows) in [("edge", 60), ("ordinary", 250)] {
         older += &format!("DROP TABLE IF EXISTS {table}; CREATE TABLE {table} ({columns});");
         let (old_rows, [changed, gone]) =
             (random.random_range(0..=rows), [7, 13].map(|n| random.random_range(0..n)));

@@ -39,19 +39,6 @@ impl Excuse {
     }
 }
 
-/// Whether it is an error that comes of a bad value, and not of the query's form.
-pub(super) fn is_of_data(answer: &Answer) -> bool {
-    const OUTSIDE_THE_CLASS: [&str; 4] = [
-        "cannot convert NaN to ",
-        "cannot convert infinity to ",
-        "removing elements from multidimensional arrays ",
-        "searching for elements in multidimensional arrays ",
-    ];
-    let Answer::Error { code, message } = answer else { return false };
-    code.starts_with("22")
-        || code == "0A000" && OUTSIDE_THE_CLASS.iter().any(|it| message.starts_with(it))
-}
-
 #[derive(Default)]
 pub struct Tally {
     queries: usize,
@@ -68,6 +55,7 @@ struct Causes(BTreeMap<String, Vec<String>>);
 
 impl Tally {
     pub(super) fn add(&mut self, sql: &str, expected: &Answer, actual: &Answer) {
+        let is_of_data = |code: &str| code.starts_with("22");
         self.queries += 1;
         let Some(found) = difference(sql, expected, actual) else {
             *if expected.code().is_none() { &mut self.same_rows } else { &mut self.same_error } +=
@@ -76,9 +64,11 @@ impl Tally {
         };
         let (excuse, error) = match (expected.code(), actual.code()) {
             (_, Some("0A000")) => (Excuse::Refused, actual),
-            (None, Some(_)) if is_of_data(actual) => (Excuse::OnlyOursFailed, actual),
-            (Some(_), None) if is_of_data(expected) => (Excuse::OnlyTheirsFailed, expected),
-            _ if is_of_data(expected) && is_of_data(actual) => (Excuse::FailedDifferently, actual),
+            (None, Some(ours)) if is_of_data(ours) => (Excuse::OnlyOursFailed, actual),
+            (Some(theirs), None) if is_of_data(theirs) => (Excuse::OnlyTheirsFailed, expected),
+            (Some(theirs), Some(ours)) if is_of_data(theirs) && is_of_data(ours) => {
+                (Excuse::FailedDifferently, actual)
+            }
             _ => return self.differences.push(found),
         };
         self.excused.entry(excuse).or_default().add(&error.summary(), sql);
