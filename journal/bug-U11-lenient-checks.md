@@ -44,4 +44,4 @@ Nor is the allowance exactly what was promised at a6a0212. promises.md said only
 **The generated comparison, corrected.** It failed on the seeds 7322000..7370000. In four queries PostgreSQL's bad value had the code 0A000, which the test took for an error of form. In three we met another bad value first.
 In one (7367953) `'NaN'::numeric::int` stood behind a `FILTER` that is always null, which docs/sql.md lets protect it; where a row passes the filter, we fail as PostgreSQL does.
 Four such messages now count as bad values, under the same limits. In 72 more each side met another error first, where 51 were allowed. PostgreSQL is now asked again row by row, and only
-those for which it never gives our code need that excuse: 16. No limit was changed, and the seeds pass. An independent reading found it less strict than just before: see [W26](bug-W26-answers-in-place-of-errors.md).
+those for which it never gives our code need that excuse: 16. No limit was changed, and the seeds pass. An independent reading found it less strict than just before ([W26](bug-W26-answers-in-place-of-errors.md)), so **it was undone**, and those seeds fail again.
