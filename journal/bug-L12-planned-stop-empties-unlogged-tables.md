@@ -61,11 +61,20 @@ It is now `a_late_request_for_a_handover_discards_no_unlogged_rows`, expects the
 The mend had one fault. A `--discard-unlogged` that was given up while the pageservers lagged left its wait behind, and a later request that was to keep the rows completed it, with no look.
 Now only the latest request counts. The test is `a_request_to_discard_unlogged_rows_is_not_revived_by_one_to_keep_them`, which failed before. This mend has not been checked by another.
 
-**Open: a request that comes late.** "Latest" is the last to arrive, and nothing ties `--discard-unlogged` to a command that still runs. With the pageservers paused, such a `handover` waited,
+**A request that comes late.** "Latest" was the last to arrive, and nothing tied `--discard-unlogged` to a command that still ran. With the pageservers paused, such a `handover` waited,
 a safekeeper was paused, and the command was ended. The pageservers went on, and three rows were written. When the safekeeper went on, about two seconds after its pause, it passed the request on, and the rows were gone.
 `command/abandoned_handover_empties_unlogged_tables` showed that five times of five on b7f1eee, and passes if no safekeeper is paused. An earlier form, with a longer pause, missed it once there.
 On af4d9c3, pauses of 10 and 32 s lost nothing, probably because the leader drops a connection that is silent for 2 to 4 s. A request that the network delays was not tried, and has no such bound.
-No fix was tried. The leader could discard only while the asker holds a stream to it, as for the bar.
+
+**Fix.** No request is leave to discard any more. A command with `--discard-unlogged` holds a stream to the leader. When a handover is due, the leader sets a bar, asks on that stream,
+and fences itself under that bar if the answer comes within a second. So the command was alive after the last writer got past the bar, however late a request or an answer is.
+An open stream would not do, since a machine that dies closes nothing. With no answer, the leader looks for rows, as for any other request.
+
+**Test.** `unlogged_rows_are_discarded_only_for_a_command_that_still_answers` loses its row on b7f1eee, and passes now. The script, unchanged, failed on b7f1eee and passed three times of three.
+This mend has not been checked by another.
+
+**Cost.** A new route, `/unlogged-consent`, and one round trip in such a handover, not measured. While a stream is silent and requests keep coming, writers of unlogged relations wait, a second at a time.
+An older leader lacks the route and discards as before. An older command cannot make a new leader discard by a handover: it gives up after a minute. Neither mix was run.
 
 **Not built: keeping the rows.** Their pages could be logged at the stop. But the next boot would have to tell that stop from a crash, and pageservers would hold
 pages that later truncations, which are not logged, never reach. That takes new formats, and refusing is safe.

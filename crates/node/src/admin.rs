@@ -220,7 +220,7 @@ pub async fn open_stream(
     cluster: &ClusterConfig,
     member: &Member,
     path: &str,
-) -> Result<impl AsyncRead + Unpin + use<>> {
+) -> Result<impl AsyncRead + AsyncWrite + Unpin + use<>> {
     let url = http::url(&cluster.tls, &member.admin_address, path);
     let request = http::client(&cluster.tls).build()?.get(url).bearer_auth(token(cluster).reveal());
     Ok(request.headers(upgrade_headers()).send().await?.upgrade().await?)
@@ -229,7 +229,7 @@ pub async fn open_stream(
 /// The answer to [`open_stream`], and the stream that there will be once it has been sent.
 pub fn accept_stream(
     request: Request,
-) -> (Response, impl Future<Output = Result<impl AsyncWrite + Unpin>>) {
+) -> (Response, impl Future<Output = Result<impl AsyncRead + AsyncWrite + Unpin>>) {
     let upgrade = hyper::upgrade::on(request);
     let answer = (StatusCode::SWITCHING_PROTOCOLS, upgrade_headers()).into_response();
     (answer, async { Ok(TokioIo::new(upgrade.await?)) })

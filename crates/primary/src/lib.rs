@@ -32,7 +32,10 @@ use incarnation::Supervisor;
 pub use rows_at::{PrivateRows, RowsAt, rows_at};
 pub use settings::check as check_settings;
 pub use succession::ask_for_handover;
-pub use unlogged::{UNLOGGED_BAR_PATH, UNLOGGED_ROWS_PATH, has_unlogged_rows};
+pub use unlogged::{
+    UNLOGGED_BAR_PATH, UNLOGGED_CONSENT_PATH, UNLOGGED_ROWS_PATH, consent_to_discard,
+    has_unlogged_rows,
+};
 
 pub async fn run(config: NodeConfig) -> Result<()> {
     // Opened here, so that its work stays off the commit thread.

@@ -38,8 +38,9 @@ const HANDOVER_LAG_BYTES_MAX: u64 = 16 << 20;
 #[derive(Serialize, Deserialize)]
 enum Message {
     Offer(Reach),
+    /// It may come when the asker is long gone, so it is no leave to discard unlogged rows.
     HandOver(Term),
-    /// The leader looks for unlogged rows itself, since the asker may be gone. Only for one that has bars.
+    /// The same, but older leaders take only this one so. Only for one that has bars.
     HandOverIfNothingIsLost(Term),
 }
 
@@ -107,16 +108,12 @@ impl Succession {
         let mut notes = leader.notes();
         let (mut stand_in, mut outdone) = (Spell::default(), Spell::default());
         let (mut asked, mut caught_up) = (Spell::default(), Box::pin(Fuse::terminated()));
-        // Only the latest request counts, though an earlier one may have begun the wait.
-        let mut may_lose = false;
         loop {
             let note = tokio::select! {
                 note = notes.recv() => if let Ok(note) = note { note } else { continue },
                 bar = &mut caught_up => {
-                    if (may_lose || Option::is_some(&bar)) && asked.goes_on() && stand_in.goes_on() {
-                        if let Some(bar) = &bar {
-                            unlogged.fence(bar);
-                        }
+                    if let Some(bar) = bar && asked.goes_on() && stand_in.goes_on() {
+                        unlogged.fence(&bar);
                         return anyhow!("it was asked to hand over");
                     }
                     continue;
@@ -140,19 +137,21 @@ impl Succession {
                         };
                     }
                 }
-                Ok(
-                    request @ (Message::HandOver(term) | Message::HandOverIfNothingIsLost(term)),
-                ) if term == leader.term() && stand_in.goes_on() => {
+                Ok(Message::HandOver(term) | Message::HandOverIfNothingIsLost(term))
+                    if term == leader.term() && stand_in.goes_on() =>
+                {
                     let commit = leader.progress().borrow().commit;
                     asked.extend();
-                    may_lose = matches!(request, Message::HandOver(_));
                     // Pageservers that are close behind may have died, or be cut off from the log.
                     if self.throttle.lag_bytes(commit) <= HANDOVER_LAG_BYTES_MAX
                         && caught_up.is_terminated()
                     {
                         let prepare = async move {
                             self.pages.until_applied(commit).await;
-                            if may_lose { None } else { unlogged.bar_if_empty().await }
+                            match unlogged.bar_if_consented().await {
+                                None => unlogged.bar_if_empty().await,
+                                bar => bar,
+                            }
                         };
                         caught_up.set(prepare.fuse());
                     }

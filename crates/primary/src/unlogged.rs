@@ -1,20 +1,22 @@
 //! Whether the leader has rows in unlogged tables, or has used unlogged sequences, which end with its incarnation.
 
+use std::convert::Infallible;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use anyhow::Result;
 use axum::Router;
 use axum::extract::{Path as Asked, Request};
 use axum::routing::get;
-use node::Status;
+use node::{ClusterConfig, Member, Status};
 use parking_lot::Mutex;
 use shim::Channel;
-use tokio::io::AsyncWriteExt;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, broadcast, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Followed by the postmaster's process id. The answer is `true` or `false`.
 pub const UNLOGGED_ROWS_PATH: &str = "/unlogged-rows";
@@ -22,6 +24,11 @@ pub const UNLOGGED_ROWS_PATH: &str = "/unlogged-rows";
 /// A stream. While it is open, writers of unlogged relations wait, so an answer of `false` stays true.
 pub const UNLOGGED_BAR_PATH: &str = "/unlogged-bar";
 
+/// A stream. The caller sends back each byte, to say that it still wants unlogged rows discarded.
+pub const UNLOGGED_CONSENT_PATH: &str = "/unlogged-consent";
+
+const CONSENT_WITHIN: Duration = Duration::from_secs(1);
+const REOPEN_INTERVAL: Duration = Duration::from_millis(200);
 const CALLER_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const BAR_IS_LONG_AFTER: Duration = Duration::from_secs(5);
@@ -36,6 +43,8 @@ pub struct Unlogged {
     node_dir: PathBuf,
     status: watch::Receiver<Status>,
     shared: Arc<Mutex<Shared>>,
+    /// To each caller of [`UNLOGGED_CONSENT_PATH`]. A question is notified when one has answered it.
+    questions: broadcast::Sender<Arc<Notify>>,
 }
 
 #[derive(Default)]
@@ -58,7 +67,7 @@ impl Shared {
 
 impl Unlogged {
     pub fn new(node_dir: PathBuf, status: watch::Receiver<Status>) -> Unlogged {
-        Unlogged { node_dir, status, shared: Arc::default() }
+        Unlogged { node_dir, status, shared: Arc::default(), questions: broadcast::Sender::new(1) }
     }
 
     /// A bar holds for an incarnation that begins under it, too.
@@ -85,9 +94,17 @@ impl Unlogged {
             });
             answer
         };
+        let questions = self.questions.clone();
+        let consent = move |request: Request| async move {
+            let questions = questions.subscribe();
+            let (answer, stream) = node::admin::accept_stream(request);
+            tokio::spawn(async move { put_questions(questions, stream.await?).await });
+            answer
+        };
         Router::new()
             .route(&format!("{UNLOGGED_ROWS_PATH}/{{postmaster_pid}}"), get(answer))
             .route(UNLOGGED_BAR_PATH, get(bar))
+            .route(UNLOGGED_CONSENT_PATH, get(consent))
     }
 
     /// For a stop by signal, which can only be put off. Fences the incarnation once that loses nothing.
@@ -110,6 +127,16 @@ impl Unlogged {
         // The first look spares the writers of a table that has rows anyway.
         let bar = (!self.has_rows().await).then(|| self.count(|shared| &mut shared.bars))?;
         (!self.has_rows().await).then_some(bar)
+    }
+
+    /// While the bar is kept, the incarnation can end with no row that is newer than a command's wish
+    /// to discard it. The command is asked after the bar is set, so a late answer is as good as any.
+    pub async fn bar_if_consented(&self) -> Option<Counted> {
+        let is_anyone_there = self.questions.receiver_count() > 0;
+        let bar = is_anyone_there.then(|| self.count(|shared| &mut shared.bars))?;
+        let question = Arc::new(Notify::new());
+        self.questions.send(question.clone()).ok()?;
+        timeout(CONSENT_WITHIN, question.notified()).await.ok().map(|()| bar)
     }
 
     pub fn fence(&self, _bar: &Counted) {
@@ -144,6 +171,44 @@ impl Unlogged {
     fn count(&self, counter: fn(&mut Shared) -> &mut usize) -> Counted {
         Shared::change(&self.shared, |shared| *counter(shared) += 1);
         Counted { shared: self.shared.clone(), counter }
+    }
+}
+
+/// One at a time, so that no answer is taken for that of a later question.
+async fn put_questions(
+    mut questions: broadcast::Receiver<Arc<Notify>>,
+    mut caller: impl AsyncRead + AsyncWrite + Unpin,
+) -> Result<()> {
+    loop {
+        let question = tokio::select! {
+            question = questions.recv() => match question {
+                Ok(question) => question,
+                Err(broadcast::error::RecvError::Lagged(_)) => continue,
+                Err(broadcast::error::RecvError::Closed) => return Ok(()),
+            },
+            _gone = caller.read_u8() => return Ok(()),
+        };
+        caller.write_u8(0).await?;
+        caller.flush().await?;
+        caller.read_u8().await?;
+        question.notify_one();
+    }
+}
+
+/// Lets `leader` discard unlogged rows in a handover, for as long as this is polled.
+pub async fn consent_to_discard(cluster: &ClusterConfig, leader: &Member) -> Infallible {
+    let answer = async || -> Result<Infallible> {
+        let mut stream = node::admin::open_stream(cluster, leader, UNLOGGED_CONSENT_PATH).await?;
+        loop {
+            let question = stream.read_u8().await?;
+            stream.write_u8(question).await?;
+            stream.flush().await?;
+        }
+    };
+    loop {
+        // An older build has no such route, and discards unasked.
+        answer().await.ok();
+        sleep(REOPEN_INTERVAL).await;
     }
 }
 

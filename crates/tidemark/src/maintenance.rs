@@ -97,7 +97,7 @@ impl Unlogged {
 pub async fn handover(dir: &ClusterDir, options: ClusterOptions, unlogged: Unlogged) -> Result<()> {
     let cluster = dir.load_unless(options.config.as_deref())?;
     let bars = unlogged.check(dir, &cluster, None).await?;
-    output(hand_over(&cluster, &bars).await?)
+    output(hand_over(&cluster, unlogged, &bars).await?)
 }
 
 pub async fn leader(cluster: &ClusterConfig) -> Result<&Member> {
@@ -105,7 +105,7 @@ pub async fn leader(cluster: &ClusterConfig) -> Result<&Member> {
 }
 
 /// Gives the name of the new leader.
-async fn hand_over(cluster: &ClusterConfig, bars: &Bars) -> Result<String> {
+async fn hand_over(cluster: &ClusterConfig, unlogged: Unlogged, bars: &Bars) -> Result<String> {
     // An earlier handover, whose command was interrupted, may still be under way.
     let deadline = Instant::now() + HANDOVER_WITHIN;
     let primaries = loop {
@@ -141,6 +141,7 @@ async fn hand_over(cluster: &ClusterConfig, bars: &Bars) -> Result<String> {
              pageservers and a gateway, and pageservers that are not far behind",
         )?,
         never = primary::ask_for_handover(cluster, term, has_bar) => match never {},
+        never = primary::consent_to_discard(cluster, old), if unlogged.discard_unlogged => match never {},
     };
     ensure!(new.name != old.name, "no other primary could boot, and {} leads again", old.name);
     progress(format_args!(
@@ -186,7 +187,7 @@ pub async fn restart(dir: &ClusterDir, unlogged: Unlogged) -> Result<()> {
         if primaries.len() > 1
             && leader_among(&primaries).is_some_and(|it| it.0.name == member.name)
         {
-            hand_over(&cluster, &bars).await?;
+            hand_over(&cluster, unlogged, &bars).await?;
         }
         restart_node(dir, &member.name).await?;
         await_caught_up(&cluster, member).await?;

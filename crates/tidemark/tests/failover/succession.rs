@@ -9,6 +9,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use node::{NodeConfig, Role};
 use testkit::{Cluster, run, wait_until};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
@@ -324,6 +325,35 @@ async fn a_request_to_discard_unlogged_rows_is_not_revived_by_one_to_keep_them()
     let resume = futures::future::join_all(pageservers.map(|name| cluster.resume(name)));
     tokio::join!(ask(true, 3), resume);
     assert_eq!(cluster.psql("TABLE cart").await, "1");
+}
+
+#[tokio::test]
+async fn unlogged_rows_are_discarded_only_for_a_command_that_still_answers() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE UNLOGGED TABLE cart AS SELECT 1").await;
+    let (config, leader) = (cluster.config(), cluster.leader().await);
+    let term = cluster.status_of(&leader.name).await.term.unwrap();
+    let member = config.members.iter().find(|it| it.name == leader.name).unwrap();
+    let test = async {
+        // That nothing happens can only be shown by waiting. It would take half a second.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert_eq!(cluster.psql("TABLE cart").await, "1");
+        // As of a command whose machine has died, so that nothing closes the stream.
+        let silent = node::admin::open_stream(&config, member, primary::UNLOGGED_CONSENT_PATH);
+        let mut silent = silent.await.unwrap();
+        testkit::patiently("the leader asks", silent.read_u8()).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert_eq!(cluster.psql("TABLE cart").await, "1");
+        tokio::select! {
+            _ = cluster.leader_after(&leader) => {}
+            never = primary::consent_to_discard(&config, member) => match never {},
+        }
+    };
+    // As from an interrupted `handover --discard-unlogged`, whose requests are still on their way.
+    tokio::select! {
+        () = test => {}
+        never = primary::ask_for_handover(&config, term, false) => match never {},
+    }
 }
 
 #[tokio::test]
