@@ -71,7 +71,7 @@ and fences itself under that bar if the answer comes within a second. So the com
 An open stream would not do, since a machine that dies closes nothing. With no answer, the leader looks for rows, as for any other request.
 
 **Test.** `unlogged_rows_are_discarded_only_for_a_command_that_still_answers` loses its row on b7f1eee, and passes now. The script, unchanged, failed on b7f1eee and passed three times of three.
-This mend has not been checked by another.
+Checked independently: rows survived a killed and a suspended command, strangers are refused, and `restart` works with the option, also from a6a0212. The promise check then held on seed 290701.
 
 **Cost.** A new route, `/unlogged-consent`, and one round trip in such a handover, not measured. While a stream is silent and requests keep coming, writers of unlogged relations wait, a second at a time.
 An older leader lacks the route and discards as before. An older command cannot make a new leader discard by a handover: it gives up after a minute. Neither mix was run.

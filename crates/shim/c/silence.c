@@ -10,10 +10,13 @@
 /*
  * One that does not read is not silent: it answers the probes of its closed window, though those may be minutes apart.
  * If it closed that on bytes that were under way, these serve as the probes, and TCP soon gives up by itself if they go unanswered.
- * Once it reads again, TCP may still sit out its pause, so the last try must be one that had no answer.
+ * Once it reads again, TCP may still sit out its pause, so a try must have been made in vain since its window was seen open.
+ * The order of tries and acknowledgements does not tell that: a peer that hears nothing still sends its own tries.
  */
 __attribute__((visibility("hidden"))) bool silence_has_lasted(int socket, int64_t limit_ms)
 {
+    /* Zero unless the last look found bytes being resent into an open window. */
+    static int tries_when_seen_open;
     /* A kernel that does not tell of the window leaves this. */
     struct tcp_info info = {.tcpi_snd_wnd = 1};
     socklen_t length = sizeof(info);
@@ -21,7 +24,11 @@ __attribute__((visibility("hidden"))) bool silence_has_lasted(int socket, int64_
 
     if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length) < 0)
         return false;
-    is_resent_in_vain = info.tcpi_retransmits > 0 && info.tcpi_snd_wnd > 0 &&
-                        info.tcpi_last_data_sent > ANSWER_WITHIN_MS && info.tcpi_last_data_sent < info.tcpi_last_ack_recv;
+    if (info.tcpi_snd_wnd == 0)
+        tries_when_seen_open = 0;
+    else if (tries_when_seen_open == 0 || info.tcpi_retransmits < tries_when_seen_open)
+        tries_when_seen_open = info.tcpi_retransmits;
+    is_resent_in_vain = info.tcpi_retransmits > 0 && info.tcpi_snd_wnd > 0 && info.tcpi_last_data_sent > ANSWER_WITHIN_MS &&
+                        (info.tcpi_last_data_sent < info.tcpi_last_ack_recv || info.tcpi_retransmits > tries_when_seen_open);
     return (is_resent_in_vain || info.tcpi_probes > 1) && info.tcpi_last_ack_recv > limit_ms && info.tcpi_last_data_recv > limit_ms;
 }

@@ -1,0 +1,12 @@
+# C36: a peer that heard nothing kept its locks
+
+**How it showed.** The test of [C32](bug-C32-a-peer-that-vanishes-before-a-reply.md) failed once in CI: the lock was not free after two minutes.
+
+**Cause.** [B36](bug-B36-a-slow-reader-that-lost-packets.md)'s fix counted a retransmission as unanswered only if nothing had come from the peer since. A peer that hears nothing, and whose last request
+was not acknowledged, sends that again on the same schedule. If each of its tries comes just after ours, all of ours look answered. The test's peer can be in that state by chance. No packets of the failed run were kept.
+
+**Fix.** A try also counts if it was made after the window was seen open, and TCP has still had nothing new acknowledged (`shim/c/silence.c`).
+
+**Test.** `promises/peer_that_hears_nothing_keeps_locks` brings that state about. It failed three times of three before, and passes three of three. C32's test is unchanged. Not checked independently.
+
+**Cost.** None. Such a peer is given up only once TCP's pauses are longer than the limit, so later than a silent one.
