@@ -159,8 +159,6 @@ def interrupted_command(run, rng):
             cluster.marked.clear()
         if args[0] == "up":
             cluster.kill(*cluster.nodes)
-        if args[0] == "checkpoint":  # Counted once, though it is run twice.
-            run.history.add("cut asked for")
         command = interrupt(run, rng, *args)
         command.send_signal(rng.choice([SIGINT, SIGKILL]))
         with contextlib.suppress(subprocess.TimeoutExpired):
