@@ -7,6 +7,9 @@ was not acknowledged, sends that again on the same schedule. If each of its trie
 
 **Fix.** A try also counts if it was made after the window was seen open, and TCP has still had nothing new acknowledged (`shim/c/silence.c`).
 
-**Test.** `promises/peer_that_hears_nothing_keeps_locks` brings that state about. It failed three times of three before, and passes three of three. C32's test is unchanged. Not checked independently.
+**Test.** `promises/peer_that_hears_nothing_keeps_locks` brings that state about. It failed three times of three before, and passes three of three. C32's test is unchanged.
+
+**Checked independently.** The count of tries went stale while the backend did not look, so a live reader that lost packets twice could be ended. It now begins again whenever something new
+was acknowledged: `promises/reader_that_lost_packets_twice_is_ended`. That mend has not been checked by another.
 
 **Cost.** None. Such a peer is given up only once TCP's pauses are longer than the limit, so later than a silent one.

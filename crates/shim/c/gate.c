@@ -35,6 +35,8 @@ static bool is_request_new = true;
 /* Whether the client has only whole messages in the clear, so that one more would make sense to it. */
 static bool client_between_messages = true;
 
+static volatile sig_atomic_t owes_farewell;
+
 /* Returns when woken on one of `bits`, when the word is not `seen`, or after at most a second. */
 void wait_for_change(_Atomic uint64 *word, uint64 seen, uint32 bits)
 {
@@ -64,10 +66,19 @@ static void say_farewell(void)
         REAL(send)(client_socket, message, sizeof(message), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
+/* A backend that is told to quit in the middle of a reply, as when another has taken its leave first, ends here without a word. */
+void _exit(int status)
+{
+    if (owes_farewell)
+        say_farewell();
+    for (;;)
+        syscall(SYS_exit_group, status);
+}
+
 /* To the postmaster this exit is a crash, which ends the incarnation if nothing else has. */
 static void take_leave(void)
 {
-    say_farewell();
+    owes_farewell = true;
     _exit(2);
 }
 
@@ -165,11 +176,13 @@ static void wait_at_gate(XLogRecPtr needed)
         uint64 now = now_ns(CLOCK_BOOTTIME);
 
         if (channel->open_to >= needed && now < channel->lease_until_ns && !channel->fenced)
-            return;
+            break;
+        owes_farewell = true;
         exit_if_fenced();
         wait_for_change(&channel->gate_changes, changes, 1u << (needed >> GATE_BIT_SHIFT) % 32);
         wake_others();
     }
+    owes_farewell = false;
 }
 
 /* PostgreSQL starts its timer for idleness before the reply has left. MAX_TIMEOUTS if none runs. */

@@ -17,6 +17,7 @@ __attribute__((visibility("hidden"))) bool silence_has_lasted(int socket, int64_
 {
     /* Zero unless the last look found bytes being resent into an open window. */
     static int tries_when_seen_open;
+    static uint64_t acknowledged_at_last_look;
     /* A kernel that does not tell of the window leaves this. */
     struct tcp_info info = {.tcpi_snd_wnd = 1};
     socklen_t length = sizeof(info);
@@ -26,8 +27,9 @@ __attribute__((visibility("hidden"))) bool silence_has_lasted(int socket, int64_
         return false;
     if (info.tcpi_snd_wnd == 0)
         tries_when_seen_open = 0;
-    else if (tries_when_seen_open == 0 || info.tcpi_retransmits < tries_when_seen_open)
+    else if (tries_when_seen_open == 0 || info.tcpi_bytes_acked != acknowledged_at_last_look)
         tries_when_seen_open = info.tcpi_retransmits;
+    acknowledged_at_last_look = info.tcpi_bytes_acked;
     is_resent_in_vain = info.tcpi_retransmits > 0 && info.tcpi_snd_wnd > 0 && info.tcpi_last_data_sent > ANSWER_WITHIN_MS &&
                         (info.tcpi_last_data_sent < info.tcpi_last_ack_recv || info.tcpi_retransmits > tries_when_seen_open);
     return (is_resent_in_vain || info.tcpi_probes > 1) && info.tcpi_last_ack_recv > limit_ms && info.tcpi_last_data_recv > limit_ms;

@@ -151,6 +151,23 @@ async fn a_commit_is_held_and_its_client_told_that_the_outcome_is_unknown(scene:
     assert_eq!(state, Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN));
 }
 
+#[tokio::test]
+async fn a_backend_that_must_quit_at_the_gate_says_that_the_outcome_is_unknown() {
+    let scene = Scene::new(Route::Direct).await;
+    let pid: i32 = scene.writer.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+    let quitting = async {
+        // An idle backend sleeps in `epoll_wait`, and one at the gate on a futex.
+        let is_held = async || {
+            let place = std::fs::read_to_string(format!("/proc/{pid}/wchan"));
+            place.map_or(true, |place| place.contains("futex"))
+        };
+        wait_until("the reply to be held", is_held).await;
+        let _ = kill(Pid::from_raw(pid), Signal::SIGQUIT);
+    };
+    let state = scene.nothing_gets_out(INSERT, ROWS, quitting).await;
+    assert_eq!(state, Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN));
+}
+
 async fn a_cancel_opens_no_hole(scene: Scene) {
     scene.signal_opens_no_hole("pg_cancel_backend").await;
 }
