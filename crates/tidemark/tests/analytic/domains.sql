@@ -19,7 +19,7 @@ SELECT ARRAY[b] FROM m
 SELECT coalesce(b, b) FROM m
 SELECT coalesce(b, f) FROM m
 SELECT lag(b) OVER () FROM m
-SELECT b FROM m UNION ALL SELECT bs[1] FROM m
+SELECT b, 1 FROM m UNION ALL SELECT bs[1], 2 FROM m ORDER BY 2
 SELECT b::flags FROM m
 SELECT (b, w)::cut FROM m
 SELECT coalesce(v, (t).c) FROM m
