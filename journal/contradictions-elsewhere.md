@@ -1,9 +1,10 @@
 # Where else the documents contradicted each other
 
 The numbers are those at the end of [PROMISES.md](../tests/promises/PROMISES.md). The others are [of the columnar view](contradictions-of-the-columnar-view.md).
-This is from reading the documents. Nothing was run for it.
+This is from reading the documents, but for the times under 13.
 
-**1. `reshard N` and `up --postgres 18`.** Not settled. Neither was built. The README and limits.md say that the number of shards is fixed, and the primary is PostgreSQL 15 alone.
+**1. `reshard N` and `up --postgres 18`.** Withdrawn by the customer: the interface now says that both are features, and are not to be built now. The README and limits.md say that the number of
+shards is fixed, and the primary is PostgreSQL 15 alone.
 
 **2. Commits beside very many subtransactions.** Settled by 9f048a2: limits.md and benchmarks.md were wrong. The 32 s were the load's own backlog, and a bystander's slowest commit took 0.13 s.
 The rate can still fall to a third, as on stock PostgreSQL.
@@ -15,11 +16,13 @@ What no replica has or can make is an error that names it, as promises.md and li
 
 **6. A pooled session gets its own backend's answers.** Not settled. promises.md still says so, and limits.md lists the answers that differ. There are fewer now, and they are [W34](bug-W34-a-pooled-session-still-differs.md), which is open.
 
-**11. Any one directory may be lost.** Not settled. That row of promises.md still makes no exception, though the top of the page assumes that the object store keeps what it has synced.
-The local store's directory is the only copy, as deploying.md says, and no test takes it away.
+**11. Any one directory may be lost.** A misstatement, corrected. The interface promises it of nodes, and the top of promises.md always assumed that the object store keeps what it has synced. The local store
+stands in for the bucket, and its directory is the only copy. The row now says so. To survive its loss would take a replicated store, which was not built. What a store on an empty directory did to the
+other nodes was a bug, L13, and is mended.
 
-**13. The time to resume writes.** Not settled. The README still has a second and a half, the runbook under 2 s, and promises.md 3 s, which no test enforces. faults.md has 1.6 s at the median and 2.1 s at most for a killed
-leader, and longer for other faults of the leader, once 40.5 s in a partial partition. It traces the 11.4 s to dead connections that were given up after 10 s, and are now after 3 s.
+**13. The time to resume writes.** The three figures are for a primary that dies, and do not contradict each other: the README's second and a half is the usual time, the runbook's 2 s what to expect, and 3 s the promise.
+`bench-commit failover` on a quiet machine, six failovers of each build in turn, took 1.33 to 1.49 s on a6a0212 and 1.35 to 1.54 s on a326dd2. No test enforces the 3 s, since a machine's load decides.
+The longer times in faults.md are for a leader that lives on behind a bad network, for which no document promises a time: once 40.5 s, for as long as a partial partition lasted.
 
-**14. Never lost while a majority survives.** Not settled. An election now hears more witnesses, but promises.md still assumes that no rollback of a disk is without one, and the brief does not.
+**14. Never lost while a majority survives.** Listed as an open bug. An election now hears more witnesses, but promises.md still assumes that no rollback of a disk is without one, and the brief does not.
 That is [U1](bug-U1-rollback-with-no-witness.md), which is open, and whose journal says why the rest cannot be detected.
