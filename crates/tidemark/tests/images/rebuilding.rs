@@ -57,7 +57,24 @@ async fn cold_reads_share_the_fetch_of_one_part() {
     let at = cluster.position().await;
     let number = async |query: &str| cluster.psql(query).await.parse::<u32>().unwrap();
     let database = number("SELECT oid FROM pg_database WHERE datname = 'postgres'").await;
-    forget(&cluster, &pageservers(&cluster)).await;
+    let fork_of = async |name: &str| {
+        let number = number(&format!("SELECT pg_relation_filenode('{name}')")).await;
+        RelFile { database, number }.fork(Fork::Main)
+    };
+    let (table, index) = (fork_of("t").await, fork_of("wide").await);
+
+    // Anybody's fetch is counted, and the catalogs are cold too. So no other node reads, and no cut begins.
+    for name in ["query-1", "primary-1", "primary-2", "pageserver-1", "pageserver-2"] {
+        cluster.wipe(name).await;
+    }
+    std::fs::create_dir(cluster.node_dir("pageserver-1")).unwrap();
+    cluster.hold_transcoder_of("pageserver-1", "");
+    cluster.start_node("pageserver-1").await;
+    cluster.wait_for_state("pageserver-1", node::State::Up).await;
+    wait_until("the warm-up", async || {
+        cluster.metric("pageserver-1", "tidemark_pageserver_warming_layers").await == 0.0
+    })
+    .await;
     cluster.tidemark(&["store-faults", "--latency", "2s..5s"]).await;
 
     let mut config = cluster.config();
@@ -66,9 +83,7 @@ async fn cold_reads_share_the_fetch_of_one_part() {
     let count = async |what: &str| {
         cluster.metric("pageserver-1", &format!("tidemark_pageserver_{what}_total")).await as u64
     };
-    for (name, rebuilt_pages) in [("t", 2048), ("wide", 0)] {
-        let number = number(&format!("SELECT pg_relation_filenode('{name}')")).await;
-        let fork = RelFile { database, number }.fork(Fork::Main);
+    for (name, fork, rebuilt_pages) in [("t", table, 2048), ("wide", index, 0)] {
         let before = (count("fetches").await, count("rebuilt_pages").await);
         for _cold_then_warm in 0..2 {
             let reads = (2100..2132).map(|block| client.pages(fork, block, 1, ReadAt::exactly(at)));
@@ -79,8 +94,6 @@ async fn cold_reads_share_the_fetch_of_one_part() {
     }
 
     // A miss at the start of the next part looks like a scan, and brings the rest of the table.
-    let number = number("SELECT pg_relation_filenode('t')").await;
-    let fork = RelFile { database, number }.fork(Fork::Main);
-    client.pages(fork, 4096, 1, ReadAt::exactly(at)).await.unwrap();
+    client.pages(table, 4096, 1, ReadAt::exactly(at)).await.unwrap();
     wait_until("the read-ahead", async || count("rebuilt_pages").await > 2 * 2048).await;
 }

@@ -1,0 +1,15 @@
+# Tests of the nodes that could fail by chance
+
+Each change has a commit of its own. No limit, count or seed was changed.
+
+## `images`: `rebuilding::cold_reads_share_the_fetch_of_one_part`
+
+**How it showed.** In CI, 32 reads of one part of a table seemed to take two fetches.
+
+**Cause.** The test was wrong. It counts all of a pageserver's fetches, just after that has been emptied. The first cut then reads the catalogs, and the image from the cluster's
+creation is not among what warms up. In a run that passed, that fetch ended 0.13 s before the test's reads. With the cut held until the store was slow, the test failed just as in CI,
+and the log showed one fetch of that image and one of the part. Fetches are shared as before.
+
+**Change.** The primaries, the query node and the other replica are gone, no cut begins, and the warm-up has ended, before the reads are made.
+
+**As strict.** The table, the disk, the store's latency, the reads and every assertion are the same. It still counts every fetch of the node.
