@@ -13,3 +13,14 @@ and the log showed one fetch of that image and one of the part. Fetches are shar
 **Change.** The primaries, the query node and the other replica are gone, no cut begins, and the warm-up has ended, before the reads are made.
 
 **As strict.** The table, the disk, the store's latency, the reads and every assertion are the same. It still counts every fetch of the node.
+
+## `pageservers`: `losses::a_replica_that_has_only_some_of_a_lost_layer_comes_up_and_keeps_that_aside`
+
+**How it showed.** It failed once at a load of 90: the follower's newest file was not set aside.
+
+**Cause.** The test was wrong. It kills the follower as soon as a layer's file is there, and that may be before the catalog names it. Such a file is no layer yet, nothing has
+relied on it, and the next start deletes it. With the follower frozen at the moment when the file appears, the test failed in the same way.
+
+**Change.** The follower is started once beside a stalled store, which deletes such a file, before the test picks the newest. With the same freeze it then passed, and one file of six had gone.
+
+**As strict.** The loss and the assertions are the same, about the newest layer that the follower has.

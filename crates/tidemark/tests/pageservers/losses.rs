@@ -438,6 +438,14 @@ async fn lose_archived_log(cluster: &Cluster) {
 async fn a_replica_that_has_only_some_of_a_lost_layer_comes_up_and_keeps_that_aside() {
     let cluster = Cluster::start_with(&["--memory-table", "1MB"]).await;
     let (follower, lost) = leave_follower_behind(&cluster).await;
+    // It may have been killed before its catalog named the newest file. A start deletes such a
+    // file, and gets no further without the store.
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    cluster.start_node(follower).await;
+    let is_stuck = async || cluster.log(follower).contains("rebuilding from the bucket");
+    wait_until("it to miss the log", is_stuck).await;
+    cluster.kill(follower).await;
+    cluster.tidemark(&["store-faults", "--clear"]).await;
     let dir = cluster.node_dir(follower);
     let own = files(&dir.join("layers"), "changes-").into_keys().max_by_key(|it| end_of(it));
     let own = own.unwrap();
