@@ -24,3 +24,11 @@ relied on it, and the next start deletes it. With the follower frozen at the mom
 **Change.** The follower is started once beside a stalled store, which deletes such a file, before the test picks the newest. With the same freeze it then passed, and one file of six had gone.
 
 **As strict.** The loss and the assertions are the same, about the newest layer that the follower has.
+
+## `pageservers`: `losses::a_replica_that_cannot_catch_up_stands_in_for_the_changes_that_it_has`
+
+**Cause.** The same, found by reading. If the only file that reaches past the lost layers is not in the catalog, the follower has nothing to stand in with. Frozen at that moment, the test failed.
+
+**Change.** It waits for two such files, as its neighbours do, so the first is in the catalog. With a freeze at the second it passed.
+
+**As strict.** The writes, the loss and the assertions are the same.

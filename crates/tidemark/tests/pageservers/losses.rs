@@ -538,7 +538,9 @@ async fn a_replica_that_cannot_catch_up_stands_in_for_the_changes_that_it_has() 
     write_megabytes(&cluster, 3).await;
     let changes = || files(&cluster.node_dir(follower).join("layers"), "changes-").into_keys();
     let end = lost.iter().map(|it| end_of(it)).max().unwrap();
-    wait_until("a layer of its own", async || changes().any(|it| end_of(&it) > end)).await;
+    // The catalog may not name the newest yet.
+    let later = || changes().filter(|it| end_of(it) > end).count();
+    wait_until("layers of its own", async || later() > 1).await;
     cluster.kill(follower).await;
     cluster.tidemark(&["store-faults", "--clear"]).await;
     trim_log(&cluster).await;
