@@ -30,8 +30,12 @@ async fn commit_beside_slow(cluster: &Cluster, slow: &[&str], transactions: &[&s
     for transaction in transactions {
         answer(&writer, transaction).await;
     }
-    // A replica has applied them, and so the cut's position is no earlier.
-    cluster.olap("SELECT 1").await;
+    // The cut's position may come from any replica, and only the uploader tells of commits.
+    let position = Some(cluster.position().await);
+    for member in cluster.config().with_role(node::Role::Pageserver) {
+        let has_them = async || cluster.status_of(&member.name).await.consumed >= position;
+        wait_until("each replica to apply them", has_them).await;
+    }
     cluster.hold_tables(slow).await;
 }
 
