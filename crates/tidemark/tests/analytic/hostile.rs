@@ -244,7 +244,8 @@ async fn one_roles_queries_that_never_yield_stop_no_others_that_has_begun() {
         WHERE usename = 'u' AND state = 'active' AND wait_event IS NULL";
     let watcher = cluster.connect_olap().await;
     wait_until("theirs to run", async || answer(&watcher, running).await == "t").await;
-    assert!(has_busy_sql_thread(pid));
+    // A query is active before a thread has taken it up.
+    wait_until("a thread to be held", async || has_busy_sql_thread(pid)).await;
     patiently("the cursor to move", answer(&reader, "MOVE ALL c")).await;
     assert!(theirs.try_join_next().is_none());
 }
