@@ -135,6 +135,8 @@ async fn a_dropped_database_is_read_in_its_past_by_its_owner_and_superusers() {
     cluster.checkpoint().await;
     cluster.psql("DROP DATABASE shop WITH (FORCE)").await;
     cluster.checkpoint().await;
+    // A login waits only briefly for a node that is behind.
+    cluster.olap("SELECT").await;
 
     let ask = async |user: &str, at: &str, sql: &str| {
         let mut config: tokio_postgres::Config = cluster.url_of("query-1").parse().unwrap();
@@ -162,5 +164,6 @@ async fn a_dropped_database_is_read_in_its_past_by_its_owner_and_superusers() {
         let listed = "SELECT count(*) FROM pg_class WHERE relname = 'others'";
         assert_eq!(ask("postgres", &then, listed).await.unwrap(), "1");
         cluster.psql("DROP DATABASE IF EXISTS shop; CREATE DATABASE shop OWNER guest").await;
+        cluster.olap("SELECT").await;
     }
 }
