@@ -212,10 +212,13 @@ async fn a_visibility_bit_stays_cleared_while_its_record_is_yet_to_come() {
     let (cluster, library) = (Cluster::start_with(TINY).await, compile("clear_bit.c").await);
     let setup = format!(
         "CREATE FUNCTION clear_bit(regclass) RETURNS bool LANGUAGE c AS '{}';
-         CREATE TABLE t AS SELECT 1 AS n; VACUUM FREEZE t",
+         CREATE TABLE t AS SELECT 1 AS n",
         library.display()
     );
     cluster.psql(&setup).await;
+    // Any snapshot from before the row, even a login's, keeps a vacuum from setting the bit.
+    let vacuum = "VACUUM FREEZE t; SELECT relallvisible FROM pg_class WHERE relname = 't'";
+    wait_until("the bit to be set", async || cluster.psql(vacuum).await == "1").await;
     let writer = cluster.connect().await;
     writer.batch_execute("BEGIN; SELECT txid_current()").await.unwrap();
     assert_eq!(first_value(&writer, "SELECT clear_bit('t')").await, "t");
