@@ -9,3 +9,5 @@
 **Test.** `failover/succession`: `a_restart_that_ended_between_a_stop_and_a_start_can_be_run_again`. The same steps by hand are refused on af4d9c3. `restart` was also killed after twelve delays from 0.1 to 2.5 s, seven of which left the note, and each succeeded when run again. Not checked independently.
 
 **Cost.** A small file is written and deleted for each node.
+
+**Checked independently.** Under inserts, `restart`, `handover`, `down`, `checkpoint` and changes of safekeepers were killed at random 46 times and run again, often with a `down` or a `restart` between. Each second run succeeded, and all 14,882 acknowledged rows stayed. Two `restart`s in between met [B43](bug-B43-restart-waits-for-a-removed-safekeeper.md).

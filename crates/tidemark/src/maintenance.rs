@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use base::Term;
 use clap::Args;
+use logclient::Census;
+use logclient::protocol::member_id;
 use node::{ClusterConfig, Member, Role, State, Status};
 use tokio::time::{sleep, timeout};
 
@@ -233,6 +235,8 @@ async fn await_caught_up(cluster: &ClusterConfig, member: &Member) -> Result<()>
         }
         if status.position() > furthest {
             (furthest, moved_at) = (status.position(), Instant::now());
+        } else if is_without_seat(cluster, member).await {
+            return Ok(());
         }
         ensure!(
             moved_at.elapsed() < STALL_MAX,
@@ -241,4 +245,13 @@ async fn await_caught_up(cluster: &ClusterConfig, member: &Member) -> Result<()>
         );
         sleep(POLL_EVERY).await;
     }
+}
+
+/// A change of safekeepers whose command was interrupted leaves one in the file that is sent no log.
+async fn is_without_seat(cluster: &ClusterConfig, member: &Member) -> bool {
+    if member.role != Role::Safekeeper {
+        return false;
+    }
+    let census = Census::take(cluster, Default::default()).await;
+    census.is_confirmed() && census.roster.duty(member_id(&member.name)).is_none()
 }

@@ -13,7 +13,8 @@ use crate::cluster_dir::ClusterDir;
 use crate::operator::{self, connect};
 use crate::{output, start_logging};
 
-const DATABASES: &str = "SELECT oid, datname, datallowconn, pg_database_size(oid) FROM pg_database";
+/// An interrupted `DROP DATABASE` leaves that limit, and a database that takes no connections.
+const DATABASES: &str = "SELECT oid, datname, datallowconn AND datconnlimit <> -2, pg_database_size(oid) FROM pg_database";
 
 const RELATIONS: &str = "
     SELECT pg_relation_filenode(oid), oid < 16384, relkind::text,

@@ -159,6 +159,19 @@ async fn a_restart_that_ended_between_a_stop_and_a_start_can_be_run_again() {
 }
 
 #[tokio::test]
+async fn a_restart_does_not_wait_for_a_safekeeper_that_has_been_removed() {
+    let cluster = Cluster::start_with(&["--safekeepers", "4"]).await;
+    cluster.wait_until_whole().await;
+    // Like an interrupted command, this leaves it running, and in the cluster's file.
+    let config = cluster.config_file("safekeeper-1");
+    let remove = ["safekeepers", "remove", "safekeeper-4", "--config", config.to_str().unwrap()];
+    cluster.tidemark(&remove).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1").await;
+    cluster.tidemark(&["restart"]).await;
+    assert_eq!(cluster.psql("TABLE t").await, "1");
+}
+
+#[tokio::test]
 async fn a_planned_stop_discards_no_unlogged_rows_unasked() {
     let cluster = testkit::Cluster::start().await;
     cluster.psql("CREATE UNLOGGED TABLE cart (id serial PRIMARY KEY)").await;

@@ -299,6 +299,14 @@ async fn commands_work_after_the_superusers_password_has_changed() {
 }
 
 #[tokio::test]
+async fn usage_passes_over_a_database_that_is_half_dropped() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE DATABASE gone").await;
+    cluster.psql("UPDATE pg_database SET datconnlimit = -2 WHERE datname = 'gone'").await;
+    cluster.tidemark(&["usage"]).await;
+}
+
+#[tokio::test]
 async fn a_reset_of_the_password_ends_when_the_role_is_locked() {
     let cluster = Cluster::start().await;
     let holder = connect(&cluster.url()).await;
