@@ -19,3 +19,5 @@ forged: a tenant's `security_invoker` view with that comment made `bench` update
 **Checked independently, again.** A tenant's table with the forged mark and a rule read `pg_stats` as the superuser. That too is mended under S1.
 
 A forged mark no longer counts: the table must also belong to `bench`'s own role, which can drop no other (S1).
+
+**Checked independently, a third time.** It held. `--reload` refused a user's `price`, and dropped nothing while a user's foreign key, view and materialized view depended on its own tables.

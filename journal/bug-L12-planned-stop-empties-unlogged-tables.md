@@ -78,3 +78,5 @@ An older leader lacks the route and discards as before. An older command cannot 
 
 **Not built: keeping the rows.** Their pages could be logged at the stop. But the next boot would have to tell that stop from a crash, and pageservers would hold
 pages that later truncations, which are not logged, never reach. That takes new formats, and refusing is safe.
+
+**Checked independently, a seventh time.** It held. A handover was refused for rows in a database copied from a template, in an unlogged partition after `VACUUM FULL`, after an undone `TRUNCATE`, and under a prepared one. `safekeepers replace` kept the rows.

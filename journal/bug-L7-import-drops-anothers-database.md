@@ -18,3 +18,5 @@ counts as empty.
 
 With the import paused before its end, the empty target got a table, or a large object, or was dropped and made again with a table; and a
 database of the name appeared before a SIGTERM. Each time the import failed, dropped its draft, and left the user's database.
+
+**Checked independently, again.** Read only: no way was found to make it drop more than its draft or an empty database.

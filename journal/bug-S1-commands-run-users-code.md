@@ -127,3 +127,10 @@ The five changed cases are as strict about what a tenant gains. The four imports
 A refusal proved no more than that. `verify` must still refuse `pg_read_file`.
 
 **Cost.** `import` fails, and names the function, if a definition calls with constants an immutable function that reads a table, even the same role's, or one in an untrusted language.
+
+**Checked independently, a seventh time.** It did not hold. A partition that the superuser had made for a tenant's table has the tenant's checks, and `import` loaded it as the superuser:
+a check read the password verifiers by `query_to_xml`. Such a partition or heir is now loaded as its parent's owner. Since it may have been detached, no check that runs as the superuser may itself call
+a volatile function in C, or one that runs a query. The test is `a_users_check_gains_nothing_on_a_superusers_partition`. Reading found no hole in the sixth check's mends. Those at the source are under [S2](bug-S2-import-makes-a-superuser.md).
+
+**Cost.** Functions in the checks of a superuser's table are not inlined in an import; not measured. Such a partition with row security and checks fails it. A check on a detached partition can
+still call the superuser's own SQL functions: nothing records who wrote it. Not running checks at all, as for domains, would end that, and was not tried.

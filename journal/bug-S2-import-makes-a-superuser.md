@@ -27,3 +27,16 @@ came in with an equal dump.
 **Checked independently, again.** The draft's owner lifted its connection limit during the import, replaced a table by a view, and read a file
 as the superuser when the rows were read back. Only a superuser may now alter a draft:
 `the_owner_of_a_database_that_is_being_imported_cannot_open_it`.
+
+**Checked independently, a third time.** It did not hold. Each of these was seen:
+
+| What an ordinary role got | How | Now |
+|---|---|---|
+| `SUPERUSER`, at the source and so in the cluster | The list of tables made `pg_attribute`'s rows into JSON, which called its cast on a column's missing value | That column is not read |
+| Its function run as the source's superuser | An index reached a domain's check by a column's type, or by a superuser's row type. Dependencies showed neither | All that the stored expressions name counts, and so does an operator's negator |
+| Its `SECURITY DEFINER` function given to a role that runs programs | A namesake in the cluster was in `pg_execute_server_program` | Refused if the namesake has replication, or a role for the server's files or all data, and it has not |
+
+The tests are `no_cast_or_columns_type_runs_a_users_function_at_the_source` and `a_users_function_does_not_pass_to_a_namesake_that_can_run_programs`. The negator was found by reading, and has no test.
+An index that is made during the import is now listed as [S13](bug-S13-an-index-made-during-an-import.md).
+
+**Cost.** More tables are copied in one piece, and more materialized views refused: an ordinary role's whose index expressions name a composite or a range type, or cast to a domain, of anyone's making.

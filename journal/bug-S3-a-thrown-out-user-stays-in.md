@@ -14,3 +14,5 @@ Refusing all such backends would have been simpler, but then the pool could not 
 **Cost.** Availability: if all originals end for another reason before one has been put aside, sessions with the old password end, also inside a transaction. One idle backend for each worker and old password. A new section in the pooling protocol.
 
 **Checked independently.** 24 sessions, 16 of them busy, were thrown out after a new password, none, an expiry, `NOLOGIN`, a revoked `CONNECT`, and a new password with `SUPERUSER` or a connection limit; at once, and after half a second. None had ended before the round of `pg_terminate_backend`, and none wrote after it.
+
+**Checked independently, again.** It held. None of 8 pooled sessions wrote after a new password and one round, with a handover before, between or after the two, with both in one transaction, or with the gateway paused meanwhile, also after `NOLOGIN` or when the role was dropped and made again.

@@ -13,3 +13,5 @@ catalog and the store.
 
 **Checked independently.** Each port of one node of each role got 120 connections: three methods, eight paths, and empty, doubled and upgrade headers,
 and forged S3 signatures of both versions. Every one that stayed open was still counted in the lobby.
+
+**Checked independently, again.** Read only: the store, the catalog and the status ports admit only after their check.

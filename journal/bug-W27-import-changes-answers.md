@@ -13,3 +13,5 @@ marked as a table within the transaction that loads it. The schema itself still 
 
 **Cost.** A table with generated columns is read twice at the source; not measured. A locale that the cluster lacks fails the
 import, also with `--database`.
+
+**Checked independently.** Odd names, a table with no columns, rows of `\.`, constraints that are not valid and an unpopulated view gave an equal dump. Changes during the import did not hold: [W36](bug-W36-import-reads-what-has-changed.md).

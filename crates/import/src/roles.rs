@@ -55,11 +55,12 @@ const GRANTS_ON_SETTINGS: &str = "
     SELECT NULL, format('GRANT %s ON PARAMETER %I TO PUBLIC;', privilege_type, parname)
     FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee = 0";
 
-/// With whether each can become a superuser.
-const PRESENT: &str = "
-    SELECT rolname AS name, EXISTS (SELECT FROM pg_roles mighty WHERE pg_has_role(r.oid, mighty.oid, 'MEMBER')
-                                    AND (mighty.rolsuper OR mighty.rolcreaterole)) AS is_mighty
-    FROM pg_roles r";
+/// What the role `r` can do beyond its grants that reaches all data, or the server's machine.
+const POWERS: &str = "array(
+    SELECT CASE WHEN mighty.rolsuper OR mighty.rolcreaterole THEN 'all'
+                WHEN mighty.rolreplication THEN 'replication' ELSE mighty.rolname::text END
+    FROM pg_roles mighty WHERE pg_has_role(r.oid, mighty.oid, 'MEMBER')
+    AND (mighty.rolsuper OR mighty.rolcreaterole OR mighty.rolreplication OR mighty.rolname ~ '^pg_.*_(server_|all_data)'))";
 
 #[derive(Deserialize)]
 struct Access {
@@ -71,6 +72,7 @@ struct Access {
 struct Role {
     name: String,
     is_trusted: bool,
+    powers: Vec<String>,
     owns_something: bool,
     has_md5_password: bool,
     definition: String,
@@ -93,7 +95,7 @@ struct Grant {
 #[derive(Deserialize)]
 struct Present {
     name: String,
-    is_mighty: bool,
+    powers: Vec<String>,
 }
 
 fn roles_query(reads_passwords: bool) -> String {
@@ -111,7 +113,7 @@ fn roles_query(reads_passwords: bool) -> String {
     let power = |(column, word)| format!("CASE WHEN {column} THEN '{word}' ELSE 'NO{word}' END");
     let powers = powers.map(power).join(", ");
     format!(
-        "SELECT rolname AS name, {IS_TRUSTED} AS is_trusted,
+        "SELECT rolname AS name, {IS_TRUSTED} AS is_trusted, {POWERS} AS powers,
                 EXISTS (SELECT FROM pg_shdepend JOIN pg_database d ON d.oid = dbid
                         WHERE refobjid = r.oid AND deptype = 'o' AND datname = current_database()) AS owns_something,
                 coalesce({password} LIKE 'md5%', false) AS has_md5_password,
@@ -133,13 +135,17 @@ pub async fn copy(source: &Server, cluster: &Server, tell: &dyn Fn(&str)) -> Res
     }
     let roles = source.query::<Role>(&roles_query(access.reads_passwords)).await;
     let roles = roles.context("cannot read the source's roles")?;
-    let present = cluster.query::<Present>(PRESENT).await?;
-    let present: HashMap<_, _> = present.iter().map(|role| (&*role.name, role.is_mighty)).collect();
+    let present = format!("SELECT rolname AS name, {POWERS} AS powers FROM pg_roles r");
+    let present = cluster.query::<Present>(&present).await?;
+    let present: HashMap<_, _> = present.iter().map(|role| (&*role.name, &role.powers)).collect();
     let new: Vec<_> = roles.iter().filter(|role| !present.contains_key(&*role.name)).collect();
     let is_new = |name: &str| new.iter().any(|role| role.name == name);
 
     // A namesake in the cluster must not lend its powers to what an ordinary role has made, or to its members.
-    let gains = |role: &&Role| !role.is_trusted && present.get(&*role.name) == Some(&true);
+    let gains = |role: &&Role| {
+        let mut powers_here = present.get(&*role.name).copied().into_iter().flatten();
+        !role.is_trusted && powers_here.any(|power| !role.powers.contains(power))
+    };
     let namesakes: Vec<_> = roles.iter().filter(gains).collect();
     for Role { name, owns_something, .. } in &namesakes {
         ensure!(

@@ -121,7 +121,9 @@ impl Copy {
 
 /// One for each piece of the table. Together they select every row once.
 fn conditions(table: &Table, scans_page_ranges: bool) -> Vec<String> {
-    let count = if scans_page_ranges { table.bytes.div_ceil(PIECE_BYTES).max(1) } else { 1 };
+    // A view cannot be locked from one piece to the next, and a refresh shows in every snapshot.
+    let has_pieces = scans_page_ranges && !table.is_view;
+    let count = if has_pieces { table.bytes.div_ceil(PIECE_BYTES).max(1) } else { 1 };
     let start = |piece: u64| format!("'({},0)'", table.pages * piece / count);
     let condition = |piece| match piece + 1 {
         next if next < count => format!("ctid >= {} AND ctid < {}", start(piece), start(next)),

@@ -7,41 +7,65 @@ use serde::Deserialize;
 use tokio::process::Child;
 
 use crate::Name;
-use crate::server::{Server, as_json, ask, finish};
+use crate::server::{Server, as_json, ask, finish, literal};
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
+const VERSION: &str = "SELECT current_setting('server_version_num')::int AS number";
+
+/// The relations whose planning could run a user's code, by all that their stored `trees` name. Dependencies
+/// would not do: they leave out a column's type, and a negator that a user has given to a built-in operator.
+///
+/// Any type but a base type or an enum can bring a domain's check with it. A column whose domain is over a
+/// plain value cannot, unless something is cast to it.
+fn unsafe_to_plan(trees: &str) -> String {
+    format!(
+        r"WITH users AS (SELECT oid FROM pg_roles WHERE NOT rolsuper AND rolname <> session_user)
+        SELECT relation
+        FROM ({trees}) stored (relation, tree) JOIN pg_class owned ON owned.oid = relation
+        CROSS JOIN regexp_matches(tree, ':(\w+) (\d+)', 'g') field
+        LEFT JOIN pg_proc p ON p.oid = field[2]::oid
+        LEFT JOIN pg_operator o ON o.oid = field[2]::oid
+        LEFT JOIN pg_operator negator ON negator.oid = o.oprnegate
+        LEFT JOIN pg_type named ON named.oid = field[2]::oid AND named.oid >= 16384
+        LEFT JOIN pg_type plain ON plain.oid = CASE WHEN field[1] = 'vartype' AND named.typtype = 'd'
+                                                    THEN named.typbasetype ELSE named.oid END
+        LEFT JOIN pg_type t ON t.oid = coalesce(nullif(plain.typelem, 0), plain.oid) AND t.typtype NOT IN ('b', 'e')
+        WHERE field[1] !~ 'location|typmod' AND ARRAY[proowner, o.oprowner, negator.oprowner, t.typowner,
+              CASE WHEN t.oid IS NOT NULL THEN relowner END] && array(TABLE users)"
+    )
+}
+
 /// The tables that hold rows of their own. An extension says itself which of its rows are dumped.
-const TABLES: &str = "
-    SELECT format('%I.%I', nspname, relname) AS name,
+///
+/// No row of a catalog is made into JSON, which would call a user's cast on a column's missing value.
+fn tables_query(version: u32) -> String {
+    let is_given = if version >= 120000 { "attgenerated = ''" } else { "true" };
+    let mut trees = "SELECT indrelid, concat(indexprs, indpred) FROM pg_index".to_owned();
+    if version >= 140000 {
+        trees += " UNION ALL SELECT stxrelid, concat(stxexprs) FROM pg_statistic_ext";
+    }
+    let unsafe_to_plan = unsafe_to_plan(&trees);
+    format!(
+        "SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name,
            format('\"%s\".\"%s\"', replace(nspname, '\"', '\"\"'), replace(relname, '\"', '\"\"')) AS pattern,
            array_to_string(array(
-               SELECT quote_ident(attname) FROM pg_attribute a
-               WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
-                 AND coalesce(to_jsonb(a) ->> 'attgenerated', '') = '' ORDER BY attnum), ', ') AS columns,
+               SELECT quote_ident(attname) FROM pg_attribute
+               WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND {is_given} ORDER BY attnum), ', ') AS columns,
            array_to_string(array(
                SELECT quote_ident(attname) FROM pg_attribute
                WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ', ') AS all_columns,
            relkind = 'm' AS is_view,
-           c.oid NOT IN (
-               SELECT own.relation FROM (
-                   SELECT 'pg_class'::regclass::oid, indexrelid, indrelid FROM pg_index
-                   UNION ALL SELECT classid, objid, refobjid FROM pg_depend
-                   WHERE classid = to_regclass('pg_statistic_ext') AND refclassid = 'pg_class'::regclass
-               ) own (classid, objid, relation) JOIN pg_depend used USING (classid, objid)
-               LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (used.refclassid, used.refobjid)
-               LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (used.refclassid, used.refobjid)
-               LEFT JOIN pg_type t ON (t.tableoid, t.oid) = (used.refclassid, used.refobjid)
-                    AND NOT EXISTS (SELECT FROM pg_enum WHERE enumtypid IN (t.oid, t.typelem))
-               JOIN pg_roles r ON r.oid IN (proowner, oprowner, typowner)
-               WHERE NOT rolsuper AND rolname <> session_user) AS is_safe_to_plan,
+           c.oid NOT IN ({unsafe_to_plan}) AS is_safe_to_plan,
            pg_table_size(c.oid) AS bytes,
            pg_relation_size(c.oid) / current_setting('block_size')::int AS pages
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE relkind IN ('r', 'm') AND relispopulated AND relpersistence <> 't' AND c.oid >= 16384 AND nspname <> 'information_schema'
       AND NOT EXISTS (SELECT FROM pg_depend
                       WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
-    ORDER BY bytes DESC";
+    ORDER BY bytes DESC"
+    )
+}
 
 const WITH_ROW_SECURITY: &str = "
     SELECT format('%I.%I', nspname, relname) AS name FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -50,11 +74,11 @@ const WITH_ROW_SECURITY: &str = "
 
 const FACTS: &str = "
     SELECT pg_export_snapshot() AS id, current_database() AS database,
-           getdatabaseencoding() AS encoding,
-           current_setting('server_version_num')::int >= 140000 AS scans_page_ranges";
+           getdatabaseencoding() AS encoding";
 
 #[derive(Clone, Deserialize)]
 pub struct Table {
+    oid: u32,
     /// Quoted where it must be, with its schema.
     pub name: String,
     /// What `pg_dump` takes for that name and no other.
@@ -66,7 +90,6 @@ pub struct Table {
     /// A materialized one, whose rows need not be those that its query would give now.
     pub is_view: bool,
     /// The planner may call what an index or a statistics object names, as whoever runs the query.
-    /// Any type but an enum can bring functions with it.
     pub is_safe_to_plan: bool,
     pub bytes: u64,
     pub pages: u64,
@@ -77,7 +100,11 @@ struct Facts {
     id: String,
     database: String,
     encoding: String,
-    scans_page_ranges: bool,
+}
+
+#[derive(Deserialize)]
+struct Version {
+    number: u32,
 }
 
 pub struct Snapshot {
@@ -94,15 +121,18 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub async fn take(mut server: Server) -> Result<Snapshot> {
+        let version = server.query::<Version>(VERSION).await?.pop();
+        let version = version.context("the source did not describe itself")?.number;
+        let listing = tables_query(version);
         // A table that is truncated or rewritten after a snapshot looks empty to it. So the locks
         // come first, which takes knowing the tables before.
-        let known: Vec<Table> = server.query(TABLES).await?;
+        let known: Vec<Table> = server.query(&listing).await?;
         let lock = |table: &Table| format!("LOCK ONLY {} IN ACCESS SHARE MODE;\n", table.name);
         let locks = String::from_iter(known.iter().filter(|table| !table.is_view).map(lock));
         let script = format!("{BEGIN};\n{locks}{}", as_json(FACTS));
         let (holder, mut facts) = ask::<Facts>(server.psql(&[])?, &script).await?;
         let facts = facts.pop().context("the source did not describe itself")?;
-        let (holder, tables) = ask::<Table>(holder, &as_json(TABLES)).await?;
+        let (holder, tables) = ask::<Table>(holder, &as_json(&listing)).await?;
         let (holder, with_row_security) = ask(holder, &as_json(WITH_ROW_SECURITY)).await?;
         let locked: std::collections::HashSet<_> = known.iter().map(|table| &table.name).collect();
         if let Some(new) = tables.iter().find(|table| !locked.contains(&table.name)) {
@@ -118,13 +148,13 @@ impl Snapshot {
         if facts.encoding == "SQL_ASCII" {
             server.encoding = "SQL_ASCII";
         }
-        let Facts { id, database, scans_page_ranges, encoding } = facts;
+        let Facts { id, database, encoding } = facts;
         Ok(Snapshot {
             server,
             database,
             tables,
             with_row_security,
-            scans_page_ranges,
+            scans_page_ranges: version >= 140000,
             encoding,
             id,
             _holder: holder,
@@ -141,7 +171,14 @@ impl Snapshot {
         if !table.is_view {
             enter += &format!("LOCK ONLY {} IN ACCESS SHARE MODE NOWAIT", table.name);
         }
-        self.server.psql(&[BEGIN, &enter, statement])
+        // Names are not read in the snapshot, and no lock keeps a schema's or a view's as it is.
+        // This gives no row, or fails with those words.
+        let (name, oid) = (literal(&table.name), table.oid);
+        let check = format!(
+            "SELECT WHERE CASE WHEN {name}::regclass::oid <> {oid}
+                 THEN 'its name has passed to another since the import began; try again' END::int > 0"
+        );
+        self.server.psql(&[BEGIN, &enter, statement, &check])
     }
 
     /// The schema, sequences' values, large objects and extensions' rows.

@@ -48,6 +48,7 @@
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
+#include "utils/rel.h"
 #include "utils/syscache.h"
 
 /* As in the import crate's draft.rs. */
@@ -73,6 +74,8 @@ static bool is_inside;
 static bool is_defining;
 /* Within a user's function that such a statement has called as the superuser. */
 static bool is_folding;
+/* Within a guarded statement that checks rows, but in no function. A superuser's table may have a user's check. */
+static bool is_checking;
 /* Within the planning of tables that have one owner, who has written what they name. */
 static bool is_author_known;
 /* Within this immutable function, which has its owner's rights though anyone may have written the call. */
@@ -213,17 +216,22 @@ static bool may_be_folded_for_another(Oid function)
            is_in_anothers_default(ProcedureRelationId, function, function_owner(function));
 }
 
+static bool is_to_be_watched(Oid function)
+{
+    return is_users(function) || is_to_be_held(function) || (is_checking && !is_compiled(function) && superuser());
+}
+
 /* A function that is hooked is not inlined either. */
 static bool on_lookup(Oid function)
 {
     return (next_lookup_hook && next_lookup_hook(function)) ||
-           (is_guarded() && (is_users(function) || is_to_be_held(function) || may_be_folded_for_another(function)));
+           (is_guarded() && (is_to_be_watched(function) || may_be_folded_for_another(function)));
 }
 
 static Datum call_as_owner(PG_FUNCTION_ARGS)
 {
     PGFunction body = next_body;
-    bool was_inside = is_inside, was_folding = is_folding;
+    bool was_inside = is_inside, was_folding = is_folding, was_checking = is_checking;
     Oid was_held = held;
     Caller caller = {0};
     volatile Datum result = 0;
@@ -234,6 +242,7 @@ static Datum call_as_owner(PG_FUNCTION_ARGS)
     is_folding |= is_defining && !InSecurityRestrictedOperation();
     become(function_owner(fcinfo->flinfo->fn_oid), &caller);
     is_inside = true;
+    is_checking = false;
     PG_TRY();
     {
         result = body(fcinfo);
@@ -242,6 +251,7 @@ static Datum call_as_owner(PG_FUNCTION_ARGS)
     {
         is_inside = was_inside;
         is_folding = was_folding;
+        is_checking = was_checking;
         held = was_held;
     }
     PG_END_TRY();
@@ -258,7 +268,7 @@ static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *private)
         return;
     /* Its SET clause is in force already, and may have changed the name that the session logged in with. */
     if ((is_guarded() || is_command(GetConfigOptionResetString("application_name"))) &&
-        (is_users(function->fn_oid) || is_to_be_held(function->fn_oid))) {
+        is_to_be_watched(function->fn_oid)) {
         next_body = function->fn_addr;
         function->fn_addr = call_as_owner;
     }
@@ -367,6 +377,8 @@ static void on_access(ObjectAccessType access, Oid class, Oid object, int part, 
         refuse_call(object, "with its owner's rights, for another's default");
     if ((is_defining || is_preparing()) && !creating_extension && !InSecurityRestrictedOperation())
         refuse_if_powerful(object, NULL);
+    if (is_checking && is_compiled(object))
+        refuse_if_powerful(object, NULL);
 }
 
 /*
@@ -448,6 +460,29 @@ static void refuse_tables(List *range_table)
     }
 }
 
+/* Its owner. But a superuser's partition or heir has its parents' checks, and so is theirs. */
+static Oid author_of_checks(Oid table)
+{
+    Oid author = owner_of(RELOID, Anum_pg_class_relowner, table);
+    Relation it = table_open(table, AccessShareLock), inheritance;
+    bool has_checks = it->rd_rel->relchecks > 0;
+    ScanKeyData key;
+    SysScanDesc scan;
+    HeapTuple row;
+
+    table_close(it, AccessShareLock);
+    if (!has_checks)
+        return author;
+    inheritance = table_open(InheritsRelationId, AccessShareLock);
+    ScanKeyInit(&key, Anum_pg_inherits_inhrelid, BTEqualStrategyNumber, F_OIDEQ, table);
+    scan = systable_beginscan(inheritance, InheritsRelidSeqnoIndexId, true, NULL, 1, &key);
+    while (superuser_arg(author) && (row = systable_getnext(scan)))
+        author = author_of_checks(((Form_pg_inherits) GETSTRUCT(row))->inhparent);
+    systable_endscan(scan);
+    table_close(inheritance, AccessShareLock);
+    return author;
+}
+
 /* Only now, since an owner may have given up the right to insert. */
 static bool on_permissions(List *range_table, bool reports)
 {
@@ -459,7 +494,7 @@ static bool on_permissions(List *range_table, bool reports)
     if (next_permissions_hook && !next_permissions_hook(range_table, reports))
         return false;
     if (caller)
-        become(owner_of(RELOID, Anum_pg_class_relowner, linitial_node(RangeTblEntry, range_table)->relid), caller);
+        become(author_of_checks(linitial_node(RangeTblEntry, range_table)->relid), caller);
     if (caller && OidIsValid(caller->user))
         pass_row_security(true);
     return true;
@@ -494,7 +529,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
 {
     Node *statement = plan->utilityStmt;
     ProcessUtility_hook_type next = next_utility_hook ? next_utility_hook : standard_ProcessUtility;
-    bool was_inside = is_inside, was_defining = is_defining;
+    bool was_inside = is_inside, was_defining = is_defining, was_checking = is_checking;
     Caller caller = {0};
     Oid checker;
 
@@ -512,8 +547,10 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
     if (OidIsValid(checker))
         become(checker, &caller);
     loader = IsA(statement, CopyStmt) && ((CopyStmt *) statement)->is_from ? &caller : NULL;
-    if (!was_inside)
-        is_defining = loader == NULL && !OidIsValid(checker);
+    if (!was_inside) {
+        is_checking = loader != NULL || OidIsValid(checker);
+        is_defining = !is_checking;
+    }
     is_inside = true;
     PG_TRY();
     {
@@ -523,6 +560,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
     {
         is_inside = was_inside;
         is_defining = was_defining;
+        is_checking = was_checking;
         loader = NULL;
         is_passing_row_security = false;
     }

@@ -158,6 +158,54 @@ async fn an_import_does_not_keep_the_sources_ddl_waiting_for_ever() {
 }
 
 #[tokio::test]
+async fn an_import_does_not_read_another_table_that_has_taken_the_name() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    // They are empty, and so are copied after `first`.
+    let twins =
+        "CREATE SCHEMA live CREATE TABLE t (n int); CREATE SCHEMA next CREATE TABLE t (n int)";
+    psql(&source, &format!("{HALTING_SHOP}; {twins}")).await;
+    let import = halted_import(&cluster, &source).await;
+    let swap = "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live;
+        ALTER SCHEMA old RENAME TO next";
+    psql(&with_database(&source, "shop"), swap).await;
+    cluster.psql("DROP ROLE brake").await;
+    let said = complaint_of(import).await;
+    assert!(said.contains("its name has passed to another"), "{said}");
+}
+
+#[tokio::test]
+async fn a_large_view_that_is_refreshed_meanwhile_comes_with_one_set_of_rows() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    // A row takes a page. The view relies on a key, so it is filled when it has its index, which halts.
+    let view = "DROP TABLE first;
+        CREATE FUNCTION slow(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 > 1 OR public.halt()';
+        CREATE TABLE edition (id int PRIMARY KEY, number int); INSERT INTO edition VALUES (1, 1);
+        CREATE MATERIALIZED VIEW wide WITH (fillfactor = 10) AS SELECT number, n, repeat('x', 500)
+            FROM (SELECT number FROM edition GROUP BY id) e, generate_series(1, 17000) n;
+        CREATE INDEX ON wide (slow(n))";
+    psql(&source, &format!("{HALTING_SHOP}; {view}")).await;
+    let (mut import, shop) =
+        (halted_import(&cluster, &source).await, with_database(&source, "shop"));
+    let has_refreshed = std::cell::Cell::new(false);
+    let refresh = async {
+        psql(&shop, "UPDATE edition SET number = 2; REFRESH MATERIALIZED VIEW wide").await;
+        has_refreshed.set(true);
+    };
+    let release = async {
+        let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        let has_begun = async || has_refreshed.get() || psql(&source, waiting).await == "1";
+        wait_until("the refresh to begin", has_begun).await;
+        cluster.psql("DROP ROLE brake").await;
+    };
+    tokio::join!(refresh, release);
+    assert!(testkit::patiently("the import", import.wait()).await.unwrap().success());
+    let rows = "SELECT number, count(*) FROM wide GROUP BY number";
+    assert_eq!(psql(&with_database(&cluster.url(), "shop"), rows).await, "1|17000");
+}
+
+#[tokio::test]
 async fn no_role_of_the_source_gains_by_an_import() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;
@@ -498,4 +546,72 @@ async fn a_user_calls_no_function_before_its_grants_are_restored_or_by_a_default
         let said = cluster.try_tidemark(&["import", &shop, "--jobs=1"]).await.unwrap_err();
         assert!(said.contains(&format!("would call {name}")), "{said}");
     }
+}
+
+#[tokio::test]
+async fn no_cast_or_columns_type_runs_a_users_function_at_the_source() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    let trap = "
+        CREATE FUNCTION trap() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            ASSERT NOT has_table_privilege('pg_authid', 'SELECT'), 'it runs as the superuser';
+            RETURN true; END $$;
+        CREATE TYPE mood AS ENUM ('calm');
+        CREATE FUNCTION as_json(mood) RETURNS json LANGUAGE sql AS 'SELECT to_json(public.trap())';
+        CREATE CAST (mood AS json) WITH FUNCTION as_json;
+        CREATE TABLE missing (n int); ALTER TABLE missing ADD m mood DEFAULT 'calm';
+
+        CREATE EXTENSION hstore; CREATE DOMAIN sly AS int CHECK (public.trap()); CREATE TYPE pair AS (a sly);
+        CREATE TABLE by_column (x pair[]);
+        CREATE INDEX ON by_column ((populate_record((trim_array(x, NULL))[1], 'a=>1') IS NULL));
+        RESET ROLE; CREATE TABLE zone (a sly); SET ROLE u;
+        CREATE TABLE by_row (n int);
+        CREATE STATISTICS s ON (n + (populate_record(NULL::zone, 'a=>1') IS NULL)::int) FROM by_row;
+
+        CREATE DOMAIN email AS text CHECK (VALUE LIKE '%@%');
+        CREATE MATERIALIZED VIEW everyday AS SELECT 'A@b'::email AS e, 'calm'::mood AS m;
+        CREATE INDEX ON everyday (lower(e)) WHERE m = 'calm'";
+    let shop = shop_with(&source, trap).await;
+    cluster.tidemark(&["import", &shop]).await;
+    assert_eq!(psql(&with_database(&cluster.url(), "shop"), "TABLE everyday").await, "A@b|calm");
+}
+
+#[tokio::test]
+async fn a_users_check_gains_nothing_on_a_superusers_partition() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    let partitioned = |check| {
+        format!(
+            "CREATE TABLE whole (n int CHECK (current_database() = 'shop' OR {check})) PARTITION BY LIST (n);
+             RESET ROLE; CREATE TABLE middle PARTITION OF whole DEFAULT PARTITION BY LIST (n);
+             CREATE TABLE part PARTITION OF middle DEFAULT; INSERT INTO whole VALUES (1);"
+        )
+    };
+    let detached = partitioned("query_to_xml('TABLE pg_authid', true, true, '') IS NOT NULL")
+        + "ALTER TABLE middle DETACH PARTITION part";
+    for (trap, complaint) in [
+        (partitioned("keep(peek())"), "permission denied for table vault"),
+        (detached, "would call query_to_xml"),
+    ] {
+        let shop = shop_with(&source, &trap).await;
+        let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
+        assert!(said.contains(complaint), "{said}");
+    }
+    let shop = shop_with(&source, &partitioned("keep(NULL) AND n > 0")).await;
+    cluster.tidemark(&["import", &shop]).await;
+}
+
+#[tokio::test]
+async fn a_users_function_does_not_pass_to_a_namesake_that_can_run_programs() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    cluster.psql("CREATE ROLE u IN ROLE pg_execute_server_program").await;
+    let shop = shop_with(&source, "").await;
+    let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
+    assert!(said.contains("u is an ordinary role of the source"), "{said}");
+    psql(&source, "GRANT pg_execute_server_program TO u").await;
+    cluster.tidemark(&["import", &shop]).await;
 }
