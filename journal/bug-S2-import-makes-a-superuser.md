@@ -36,7 +36,7 @@ as the superuser when the rows were read back. Only a superuser may now alter a 
 | Its function run as the source's superuser | An index reached a domain's check by a column's type, or by a superuser's row type. Dependencies showed neither | All that the stored expressions name counts, and so does an operator's negator |
 | Its `SECURITY DEFINER` function given to a role that runs programs | A namesake in the cluster was in `pg_execute_server_program` | Refused if the namesake has replication, or a role for the server's files or all data, and it has not |
 
-The tests are `no_cast_or_columns_type_runs_a_users_function_at_the_source` and `a_users_function_does_not_pass_to_a_namesake_that_can_run_programs`. The negator was found by reading, and has no test.
+The tests are `no_cast_or_columns_type_runs_a_users_function_at_the_source` and `a_users_function_does_not_pass_to_a_namesake_that_can_run_programs`. The negator is a precaution, and has no test: PostgreSQL 15.20 refused to let a user give one to a built-in operator.
 An index that is made during the import is now listed as [S13](bug-S13-an-index-made-during-an-import.md).
 
 **Cost.** More tables are copied in one piece, and more materialized views refused: an ordinary role's whose index expressions name a composite or a range type, or cast to a domain, of anyone's making.

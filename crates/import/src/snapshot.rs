@@ -14,7 +14,7 @@ const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 const VERSION: &str = "SELECT current_setting('server_version_num')::int AS number";
 
 /// The relations whose planning could run a user's code, by all that their stored `trees` name. Dependencies
-/// would not do: they leave out a column's type, and a negator that a user has given to a built-in operator.
+/// would not do: they leave out a column's type, and an operator's negator.
 ///
 /// Any type but a base type or an enum can bring a domain's check with it. A column whose domain is over a
 /// plain value cannot, unless something is cast to it.
