@@ -12,10 +12,26 @@ either of which can be asked for. They read as far as the pageserver's own clock
 **Cost**, not measured. A time reads the journal of one or two more layers. A commit that stalls for over a second between its stamp and its record makes the times
 within that stall ambiguous too, and they are refused.
 
-**Left.** A clock that steps back by less than a second cannot be told from commits that overtake each other, and may hide that much.
-This is open: with a step of 0.9 s, `storage/small_step_of_the_clock_hides_commits` counts 0 of 3 rows by `read_at`, and all with no step. `restore --to` was not run for it.
-No fix was tried, and none is shown to be impossible: the primary could keep its stamps from going back.
-
 **Checked independently**, with two shards. The test fails on a6a0212, which answers. Of 100 times within a load of 300 commits a second and a bulk insert, none was refused or saw a later row.
 With one commit an hour behind, a time just before it was refused, and those after it were right. With one an hour ahead and then a failover, a time after it was refused, and was right
 once a snapshot lay between. A time before the failover left out only the commit that was stamped ahead. `restore --to` three of these times agreed with `read_at`.
+
+## Smaller steps, and the next primary's clock
+
+**How it showed.** With a step of 0.9 s, `read_at` counted 0 of 3 rows. And under a new primary whose clock was behind, a time was answered without that primary's commits once a layer had ended between.
+
+**Cause.** In the log, a small step looks like commits that overtake each other. And how far to read on was guessed from the pageserver's clock.
+
+**Fix.** The shim sees each stamp as it is taken, and marks a commit whose stamp is lower than one taken before (`c/stamps.c`). The mark is a replication origin in the commit's own record, so it cannot be lost without the commit.
+A commit that is stamped by the time, and follows a later one and a mark or a boot, makes the time refused. The ledger keeps where the stamps went back, so the newest one tells, however much log lies between.
+`restore --to` also reads the archived log that is in no layer yet. Commits that only overtake each other have no mark, and their times are answered.
+
+Stamps that never go back were considered and not built: the hidden commits would be stamped after the `now()` that their client read next, and still be left out.
+
+**Tests.** `bucket/past`: `a_time_is_refused_however_small_the_step_that_brought_it_back` and `a_time_that_comes_again_under_the_next_primary_is_refused`. Both fail without the fix.
+
+**Cost**, not measured. A compare-and-swap for each commit, and 19 bytes for a marked one. A time reads the newest ledger too, and `restore --to` a time fails if that or the newest archived log is damaged; a position does not need them.
+Layers with a journal or a snapshot have format 3. Older ones are read.
+
+**Left.** An earlier version's log has no marks, so there the rule of one second is all. If the search begins at a snapshot from after the step, the time is read as of its second coming, which leaves nothing out.
+This fix has not been checked by another.

@@ -1,37 +1,103 @@
 //! A time names the position before the first commit that is stamped later. If the primary's clock
 //! was set back after that commit, the time has come twice, and names no one position.
+//!
+//! Commits also overtake each other under a good clock. One that does so was under way at the time, and
+//! is rightly left out. The others are told from it by the shim's mark, or by a boot that lies between.
 
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use base::Lsn;
 use pgformat::state::Timestamp;
+use serde::{Deserialize, Serialize};
 
 use crate::layer_map::LayerMap;
-use crate::ledger::JournalEntry;
+use crate::ledger::{JournalEntry, Mark, is_boot};
 
-/// A commit is stamped just before it is logged, so neighbours may be out of order under a good clock.
+/// More than this is taken for a step of the clock even with no mark, as in an earlier version's log.
 const DISORDER_MAX: Duration = Duration::from_secs(1);
+
+const SETBACKS_MAX: usize = 1024;
+
+/// Where the stamps have gone back, so that it is known however much log lies between.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Setbacks {
+    /// The stamp and the end of each commit that was the first to go back. Both ascend.
+    commits: Vec<(Timestamp, Lsn)>,
+    clock: Clock,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Clock {
+    #[default]
+    Steady,
+    /// There has been no commit since a boot.
+    New,
+    /// The last commit was marked.
+    Behind,
+}
+
+impl Setbacks {
+    pub fn pass(&mut self, record_end: Lsn, mark: Mark, is_boot: bool, last_commit: Timestamp) {
+        let (first, clock) = match mark {
+            Mark::CommitBehind(stamp) => {
+                let is_known = self.clock == Clock::Behind
+                    && self.commits.last().is_some_and(|(known, _)| *known <= stamp);
+                ((!is_known).then_some(stamp), Clock::Behind)
+            }
+            Mark::Commit(stamp) => {
+                ((self.clock == Clock::New && stamp < last_commit).then_some(stamp), Clock::Steady)
+            }
+            _ => (None, if is_boot { Clock::New } else { self.clock }),
+        };
+        self.clock = clock;
+        let Some(stamp) = first else { return };
+        self.commits.retain(|(earlier, _)| *earlier < stamp);
+        self.commits.push((stamp, record_end));
+        // The oldest two become one, which refuses the times between them too.
+        if self.commits.len() > SETBACKS_MAX {
+            let (oldest, _) = self.commits.remove(0);
+            self.commits[0].0 = oldest;
+        }
+    }
+
+    /// The last place after `position` from which `time` came again.
+    pub fn repeating(&self, time: Timestamp, position: Lsn) -> Option<Lsn> {
+        let last = self.commits.iter().rfind(|(stamp, _)| *stamp <= time);
+        last.map(|(_, end)| *end).filter(|end| *end > position)
+    }
+
+    /// Whether the next commit is the first of its primary.
+    pub fn is_clock_new(&self) -> bool {
+        self.clock == Clock::New
+    }
+}
 
 /// Watches the commits that follow the position that a time seems to name.
 pub struct Hindsight {
     time: Timestamp,
     position: Lsn,
     latest: Timestamp,
-    /// The end of the last commit that belongs to the time, though it follows a much later one.
-    hidden: Option<Lsn>,
+    /// A boot or a marked commit has been seen, so no commit from there on has merely been overtaken.
+    pub is_other_clock: bool,
+    /// The end of the last commit that belongs to the time, though it was made after a later one.
+    pub hidden: Option<Lsn>,
 }
 
 impl Hindsight {
     pub fn new(time: Timestamp, position: Lsn) -> Hindsight {
-        Hindsight { time, position, latest: time, hidden: None }
+        Hindsight { time, position, latest: time, is_other_clock: false, hidden: None }
     }
 
-    pub fn see(&mut self, record_end: Lsn, commit: Option<Timestamp>) {
-        let Some(commit) = commit.filter(|_| record_end > self.position) else { return };
+    pub fn see(&mut self, record_end: Lsn, mark: Mark, is_boot: bool) {
+        if record_end <= self.position {
+            return;
+        }
+        self.is_other_clock |= is_boot || matches!(mark, Mark::CommitBehind(_));
+        let Some(commit) = mark.commit() else { return };
         self.latest = self.latest.max(commit);
-        if commit <= self.time && self.latest.0.abs_diff(commit.0) > DISORDER_MAX.as_micros() as u64
-        {
+        let is_far_back = self.latest.0.abs_diff(commit.0) > DISORDER_MAX.as_micros() as u64;
+        if commit <= self.time && (self.is_other_clock || is_far_back) {
             self.hidden = self.hidden.max(Some(record_end));
         }
     }
@@ -43,13 +109,13 @@ impl Hindsight {
             let entry: JournalEntry;
             (entry, journal) = postcard::take_from_bytes(journal)?;
             end = end + entry.log_bytes;
-            self.see(end, entry.mark.commit());
+            self.see(end, entry.mark, is_boot(entry.state.as_ref()));
         }
         Ok(())
     }
 
-    /// How far such commits may be. The rest of the log, which may be a day's, is not read: it came
-    /// after the time by the pageserver's own clock, which has not been set back since.
+    /// How far such commits are looked for beside [`Setbacks`]. The rest of the log, which may be a day's,
+    /// is not read: it came after the time by the pageserver's own clock, which has not been set back since.
     pub fn horizon(&self, layers: &LayerMap) -> Lsn {
         let time = SystemTime::from(self.time) + DISORDER_MAX;
         let ends = layers.changes.iter().map(|layer| (layer.span.end, layer.span.ended_by));

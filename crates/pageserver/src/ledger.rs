@@ -9,11 +9,14 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use base::{Fingerprint, Lsn, TailHash};
 use pgformat::boot::BootState;
+use pgformat::record::Record;
 use pgformat::state::{ClusterState, Effect, StateChange, Timestamp};
 use pgformat::wal::{self, LogEnd};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Disk;
+use crate::hindsight::Setbacks;
 use crate::layer::{Layer, LayerKind, Span};
 use crate::relations::{RelationChange, Relations};
 
@@ -34,6 +37,9 @@ pub struct Ledger {
     /// is the commit's own.
     #[serde(skip)]
     pub landmarks: Vec<Landmark>,
+    /// A snapshot has them last, from format 3 on.
+    #[serde(skip)]
+    pub setbacks: Setbacks,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -63,11 +69,22 @@ pub enum Mark {
     Unknown,
     Commit(Timestamp),
     Checksum([u8; 4]),
+    /// A commit that is stamped before an earlier one, because the clock was set back. From format 3 on.
+    CommitBehind(Timestamp),
 }
 
 impl Mark {
+    pub fn of_commit(record: &Record) -> Option<Mark> {
+        let time = Timestamp::of_commit(record)?;
+        Some(if Timestamp::is_behind(record) {
+            Mark::CommitBehind(time)
+        } else {
+            Mark::Commit(time)
+        })
+    }
+
     pub fn commit(self) -> Option<Timestamp> {
-        if let Mark::Commit(time) = self { Some(time) } else { None }
+        if let Mark::Commit(time) | Mark::CommitBehind(time) = self { Some(time) } else { None }
     }
 }
 
@@ -96,6 +113,10 @@ impl JournalEntry {
     }
 }
 
+pub fn is_boot(state: Option<&StateChange>) -> bool {
+    matches!(state.and_then(|it| it.effect.as_ref()), Some(Effect::ShutdownCheckpoint(_)))
+}
+
 /// Of a piece of the journal that begins at `start`, the records that end by `position`.
 pub fn journal_up_to(start: Lsn, journal: &[u8], position: Lsn) -> Result<&[u8]> {
     let (mut end, mut rest) = (start, journal);
@@ -120,14 +141,13 @@ impl Ledger {
 
     /// Moves on to the end of the next record.
     pub fn pass(&mut self, log_end: LogEnd, mark: Mark, state: Option<&StateChange>) {
-        let effect = state.and_then(|change| change.effect.as_ref());
-        let is_landmark = matches!(effect, Some(Effect::ShutdownCheckpoint(_)))
-            || wal::segment_start(log_end.end) > self.position();
+        let is_landmark = is_boot(state) || wal::segment_start(log_end.end) > self.position();
+        self.setbacks.pass(log_end.end, mark, is_boot(state), self.last_commit);
         self.log_end = log_end;
         self.last_commit = mark.commit().unwrap_or(self.last_commit);
         self.tail = match mark {
             Mark::Unknown => None,
-            Mark::Commit(_) => Some(TailHash::default()),
+            Mark::Commit(_) | Mark::CommitBehind(_) => Some(TailHash::default()),
             Mark::Checksum(sum) => {
                 self.tail.map(|it| it.and(TailHash::of_record(log_end.end, sum)))
             }
@@ -174,15 +194,17 @@ impl Ledger {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>> {
-        Ok(postcard::to_stdvec(&(self, self.tail, &self.landmarks))?)
+        Ok(postcard::to_stdvec(&(self, self.tail, &self.landmarks, &self.setbacks))?)
     }
 
     pub fn decode(snapshot: &[u8]) -> Result<Ledger> {
+        fn later_part<T: Default + DeserializeOwned>(rest: &[u8]) -> postcard::Result<(T, &[u8])> {
+            if rest.is_empty() { Ok((T::default(), rest)) } else { postcard::take_from_bytes(rest) }
+        }
         let (ledger, rest) = postcard::take_from_bytes(snapshot)?;
-        let (tail, rest) =
-            if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest)? };
-        let landmarks = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? };
-        Ok(Ledger { tail, landmarks, ..ledger })
+        let (tail, rest) = later_part(rest)?;
+        let (landmarks, rest) = later_part(rest)?;
+        Ok(Ledger { tail, landmarks, setbacks: later_part(rest)?.0, ..ledger })
     }
 
     pub fn write_snapshot(&self, disk: &Disk, span: Span) -> Result<Arc<Layer>> {

@@ -204,20 +204,36 @@ impl<'a> Reader<'a> {
             first =
                 first.checked_sub(1).ok_or(pageclient::Error::TimeOutsideRetention { earliest })?;
         };
-        // A snapshot at a time, so that layers beyond the answer are not fetched.
-        for position in snapshots[first..].iter().map(|it| it.span.end).chain([self.view.applied]) {
-            self.replay(&mut ledger, Until { position, time })?;
-            if ledger.position() < position {
-                break;
-            }
+        self.advance_to_time(&mut ledger, time)?;
+        if ledger.position() == self.view.applied {
+            return Ok(ledger);
         }
         let mut hindsight = Hindsight::new(time, ledger.position());
+        let setbacks = self.ledger(self.view.applied)?.setbacks;
+        if let Some(setback) = setbacks.repeating(time, ledger.position()) {
+            let mut again = self.ledger(setback)?;
+            self.advance_to_time(&mut again, time)?;
+            hindsight.hidden = Some(again.position());
+        }
         let horizon = hindsight.horizon(&self.view.layers).min(self.view.applied);
         self.read_journal(ledger.position(), horizon, |start, journal| {
             hindsight.see_journal(start, journal).map(ControlFlow::Continue)
         })?;
         hindsight.verdict()?;
         Ok(ledger)
+    }
+
+    /// A snapshot at a time, so that layers beyond the answer are not fetched.
+    fn advance_to_time(&self, ledger: &mut Ledger, time: Timestamp) -> Result<(), ReadError> {
+        let (ends, from) =
+            (self.view.layers.snapshots.iter().map(|it| it.span.end), ledger.position());
+        for position in ends.filter(|end| *end > from).chain([self.view.applied]) {
+            self.replay(ledger, Until { position, time })?;
+            if ledger.position() < position {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Moves a ledger forward to the last record end at or before `at`, at the cost of the records

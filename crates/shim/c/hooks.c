@@ -340,6 +340,7 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     refuse_if_unsafe(plan->utilityStmt);
     rewrites_note_utility(plan->utilityStmt);
     withdrawals_note_utility(plan->utilityStmt);
+    stamps_note_utility(plan->utilityStmt);
     if (IsA(plan->utilityStmt, CreatedbStmt))
         plan = with_file_copy(plan);
     if (IsA(plan->utilityStmt, NotifyStmt))

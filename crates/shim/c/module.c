@@ -74,6 +74,7 @@ void _PG_init(void)
     pacing_init();
     withdrawals_init();
     stops_init();
+    stamps_init();
     admit_init();
     operator_init();
     confinement_init();

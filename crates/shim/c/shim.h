@@ -261,6 +261,10 @@ void sequences_discard(void);
 void sequences_mark_unlogged(bool may_lack_value);
 void sequences_mark_copies(struct Node *creation);
 
+/* stamps.c */
+void stamps_init(void);
+void stamps_note_utility(struct Node *statement);
+
 /* stops.c */
 void stops_init(void);
 void stops_before_commit(void);

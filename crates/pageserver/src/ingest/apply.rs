@@ -9,7 +9,7 @@ use pageclient::Stripe;
 use parking_lot::Mutex;
 use pgformat::record::Record;
 use pgformat::redo::{Effect, Splitter, written_heap};
-use pgformat::state::{Timestamp, relation_events};
+use pgformat::state::relation_events;
 use pgformat::wal::{RawRecord, Scanner};
 use tokio::sync::mpsc;
 
@@ -186,8 +186,7 @@ impl Batch {
             }
         }
         let log_bytes = raw.end.bytes_since(ledger.position());
-        let mark =
-            Timestamp::of_commit(&record).map_or(Mark::Checksum(raw.checksum()), Mark::Commit);
+        let mark = Mark::of_commit(&record).unwrap_or(Mark::Checksum(raw.checksum()));
         ledger.pass(raw.log_end(), mark, state.as_ref());
         JournalEntry { log_bytes, mark, state, relations }.append_to(&mut self.journal);
         Ok(())

@@ -19,7 +19,7 @@ use pgformat::wal::Scanner;
 use super::{Survey, TRANSFERS_MAX, record};
 use crate::hindsight::Hindsight;
 use crate::layer_map::{Catalog, LayerMap};
-use crate::ledger::Until;
+use crate::ledger::{Mark, Until};
 use crate::manifest::Manifest;
 use crate::read::Reader;
 use crate::remote::Stored;
@@ -48,9 +48,18 @@ impl Survey {
             true => self.genesis,
             false => self.read(0, manifest, read).await?.log_end,
         };
-        let found = match in_layers.end < manifest.position || in_layers.end == until.position {
-            true => Some(in_layers.end),
-            false => self.find_in_log(in_layers, until).await?,
+        let is_in_layers = in_layers.end < manifest.position || in_layers.end == until.position;
+        let found = match (is_in_layers, target) {
+            (true, Target::Position(_)) => Some(in_layers.end),
+            // The time may come again in the log that is in no layer yet.
+            (true, Target::Time(time)) => {
+                let last = self.read(0, manifest, |it| it.ledger(manifest.position)).await?;
+                let mut hindsight = Hindsight::new(time, in_layers.end);
+                hindsight.is_other_clock = last.setbacks.is_clock_new();
+                self.find_in_log(last.log_end, until, Some(hindsight)).await?;
+                Some(in_layers.end)
+            }
+            (false, _) => self.find_in_log(in_layers, until, None).await?,
         };
         let oldest =
             self.shards.iter().map(|(_, it)| it.manifest.oldest()).fold(self.genesis.end, Lsn::max);
@@ -64,20 +73,27 @@ impl Survey {
     }
 
     /// `None` if the archive ends first. For a time, that is unless it has a later commit.
-    async fn find_in_log(&self, from: LogEnd, until: Until) -> Result<Option<Lsn>> {
+    async fn find_in_log(
+        &self,
+        from: LogEnd,
+        until: Until,
+        mut hindsight: Option<Hindsight>,
+    ) -> Result<Option<Lsn>> {
         let (mut scanner, mut end) = (Scanner::new(self.cluster.id, from), from.end);
-        let mut hindsight = None;
         let mut pieces = Box::pin(archive::read(&*self.store, from.end..self.reach).await?);
         while let Some(piece) = pieces.try_next().await? {
             let mut bytes = &piece[..];
             while let Some(record) = scanner.next(&mut bytes)? {
-                let commit = Timestamp::of_commit(&Record::parse(&record)?);
+                let parsed = Record::parse(&record)?;
+                let mark = Mark::of_commit(&parsed).unwrap_or(Mark::Unknown);
                 if record.end > until.position {
                     return Ok(Some(end));
-                } else if hindsight.is_some() || until.excludes(record.end, commit) {
-                    hindsight
-                        .get_or_insert(Hindsight::new(until.time, end))
-                        .see(record.end, commit);
+                } else if hindsight.is_some() || until.excludes(record.end, mark.commit()) {
+                    hindsight.get_or_insert(Hindsight::new(until.time, end)).see(
+                        record.end,
+                        mark,
+                        Timestamp::is_boot(&parsed),
+                    );
                 } else {
                     end = record.end;
                 }

@@ -22,6 +22,7 @@ const END_HAS_SUBXIDS: u32 = 1 << 1;
 const END_HAS_DROPPED_FILES: u32 = 1 << 2;
 const END_HAS_INVALIDATIONS: u32 = 1 << 3;
 const END_HAS_PREPARED_XID: u32 = 1 << 4;
+const END_HAS_ORIGIN: u32 = 1 << 5;
 const END_HAS_DROPPED_STATISTICS: u32 = 1 << 8;
 
 const PREPARE_MAGIC: u32 = 0x57F9_4534;
@@ -105,6 +106,12 @@ pub(super) fn commit_time(record: &Record) -> Option<i64> {
     let is_commit = record.rmgr == Rmgr::Transaction
         && matches!(record.rmgr.operation(record.info), XACT_COMMIT | XACT_COMMIT_PREPARED);
     record.main_data.first_chunk().filter(|_| is_commit).map(|time| i64::from_le_bytes(*time))
+}
+
+pub(super) fn end_has_origin(record: &Record) -> bool {
+    let flags = record.main_data.get(size_of::<i64>()..).and_then(<[u8]>::first_chunk);
+    record.info & XACT_HAS_FLAGS != 0
+        && flags.is_some_and(|flags| u32::from_le_bytes(*flags) & END_HAS_ORIGIN != 0)
 }
 
 fn end<'a>(record: &Record<'a>, outcome: Outcome) -> Result<XactRecord<'a>, Problem> {

@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
-use super::records;
-use crate::record::Record;
+use super::{XLOG_CHECKPOINT_SHUTDOWN, records};
+use crate::record::{Record, Rmgr};
 
 /// Microseconds since 2000, as in a `timestamptz`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,6 +19,16 @@ impl Timestamp {
     /// `None` unless the record is a commit.
     pub fn of_commit(record: &Record) -> Option<Timestamp> {
         records::commit_time(record).map(Timestamp)
+    }
+
+    /// Whether the shim has marked this commit as stamped by a clock that was set back.
+    pub fn is_behind(commit: &Record) -> bool {
+        records::end_has_origin(commit)
+    }
+
+    /// Whether a primary begins here, so that later commits may be stamped by another clock.
+    pub fn is_boot(record: &Record) -> bool {
+        record.rmgr == Rmgr::Xlog && record.info == XLOG_CHECKPOINT_SHUTDOWN
     }
 }
 

@@ -1,8 +1,10 @@
-/* Puts PostgreSQL's clock an hour ahead for as long as the file AHEAD exists. */
+/* Puts PostgreSQL's clock an hour ahead for as long as the file AHEAD exists.
+ * If that is a symbolic link, the clock stands at the microseconds since 1970 that it points to. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/time.h>
 #include <time.h>
@@ -10,10 +12,13 @@
 
 int gettimeofday(struct timeval *restrict tv, void *restrict tz) {
     struct timespec now;
+    char micros[32] = {0};
     int saved = errno;
     clock_gettime(CLOCK_REALTIME, &now);
     tv->tv_sec = now.tv_sec + (access(AHEAD, F_OK) == 0 ? 3600 : 0);
     tv->tv_usec = now.tv_nsec / 1000;
+    if (readlink(AHEAD, micros, sizeof micros - 1) > 0)
+        *tv = (struct timeval){atoll(micros) / 1000000, atoll(micros) % 1000000};
     errno = saved;
     return 0;
 }

@@ -1,8 +1,10 @@
 //! The database as it was at a position or a time: to read, or as a new cluster.
 
 use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 
 use testkit::{Cluster, run, wait_until};
+use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use crate::support::*;
@@ -71,17 +73,35 @@ async fn restore(source: &Cluster, to: &str, copy: &Cluster) -> Result<String, S
     source.try_tidemark(&["restore", "--to", to, "--into", into, "--port", &port]).await
 }
 
-#[tokio::test]
-async fn a_time_that_came_twice_is_refused_with_both_positions() {
-    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
-    std::fs::set_permissions(dir.path(), PermissionsExt::from_mode(0o755)).unwrap();
-    let (library, ahead) = (dir.path().join("clock.so"), dir.path().join("ahead"));
+/// Starts the cluster anew under `clock_ahead.c`, and gives the name that it looks for.
+async fn restart_with_clock(cluster: &Cluster, dir: &Path) -> PathBuf {
+    std::fs::set_permissions(dir, PermissionsExt::from_mode(0o755)).unwrap();
+    let (library, ahead) = (dir.join("clock.so"), dir.join("ahead"));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/bucket/clock_ahead.c");
     let names = [format!("-DAHEAD={ahead:?}"), format!("-DLIBRARY={library:?}")];
     let mut cc = tokio::process::Command::new("cc");
     run(cc.args(["-shared", "-fPIC", source]).args(names).arg("-o").arg(&library)).await;
     cluster.down().await;
     run(cluster.command(&["up", "--detach"]).env("LD_PRELOAD", &library)).await;
+    ahead
+}
+
+/// The rows at the two positions that a time is refused with.
+async fn rows_at_both(cluster: &Cluster, twice: &str) -> [String; 2] {
+    let analyst = cluster.connect_olap().await;
+    analyst.batch_execute("SET tidemark.max_wait = '1min'").await.unwrap();
+    let asked = analyst.simple_query(&format!("SET tidemark.read_at = '{twice}'; {ROWS}")).await;
+    let error = asked.expect_err("it names two positions");
+    let message = error.as_db_error().unwrap().message();
+    let positions = message.split([' ', ';']).filter(|it| it.parse::<base::Lsn>().is_ok());
+    let [early, late] = Vec::from_iter(positions)[..] else { panic!("{message}") };
+    [rows_at_time(cluster, "", early).await, rows_at_time(cluster, "", late).await]
+}
+
+#[tokio::test]
+async fn a_time_that_came_twice_is_refused_with_both_positions() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let ahead = restart_with_clock(&cluster, dir.path()).await;
 
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
     let before = now(&cluster).await;
@@ -95,16 +115,68 @@ async fn a_time_that_came_twice_is_refused_with_both_positions() {
     // The commits are in memory, and then in layers.
     for _ in 0..2 {
         assert_eq!(rows_at_time(&cluster, "", &before).await, "1");
-        let analyst = cluster.connect_olap().await;
-        let asked =
-            analyst.simple_query(&format!("SET tidemark.read_at = '{twice}'; {ROWS}")).await;
-        let error = asked.expect_err("it names two positions");
-        let message = error.as_db_error().unwrap().message();
-        let positions = message.split([' ', ';']).filter(|it| it.parse::<base::Lsn>().is_ok());
-        let [early, late] = Vec::from_iter(positions)[..] else { panic!("{message}") };
-        assert_eq!(rows_at_time(&cluster, "", early).await, "1");
-        assert_eq!(rows_at_time(&cluster, "", late).await, "1 2 3");
+        assert_eq!(rows_at_both(&cluster, &twice).await, ["1", "1 2 3"]);
         cluster.checkpoint().await;
+    }
+    assert_fails(restore(&cluster, &twice, &cluster.prepare_another()).await, "set back");
+}
+
+/// Runs a statement while PostgreSQL's clock stands at `time`.
+async fn run_at(session: &Client, clock: &Path, time: &str, statement: &str) {
+    let micros = format!("SELECT (extract(epoch FROM timestamptz '{time}') * 1e6)::int8");
+    let micros: i64 = session.query_one(&micros, &[]).await.unwrap().get(0);
+    std::os::unix::fs::symlink(micros.to_string(), clock).unwrap();
+    session.batch_execute(statement).await.unwrap();
+    std::fs::remove_file(clock).unwrap();
+}
+
+#[tokio::test]
+async fn a_time_is_refused_however_small_the_step_that_brought_it_back() {
+    let cluster = Cluster::start_with(&["--set", "max_prepared_transactions=1"]).await;
+    let dir = tempfile::tempdir().unwrap();
+    let clock = restart_with_clock(&cluster, dir.path()).await;
+    let session = cluster.connect().await;
+    cluster.psql("CREATE TABLE t (n int)").await;
+    cluster.psql("BEGIN; INSERT INTO t VALUES (3); PREPARE TRANSACTION 'late'").await;
+    // Each has written all that it will before the commit that hides it.
+    session.batch_execute("BEGIN; INSERT INTO t VALUES (1)").await.unwrap();
+    let mut times = vec![];
+    for (hiding, commit) in [(0, "COMMIT"), (2, "COMMIT PREPARED 'late'")] {
+        let twice = now(&cluster).await;
+        cluster.psql(&format!("INSERT INTO t VALUES ({hiding})")).await;
+        run_at(&session, &clock, &twice, commit).await;
+        times.push((twice, now(&cluster).await));
+    }
+    cluster.psql("INSERT INTO t VALUES (4)").await;
+
+    for _ in 0..2 {
+        for ((twice, once), rows) in times.iter().zip([["", "0 1"], ["0 1", "0 1 2 3"]]) {
+            assert_eq!(rows_at_both(&cluster, twice).await, rows);
+            assert_eq!(rows_at_time(&cluster, "", once).await, rows[1]);
+        }
+        cluster.checkpoint().await;
+    }
+    assert_fails(restore(&cluster, &times[0].0, &cluster.prepare_another()).await, "set back");
+}
+
+#[tokio::test]
+async fn a_time_that_comes_again_under_the_next_primary_is_refused() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let (before, twice) = (now(&cluster).await, now(&cluster).await);
+    // By the pageserver's clock, the time is long past when this layer ends.
+    cluster.psql("INSERT INTO t SELECT 2 FROM pg_sleep(1.5)").await;
+    cluster.compact().await;
+    let clock = restart_with_clock(&cluster, dir.path()).await;
+    run_at(&cluster.connect().await, &clock, &twice, "INSERT INTO t VALUES (3)").await;
+    let after = now(&cluster).await;
+    cluster.psql("INSERT INTO t VALUES (4)").await;
+
+    for _ in 0..2 {
+        assert_eq!(rows_at_both(&cluster, &twice).await, ["1", "1 2 3"]);
+        assert_eq!(rows_at_time(&cluster, "", &before).await, "1");
+        assert_eq!(rows_at_time(&cluster, "", &after).await, "1 2 3");
+        cluster.compact().await;
     }
     assert_fails(restore(&cluster, &twice, &cluster.prepare_another()).await, "set back");
 }
