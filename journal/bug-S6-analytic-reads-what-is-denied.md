@@ -28,5 +28,10 @@ A query that names `pg_catalog`, as `integer` and `EXTRACT` do, takes `USAGE` of
 It costs a second lookup for each item of a `NOT IN`.
 
 **Those four, checked independently.** 46 pieces of syntax after each of 14 revocations got PostgreSQL's outcome or a refusal, but for one: `GROUP BY` is answered without the right to `int4eq`.
-That shows nothing that the role cannot read, and was left (docs/security.md).
-It is open, and `security/group_by_ignores_a_revoked_equality` shows it.
+
+**Grouping.** `GROUP BY`, `DISTINCT`, set operations, recursive `UNION`, windows' keys, `WITH TIES`, `dense_rank` as an aggregate and `DISTINCT` of several arguments now take the right to their keys' `=`.
+As on PostgreSQL, `count(DISTINCT n)` takes none, nor does a column that is grouped beside its table's primary key. Two more of the kind were found by reading, and mended: the rights to `citext`'s functions were
+ignored, and so were those to operators and casts in a query on the catalogs at an earlier position. `analytic/access`: `grouping_takes_the_right_to_the_equality_that_it_takes_on_postgresql` compares 46 queries after each of six revocations, and fails without the fix.
+
+**Its cost.** We deny also where PostgreSQL's plan drops the grouping, and more than it does on the catalogs at an earlier position (docs/security.md). No format changes, so a cut of an earlier version may lack `citext`'s rights
+until one of those functions, or of PostgreSQL's own, next changes. This has not been checked by another.

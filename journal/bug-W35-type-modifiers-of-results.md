@@ -19,5 +19,6 @@ A cast to a domain or a composite pads or cuts bits to that length. Both are onl
 **Its cost.** The lake's records have format 6, and the feed has version 7. Clusters of a6a0212 and 22a2756 with such columns came up with the same rows, and `verify` passed.
 One of 22a2756, whose format was never released, describes a table as before until that is altered.
 
-**Still open.** A row that a query makes, such as a table's whole row, does not keep its fields' domains: `sql/some_results_are_described_otherwise`.
-Refusing what may be of a domain would refuse everyday fields that are not.
+**Rows that a query makes.** A table's whole row, or `ROW(...)`, did not keep its fields' domains, so `lag((r).c)` had another modifier. The binder now notes them for each row that it makes, and finds them
+again by the row's type, which all its copies share. A field of any other row is refused if a domain with a modifier is over its type. No format changes, and an array or `pg_typeof` of such a field is now answered.
+There are 32 more cases in `domains.sql`, which fails without the fix. This has not been checked by another.

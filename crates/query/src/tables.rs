@@ -201,6 +201,13 @@ impl Tables {
         if may_differ {
             let mut called = query.functions.iter().chain(&query.attributes);
             called.try_for_each(|name| now.check_call(name, &[]))?;
+            // Its operands' types are not known here, and much takes `=` without naming it.
+            let operators = now.database.builtins.iter().flat_map(|it| it.signatures());
+            let operators =
+                operators.filter(|(name, _)| *name == "=" || query.operators.contains(*name));
+            let mut allowed =
+                operators.filter(|(name, types)| then.check_call(name, types).is_ok());
+            allowed.try_for_each(|(name, types)| now.check_call(name, types))?;
             // No column has this name, so it takes the privilege on the whole.
             query.relations.iter().try_for_each(|name| now.check_builtin(name, Some("")))?;
         }

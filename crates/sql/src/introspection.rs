@@ -24,6 +24,8 @@ pub struct Introspection {
     /// The relations that were named without one. A table on the search path may be meant instead.
     pub unqualified: BTreeSet<String>,
     pub functions: BTreeSet<String>,
+    /// Those that are written or that syntax stands for, with `::` for a cast.
+    pub operators: BTreeSet<String>,
     /// Names after a dot. PostgreSQL takes `x.f` for `f(x)` if `x` has no such column.
     pub attributes: BTreeSet<String>,
     pub names_system_schema: bool,
@@ -105,6 +107,8 @@ impl Search {
                 ("funcname", _, [schemas @ .., name]) => {
                     self.function(schemas.last().copied(), name)
                 }
+                ("name" | "oper_name" | "use_op", _, [.., name]) => self.operator(name),
+                ("TypeCast", ..) => self.operator("::"),
                 ("names", _, [.., ty]) => self.names_catalogs |= ty.starts_with("reg"),
                 ("fields", _, [_, names @ ..]) | ("indirection", _, names) => {
                     self.found.attributes.extend(names.iter().map(|name| name.to_string()))
@@ -125,6 +129,11 @@ impl Search {
         }
         self.found.unqualified.extend(schema.is_none_or(str::is_empty).then(|| name.to_owned()));
         self.found.relations.insert(name.to_owned());
+    }
+
+    fn operator(&mut self, name: &str) {
+        let meant = if name.contains("BETWEEN") { &["<", "<=", ">", ">="][..] } else { &[name] };
+        self.found.operators.extend(meant.iter().map(|it| it.to_string()));
     }
 
     fn function(&mut self, schema: Option<&str>, name: &str) {

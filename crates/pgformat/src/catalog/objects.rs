@@ -4,6 +4,8 @@ use super::{CatalogRow, FIRST_USER_OID, Grant, Packed, Row};
 use crate::heap::{Layout, Malformed};
 use crate::relation::Oid;
 
+const INTERNAL_LANGUAGE: Oid = 12;
+const C_LANGUAGE: Oid = 13;
 const SQL_LANGUAGE: Oid = 14;
 const HEAP_ACCESS_METHOD: Oid = 2;
 
@@ -333,7 +335,7 @@ pub struct PgProc {
     pub defaults: i16,
     pub argument_types: Vec<Oid>,
     pub is_sql: bool,
-    /// Read only for PostgreSQL's own functions.
+    /// Read only for PostgreSQL's own functions, and for compiled ones, as an extension has.
     pub acl: Option<Vec<Grant>>,
 }
 
@@ -344,16 +346,19 @@ impl CatalogRow for PgProc {
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         let oid = row.oid()?;
+        let (name, namespace, owner, language) = (row.name()?, row.oid()?, row.oid()?, row.oid()?);
+        let may_be_known =
+            oid < FIRST_USER_OID || [INTERNAL_LANGUAGE, C_LANGUAGE].contains(&language);
         Ok(PgProc {
             oid,
-            name: row.name()?,
-            namespace: row.oid()?,
-            owner: row.oid()?,
-            is_sql: row.oid()? == SQL_LANGUAGE,
+            name,
+            namespace,
+            owner,
+            is_sql: language == SQL_LANGUAGE,
             is_variadic: row.after("ii")?.oid()? != 0,
             defaults: row.after("icccccccs")?.int2()?,
             argument_types: row.after("i")?.oid_vector()?,
-            acl: if oid < FIRST_USER_OID { row.after("vvvvvvvvv")?.acl()? } else { None },
+            acl: if may_be_known { row.after("vvvvvvvvv")?.acl()? } else { None },
         })
     }
 }

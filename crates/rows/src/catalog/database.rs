@@ -137,6 +137,8 @@ impl Reading {
         defined.into_iter().for_each(|(oid, it)| it.enter(oid, &mut database.definitions));
         if touched.first().is_some_and(|oid| *oid < FIRST_USER_OID) {
             database.definitions.predefined_icu = predefined_icu(&rows.collations).into();
+        }
+        if touched.iter().any(|oid| Builtins::depend_on(rows, *oid)) {
             database.builtins = Some(Builtins::of(rows).into());
         }
         Ok(())

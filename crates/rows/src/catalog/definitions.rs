@@ -17,7 +17,7 @@ use super::views::{PG_CATALOG, PSEUDO_TYPE};
 
 pub const CITEXT: &str = "citext";
 /// An extension's objects get their oids one after another, and `citext` has about a hundred.
-const CITEXT_OIDS_MAX: Oid = 200;
+pub const CITEXT_OIDS_MAX: Oid = 200;
 const DEFAULT_COLLATION: Oid = 100;
 const DOMAIN_LAYERS_MAX: usize = 64;
 

@@ -148,6 +148,7 @@ impl Binder<'_> {
             if !pair[1].columns().is_empty() {
                 return Err(Error::unsupported("a hypothetical row that is not constant"));
             }
+            self.check_equality(pair.first().filter(|_| name == "dense_rank"))?;
             for (place, side) in places.iter_mut().zip(&pair) {
                 let side = repeatable(only_plain(side.clone(), "WITHIN GROUP")?, "WITHIN GROUP")?;
                 place
@@ -179,6 +180,13 @@ impl Binder<'_> {
             let check = if call.over.is_some() { without_windows } else { only_plain };
             check(part.clone(), "the arguments of an aggregate")?;
         }
+        // PostgreSQL computes the constants in them, and may fail, even if no row can pass the filter.
+        if let Some(mut filter) = filter.clone()
+            && fold(&mut filter, self.session).is_ok()
+            && matches!(filter.value(), Some(Value::Null | Value::Bool(false)))
+        {
+            arguments.iter().try_for_each(|argument| fold(&mut argument.clone(), self.session))?;
+        }
         if !order.is_empty()
             && !call.agg_within_group
             && matches!(result, PgType::Float4 | PgType::Float8)
@@ -197,6 +205,8 @@ impl Binder<'_> {
             if call.over.is_some() {
                 return Err(Error::unsupported("DISTINCT in a window function"));
             }
+            // PostgreSQL asks for no right to compare single values here.
+            self.check_equality(input.arguments.iter().filter(|_| input.arguments.len() > 1))?;
             let keys = input.arguments.iter().map(|value| compare::equality_key(value.clone()));
             let mut keys = keys.collect::<Result<Vec<_>>>()?;
             if name == "count" {

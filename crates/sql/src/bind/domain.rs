@@ -12,7 +12,7 @@ use crate::functions::aggregate::field_of;
 use crate::functions::cast;
 use crate::functions::named_cast::to_record;
 
-/// Stands for the domain of what may have one: the types of rows do not keep those of their fields.
+/// Stands for the domain of what may have one, which then has no modifier.
 pub const UNKNOWN_DOMAIN: u32 = 0;
 
 const FIRST_USER_OID: u32 = 16384;
@@ -34,6 +34,11 @@ pub fn has_domains_modifier(value: &Scalar) -> bool {
 pub fn is_array_of_domain(ty: &PgType) -> bool {
     let PgType::Array(array) = ty else { return false };
     array.oid != 0 && array.element.array().is_none_or(|plain| plain.oid() != array.oid)
+}
+
+/// Whether one is a copy of the other, and does not merely have equal fields.
+pub fn is_same_record(one: &PgType, other: &PgType) -> bool {
+    matches!((one, other), (PgType::Record(one), PgType::Record(other)) if Arc::ptr_eq(one, other))
 }
 
 impl<'a> Binder<'a> {
@@ -75,26 +80,39 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// The type of a record does not keep its fields' domains. They are found again by its list of
+    /// fields, which all copies of that type share.
+    pub(super) fn note_row(&mut self, record: &PgType, domains: Vec<Option<u32>>) {
+        self.row_domains.push((record.clone(), domains));
+    }
+
     /// A field of a record or of a composite value.
-    pub(super) fn field(&self, row: &Scalar, place: usize) -> Scalar {
+    pub(super) fn field(&self, row: &Scalar, place: usize) -> Result<Scalar> {
         let field = field_of(to_record(row.clone()), place);
-        let is_over_it = |it: &Arc<UserType>| {
+        let is_over_it = |it: &&Arc<UserType>| {
             it.oid >= FIRST_USER_OID && it.domain.is_some() && cast::same_type(&it.ty, &field.ty)
         };
         let made_by = |value: &Scalar| match &value.op {
             Op::Call(callee) => callee.name,
             _ => "",
         };
+        let noted = self.row_domains.iter().find(|(ty, _)| is_same_record(ty, &row.ty));
         let domain = match (row.ty.kind(), &row.op) {
             (Kind::Composite { has_domains: false, .. }, _) => None,
             (Kind::Composite { domains, .. }, _) if let Some(named) = domains.get(place) => {
                 self.domain_of_column(&field.ty, *named)
             }
-            _ if made_by(row) == "row" => row.args.get(place).and_then(|it| it.domain),
+            _ if let Some((_, domains)) = noted => domains[place],
             (_, Op::Unnest) if made_by(&row.args[0]) != "unnest" => None,
-            _ => self.definitions.types.values().any(is_over_it).then_some(UNKNOWN_DOMAIN),
+            _ => {
+                let possible = Vec::from_iter(self.definitions.types.values().filter(is_over_it));
+                if possible.iter().any(|it| it.ty.modifier() != -1) {
+                    return Err(Error::unsupported("this field, which may be of a domain,"));
+                }
+                possible.first().map(|_| UNKNOWN_DOMAIN)
+            }
         };
-        field.of_domain(domain)
+        Ok(field.of_domain(domain))
     }
 
     /// What PostgreSQL converts to a domain without being asked must meet its constraints and its

@@ -68,7 +68,10 @@ impl Binder<'_> {
                 for value in self.row_fields(&row.args)? {
                     fields.push((format!("f{}", fields.len() + 1), self.settle(value)?));
                 }
-                Ok(record(fields))
+                let domains = fields.iter().map(|(_, value)| value.domain).collect();
+                let row = record(fields);
+                self.note_row(&row.ty, domains);
+                Ok(row)
             }
             Ast::AIndirection(access) => self.indirection(access),
             Ast::CollateClause(collate) => self.collate(collate),
@@ -251,7 +254,7 @@ impl Binder<'_> {
                             "could not identify column \"{name}\" in record data type"
                         ))
                     })?;
-                    self.field(&value, place)
+                    self.field(&value, place)?
                 }
                 (None, PgType::Array(_)) if is_subscript(&steps[0]) => {
                     self.subscript(value, steps)?

@@ -76,13 +76,11 @@ impl Binder<'_> {
             let row = to_record(element.reference());
             match &row.ty {
                 PgType::Record(parts) => {
-                    fields.extend(parts.iter().enumerate().map(|(at, (name, _))| {
-                        Field {
-                            name: name.clone(),
-                            value: field_of(row.clone(), at)
-                                .of_domain(self.field(&element.value, at).domain),
-                        }
-                    }))
+                    for (at, (name, _)) in parts.iter().enumerate() {
+                        let domain = self.field(&element.value, at)?.domain;
+                        let value = field_of(row.clone(), at).of_domain(domain);
+                        fields.push(Field { name: name.clone(), value });
+                    }
                 }
                 _ => {
                     let name = declared
@@ -171,7 +169,9 @@ impl Binder<'_> {
             }
             _ => Err(refusal()),
         };
-        json::record::call(name, json, list.iter().map(column).collect::<Result<_>>()?)
+        let row = json::record::call(name, json, list.iter().map(column).collect::<Result<_>>()?)?;
+        self.note_row(&row.ty, vec![None; list.len()]);
+        Ok(row)
     }
 }
 

@@ -1,5 +1,8 @@
 //! `GROUP BY`, grouping sets and `DISTINCT`.
 
+use types::EnumType;
+use types::named::{INET, Kind};
+
 use super::scope::{Field, Source};
 use super::*;
 use crate::functions::aggregate::Input;
@@ -18,6 +21,32 @@ pub struct Grouping {
 }
 
 impl Binder<'_> {
+    /// Wherever PostgreSQL tells groups of values apart, it calls their type's `=` as the reader.
+    pub(super) fn check_equality<'s>(
+        &self,
+        keys: impl IntoIterator<Item = &'s Scalar>,
+    ) -> Result<()> {
+        const RECORD: u32 = 2249;
+        const ANY_ARRAY: u32 = 2277;
+        const ANY_ENUM: u32 = 3500;
+        const ANY_RANGE: u32 = 3831;
+        for key in keys {
+            let operand = match (&key.ty, key.ty.kind()) {
+                (PgType::Varchar(_) | PgType::Unknown, _) => PgType::Text.oid(),
+                (PgType::Array(_), _) => ANY_ARRAY,
+                (ty, _) if ty.oid() == EnumType::REGCLASS => PgType::Oid.oid(),
+                (PgType::Enum(_), _) => ANY_ENUM,
+                (_, Kind::Composite { .. }) => RECORD,
+                (_, Kind::Range(_)) => ANY_RANGE,
+                (_, Kind::Cidr) => INET,
+                (ty, _) => ty.oid(),
+            };
+            let name = if *key.ty.kind() == Kind::CaseInsensitive { "citext =" } else { "=" };
+            self.catalog.check_call(name, &[operand, operand])?;
+        }
+        Ok(())
+    }
+
     pub(super) fn grouping_sets(
         &mut self,
         select: &pb::SelectStmt,
@@ -91,6 +120,19 @@ fn product(left: &Sets, right: &Sets) -> Result<Sets> {
 }
 
 impl Grouping {
+    /// The keys, less the columns that PostgreSQL drops because their table's primary key is among them.
+    pub fn compared_keys(&self) -> impl Iterator<Item = &Scalar> {
+        self.sets.iter().flatten().filter(|key| {
+            let decides = |Source { primary_key, fields, .. }: &Source| {
+                matches!(&self.sets[..], [only] if primary_key.iter().all(|it| only.contains(it)))
+                    && !primary_key.is_empty()
+                    && !primary_key.contains(key)
+                    && fields.iter().any(|field| field.value == **key)
+            };
+            !self.sources.iter().any(decides)
+        })
+    }
+
     /// Aggregates `input`, and rewrites `scalars` to read the result.
     pub fn apply(mut self, input: Rel, scalars: Vec<&mut Scalar>) -> Result<Rel> {
         let mut keys = vec![];

@@ -53,6 +53,8 @@ pub struct Binder<'a> {
     common_tables: Vec<with::CommonTable>,
     /// The types of the whole rows that were named, each with the type that its table gives it.
     row_types: Vec<(PgType, PgType)>,
+    /// The types of the records that were made, each with the domains of its fields.
+    row_domains: Vec<(PgType, Vec<Option<u32>>)>,
     subquery_names: naming::SubqueryNames,
     /// The SQL is a view's or a domain's, whose names PostgreSQL has already resolved.
     is_in_view: bool,
@@ -80,6 +82,7 @@ impl<'a> Binder<'a> {
             common_tables,
             definitions: catalog.definitions(),
             row_types: vec![],
+            row_domains: vec![],
             subquery_names: Default::default(),
             session_at_prepare: None,
             is_in_view: false,

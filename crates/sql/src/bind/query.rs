@@ -105,6 +105,9 @@ impl Binder<'_> {
             {
                 return Err(Error::unsupported("an expression in the ORDER BY of a set operation"));
             }
+            self.check_equality(
+                (select.limit_option() == pb::LimitOption::WithTies).then_some(&key),
+            )?;
             let key = crate::functions::compare::order_key(only_plain(key, "this ORDER BY")?)?;
             order.push(SortKey { key, direction });
         }

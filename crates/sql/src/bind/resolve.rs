@@ -232,6 +232,9 @@ impl Binder<'_> {
         for (argument, declared) in given.into_iter().zip(&own.parameters) {
             arguments.push(self.cast(argument, &concrete(declared, &PgType::Text)?)?);
         }
+        if !self.are_operators_ours {
+            self.check_call(&format!("citext {name}"), &arguments)?;
+        }
         if matches!(name, "~" | "!~" | "~~" | "!~~" | "~*" | "!~*" | "~~*" | "!~~*") {
             let texts = arguments.into_iter().map(|argument| argument.relabel(PgType::Text));
             let name = format!("{}*", name.trim_end_matches('*'));

@@ -1,7 +1,5 @@
 //! What the names in an expression refer to.
 
-use std::sync::Arc;
-
 use types::named::Kind;
 use types::{Error, NamedType, PgType, Result, SqlState};
 
@@ -155,9 +153,12 @@ impl Binder<'_> {
         let fields = source.fields.iter().map(|field| Ok((field.name.clone(), field.read()?)));
         let mut row = source.where_present(record(fields.collect::<Result<_>>()?));
         let (row_type, is_of_domain) = (source.row_type.clone(), source.is_of_domain);
+        let domains = Vec::from_iter(source.fields.iter().map(|field| field.value.domain));
+        self.note_row(&row.ty, domains.clone());
         if let Some(NamedType { kind: Kind::Composite { fields, .. }, .. }) = &row_type {
             let declared = PgType::Record(fields.clone());
             if declared != row.ty {
+                self.note_row(&declared, domains);
                 row = row.relabel(declared);
             }
         }
@@ -168,12 +169,8 @@ impl Binder<'_> {
     /// A result column as the client gets it. A table's whole row is computed on as a record, and takes
     /// the table's type only here. It is known by its list of fields, which all copies of its type share.
     pub fn with_row_type(&self, value: Scalar) -> Result<Scalar> {
-        let is_its_type = |(record, _): &&(PgType, PgType)| match (
-            record,
-            value.ty.element().unwrap_or(&value.ty),
-        ) {
-            (PgType::Record(one), PgType::Record(other)) => Arc::ptr_eq(one, other),
-            _ => false,
+        let is_its_type = |(record, _): &&(PgType, PgType)| {
+            super::domain::is_same_record(record, value.ty.element().unwrap_or(&value.ty))
         };
         match self.row_types.iter().find(is_its_type) {
             Some((_, ty)) => named_cast::to_row_type(value, ty),

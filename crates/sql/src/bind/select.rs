@@ -63,6 +63,10 @@ impl Binder<'_> {
             sources: self.scope().sources.clone(),
             merged: self.scope().merged.clone(),
         };
+        let distinct_fields = fields.iter().map(|field| &field.value).filter(|_| is_distinct);
+        let tied = sorted.iter().filter(|_| select.limit_option() == pb::LimitOption::WithTies);
+        let compared = grouping.compared_keys().chain(distinct_fields).chain(&distinct_on);
+        self.check_equality(compared.chain(tied))?;
 
         // Everything that is computed from here on, each expression once.
         let mut outputs: Vec<Named> = vec![];
@@ -194,11 +198,10 @@ impl Binder<'_> {
                 SqlState::WRONG_OBJECT_TYPE.error(format!("type {} is not composite", row.ty))
             );
         };
-        let field = |(place, (name, _)): (usize, &(String, PgType))| Field {
-            name: name.clone(),
-            value: self.field(&value, place),
+        let field = |(place, (name, _)): (usize, &(String, PgType))| {
+            Ok(Field { name: name.clone(), value: self.field(&value, place)? })
         };
-        Ok(Some(fields.iter().enumerate().map(field).collect()))
+        fields.iter().enumerate().map(field).collect::<Result<_>>().map(Some)
     }
 
     pub(super) fn order_by(

@@ -64,6 +64,8 @@ impl Binder<'_> {
             });
         }
 
+        self.check_equality(fields.iter().map(|field| &field.value))?;
+
         // With ALL, the nth copy of a row on one side is matched with the nth on the other.
         let tag = |side: Rel, is_left: bool| -> Result<Rel> {
             let keys = side

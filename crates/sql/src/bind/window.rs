@@ -151,7 +151,9 @@ impl Binder<'_> {
 
     fn window_key(&mut self, node: &AstNode) -> Result<Scalar> {
         let key = self.expr(node)?;
-        without_windows(self.settle(key)?, "a window's definition")
+        let key = without_windows(self.settle(key)?, "a window's definition")?;
+        self.check_equality([&key])?;
+        Ok(key)
     }
 
     fn named_window(&mut self, name: &str) -> Result<pb::WindowDef> {

@@ -117,6 +117,7 @@ impl Binder<'_> {
         {
             return Err(Error::unsupported("this form of recursive query"));
         }
+        self.check_equality(fields.iter().map(|field| &field.value).filter(|_| !select.all))?;
         if step.fields.len() != columns.len() {
             return Err(SqlState::SYNTAX_ERROR
                 .error("each UNION query must have the same number of columns"));

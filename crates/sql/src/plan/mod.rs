@@ -139,7 +139,8 @@ impl Named {
             list.push(Named::fresh(value.clone()));
             list.len() - 1
         });
-        list[index].reference().of_domain(value.domain)
+        // Equal records may differ in their fields' domains, which go with their own copy of the type.
+        Scalar { ty: value.ty.clone(), ..list[index].reference().of_domain(value.domain) }
     }
 
     pub fn columns(list: &[Named]) -> Vec<Column> {

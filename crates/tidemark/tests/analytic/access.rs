@@ -513,6 +513,89 @@ async fn syntax_takes_the_privileges_that_it_takes_on_postgresql() {
 }
 
 #[tokio::test]
+async fn grouping_takes_the_right_to_the_equality_that_it_takes_on_postgresql() {
+    let cluster = Cluster::start().await;
+    let objects = "CREATE ROLE ann LOGIN PASSWORD 'x'; CREATE TYPE mood AS ENUM ('glad');
+        CREATE DOMAIN code AS varchar(3); CREATE TYPE pair AS (n int); CREATE EXTENSION citext;
+        CREATE TABLE t AS SELECT 1::int8 id, 1 n, 'a'::text s, 'a'::code c, 'a'::char(2) b, 1.5 x, ARRAY[1] a,
+            'glad'::mood m, ROW(1)::pair p, int4range(1, 2) r, '10.0.0.0/8'::cidr i, '1'::jsonb j, 'a'::citext k;
+        ALTER TABLE t ADD PRIMARY KEY (id); CREATE VIEW kinds AS SELECT DISTINCT n FROM t;
+        GRANT SELECT ON t, kinds TO ann";
+    cluster.psql(objects).await;
+    let (on_rows, ann) = (cluster.connect().await, session_of(&cluster, "ann:x").await);
+    answer(&on_rows, "SET SESSION AUTHORIZATION ann").await;
+    let keys =
+        ["n", "s", "c", "b", "x", "a", "m", "p", "r", "i", "j", "k", "t", "tableoid::regclass"];
+    let mut queries = Vec::from_iter(keys.map(|key| format!("SELECT 1 FROM t GROUP BY {key}")));
+    queries.extend(
+        [
+            "SELECT 1 FROM t GROUP BY id, n, s",
+            "SELECT 1 FROM t GROUP BY id, n + 1",
+            "SELECT 1 FROM t GROUP BY ROLLUP (id, n)",
+            "SELECT DISTINCT n FROM t",
+            "SELECT DISTINCT ON (n) s FROM t",
+            "TABLE kinds",
+            "SELECT n FROM t UNION SELECT n FROM t",
+            "SELECT n FROM t UNION SELECT id FROM t",
+            "SELECT n FROM t UNION ALL SELECT n FROM t",
+            "SELECT n FROM t INTERSECT ALL SELECT n FROM t",
+            "SELECT n FROM t EXCEPT SELECT 2",
+            "WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n FROM r) TABLE r",
+            "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 1) TABLE r",
+            "SELECT count(*) OVER (PARTITION BY n) FROM t",
+            "SELECT rank() OVER (ORDER BY n) FROM t",
+            "SELECT n FROM t ORDER BY n LIMIT 1",
+            "SELECT s FROM t ORDER BY n FETCH FIRST ROW WITH TIES",
+            "VALUES (1), (2) ORDER BY 1 FETCH FIRST ROW WITH TIES",
+            "SELECT count(DISTINCT n), mode() WITHIN GROUP (ORDER BY n) FROM t",
+            "SELECT string_agg(DISTINCT s, ',') FROM t",
+            "SELECT rank(1) WITHIN GROUP (ORDER BY n) FROM t",
+            "SELECT dense_rank(1) WITHIN GROUP (ORDER BY n) FROM t",
+            "SELECT n FROM t JOIN t o USING (n)",
+            "SELECT n IN (SELECT 1) FROM t",
+            "SELECT nullif(n, 2) FROM t",
+            "SELECT n IS DISTINCT FROM 2 FROM t",
+            "SELECT k = 'A' FROM t",
+            "SELECT k < 'A' FROM t",
+            "SELECT k LIKE 'A' FROM t",
+            "SELECT max(k) FROM t",
+            "SELECT b::citext FROM t",
+            "SELECT CASE n WHEN 2 THEN 0 END, greatest(n, 2) FROM t",
+        ]
+        .map(str::to_owned),
+    );
+    let early = cluster.position().await;
+    for revoked in [
+        "int4eq",
+        "texteq, int8eq",
+        "bpchareq, array_eq, range_eq, network_eq",
+        "citext_eq, texticlike(citext, citext), max(citext)",
+        "citext(character)",
+        "numeric_eq, enum_eq, record_eq, jsonb_eq, oideq",
+    ] {
+        cluster.psql(&format!("REVOKE ALL ON FUNCTION {revoked} FROM PUBLIC")).await;
+        for query in &queries {
+            let expected = attempt(&on_rows, query).await.unwrap_or_else(|(code, _)| code);
+            let outcome = attempt(&ann, query).await.unwrap_or_else(|(code, _)| code);
+            assert_eq!(outcome, expected, "{query} without {revoked}");
+        }
+        cluster.psql(&format!("GRANT ALL ON FUNCTION {revoked} TO ann")).await;
+    }
+    answer(&ann, &format!("SET tidemark.read_at = '{early}'")).await;
+    for (revoked, query) in [
+        ("int4lt", "SELECT encoding NOT BETWEEN 0 AND 1 FROM pg_database"),
+        ("int4pl", "SELECT encoding + 1 FROM pg_database"),
+        ("float8(int)", "SELECT encoding::float8 FROM pg_database"),
+        ("int4eq", "SELECT DISTINCT encoding FROM pg_database"),
+    ] {
+        answer(&ann, query).await;
+        cluster.psql(&format!("REVOKE ALL ON FUNCTION {revoked} FROM PUBLIC, ann")).await;
+        assert_eq!(attempt(&on_rows, query).await.unwrap_err().0, "42501", "{query}");
+        assert_eq!(attempt(&ann, query).await.unwrap_err().0, "42501", "{query}");
+    }
+}
+
+#[tokio::test]
 async fn another_roles_query_can_be_neither_read_nor_stopped() {
     let cluster = Cluster::start().await;
     let admin = cluster.connect().await;

@@ -151,12 +151,43 @@ WITH RECURSIVE r (a) AS (SELECT ARRAY[c::varchar(3)] FROM d UNION ALL SELECT a |
 WITH RECURSIVE r (a, n) AS (SELECT price::numeric(5, 2), 1 FROM d UNION SELECT a, n + 1 FROM r WHERE n < 3) TABLE r
 WITH RECURSIVE r (a) AS (SELECT c::varchar(3) FROM d UNION ALL SELECT c FROM d, r WHERE false) TABLE r
 SELECT x FROM d, unnest(ARRAY[plain]) x
+SELECT array_agg((r).p) FROM (SELECT d r FROM d) s
+SELECT array_agg((r).n) FROM (SELECT d r FROM d) s
+SELECT lag((r).c) OVER () FROM (SELECT d r FROM d) s
+SELECT lag((r).v) OVER () FROM (SELECT m r FROM m) s
+SELECT coalesce(v, (r).c) FROM m, (SELECT d r FROM d) s
+SELECT coalesce(v, (r).v) FROM m, (SELECT m r FROM m) s
+SELECT lag((r).price) OVER () FROM (SELECT o r FROM d LEFT JOIN d o ON true) s
+SELECT lag((r).c) OVER () FROM (SELECT o r FROM d o (k)) s
+SELECT lag((o).c) OVER () FROM d o (k)
+SELECT lag((o).c) OVER () FROM d LEFT JOIN d o ON true
+SELECT lag((r).f1) OVER () FROM (SELECT ROW(c, v) r FROM d, m) s
+SELECT lag((r).f2) OVER () FROM (SELECT ROW(c, v) r FROM d, m) s
+SELECT coalesce((a).f1, (b).f1) FROM (SELECT ROW(c) a, ROW(v) b FROM d, m) s
+SELECT lag((b).f1) OVER () FROM (SELECT DISTINCT ROW(c) a, ROW(c::varchar(3)) b FROM d) s
+SELECT lag((r).c) OVER () FROM (SELECT i r FROM (SELECT c FROM d) i) s
+SELECT lag((r).c) OVER () FROM (SELECT j r FROM (d JOIN m ON true) j) s
+SELECT lag(((r).f1).c) OVER () FROM (SELECT ROW(d) r FROM d) s
+SELECT lag(c) OVER () FROM (SELECT (r).* FROM (SELECT d r FROM d) s) o
+SELECT lag((r).c) OVER () FROM (SELECT d r FROM d WHERE n < 0 UNION ALL SELECT d FROM d) s
+SELECT lag((r).c) OVER () FROM (SELECT d r FROM d GROUP BY d) s
+SELECT lag((r).c) OVER () FROM (SELECT CASE WHEN n > 0 THEN d END r FROM d) s
+SELECT lag((r).c) OVER () FROM (SELECT first_value(d) OVER () r FROM d) s
+SELECT lag((r).c) OVER () FROM (SELECT (array_agg(d))[1] r FROM d) s
+SELECT lag((r).c) OVER () FROM (SELECT unnest(ARRAY[d]) r FROM d) s
+SELECT lag(u.c) OVER () FROM unnest(ARRAY(SELECT d FROM d)) u
+SELECT lag(((SELECT d FROM d)).c) OVER ()
+SELECT lag((r).c) OVER () FROM (SELECT x r FROM m, unnest(ARRAY[t]) x) s
+WITH w AS (SELECT d r FROM d) SELECT lag((r).c) OVER () FROM w
+WITH RECURSIVE w (r) AS (SELECT d FROM d UNION ALL SELECT r FROM w WHERE false) SELECT lag((r).c) OVER () FROM w
+SELECT lag(a) OVER () FROM json_to_record('{"a": "b"}') x (a varchar(3))
+SELECT (e).key FROM (SELECT jsonb_each('{"a": 1}') e) s
+SELECT pg_typeof((r).c)::text FROM (SELECT d r FROM d) s
 -- From here on a refusal will do.
 SELECT array_agg(p) @> ARRAY[1] FROM d
 SELECT ARRAY[tags] FROM d
 SELECT ARRAY(SELECT tags FROM d)
 SELECT array_agg((pair).p) FROM d
-SELECT array_agg((r).p) FROM (SELECT d r FROM d) s
 SELECT array_agg(u.p) FROM d, unnest(ARRAY[pair]) u
 SELECT array_agg(p) FROM (SELECT (pair).* FROM d) s
 SELECT coalesce(array_agg(p) FILTER (WHERE false), ARRAY[-max(n)]) FROM d
