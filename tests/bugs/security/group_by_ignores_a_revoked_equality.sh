@@ -1,6 +1,6 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"; up; role
-# What is left of S6. "Logins and privileges are PostgreSQL's, as they are now" (docs/security.md).
+# S6. "Logins and privileges are PostgreSQL's, as they are now" (docs/security.md).
 # PostgreSQL groups integers by int4eq, and denies the query to a role that may not call that. The control calls it by its operator.
 q "$OLTP" -c "CREATE TABLE t AS SELECT i % 2 AS n FROM generate_series(1, 10) i; GRANT SELECT ON t TO u" \
     -c "REVOKE EXECUTE ON FUNCTION int4eq FROM PUBLIC" || exit 2

@@ -1,0 +1,11 @@
+#!/bin/bash
+. "$(dirname "$0")/../lib.sh"
+# B45. Of two bad values, each endpoint reports another. That is why `make test-sql QUERIES=7322000..7370000` fails.
+# PostgreSQL goes row by row, and the analytic endpoint column by column.
+. "$(dirname "$0")/compare.sh"; up
+q "$OLTP" -c "CREATE TABLE t (id int, a numeric, b numeric); INSERT INTO t VALUES (1, 1, 'NaN'), (2, 1e20, 1)" || exit 2
+for id in 1 2; do same "SELECT a::int, b::int FROM t WHERE id = $id"; done; [ $FAILED = 0 ] || exit 2
+same 'SELECT a::int, b::int FROM t'
+q "$OLTP" -c "UPDATE t SET id = id WHERE id = 1" || exit 2
+echo "With the same rows in another order, PostgreSQL gives $(answer "$OLTP" 'SELECT a::int, b::int FROM t')"
+exit $FAILED
