@@ -32,3 +32,12 @@ relied on it, and the next start deletes it. With the follower frozen at the mom
 **Change.** It waits for two such files, as its neighbours do, so the first is in the catalog. With a freeze at the second it passed.
 
 **As strict.** The writes, the loss and the assertions are the same.
+
+## `gate`: `a_backend_that_must_quit_at_the_gate_says_that_the_outcome_is_unknown`
+
+**Cause.** Found by reading, and never seen. It took a backend that sleeps on a futex to be at the gate. One that waits for one of PostgreSQL's light locks does so too, and if it is told to quit
+before its reply, it rightly says something else.
+
+**Change.** The futex counts only once another session has seen the commit, and the writer calling itself idle.
+
+**As strict.** The signal and the assertion are the same. With B40's fix taken out, it failed in three runs of three.

@@ -155,14 +155,29 @@ async fn a_commit_is_held_and_its_client_told_that_the_outcome_is_unknown(scene:
 async fn a_backend_that_must_quit_at_the_gate_says_that_the_outcome_is_unknown() {
     let scene = Scene::new(Route::Direct).await;
     let pid: i32 = scene.writer.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+    let leader = scene.cluster.leader().await.name;
+    // A backend calls itself idle just before it sends its reply, and takes no lock in between.
+    let tell = format!(
+        "CALL await_row(); DO $$ BEGIN
+            WHILE (SELECT state <> 'idle' FROM pg_stat_get_activity({pid})) LOOP
+                PERFORM pg_stat_clear_snapshot();
+            END LOOP;
+            RAISE LOG 'only the % is left', 'reply';
+        END $$"
+    );
     let quitting = async {
-        // An idle backend sleeps in `epoll_wait`, and one at the gate on a futex.
+        // At the gate it sleeps on a futex, as it may have done for a lock before its commit.
         let is_held = async || {
+            let has_committed = scene.cluster.log(&leader).contains("only the reply is left");
             let place = std::fs::read_to_string(format!("/proc/{pid}/wchan"));
-            place.map_or(true, |place| place.contains("futex"))
+            place.map_or(true, |place| has_committed && place.contains("futex"))
         };
-        wait_until("the reply to be held", is_held).await;
-        let _ = kill(Pid::from_raw(pid), Signal::SIGQUIT);
+        let quit = async {
+            wait_until("the reply to be held", is_held).await;
+            let _ = kill(Pid::from_raw(pid), Signal::SIGQUIT);
+        };
+        let (told, ()) = tokio::join!(scene.meddler.batch_execute(&tell), quit);
+        told.expect_err("a reply that follows the commit got out");
     };
     let state = scene.nothing_gets_out(INSERT, ROWS, quitting).await;
     assert_eq!(state, Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN));
