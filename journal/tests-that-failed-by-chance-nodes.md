@@ -41,3 +41,7 @@ before its reply, it rightly says something else.
 **Change.** The futex counts only once another session has seen the commit, and the writer calling itself idle.
 
 **As strict.** The signal and the assertion are the same. With B40's fix taken out, it failed in three runs of three.
+
+## `node`: `worker::tests::a_job_that_runs_away_costs_only_itself`
+
+It failed once at a load of 100. The system was at fault ([B46](bug-B46-a-starved-worker.md)), and the test is unchanged.

@@ -17,6 +17,8 @@ use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use nix::time::ClockId;
+use nix::unistd::Pid;
 use prometheus::{IntCounterVec, IntGaugeVec, register_int_counter_vec, register_int_gauge_vec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -34,8 +36,9 @@ pub const SUBCOMMAND: &str = "worker";
 const IDLE_BYTES_MAX: u64 = 16 << 20;
 const FREEING_MAX: Duration = Duration::from_secs(1);
 
-/// A worker is given up if it says nothing for so many times the CPU time that it may take.
-const SILENCE_PER_CPU_TIME: u32 = 4;
+/// A worker is given up if it has not run for so many times the CPU time that it may take. One that
+/// only gets little of a core comes to its end, or to that limit.
+const STANDSTILL_PER_CPU_TIME: u32 = 4;
 
 /// Both ends are one program, so a job's encoding needs no version.
 pub trait Job: Serialize + DeserializeOwned {
@@ -237,8 +240,12 @@ impl Worker {
     ) -> io::Result<J::Output> {
         let mut frames = frame(job, frame(order, Vec::new())?)?;
         loop {
-            let patience = order.cpu_time * SILENCE_PER_CPU_TIME;
-            let report = tokio::time::timeout(patience, self.exchange(frames, order)).await??;
+            let pid = self.process.id();
+            let report = tokio::select! {
+                biased;
+                report = self.exchange(frames, order) => report?,
+                () = until_frozen(pid, order.cpu_time) => return Err(io::ErrorKind::TimedOut.into()),
+            };
             let report = parse::<Report<J::Question, J::Output>>(report)?;
             match report {
                 Report::Question(question) => frames = frame(&answer(question).await, Vec::new())?,
@@ -281,6 +288,20 @@ impl Worker {
             _ => Failure::Worker(format!("a worker process was killed, or is frozen: {error}")),
         }
     }
+}
+
+async fn until_frozen(pid: Option<u32>, cpu_time: Duration) {
+    let (mut used, mut looks) = (pid.and_then(cpu_time_of), 0);
+    while looks < STANDSTILL_PER_CPU_TIME {
+        tokio::time::sleep(cpu_time).await;
+        let before = std::mem::replace(&mut used, pid.and_then(cpu_time_of));
+        looks = if used == before { looks + 1 } else { 0 };
+    }
+}
+
+fn cpu_time_of(pid: u32) -> Option<Duration> {
+    let clock = ClockId::pid_cpu_clock_id(Pid::from_raw(pid.cast_signed())).ok()?;
+    clock.now().ok().map(Duration::from)
 }
 
 /// Appends a frame.

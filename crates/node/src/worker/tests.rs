@@ -3,7 +3,6 @@
 use std::hint::black_box;
 
 use nix::sys::signal::kill;
-use nix::unistd::Pid;
 
 use super::*;
 use crate::processes::Process;
@@ -104,6 +103,31 @@ async fn a_job_is_not_blamed_for_a_worker_that_is_killed() {
             "{outcome:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_worker_that_is_frozen_is_given_up_and_one_that_is_starved_is_not() {
+    let (pool, job) = (pool(), Trial::Tell { spins: true });
+    let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+    let signal = |pid: u32, signal| kill(Pid::from_raw(pid.cast_signed()), signal);
+    let freeze = |pid| {
+        signal(pid, Signal::SIGSTOP).unwrap();
+        tell.send(pid).unwrap();
+        std::future::ready(())
+    };
+    let starve_the_second = async {
+        let (_frozen, pid) = (told.recv().await, told.recv().await.unwrap());
+        for _ in 0..2 * STANDSTILL_PER_CPU_TIME {
+            let _ = signal(pid, Signal::SIGSTOP);
+            tokio::time::sleep(pool.limits.cpu_time * 2 / 3).await;
+            let used = cpu_time_of(pid);
+            let _ = signal(pid, Signal::SIGCONT);
+            testkit::wait_until("it to run", async || used.is_none() || cpu_time_of(pid) != used)
+                .await;
+        }
+    };
+    let (outcome, ()) = tokio::join!(pool.converse(&job, 20 << 20, freeze), starve_the_second);
+    assert!(matches!(&outcome, Err(Failure::Job(why)) if why.contains("CPU time")), "{outcome:?}");
 }
 
 #[tokio::test]
