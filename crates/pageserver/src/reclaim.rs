@@ -6,7 +6,7 @@ use base::Lsn;
 use pageclient::protocol::Refusal;
 use tokio::time::{Instant, sleep};
 
-use crate::remote::{self, not_the_uploader, sweep};
+use crate::remote::{self, Deposed, not_the_uploader, sweep};
 use crate::repair;
 use crate::replica::Replica;
 
@@ -50,12 +50,21 @@ pub async fn expire(replica: &Replica, at: Lsn) -> Result<Option<Lsn>, Refusal> 
 }
 
 pub async fn sweep(replica: &Replica) -> Result<(), Refusal> {
-    let ours = replica.remote.tenure().borrow().as_ref().ok_or_else(not_the_uploader)?.generation;
+    let mut tenure = replica.remote.tenure();
+    let ours = tenure.borrow_and_update().as_ref().ok_or_else(not_the_uploader)?.generation;
     let shard = &replica.shard;
     let sweep = async {
         let (layers, shared) =
             tokio::try_join!(sweep::layers(shard, ours), replica.transcoder.garbage(ours))?;
         sweep::delete(shard, ours, &[layers, shared].concat()).await
+    };
+    // What it has found may be named by a manifest that it adopts afterwards.
+    let sweep = async {
+        tokio::select! {
+            biased;
+            _ = tenure.changed() => Err(Deposed.into()),
+            swept = sweep => swept,
+        }
     };
     let (swept, (), mended) =
         tokio::join!(sweep, repair::look_for_losses(shard), replica.transcoder.mend_metadata());

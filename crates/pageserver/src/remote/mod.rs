@@ -51,6 +51,10 @@ const PATIENCE_MIN: Duration = Duration::from_secs(3);
 /// Also how long an uploader that does answer may publish nothing while there is a backlog.
 const PATIENCE_MAX: Duration = Duration::from_secs(300);
 
+/// From the store's taking a manifest until its uploader has heard so.
+const PUBLISHED_WITHIN: Duration = Duration::from_secs(60);
+const PUBLISHED_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 /// An uploader that has not put a lost layer back by then does not have it.
 const LOSS_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -147,7 +151,7 @@ impl Remote {
             ended = sweep::run(shard, generation, || sweep::layers(shard, generation), || shard.layers().oldest()) => ended,
             ended = trim::run(shard) => ended,
             never = keep_records(shard) => match never {},
-            other = until_forked(shard) => Err(other.into()),
+            other = until_another_bucket(shard) => Err(other),
         }
     }
 
@@ -420,17 +424,40 @@ fn claim_after(shard: &Shard, previous: &Manifest) -> Manifest {
 }
 
 /// An uploader would otherwise notice only in its next round, and commits would be taken meanwhile.
-async fn until_forked(shard: &Arc<Shard>) -> OtherHistory {
+async fn until_another_bucket(shard: &Arc<Shard>) -> anyhow::Error {
     loop {
         sleep(RECORDS_INTERVAL).await;
-        if let Ok(found) = manifest_of(shard, shard.number).await
-            && found.revision >= shard.layers().catalog.manifest.revision
+        let published = shard.layers().catalog.manifest.revision;
+        let Ok(found) = manifest_of(shard, shard.number).await else { continue };
+        if found.revision < published {
+            return Deposed.into();
+        }
+        if found.revision >= shard.layers().catalog.manifest.revision
             && let Err(error) = lineage::is_ours(shard, &found).await
-            && let Ok(other) = error.downcast()
+            && error.is::<OtherHistory>()
         {
-            return other;
+            return error;
         }
     }
+}
+
+/// The bucket's manifest, or [`Deposed`] if this uploader did not write it. The generation does not
+/// say, since an older copy of the bucket has it too, and so may another history.
+pub async fn own_manifest(shard: &Shard) -> Result<Arc<Manifest>> {
+    let known = shard.layers().catalog.manifest.clone();
+    let found = manifest_of(shard, shard.number).await?;
+    ensure!(found.generation == known.generation, Deposed);
+    if (found.revision, found.origin) != (known.revision, known.origin) {
+        // A round has ended meanwhile, or is about to. Beside another's manifest none can.
+        let published = async {
+            while shard.layers().catalog.manifest.revision < found.revision {
+                sleep(PUBLISHED_POLL_INTERVAL).await;
+            }
+        };
+        ensure!(found.revision > known.revision, Deposed);
+        timeout(PUBLISHED_WITHIN, published).await.map_err(|_| Deposed)?;
+    }
+    Ok(found)
 }
 
 /// Gives the bucket its deed and its record of restores, whenever it is without one.

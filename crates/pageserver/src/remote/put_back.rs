@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use base::Lsn;
 use logclient::LogReader;
 use object_store::path::Path;
 use tokio::time::timeout;
 
 use super::{Stored, Swept, replicas, status_of};
 use crate::manifest::{Generation, Manifest};
-use crate::restore::Restores;
+use crate::restore::{Restores, expiries};
 use crate::shard::Shard;
 
 /// Revisions and generations go on from so much further, past any that this replica has not seen.
@@ -27,7 +28,13 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     let cluster = &shard.config.cluster;
     let restored = Restores::read(bucket.store()).await?.epoch();
     cluster.epoch.require("the bucket", restored.max(cluster.epoch))?;
-    let has_log = check_log(shard, &known).await?;
+    let committed = check_log(shard, &known).await?;
+    let has_log = committed.is_some();
+    // From an old disk, the next sweep would delete the layers that have taken the place of that log.
+    let reach = known.position.max(committed.unwrap_or_default());
+    if let Some((path, _)) = expiries(bucket.store()).await?.iter().find(|it| it.1 > reach) {
+        bail!("this directory is older than {path}, and the log from {reach} has expired");
+    }
 
     let (layers, lake) = tokio::join!(bucket.list_layers(), bucket.list(lake::DIRECTORY));
     let swept = Swept::list(bucket, shard.number).await;
@@ -83,19 +90,20 @@ pub async fn run(shard: &Arc<Shard>, vacancy: Stored) -> Result<()> {
     Ok(())
 }
 
-/// False if the safekeepers cannot be asked.
-async fn check_log(shard: &Shard, known: &Manifest) -> Result<bool> {
+/// How far the safekeepers' log is committed, unless they cannot be asked.
+async fn check_log(shard: &Shard, known: &Manifest) -> Result<Option<Lsn>> {
     let start = known.position.max(shard.layers().oldest());
     let read = async {
-        if logclient::committed_position(&shard.config.cluster).await? > start {
+        let committed = logclient::committed_position(&shard.config.cluster).await?;
+        if committed > start {
             LogReader::new(&shard.config, start).next().await?;
         }
-        anyhow::Ok(true)
+        anyhow::Ok(Some(committed))
     };
     match timeout(SAFEKEEPERS_WITHIN, read).await.context("they do not answer").flatten() {
         // A restore needs the manifest when there are no safekeepers, and its writer has the last.
         Err(error) if !error.is::<logclient::Trimmed>() && known.uploader == shard.config.name => {
-            Ok(false)
+            Ok(None)
         }
         outcome => outcome.with_context(|| format!("the safekeepers lack the log from {start}")),
     }

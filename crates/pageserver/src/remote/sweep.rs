@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use base::Lsn;
-use futures::future::try_join_all;
 use object_store::path::Path;
 use publisher::{Hold, Step};
 use tokio::time::{Instant, sleep};
@@ -69,23 +68,14 @@ pub async fn layers(shard: &Shard, ours: Generation) -> Result<Vec<Path>> {
 /// What was found is garbage only if this replica was still the uploader when it looked. That is
 /// checked even with nothing to delete, which is how an idle uploader learns that it was deposed.
 pub async fn delete(shard: &Shard, ours: Generation, garbage: &[Path]) -> Result<()> {
-    let manifest = super::manifest_of(shard, shard.number).await?;
+    let manifest = super::own_manifest(shard).await?;
     if manifest.generation != ours {
         return Err(Deposed.into());
     }
     if garbage.is_empty() {
         return Ok(());
     }
-    // The first shard sweeps the lake, on the word of all.
-    let shards = (0..shard.config.cluster.shards).filter(|it| [0, *it].contains(&shard.number));
-    let note = async |number| {
-        let manifest = match number == shard.number {
-            true => manifest.clone(),
-            false => super::manifest_of(shard, number).await?,
-        };
-        anyhow::Ok(Swept::note(&shard.bucket, number, &manifest).await)
-    };
-    let garbage = [garbage, &try_join_all(shards.map(note)).await?.concat()].concat();
+    let garbage = [garbage, &Swept::note(&shard.bucket, shard.number, &manifest).await].concat();
     let hold = Hold::new(&shard.config.dir, &METRICS.transcoder_held);
     for batch in garbage.chunks(DELETED_AT_ONCE) {
         hold.at(Step::GarbageFound).await;

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::READ_ATTEMPTS;
 use crate::archive::{self, Run};
 use crate::health::Concern;
+use crate::remote;
 use crate::shard::Shard;
 
 /// Returns once the bucket has the log in `range` whole, or the safekeepers have none to add to it.
@@ -80,6 +81,8 @@ async fn is_whole(shard: &Arc<Shard>, run: &Run) -> bool {
 
 /// False if the safekeepers have trimmed it.
 async fn fill(shard: &Shard, gap: Range<Lsn>, damaged: Option<&Run>) -> Result<bool> {
+    // Another history's log may end before this one's.
+    remote::own_manifest(shard).await?;
     let Range { start, end } = gap;
     let problem = format!(
         "the bucket has lost the log from {start} to {end}, under {}/; a restore may not reach there",

@@ -31,8 +31,8 @@ use crate::remote::{Bucket, Deposed, Root, Stored, Swept, manifest_path};
 use crate::sealed::seal_manifest;
 use crate::{archive, repair, witness};
 pub use copy::Target;
-pub(crate) use record::note_expiry;
 pub use record::{Restore, Restores, take_founders_ticket};
+pub(crate) use record::{expiries, note_expiry};
 
 /// An object is held in memory on its way.
 const TRANSFERS_MAX: usize = 16;
@@ -112,8 +112,7 @@ impl Survey {
     async fn check_manifests_are_last(&self) -> Result<()> {
         let listings = join_all(self.shards.iter().map(|(bucket, _)| bucket.list_layers()));
         let checks = try_join_all((0..self.cluster.shards).map(|it| self.check_not_swept(it)));
-        let (notes, listings, checks) =
-            tokio::join!(record::expiries(&*self.store), listings, checks);
+        let (notes, listings, checks) = tokio::join!(expiries(&*self.store), listings, checks);
         checks?;
         let notes = notes?;
         let expiry_beyond = |position| notes.iter().find(|it| it.1 > position).map(|it| &it.0);

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::{POLL_INTERVAL, Survey, Transcoder};
 use crate::manifest::{Generation, Manifest};
-use crate::remote::{Deposed, Swept, sweep};
+use crate::remote::{Deposed, Swept, own_manifest, sweep};
 use crate::{archive, restore};
 
 /// Each attempt lists the whole log.
@@ -33,6 +33,8 @@ impl Transcoder {
         if self.shard.number != 0 {
             return Ok(Vec::new());
         }
+        // The notes that are written here would be false in another bucket.
+        own_manifest(&self.shard).await?;
         let others = 1..self.shard.config.cluster.shards;
         let swept = join_all(others.map(|it| Swept::list(&self.shard.bucket, it))).await;
         let survey = self.survey().await?;
@@ -41,7 +43,14 @@ impl Transcoder {
         let oldest = least_oldest(&survey.manifests);
         let in_log = self.shard.health.persevere(LOG_RETRY_PAUSE, || self.in_log(oldest));
         let (lake, log) = tokio::try_join!(self.in_lake(ours, &survey, oldest), in_log.map(Ok))?;
-        Ok([lake, log].concat())
+        // Now, since by the time of the deletion the bucket may have earlier ones.
+        let relied_on = (1..).zip(&survey.manifests[1..]).filter(|_| !lake.is_empty());
+        let note = |(number, manifest): (_, &Arc<_>)| {
+            let manifest = Arc::clone(manifest);
+            async move { Swept::note(&self.shard.bucket, number, &manifest).await }
+        };
+        let needless = join_all(relied_on.map(note)).await.concat();
+        Ok([lake, log, needless].concat())
     }
 
     /// No later manifest names an object that these do not, unless a cut from `oldest` on has it or

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use base::Lsn;
 use logclient::LogReader;
 use node::{NodeConfig, State};
+use pageclient::PageClient;
 use testkit::{Cluster, wait_until};
 
 use crate::support::*;
@@ -78,6 +79,46 @@ async fn nothing_is_committed_beside_another_historys_bucket() {
     exchange_buckets(&cluster, &other).await;
     wait_until("a commit", async || write().await.is_ok()).await;
     cluster.checkpoint().await;
+}
+
+#[tokio::test]
+async fn an_idle_uploader_leaves_another_history_with_fewer_revisions_as_it_is() {
+    an_idle_uploader_leaves_another_history_as_it_is(15).await;
+}
+
+#[tokio::test]
+async fn an_idle_uploader_leaves_another_history_with_more_revisions_as_it_is() {
+    an_idle_uploader_leaves_another_history_as_it_is(1).await;
+}
+
+/// Both have the same generation, and this one has the longer log.
+async fn an_idle_uploader_leaves_another_history_as_it_is(rounds: u32) {
+    let options = ["--replicas=1", "--query-nodes=0", "--set", "autovacuum=off"];
+    let (cluster, other) = fork(&options, 20_000).await;
+    for _ in 0..rounds {
+        cluster.psql(&insert("new", 1)).await;
+        cluster.checkpoint().await;
+    }
+    let archived = cluster.status_of("pageserver-1").await.archived.unwrap();
+    // So that its log ends where a record of this one does.
+    files(&other.join("log")).into_keys().skip(1).for_each(|run| fs::remove_file(run).unwrap());
+    let (root, [log, pages]) =
+        (bucket(&cluster), ["log", "pages"].map(|it| files(&other.join(it))));
+    exchange_buckets(&cluster, &other).await;
+
+    let has_noticed =
+        async || cluster.log("pageserver-1").contains("cannot upload: the bucket's manifest");
+    let client = PageClient::new(&cluster.config());
+    tokio::select! {
+        _ = client.reclaim(archived) => {}
+        () = wait_until("it has noticed", has_noticed) => {}
+    }
+    let gone = pages.keys().find(|it| !root.join(it.strip_prefix(&other).unwrap()).exists());
+    // A round that had begun may still add what comes later.
+    let later = root.join(format!("log/{:016X}", archived.0));
+    let is_new = |it: &PathBuf| !log.contains_key(&other.join(it.strip_prefix(&root).unwrap()));
+    let added = files(&root.join("log")).into_keys().find(|it| *it < later && is_new(it));
+    assert_eq!((gone, added), (None, None));
 }
 
 #[tokio::test]

@@ -75,6 +75,17 @@ async fn a_restore_does_not_take_a_lost_manifest_or_record_for_an_empty_one() {
     assert_eq!(cluster.psql(COUNT).await, "1");
 }
 
+/// Only the deed shows that this shard ever had one.
+#[tokio::test]
+async fn a_restore_does_not_take_a_shard_that_has_lost_all_for_a_new_one() {
+    let cluster = Cluster::start_with(&["--shards=2", "--replicas=1", "--query-nodes=0"]).await;
+    cluster.checkpoint().await;
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    fs::remove_dir_all(bucket(&cluster).join("pages/1")).unwrap();
+    assert_fails(cluster.try_tidemark(&["restore"]).await, SECOND);
+}
+
 #[tokio::test]
 async fn a_lost_or_damaged_manifest_and_head_are_written_again() {
     let cluster = start().await;
@@ -480,6 +491,47 @@ async fn a_lost_manifest_is_not_written_again_from_one_whose_layers_have_been_sw
         fs::read_to_string(&log).unwrap().contains(NOTES)
     })
     .await;
+}
+
+/// It has every file, and no safekeeper says that the log has gone on. Its sweep would delete the later layers.
+#[tokio::test]
+async fn a_lost_manifest_is_not_written_again_from_one_whose_log_has_expired() {
+    let options = ["--replicas=1", "--retention=1s", "--cut-interval=1s", "--lake-grace=1s"];
+    let (cluster, name) = (Cluster::start_with(&options).await, "pageserver-1");
+    let (root, [old, last]) = (bucket(&cluster), ["1", "2"].map(|it| cluster.dir().join(it)));
+    cluster.checkpoint().await;
+    // A restart would begin another generation, which shows the disk to be old.
+    cluster.pause(name).await;
+    copy_dir(&cluster.node_dir(name), &old).await;
+    cluster.resume(name).await;
+    cluster.psql("CREATE TABLE t AS SELECT 0 AS n").await;
+    cluster.checkpoint().await;
+    let runs = files(&root.join("log"));
+    wait_until("the log has expired", async || {
+        cluster.psql("UPDATE t SET n = n + 1").await;
+        cluster.tidemark(&["checkpoint", "--compact"]).await;
+        runs.keys().all(|run| !run.exists())
+    })
+    .await;
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    fs::create_dir(cluster.dir().join("nodes")).unwrap();
+    copy_dir(&old, &cluster.node_dir(name)).await;
+    fs::rename(root.join(MANIFEST), &last).unwrap();
+
+    for name in ["store-1", name] {
+        cluster.start_node(name).await;
+    }
+    wait_until("it has noticed", async || {
+        assert!(!root.join(MANIFEST).exists(), "it has been written");
+        cluster.log(name).contains("cannot be written from here")
+    })
+    .await;
+    cluster.tidemark(&["down", "--now"]).await;
+    fs::rename(&last, root.join(MANIFEST)).unwrap();
+    cluster.tidemark(&["restore"]).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql(COUNT).await, "1");
 }
 
 /// What only the last manifest names would seem to be garbage.

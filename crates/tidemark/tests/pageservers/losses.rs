@@ -189,6 +189,36 @@ async fn a_replica_that_takes_over_replaces_all_that_it_never_fetched() {
     cluster.verify().await;
 }
 
+/// Its sweep would delete what only the last manifest names.
+#[tokio::test]
+async fn a_manifest_from_before_a_sweep_is_not_claimed_with_stand_ins() {
+    let cluster = Cluster::start_with(&["--query-nodes", "0"]).await;
+    cluster.checkpoint().await;
+    let (uploader, follower) = roles(&cluster).await;
+    cluster.psql(TABLE).await;
+    wait_for_log(&cluster, follower).await;
+    cluster.pause(follower).await;
+    let before = BTreeSet::from_iter(layers_in_bucket(&cluster).await);
+    cluster.psql("CREATE TABLE later AS SELECT 1 AS n").await;
+    cluster.checkpoint().await;
+    cluster.wipe(uploader).await;
+
+    let (root, notes) = (bucket_dir(&cluster).await, "epochs/swept/0/");
+    cluster.stop_node("store-1").await;
+    let mut lost = layers_in_bucket(&cluster).await;
+    lost.retain(|it| !before.contains(it) && it.to_string_lossy().contains("/changes-"));
+    lost.iter().for_each(|path| fs::remove_file(path).unwrap());
+    fs::create_dir_all(root.join(notes)).unwrap();
+    fs::write(root.join(notes).join("0-1000"), []).unwrap();
+    let manifest = || fs::read(root.join("pages/0/manifest")).unwrap();
+    let old = manifest();
+    cluster.start_node("store-1").await;
+    cluster.resume(follower).await;
+
+    wait_until("a verdict", async || cluster.log(follower).contains(notes)).await;
+    assert!(manifest() == old, "it has been claimed");
+}
+
 /// As above, but the follower is down for so long that it would rebuild from the bucket.
 #[tokio::test]
 async fn a_replica_whose_log_was_trimmed_keeps_the_last_copy() {
