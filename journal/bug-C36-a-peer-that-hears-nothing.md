@@ -13,3 +13,5 @@ was not acknowledged, sends that again on the same schedule. If each of its trie
 was acknowledged: `promises/reader_that_lost_packets_twice_is_ended`. That mend has not been checked by another.
 
 **Cost.** None. Such a peer is given up only once TCP's pauses are longer than the limit, so later than a silent one.
+
+**Checked independently** once more, with that mend: read only, and nothing was found.

@@ -34,6 +34,8 @@ static bool is_request_new = true;
 
 /* Whether the client has only whole messages in the clear, so that one more would make sense to it. */
 static bool client_between_messages = true;
+/* Whether the last of them was a ReadyForQuery. */
+static bool client_between_replies = true;
 
 static volatile sig_atomic_t owes_farewell;
 
@@ -260,7 +262,7 @@ static XLogRecPtr next_mark(void)
 /* Finds the position that these bytes must wait for. Returns false if they must not leave at all. */
 static bool find_needed(bool is_for_client, const char *bytes, size_t length, XLogRecPtr *needed)
 {
-    Exposure exposure = is_for_client && client_between_messages ? exposure_of(bytes, length) : SHOWS_VALUES;
+    Exposure exposure = is_for_client && client_between_replies ? exposure_of(bytes, length) : SHOWS_VALUES;
 
     /*
      * Asking for the position would overwrite the one that this process is busy advancing. And
@@ -288,9 +290,22 @@ bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed)
     return true;
 }
 
+static bool are_whole_messages(const char *bytes, size_t length)
+{
+    size_t at = 0;
+
+    for (uint32 field; at + 1 + sizeof(field) <= length; at += 1 + (size_t) pg_ntoh32(field))
+        memcpy(&field, bytes + at + 1, sizeof(field));
+    return at == length;
+}
+
 ssize_t gate_note_sent(const char *bytes, ssize_t sent)
 {
-    if (sent > 0 && (client_between_messages = ends_with_ready_for_query(bytes, sent)))
+    if (sent <= 0)
+        return sent;
+    client_between_replies = ends_with_ready_for_query(bytes, sent);
+    client_between_messages = client_between_replies || (client_between_messages && are_whole_messages(bytes, sent));
+    if (client_between_replies)
         placement_note_request();
     return sent;
 }

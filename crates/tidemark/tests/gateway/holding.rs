@@ -309,3 +309,15 @@ async fn a_gateway_that_is_told_no_positions_gives_errors_and_no_hang() {
     };
     wait_for("an error", answer).await.unwrap_err();
 }
+
+#[tokio::test]
+async fn a_reply_that_waits_in_its_backend_after_a_flush_is_said_to_be_in_doubt() {
+    let cluster = start(&[]).await;
+    let mut session = log_in(&cluster, &cluster.leader().await.name).await;
+    session.send(&["P _ INSERT INTO t VALUES (0)", "H"].map(encode).concat()).await;
+    session.until(b'1', 1).await;
+    freeze(&cluster, &SAFEKEEPERS[1..]).await;
+    session.send(&["B _", "E", "S"].map(encode).concat()).await;
+    let said = session.until(b'E', 1).await;
+    assert!(matches!(&said[..], [error] if error.contains("08007")), "{said:?}");
+}
