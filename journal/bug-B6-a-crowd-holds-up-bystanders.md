@@ -21,3 +21,6 @@ It failed in one earlier run, during which a direct connection to another cluste
 
 **Checked independently.** 800 sessions at a row of 20 ms took 750 backends. 600 at such a row with `max_connections = 350` all committed, and new logins got 53300 meanwhile, as they did on a6a0212.
 On a busy machine the script passed with a longest wait of 10.0 s, which is at its limit. That was before the shapes. With them, `pool_collapses.sh` passed at a load of over 250, with 8,442 writes a second before and 8,017 after.
+
+**Why it stays open.** Looked at again, and nothing was built. Such a bystander has sent the same bytes as the crowd, and shows itself only once its `BEGIN` has been answered. An answer takes a backend, so letting all through
+gives one to each of the crowd. If the gateway answered `BEGIN` itself, the transaction's `now()` would be later than that answer, which is worse than a wait.

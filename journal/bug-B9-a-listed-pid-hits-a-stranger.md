@@ -37,3 +37,7 @@ was hit, and a role without rights neither signalled nor saw another's session. 
 Those mends were checked independently too. 24 pooled sessions, eight of them busy, were thrown out in one round after each of eight changes (passwords, expiry, `NOLOGIN`, a limit of 0, `CONNECT`, a closed database).
 All were listed and ended, terminating one ended no other, and no other role was hit. After a rename, or no change, 16 or 17 stayed: that was [W34](bug-W34-a-pooled-session-still-differs.md), since whose mend the gateways list every pooled session, and none stays.
 The four changed tests are as strict as before: they keep their assertions, or expect a session's own end in place of a stranger's. 28000 is still checked in `moving`.
+
+**Why it stays open.** Looked at again, and nothing was built. After `NOLOGIN` no backend can be opened, so with fewer backends than sessions, terminating those that are in them leaves the rest with none.
+After a new password, a new backend could take the last one's place. But a user could then make one between the listing and the signals, and so dodge a round. A spare backend for each role and database, kept at all times, would
+mend that half safely, and could double the backends where there are many roles.

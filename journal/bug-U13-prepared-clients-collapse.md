@@ -32,3 +32,16 @@ At that load `gateway/prepared_clients_collapse.sh` could not set its case up wi
 pgbench prepares each of a transaction's seven statements when it gets there, and its thread waits for each answer. So a thread with 300 sessions makes 2,100 round trips one after another, while nearly all sessions sit in their first
 transaction, some with hot rows. Stock is through that in about 4 s. In a run of 60 s the gateway was after 14 s, and then made about 300. Presumably each trip is longer here because it waits for a majority and meets cold caches; that was not measured.
 The script's `-T 20` includes the logins, so on a busy machine it measures little but that start. `shape.rs` was read for panics and for turns that leak, and none was found.
+
+**Measured again**, on a326dd2 with 600 clients for 20 s, at a load of 80 to 120. Transactions a second, for each run:
+
+| | `-M extended` | `-M prepared` | The first two-second readings of `-M prepared` after the logins |
+|---|---|---|---|
+| Through the gateway, two threads | 619 | 197, 303 | 0, 91, 177, 243 |
+| Straight to the primary, two threads | 850 | 306 | 0, 0, 0, 111, 148 |
+| Stock with SCRAM and TLS, two threads | 2,348 | 1,460 | 0, 346, 1,701 |
+| The same with 1,000 clients | 1,589 | 1,057 | 0, 87, 747, 1,703 |
+| Through the gateway, a thread for each client | 778, 693, 536, 500 | 225, 618, 990, 643, 575 | 0, 518, 867 in the third |
+
+Stock stalls in the same way, and with a thread for each client the fall was gone in four runs of five. So it is pgbench that stalls, and not the gateway. But stock is through it sooner, and stays above the script's half.
+Why a session's first statements take about twice as long here was not found, so this stays open.
