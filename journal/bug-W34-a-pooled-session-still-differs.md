@@ -19,14 +19,33 @@
 - The tests are `moving::a_comparison_with_null_an_xml_constant_and_an_inlined_moment_keep_their_reading` and `signals::an_idle_sessions_row_has_its_last_statement_for_those_who_may_see_it`. Both fail on a9fd914.
 - It costs a copy of up to 1 kB at each move, unmeasured, and up to 69 MB of shared memory as sessions come and go.
 
-**What is left.** `gateway/pooled_session_follows_changes_sooner.sh` has four cases that still differ.
-- A PL/pgSQL function after the catalogs have changed, such as a `%TYPE` after `ALTER TABLE`, or after a setting of its compiler has. The pooled session gets what a new login would.
-  The old reading exists only in the backend that compiled it, and nobody knows beforehand that a change will come. So every session that has run a function would have to keep its backend, and
-  logins would be refused at `max_connections`, which is worse. Nothing was built.
-- `= NULL` in an SQL function that a saved plan has inlined, after `SET transform_null_equals`. The planner analyses that body without calling any hook. Parsing it a second time might tell, which was not tried.
-- The row of a session that is in no backend lacks `backend_start` and the client's address.
+**Mended later.** `gateway/pooled_session_follows_changes_sooner.sh` had four cases that still differed, and now passes. This part has had no independent check.
 
-**Tried first.** Keeping the session of every function with a `%TYPE` was not built, since it ends the pool for tenants with a schema each. Nor was carrying the values along: they would outlive invalidations.
+| Answer | Fix |
+|---|---|
+| A variable's type after `ALTER TABLE`, or after a type was renamed. A backend of its own does keep the old one: 19 for 19.49 | A function with `%TYPE`, or with a variable whose type or collation is not built in, keeps its session. That replaces the rules about namesakes |
+| A function after `SET plpgsql.variable_conflict` or `print_strict_params` | A session takes along which functions it has run, and under what settings (`functions.c`). Only one that finds a difference stays. After `standard_conforming_strings` the text has been read already, so that is an error |
+| `= NULL` in an inlined SQL function, or in a prepared `CALL` | The function's text is parsed a second time if it has the word |
+| The unnamed statement, bound again after a move | It keeps its session as a named one does |
+| `backend_start`, the address and `pg_stat_ssl` of an idle session | The gateway keeps them from the login. `backend_start` no longer changes with the backend |
+
+- Carrying the types along was weighed and not built: a function whose column or type was renamed does not compile in another backend at all.
+- The tests are `moving::a_function_keeps_its_types_when_the_catalogs_change`, `moving::a_function_keeps_the_settings_that_it_was_first_compiled_by`,
+  `moving::an_inlined_comparison_with_null_and_the_unnamed_statement_keep_their_reading` and `signals::a_pooled_session_has_one_login_time_and_always_an_address`. Each fails on a326dd2.
+- "All are pooled" had not noticed a session that stays, since those take turns. It now reads a count of them. Conversations that keep a session have those lines after that check or in a twin without it,
+  or first replace their unnamed statement. `generated` has no `%TYPE` in its second pass, and `in_cast` assigns to an argument, or no backend would be shared.
+- **It costs pooling.** Sessions that run functions with `%TYPE` or `%ROWTYPE` now have a backend each, so only `max_connections` of them can log in, as in PostgreSQL.
+  A move carries 104 bytes more, and 16 for each function; unmeasured. The pooling protocol is version 8.
+
+**Checked independently**, the part that was mended in the check: 44 new conversations, each beside quiet and beside busy sessions. Moments in nested and set-returning functions, `= NULL` in joins, unions, rows and `BEGIN ATOMIC`,
+dates in domains, ranges and composites, and the last statement when it is long, has failed or is not tracked all held. It found [W37](bug-W37-another-sessions-record-types.md), and what follows.
+
+**What is left.** `gateway/pooled_session_makes_plans_anew.sh`. A saved plan is made anew in another backend, so it sees a closer function, a renamed enum value or a new `extra_float_digits` at once.
+A backend of its own gives that same answer after any `ANALYZE` of the table, which autovacuum runs when it likes: the script shows both. The old plan exists only where it was made, and any statement may call a function that
+is overloaded later. So only a backend for every session that prepares a statement would mend it, which is no pool for most drivers.
+Three small things differ too, and nothing was tried for them: whether an error's context qualifies a function's name, the numbers in `<unnamed portal 1>`, and `pg_stat_xact_*`, which can count a backend's earlier sessions.
+
+**Tried first.** Carrying the values of constants along was not built: they would outlive invalidations.
 At first every reading of `pg_stat_activity` took 3 s while no majority answered, which two tests of `holding` found.
 
 **Test.** `gateway`: `moving::a_prepared_constant_keeps_its_reading`, `moving::a_function_keeps_its_reading_of_constants_and_of_types`, `moving::the_libraries_that_others_have_loaded_do_not_show` and
@@ -50,4 +69,4 @@ no backend with it, and that pass still shows each drawn setting's own value in 
 - Every backend behaves as PostgreSQL does with those libraries in `session_preload_libraries`: a wrong `SET plpgsql.…` fails at once. A wrong one among a login's options fails the login, where it was a warning. pgvector was not installed where this was tested.
 - With pooled sessions, reading `pg_stat_activity` takes a round trip to each gateway, and once 3 s if one has just frozen or no majority answers. It no longer counts backends.
 - `pg_backend_pid()` of a pooled session is not the id in the log or in `top`.
-- The pooling protocol is now version 7, so gateways and primaries are upgraded together. No stored format changes.
+- The pooling protocol went to version 7, so gateways and primaries are upgraded together. No stored format changes.

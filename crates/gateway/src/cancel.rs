@@ -16,7 +16,7 @@ use shim::pooling::POOLED_ID_MIN;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::luggage::Identity;
+use crate::luggage::{Identity, Origin};
 use crate::protocol::{CancelKey, DatabaseId, ProcessId, RoleId};
 
 /// Each gateway has so many ids to itself, so that an id names one session in the whole cluster.
@@ -55,6 +55,7 @@ struct Sessions {
 struct Listing {
     role: RoleId,
     database: DatabaseId,
+    origin: Origin,
     application: Vec<u8>,
     idle_since: Instant,
 }
@@ -86,7 +87,13 @@ impl Entry<'_> {
 impl<'a> Name<'a> {
     /// The client is `told` this name's id, or that of a backend which is its own. A session has an
     /// `identity` if its replies are in frames. Otherwise the primary needs no help with it.
-    pub fn enter(self, told: ProcessId, identity: Option<&Identity>) -> Entry<'a> {
+    /// One that is pooled has an `origin` too.
+    pub fn enter(
+        self,
+        told: ProcessId,
+        identity: Option<&Identity>,
+        origin: Option<Origin>,
+    ) -> Entry<'a> {
         let mut sessions = self.directory.sessions.lock();
         let key = loop {
             let mut key: CancelKey = rand::random();
@@ -98,9 +105,15 @@ impl<'a> Name<'a> {
         let (sender, requests) = mpsc::channel(1);
         sessions.by_key.insert(key, sender);
         sessions.by_id.insert(self.id, identity.map(|it| (it.role(), key)));
-        let listing = identity.filter(|_| told == self.id).map(|it| {
+        let listing = identity.zip(origin).map(|(it, origin)| {
             let (role, database, idle_since) = (it.role(), it.database(), Instant::now());
-            Arc::new(Mutex::new(Listing { role, database, application: Vec::new(), idle_since }))
+            Arc::new(Mutex::new(Listing {
+                role,
+                database,
+                origin,
+                application: Vec::new(),
+                idle_since,
+            }))
         });
         sessions.listed.extend(listing.clone().map(|it| (self.id, it)));
         let counted =
@@ -151,6 +164,7 @@ impl Directory {
             output.put_u32(listing.role.0);
             output.put_u32(listing.database.0);
             output.put_u64(listing.idle_since.elapsed().as_micros() as u64);
+            output.put_slice(&listing.origin);
             output.put_slice(&listing.application);
             output.put_u8(0);
         }

@@ -75,7 +75,15 @@ impl<'a> Report<'a> {
         let section = section.filter(|(_, bytes)| bytes.len() > Identity::NAMES_AT);
         section.map(|(_, bytes)| Identity((*bytes).into())).ok_or_else(|| malformed(()))
     }
+
+    /// A login's report has one.
+    pub fn origin(&self) -> io::Result<Origin> {
+        let section = self.sections.iter().find(|(tag, _)| *tag == SECTION_ORIGIN);
+        section.and_then(|(_, bytes)| (*bytes).try_into().ok()).ok_or_else(|| malformed(()))
+    }
 }
+
+pub type Origin = [u8; ORIGIN_BYTES];
 
 fn malformed<T>(_: T) -> io::Error {
     violation("the primary's report on a session is malformed")
@@ -190,6 +198,8 @@ pub struct Luggage {
     sequences: Vec<u8>,
     unnamed: Vec<u8>,
     parameters: Vec<u8>,
+    functions: Vec<u8>,
+    origin: Vec<u8>,
     pub timeouts: Timeouts,
     /// For all but the definitions.
     charge: Charge,
@@ -213,6 +223,8 @@ impl Luggage {
                 _ if self.is_given_up => {}
                 SECTION_UNNAMED => self.unnamed = section.into(),
                 SECTION_PARAMETERS => section.clone_into(&mut self.parameters),
+                SECTION_FUNCTIONS => section.clone_into(&mut self.functions),
+                SECTION_ORIGIN => self.origin = section.into(),
                 SECTION_SETTINGS => {
                     self.settings = section.into();
                     furnishing.settings = Some(self.settings.clone());
@@ -243,7 +255,8 @@ impl Luggage {
     }
 
     fn weigh(&mut self) {
-        let sections = [&self.settings[..], &self.statements, &self.sequences, &self.unnamed];
+        let sections =
+            [&self.settings[..], &self.statements, &self.sequences, &self.unnamed, &self.functions];
         let own_bytes = sections.iter().map(|it| it.len()).sum();
         if own_bytes != self.charge.0 {
             self.charge = Charge::new(own_bytes);
@@ -299,6 +312,8 @@ impl Luggage {
             put(SECTION_SEQUENCES, &self.sequences);
             put(SECTION_UNNAMED, &self.unnamed);
             put(SECTION_PARAMETERS, &self.parameters);
+            put(SECTION_FUNCTIONS, &self.functions);
+            put(SECTION_ORIGIN, &self.origin);
         })
     }
 }

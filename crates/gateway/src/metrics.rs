@@ -27,6 +27,9 @@ pub static CROWD_VISITS: LazyLock<IntCounter> = LazyLock::new(|| {
 pub static LONG_VISITS: LazyLock<IntGauge> = LazyLock::new(|| {
     gauge("long_visits", "Pooled sessions that have kept a backend beyond their turn")
 });
+pub static KEPT: LazyLock<IntGauge> = LazyLock::new(|| {
+    gauge("kept_sessions", "Pooled sessions that have something which keeps them in a backend")
+});
 pub static REFUSED: LazyLock<IntCounter> =
     LazyLock::new(|| counter("refused_total", "Sessions refused for want of room or of a primary"));
 pub static CUT: LazyLock<IntCounter> = LazyLock::new(|| {
@@ -35,7 +38,8 @@ pub static CUT: LazyLock<IntCounter> = LazyLock::new(|| {
 
 /// A series that appears only with its first event cannot be told from one that is misspelt.
 pub fn register() {
-    for gauge in [&SESSIONS, &SESSIONS_MAX, &HELD, &HELD_REPLIES, &QUEUED, &BACKENDS, &LONG_VISITS]
+    for gauge in
+        [&SESSIONS, &SESSIONS_MAX, &HELD, &HELD_REPLIES, &QUEUED, &BACKENDS, &LONG_VISITS, &KEPT]
     {
         LazyLock::force(gauge);
     }

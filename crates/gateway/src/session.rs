@@ -60,7 +60,8 @@ impl<'a> Session<'a> {
         let identity = report.as_ref().map(Report::identity).transpose()?;
         let is_pooled = identity.is_some() && !keeps_backend;
         let told = if is_pooled { name.id } else { ProcessId::of(backend.cancel_key) };
-        let cancels = name.enter(told, identity.as_ref());
+        let origin = report.as_ref().filter(|_| is_pooled).map(Report::origin).transpose()?;
+        let cancels = name.enter(told, identity.as_ref(), origin);
         client.output.extend_from_slice(&protocol::message(b'K', &cancels.key));
         client.output.extend_from_slice(&protocol::message(b'Z', b"I"));
         let (leaders, mut luggage) = (gateway.leaders.clone(), Luggage::default());
@@ -104,6 +105,7 @@ impl<'a> Session<'a> {
             visit.1 += 1;
             session.visit(&mut backend, &mut turn).await?;
             while backend.is_kept {
+                let _kept = metrics::Counted::new(&metrics::KEPT);
                 turn = None;
                 session.stay_in(&mut backend).await?;
             }

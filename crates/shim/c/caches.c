@@ -16,6 +16,7 @@
 #include "access/transam.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
 #include "fmgr.h"
 #include "optimizer/planner.h"
 #include "plpgsql.h"
@@ -52,6 +53,8 @@ static TimestampTz reloaded_at;
 /* The same two for PL/pgSQL's functions alone, and the catalogs that they were compiled by. */
 static bool has_foreign_functions, has_outdated_functions;
 static bool spares_running_functions;
+/* Whether the session has run one whose plans depend on what its records held. */
+static bool has_run_untyped;
 
 /* Whether a plan here may hold the result of a user's function, which is IMMUTABLE only by its author's word. */
 static bool is_planning, has_folded;
@@ -104,6 +107,31 @@ static void invalidate_compiled_functions(void)
 {
     has_foreign_functions = has_outdated_functions = false;
     for_each_compiled(invalidate);
+}
+
+/* A plan has the types that a record's fields had when it was first run, and fails if they have others. */
+static bool has_untyped_fields(const PLpgSQL_function *function)
+{
+    for (int i = 0; i < function->ndatums; i++) {
+        int record = function->datums[i]->dtype == PLPGSQL_DTYPE_RECFIELD ? ((PLpgSQL_recfield *) function->datums[i])->recparentno : -1;
+        bool is_triggers_row = function->fn_is_trigger == PLPGSQL_DML_TRIGGER && (record == function->new_varno || record == function->old_varno);
+
+        if (record >= 0 && !is_triggers_row && ((PLpgSQL_rec *) function->datums[record])->rectypeid == RECORDOID)
+            return true;
+    }
+    return false;
+}
+
+static void invalidate_if_untyped(PLpgSQL_function *function)
+{
+    if (has_untyped_fields(function))
+        invalidate(function);
+}
+
+/* Called when a session first runs the function here. */
+void caches_note_run(const PLpgSQL_function *function)
+{
+    has_run_untyped |= has_untyped_fields(function);
 }
 
 /* A session's own backend would compile a function at its first call, by the catalogs as they are then. */
@@ -264,9 +292,11 @@ void caches_resume(bool is_like_last)
     has_foreign = has_foreign_functions = true;
     if (has_outdated_functions)
         invalidate_compiled_functions();
+    if (has_run_untyped)
+        for_each_compiled(invalidate_if_untyped);
     if (has_folded)
         ResetPlanCache();
-    has_folded = false;
+    has_run_untyped = has_folded = false;
     if (!is_like_last || caches_are_mixed()) {
         need_transaction();
         caches_drop_foreign();
@@ -297,6 +327,8 @@ static void on_call(FmgrHookEventType event, FmgrInfo *function, Datum *argument
 static bool on_lookup(Oid function)
 {
     check_role();
+    if (is_planning)
+        readings_note_inlining(function);
     return next_lookup_hook != NULL && next_lookup_hook(function);
 }
 

@@ -153,6 +153,7 @@ List *control_list(void)
         session->role = pq_getmsgint(answers, 4);
         session->database = pq_getmsgint(answers, 4);
         session->idle_since = GetCurrentTimestamp() - pq_getmsgint64(answers);
+        pq_copymsgbytes(answers, (char *) &session->origin, sizeof(Origin));
         session->application = pq_getmsgrawstring(answers);
         sessions = lappend(sessions, session);
     }

@@ -139,7 +139,7 @@ static bool begin_message(void)
     messages_taken++;
     is_parsing_unnamed = false;
     muted = "";
-    readings_expect(PREPARING_NOTHING);
+    readings_expect(false);
     finish_moving_in();
     if (message[0] == MESSAGE_SESSION) {
         resume(message, length);
@@ -152,10 +152,7 @@ static bool begin_message(void)
         return true;
     }
     is_parsing_unnamed = message[0] == 'P' && length > HEADER_BYTES && message[HEADER_BYTES] == '\0';
-    if (message[0] == 'P')
-        readings_expect(is_parsing_unnamed ? PREPARING_UNNAMED : PREPARING_NAMED);
-    if (message[0] == 'B')
-        readings_note_bind();
+    readings_expect(message[0] == 'P');
     bytes_left = length;
     return true;
 }

@@ -8,6 +8,8 @@
 #undef ENABLE_GSS
 #undef USE_OPENSSL
 
+#include <netinet/in.h>
+
 #include "datatype/timestamp.h"
 #include "lib/stringinfo.h"
 #include "libpq/pqformat.h"
@@ -22,6 +24,7 @@
 
 struct config_generic;
 struct CachedPlanSource;
+struct HeapTupleData;
 struct ParseState;
 struct PgBackendStatus;
 struct PLpgSQL_function;
@@ -43,11 +46,26 @@ typedef struct {
     int32 backend;
 } PooledSession;
 
+/* When a session logged in, and by which of its gateway's connections. */
+typedef struct {
+    TimestampTz at;
+    union {
+        struct sockaddr any;
+        struct sockaddr_in6 longest;
+    } address;
+    /* Zero without TLS. */
+    int32 tls_bits;
+    char tls_version[16], tls_cipher[48];
+} Origin;
+
+StaticAssertDecl(sizeof(Origin) == ORIGIN_BYTES, "the gateway lists that many");
+
 /* A pooled session, as its gateway lists it. */
 typedef struct {
     int32 id;
     Oid role, database;
     TimestampTz idle_since;
+    Origin origin;
     const char *application;
 } ListedSession;
 
@@ -110,6 +128,8 @@ void tenants_note_report(bool may_leave);
 void tenants_note_request(void);
 void tenants_note_move(int32 id);
 void tenants_note_stay(void);
+void tenants_report_origin(StringInfo report);
+void tenants_resume_origin(StringInfo section);
 int32 tenants_own_id(void);
 bool tenants_read(int backend, Tenancy *tenancy);
 bool tenants_find(int32 pid, Tenancy *tenancy);
@@ -156,6 +176,7 @@ void caches_init(void);
 void caches_begin(void);
 void caches_note_other_settings(void);
 void caches_note_function(Oid function);
+void caches_note_run(const struct PLpgSQL_function *function);
 bool caches_are_mixed(void);
 void caches_drop_foreign(void);
 void caches_keep_what_follows(void);
@@ -167,18 +188,23 @@ void libraries_load(void);
 void libraries_check(void);
 
 /* readings.c */
-typedef enum { PREPARING_NOTHING, PREPARING_UNNAMED, PREPARING_NAMED } Preparing;
 void readings_init(void);
 void readings_begin(void);
-void readings_expect(Preparing what);
+void readings_expect(bool prepares);
 void readings_note_moment(const char *text, bool has_date, bool has_zone);
 void readings_note_prepared(void);
-void readings_note_bind(void);
+void readings_note_inlining(Oid function);
 void readings_note_query(struct ParseState *state, struct Query *query);
 uint64 readings_count(void);
 void readings_note_plan(const char *text);
 void readings_look_at(struct PLpgSQL_function *function);
 bool readings_keep_session(void);
+
+/* functions.c */
+void functions_note_compiled(struct PLpgSQL_function *function, struct HeapTupleData *row, const char *source);
+void functions_note_use(struct PLpgSQL_function *function);
+void functions_report(StringInfo report);
+void functions_resume(StringInfo section);
 
 /* changes.c */
 void changes_watch(void);

@@ -2,28 +2,28 @@
  * Keeps a session in its backend while it has something there that another backend might read otherwise.
  *
  * A prepared statement or a PL/pgSQL function reads its constants once, and a function its variables' types.
- * For 'now' or '01/02/2020' the outcome depends on the clock or the settings of that moment, and for a name
- * that several schemas have, on the search path. So such a statement keeps its session while it lasts, and
+ * For 'now' or '01/02/2020' the outcome depends on the clock or the settings of that moment, and for a type that
+ * is not built in, on the search path and the catalogs. So such a statement keeps its session while it lasts, and
  * such a function for good.
  */
 #include "pooling.h"
 
 #include "access/htup_details.h"
 #include "access/transam.h"
+#include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
-#include "catalog/pg_type.h"
 #include "nodes/nodeFuncs.h"
 #include "parser/parse_expr.h"
+#include "parser/parser.h"
 #include "plpgsql.h"
 #include "storage/sinval.h"
+#include "tcop/utility.h"
 #include "utils/builtins.h"
-#include "utils/catcache.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
 #include "utils/memutils.h"
 #include "utils/plancache.h"
 #include "utils/syscache.h"
-#include "utils/varlena.h"
 
 #define DIGITS "0123456789"
 #define SPACES " \t\n\r\f"
@@ -33,13 +33,11 @@ static const char *const FIXED_MOMENTS[] = {"infinity", "+infinity", "-infinity"
 /* The parser has this on the stack of error contexts while it reads a constant. Set only in a gateway's backends. */
 static void (*constants_context)(void *);
 
-static Preparing preparing;
-static bool has_read;
+static bool is_preparing, has_read;
 static uint64 read_count;
 
-/* The statements that keep the session. The unnamed one does so only until it is run: drivers leave it behind. */
-static int named_count;
-static bool has_unnamed;
+/* The statements that keep the session. */
+static int keeping_count;
 
 static bool is_in_function(const ParseState *state)
 {
@@ -53,7 +51,7 @@ static void note_reading(const ParseState *state)
         session_pin();
     else
         has_read = true;
-    if (is_in_function(state) || preparing == PREPARING_NAMED)
+    if (is_in_function(state) || is_preparing)
         caches_keep_what_follows();
 }
 
@@ -136,7 +134,12 @@ static bool is_null_constant(Node *node)
 static bool has_null_operand(Node *node, void *unused)
 {
     const List *operands = node != NULL && IsA(node, OpExpr) ? ((OpExpr *) node)->args : NIL;
+    Node *utility = node != NULL && IsA(node, Query) ? ((Query *) node)->utilityStmt : NULL;
 
+    if (utility != NULL && IsA(utility, CallStmt))
+        return has_null_operand((Node *) ((CallStmt *) utility)->funcexpr, unused);
+    if (utility != NULL)
+        return has_null_operand((Node *) UtilityContainsQuery(utility), unused);
     if (node != NULL && IsA(node, Query))
         return query_tree_walker((Query *) node, has_null_operand, unused, 0);
     return (list_length(operands) == 2 && (is_null_constant(linitial(operands)) || is_null_constant(lsecond(operands)))) ||
@@ -146,9 +149,42 @@ static bool has_null_operand(Node *node, void *unused)
 /* transform_null_equals says what "= NULL" is. While it is on, the query no longer shows where that stood. */
 void readings_note_query(ParseState *state, Query *query)
 {
-    if ((preparing == PREPARING_NAMED || is_in_function(state)) && strcasestr(state->p_sourcetext, "null") != NULL &&
+    if ((is_preparing || is_in_function(state)) && strcasestr(state->p_sourcetext, "null") != NULL &&
         (Transform_null_equals || has_null_operand((Node *) query, NULL)))
         note_reading(state);
+}
+
+static bool is_bare_null(const Node *node)
+{
+    return node != NULL && IsA(node, A_Const) && ((const A_Const *) node)->isnull;
+}
+
+static bool has_bare_null_operand(Node *node, void *unused)
+{
+    const A_Expr *it = node != NULL && IsA(node, A_Expr) ? (A_Expr *) node : NULL;
+
+    return (it != NULL && it->kind == AEXPR_OP && (is_bare_null(it->lexpr) || is_bare_null(it->rexpr))) ||
+           raw_expression_tree_walker(node, has_bare_null_operand, unused);
+}
+
+/* Called when the planner may inline this function, whose text it then analyses without calling any hook. */
+void readings_note_inlining(Oid function)
+{
+    HeapTuple row = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function));
+    const char *source;
+    bool is_null;
+    ListCell *cell;
+
+    if (row == NULL || ((Form_pg_proc) GETSTRUCT(row))->prolang != SQLlanguageId)
+        return;
+    source = TextDatumGetCString(SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &is_null));
+    if (strcasestr(source, "null") == NULL || strchr(source, '=') == NULL)
+        return;
+    foreach (cell, raw_parser(source, RAW_PARSE_DEFAULT)) {
+        Node *statement = lfirst_node(RawStmt, cell)->stmt;
+
+        read_count += IsA(statement, SelectStmt) && has_bare_null_operand(statement, NULL);
+    }
 }
 
 void readings_init(void)
@@ -160,15 +196,15 @@ void readings_init(void)
 }
 
 /* Called before each message and each utility statement. */
-void readings_expect(Preparing what)
+void readings_expect(bool prepares)
 {
-    preparing = what;
+    is_preparing = prepares;
     has_read = false;
 }
 
 static void on_drop_of_statement(void *unused pg_attribute_unused())
 {
-    named_count--;
+    keeping_count--;
 }
 
 static void call_on_drop(MemoryContext memory, MemoryContextCallbackFunction function)
@@ -203,7 +239,7 @@ void readings_note_plan(const char *text)
     if (plan == NULL || calls_on_drop(plan->context, on_drop_of_statement))
         return;
     call_on_drop(plan->context, on_drop_of_statement);
-    named_count++;
+    keeping_count++;
     was_valid = plan->is_valid;
     caches_keep_what_follows();
     /* This one is the session's own now. */
@@ -214,142 +250,71 @@ void readings_note_plan(const char *text)
 /* Called when PostgreSQL has saved the statement. */
 void readings_note_prepared(void)
 {
-    if (preparing == PREPARING_UNNAMED) {
-        has_unnamed = has_read;
-    } else if (preparing == PREPARING_NAMED && has_read) {
+    if (is_preparing && has_read) {
         call_on_drop(last_saved_plan()->context, on_drop_of_statement);
-        named_count++;
+        keeping_count++;
     }
-    readings_expect(PREPARING_NOTHING);
-}
-
-void readings_note_bind(void)
-{
-    has_unnamed = false;
+    readings_expect(false);
 }
 
 bool readings_keep_session(void)
 {
-    has_unnamed &= unnamed_exists();
-    return named_count > 0 || has_unnamed;
+    return keeping_count > 0;
 }
 
-/* Whether another schema has a type of the same name. */
-static bool has_namesake(Oid type)
+/* PL/pgSQL does not remember where a variable has its type from. A comment may stand before the word. */
+static bool may_copy_a_type(const char *source)
 {
-    HeapTuple row = type < FirstNormalObjectId ? NULL : SearchSysCache1(TYPEOID, ObjectIdGetDatum(type));
-    CatCList *namesakes;
-    bool has;
-
-    if (row == NULL)
-        return false;
-    namesakes = SearchSysCacheList1(TYPENAMENSP, NameGetDatum(&((Form_pg_type) GETSTRUCT(row))->typname));
-    has = namesakes->n_members > 1;
-    ReleaseSysCacheList(namesakes);
-    ReleaseSysCache(row);
-    return has;
-}
-
-/* Whether the tables of this name disagree about the column's type. Tenants with a schema each seldom do. */
-static bool columns_differ(const char *table, const char *column)
-{
-    CatCList *tables = SearchSysCacheList1(RELNAMENSP, CStringGetDatum(table));
-    FormData_pg_attribute first = {.atttypid = InvalidOid};
-    bool differ = false;
-
-    for (int i = 0; i < tables->n_members && !differ; i++) {
-        HeapTuple row = SearchSysCacheAttName(((Form_pg_class) GETSTRUCT(&tables->members[i]->tuple))->oid, column);
-        Form_pg_attribute it;
-
-        if (row == NULL)
-            continue;
-        it = (Form_pg_attribute) GETSTRUCT(row);
-        if (!OidIsValid(first.atttypid))
-            memcpy(&first, it, ATTRIBUTE_FIXED_PART_SIZE);
-        differ = it->atttypid != first.atttypid || it->atttypmod != first.atttypmod || it->attcollation != first.attcollation;
-        ReleaseSysCache(row);
-    }
-    ReleaseSysCacheList(tables);
-    return differ;
-}
-
-/* The parts of the dotted name that ends here, if there is one. */
-static List *name_before(const char *source, const char *end)
-{
-    const char *at = end;
-    bool is_quoted = false;
-    List *parts;
-
-    for (char next = '.'; at > source; at--) {
-        char it = at[-1];
-
-        is_quoted ^= it == '"';
-        if (!is_quoted && strchr(SPACES, it) != NULL)
-            continue;
-        if (!is_quoted && !(isalnum((unsigned char) it) || IS_HIGHBIT_SET(it) || strchr("_$.\"", it) != NULL))
-            break;
-        /* A space ends the name, unless it is next to a dot. */
-        if (strchr(SPACES, *at) != NULL && it != '.' && next != '.' && !(is_quoted && it != '"'))
-            break;
-        next = it;
-    }
-    return SplitIdentifierString(pnstrdup(at, end - at), '.', &parts) ? parts : NIL;
-}
-
-/* PL/pgSQL does not remember where a variable has its type from. */
-static bool has_ambiguous_column(const char *source)
-{
-    for (const char *at = source; (at = strchr(at, '%')) != NULL; at++) {
-        List *name = pg_strncasecmp(at + 1 + strspn(at + 1, SPACES), "type", 4) == 0 ? name_before(source, at) : NIL;
-
-        if (list_length(name) == 2 && columns_differ(linitial(name), lsecond(name)))
+    for (const char *at = source; (at = strchr(at, '%')) != NULL;) {
+        at += 1 + strspn(at + 1, SPACES);
+        if ((pg_strncasecmp(at, "type", 4) == 0 && !isalnum((unsigned char) at[4]) && at[4] != '_') ||
+            strncmp(at, "--", 2) == 0 || strncmp(at, "/*", 2) == 0)
             return true;
     }
     return false;
 }
 
-static bool has_ambiguous_variable(const PLpgSQL_function *function)
+static bool declares_a_users_type(const PLpgSQL_function *function)
 {
-    /* The arguments come before FOUND. */
+    /* The arguments come before FOUND, and have their types by oid. */
     for (int i = function->found_varno + 1; i < function->ndatums; i++) {
         const PLpgSQL_datum *it = function->datums[i];
+        const PLpgSQL_type *type = it->dtype == PLPGSQL_DTYPE_VAR   ? ((const PLpgSQL_var *) it)->datatype
+                                   : it->dtype == PLPGSQL_DTYPE_REC ? ((const PLpgSQL_rec *) it)->datatype
+                                                                    : NULL;
 
-        if (it->dtype == PLPGSQL_DTYPE_VAR ? has_namesake(((const PLpgSQL_var *) it)->datatype->typoid)
-                                           : it->dtype == PLPGSQL_DTYPE_REC && has_namesake(((const PLpgSQL_rec *) it)->rectypeid))
+        if (type != NULL && Max(type->typoid, type->collation) >= FirstNormalObjectId)
             return true;
     }
     return false;
-}
-
-static bool sets_search_path(HeapTuple function)
-{
-    bool is_null;
-    Datum settings = SysCacheGetAttr(PROCOID, function, Anum_pg_proc_proconfig, &is_null);
-
-    return !is_null && strstr(OidOutputFunctionCall(F_ARRAY_OUT, settings), "search_path=") != NULL;
 }
 
 static void was_looked_at(void *unused pg_attribute_unused())
 {
 }
 
-/* Once each time that it has been compiled. Other sessions' functions do not outlive a change of the catalogs. */
+/* Called before a function runs, and when CREATE FUNCTION has compiled it. */
 void readings_look_at(PLpgSQL_function *function)
 {
     HeapTuple row;
+    const char *source;
     bool is_null;
 
-    if (calls_on_drop(function->fn_cxt, was_looked_at) || !OidIsValid(function->fn_oid) ||
-        (row = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function->fn_oid))) == NULL)
+    if (!OidIsValid(function->fn_oid))
         return;
-    if (!sets_search_path(row) &&
-        (has_ambiguous_variable(function) ||
-         has_ambiguous_column(TextDatumGetCString(SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &is_null))))) {
-        session_pin();
-        caches_keep_what_follows();
+    /* Once each time that it has been compiled. Other sessions' functions do not outlive a change of the catalogs. */
+    if (!calls_on_drop(function->fn_cxt, was_looked_at) &&
+        (row = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function->fn_oid))) != NULL) {
+        source = TextDatumGetCString(SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &is_null));
+        if (declares_a_users_type(function) || may_copy_a_type(source)) {
+            session_pin();
+            caches_keep_what_follows();
+        }
+        functions_note_compiled(function, row, source);
+        heap_freetuple(row);
+        call_on_drop(function->fn_cxt, was_looked_at);
     }
-    heap_freetuple(row);
-    call_on_drop(function->fn_cxt, was_looked_at);
+    functions_note_use(function);
 }
 
 static void on_function(PLpgSQL_execstate *state pg_attribute_unused(), PLpgSQL_function *function)

@@ -104,7 +104,7 @@ void session_note_utility(Node *statement)
     if (IsA(statement, ListenStmt) || IsA(statement, LoadStmt))
         session_pin();
     if (is_shared)
-        readings_expect(IsA(statement, PrepareStmt) ? PREPARING_NAMED : PREPARING_NOTHING);
+        readings_expect(IsA(statement, PrepareStmt));
     if (IsA(statement, CreateFunctionStmt))
         caches_keep_what_follows();
 }
@@ -181,6 +181,7 @@ static bool report_state(StringInfo report)
         return false;
     libraries_check();
     parameters_report(report);
+    functions_report(report);
     return !is_pinned && !holds_something() && settings_report(report) && statements_report(report) &&
            unnamed_report(report) && sequences_report(report) && !is_pinned;
 }
@@ -199,6 +200,7 @@ static bool report_all(StringInfo report)
         libraries_check();
         may_leave = true;
     } else {
+        tenants_report_origin(report);
         is_pinned |= has_connection_limit();
         may_leave = report_state(report);
     }
@@ -274,6 +276,10 @@ void session_resume(StringInfo sections)
             unnamed_resume(&section);
         else if (tag == SECTION_PARAMETERS)
             parameters_resume(&section);
+        else if (tag == SECTION_FUNCTIONS)
+            functions_resume(&section);
+        else if (tag == SECTION_ORIGIN)
+            tenants_resume_origin(&section);
         else if (tag == SECTION_ID)
             id = pq_getmsgint(&section, 4);
         else if (tag == SECTION_NEWCOMER)

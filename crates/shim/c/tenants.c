@@ -82,6 +82,33 @@ void tenants_note_move(int32 id)
     publish();
 }
 
+/* Called at a session's login. */
+void tenants_report_origin(StringInfo report)
+{
+    const PgBackendStatus *status = MyBEEntry;
+    Origin origin = {.at = status->st_proc_start_timestamp};
+
+    memcpy(&origin.address, &status->st_clientaddr.addr, sizeof(origin.address));
+    if (status->st_ssl) {
+        origin.tls_bits = status->st_sslstatus->ssl_bits;
+        strlcpy(origin.tls_version, status->st_sslstatus->ssl_version, sizeof(origin.tls_version));
+        strlcpy(origin.tls_cipher, status->st_sslstatus->ssl_cipher, sizeof(origin.tls_cipher));
+    }
+    add_section(report, SECTION_ORIGIN, &origin, sizeof(origin));
+}
+
+/* A session has one backend_start, wherever it is. */
+void tenants_resume_origin(StringInfo section)
+{
+    volatile PgBackendStatus *status = MyBEEntry;
+    Origin origin;
+
+    pq_copymsgbytes(section, (char *) &origin, sizeof(origin));
+    PGSTAT_BEGIN_WRITE_ACTIVITY(status);
+    status->st_proc_start_timestamp = origin.at;
+    PGSTAT_END_WRITE_ACTIVITY(status);
+}
+
 void tenants_note_report(bool may_leave)
 {
     now.is_vacant = may_leave && !now.goes_by_pid;

@@ -40,13 +40,13 @@ CachedPlanSource *last_saved_plan(void)
     return dlist_container(CachedPlanSource, node, saved_plans->prev);
 }
 
-/* The saved plan that owns this very text, unless that is the unnamed statement. */
+/* The saved plan that owns this very text. */
 CachedPlanSource *lasting_plan_of(const char *text)
 {
     for (dlist_node *it = saved_plans->next; it != saved_plans; it = it->next) {
         CachedPlanSource *plan = dlist_container(CachedPlanSource, node, it);
 
-        if (plan->query_string == text && plan != unnamed)
+        if (plan->query_string == text)
             return plan;
     }
     return NULL;

@@ -9,6 +9,8 @@
  */
 #include "pooling.h"
 
+#include <netdb.h>
+
 #include "access/htup_details.h"
 #include "catalog/pg_authid.h"
 #include "executor/executor.h"
@@ -190,6 +192,27 @@ static void fill(TupleTableSlot *row, const char *name, Datum value)
     row->tts_isnull[column] = false;
 }
 
+static void fill_origin(TupleTableSlot *row, const Origin *origin)
+{
+    char host[NI_MAXHOST], port[NI_MAXSERV];
+
+    fill(row, "backend_start", TimestampTzGetDatum(origin->at));
+    if (getnameinfo(&origin->address.any, sizeof(origin->address), host, sizeof(host), port, sizeof(port),
+                    NI_NUMERICHOST | NI_NUMERICSERV) == 0) {
+        clean_ipv6_addr(origin->address.any.sa_family, host);
+        fill(row, "client_addr", DirectFunctionCall1(inet_in, CStringGetDatum(host)));
+        fill(row, "client_port", Int32GetDatum(atoi(port)));
+    }
+    fill(row, "ssl", BoolGetDatum(origin->tls_bits != 0));
+    if (origin->tls_bits != 0) {
+        fill(row, "sslversion", CStringGetTextDatum(origin->tls_version));
+        fill(row, "sslcipher", CStringGetTextDatum(origin->tls_cipher));
+        fill(row, "sslbits", Int32GetDatum(origin->tls_bits));
+    }
+    fill(row, "gss_auth", BoolGetDatum(false));
+    fill(row, "gss_enc", BoolGetDatum(false));
+}
+
 /* With as much as PostgreSQL would show this user. */
 static void add_idle_row(ReturnSetInfo *result, const ListedSession *session)
 {
@@ -201,6 +224,7 @@ static void add_idle_row(ReturnSetInfo *result, const ListedSession *session)
     fill(row, "datid", ObjectIdGetDatum(session->database));
     fill(row, "application_name", CStringGetTextDatum(session->application));
     if (has_privs_of_role(GetUserId(), session->role) || has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS)) {
+        fill_origin(row, &session->origin);
         fill(row, "state", CStringGetTextDatum("idle"));
         fill(row, "state_change", TimestampTzGetDatum(session->idle_since));
         fill(row, "backend_type", CStringGetTextDatum(GetBackendTypeDesc(B_BACKEND)));

@@ -51,7 +51,7 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
-    pub const POOLING_VERSION: u8 = 7;
+    pub const POOLING_VERSION: u8 = 8;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
@@ -134,6 +134,11 @@ pub mod pooling {
     pub const SECTION_OLD_PASSWORD: u8 = b'P';
     /// From the gateway only: the session's id, in 32 bits.
     pub const SECTION_ID: u8 = b'#';
+    /// The PL/pgSQL functions that the session has run.
+    pub const SECTION_FUNCTIONS: u8 = b'F';
+    /// When and how it logged in, in [`ORIGIN_BYTES`]. The shim sends it once.
+    pub const SECTION_ORIGIN: u8 = b'O';
+    pub const ORIGIN_BYTES: usize = 104;
     pub const DEFINITION_ID_BYTES: usize = 16;
 
     /// A pooled session is told a process id from here up, which is above any that Linux gives out.
@@ -157,10 +162,10 @@ pub mod pooling {
     /// Names a backend's process id. If that is idle in a pool, it is given up, and the last field is 1.
     pub const VERB_RELEASE: u8 = b'l';
     /// Names nothing. The answer goes on with each pooled session: its id, the oids of its role
-    /// and database, the microseconds since it left a backend in 64 bits, and its `application_name`.
+    /// and database, the microseconds since it left a backend in 64 bits, its origin, and its `application_name`.
     pub const VERB_LIST: u8 = b'i';
     pub const APPLICATION_NAME_BYTES_MAX: usize = 63;
-    pub const LISTED_SESSION_BYTES_MAX: usize = 20 + APPLICATION_NAME_BYTES_MAX + 1;
+    pub const LISTED_SESSION_BYTES_MAX: usize = 20 + ORIGIN_BYTES + APPLICATION_NAME_BYTES_MAX + 1;
     pub const GATEWAY_SESSIONS_MAX: u64 = 50_000;
 }
 
@@ -310,6 +315,9 @@ pub fn c_header() -> String {
         LISTED_SESSION_BYTES_MAX,
         GATEWAY_SESSIONS_MAX,
         SECTION_ID,
+        SECTION_FUNCTIONS,
+        SECTION_ORIGIN,
+        ORIGIN_BYTES,
         VERB_COUNT_ROLE,
         VERB_COUNT_DATABASE,
         VERB_CANCEL,

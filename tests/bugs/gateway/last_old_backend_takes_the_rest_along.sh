@@ -8,7 +8,7 @@ U_OLTP=$U_OLTP DIRECT=$DIRECT timeout 100 "$PY" - <<'PY'
 import os, sys, time, psycopg
 admin = psycopg.connect(os.environ['DIRECT'], autocommit=True)
 job, shop = (psycopg.connect(os.environ['U_OLTP'], autocommit=True) for _ in range(2))
-while admin.execute("SELECT count(backend_start) FROM pg_stat_activity WHERE usename = 'u'").fetchone()[0] > 1: time.sleep(0.5)
+while admin.execute("SELECT count(*) FROM pg_stat_get_backend_idset() it WHERE pg_stat_get_backend_userid(it) = 'u'::regrole").fetchone()[0] > 1: time.sleep(0.5)
 admin.execute("ALTER ROLE u PASSWORD 'a new one'")
 job.execute("BEGIN")
 admin.execute("SELECT pg_terminate_backend(%s, 10000)", [job.info.backend_pid])

@@ -1,7 +1,7 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
-# What is left of W34. As pooled_session_still_differs.sh: each conversation is held with the primary itself, and then through the pool
-# while other sessions use it between the steps. The second to fourth cases are mended.
+# More of W34. As pooled_session_still_differs.sh: each conversation is held with the primary itself, and then through the pool
+# while other sessions use it between the steps.
 up --own-backends 0 --pool-size 1 --query-nodes 0
 DIRECT=$(st "[x['url'] for x in n.values() if x['state']=='leading'][0]")
 OLTP=$OLTP DIRECT=$DIRECT timeout 150 "$PY" - <<'PY'

@@ -230,7 +230,7 @@ async fn sessions_with_other_settings_leave_no_trace() {
 
 #[tokio::test]
 async fn sessions_with_other_settings_leave_no_trace_though_none_keeps_its_backend() {
-    let declaration = "amount whole.account.balance%TYPE := 19.4949; feeling text := 'glad';";
+    let declaration = "amount numeric(12, 0) := 19.4949; feeling text := 'glad';";
     let cold_share = compare("", declaration).await;
     assert!(cold_share > 0.25, "the sessions have hardly shared backends: {cold_share}");
 }

@@ -33,8 +33,8 @@ ALTER FUNCTION as_owner OWNER TO other;
 CREATE TYPE wrapped AS (said text);
 CREATE FUNCTION wrap(n int) RETURNS wrapped LANGUAGE sql AS 'SELECT ROW(public.settings())::public.wrapped';
 CREATE CAST (int AS wrapped) WITH FUNCTION wrap AS ASSIGNMENT;
-CREATE FUNCTION in_cast() RETURNS text LANGUAGE plpgsql AS $$
-    DECLARE it public.wrapped[]; BEGIN SELECT ARRAY[1] INTO it; RETURN it; END $$;
+CREATE FUNCTION in_cast(it wrapped[] = NULL) RETURNS text LANGUAGE plpgsql AS $$
+    BEGIN SELECT ARRAY[1] INTO it; RETURN it; END $$;
 
 CREATE FUNCTION say(what text) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RAISE WARNING ''%'', what; RETURN true; END';
 CREATE DOMAIN checked AS int CHECK (say(settings() || (1 / 3.0)::float8::text || VALUE));

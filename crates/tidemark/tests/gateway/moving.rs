@@ -110,16 +110,23 @@ async fn a_function_is_compiled_no_earlier_than_a_sessions_own_backend_would() {
         "a Q CREATE TABLE account AS SELECT 0::numeric(12, 0) AS balance",
         "a Q CREATE FUNCTION balance() RETURNS numeric LANGUAGE plpgsql AS
              'DECLARE it account.balance%TYPE; BEGIN SELECT balance INTO it FROM account; RETURN it; END'",
+        "b Q SELECT 1",
+        "c Q SELECT 1",
+        "a Q SELECT balance()",
+        "a Q ALTER TABLE account ALTER balance TYPE numeric(12, 2); UPDATE account SET balance = 19.49",
+        "b Q SELECT balance()",
+        "c Q ALTER TABLE account ALTER balance TYPE numeric(12, 4); UPDATE account SET balance = 1.2345; SELECT balance()",
+    ];
+    assert_same_answers(&cluster, Company::None, &lines).await;
+
+    let lines = [
+        "a Q CREATE TABLE account AS SELECT 1.2345::numeric(12, 4) AS balance",
         "a Q CREATE FUNCTION stamp() RETURNS timestamptz LANGUAGE plpgsql AS $$BEGIN RETURN 'now'::timestamptz; END$$",
         "a Q CREATE FUNCTION folded() RETURNS numeric IMMUTABLE LANGUAGE sql AS 'TABLE account'",
         "a Q CREATE FUNCTION kept() RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN folded(); END'",
         "b Q SELECT 1",
         "c Q SELECT 1",
         "d Q SELECT 1",
-        "a Q SELECT balance()",
-        "a Q ALTER TABLE account ALTER balance TYPE numeric(12, 2); UPDATE account SET balance = 19.49",
-        "b Q SELECT balance()",
-        "c Q ALTER TABLE account ALTER balance TYPE numeric(12, 4); UPDATE account SET balance = 1.2345; SELECT balance()",
         "a Q SELECT 1",
         "a Q SELECT kept()",
         "a Q UPDATE account SET balance = 7",
@@ -438,6 +445,7 @@ async fn a_prepared_constant_keeps_its_reading() {
         "b P _ SELECT timestamptz 'now' = now() | S".into(),
         "b B _ | E | S".into(),
         "b P _ SELECT date '01/02/2020' | B _ | E | S".into(),
+        "b P _ SELECT 1 | B _ | E | S".into(),
         "c Q PREPARE p (date) AS SELECT $1; EXECUTE p('01/02/2020'); SELECT date '01/02/2020'"
             .into(),
         "c P q SELECT date '01/02/2020', nonsense | S".into(),
@@ -489,12 +497,14 @@ async fn a_function_keeps_its_reading_of_constants_and_of_types() {
 
     let lines = [
         schemas.to_owned(),
-        format!("a Q {}", create("qualified", &typed("whole.account.balance%TYPE"))),
-        format!("a Q {} SET search_path = whole", create("fixed", &bodies[0])),
+        format!("a Q {}", create("built_in", &typed("numeric(12, 1)"))),
         format!("a Q {}", create("plain", "BEGIN RETURN date '2020-01-02' + 7 % 2; END")),
-        "b Q SELECT qualified(), fixed(), plain()".to_owned(),
+        "b Q SELECT built_in(), plain()".to_owned(),
         "a Q SELECT 1".to_owned(),
         "all are pooled".to_owned(),
+        format!("a Q {}", create("qualified", &typed("whole.account.balance%TYPE"))),
+        format!("a Q {} SET search_path = whole", create("fixed", &bodies[0])),
+        "b Q SELECT qualified(), fixed(), plain()".to_owned(),
     ];
     assert_same_answers(&cluster, Company::Noisy, &lines).await;
 }
@@ -546,9 +556,136 @@ async fn a_comparison_with_null_an_xml_constant_and_an_inlined_moment_keep_their
         "a Q CREATE TABLE t (n int); PREPARE p AS UPDATE t SET n = NULL WHERE n IS NOT NULL",
         "b Q SELECT moment() = now(), 1 = NULL",
         "b P _ SELECT moment() = now(), 1 = NULL | B _ | E | S",
+        "b P _ SELECT 1 | B _ | E | S",
         "c Q PREPARE p AS SELECT moment() = now(); EXECUTE p; DEALLOCATE p",
         "a Q SELECT 1",
         "all are pooled",
     ];
     assert_same_answers(&cluster, Company::Noisy, &lines).await;
+}
+
+#[tokio::test]
+async fn a_function_keeps_its_types_when_the_catalogs_change() {
+    let (cluster, _) = start().await;
+    let mut lines = Vec::new();
+    for (n, (declared, change)) in [
+        ("t.n%TYPE := 19.49", "ALTER TABLE t ALTER n TYPE numeric(12, 2)"),
+        ("public.t.n % /* */ type := 19.49", "ALTER TABLE t RENAME n TO m"),
+        ("d := 19.49", "ALTER DOMAIN d RENAME TO d2; CREATE DOMAIN d AS numeric(12, 2)"),
+        ("d[] := '{19.495}'", "ALTER DOMAIN d RENAME TO d3"),
+        ("int; unused t%ROWTYPE", "ALTER TABLE t RENAME TO t2"),
+        ("text COLLATE c := 'a'", "ALTER COLLATION c RENAME TO c2"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        lines.extend([
+            format!("x Q CREATE FUNCTION f{n}() RETURNS text LANGUAGE plpgsql AS $$DECLARE it {declared}; BEGIN RETURN it; END$$"),
+            format!("s{n} Q SELECT f{n}()"),
+            format!("x Q {change}"),
+            format!("s{n} Q SELECT f{n}()"),
+            format!("later{n} Q SELECT f{n}()"),
+        ]);
+    }
+    let schema = r#"x Q CREATE TABLE t (n numeric(12, 0)); CREATE DOMAIN d AS numeric(12, 0);
+        CREATE COLLATION c FROM "C"; SET check_function_bodies = off"#;
+    lines.insert(0, schema.into());
+    assert_same_answers(&cluster, Company::Displacing, &lines).await;
+}
+
+#[tokio::test]
+async fn a_function_keeps_the_settings_that_it_was_first_compiled_by() {
+    let (cluster, _) = start().await;
+    let named = "FUNCTION named() RETURNS int LANGUAGE plpgsql AS
+        'DECLARE n int := 1; BEGIN RETURN (SELECT n FROM (SELECT 2) it (n)); END'";
+    let lines = [
+        &format!("x Q CREATE {named}; CREATE {}", named.replace("named", "twin")),
+        "x Q CREATE FUNCTION one(n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN SELECT n INTO STRICT n WHERE false; END'",
+        "a Q SELECT named()",
+        "b Q SET plpgsql.variable_conflict = use_variable; SELECT named()",
+        "c Q BEGIN; SET LOCAL plpgsql.variable_conflict = use_column; SELECT named(); COMMIT",
+        "d Q SELECT one(1)",
+        "e Q SELECT named()",
+        "all are pooled",
+        "a Q SET plpgsql.variable_conflict = use_column",
+        "b Q SET plpgsql.variable_conflict = use_column",
+        "d Q SET plpgsql.print_strict_params = on",
+        "e Q SET plpgsql.variable_conflict = use_column",
+        "a Q SELECT twin()",
+        "a Q SELECT named()",
+        "b Q SELECT named(), twin()",
+        "c Q SELECT named()",
+        "d Q SELECT one(1)",
+        "x Q SET plpgsql.variable_conflict = use_variable; SELECT twin()",
+        &format!("x Q CREATE OR REPLACE {named}"),
+        "b Q SELECT named()",
+        "e Q SELECT named()",
+    ];
+    assert_same_answers(&cluster, Company::Noisy, &lines).await;
+
+    let (mut session, other) = (log_in(&cluster, "gateway-1").await, cluster.connect().await);
+    let tab =
+        r"CREATE FUNCTION tab() RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN length('\t'); END$$";
+    other.batch_execute(tab).await.unwrap();
+    assert!(session.query("SELECT tab()").await[1].ends_with('2'));
+    other.batch_execute("SELECT 1").await.unwrap();
+    session.query("SET standard_conforming_strings = off; SET escape_string_warning = off").await;
+    let said = session.query("SELECT tab()").await;
+    assert!(said.iter().any(|it| it.contains("0A000") || it.ends_with(r"\x012")), "{said:?}");
+    assert!(session.query("RESET ALL; SELECT tab()").await[2].ends_with('2'));
+}
+
+#[tokio::test]
+async fn an_inlined_comparison_with_null_and_the_unnamed_statement_keep_their_reading() {
+    let (cluster, _) = start().await;
+    let lines = [
+        "x Q CREATE FUNCTION unknown() RETURNS bool LANGUAGE sql AS 'SELECT (NULL) /* */ = 1'",
+        "x Q CREATE FUNCTION rows() RETURNS SETOF bool STABLE LANGUAGE sql AS 'SELECT 1 = NULL'",
+        "x Q CREATE FUNCTION called() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN unknown(); END'",
+        "x Q CREATE FUNCTION clear() RETURNS void LANGUAGE sql AS 'UPDATE pg_am SET oid = NULL WHERE false'",
+        "x Q CREATE PROCEDURE echo(INOUT it bool) LANGUAGE sql AS 'SELECT it'",
+        "x Q CREATE FUNCTION moment() RETURNS timestamptz LANGUAGE sql AS $$SELECT timestamptz 'now'$$",
+        "x P p SELECT clear() | B p | E | S",
+        "x Q SELECT unknown()",
+        "all are pooled",
+    ];
+    let mut lines = lines.map(String::from).to_vec();
+    for (n, (name, statement)) in [
+        ("p", "SELECT unknown()"),
+        ("p", "SELECT * FROM rows()"),
+        ("p", "SELECT called()"),
+        ("p", "CALL echo(1 = NULL)"),
+        ("_", "SELECT 1 = NULL"),
+        ("_", "SELECT timestamptz 'now' = now()"),
+        ("_", "SELECT moment() = now()"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let run = format!("B {name} | E | S");
+        let first = format!("P set SET transform_null_equals = on | P {name} {statement} | {run}");
+        lines.extend([&first, &run, "B set | E | S", &run].map(|step| format!("s{n} {step}")));
+    }
+    assert_same_answers(&cluster, Company::Displacing, &lines).await;
+}
+
+#[tokio::test]
+async fn a_records_fields_do_not_have_the_types_that_another_session_gave_them() {
+    let (cluster, _) = start().await;
+    let lines = [
+        "x Q CREATE FUNCTION first(query text) RETURNS text LANGUAGE plpgsql AS
+             'DECLARE it record; BEGIN EXECUTE query INTO it; RETURN it.v; END'",
+        "x Q CREATE FUNCTION either(is_text bool) RETURNS text LANGUAGE plpgsql AS $$DECLARE it record; BEGIN
+             IF is_text THEN SELECT 'a' AS v INTO it; ELSE SELECT 1 AS v INTO it; END IF; RETURN it.v; END$$",
+        "a Q SELECT 1",
+        "b Q SELECT 1",
+        "a Q SELECT 1",
+        "b Q SELECT 1",
+        "a Q SELECT first('SELECT 1.49::numeric(9, 2) AS v'), either(true)",
+        "b Q SELECT first('SELECT true AS v')",
+        "a Q SELECT either(true)",
+        "b Q SELECT either(false)",
+        "all are pooled",
+    ];
+    assert_same_answers(&cluster, Company::None, &lines).await;
 }

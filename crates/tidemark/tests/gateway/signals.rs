@@ -348,3 +348,27 @@ async fn an_idle_sessions_row_has_its_last_statement_for_those_who_may_see_it() 
     let hidden = sessions.iter().map(|it| format!("{}<insufficient privilege>", it.process_id));
     assert_eq!(read().await, hidden.collect());
 }
+
+#[tokio::test]
+async fn a_pooled_session_has_one_login_time_and_always_an_address() {
+    let (cluster, admin) = start_with_ann().await;
+    let mut sessions = Vec::new();
+    for _ in 0..MORE_THAN_IDLE_BACKENDS {
+        sessions.push(log_in(&cluster, "ann").await);
+    }
+    let rows = "SELECT pid, concat_ws(' ', backend_start, client_addr, client_port > 0, ssl)
+        FROM pg_stat_activity JOIN pg_stat_ssl USING (pid)
+        WHERE usename = 'ann' AND pid >= 1 << 30 ORDER BY backend_start";
+    let read = async || -> Vec<(i32, String)> {
+        admin.query(rows, &[]).await.unwrap().iter().map(|it| (it.get(0), it.get(1))).collect()
+    };
+    let ids = Vec::from_iter(sessions.iter().map(|it| it.process_id));
+    let read_all = async || Some(read().await).filter(|it| it.iter().map(|it| &it.0).eq(&ids));
+    let at_first = testkit::wait_for("all, in the order of their logins", read_all).await;
+    for sql in ["BEGIN", "COMMIT", "SELECT"] {
+        for session in sessions.iter_mut().rev() {
+            session.query(sql).await;
+        }
+        wait_until("the same rows", async || read().await == at_first).await;
+    }
+}

@@ -134,7 +134,9 @@ pub async fn transcript(
             for [_, staying] in &mut stage.bystanders {
                 staying.query("COMMIT").await;
             }
-            assert_eq!(gauge(cluster, "long_visits").await, 0, "after {:?}", lines[said.len() - 1]);
+            for name in ["long_visits", "kept_sessions"] {
+                assert_eq!(gauge(cluster, name).await, 0, "after {:?}", lines[said.len() - 1]);
+            }
             said.push(Vec::new());
         } else {
             said.push(stage.speak(line).await);
@@ -148,6 +150,8 @@ pub async fn transcript(
     let observer = cluster.connect().await;
     let is_alone = async || observer.query_one(others, &[]).await.unwrap().get::<_, i64>(0) == 1;
     testkit::wait_until("the sessions' backends to end", is_alone).await;
+    let are_gone = async || gauge(cluster, "kept_sessions").await == 0;
+    testkit::wait_until("the gateway to notice", are_gone).await;
     said
 }
 
