@@ -16,3 +16,6 @@ That run counted P93 as broken, for a walwriter's pid that was alive after `down
 
 **Cost.** While DDL goes on in its chain, a slow table is refused where a round might have kept it readable. If that DDL comes in the middle of a round, those that had waited can be refused for one cut more.
 A parent whose partitions are always held back is refused for as long as it is written together with DDL, or from a table that is then truncated.
+
+**Checked independently.** Fifteen transactions wrote a held table beside DDL: on enums and composites, `REFRESH`, `TRUNCATE`, later rewrites, `ATTACH`, `DETACH`, changes of schema, and tables that came and went.
+The held table was refused in twelve. In the other three, neither it nor its partner showed the transaction.

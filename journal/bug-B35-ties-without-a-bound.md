@@ -10,3 +10,5 @@ with several tables wrote stayed in memory. Each `TRUNCATE` or new table added o
 **Test.** `a_table_that_never_catches_up_or_a_cut_that_never_comes_takes_bounded_memory`, which fails without the bound.
 
 **Cost.** A table that is then still behind those commits is refused to other engines, even if it had no part in them.
+
+**Checked independently**, by reading alone. Nothing was found.

@@ -19,3 +19,5 @@ lost, and the shards' layers and the cuts may be of the term that won. It matter
 
 **Checked independently.** Under two writers, every process was killed 38 times, from 4 ms to 2 s into `safekeepers replace`, with the member alive or its disk gone, and
 with or without the earlier `cluster.toml` put back. Each time `restore` refused, `up` came back with every acknowledged row, and the command finished when it was run again.
+
+**Checked independently, among [mixed faults](bug-L3-lost-manifest-restores-nothing.md).** Everything was killed during `safekeepers replace`, and two of three disks were lost, also after replacements and with the restore cut short. It held.

@@ -19,3 +19,5 @@ Two lines that each fail without the other, beside a third that is faulty, may b
 **Checked independently.** Five mixtures of good and bad settings: memory that cannot be had, pairs that fail only together, a log directory that cannot be made, a missing
 library, recovery targets. Each came up within 7 s with the good `work_mem`. Beside a real fault, a setting that only a standby or a socket would use (`recovery_target_timeline`,
 `unix_socket_group`) is left out and named too, which changes nothing.
+
+**Checked independently, again.** `huge_pages` and a missing `session_preload_libraries`, beside three good settings, went through a crash, a handover and a start from the bucket. Only those two were left out.

@@ -32,3 +32,5 @@ a new cluster's checks were made to go at once.
   (`a_clean_stop_does_not_take_an_older_copy_for_the_bucket`).
 
 Only the pageservers' disks remember that the bucket was further on, and the safekeepers only that they have trimmed. With all of those lost, an older copy cannot be told from the bucket of that day.
+
+**Checked independently, among [mixed faults](bug-L3-lost-manifest-restores-nothing.md).** The store ran on an empty directory and on an older copy under writes, while pageservers and primaries restarted. It held. For an idle cluster see [L20](bug-L20-an-idle-uploader-in-another-bucket.md).

@@ -21,3 +21,5 @@ even if their logs are whole; those logs are then set aside, and used only as fa
 
 With the second copy and the saving of `rejoining` taken out again, both tests above fail. A `progress` with one copy, as a6a0212 wrote it, still tells damage:
 `progress_with_one_copy_as_earlier_versions_wrote_it_still_tells_damage`.
+
+**Checked independently, among [mixed faults](bug-L3-lost-manifest-restores-nothing.md).** One safekeeper lagged, all were killed, and another's `progress` was removed, cut short, or zeroed in one copy or both. It held. All three were then started.

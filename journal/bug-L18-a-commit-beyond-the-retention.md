@@ -8,4 +8,6 @@
 
 **Test.** `bucket/forks`: `an_emptied_pageserver_tells_histories_apart_by_a_commit_that_has_expired`. Without the fix it failed in one run of two. It can only fail if the primary adds no record of its own at the end.
 
-**Cost.** One more landmark in each snapshot, in the same format. This has not been checked independently.
+**Cost.** One more landmark in each snapshot, in the same format.
+
+**Checked independently**, by reading alone for missed forks, and none was found. Among [mixed faults](bug-L3-lost-manifest-restores-nothing.md), with many emptied pageservers, there was no false alarm.

@@ -65,3 +65,5 @@ Since S9's fix, `a_bucket_of_another_history_is_never_adopted` failed every time
 **Checked independently, for false alarms.** None was found. Two shards with a retention of 10 s, under transactions that mostly roll back, went several times through: an emptied pageserver, all of them emptied without the
 record of restores, a lost manifest, a failover without the store, a crash of the safekeepers or of all, a restore, and a start from the bucket alone. With L15's fix that was repeated after a rolling upgrade, and with a slow store. No log and no client spoke of another history. By reading, one
 was possible: without the record of restores, runs that a restore had given up were compared with the log. L15's fix has removed that comparison. The mends above changed no earlier test.
+
+**Checked independently, among [mixed faults](bug-L3-lost-manifest-restores-nothing.md).** All nodes were put back from a snapshot, also after earlier restores, and so were some pageservers with one safekeeper. That held. An idle uploader did change another history's bucket: [L20](bug-L20-an-idle-uploader-in-another-bucket.md).

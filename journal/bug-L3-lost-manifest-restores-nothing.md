@@ -72,3 +72,9 @@ until the note is moved away. `restore` did so at first, which broke a test that
 
 **Checked independently, a seventh time.** Three ways past the notes were found: [L17](bug-L17-old-manifests-that-passed-the-notes.md). By reading, each sweep deletes the earlier notes, so `epochs/swept/` does not grow,
 and no note outranks a restore's manifest or reaches a copy.
+
+**Checked independently, among mixed faults.** Two shards with a retention of 6 s or 3 s and small disks were written for 16 minutes, through some 60 faults of 14 kinds. After each, every acknowledged row was there
+and the views agreed. Manifests were lost alone, with a replica's process or with its disk, and a backup was copied over the live bucket. `storage/stress.py` passed with seed 310117.
+Reading found [L19](bug-L19-an-old-disk-writes-a-lost-manifest.md) and [L20](bug-L20-an-idle-uploader-in-another-bucket.md).
+
+`a_restore_does_not_take_a_shard_that_has_lost_all_for_a_new_one` fails with only the look at the deed taken out. `…_is_neither_claimed_nor_restored` fails with the restore's check of the notes taken out.

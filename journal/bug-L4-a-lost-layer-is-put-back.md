@@ -36,3 +36,5 @@ In some 30 rounds, half of them with two shards, 24 MB of disk and a retention o
 
 The mend of trimming was checked independently, by reading alone: the safekeepers are told only of log that has been read back, so beginning there skips none that was not. A run that is damaged
 after its check is not looked at again, with or without a takeover.
+
+**Checked independently, among [mixed faults](bug-L3-lost-manifest-restores-nothing.md).** Up to 20 random objects under `pages/`, `lake/` and `epochs/swept/` were removed at once. Once `verify` had passed, all pageservers were emptied. It held.

@@ -53,3 +53,5 @@ The directory has a new file, `catalog.spare`, which earlier versions ignore.
 
 **Checked independently**, these three. The scripts of L4, L5 and L6 pass. What was tried, and the two holes that it showed, are in
 [C30's journal](bug-C30-a-replica-waits-for-a-layer-it-cannot-make.md). No existing test was changed by the fix.
+
+**Checked independently, among [mixed faults](bug-L3-lost-manifest-restores-nothing.md).** Random objects were removed, at times with a replica then down for up to 12 s, and replicas came back on old disks. It held. No case was aimed at a follower's last copy.

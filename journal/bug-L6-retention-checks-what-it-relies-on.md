@@ -26,3 +26,5 @@ an object that is lost between the rounds of one long check can be missed, unles
 
 **Checked independently.** The change of `images/losses` left no test of its six losses at the default retention, with every replica emptied. That is now
 `with_no_replica_that_has_the_pages_a_young_image_is_made_again_or_named`.
+
+**Checked independently, among [mixed faults](bug-L3-lost-manifest-restores-nothing.md).** Random objects were removed under writes, with a retention of 3 s and 6 s. It held. No case was aimed at one image.

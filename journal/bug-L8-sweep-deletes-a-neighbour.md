@@ -17,3 +17,5 @@ layers, lists and log count only at their own depth.
 **Checked independently.** Clusters of a6a0212 were made at `log`, `pages/0`, `pages/0/1` and `lake/cuts` below one of this version,
 which then compacted, swept and was restored. Each came back from its objects alone. A new cluster whose `lake/` would have been an
 existing one's prefix was refused. Nothing was found.
+
+**Checked independently, again.** Fourteen files with names like a neighbour's, also below `epochs/swept/`, `epochs/expired/` and `pages/N/lists/`, outlasted sweeps and a restore.

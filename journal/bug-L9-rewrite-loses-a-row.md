@@ -18,3 +18,5 @@ aborts and savepoints again, as they did before journal 24.
 
 **Checked independently.** Rewrites of `pg_proc`, `pg_authid`, `pg_attribute` and `pg_description`, by `VACUUM FULL` and some by `CLUSTER`, beside an open and beside a prepared
 transaction that had rolled back a second update: each was refused, and worked afterwards. Eight ways to rewrite a user's table after savepoints, exception blocks and row locks kept the row.
+
+**Checked independently, again.** Nine ways to `CLUSTER` after a rolled-back update, with a multixact, `MERGE`, `ON CONFLICT`, a function or a savepoint: seven were refused, and two kept the row.
