@@ -45,3 +45,14 @@ before its reply, it rightly says something else.
 ## `node`: `worker::tests::a_job_that_runs_away_costs_only_itself`
 
 It failed once at a load of 100. The system was at fault ([B46](bug-B46-a-starved-worker.md)), and the test is unchanged.
+
+## Read and repeated, and left as they are
+
+The tests that were added since 8ccbaf1 to `images`, `pageservers`, `failover`, `failover_state`, `gate`, `gateway`, `operating` and `command` were read. Most were run one to five times,
+at a load of about 100 on 32 cores, and no other failed. So few runs do not show a rare failure.
+
+- `signals::a_pooled_session_has_one_id_to_itself_to_its_listeners_and_while_it_is_idle` passed four times, and reading found no race that B33 has left.
+- B30's test waited 49 to 50 s of its 120 in each of four runs. 30 s of that is the follower's fixed patience, and the store's latency adds to it.
+- `silence::a_peer_that_vanishes_before_a_reply_loses_its_locks_and_a_slow_reader_does_not` waited 25 s of its 120 in each of four runs.
+- `security::logins_that_go_silent_keep_nobody_out_and_can_still_be_finished` needs both floods to end within a login's 60 s. The whole test took 13 s.
+- The tests of connection limits in `several` need both gateways' control connections, which are made anew after a second or two of silence. A longer stall of the machine could fail them.
