@@ -36,10 +36,24 @@ eleven shapes of object were each made until they were refused. The node's peak 
 The primary reads a database's catalogs whenever a role may have used up its room: by default first after 64 views or some thousand tables, and then
 less often, until the role is near its limit. On the smallest node that is every few views: 6,400 of them took 31 s.
 
-**Left.** The share is of a role in a database, so several roles together, or one that may create roles or databases, can still fill a node. What a role had before is kept.
+What a role had before is kept.
 
 **The share, checked independently.** While one transaction had made a type and a view with a constant of it, the role's other definitions failed with "cache lookup failed for type".
 Such constants are now printed only once they are committed: `definitions_are_counted_beside_a_transaction_that_makes_a_type`. Another's check of that found [C33](bug-C33-definitions-fail-beside-a-dropped-type.md).
 600 tables, views and added columns took about as long as a superuser's. A role that is over its share can still truncate, rewrite, retype and drop, but not replace a view, make an index or `REINDEX CONCURRENTLY`.
 
-**Still open.** In `columnar/many_roles_exhaust_a_node` one role makes 120, with 600 functions each. At b7f1eee a query node of 200 MB had 483, and another role's query failed. With one role it had 78.
+## Many roles or databases
+
+**How it showed.** In `columnar/many_roles_exhaust_a_node` one role makes 120, with 600 functions each. At b7f1eee a query node of 200 MB had 483, and another role's query failed. With one role it had 78.
+
+**Fix.** All databases together have a limit of four shares, `tidemark.all_definitions_limit`. From three on, the primary refuses a role's definitions with 53400, unless it has under a 64th of a share
+in its database. So whoever fills the room is stopped, and one who makes a few tables is not. `CREATE DATABASE` counts as its template and 1 MB. A backend can read only its own database's catalogs,
+so a background worker counts each other one that has grown, or that this primary has not seen. Before a refusal all are counted afresh.
+
+**Test.** `analytic/hostile`: `all_roles_and_databases_together_can_define_only_so_much`, and that script.
+
+**Cost.** Once the room from the last count may be used up, a definition waits for a count: by default first after 256 views, and after three shares at each one. An ordinary role's `CREATE DATABASE` always does.
+That starts a worker for each database to be counted. Unmeasured. The smallest node has room for about 30 databases, before only small roles can define more.
+
+**Left.** Some 64 further roles can use up the last share, and then every ordinary role is refused, while queries go on. A database that is locked for over a second, or for which no worker is free,
+counts as what it last had, and on a new primary as empty.

@@ -4,12 +4,19 @@
 
 **Cause.** A constant that could not be printed just then counted as nothing.
 
-**Fix.** An expression with such a constant counts as at least 64 kB, which is as much as the nodes keep of any value outside the owner's allowance for large ones.
-That allowance, 132 MB, can still be filled in this way (docs/limits.md). It has not been checked by another.
+**The first fix.** An expression with such a constant counts as at least 64 kB, which is as much as the nodes keep of any value outside the owner's allowance for large ones.
+That allowance, 132 MB, could still be filled in this way.
 
 **Test.** `analytic/hostile`: `definitions_are_counted_beside_a_transaction_that_makes_a_type`.
 
-**Cost.** While a type is being changed, a role near its limit is refused sooner.
-
-**Still open.** In `columnar/locked_types_pass_a_roles_share` a role whose share is 11 MB makes 120 views that print as 103 MB. At b7f1eee a query node of 200 MB had 262 in one run and 198 in another,
+**It fell short.** In `columnar/locked_types_pass_a_roles_share` a role whose share is 11 MB makes 120 views that print as 103 MB. At b7f1eee a query node of 200 MB had 262 in one run and 198 in another,
 and queries failed. Without the locks the role is refused after 12 views.
+
+**Fix.** The count no longer prints constants of users' types, so it takes no locks, and nothing that another session holds can change it. That replaces C33's fix. They count as 64 kB and 32 times
+their stored size, and that is made true at both ends. The primary refuses, with 53400, a view or a domain's check whose constants print longer. The nodes keep no longer ones, which a change to a type could make.
+
+**Test.** `analytic/hostile`: `constants_of_users_types_take_no_more_than_they_are_counted_as`. The script's first view is now refused with a message of its own, which it accepts.
+So it has a second case, with constants just below the bound.
+
+**Cost.** A view with a constant of a composite, of `citext` or of an array of an enum counts as 64 kB more. Longer ones are refused on the analytic endpoint, a superuser's too.
+Each constant of an ordinary role's view is printed once as the view is made.

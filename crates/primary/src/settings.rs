@@ -216,10 +216,13 @@ impl Settings {
         settings
     }
 
-    /// Unless the operator has set it.
+    /// For one role in one database, and four times that for all. Unless the operator has set them.
     pub fn with_definitions_limit(mut self, bytes: u64) -> Settings {
-        let line = ("tidemark.definitions_limit".to_owned(), (bytes >> 20).max(1).to_string());
-        self.adjustable.insert(0, line);
+        let limits = [("definitions_limit", bytes), ("all_definitions_limit", 4 * bytes)];
+        for (name, bytes) in limits {
+            let line = (format!("tidemark.{name}"), (bytes >> 20).max(1).to_string());
+            self.adjustable.insert(0, line);
+        }
         self
     }
 

@@ -1,44 +1,49 @@
 /*
- * Keeps one role from defining more than the query nodes and pageservers can hold, since each has every database's
- * definitions in memory. Superusers are not limited, and neither is what is temporary.
+ * Keeps one role, and all roles together, from defining more than the query nodes and pageservers can hold, since each
+ * has every database's definitions in memory. Superusers are not limited, and neither is what is temporary.
  *
- * What a role has is found by reading the catalogs, which takes time. So that is done only once it may have
- * used up the room that it had at the last count.
+ * What they have is found by reading the catalogs, which takes time. So that is done only once they may have
+ * used up the room that there was at the last count. Another database's catalogs are read by a worker.
  */
 #include "shim.h"
 
 #include "access/detoast.h"
+#include "access/genam.h"
 #include "access/heapam.h"
 #include "access/tableam.h"
 #include "access/xact.h"
 #include "catalog/objectaccess.h"
+#include "catalog/objectaddress.h"
 #include "catalog/pg_cast.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_constraint.h"
+#include "catalog/pg_database.h"
 #include "catalog/pg_enum.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_operator.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_rewrite.h"
 #include "catalog/pg_type.h"
+#include "commands/dbcommands.h"
+#include "commands/defrem.h"
 #include "common/hashfn.h"
 #include "executor/instrument.h"
-#include "storage/lmgr.h"
+#include "postmaster/bgworker.h"
+#include "tcop/tcopprot.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "utils/fmgroids.h"
 #include "utils/guc.h"
-#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
-#include "utils/resowner.h"
 #include "utils/snapmgr.h"
-#include "utils/typcache.h"
 
 #define KB ((int64) 1 << 10)
 
-/* About what each takes on a query node. */
+/* About what each takes on a query node. An empty database takes less there, and more on a pageserver. */
+#define DATABASE_BYTES (KB * KB)
 #define TABLE_BYTES (8 * KB)
 #define OBJECT_BYTES KB
 #define COLUMN_BYTES 512
@@ -53,11 +58,19 @@
 #define EXPRESSION_BYTES_MAX (4 * KB * KB)
 #define BYTES_PER_LOGGED_BYTE 8
 
+/* Constants of users' types may print this much longer than they are stored. The nodes keep no more: see views.rs. */
+#define PRINTED_BYTES_PER_BYTE 32
+
 /* Shares of the limit: the room that a role has before its first count, and the least after any. */
 #define FIRST_ROOM_SHARES 8
 #define LEAST_ROOM_SHARES 64
 
+/* Shares of the limit on all: the last of it, and the most that a role may have to take from that. */
+#define RESERVE_SHARES 4
+#define SMALL_ROLE_SHARES 256
+
 #define ACCOUNTS 4096
+#define TALLIES 65536
 
 /* Two that fall on the same one are only counted more often. */
 typedef struct {
@@ -65,26 +78,61 @@ typedef struct {
     _Atomic int64 room_bytes;
 } Account;
 
+/* What a database has. Here too, two that fall on the same one are counted more often. */
 typedef struct {
-    /* The relations and types that are the role's. */
+    /* Its oid, and the kilobytes at its last count. */
+    _Atomic uint64 counted;
+    _Atomic bool has_grown;
+} Tally;
+
+typedef struct {
+    _Atomic bool is_opened;
+    _Atomic int64 room_bytes;
+    Tally tallies[TALLIES];
+} Whole;
+
+typedef struct {
+    Oid object, owner;
+} Owned;
+
+/* For large values. */
+typedef struct {
+    Oid owner;
+    int64 left_bytes;
+} Allowance;
+
+typedef struct {
+    /* Not the role's definitions alone, but everybody's. */
+    bool is_of_all;
+    /* The relations and types that are counted. */
     HTAB *own;
+    HTAB *allowances;
     TupleDesc columns;
     HeapTuple row;
-    int64 large_bytes;
 } Census;
+
+void tidemark_count_definitions(Datum database);
 
 static ProcessUtility_hook_type next_utility_hook;
 static object_access_hook_type next_access_hook;
 
-static int limit_mb;
+static int limit_mb, limit_of_all_mb;
 static Account *accounts;
+static Whole *whole;
+/* What the database that the statement in hand makes will have. */
+static int64 copied_bytes;
 /* By the relations and columns that the statement in hand has made. */
 static int64 added_bytes_max;
 
 /* A member can give a role its objects, and make them in its name. */
-static bool is_mine(Oid owner)
+static bool is_mine(Census *census, Oid owner)
 {
-    return is_member_of_role_nosuper(GetUserId(), owner);
+    return census->is_of_all || is_member_of_role_nosuper(GetUserId(), owner);
+}
+
+static void enter(Census *census, Oid object, Oid owner)
+{
+    ((Owned *) hash_search(census->own, &object, HASH_ENTER, NULL))->owner = owner;
 }
 
 static bool has(Census *census, Oid object)
@@ -92,92 +140,131 @@ static bool has(Census *census, Oid object)
     return hash_search(census->own, &object, HASH_FIND, NULL) != NULL;
 }
 
-/* Locks a type and its parts. It fails, and does not wait, if another transaction is making, changing or dropping any. */
-static bool hold_type(Oid type)
-{
-    LOCKTAG tag;
-    TupleDesc fields;
-
-    check_stack_depth();
-    CHECK_FOR_INTERRUPTS();
-    if (type < FirstNormalObjectId)
-        return true;
-    SET_LOCKTAG_OBJECT(tag, MyDatabaseId, TypeRelationId, type, 0);
-    if (LockAcquire(&tag, AccessShareLock, false, true) == LOCKACQUIRE_NOT_AVAIL)
-        return false;
-    AcceptInvalidationMessages();
-    switch (get_typtype(type)) {
-    case '\0':
-        return false;
-    case TYPTYPE_DOMAIN:
-        return hold_type(getBaseType(type));
-    case TYPTYPE_RANGE:
-        return hold_type(get_range_subtype(type));
-    case TYPTYPE_MULTIRANGE:
-        return hold_type(get_multirange_range(type));
-    case TYPTYPE_COMPOSITE:
-        if (!ConditionalLockRelationOid(get_typ_typrelid(type), AccessShareLock))
-            return false;
-        fields = lookup_rowtype_tupdesc_copy(type, -1);
-        /* A dropped one has no type. */
-        for (int i = 0; i < fields->natts; i++)
-            if (!hold_type(TupleDescAttr(fields, i)->atttypid))
-                return false;
-        return true;
-    default:
-        return hold_type(get_element_type(type));
-    }
-}
-
-/* -1, if it cannot be printed just now. */
 static int64 printed_bytes(Const *constant)
 {
-    ResourceOwner outer = CurrentResourceOwner, own = ResourceOwnerCreate(outer, "a constant's types");
-    int64 bytes = -1;
     bool is_long;
+    int64 bytes;
     Oid output;
+    char *text;
 
-    CurrentResourceOwner = own;
-    if (hold_type(constant->consttype)) {
-        getTypeOutputInfo(constant->consttype, &output, &is_long);
-        bytes = strlen(OidOutputFunctionCall(output, constant->constvalue));
-    }
-    ResourceOwnerRelease(own, RESOURCE_RELEASE_LOCKS, false, false);
-    CurrentResourceOwner = outer;
-    ResourceOwnerDelete(own);
+    CHECK_FOR_INTERRUPTS();
+    getTypeOutputInfo(constant->consttype, &output, &is_long);
+    text = OidOutputFunctionCall(output, constant->constvalue);
+    bytes = strlen(text);
+    pfree(text);
     return bytes;
 }
 
-/* The constants in a stored expression, as they print. Any that cannot be printed may be long. */
-static int64 constants_bytes(const char *tree)
+/* Those constants of a stored expression that may be long. */
+static List *constants_of(const char *tree)
 {
-    int64 bytes = 0, least_bytes = 0;
+    List *constants = NIL;
 
     while ((tree = strstr(tree, "{CONST :consttype ")) != NULL) {
         size_t length = strcspn(tree, "}") + 1;
         Const *constant = stringToNode(pnstrdup(tree, length));
-        int64 printed = !constant->constisnull && constant->constlen == -1 ? printed_bytes(constant) : 0;
 
-        if (printed < 0)
-            least_bytes = SMALL_BYTES_MAX;
-        else
-            bytes += printed;
+        if (!constant->constisnull && constant->constlen == -1)
+            constants = lappend(constants, constant);
         tree += length;
     }
-    return Max(bytes, least_bytes);
+    return constants;
 }
 
-static int64 value_bytes(Census *census, int column, bool is_expression)
+static bool is_of_users_type(Const *constant)
 {
-    bool is_null;
-    Datum value = heap_getattr(census->row, column, census->columns, &is_null);
-    int64 bytes = is_null ? 0 : toast_raw_datum_size(value);
+    return constant->consttype >= FirstNormalObjectId;
+}
 
+/* The most that those of users' types may print as, together. */
+static int64 users_bytes_max(List *constants)
+{
+    int64 stored_bytes = 0;
+    ListCell *cell;
+
+    foreach (cell, constants)
+        if (is_of_users_type(lfirst(cell)))
+            stored_bytes += toast_raw_datum_size(lfirst_node(Const, cell)->constvalue);
+    return stored_bytes == 0 ? 0 : SMALL_BYTES_MAX + stored_bytes * PRINTED_BYTES_PER_BYTE;
+}
+
+/* The constants in a stored expression, as they print. Those of users' types are not printed, since anybody may be changing the types. */
+static int64 constants_bytes(const char *tree, int64 bytes_max)
+{
+    List *constants = constants_of(tree);
+    int64 bytes = users_bytes_max(constants);
+    ListCell *cell;
+
+    foreach (cell, constants)
+        if (!is_of_users_type(lfirst(cell)) && bytes < bytes_max)
+            bytes += bytes_max > SMALL_BYTES_MAX ? printed_bytes(lfirst(cell)) : SMALL_BYTES_MAX;
+    return bytes;
+}
+
+/* The stored expression of a rule or of a domain's check that has just been made. NULL, if the nodes keep none. */
+static char *new_expression(Oid class, Oid object)
+{
+    Relation catalog = table_open(class, AccessShareLock);
+    bool is_rule = class == RewriteRelationId, is_null = true;
+    Datum value = 0;
+    SysScanDesc scan;
+    ScanKeyData key;
+    HeapTuple row;
+    char *tree;
+
+    ScanKeyInit(&key, get_object_attnum_oid(class), BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(object));
+    scan = systable_beginscan(catalog, get_object_oid_index(class), true, SnapshotSelf, 1, &key);
+    row = systable_getnext(scan);
+    if (row && (is_rule ? get_rel_persistence(((Form_pg_rewrite) GETSTRUCT(row))->ev_class) != RELPERSISTENCE_TEMP
+                        : OidIsValid(((Form_pg_constraint) GETSTRUCT(row))->contypid)))
+        value = heap_getattr(row, is_rule ? Anum_pg_rewrite_ev_action : Anum_pg_constraint_conbin,
+                             RelationGetDescr(catalog), &is_null);
+    tree = is_null ? NULL : TextDatumGetCString(value);
+    systable_endscan(scan);
+    table_close(catalog, AccessShareLock);
+    return tree;
+}
+
+/* All are printed, so that one which cannot be fails here, and not in another's count. */
+static void check_constants(const char *tree)
+{
+    List *constants = tree ? constants_of(tree) : NIL;
+    int64 left_bytes = users_bytes_max(constants);
+    ListCell *cell;
+
+    foreach (cell, constants) {
+        int64 bytes = printed_bytes(lfirst(cell));
+
+        if (is_of_users_type(lfirst(cell)) && (left_bytes -= bytes) < 0)
+            ereport(ERROR, errcode(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED),
+                    errmsg("constants of user-defined types print too long for a definition"),
+                    errdetail("They may print as %d kB and %d times their stored size.", (int) (SMALL_BYTES_MAX / KB),
+                              PRINTED_BYTES_PER_BYTE),
+                    errhint("Keep the values in a table."));
+    }
+}
+
+/* A value of a relation or a type that is counted. */
+static int64 value_bytes(Census *census, Oid object, int column, bool is_expression)
+{
+    Owned *owned = hash_search(census->own, &object, HASH_FIND, NULL);
+    bool is_null, is_known;
+    Datum value = heap_getattr(census->row, column, census->columns, &is_null);
+    Allowance *allowance;
+    int64 bytes;
+
+    if (!owned || is_null)
+        return 0;
+    allowance = hash_search(census->allowances, &owned->owner, HASH_ENTER, &is_known);
+    if (!is_known)
+        allowance->left_bytes = LARGE_BYTES_MAX;
+    bytes = toast_raw_datum_size(value);
     /* A stored expression is many times longer than its SQL. */
-    if (is_expression && !is_null)
-        bytes = bytes / 8 + constants_bytes(TextDatumGetCString(value));
-    census->large_bytes += Max(bytes - SMALL_BYTES_MAX, 0);
-    return Min(bytes, SMALL_BYTES_MAX);
+    if (is_expression)
+        bytes = bytes / 8 + constants_bytes(TextDatumGetCString(value), SMALL_BYTES_MAX + allowance->left_bytes);
+    bytes = Min(bytes, SMALL_BYTES_MAX + allowance->left_bytes);
+    allowance->left_bytes -= Max(bytes - SMALL_BYTES_MAX, 0);
+    return bytes;
 }
 
 static int64 row_bytes(Census *census, Oid catalog)
@@ -186,57 +273,65 @@ static int64 row_bytes(Census *census, Oid catalog)
     Form_pg_class class = row;
     Form_pg_type type = row;
     Form_pg_attribute column = row;
+    Form_pg_constraint constraint = row;
     Form_pg_proc function = row;
     Form_pg_cast cast = row;
 
+    /* The rows of the other catalogs begin with their oid. */
+    if (census->is_of_all && catalog != AttributeRelationId && *(Oid *) row < FirstNormalObjectId)
+        return 0;
     switch (catalog) {
     case RelationRelationId:
-        if (class->relpersistence == RELPERSISTENCE_TEMP || !is_mine(class->relowner))
+        if (class->relpersistence == RELPERSISTENCE_TEMP || !is_mine(census, class->relowner))
             return 0;
         if (class->relkind == RELKIND_INDEX || class->relkind == RELKIND_TOASTVALUE)
             return OBJECT_BYTES;
-        hash_search(census->own, &class->oid, HASH_ENTER, NULL);
+        enter(census, class->oid, class->relowner);
         return (class->relkind == RELKIND_RELATION || class->relkind == RELKIND_MATVIEW ? TABLE_BYTES : OBJECT_BYTES) +
-               class->relnatts * COLUMN_BYTES + value_bytes(census, Anum_pg_class_relacl, false);
+               class->relnatts * COLUMN_BYTES + value_bytes(census, class->oid, Anum_pg_class_relacl, false);
     case TypeRelationId:
-        if (!is_mine(type->typowner))
+        if (!is_mine(census, type->typowner))
             return 0;
-        hash_search(census->own, &type->oid, HASH_ENTER, NULL);
+        enter(census, type->oid, type->typowner);
         return OidIsValid(type->typrelid) || OidIsValid(type->typelem) ? 0 : OBJECT_BYTES;
     case AttributeRelationId:
-        if (!has(census, column->attrelid))
-            return 0;
-        return value_bytes(census, Anum_pg_attribute_attmissingval, false) +
-               value_bytes(census, Anum_pg_attribute_attacl, false);
+        return value_bytes(census, column->attrelid, Anum_pg_attribute_attmissingval, false) +
+               value_bytes(census, column->attrelid, Anum_pg_attribute_attacl, false);
     case RewriteRelationId:
-        return has(census, ((Form_pg_rewrite) row)->ev_class) ? value_bytes(census, Anum_pg_rewrite_ev_action, true) : 0;
+        return value_bytes(census, ((Form_pg_rewrite) row)->ev_class, Anum_pg_rewrite_ev_action, true);
     case ConstraintRelationId:
-        if (!has(census, ((Form_pg_constraint) row)->contypid))
+        if (!has(census, constraint->contypid))
             return 0;
-        return PART_BYTES + value_bytes(census, Anum_pg_constraint_conbin, true);
+        return PART_BYTES + value_bytes(census, constraint->contypid, Anum_pg_constraint_conbin, true);
     case EnumRelationId:
         return has(census, ((Form_pg_enum) row)->enumtypid) ? PART_BYTES : 0;
     case CastRelationId:
         return has(census, cast->castsource) || has(census, cast->casttarget) ? OBJECT_BYTES : 0;
     case ProcedureRelationId:
-        return is_mine(function->proowner) ? OBJECT_BYTES + function->pronargs * PART_BYTES : 0;
+        return is_mine(census, function->proowner) ? OBJECT_BYTES + function->pronargs * PART_BYTES : 0;
     case OperatorRelationId:
-        return is_mine(((Form_pg_operator) row)->oprowner) ? OBJECT_BYTES : 0;
+        return is_mine(census, ((Form_pg_operator) row)->oprowner) ? OBJECT_BYTES : 0;
     case CollationRelationId:
-        return is_mine(((Form_pg_collation) row)->collowner) ? OBJECT_BYTES : 0;
+        return is_mine(census, ((Form_pg_collation) row)->collowner) ? OBJECT_BYTES : 0;
     default:
-        return is_mine(((Form_pg_namespace) row)->nspowner) ? OBJECT_BYTES : 0;
+        return is_mine(census, ((Form_pg_namespace) row)->nspowner) ? OBJECT_BYTES : 0;
     }
 }
 
+static HTAB *by_oid(size_t entry_bytes)
+{
+    HASHCTL shape = {.keysize = sizeof(Oid), .entrysize = entry_bytes, .hcxt = CurrentMemoryContext};
+
+    return hash_create("definitions", 256, &shape, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
+}
+
 /* What is not yet committed counts too, or many transactions could each take all the room. */
-static int64 count_bytes(void)
+static int64 count_bytes(bool is_of_all)
 {
     static const Oid catalogs[] = {RelationRelationId,   TypeRelationId,      AttributeRelationId, RewriteRelationId,
                                    ConstraintRelationId, EnumRelationId,      CastRelationId,      ProcedureRelationId,
                                    OperatorRelationId,   CollationRelationId, NamespaceRelationId};
-    HASHCTL shape = {.keysize = sizeof(Oid), .entrysize = sizeof(Oid), .hcxt = CurrentMemoryContext};
-    Census census = {.own = hash_create("own objects", 256, &shape, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT)};
+    Census census = {.is_of_all = is_of_all, .own = by_oid(sizeof(Owned)), .allowances = by_oid(sizeof(Allowance))};
     MemoryContext scratch = AllocSetContextCreate(CurrentMemoryContext, "definitions", ALLOCSET_DEFAULT_SIZES);
     SnapshotData dirty;
     int64 bytes = 0;
@@ -262,7 +357,156 @@ static int64 count_bytes(void)
     PopActiveSnapshot();
     MemoryContextDelete(scratch);
     hash_destroy(census.own);
-    return bytes + Min(census.large_bytes, LARGE_BYTES_MAX);
+    hash_destroy(census.allowances);
+    return bytes;
+}
+
+static Tally *tally_of(Oid database)
+{
+    return &whole->tallies[hash_bytes_uint32(database) % TALLIES];
+}
+
+/* -1, if it is not known. */
+static int64 known_bytes(Oid database)
+{
+    uint64 counted = tally_of(database)->counted;
+
+    return counted >> 32 == database ? (uint32) counted * KB : -1;
+}
+
+static void note_bytes(Oid database, int64 bytes)
+{
+    tally_of(database)->counted = (uint64) database << 32 | Min(bytes / KB, PG_UINT32_MAX);
+}
+
+void tidemark_count_definitions(Datum database)
+{
+    pqsignal(SIGTERM, die);
+    BackgroundWorkerUnblockSignals();
+    /* Whoever holds the database locked must not hold up the backend that waits for this. */
+    SetConfigOption("lock_timeout", "1s", PGC_SUSET, PGC_S_OVERRIDE);
+    BackgroundWorkerInitializeConnectionByOid(DatumGetObjectId(database), InvalidOid, BGWORKER_BYPASS_ALLOWCONN);
+    StartTransactionCommand();
+    tally_of(MyDatabaseId)->has_grown = false;
+    PG_TRY();
+    {
+        note_bytes(MyDatabaseId, count_bytes(true));
+    }
+    PG_CATCH();
+    {
+        tally_of(MyDatabaseId)->has_grown = true;
+        PG_RE_THROW();
+    }
+    PG_END_TRY();
+    CommitTransactionCommand();
+}
+
+/* If it cannot be counted just now, it is taken to have what it had. */
+static int64 database_bytes(Oid database, bool is_afresh)
+{
+    BackgroundWorker worker = {
+        .bgw_name = "tidemark definitions counter",
+        .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+        .bgw_start_time = BgWorkerStart_RecoveryFinished,
+        .bgw_restart_time = BGW_NEVER_RESTART,
+        .bgw_function_name = "tidemark_count_definitions",
+        .bgw_main_arg = ObjectIdGetDatum(database),
+        .bgw_notify_pid = MyProcPid,
+    };
+    BackgroundWorkerHandle *handle;
+
+    snprintf(worker.bgw_library_name, BGW_MAXLEN, "/proc/self/fd/%d", LIBRARY_FD);
+    if (database != Template0DbOid && (is_afresh || tally_of(database)->has_grown || known_bytes(database) < 0) &&
+        RegisterDynamicBackgroundWorker(&worker, &handle))
+        WaitForBackgroundWorkerShutdown(handle);
+    return Max(known_bytes(database), 0);
+}
+
+/* Of all databases but this one and `made`, with those that others are making. */
+static int64 others_bytes(Oid made, bool is_afresh)
+{
+    Relation catalog = table_open(DatabaseRelationId, AccessShareLock);
+    List *databases = NIL;
+    SnapshotData dirty;
+    TableScanDesc scan;
+    int64 bytes = 0;
+    ListCell *cell;
+    HeapTuple row;
+
+    InitDirtySnapshot(dirty);
+    scan = table_beginscan(catalog, &dirty, 0, NULL);
+    while ((row = heap_getnext(scan, ForwardScanDirection)) != NULL)
+        databases = list_append_unique_oid(databases, ((Form_pg_database) GETSTRUCT(row))->oid);
+    table_endscan(scan);
+    table_close(catalog, AccessShareLock);
+    foreach (cell, databases) {
+        if (lfirst_oid(cell) != MyDatabaseId && lfirst_oid(cell) != made)
+            bytes += database_bytes(lfirst_oid(cell), is_afresh);
+        bytes += DATABASE_BYTES;
+    }
+    return bytes;
+}
+
+/* The last of the room is for roles that have little, so that those who took the rest do not stop them. `made` is a new database, if any. */
+static void check_whole(Oid made)
+{
+    int64 limit_bytes = limit_of_all_mb * KB * KB, common_bytes = limit_bytes - limit_bytes / RESERVE_SHARES;
+    int64 own_bytes = count_bytes(true), allowed_bytes = common_bytes, bytes;
+
+    whole->room_bytes = 0;
+    /* This transaction may have dropped what it will bring back, so its count lowers nothing. */
+    note_bytes(MyDatabaseId, Max(own_bytes, known_bytes(MyDatabaseId)));
+    if (OidIsValid(made))
+        own_bytes += copied_bytes;
+    bytes = own_bytes + others_bytes(made, false);
+    if (bytes > common_bytes && !OidIsValid(made) && count_bytes(false) <= limit_bytes / SMALL_ROLE_SHARES)
+        allowed_bytes = limit_bytes;
+    /* What was dropped elsewhere is noticed only now. */
+    if (bytes > allowed_bytes && (bytes = own_bytes + others_bytes(made, true)) > allowed_bytes)
+        ereport(ERROR, errcode(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED), errmsg("all databases together have too many definitions"),
+                errdetail("Their tables, views, functions and types would take more than " INT64_FORMAT " MB on each query node.",
+                          allowed_bytes / KB / KB),
+                errhint("Drop some. A superuser can raise tidemark.all_definitions_limit, if the nodes have the memory."));
+    whole->room_bytes = common_bytes - bytes;
+}
+
+static void take_common_room(int64 bytes_max)
+{
+    if (!atomic_exchange(&whole->is_opened, true))
+        whole->room_bytes += limit_of_all_mb * KB * KB / FIRST_ROOM_SHARES;
+    if ((whole->room_bytes -= bytes_max) > 0)
+        return;
+    CommandCounterIncrement();
+    check_whole(InvalidOid);
+}
+
+/* It is counted before the statement locks it. */
+static int64 template_bytes(CreatedbStmt *statement)
+{
+    const char *name = "template1";
+    ListCell *cell;
+    Oid template;
+
+    foreach (cell, statement->options)
+        if (strcmp(lfirst_node(DefElem, cell)->defname, "template") == 0 && lfirst_node(DefElem, cell)->arg)
+            name = defGetString(lfirst(cell));
+    template = get_database_oid(name, true);
+    return OidIsValid(template) ? database_bytes(template, true) : 0;
+}
+
+static bool is_limited(int mb)
+{
+    return mb > 0 && !superuser();
+}
+
+/* Its row is there for others to see, and nothing has been copied yet. */
+static void on_new_database(Oid database)
+{
+    tally_of(database)->has_grown = true;
+    if (is_limited(limit_of_all_mb)) {
+        note_bytes(database, copied_bytes);
+        check_whole(database);
+    }
 }
 
 static void take_room(int64 bytes_max)
@@ -277,7 +521,7 @@ static void take_room(int64 bytes_max)
         return;
     account->room_bytes = 0;
     CommandCounterIncrement();
-    if ((bytes = count_bytes()) > limit_bytes)
+    if ((bytes = count_bytes(false)) > limit_bytes)
         ereport(ERROR, errcode(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED),
                 errmsg("role \"%s\" has too many definitions in this database", GetUserNameFromId(GetUserId(), false)),
                 errdetail("Its tables, views, functions and types would take more than %d MB on each query node.", limit_mb),
@@ -323,6 +567,10 @@ static void on_object_access(ObjectAccessType access, Oid class, Oid object, int
             added_bytes_max += part == 0 ? DEFINITION_BYTES_MAX : EXPRESSION_BYTES_MAX;
         RelationClose(relation);
     }
+    if (access == OAT_POST_CREATE && (class == RewriteRelationId || class == ConstraintRelationId) && is_limited(limit_mb))
+        check_constants(new_expression(class, object));
+    if (access == OAT_POST_CREATE && class == DatabaseRelationId)
+        on_new_database(object);
 }
 
 static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree, ProcessUtilityContext context,
@@ -333,6 +581,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     uint64 logged_before = pgWalUsage.wal_bytes;
     int64 of_outer = added_bytes_max;
 
+    if (IsA(plan->utilityStmt, CreatedbStmt) && is_limited(limit_of_all_mb))
+        copied_bytes = template_bytes((CreatedbStmt *) plan->utilityStmt);
     added_bytes_max = 0;
     PG_TRY();
     {
@@ -345,15 +595,24 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
         added_bytes_max = of_outer;
     }
     PG_END_TRY();
-    if (bytes_max > 0 && limit_mb > 0 && !superuser())
-        take_room(bytes_max + (pgWalUsage.wal_bytes - logged_before) * BYTES_PER_LOGGED_BYTE);
+    if (bytes_max == 0)
+        return;
+    bytes_max += (pgWalUsage.wal_bytes - logged_before) * BYTES_PER_LOGGED_BYTE;
+    tally_of(MyDatabaseId)->has_grown = true;
+    if (is_limited(limit_mb))
+        take_room(bytes_max);
+    if (is_limited(limit_of_all_mb))
+        take_common_room(bytes_max);
 }
 
 void definitions_init(void)
 {
     DefineCustomIntVariable("tidemark.definitions_limit", "What a role's definitions in a database may take on a query node.",
                             NULL, &limit_mb, 0, 0, INT_MAX, PGC_SUSET, GUC_UNIT_MB, NULL, NULL, NULL);
+    DefineCustomIntVariable("tidemark.all_definitions_limit", "What all definitions together may take on a query node.",
+                            NULL, &limit_of_all_mb, 0, 0, INT_MAX, PGC_SUSET, GUC_UNIT_MB, NULL, NULL, NULL);
     accounts = map_zeros(ACCOUNTS * sizeof(Account));
+    whole = map_zeros(sizeof(Whole));
     next_access_hook = object_access_hook;
     object_access_hook = on_object_access;
     next_utility_hook = ProcessUtility_hook;

@@ -1,7 +1,7 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
-# What is left of C14. docs/promises.md: "A pageserver and a query node each keep to one limit on memory". Each role has a share of definitions,
-# and all together have none. So one that may create roles makes 120, which each keep within theirs. ROLES=1 is the control.
+# C14. docs/promises.md: "A pageserver and a query node each keep to one limit on memory". Each role has a share of definitions,
+# and all together had none. So one that may create roles makes 120, which each keep within theirs. ROLES=1 is the control.
 up --pageserver-memory 2GB --query-memory 200MB; role
 q "$OLTP" -c "ALTER ROLE u CREATEROLE; CREATE SCHEMA ours; GRANT ALL ON SCHEMA ours TO PUBLIC" -c "CREATE TABLE bystander AS SELECT 1 AS id" || exit 2
 error=$(q "$U_OLTP" -c "DO \$\$ BEGIN FOR r IN 1..${ROLES:-120} LOOP

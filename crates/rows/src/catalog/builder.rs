@@ -19,6 +19,8 @@ const BYTES_PER_COLUMN: usize = 1024;
 pub struct Builder<'a, 's> {
     pub database: Oid,
     pub owner: Cell<Oid>,
+    /// What the constants of users' types in the expression at hand may still print as.
+    pub constants_bytes_left: Cell<usize>,
     rows: &'a Rows,
     scanner: RefCell<&'a mut Scanner<'s>>,
     reads: RefCell<BTreeSet<Oid>>,
@@ -40,6 +42,7 @@ impl<'a, 's> Builder<'a, 's> {
         let builder = Builder {
             database: scanner.database,
             owner: Cell::default(),
+            constants_bytes_left: Cell::default(),
             rows,
             scanner: scanner.into(),
             reads: RefCell::default(),

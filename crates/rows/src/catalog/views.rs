@@ -21,6 +21,10 @@ pub const PSEUDO_TYPE: u8 = b'p';
 const TREE_BYTES_PER_BYTE: usize = 2;
 /// An expression's text is copied into each one around it.
 const COPIES_PER_BYTE: usize = 16;
+/// What the primary counts for an expression's constants of users' types (`definitions.c`). A change
+/// to a type can make them print longer.
+const CONSTANTS_BYTES: usize = 64 << 10;
+const PRINTED_BYTES_PER_BYTE: usize = 32;
 
 impl Builder<'_, '_> {
     pub fn view(&self, class: &PgClass) -> View {
@@ -55,6 +59,7 @@ impl Builder<'_, '_> {
     ) -> Result {
         self.spend(tree.plain_bytes() / TREE_BYTES_PER_BYTE)?;
         let tree = self.unpack::<R>(tree)?;
+        self.constants_bytes_left.set(CONSTANTS_BYTES);
         let write = || write(&String::from_utf8_lossy(&tree), self.bytes_left() * COPIES_PER_BYTE);
         match contain(write) {
             Some(Ok(sql)) => self.spend(sql.len()).map(|()| sql),
@@ -152,7 +157,13 @@ impl Names for Builder<'_, '_> {
         })?;
         let text = types::text::to_string(&value, &stored.ty, &Zone::utc());
         let text = text.map_err(|_| unsupported())?;
-        self.spend(text.len()).map(|()| text)
+        self.spend(text.len())?;
+        if type_oid >= FIRST_USER_OID {
+            let room = self.constants_bytes_left.get() + contents.len() * PRINTED_BYTES_PER_BYTE;
+            let too_long = || Unsupported(format!("so long a constant of type {name}"));
+            self.constants_bytes_left.set(room.checked_sub(text.len()).ok_or_else(too_long)?);
+        }
+        Ok(text)
     }
 }
 

@@ -193,6 +193,78 @@ async fn definitions_are_counted_beside_a_transaction_that_makes_a_type() {
     assert_eq!(refusal(&second, &expand(&views.replace('@', "2"))).await, "53400");
 }
 
+#[tokio::test]
+async fn constants_of_users_types_take_no_more_than_they_are_counted_as() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE ROLE u; GRANT CREATE ON SCHEMA public TO u").await;
+    let (session, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    answer(&session, "SET ROLE u; CREATE TYPE n AS (v numeric)").await;
+    for sql in [
+        "CREATE VIEW long AS SELECT '(1e40000)'::n AS a, '(2e40000)'::n AS b",
+        "CREATE DOMAIN long n CHECK (VALUE <> '(1e80000)'::n)",
+    ] {
+        assert_eq!(refusal(&session, sql).await, "53400", "{sql}");
+    }
+
+    // Each level doubles the quotes of the one inside it.
+    let view = "CREATE TYPE t0 AS ENUM ('a'); «CREATE TYPE t# AS (v t@); »11
+        DO $$ BEGIN EXECUTE format('CREATE VIEW v AS SELECT cardinality(%L::t11[])',
+            ARRAY[«ROW(»11'a'«)»11::t11]); END $$";
+    answer(&session, &expand(view)).await;
+    answer(&session, &expand("CREATE VIEW many AS SELECT cardinality('{«a,»2000a}'::t0[])")).await;
+    answer(&session, &expand("ALTER TYPE t0 RENAME VALUE 'a' TO '«\"»63'")).await;
+    let (_, message) = attempt(&reader, "TABLE v").await.unwrap_err();
+    assert!(message.contains("so long a constant"), "{message}");
+    assert_eq!(answer(&reader, "TABLE many").await, "2001");
+}
+
+#[tokio::test]
+async fn all_roles_and_databases_together_can_define_only_so_much() {
+    let cluster = Cluster::start_with(&["--set", "tidemark.all_definitions_limit=26MB"]).await;
+    let roles = "CREATE ROLE other; «CREATE ROLE r# CREATEDB; »2
+        GRANT CREATE ON SCHEMA public TO PUBLIC; CREATE TABLE t AS SELECT 1 AS n";
+    cluster.psql(&expand(roles)).await;
+    // Each takes 5.4 MB, and a database 1 MB, of the 19.5 MB that are not reserved.
+    let fill = |role: u32| {
+        expand(&format!(
+            "SET ROLE r{role}; DO $$ BEGIN FOR i IN 1..400 LOOP
+                EXECUTE format('CREATE FUNCTION f{role}_%s(«int, »99int) RETURNS int RETURN 1', i);
+            END LOOP; END $$"
+        ))
+    };
+    let connect_to = async |database: &str| {
+        let url = cluster.url_of(&cluster.leader().await.name);
+        testkit::connect(&format!("{}{database}", url.strip_suffix("postgres").unwrap())).await
+    };
+    let session = cluster.connect().await;
+    for sql in ["SET ROLE r1", "CREATE DATABASE first"] {
+        answer(&session, sql).await;
+    }
+    answer(&connect_to("first").await, &fill(1)).await;
+    let inside = "SELECT count(*) FROM pg_stat_activity WHERE datname = 'first'";
+    wait_until("all to leave the template", async || cluster.psql(inside).await == "0").await;
+    answer(&session, "CREATE DATABASE second TEMPLATE first").await;
+    assert_eq!(refusal(&session, "CREATE DATABASE third TEMPLATE first").await, "53400");
+    assert_eq!(refusal(&session, &fill(2)).await, "53400");
+
+    // A new primary knows of no other database until it has counted them.
+    cluster.tidemark(&["handover"]).await;
+    let session = cluster.connect().await;
+    assert_eq!(refusal(&session, &fill(2)).await, "53400");
+
+    // A superuser takes the rest of the common room. One who has little can go on.
+    answer(&session, &fill(3).replace("SET ROLE r3", "RESET ROLE")).await;
+    assert_eq!(refusal(&session, &fill(2)).await, "53400");
+    answer(&session, "SET ROLE other; CREATE TABLE theirs (n int)").await;
+    assert_eq!(cluster.olap("TABLE t").await, "1");
+
+    let drop_all = expand("DROP FUNCTION «f1_#, »399f1_400");
+    for database in ["first", "second"] {
+        answer(&connect_to(database).await, &drop_all).await;
+    }
+    answer(&session, &fill(2)).await;
+}
+
 /// A query node with two threads in each pool.
 async fn cluster_of_two_cores() -> Cluster {
     let cluster = Cluster::start().await;
