@@ -27,3 +27,5 @@ But the full join tested its condition once for each half. With a subquery that 
 The unmatched rows are now those whose numbers are not among the matches. That is in `order.sql`.
 
 **That full join, checked independently.** 510 new queries had it nested, correlated, lateral, in recursions and shared, over duplicates and empty sides, and with conditions that vary. Two were refused, and the rest had PostgreSQL's rows.
+
+**Checked independently, by hand.** See the last check of [W2](bug-W2-a-sort-moved-below-an-offset.md). It held.

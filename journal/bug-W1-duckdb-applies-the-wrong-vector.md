@@ -22,3 +22,7 @@ The full job was not measured. It has more files, and cuts come at least once a 
 **Checked independently.** a6a0212 wrote plain, partitioned and inherited tables with random scattered changes, and DuckDB misread all six in the run that was counted. After the upgrade they were right within
 about a second, unasked, two that never changed again among them. Then came 51 rounds of such changes on one and two shards, with compactions, killed publishers and restarts, and up to 18 vectors in a snapshot.
 942 reads by pyiceberg, a new DuckDB and a long-lived one all equalled PostgreSQL's.
+
+**Checked independently, under migrations.** 1,500 random steps added, dropped, renamed, swapped and retyped columns, swapped tables, attached partitions and changed an enum, with cuts and compactions between.
+In 11,400 reads, with filters, DuckDB and pyiceberg gave PostgreSQL's rows, and a column lost its name only while a row was infinite (W18). One filter of pyiceberg's differs: `c != x` takes
+the nulls of files that are older than `c`. docs/limits.md says so.

@@ -17,3 +17,5 @@ The catalog names the fields as it answers, so snapshots of a6a0212 are covered 
 
 **Checked independently.** Infinite and NaN defaults of added columns, renamed columns, heirs, names that collide, 24:00:00, compaction, tables of a6a0212, and odd rows that come and go among
 300,000: DuckDB was right or failed, and other columns stayed readable. A `numeric` without a precision is still a string, so its `max` goes by text.
+
+**Checked independently, under migrations.** See [W1](bug-W1-duckdb-applies-the-wrong-vector.md). It held.

@@ -46,3 +46,6 @@ nor in 330 on 600,000 rows with 1.5 GB of memory. The four of those that ran out
 
 **Checked independently, with spills.** Five queries of the kinds of W2 and W4 to W7 ran on 600,000 wide rows with 400 MB for the node. `EXPLAIN ANALYZE` showed their sorts and aggregates spilling, up to 60 times, and all
 gave PostgreSQL's rows in its order. One sort was above a join; the join itself did not spill. A sort under an `OFFSET` in a subquery can run out of memory (53200), as on a6a0212. W3's kind did so once and was right once, with no spill seen. W8 was not tried.
+
+**Checked independently, by hand.** About 170 queries as analysts and their tools write them, on 60,000 rows and more: pages, limits over joins, windows, grouping sets, lateral items,
+guarded subqueries and recursions, which covers the kinds of W2 to W8 and B17. In text, each had PostgreSQL's rows, order and description, or was refused.

@@ -15,3 +15,5 @@ are generated, so the system catalogs are asked at the statement's position.
 the code that writes it back as SQL asserts. That is mended, and in the test. A partition, a parent and a child with inherited generated columns, quoted names,
 a list of columns and a materialized view were as on PostgreSQL. `COPY pg_views` gave the rows, where PostgreSQL rejects a view.
 The system's views are now rejected with 42809 too, which the test has.
+
+**Checked independently, again.** Nine forms of `COPY`, one after a generated column was added, gave PostgreSQL's rows or an error, but for [W38](bug-W38-fields-domains-in-binary.md).

@@ -35,3 +35,5 @@ For errors it is stricter than at a6a0212, which excused every 0A000 of PostgreS
   Only the code is compared, and tables that are cut down to one row or none can give an error that the whole ones do not.
 
 To be as strict, the cleared queries need a bound of their own, and the four errors fixed cases. Neither was done, so the correction was undone, and the test again fails on those seeds.
+
+**Checked independently, through a driver.** Parameters and binary results showed [W38](bug-W38-fields-domains-in-binary.md) and [W39](bug-W39-a-parameter-of-a-domain.md).

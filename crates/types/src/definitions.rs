@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::PgType;
 use crate::objects::{Delta, Object, Objects};
+use crate::{ArrayType, PgType};
 
 /// The ending of the names of the ICU collations that every database is given.
 pub const ICU_SUFFIX: &str = "-x-icu";
@@ -22,6 +22,19 @@ pub struct Definitions {
     pub functions: Objects<Routine>,
     pub operators: Objects<Routine>,
     pub casts: Objects<UserCast>,
+}
+
+impl Definitions {
+    /// An enum, or an array of one, with the labels that it has here. Any other type is as it was.
+    pub fn renewed(&self, ty: &PgType) -> PgType {
+        match ty {
+            PgType::Enum(old) => self.types.get(&old.oid).map_or(ty, |it| &it.ty).clone(),
+            PgType::Array(old) => {
+                PgType::Array(ArrayType { element: self.renewed(&old.element), ..**old }.into())
+            }
+            _ => ty.clone(),
+        }
+    }
 }
 
 /// What makes one [`Definitions`] of another.

@@ -105,7 +105,7 @@ impl Session {
         }
         self.check_new_portal(&bind.portal)?;
         let formats = bind.parameter_formats.for_each_of(given)?;
-        let (values, types) = (bind.parameters, prepared.parameters.clone());
+        let (values, types) = (bind.parameters, self.renewed(&prepared.parameters).await?);
         let bytes: usize = values.iter().flatten().map(|value| value.len()).sum();
         let zone = self.settings.zone().clone();
         let decode = move || {

@@ -62,6 +62,16 @@ impl Session {
         catalogs.visit(&query, &context.tables, &context.session).await?.describe(types).await
     }
 
+    /// The types of a prepared statement's parameters. An enum may have other labels by now.
+    pub(super) async fn renewed(&mut self, types: &[PgType]) -> Result<Vec<PgType>> {
+        if !types.iter().any(|ty| matches!(ty.element().unwrap_or(ty), PgType::Enum(_))) {
+            return Ok(types.to_vec());
+        }
+        let reading = self.reading().await?;
+        let tables = self.context(reading)?.tables;
+        Ok(types.iter().map(|ty| sql::Catalog::definitions(&tables).renewed(ty)).collect())
+    }
+
     pub(super) async fn start_query(
         &mut self,
         query: &Query,

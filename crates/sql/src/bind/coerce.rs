@@ -151,6 +151,7 @@ impl Binder<'_> {
         for (field, wanted) in bound.fields.iter_mut().zip(types) {
             // That is a type which only the system catalogs have, and they take it as text.
             let wanted = if *wanted == PgType::Unknown { &PgType::Text } else { wanted };
+            let wanted = &self.definitions.renewed(wanted);
             let given = &field.value.ty;
             if !(cast::is_implicit(given, wanted)
                 || is_number(given) && is_number(wanted)

@@ -58,6 +58,12 @@ impl<'a> Binder<'a> {
         is_array_of_domain(array).then(|| find().map_or(UNKNOWN_DOMAIN, |it| it.oid))
     }
 
+    /// Its own, or else that of its elements, if that is known.
+    pub(super) fn domain_to_name(&self, value: &Scalar) -> Option<u32> {
+        let domain = self.domain_of_elements(&value.ty).or(value.domain);
+        domain.filter(|oid| *oid != UNKNOWN_DOMAIN)
+    }
+
     /// The type of arrays of `element`, or of a domain over it.
     pub(super) fn array_type(&self, element: &PgType, domain: Option<u32>) -> Result<PgType> {
         let Some(domain) = domain else { return cast::array_of(element) };
@@ -122,7 +128,7 @@ impl<'a> Binder<'a> {
         let to = self.definitions.types.get(&domain).ok_or_else(refusal)?;
         let domain = to.domain.as_ref().ok_or_else(refusal)?;
         let is_free = domain.checks.is_empty() && !domain.is_not_null && to.ty == to.ty.plain();
-        if is_free || value.has(|op| matches!(op, Op::Parameter(_))) {
+        if is_free {
             return Ok(value);
         }
         fold(&mut value, self.session)?;
@@ -143,7 +149,8 @@ impl<'a> Binder<'a> {
         let element = array.ty.element().ok_or_else(incomplete)?.plain();
         fold(&mut array, self.session)?;
         match &mut array.op {
-            Op::Constant(Value::Null) => {}
+            // A parameter of this type is checked once it has its value.
+            Op::Constant(Value::Null) | Op::Parameter(_) => {}
             Op::Constant(Value::Array(Array { elements, .. })) => {
                 for value in elements {
                     let given = Scalar::constant(value.clone(), element.clone());

@@ -106,11 +106,12 @@ impl Binder<'_> {
         if index >= self.parameter_types.len() {
             self.parameter_types.resize(index + 1, PgType::Unknown);
         }
-        let ty = &self.parameter_types[index];
-        Ok(match self.parameter_values {
-            Some(values) => literal(values[index].clone(), ty),
-            None => Scalar::new(Op::Parameter(index), vec![], ty.clone()),
-        })
+        let ty = self.definitions.renewed(&self.parameter_types[index]);
+        match self.parameter_values.map(|values| literal(values[index].clone(), &ty)) {
+            Some(array) if domain::is_array_of_domain(&ty) => self.enter_array_of_domain(array),
+            Some(value) => Ok(value),
+            None => Ok(Scalar::new(Op::Parameter(index), vec![], ty)),
+        }
     }
 
     /// A row is null if all its fields are, and not null if none is.

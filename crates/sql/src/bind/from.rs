@@ -230,8 +230,9 @@ impl Binder<'_> {
         source.row_type = self.catalog.row_type(&schema, name).map(|[oid, array_oid]| {
             let fields =
                 bound.fields.iter().map(|it| (it.name.clone(), it.value.ty.clone())).collect();
-            let kind =
-                Kind::Composite { fields, is_collated: false, has_domains: false, domains: vec![] };
+            // Only its binary form goes by these.
+            let domains = bound.fields.iter().map(|it| self.domain_to_name(&it.value)).collect();
+            let kind = Kind::Composite { fields, is_collated: false, has_domains: false, domains };
             NamedType { oid, array_oid, name: name.clone(), kind }
         });
         Item::new(bound, source, table.alias.as_ref())

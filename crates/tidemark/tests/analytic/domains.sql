@@ -9,6 +9,11 @@ CREATE TABLE m AS SELECT B'101'::bit(3) b, B'110'::varbit(5) w, B'1011'::flags f
 CREATE VIEW shown AS SELECT p FROM d; CREATE VIEW gathered AS SELECT array_agg(p) all_p FROM d;
 CREATE TABLE names AS SELECT table_name FROM information_schema.tables WHERE table_name = 'd';
 
+SELECT t FROM m
+SELECT ARRAY[pair] FROM d
+SELECT d FROM d
+SELECT shown FROM shown
+SELECT array_agg(m) FROM m
 SELECT b FROM m
 SELECT w FROM m
 SELECT f FROM m

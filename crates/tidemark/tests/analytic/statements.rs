@@ -1,8 +1,11 @@
 //! Statements whose answer depends on more than a query's own text.
 
-use bytes::Bytes;
+use std::error::Error;
+
+use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use testkit::Cluster;
+use tokio_postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::{answer, refusal};
@@ -139,6 +142,70 @@ async fn an_array_of_a_domains_values_has_postgresqls_type() {
         }
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[tokio::test]
+async fn a_prepared_statements_parameters_follow_their_enum() {
+    let cluster = Cluster::start().await;
+    let table = "CREATE TYPE state AS ENUM ('a', 'b'); CREATE TABLE t (n int, s state);
+        INSERT INTO t VALUES (1, 'a'), (2, 'b')";
+    cluster.psql(table).await;
+    let session = cluster.connect_olap().await;
+    let sql = "SELECT sum(n) FROM t WHERE s <= $1 AND s = ANY($2)";
+    answer(&session, &format!("PREPARE p AS {sql}")).await;
+    let prepared = session.prepare(sql).await.unwrap();
+    for (change, label, sum) in [
+        ("", "b", 2),
+        ("ALTER TYPE state ADD VALUE 'c' BEFORE 'b'", "b", 2),
+        ("INSERT INTO t VALUES (3, 'c')", "c", 3),
+        (
+            "ALTER TYPE state RENAME VALUE 'b' TO 'd'; ALTER TYPE state RENAME VALUE 'a' TO 'b'",
+            "b",
+            1,
+        ),
+    ] {
+        cluster.psql(change).await;
+        let array = format!("{{{label}}}");
+        let execute = format!("EXECUTE p('{label}', '{array}')");
+        assert_eq!(answer(&session, &execute).await, sum.to_string(), "{change}");
+        let row = session.query_one(&prepared, &[&Written(label), &Written(&array)]).await;
+        assert_eq!(row.expect(change).get::<_, i64>(0), sum);
+    }
+}
+
+/// A parameter of any type, as text.
+#[derive(Debug)]
+struct Written<'a>(&'a str);
+
+impl ToSql for Written<'_> {
+    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
+        self.0.to_sql(&Type::TEXT, out)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    fn encode_format(&self, _: &Type) -> Format {
+        Format::Text
+    }
+
+    to_sql_checked!();
+}
+
+#[tokio::test]
+async fn a_parameter_does_not_get_past_a_domain() {
+    let cluster = Cluster::start().await;
+    let table = "CREATE DOMAIN price AS numeric(5, 2); CREATE TABLE t AS SELECT 1::price AS p";
+    cluster.psql(table).await;
+    for value in ["lag(p, 1, $1) OVER ()", "array_append(array_agg(p), $1)"] {
+        let sql = format!("PREPARE p AS SELECT {value} FROM t; EXECUTE p(1.005)");
+        let expected = outcome(cluster.connect().await, &sql).await;
+        let actual = outcome(cluster.connect_olap().await, &sql).await;
+        assert!(actual == expected || actual == Err("0A000".to_owned()), "{sql}: {actual:?}");
+    }
+    let (session, sql) = (cluster.connect_olap().await, "SELECT array_agg(p) @> $1 FROM t");
+    assert!(session.query_one(sql, &[&Written("{1.004}")]).await.unwrap().get::<_, bool>(0));
 }
 
 #[tokio::test]
