@@ -46,14 +46,16 @@ Such constants are now printed only once they are committed: `definitions_are_co
 
 **How it showed.** In `columnar/many_roles_exhaust_a_node` one role makes 120, with 600 functions each. At b7f1eee a query node of 200 MB had 483, and another role's query failed. With one role it had 78.
 
-**Fix.** All databases together have a limit of four shares, `tidemark.all_definitions_limit`. From three on, the primary refuses a role's definitions with 53400, unless it has under a 64th of a share
+**Fix.** All databases together have a limit of two shares, `tidemark.all_definitions_limit`. From one and a half on, the primary refuses a role's definitions with 53400, unless it has under a 64th of a share
 in its database. So whoever fills the room is stopped, and one who makes a few tables is not. `CREATE DATABASE` counts as its template and 1 MB. A backend can read only its own database's catalogs,
 so a background worker counts each other one that has grown, or that this primary has not seen. Before a refusal all are counted afresh.
 
 **Test.** `analytic/hostile`: `all_roles_and_databases_together_can_define_only_so_much`, and that script.
 
-**Cost.** Once the room from the last count may be used up, a definition waits for a count: by default first after 256 views, and after three shares at each one. An ordinary role's `CREATE DATABASE` always does.
-That starts a worker for each database to be counted. Unmeasured. The smallest node has room for about 30 databases, before only small roles can define more.
+**Cost.** Once the room from the last count may be used up, a definition waits for a count: by default first after 128 views, and in the last half share at each one. An ordinary role's `CREATE DATABASE` always does.
+That starts a worker for each database to be counted. Unmeasured. The smallest node has room for 16 empty databases, before only small roles can define more.
 
-**Left.** Some 64 further roles can use up the last share, and then every ordinary role is refused, while queries go on. A database that is locked for over a second, or for which no worker is free,
+**An attempt that fell short.** With four shares, 100 roles' views of long constants still took a node of 200 MB to 189, and a query failed.
+
+**Left.** Some 32 further roles can use up the last half share, and then every ordinary role is refused, while queries go on. A database that is locked for over a second, or for which no worker is free,
 counts as what it last had, and on a new primary as empty.

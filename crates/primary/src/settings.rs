@@ -216,9 +216,9 @@ impl Settings {
         settings
     }
 
-    /// For one role in one database, and four times that for all. Unless the operator has set them.
+    /// For one role in one database, and twice that for all. Unless the operator has set them.
     pub fn with_definitions_limit(mut self, bytes: u64) -> Settings {
-        let limits = [("definitions_limit", bytes), ("all_definitions_limit", 4 * bytes)];
+        let limits = [("definitions_limit", bytes), ("all_definitions_limit", 2 * bytes)];
         for (name, bytes) in limits {
             let line = (format!("tidemark.{name}"), (bytes >> 20).max(1).to_string());
             self.adjustable.insert(0, line);

@@ -29,6 +29,7 @@
 #include "common/hashfn.h"
 #include "executor/instrument.h"
 #include "postmaster/bgworker.h"
+#include "storage/proc.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
@@ -39,6 +40,7 @@
 #include "utils/memutils.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
+#include "utils/syscache.h"
 
 #define KB ((int64) 1 << 10)
 
@@ -67,7 +69,7 @@
 
 /* Shares of the limit on all: the last of it, and the most that a role may have to take from that. */
 #define RESERVE_SHARES 4
-#define SMALL_ROLE_SHARES 256
+#define SMALL_ROLE_SHARES 128
 
 #define ACCOUNTS 4096
 #define TALLIES 65536
@@ -385,6 +387,8 @@ void tidemark_count_definitions(Datum database)
     BackgroundWorkerUnblockSignals();
     /* Whoever holds the database locked must not hold up the backend that waits for this. */
     SetConfigOption("lock_timeout", "1s", PGC_SUSET, PGC_S_OVERRIDE);
+    /* Or the database's owner could not drop it by force. */
+    memcpy(&MyProc->roleId, MyBgworkerEntry->bgw_extra, sizeof(Oid));
     BackgroundWorkerInitializeConnectionByOid(DatumGetObjectId(database), InvalidOid, BGWORKER_BYPASS_ALLOWCONN);
     StartTransactionCommand();
     tally_of(MyDatabaseId)->has_grown = false;
@@ -414,10 +418,15 @@ static int64 database_bytes(Oid database, bool is_afresh)
         .bgw_notify_pid = MyProcPid,
     };
     BackgroundWorkerHandle *handle;
+    HeapTuple row;
 
+    if (database == Template0DbOid || !(is_afresh || tally_of(database)->has_grown || known_bytes(database) < 0) ||
+        (row = SearchSysCache1(DATABASEOID, ObjectIdGetDatum(database))) == NULL)
+        return Max(known_bytes(database), 0);
+    memcpy(worker.bgw_extra, &((Form_pg_database) GETSTRUCT(row))->datdba, sizeof(Oid));
+    ReleaseSysCache(row);
     snprintf(worker.bgw_library_name, BGW_MAXLEN, "/proc/self/fd/%d", LIBRARY_FD);
-    if (database != Template0DbOid && (is_afresh || tally_of(database)->has_grown || known_bytes(database) < 0) &&
-        RegisterDynamicBackgroundWorker(&worker, &handle))
+    if (RegisterDynamicBackgroundWorker(&worker, &handle))
         WaitForBackgroundWorkerShutdown(handle);
     return Max(known_bytes(database), 0);
 }
@@ -491,7 +500,7 @@ static int64 template_bytes(CreatedbStmt *statement)
         if (strcmp(lfirst_node(DefElem, cell)->defname, "template") == 0 && lfirst_node(DefElem, cell)->arg)
             name = defGetString(lfirst(cell));
     template = get_database_oid(name, true);
-    return OidIsValid(template) ? database_bytes(template, true) : 0;
+    return OidIsValid(template) ? database_bytes(template, whole->room_bytes <= 0) : 0;
 }
 
 static bool is_limited(int mb)
