@@ -8,7 +8,7 @@ directories emptied, as the runbook then allows, no primary could boot. Eviction
 **Fix.** [`repair`](../crates/pageserver/src/repair/README.md). The uploader compares listings with the manifest and scrubs every kind of layer.
 A loss is in the status, and any replica that has the file writes it again. Eviction reads the object back before it removes the file.
 Lists of the manifest come back from memory. Archived log is read back before the safekeepers may trim it, and copied from them again if it is lost.
-`verify` lists the bucket, and fails with the name of what is missing. If the store does not answer within 30 s of the comparison's end, it says that it left the bucket out.
+`verify` lists the bucket, and fails with the name of what is missing. If the store does not answer within 30 s of the comparison's end, it says so, and since [B32](bug-B32-lost-iceberg-metadata.md) it fails.
 
 **Tests.** `pageservers/losses`: `layers_of_every_kind_are_put_back_though_nobody_reads_them`, `a_layer_that_is_damaged_in_the_bucket_is_not_evicted`,
 `a_loss_that_nobody_can_mend_is_named_and_fails_verify`, `archived_log_is_put_back_from_the_safekeepers`. For lists, the unit test of a large manifest.

@@ -3,17 +3,25 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
+use anyhow::Result;
 use futures::StreamExt;
 use object_store::{Error, ObjectStoreExt};
 use rows::TableId;
+use tokio::time::sleep;
 
 use crate::bucket::{FETCH_ATTEMPTS, RETRY_PAUSE, Request};
 use crate::cut::{Cut, Group, Table};
+use crate::head;
 use crate::iceberg::Snapshot;
 use crate::reader::Lake;
 
 const READS_MAX: usize = 64;
+
+/// A file is unreadable once the store, after so long, has answered so many other requests in a row.
+const READ_PATIENCE: Duration = Duration::from_secs(10);
+const OTHER_ANSWERS: usize = 10;
 
 /// Keys. Some may be of earlier cuts.
 pub type LostMetadata = Arc<HashSet<String>>;
@@ -48,13 +56,14 @@ impl Table {
 }
 
 impl Cut {
-    /// Each file with its table. One that is held back has its turn once it has caught up.
+    /// Each file of a table that is not held back, with its table.
     pub fn metadata(&self) -> impl Iterator<Item = (TableId, &str)> {
         let own = self.current_tables().flat_map(|(id, it)| it.metadata_keys().map(|it| (*id, it)));
         let families = self.families.iter().filter(|(_, family)| family.whole_at.is_none());
         own.chain(families.flat_map(|(id, it)| it.snapshot.keys().map(|key| (*id, key))))
     }
 
+    /// One that is held back is written again anyway, and does without what is lost by then.
     pub fn tables_that_lack(&self, lost: &LostMetadata) -> BTreeSet<TableId> {
         if lost.is_empty() {
             return BTreeSet::new();
@@ -64,30 +73,67 @@ impl Cut {
 }
 
 impl Lake {
+    /// All files to which the catalog may lead another engine while this cut is the newest.
+    pub async fn served_metadata(&self, cut: &Cut) -> Result<HashSet<String>> {
+        let is_served = |id: &TableId| cut.cursor.failure(*id).is_none();
+        let tables = cut.tables.iter().filter(|(id, _)| is_served(id));
+        let own = tables.flat_map(|(_, table)| table.metadata_keys());
+        let mut keys = HashSet::from_iter(own.map(str::to_owned));
+        for family in cut.families.values().filter(|it| it.members.iter().all(is_served)) {
+            // Its list names the manifests that its members had in that cut.
+            if let Some(stamp) = family.whole_at.filter(|stamp| *stamp != cut.stamp) {
+                let entry = self.find(|entry| entry.stamp <= stamp).await?;
+                let Some(entry) = entry.filter(|it| it.stamp == stamp) else { continue };
+                let then = self.cut(&entry.extent).await?;
+                let members = family.members.iter().filter_map(|id| then.tables.get(id));
+                let groups = members.flat_map(|member| &member.groups);
+                keys.extend(groups.flat_map(Group::manifest_keys).map(str::to_owned));
+            }
+            keys.extend(family.snapshot.keys().map(str::to_owned));
+        }
+        Ok(keys)
+    }
+
     /// What this node has found.
     pub fn lost_metadata(&self) -> LostMetadata {
         self.lost_metadata.lock().clone()
     }
 
-    /// Also forgets the losses that this cut does without.
-    pub fn note_lost_metadata(&self, cut: &Cut, is_lost: impl Fn(&str) -> bool) {
+    /// Also forgets the losses that are not served any more.
+    pub fn note_lost_metadata(&self, mut served: HashSet<String>, is_lost: impl Fn(&str) -> bool) {
         let known = self.lost_metadata();
-        let keys = cut.metadata().map(|(_, key)| key);
-        let lost = keys.filter(|key| known.contains(*key) || is_lost(key)).map(str::to_owned);
-        *self.lost_metadata.lock() = Arc::new(lost.collect());
+        served.retain(|key| known.contains(key) || is_lost(key));
+        *self.lost_metadata.lock() = Arc::new(served);
     }
 
-    /// Reads all of the cut's, and gives the keys of those that are missing or damaged.
-    pub async fn read_metadata(&self, cut: &Cut, progress: impl Fn()) -> HashSet<String> {
+    /// Reads them all, and gives the keys of those that are missing, damaged or unreadable.
+    pub async fn read_metadata(
+        &self,
+        keys: HashSet<String>,
+        progress: impl Fn(),
+    ) -> HashSet<String> {
         let progress = &progress;
         let check = |key: String| async move {
-            let is_whole = self.has_metadata(&key).await;
+            let is_whole = tokio::select! {
+                biased;
+                is_whole = self.has_metadata(&key) => is_whole,
+                () = self.until_others_are_answered() => false,
+            };
             progress();
             (!is_whole).then_some(key)
         };
-        let keys = Vec::from_iter(cut.metadata().map(|(_, key)| key.to_owned()));
         let checks = futures::stream::iter(keys).map(check).buffer_unordered(READS_MAX);
         checks.filter_map(std::future::ready).collect().await
+    }
+
+    /// Tells a file that cannot be read from a store that is slow or away.
+    async fn until_others_are_answered(&self) {
+        sleep(READ_PATIENCE).await;
+        let mut answered = 0;
+        while answered < OTHER_ANSWERS {
+            answered = self.store.head(&head::KEY.into()).await.map_or(0, |_| answered + 1);
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// Tries until the store gives an answer.
@@ -100,7 +146,7 @@ impl Lake {
                 Err(Error::NotFound { .. }) => break,
                 Err(error) => {
                     tracing::warn!("cannot read {key} yet: {error}");
-                    tokio::time::sleep(RETRY_PAUSE).await;
+                    sleep(RETRY_PAUSE).await;
                 }
             }
         }

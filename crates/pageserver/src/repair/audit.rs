@@ -74,13 +74,14 @@ async fn list_layers(shard: &Arc<Shard>) -> usize {
 
 async fn list_images(shard: &Arc<Shard>) -> usize {
     // Taken before the listing, as the manifest is. The first shard's uploader runs the publisher.
-    let cut =
-        if shard.number == 0 { shard.lake.cut_at_or_before(Lsn::MAX).await.ok() } else { None };
+    let served =
+        async { shard.lake.served_metadata(&*shard.lake.cut_at_or_before(Lsn::MAX).await?).await };
+    let served = if shard.number == 0 { served.await.ok() } else { None };
     let listed = list(shard, lake::DIRECTORY).await;
     let count = listed.len();
-    if let Some(cut) = cut {
+    if let Some(served) = served {
         let is_lost = move |key: &str| !listed.contains(&Path::from(key));
-        shard.blocking(move |shard| shard.lake.note_lost_metadata(&cut, is_lost)).await;
+        shard.blocking(move |shard| shard.lake.note_lost_metadata(served, is_lost)).await;
     }
     count
 }

@@ -86,7 +86,7 @@ async fn lost_of_cut(
     };
     let checks = futures::stream::iter(beside_images(cut)).map(check).buffer_unordered(CHECKS_MAX);
     let lost: Vec<_> = checks.filter_map(std::future::ready).collect().await;
-    let lost_metadata = lake.read_metadata(cut, progress).await;
+    let lost_metadata = lake.read_metadata(lake.served_metadata(cut).await?, progress).await;
     if lost.is_empty() && lost_metadata.is_empty() {
         return Ok(None);
     }
@@ -94,8 +94,13 @@ async fn lost_of_cut(
     let newest = lake.cut_at_or_before(Lsn::MAX).await?;
     let after = beside_images(&newest);
     let of_rows = lost.into_iter().find(|(it, _)| after.contains(it)).map(|it| it.1.to_string());
-    let of_metadata = newest.metadata().find(|(_, key)| lost_metadata.contains(*key));
-    Ok(of_rows.or(of_metadata.map(|(_, key)| format!("{key} in the bucket is missing or damaged"))))
+    let served = lake.served_metadata(&newest).await?;
+    let of_metadata = served.intersection(&lost_metadata).next();
+    Ok(
+        of_rows
+            .or(of_metadata
+                .map(|key| format!("{key} in the bucket is missing, damaged or unreadable"))),
+    )
 }
 
 /// What a reader of the cut's rows needs, and no layer names.

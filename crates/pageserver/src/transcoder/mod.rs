@@ -108,22 +108,23 @@ impl Transcoder {
         Ok(())
     }
 
-    /// Returns once a cut does without the files of Iceberg's metadata that are missing or damaged.
+    /// Returns once a cut does without the files of Iceberg's metadata that cannot be read whole.
     pub async fn mend_metadata(&self) -> Result<(), Refusal> {
         if self.shard.number != 0 {
             return Ok(());
         }
         let lake = &self.shard.lake;
         let newest = async || {
-            let cut = lake.cut_at_or_before(Lsn::MAX).await;
-            cut.map_err(|error| Refusal::Unavailable(format!("{error:#}")))
+            let served =
+                async { lake.served_metadata(&*lake.cut_at_or_before(Lsn::MAX).await?).await };
+            served.await.map_err(|error| Refusal::Unavailable(format!("{error:#}")))
         };
-        let mut cut = newest().await?;
-        let lost = Arc::new(lake.read_metadata(&cut, || ()).await);
-        while !cut.tables_that_lack(&lost).is_empty() {
-            lake.note_lost_metadata(&cut, |key| lost.contains(key));
+        let mut served = newest().await?;
+        let lost = lake.read_metadata(served.clone(), || ()).await;
+        while !served.is_disjoint(&lost) {
+            lake.note_lost_metadata(served, |key| lost.contains(key));
             self.news().await?;
-            cut = newest().await?;
+            served = newest().await?;
         }
         Ok(())
     }

@@ -135,9 +135,11 @@ pub async fn verify(dir: &ClusterDir, at: Option<Lsn>, only: Option<&str>) -> Re
             async { while timeout(BUCKET_WAIT_MAX, has_read.notified()).await.is_ok() {} };
         tokio::select! {
             () = interrupted => return Err(interruption()),
-            () = silence => progress(format_args!(
-                "The bucket is left out: it does not answer. Keep the pageservers' directories."
-            )),
+            () = silence => bail!(
+                "the two views agree, but the bucket could not be checked: {}; keep the \
+                 pageservers' directories, and try again",
+                lake::stuck_request().as_deref().unwrap_or("the object store does not answer")
+            ),
             lost = survey => if let Some(problem) = lost?? {
                 bail!(
                     "the two views agree, but {problem}; keep the pageservers' directories, put it \

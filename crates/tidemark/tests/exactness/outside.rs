@@ -1,6 +1,6 @@
 //! DuckDB and pyiceberg, with no code of ours, read what the row store has at a snapshot's position.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use base::Lsn;
 use lake::{CacheLimits, Lake};
@@ -124,6 +124,19 @@ async fn a_parent_has_the_rows_of_its_partitions_and_heirs() {
     }
 }
 
+/// The files of the tables that are not held back.
+async fn metadata(cluster: &Cluster) -> Vec<PathBuf> {
+    let bucket = cluster.status().await.store.dir.unwrap();
+    let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
+    let (store, limits) = (
+        node::bucket::open(&config.store),
+        CacheLimits { disk_bytes: 1 << 26, memory_bytes: 1 << 26 },
+    );
+    let lake = Lake::open(store.unwrap(), config.identity(), cache.path(), limits).unwrap();
+    let cut = lake.cut_at_or_before(Lsn::MAX).await.unwrap();
+    Vec::from_iter(cut.metadata().map(|(_, key)| bucket.join(key)))
+}
+
 /// No node reads it, and these tables do not change again.
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_metadata_is_written_anew() {
@@ -137,18 +150,7 @@ async fn lost_metadata_is_written_anew() {
     cluster.compact().await;
     cluster.psql("DELETE FROM parent WHERE n = 7").await;
     cluster.checkpoint().await;
-    let bucket = cluster.status().await.store.dir.unwrap();
-    let (config, cache) = (cluster.config(), tempfile::tempdir().unwrap());
-    let (store, limits) = (
-        node::bucket::open(&config.store),
-        CacheLimits { disk_bytes: 1 << 26, memory_bytes: 1 << 26 },
-    );
-    let lake = Lake::open(store.unwrap(), config.identity(), cache.path(), limits).unwrap();
-    let metadata = async || {
-        lake.refresh().await.unwrap();
-        let cut = lake.cut_at_or_before(Lsn::MAX).await.unwrap();
-        Vec::from_iter(cut.metadata().map(|(_, key)| bucket.join(key)))
-    };
+    let metadata = async || metadata(&cluster).await;
 
     metadata().await.iter().for_each(|path| std::fs::remove_file(path).unwrap());
     wait_until("new metadata", async || metadata().await.iter().all(|path| path.exists())).await;
@@ -167,6 +169,71 @@ async fn lost_metadata_is_written_anew() {
     cluster.compact().await;
     cluster.verify().await;
     read(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_held_back_tables_lost_metadata_is_found() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let setup = "
+        CREATE TABLE parent (n int) PARTITION BY RANGE (n);
+        CREATE TABLE part PARTITION OF parent DEFAULT;
+        INSERT INTO parent SELECT generate_series(1, 1000)";
+    cluster.psql(setup).await;
+    cluster.compact().await;
+    cluster.hold_tables(&["part"]).await;
+    cluster.psql("DELETE FROM part WHERE n = 7").await;
+    wait_until("both to be held back", async || metadata(&cluster).await.is_empty()).await;
+
+    let bucket = cluster.status().await.store.dir.unwrap();
+    for table in ["parent", "part"] {
+        let oid = cluster.psql(&format!("SELECT '{table}'::regclass::oid")).await;
+        let directory = format!("lake/tables/5/{oid}/metadata");
+        let files =
+            std::fs::read_dir(bucket.join(&directory)).unwrap().map(|it| it.unwrap().path());
+        let files = Vec::from_iter(files.map(|path| (std::fs::read(&path).unwrap(), path)));
+        files.iter().for_each(|(_, path)| std::fs::write(path, "damaged").unwrap());
+        let error = cluster.try_tidemark(&["verify"]).await.expect_err("metadata is damaged");
+        assert!(error.contains(&directory), "{error}");
+        if table == "parent" {
+            files.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+        }
+    }
+    cluster.release_transcoder();
+    cluster.compact().await;
+    cluster.verify().await;
+    read(&cluster).await;
+}
+
+/// The store answers every read of a link to itself with an error, as it would for a bad sector.
+#[tokio::test(flavor = "multi_thread")]
+async fn unreadable_metadata_is_written_anew() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.compact().await;
+    cluster.hold_transcoder();
+    cluster.psql("SELECT pg_current_xact_id()").await;
+    cluster.held_transcoder().await;
+    let (path, link) = (metadata(&cluster).await.pop().unwrap(), cluster.dir().join("link"));
+    let name = path.file_name().unwrap().to_str().unwrap();
+    std::os::unix::fs::symlink(name, &link).unwrap();
+    std::fs::rename(link, &path).unwrap();
+    let error = cluster.try_tidemark(&["verify"]).await.expect_err("metadata is unreadable");
+    assert!(error.contains(name), "{error}");
+    cluster.release_transcoder();
+    cluster.compact().await;
+    assert!(!metadata(&cluster).await.contains(&path));
+    cluster.verify().await;
+}
+
+/// The runbook lets the pageservers' directories be emptied once it passes.
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_fails_if_it_cannot_check_the_bucket() {
+    let cluster = Cluster::start().await;
+    cluster.checkpoint().await;
+    cluster.verify().await;
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    let error = cluster.try_tidemark(&["verify"]).await.expect_err("the store is stalled");
+    assert!(error.contains("the bucket could not be checked"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
