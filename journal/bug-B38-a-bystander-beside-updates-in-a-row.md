@@ -1,9 +1,22 @@
-# B38: a bystander's `latest` was refused beside large updates in a row (open)
+# B38: a bystander's `latest` was refused beside large updates in a row
 
-**How it showed.** The promise check on b7f1eee, seed 290603, with a slow store, small disks and updates of a million rows, at a load of about 100. One read of another table was refused
-after 5 s. The same shape had held on 22a2756 and af4d9c3, on other seeds. `promises/updates_in_a_row_outrun_a_slow_store` passed both of its tries, so it does not show the bug yet.
+**How it showed.** The promise check on b7f1eee, seed 290603, with a slow store, small disks and updates of a million rows. One read of another table was refused after 5 s.
+`promises/updates_in_a_row_outrun_a_slow_store` failed in one try of three. On a326dd2 the seed broke P42 17 times, and P7: the updated table was not readable again within 120 s.
 
-**Cause.** Not traced. It looks like what is left of [B1](bug-B1-a-bystander-on-a-small-disk.md), and may have come with a later fix. No fix was attempted.
+**Causes.** Traced in that last run, by sampling the nodes' metrics each second. Both are what [B1](bug-B1-a-bystander-on-a-small-disk.md) had left, and the code for neither changed after af4d9c3.
 
-**Perhaps the same.** The defect script `bulk_update_stalls_latest` allows a bystander 1,000 ms. At a load of about 100 it failed on b7f1eee, with 1,043 ms. It was then run three times on each of two
-builds side by side, at a load of 50 to 125. The slowest reads took 590, 555 and 1,704 ms on a6a0212, and 3,086, 1,170 and 552 ms on b7f1eee. That does not tell the machine from a regression.
+| Cause | Fix |
+|---|---|
+| An update made 130 MB of layers every 5 s, and a round of uploads took 35 to 50 s. After a minute both replicas had 1 GB unpublished, and ingest stopped for all tables. Only then was the writer slowed | A replica's status says when a quarter of that room is used. If all serving replicas of a shard say so, the shim slows bulk writers, as it does for lag. The uploader then begins its next round at once |
+| With 390 MB unpublished, ingest still waited for 10 s. Scans had filled the rest with fetched layers, and fetched another for each that was evicted | On a slow store, under a bound that is overdrawn, only fetches wait for evictions |
+
+**Test.** `pageservers/bounds`: `a_bulk_writer_waits_for_the_bucket_before_ingest_must`, seen to fail on a326dd2. The second fix has no test of its own, since it takes over 1 GB of layers to show.
+With both, the script passed, and the seed held every promise with at most 450 MB unpublished. That was a debug build at a load of about 100, which made 6 updates where the run before had made 13.
+
+**Cost.** A bulk writer runs about a tenth of the time while that backlog lasts: from 265 MB on under a bound of 64 MB, and from 3.5 GB on by default. While the store is away it is from a quarter of the bound's part for layers.
+The leader asks each pageserver for its status twice a second more. The status has a new field, which older nodes ignore. A small bound on a slow store can be overdrawn by another 1 GiB, until evictions catch up.
+
+**Limits.** Many small transactions are not slowed, and a slowed one still writes some 5 MB of layers a second. If the store takes less than that, ingest stops in the end.
+A table whose layers do not fit the disk is still read slowly.
+
+**No regression.** `bulk_update_stalls_latest` had failed once on b7f1eee, at a load of about 100. On a quiet machine its slowest reads took 463, 474 and 397 ms on a6a0212, and 434, 448 and 470 ms on a326dd2.

@@ -84,6 +84,9 @@ pub struct Status {
     /// From a pageserver: the position at which it has compared the two, and found that.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fork_proven_at: Option<Lsn>,
+    /// From a pageserver: so many of its layers wait for the bucket that bulk writers should wait too.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_backlog: bool,
     /// How far the newest cut that the node knows of has every table that can be written.
     pub columnar: Option<Lsn>,
     /// A primary's postmaster.

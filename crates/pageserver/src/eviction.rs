@@ -31,6 +31,9 @@ const TICK: Duration = Duration::from_millis(200);
 /// published ones' share, even under a bound that is too small for it, if the file system has room.
 const OVERDRAFT_BYTES: u64 = 1 << 30;
 const OVERDRAFT_PART_FOR_INGEST: u64 = 4;
+/// Bulk writers are slowed once unpublished changes have this part of what would stop ingest. The rest
+/// is for what they still write, and for a follower, which learns late of what is published.
+const BACKLOG_PART_UNPACED: u64 = 4;
 const STILL_READ_WITHIN: Duration = Duration::from_secs(15);
 
 /// For so long the store's answer about a layer counts.
@@ -101,6 +104,19 @@ pub fn is_backlog_too_large(shard: &Shard, layers: &LayerMap) -> bool {
     shard.is_backlog_full(layers) && layers.own_bytes() > backlog_bytes_max(shard)
 }
 
+/// Whether bulk writers should be slowed, so that ingest need not stop for all tables.
+pub fn has_backlog(shard: &Shard) -> bool {
+    let bytes: u64 = shard.layers().own_changes().map(|layer| layer.bytes).sum();
+    bytes > backlog_bytes_max(shard) / BACKLOG_PART_UNPACED
+}
+
+/// Whether ingest must wait for evictions. Each takes a slow store seconds, and a scan fetches another
+/// layer at once, so under a bound that is overdrawn anyway only the fetches wait for them.
+pub fn is_full_for_ingest(shard: &Shard) -> bool {
+    let room = Room::of(shard);
+    is_full(shard, 0) && (room.in_use == room.most || shard.health.is_store_away())
+}
+
 pub fn backlog_bytes_max(shard: &Shard) -> u64 {
     match shard.health.is_store_away() {
         true => shard.config.cluster.pageserver.layer_bytes(),
@@ -141,6 +157,8 @@ pub async fn run(shard: &Arc<Shard>) {
         answers.retain(|_, (_, at)| at.elapsed() < ANSWER_LASTS);
         let is_whole: HashMap<_, _> = answers.iter().map(|(id, it)| (*id, it.0)).collect();
         let make_room = move |shard: &Shard| {
+            let has_backlog = has_backlog(shard);
+            shard.health.update(|status| status.has_backlog = has_backlog);
             let (mut unchecked, surplus) = (Vec::new(), surplus(shard));
             // Taken afterwards, so that it has every published layer among them.
             let layers = shard.layers();

@@ -199,7 +199,7 @@ impl Supervisor {
             self.herald.begin(leader.term(), inherited.end),
         );
         let pump = AbortOnDropHandle::new(self.commit_thread.spawn(pump));
-        let pacing = self.throttle.clone().pace_bulk_writers(channel.clone());
+        let pacing = self.throttle.clone().pace_bulk_writers(channel.clone(), cluster.clone());
         let _pacing = AbortOnDropHandle::new(tokio::spawn(pacing));
         let leasing = self.leases.clone().keep(
             cluster.clone(),

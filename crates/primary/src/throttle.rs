@@ -4,11 +4,14 @@
 //! their lag is what a failover will cost. Pageservers that do not answer at all are not waited for.
 //!
 //! Long before that, the shim slows just the transactions that write in bulk, by what it is told here.
+//! So it does while they outrun the bucket, since a pageserver whose disk is full stops for all tables.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use base::Lsn;
+use futures::future::join_all;
+use node::{ClusterConfig, Role};
 use pageclient::PageClient;
 use shim::Channel;
 use tokio::sync::watch;
@@ -21,6 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const BUSY_BYTES_PER_POLL: u64 = 256 << 10;
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const BUSY_POLLS: u32 = 50;
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// The price of a byte of log rises in a straight line between these two lags.
@@ -58,10 +62,23 @@ impl Throttle {
     }
 
     /// Keeps the shim informed, for as long as this is polled.
-    pub async fn pace_bulk_writers(mut self, channel: Arc<Channel>) {
-        while self.applied.changed().await.is_ok() {
-            channel.set_applied(*self.applied.borrow_and_update());
-            metrics::PACED_SECONDS.inc_by(channel.take_paced().as_secs_f64());
+    pub async fn pace_bulk_writers(mut self, channel: Arc<Channel>, cluster: ClusterConfig) {
+        let follow_lag = async {
+            while self.applied.changed().await.is_ok() {
+                channel.set_applied(*self.applied.borrow_and_update());
+                metrics::PACED_SECONDS.inc_by(channel.take_paced().as_secs_f64());
+            }
+        };
+        let follow_backlog = async {
+            loop {
+                let shards = (0..cluster.shards).map(|shard| has_backlog(&cluster, shard));
+                channel.set_backlog(join_all(shards).await.contains(&true));
+                sleep(BACKLOG_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = follow_lag => {}
+            () = follow_backlog => {}
         }
     }
 
@@ -110,6 +127,15 @@ impl Throttle {
     pub fn lag_bytes(&self, commit: Lsn) -> u64 {
         self.applied.borrow().map_or(0, |applied| commit.bytes_since(applied))
     }
+}
+
+/// One replica with room is enough, so one that is stuck slows nobody.
+async fn has_backlog(cluster: &ClusterConfig, shard: u32) -> bool {
+    let replicas = cluster.with_role(Role::Pageserver).filter(|member| member.shard == shard);
+    let ask = |member| node::admin::status_of(cluster, member, ANSWER_WAIT_MAX);
+    let statuses = join_all(replicas.map(ask)).await;
+    let serving = statuses.iter().flatten().filter(|status| status.is_serving());
+    serving.map(|status| status.has_backlog).min().unwrap_or(false)
 }
 
 fn delay(bytes: usize, lag_bytes: u64) -> Duration {

@@ -3,7 +3,8 @@
  *
  * Every fresh query waits until a pageserver has applied all WAL before it, whoever wrote that. So
  * while they lag, the unpinner interrupts the transactions that have been running for a while, and
- * those that have written much wait for the lag to pass.
+ * those that have written much wait for the lag to pass. They also wait while the pageservers' layers
+ * pile up before the bucket, since a full disk would stop ingest for everyone.
  *
  * They must wait where they hold no lightweight lock, which is where PostgreSQL processes interrupts.
  * It has no hook there. But when it is told of a parallel worker's message it resets a memory context
@@ -39,7 +40,7 @@ static bool is_lagging(void)
 {
     uint64 applied = channel->applied;
 
-    return applied != 0 && channel->written > applied + LAG_BYTES_MAX;
+    return channel->backlog || (applied != 0 && channel->written > applied + LAG_BYTES_MAX);
 }
 
 static void wait_if_bulk(void)

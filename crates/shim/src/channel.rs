@@ -147,6 +147,11 @@ impl Channel {
         self.words().applied.set(applied.map_or(0, |applied| applied.0));
     }
 
+    /// They also wait while this holds.
+    pub fn set_backlog(&self, has_backlog: bool) {
+        self.words().backlog.set(has_backlog.into());
+    }
+
     /// While it holds, no transaction that has written can commit.
     pub fn set_forked(&self, is_forked: bool) {
         self.words().forked.set(is_forked.into());

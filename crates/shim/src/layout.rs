@@ -195,6 +195,8 @@ channel_words! {
     consumed,
     /// How far the pageservers have applied the log. Zero while they do not say.
     applied,
+    /// 1 while their layers pile up before the bucket.
+    backlog,
     /// How long bulk writers have waited for them, in all.
     paced_ms,
     /// 1 while a writer waits for room in the ring.

@@ -52,7 +52,7 @@ fn wait_for_disk(shard: &Shard) {
     let is_full = || {
         let layers = shard.layers();
         eviction::is_backlog_too_large(shard, &layers)
-            || layers.own_changes().next().is_some() && eviction::is_full(shard, 0)
+            || layers.own_changes().next().is_some() && eviction::is_full_for_ingest(shard)
     };
     if is_full() {
         let problem =

@@ -64,7 +64,7 @@ pub async fn run(
         for checkpoint in waiting.extract_if(.., |it| it.position <= stored.manifest.position) {
             let _ = checkpoint.done.send(());
         }
-        let has_room = !shard.is_backlog_full(&shard.layers());
+        let has_room = !shard.is_backlog_full(&shard.layers()) && !eviction::has_backlog(shard);
         if waiting.is_empty() && has_room {
             waiting.extend(timeout(POLL_INTERVAL, requests.recv()).await.ok().flatten());
         } else {

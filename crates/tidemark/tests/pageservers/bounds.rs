@@ -226,3 +226,38 @@ async fn while_ingest_lags_a_bulk_writer_waits_and_no_other() {
     cluster.tidemark(&["store-faults", "--clear"]).await;
     cluster.verify().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bulk_writer_waits_for_the_bucket_before_ingest_must() {
+    let options = ["--replicas", "1", "--pageserver-disk", "64MB", "--memory-table", "1MB"];
+    let (cluster, name) = (Cluster::start_with(&options).await, REPLICAS[0]);
+    let (writer, leader) = (cluster.connect().await, cluster.leader().await.name);
+    // It writes in bulk, but far less than the pageserver may lag by.
+    let is_paced = async || {
+        let position = Some(cluster.position().await);
+        let has_it = async || cluster.status_of(name).await.consumed >= position;
+        wait_until("the replica to have the log", has_it).await;
+        let paced = async || cluster.metric(&leader, "tidemark_primary_paced_seconds_total").await;
+        let before = paced().await;
+        let load =
+            "SELECT pg_logical_emit_message(true, '', repeat('x', 300000)), count(md5(n::text))
+                    FROM generate_series(1, 500000) n;
+                    SELECT count(md5(n::text)) FROM generate_series(1, 500000) n";
+        writer.batch_execute(load).await.unwrap();
+        paced().await > before
+    };
+    write_megabytes(&cluster, 1).await;
+    is_paced().await;
+    cluster.checkpoint().await;
+
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    write_megabytes(&cluster, 18).await;
+    // The first may count what the load has waited for.
+    for _ in 0..3 {
+        wait_until("the writer to be slowed", is_paced).await;
+    }
+    assert!(!cluster.log(name).contains("ingest is waiting"), "{}", cluster.log(name));
+
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    wait_until("the writer to be let go", async || !is_paced().await).await;
+}
