@@ -223,7 +223,17 @@ impl Positions {
         tables: &BTreeSet<TableId>,
         deadline: Instant,
     ) -> Result<()> {
-        let load = reading.view.load(tables, &self.feed, &self.space);
+        let attempt = || reading.view.load(tables, &self.feed, &self.space);
+        let load = async {
+            match attempt().await {
+                // What is kept only for later statements gives way.
+                Err(error) if error.is::<crate::spill::Full>() => {
+                    self.forget_landmarks();
+                    attempt().await
+                }
+                outcome => outcome,
+            }
+        };
         if !matches!(choice, Choice::Latest | Choice::Available) {
             return load.await.map_err(|error| self.explain(reading.position(), error));
         }

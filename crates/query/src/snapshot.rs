@@ -226,6 +226,33 @@ impl Snapshot {
         Ok(Advanced { snapshot, refused })
     }
 
+    /// The tables whose tails should be [condensed](Snapshot::condensed).
+    pub fn bloated(&self, space: &Space) -> impl Iterator<Item = TableId> {
+        let bloated = self.changed.iter().filter(|(_, it)| it.tail.is_worth_condensing(space));
+        bloated.map(|(table, _)| *table)
+    }
+
+    /// The same rows, with a tail that takes about as little as if the table had leapt here from its cut.
+    pub fn condensed(&self, table: TableId, space: &Space) -> Snapshot {
+        let (mut condensed, cut) = (self.clone(), self.cut_of(table));
+        let files = cut.tables.get(&table).into_iter().flat_map(|stored| stored.files());
+        let files = files.map(|file| file.first_address..=file.last_address).collect();
+        let Changed { tail, leaps, .. } =
+            Arc::make_mut(condensed.changed.entry(table).or_default());
+        if tail.condense(files, self.position, space) {
+            *leaps = [cut.cursor.position_of(table).unwrap_or_default()..self.position].into();
+        }
+        condensed
+    }
+
+    /// Has the steps pass a table over from here on, and gives it [alone](Snapshot::alone).
+    pub fn leave(&mut self, table: TableId) -> Snapshot {
+        let alone = self.alone(table);
+        self.cursor.hold_back(table, None);
+        self.changed.remove(&table);
+        alone
+    }
+
     /// The same without any foreseen rows, if it has some. They are read when they are committed.
     pub fn without_foresight(&self) -> Option<Snapshot> {
         let mut rest = None;

@@ -7,6 +7,7 @@ use base::Lsn;
 use feed::Target;
 use rows::TableId;
 use tokio::sync::{Notify, Semaphore};
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use crate::positions::Positions;
@@ -33,6 +34,8 @@ pub struct Laggard {
 #[derive(Clone)]
 struct Leap {
     to: Lsn,
+    /// It goes nowhere, and only condenses the tail.
+    condenses: bool,
     began: Instant,
     task: Task<Result<Arc<Snapshot>, String>>,
 }
@@ -52,6 +55,10 @@ impl Laggard {
     /// Where the leap that is under way goes.
     pub fn heading(&self) -> Option<Lsn> {
         self.leap.as_ref().map(|leap| leap.to)
+    }
+
+    pub fn is_condensing(&self) -> bool {
+        self.leap.as_ref().is_some_and(|leap| leap.condenses)
     }
 
     pub fn failure(&self) -> Option<&str> {
@@ -79,6 +86,16 @@ impl Laggard {
         positions: &Arc<Positions>,
         done: &Arc<Notify>,
     ) -> bool {
+        if self.leap.is_none() && self.rows.bloated(&positions.space).any(|it| it == table) {
+            let (rows, space) = (self.rows.clone(), positions.space.clone());
+            let task = Task::spawn(done.clone(), async move {
+                let condensed = spawn_blocking(move || rows.condensed(table, &space).into());
+                condensed.await.map_err(|error| error.to_string())
+            });
+            let (to, began) = (self.rows.position, Instant::now());
+            self.leap = Some(Leap { to, condenses: true, began, task });
+            return true;
+        }
         let rests = self.setback.as_ref().is_some_and(|it| Instant::now() < it.until);
         // It is not taken back into the steps until all is foreseen, and no more log may come.
         let has_work = self.rows.position < to.position
@@ -103,7 +120,7 @@ impl Laggard {
                 None => Ok(landed.into()),
             }
         });
-        self.leap = Some(Leap { to: to.position, began: Instant::now(), task });
+        self.leap = Some(Leap { to: to.position, condenses: false, began: Instant::now(), task });
         true
     }
 
@@ -120,10 +137,14 @@ impl Laggard {
     }
 
     /// Takes the outcome of its leap, if there is one by now. Says whether there was.
-    pub fn land(&mut self) -> bool {
+    pub fn land(&mut self, positions: &Positions) -> bool {
         let outcome =
             self.leap.as_ref().and_then(|leap| Some((leap.task.outcome()?, leap.began.elapsed())));
         let Some((outcome, took)) = outcome else { return false };
+        // They have the tail as it was.
+        if self.is_condensing() {
+            positions.forget_landmarks();
+        }
         (self.leap, self.pace) = (None, outcome.is_ok().then_some(took));
         match outcome {
             Ok(landed) => (self.rows, self.setback) = (landed, None),

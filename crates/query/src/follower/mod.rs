@@ -103,7 +103,7 @@ impl Follower {
             advanced = self.current.advanced(diff, &self.positions.space) => advanced,
             _ = cuts.wait_for(overtaken) => Err(anyhow::anyhow!("a cut has overtaken the step")),
         };
-        let next = match advanced {
+        let mut next = match advanced {
             Ok(advanced) => advanced.snapshot,
             Err(error) => {
                 // No view may have a leap that goes past its position.
@@ -117,6 +117,9 @@ impl Follower {
         self.laggards.retain(|table, _| next.is_behind(*table));
         for &table in next.cursor.behind().keys() {
             self.laggards.entry(table).or_insert_with(|| Laggard::new(self.current.alone(table)));
+        }
+        for table in Vec::from_iter(next.bloated(&self.positions.space)) {
+            self.laggards.insert(table, Laggard::new(next.leave(table)));
         }
         self.bridges.note_step(next.target());
         self.current = next.into();
@@ -148,6 +151,7 @@ impl Follower {
                     return Ok(None);
                 }
                 () = positions.space.shortage.notified() => {
+                    positions.forget_landmarks();
                     if self.give_up_foresight() {
                         return Ok(None);
                     }
@@ -199,11 +203,12 @@ impl Follower {
         let _ = timeout(QUICK_LEAP, join_all(near)).await;
 
         self.laggards.retain(|table, laggard| {
-            laggard.land();
+            laggard.land(&self.positions);
             // Whatever was too much for the last step to foresee would be so for the next.
             let Snapshot { position: reached, cursor, .. } = &*laggard.rows;
-            let is_level =
-                *reached == position && !cursor.has_more_to_foresee(self.positions.large_blocks);
+            let is_level = *reached == position
+                && !laggard.is_condensing()
+                && !cursor.has_more_to_foresee(self.positions.large_blocks);
             if is_level {
                 Arc::make_mut(&mut self.current).adopt(*table, &laggard.rows);
             }
@@ -214,7 +219,7 @@ impl Follower {
     /// Does all that needs no waiting, and says whether that has changed the view.
     fn tend(&mut self) -> bool {
         let mut has_changed = false;
-        self.laggards.values_mut().for_each(|laggard| has_changed |= laggard.land());
+        self.laggards.values_mut().for_each(|laggard| has_changed |= laggard.land(&self.positions));
         let cut = self.cuts.borrow().clone().unwrap_or_default();
         has_changed |= self.bridges.tend(&cut, &mut self.current, &mut self.laggards);
         has_changed | self.send_laggards_to(&self.current.target())

@@ -14,6 +14,8 @@ use crate::spill::Full;
 /// Queries wait for a merge, so none may take long.
 const MERGED_ADDRESSES_MAX: usize = 1 << 19;
 
+pub const ENTRY_BYTES: usize = size_of::<HeapAddress>() + size_of::<Lsn>();
+
 pub struct Ended {
     /// Ascending, each once.
     pub addresses: Arc<[HeapAddress]>,
@@ -35,6 +37,12 @@ impl Ended {
 
     pub fn in_step(&self, step: Lsn, space: &Space) -> Result<Ended, Full> {
         Ended::of(self.addresses.iter().map(|address| (*address, step)), space)
+    }
+
+    /// It may overdraw the room, since it takes the place of lists that are larger.
+    pub fn condensed(addresses: Vec<HeapAddress>, step: Lsn, space: &Space) -> Ended {
+        let _charge = space.addresses.charge(addresses.len() * ENTRY_BYTES);
+        Ended { steps: vec![step; addresses.len()], addresses: addresses.into(), _charge }
     }
 
     fn entries(&self) -> impl Iterator<Item = (HeapAddress, Lsn)> {

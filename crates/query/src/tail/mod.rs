@@ -11,13 +11,15 @@ mod space;
 #[cfg(test)]
 mod tests;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::Result;
 use base::Lsn;
+use itertools::Itertools;
 use rows::{Batch, Changes, HeapAddress};
 
-use ended::Ended;
+use ended::{ENTRY_BYTES, Ended};
 pub use part::Part;
 pub use space::Space;
 
@@ -28,6 +30,8 @@ pub struct Tail {
     /// Oldest first, as are the parts.
     ended: Vec<Arc<Ended>>,
     parts: Vec<Part>,
+    /// How many ended addresses the last attempt to condense them left.
+    condensed_to: usize,
 }
 
 impl Tail {
@@ -96,6 +100,45 @@ impl Tail {
             }
         }
         Ok(bridge)
+    }
+
+    /// Whether room for addresses is getting short, and its ended ones take much and have grown.
+    pub fn is_worth_condensing(&self, space: &Space) -> bool {
+        let (account, count) = (&space.addresses, self.ended_count());
+        account.bytes() > account.bytes_max / 4
+            && (count * ENTRY_BYTES) as u64 > account.bytes_max / 32
+            && count > self.condensed_to + self.condensed_to / 4
+    }
+
+    /// Keeps each ended address once, and only if the cut may have a row there: within one of `files`.
+    /// The others are of rows that were born after the cut, and only a bridge to a step in between needs
+    /// them. Says whether it did, which it does if that frees half. No such bridge may then be crossed.
+    pub fn condense(
+        &mut self,
+        mut files: Vec<RangeInclusive<HeapAddress>>,
+        step: Lsn,
+        space: &Space,
+    ) -> bool {
+        files.sort_by_key(|file| *file.start());
+        let needed = || {
+            let mut files = files.iter().filter(|_| !self.is_reset()).peekable();
+            let all = self.ended.iter().map(|ended| ended.addresses.iter()).kmerge().dedup();
+            all.copied().filter(move |address| {
+                while files.next_if(|file| file.end() < address).is_some() {}
+                files.peek().is_some_and(|file| file.contains(address))
+            })
+        };
+        let is_worth_it = needed().count() <= self.ended_count() / 2;
+        if is_worth_it {
+            let ended = Ended::condensed(needed().collect(), step, space);
+            self.ended = Vec::from_iter((!ended.addresses.is_empty()).then(|| ended.into()));
+        }
+        self.condensed_to = self.ended_count();
+        is_worth_it
+    }
+
+    fn ended_count(&self) -> usize {
+        self.ended.iter().map(|ended| ended.addresses.len()).sum()
     }
 
     pub fn is_reset(&self) -> bool {

@@ -58,6 +58,8 @@ enum Event {
         ends_step: bool,
     },
     Rewrite,
+    /// The cut's rows are in files of so many each.
+    Condense(usize),
     /// A cut appears, so many states after the last one.
     Cut(usize),
 }
@@ -67,6 +69,7 @@ fn event() -> impl Strategy<Value = Event> {
     prop_oneof![
         20 => (rows, any::<bool>()).prop_map(|(rows, ends_step)| Event::Change { rows, ends_step }),
         1 => Just(Event::Rewrite),
+        2 => (1..8usize).prop_map(Event::Condense),
         4 => (1..8usize).prop_map(Event::Cut),
     ]
 }
@@ -103,6 +106,14 @@ proptest! {
                 Event::Rewrite => {
                     states.push((0..).zip(state.into_values().map(|text| text + "!")).collect());
                     rewrites.push(next);
+                }
+                Event::Condense(rows) => {
+                    let addresses = Vec::from_iter(states[cut].keys().copied().map(HeapAddress::from_bits));
+                    let files = addresses.windows(rows).step_by(2).chain(addresses.chunks(rows));
+                    let files = files.map(|file| file[0]..=file[file.len() - 1]).collect();
+                    if tail.condense(files, Lsn(last_step as u64), &space) {
+                        steps.retain(|at| *at <= cut || *at == last_step);
+                    }
                 }
                 Event::Cut(distance) => {
                     cut = (cut + distance).min(last_step);

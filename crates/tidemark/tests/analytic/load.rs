@@ -102,3 +102,38 @@ async fn endless_scans_and_idle_cursors_keep_no_small_query_waiting() {
         wait_until(metric, async || query_metric(&cluster, metric).await == 0.0).await;
     }
 }
+
+/// The rows that these end would take more than all of it, and no cut comes meanwhile.
+#[tokio::test]
+async fn updates_in_a_row_do_not_use_up_the_room_for_changed_rows() {
+    let cluster =
+        Cluster::start_with(&["--query-memory", "200MB", "--cut-interval", "200ms"]).await;
+    let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
+    let create = "CREATE TABLE t WITH (autovacuum_enabled = off) AS
+                  SELECT n, 0 AS v FROM generate_series(1, 50000) n";
+    answer(&writer, create).await;
+    cluster.checkpoint().await;
+    cluster.hold_transcoder();
+    answer(&reader, "SET tidemark.max_wait = '100s'").await;
+    let (sum, mut positions) = ("SELECT sum(v) FROM t", Vec::new());
+    for updates in 1..=20 {
+        answer(&writer, "UPDATE t SET v = v + 1").await;
+        positions.push(cluster.position().await);
+        assert_eq!(answer(&reader, sum).await, (updates * 50000).to_string());
+    }
+    // Nor would there be room to keep all of these for the next statements.
+    for (position, updates) in positions.iter().zip(1..) {
+        answer(&reader, &format!("SET tidemark.read_at = '{position}'")).await;
+        assert_eq!(answer(&reader, sum).await, (updates * 50000).to_string());
+    }
+
+    answer(&reader, "RESET tidemark.read_at").await;
+    cluster.release_transcoder();
+    cluster.checkpoint().await;
+    let has_moved = async || {
+        answer(&writer, "SELECT pg_current_xact_id()").await;
+        assert_eq!(answer(&reader, sum).await, "1000000");
+        query_metric(&cluster, "tail_rows").await == 0.0
+    };
+    wait_until("the table to move to the new cut", has_moved).await;
+}
