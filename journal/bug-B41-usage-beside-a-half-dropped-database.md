@@ -9,3 +9,5 @@
 **Test.** `operating/authority`: `usage_passes_over_a_database_that_is_half_dropped`.
 
 **Cost.** None.
+
+**Checked independently.** Read only; it held.

@@ -9,3 +9,5 @@
 **Test.** `failover/succession`: `a_restart_does_not_wait_for_a_safekeeper_that_has_been_removed`.
 
 **Cost.** While it waits for a safekeeper that gets no further, `restart` polls all of them.
+
+**Checked independently.** Read only; it held.

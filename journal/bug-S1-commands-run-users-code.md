@@ -132,5 +132,21 @@ A refusal proved no more than that. `verify` must still refuse `pg_read_file`.
 a check read the password verifiers by `query_to_xml`. Such a partition or heir is now loaded as its parent's owner. Since it may have been detached, no check that runs as the superuser may itself call
 a volatile function in C, or one that runs a query. The test is `a_users_check_gains_nothing_on_a_superusers_partition`. Reading found no hole in the sixth check's mends. Those at the source are under [S2](bug-S2-import-makes-a-superuser.md).
 
-**Cost.** Functions in the checks of a superuser's table are not inlined in an import; not measured. Such a partition with row security and checks fails it. A check on a detached partition can
-still call the superuser's own SQL functions: nothing records who wrote it. Not running checks at all, as for domains, would end that, and was not tried.
+**Cost.** Functions in the checks of a superuser's table are not inlined in an import; not measured. Such a partition with row security and checks fails it. A check on a detached partition could
+still call the superuser's own SQL functions: nothing records who wrote it.
+
+**Checked independently, an eighth time.** Guessing the author from the parents did not hold. Each of these was seen in `import`:
+
+- The check of a superuser's heir of two roles' tables ran one role's function as the other.
+- A generated column of a superuser's partition without checks read `pg_authid`, by a function that is declared immutable.
+- A detached partition's check gave its author `CREATEDB`, by a function that only the superuser may call.
+
+That guess is gone, for one rule. Whatever a superuser's table calls on its rows, as they are loaded or checked, is held to be immutable, whoever owns it and whatever it declares. A function that is
+held may now also run no utility statement, and nothing in an untrusted language. The test is `a_check_that_a_detached_partition_has_kept_borrows_nobodys_function`, which failed before.
+The tests that halt an import by a check that sleeps now give that table to an ordinary role.
+
+Indexes are left as they were: a user's function runs as its owner, and the superuser's as the superuser. On a stock PostgreSQL 15, a parent's owner who made an index was seen to run its function as the
+superuser who owned a partition. So such a role has those rights at the source already.
+
+**Cost.** `import` fails, and names the function, if a superuser's table has a check or a generated column that reads a table or changes something. Not running checks was weighed: it leaves generated
+columns, and checks that are added after the rows. A partition with row security and checks comes in again. This rule has not been checked by another.

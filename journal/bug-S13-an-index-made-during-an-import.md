@@ -1,16 +1,19 @@
-# S13: an index that is made during an import runs its function at the source (open)
+# S13: an index that is made during an import ran its function at the source
 
-**How it shows.** In the check of S2. An ordinary role of the source made an index while `import` was at another table. Its function ran there as the superuser.
-The cluster's roles have been copied by then.
+**How it showed.** In the check of S2. An ordinary role of the source made an index while `import` was at another table. Its function ran there as the superuser.
+So could a view that took a table's name: W36's look at the name came after the read.
 
-**Cause.** `import` looks at indexes and statistics once, and later reads each table by a query, whose planner evaluates them. Its locks do not keep new ones out.
+**Cause.** `import` looked at indexes and statistics once, and later read each table by a query, whose planner evaluates them. Its locks keep out neither new ones nor a new name.
 
-**No fix was built.** These were weighed:
+**Fix.** A table is read by a plain `COPY`, which plans nothing. Where only a query will do (a materialized view, generated columns, pieces of a large table), it runs within a temporary
+`SECURITY DEFINER` function of the relation's owner, through a temporary view whose table is checked first. Nothing follows it in the session, and nothing is committed.
+The reader plans a query itself only if the owners of the relation and its schema have its rights anyway. Where neither can be done, there is no query.
 
-- Plain `COPY` plans nothing, but reads neither a materialized view nor a generated column, and the role can make either. Doing without those would undo W27.
-- `SET ROLE` can be undone by the function.
-- A stronger lock cannot be taken on a materialized view, nor on a standby.
-- A second look just before the query only narrows the race.
-- A temporary `SECURITY DEFINER` function would hold, but writes to the source, and cannot be made on a standby.
+This also lets in a materialized view whose index names its owner's own function or type, which was refused.
 
-**Test.** `security/index_made_during_an_import_runs_at_the_source`, which is expected to fail.
+**Tests.** `operating/importing`: `what_a_user_makes_during_an_import_runs_at_the_source_as_that_user`, and `security/index_made_during_an_import_runs_at_the_source`. Both failed before.
+
+**Cost.** Each such query takes a transaction ID at the source, and leaves a few dead rows in its catalogs; not measured. On a standby, for a reader without the owner's rights, or where an event trigger
+would fire, an ordinary role's materialized view is refused. Its tables are then copied in one piece each, and `import` says that their generated columns were not compared.
+
+**Not taken.** `SET ROLE` can be undone by the function. A stronger lock cannot be taken on a materialized view, nor on a standby. A second look just before the query only narrows the race.

@@ -40,3 +40,7 @@ The tests are `no_cast_or_columns_type_runs_a_users_function_at_the_source` and 
 An index that is made during the import is now listed as [S13](bug-S13-an-index-made-during-an-import.md).
 
 **Cost.** More tables are copied in one piece, and more materialized views refused: an ordinary role's whose index expressions name a composite or a range type, or cast to a domain, of anyone's making.
+
+**Checked independently, a fourth time.** Reading found no hole in the namesakes' powers. `import` refused an application's materialized view whose index named a field of its own composite type.
+Since [S13](bug-S13-an-index-made-during-an-import.md) a query is planned as the owner, so only a third role's code keeps a relation from the planner. Any type but a base type or an enum counts as
+naming every domain of the database, which now goes for a superuser's relations too.

@@ -10,3 +10,7 @@ When two schemas swapped their names, each table got the other's rows. Both impo
 **Tests.** `operating/importing`: `a_large_view_that_is_refreshed_meanwhile_comes_with_one_set_of_rows` and `an_import_does_not_read_another_table_that_has_taken_the_name`.
 
 **Cost.** A large view is one transaction in the cluster, and is not read in parallel; not measured. An import fails if a schema is renamed, or a view replaced, before it is read.
+
+**Checked independently.** By reading, the name was looked at only after the query had run, on whatever had taken it. That is mended under [S13](bug-S13-an-index-made-during-an-import.md).
+A name that came back during the read was not noticed, and the table got the other's rows. The reader's locks must now show that it opened that table, and no namesake:
+`an_import_notices_a_name_that_comes_back_while_another_table_is_read`, which failed before. It costs a look at `pg_locks` for each read.

@@ -111,6 +111,14 @@ impl Import<'_> {
 
         let tables = source.tables.len();
         (self.tell)(&format!("Copying the rows of {tables} tables."));
+        for table in &source.tables {
+            if !table.is_safe_to_plan && table.columns != table.all_columns {
+                (self.tell)(&format!(
+                    "The generated columns of {} are computed anew, and cannot be compared with the source's.",
+                    table.name
+                ));
+            }
+        }
         // A view that relies on a primary key is made only after the key.
         let views: Vec<Name> = target.query(VIEWS).await?;
         let exists =

@@ -14,6 +14,7 @@ use crate::snapshot::{Snapshot, Table};
 /// Each piece is a transaction. A large one would pin the primary's cache, and hold up `latest`.
 const PIECE_BYTES: u64 = 128 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
+const ALL_ROWS: &str = "true";
 const BAR: &str = "{wide_bar} {percent:>3}%  {bytes} of {total_bytes}, {eta} left";
 
 /// What was read from the source.
@@ -51,14 +52,11 @@ pub async fn copy(
         conditions.into_iter().map(move |condition| (index, table, condition, bytes))
     });
     let copy_piece = async |(index, table, condition, bytes): (usize, &Table, String, u64)| {
-        let columns =
-            if table.columns.is_empty() { String::new() } else { format!("({})", table.columns) };
-        let read = match table.is_safe_to_plan {
-            true => copy_out(table, &table.columns, &condition, &encoding),
-            false => format!("COPY {} {columns} TO STDOUT ENCODING '{encoding}'", table.name),
+        let reader = match table.is_view || condition != ALL_ROWS {
+            true => source.select(table, &select(table, &table.columns, &condition))?,
+            false => source.read(table)?,
         };
-        let reader = source.read(table, &read)?;
-        let write = format!("COPY {} {columns} FROM STDIN ENCODING '{encoding}'", table.name);
+        let write = format!("COPY {} FROM STDIN ENCODING '{encoding}'", table.with_columns());
         let mut writer = if table.is_view {
             // Nothing fills a view but its query, so it is a table for the length of this transaction.
             let make = |kind| {
@@ -77,8 +75,7 @@ pub async fn copy(
         let digest = finish(writer).await.and(passed);
         let mut digest = digest.with_context(|| format!("cannot copy {}", table.name))?;
         if checked_columns(table) != table.columns {
-            let reader =
-                source.read(table, &copy_out(table, &table.all_columns, &condition, &encoding))?;
+            let reader = source.select(table, &select(table, &table.all_columns, &condition))?;
             let read = pass(reader, tokio::io::sink(), hasher.clone(), bar.clone(), 0);
             digest =
                 tokio::spawn(read).await?.with_context(|| format!("cannot read {}", table.name))?;
@@ -99,8 +96,9 @@ impl Copy {
     pub async fn check(&self, target: &Server, jobs: usize) -> Result<u64> {
         let bar = bar(&self.tables);
         let check = async |(table, sent): (&Table, &Digest)| {
-            let reader =
-                target.psql(&[&copy_out(table, checked_columns(table), "true", &self.encoding)])?;
+            let query = select(table, checked_columns(table), ALL_ROWS);
+            let copy = format!("COPY ({query}) TO STDOUT ENCODING '{}'", self.encoding);
+            let reader = target.psql(&[&copy])?;
             let read =
                 pass(reader, tokio::io::sink(), self.hasher.clone(), bar.clone(), table.bytes);
             let found = tokio::spawn(read).await?;
@@ -123,7 +121,10 @@ impl Copy {
 fn conditions(table: &Table, scans_page_ranges: bool) -> Vec<String> {
     // A view cannot be locked from one piece to the next, and a refresh shows in every snapshot.
     let has_pieces = scans_page_ranges && !table.is_view;
-    let count = if has_pieces { table.bytes.div_ceil(PIECE_BYTES).max(1) } else { 1 };
+    let count = table.bytes.div_ceil(PIECE_BYTES);
+    if !has_pieces || count <= 1 {
+        return vec![ALL_ROWS.to_owned()];
+    }
     let start = |piece: u64| format!("'({},0)'", table.pages * piece / count);
     let condition = |piece| match piece + 1 {
         next if next < count => format!("ctid >= {} AND ctid < {}", start(piece), start(next)),
@@ -137,11 +138,8 @@ fn checked_columns(table: &Table) -> &str {
     if table.is_safe_to_plan { &table.all_columns } else { &table.columns }
 }
 
-fn copy_out(table: &Table, columns: &str, condition: &str, encoding: &str) -> String {
-    let name = &table.name;
-    format!(
-        "COPY (SELECT {columns} FROM ONLY {name} WHERE {condition}) TO STDOUT ENCODING '{encoding}'"
-    )
+fn select(table: &Table, columns: &str, condition: &str) -> String {
+    format!("SELECT {columns} FROM ONLY {} WHERE {condition}", table.name)
 }
 
 /// Passes the reader's lines on, and moves the bar by `bytes` in all.

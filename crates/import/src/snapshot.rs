@@ -11,12 +11,28 @@ use crate::server::{Server, as_json, ask, finish, literal};
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
+/// Whether the relation `c` and its schema `n` can be changed only by roles that have the reader's rights anyway.
+const IS_READERS: &str = "pg_has_role(relowner, session_user, 'MEMBER') AND pg_has_role(
+    CASE WHEN pg_get_userbyid(nspowner) <> 'pg_database_owner' THEN nspowner
+         ELSE (SELECT datdba FROM pg_database WHERE datname = current_database()) END, session_user, 'MEMBER')";
+
+/// Whether the reader can make a temporary function for the owner of `c`, and no event trigger would run on that.
+const CAN_ACT_AS_OWNER: &str = "(
+    SELECT NOT pg_is_in_recovery() AND pg_has_role(relowner, 'USAGE')
+       AND (rolsuper OR has_database_privilege(relowner, current_database(), 'TEMP'))
+       AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D' AND NOT (rolsuper AND evtenabled = 'O'))
+    FROM pg_roles WHERE rolname = current_user)";
+
+const PASS_EVENT_TRIGGERS: &str = "
+    SELECT WHERE CASE WHEN (SELECT rolsuper FROM pg_roles WHERE rolname = current_user)
+                      THEN set_config('session_replication_role', 'replica', true) = '' END";
+
 const VERSION: &str = "SELECT current_setting('server_version_num')::int AS number";
 
-/// The relations whose planning could run a user's code, by all that their stored `trees` name. Dependencies
-/// would not do: they leave out a column's type, and an operator's negator.
+/// The relations whose planning could run the code of a user other than their owner, by all that their stored
+/// `trees` name. Dependencies would not do: they leave out a column's type, and an operator's negator.
 ///
-/// Any type but a base type or an enum can bring a domain's check with it. A column whose domain is over a
+/// Any type but a base type or an enum can bring any domain's check with it. A column whose domain is over a
 /// plain value cannot, unless something is cast to it.
 fn unsafe_to_plan(trees: &str) -> String {
     format!(
@@ -31,8 +47,9 @@ fn unsafe_to_plan(trees: &str) -> String {
         LEFT JOIN pg_type plain ON plain.oid = CASE WHEN field[1] = 'vartype' AND named.typtype = 'd'
                                                     THEN named.typbasetype ELSE named.oid END
         LEFT JOIN pg_type t ON t.oid = coalesce(nullif(plain.typelem, 0), plain.oid) AND t.typtype NOT IN ('b', 'e')
-        WHERE field[1] !~ 'location|typmod' AND ARRAY[proowner, o.oprowner, negator.oprowner, t.typowner,
-              CASE WHEN t.oid IS NOT NULL THEN relowner END] && array(TABLE users)"
+        WHERE field[1] !~ 'location|typmod' AND array_remove(array(TABLE users), relowner) && (
+              ARRAY[proowner, o.oprowner, negator.oprowner, t.typowner] ||
+              CASE WHEN t.oid IS NOT NULL THEN array(SELECT DISTINCT typowner FROM pg_type WHERE typtype = 'd') END)"
     )
 }
 
@@ -56,7 +73,8 @@ fn tables_query(version: u32) -> String {
                SELECT quote_ident(attname) FROM pg_attribute
                WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), ', ') AS all_columns,
            relkind = 'm' AS is_view,
-           c.oid NOT IN ({unsafe_to_plan}) AS is_safe_to_plan,
+           c.oid NOT IN ({unsafe_to_plan}) AND ({IS_READERS} OR {CAN_ACT_AS_OWNER}) AS is_safe_to_plan,
+           CASE WHEN NOT ({IS_READERS}) THEN quote_ident(pg_get_userbyid(relowner)) END AS planner,
            pg_table_size(c.oid) AS bytes,
            pg_relation_size(c.oid) / current_setting('block_size')::int AS pages
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -91,8 +109,29 @@ pub struct Table {
     pub is_view: bool,
     /// The planner may call what an index or a statistics object names, as whoever runs the query.
     pub is_safe_to_plan: bool,
+    /// Its owner, as whom a query must be planned if a user can add such a thing, or put another under its name.
+    planner: Option<String>,
     pub bytes: u64,
     pub pages: u64,
+}
+
+impl Table {
+    /// As `COPY` takes it.
+    pub fn with_columns(&self) -> String {
+        match &*self.columns {
+            "" => self.name.clone(),
+            columns => format!("{} ({columns})", self.name),
+        }
+    }
+}
+
+/// Names are not read in the snapshot, and no lock keeps a schema's or a view's as it is.
+/// This statement gives no row, or fails with those words.
+fn require_same_table(is_same: &str) -> String {
+    format!(
+        "SELECT WHERE CASE WHEN NOT {is_same}
+             THEN 'its name has passed to another since the import began; try again' END::int > 0"
+    )
 }
 
 #[derive(Deserialize)]
@@ -140,8 +179,9 @@ impl Snapshot {
         }
         if let Some(view) = tables.iter().find(|table| table.is_view && !table.is_safe_to_plan) {
             anyhow::bail!(
-                "reading {} would run a function that one of its indexes or statistics names; \
-                 import as that function's owner, or drop them for now",
+                "reading {} could run a user's function with another's rights; import as its owner, or \
+                 as a superuser from a primary, and drop for now its indexes and statistics that name \
+                 another role's function",
                 view.name
             );
         }
@@ -161,24 +201,64 @@ impl Snapshot {
         })
     }
 
-    /// A session that runs one statement about a table in the snapshot.
+    /// A session that gives all of a table's rows in the snapshot. It plans nothing, and so runs nobody's code.
+    pub fn read(&self, table: &Table) -> Result<Child> {
+        self.copy(table, &table.with_columns())
+    }
+
+    /// One that gives the rows of a query on a table that is safe to plan.
     ///
-    /// It must not queue for the table: whoever is ahead of it waits for the snapshot's holder, which
+    /// A function could undo `SET ROLE`, but cannot leave one that is `SECURITY DEFINER`. It can change
+    /// settings, so no statement follows, and nothing is ever committed. The view keeps the query to that
+    /// table, and needs none of the owner's privileges.
+    pub fn select(&self, table: &Table, query: &str) -> Result<Child> {
+        let Some(owner) = &table.planner else {
+            return self.copy(table, &format!("({query})"));
+        };
+        let define = format!(
+            "CREATE TEMP VIEW piece AS {query}; GRANT SELECT ON pg_temp.piece TO {owner};
+             CREATE FUNCTION pg_temp.piece() RETURNS SETOF pg_temp.piece STABLE SECURITY DEFINER
+                 LANGUAGE sql AS 'TABLE pg_temp.piece';
+             ALTER FUNCTION pg_temp.piece() OWNER TO {owner}; SET TRANSACTION READ ONLY"
+        );
+        let check = require_same_table(&format!(
+            "EXISTS (SELECT FROM pg_depend JOIN pg_rewrite r ON (r.tableoid, r.oid) = (classid, objid)
+                     WHERE ev_class = 'pg_temp.piece'::regclass
+                       AND refclassid = 'pg_class'::regclass AND refobjid = {})",
+            table.oid
+        ));
+        // In `FROM`, the function would store all its rows first.
+        let copy =
+            self.copy_out("(SELECT (answer).* FROM (SELECT pg_temp.piece() AS answer) answers)");
+        let (begin, enter) = (BEGIN.replace("READ ONLY", "READ WRITE"), self.enter(table));
+        self.server.psql(&[&begin, &enter, PASS_EVENT_TRIGGERS, &define, &check, &copy])
+    }
+
+    fn copy(&self, table: &Table, what: &str) -> Result<Child> {
+        let (name, oid) = (literal(&table.name), table.oid);
+        // The locks tell what was opened, even if the name has come back since.
+        let check = require_same_table(&format!(
+            "({name}::regclass::oid = {oid} AND '{{{oid}}}' = array(
+                 SELECT DISTINCT relation FROM pg_locks JOIN pg_class c ON c.oid = relation
+                 WHERE pid = pg_backend_pid() AND relkind IN ('r', 'm')
+                   AND relname = (SELECT relname FROM pg_class WHERE oid = {oid})))"
+        ));
+        self.server.psql(&[BEGIN, &self.enter(table), &self.copy_out(what), &check])
+    }
+
+    fn copy_out(&self, what: &str) -> String {
+        format!("COPY {what} TO STDOUT ENCODING '{}'", self.encoding)
+    }
+
+    /// A reader must not queue for the table: whoever is ahead of it waits for the snapshot's holder, which
     /// waits for it, in a circle that PostgreSQL cannot see.
-    pub fn read(&self, table: &Table, statement: &str) -> Result<Child> {
+    fn enter(&self, table: &Table) -> String {
         let mut enter =
             format!("SET TRANSACTION SNAPSHOT '{}'; SET lock_timeout = '1min';", self.id);
         if !table.is_view {
             enter += &format!("LOCK ONLY {} IN ACCESS SHARE MODE NOWAIT", table.name);
         }
-        // Names are not read in the snapshot, and no lock keeps a schema's or a view's as it is.
-        // This gives no row, or fails with those words.
-        let (name, oid) = (literal(&table.name), table.oid);
-        let check = format!(
-            "SELECT WHERE CASE WHEN {name}::regclass::oid <> {oid}
-                 THEN 'its name has passed to another since the import began; try again' END::int > 0"
-        );
-        self.server.psql(&[BEGIN, &enter, statement, &check])
+        enter
     }
 
     /// The schema, sequences' values, large objects and extensions' rows.

@@ -10,7 +10,8 @@
  * A user's expression can also name another's function, such as pg_read_file, in a domain or an
  * argument's default. No definition, plan or COPY TO needs one that reads or changes anything, so
  * there they are refused. A function may be declared immutable and read a table all the same, so
- * there it is held to its word.
+ * there it is held to its word. So is every function that a superuser's table calls on its rows,
+ * whatever it declares: the table may once have been a user's partition, and have kept its checks.
  */
 #include "shim.h"
 
@@ -48,7 +49,6 @@
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
-#include "utils/rel.h"
 #include "utils/syscache.h"
 
 /* As in the import crate's draft.rs. */
@@ -74,11 +74,11 @@ static bool is_inside;
 static bool is_defining;
 /* Within a user's function that such a statement has called as the superuser. */
 static bool is_folding;
-/* Within a guarded statement that checks rows, but in no function. A superuser's table may have a user's check. */
+/* Within a guarded statement that checks rows as the superuser, but in no function. */
 static bool is_checking;
 /* Within the planning of tables that have one owner, who has written what they name. */
 static bool is_author_known;
-/* Within this immutable function, which has its owner's rights though anyone may have written the call. */
+/* Within this function, which must act as an immutable one: it has its owner's rights, though anyone may have written the call. */
 static Oid held;
 static PGFunction next_body;
 /* Of a COPY FROM whose permissions are yet to be checked. */
@@ -171,7 +171,16 @@ static bool is_author_unknown(void)
 
 static bool is_to_be_held(Oid function)
 {
+    /* A trigger that fires while rows are loaded is an extension's. */
+    if (is_checking)
+        return !is_compiled(function) && get_func_rettype(function) != TRIGGEROID;
     return is_author_unknown() && claims_to_be_immutable(function);
+}
+
+static const char *held_function(void)
+{
+    return psprintf(is_defining ? "%s, which is declared immutable" : "%s, which a superuser's table calls on its rows",
+                    get_func_name(held));
 }
 
 static Node *defaults_of(Oid function)
@@ -218,7 +227,7 @@ static bool may_be_folded_for_another(Oid function)
 
 static bool is_to_be_watched(Oid function)
 {
-    return is_users(function) || is_to_be_held(function) || (is_checking && !is_compiled(function) && superuser());
+    return is_users(function) || is_to_be_held(function) || (is_checking && !is_compiled(function));
 }
 
 /* A function that is hooked is not inlined either. */
@@ -289,15 +298,25 @@ static bool is_powerful(Oid function)
     return strstr(NameStr(it.proname), "_to_xml") || strstr(NameStr(it.proname), "pg_stat_get_");
 }
 
+static bool has_trusted_language(Oid function)
+{
+    HeapTuple language = SearchSysCacheCopy1(LANGOID, definition_of(function).prolang);
+
+    return language && ((Form_pg_language) GETSTRUCT(language))->lanpltrusted;
+}
+
 /* Whether only its grants keep an ordinary role from doing more by it than by itself. */
 static bool lends_rights(Oid function)
 {
-    FormData_pg_proc it = definition_of(function);
-    HeapTuple language = SearchSysCacheCopy1(LANGOID, it.prolang);
-    bool is_trusted = language && ((Form_pg_language) GETSTRUCT(language))->lanpltrusted;
-
     return function >= FirstNormalObjectId &&
-           (it.prosecdef || (!is_trusted && (is_powerful(function) || !is_compiled(function))));
+           (definition_of(function).prosecdef ||
+            (!has_trusted_language(function) && (is_powerful(function) || !is_compiled(function))));
+}
+
+/* Whether it may read or change something where no hook sees it. */
+static bool cannot_be_held(Oid function)
+{
+    return is_compiled(function) ? is_powerful(function) || function == F_NEXTVAL : !has_trusted_language(function);
 }
 
 static void refuse_call(Oid function, const char *how)
@@ -367,8 +386,10 @@ static void on_access(ObjectAccessType access, Oid class, Oid object, int part, 
     if (is_defining && (is_folding || !InSecurityRestrictedOperation()) && !creating_extension &&
         lends_rights(object) && is_draft(MyDatabaseId))
         refuse_call(object, "whatever its grants say");
-    if (OidIsValid(held) && is_compiled(object) && (is_powerful(object) || object == F_NEXTVAL))
-        refuse_call(object, psprintf("through %s, which is declared immutable", get_func_name(held)));
+    if (OidIsValid(held) && cannot_be_held(object))
+        refuse_call(object, psprintf("through %s", held_function()));
+    if (is_checking && cannot_be_held(object))
+        refuse_call(object, "as the superuser");
     if (!superuser())
         return;
     if (is_users(object))
@@ -376,8 +397,6 @@ static void on_access(ObjectAccessType access, Oid class, Oid object, int part, 
     if (claims_to_be_immutable(object) && !is_author_unknown() && may_be_folded_for_another(object))
         refuse_call(object, "with its owner's rights, for another's default");
     if ((is_defining || is_preparing()) && !creating_extension && !InSecurityRestrictedOperation())
-        refuse_if_powerful(object, NULL);
-    if (is_checking && is_compiled(object))
         refuse_if_powerful(object, NULL);
 }
 
@@ -455,32 +474,8 @@ static void refuse_tables(List *range_table)
 
         if (entry->rtekind == RTE_RELATION)
             ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-                    errmsg("permission denied for table %s: a definition calls %s, which is declared immutable",
-                           get_rel_name(entry->relid), get_func_name(held)));
+                    errmsg("permission denied for table %s to %s", get_rel_name(entry->relid), held_function()));
     }
-}
-
-/* Its owner. But a superuser's partition or heir has its parents' checks, and so is theirs. */
-static Oid author_of_checks(Oid table)
-{
-    Oid author = owner_of(RELOID, Anum_pg_class_relowner, table);
-    Relation it = table_open(table, AccessShareLock), inheritance;
-    bool has_checks = it->rd_rel->relchecks > 0;
-    ScanKeyData key;
-    SysScanDesc scan;
-    HeapTuple row;
-
-    table_close(it, AccessShareLock);
-    if (!has_checks)
-        return author;
-    inheritance = table_open(InheritsRelationId, AccessShareLock);
-    ScanKeyInit(&key, Anum_pg_inherits_inhrelid, BTEqualStrategyNumber, F_OIDEQ, table);
-    scan = systable_beginscan(inheritance, InheritsRelidSeqnoIndexId, true, NULL, 1, &key);
-    while (superuser_arg(author) && (row = systable_getnext(scan)))
-        author = author_of_checks(((Form_pg_inherits) GETSTRUCT(row))->inhparent);
-    systable_endscan(scan);
-    table_close(inheritance, AccessShareLock);
-    return author;
 }
 
 /* Only now, since an owner may have given up the right to insert. */
@@ -494,9 +489,11 @@ static bool on_permissions(List *range_table, bool reports)
     if (next_permissions_hook && !next_permissions_hook(range_table, reports))
         return false;
     if (caller)
-        become(author_of_checks(linitial_node(RangeTblEntry, range_table)->relid), caller);
-    if (caller && OidIsValid(caller->user))
+        become(owner_of(RELOID, Anum_pg_class_relowner, linitial_node(RangeTblEntry, range_table)->relid), caller);
+    if (caller && OidIsValid(caller->user)) {
+        is_checking = false;
         pass_row_security(true);
+    }
     return true;
 }
 
@@ -538,18 +535,18 @@ static void on_utility(PlannedStmt *plan, const char *text, bool is_read_only, P
         return;
     }
     /* Or it could lay a trap for the superuser's next statement. */
-    if (context != PROCESS_UTILITY_SUBCOMMAND && InSecurityRestrictedOperation() && !superuser() &&
+    if (context != PROCESS_UTILITY_SUBCOMMAND && (OidIsValid(held) || (InSecurityRestrictedOperation() && !superuser())) &&
         !IsA(statement, VariableSetStmt) && !IsA(statement, VariableShowStmt))
         ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-                errmsg("a user's function cannot run %s in a session of the tidemark command",
-                       CreateCommandName(statement)));
+                errmsg("%s cannot run %s in a session of the tidemark command",
+                       OidIsValid(held) ? get_func_name(held) : "a user's function", CreateCommandName(statement)));
     checker = checked_owner(statement);
     if (OidIsValid(checker))
         become(checker, &caller);
     loader = IsA(statement, CopyStmt) && ((CopyStmt *) statement)->is_from ? &caller : NULL;
     if (!was_inside) {
-        is_checking = loader != NULL || OidIsValid(checker);
-        is_defining = !is_checking;
+        is_defining = loader == NULL && !OidIsValid(checker);
+        is_checking = !is_defining && superuser();
     }
     is_inside = true;
     PG_TRY();

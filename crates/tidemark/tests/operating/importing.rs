@@ -100,7 +100,8 @@ async fn halted_import(cluster: &Cluster, source: &str) -> tokio::process::Child
     import
 }
 
-const HALTING_SHOP: &str = "CREATE DATABASE shop; \\connect shop
+const HALTING_SHOP: &str = "CREATE ROLE clerk; CREATE DATABASE shop OWNER clerk; \\connect shop
+    SET ROLE clerk;
     CREATE FUNCTION halt() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
         WHILE EXISTS (SELECT FROM pg_roles WHERE rolname = 'brake') LOOP PERFORM pg_sleep(0.05); END LOOP;
         RETURN true; END $$;
@@ -170,6 +171,33 @@ async fn an_import_does_not_read_another_table_that_has_taken_the_name() {
         ALTER SCHEMA old RENAME TO next";
     psql(&with_database(&source, "shop"), swap).await;
     cluster.psql("DROP ROLE brake").await;
+    let said = complaint_of(import).await;
+    assert!(said.contains("its name has passed to another"), "{said}");
+}
+
+#[tokio::test]
+async fn an_import_notices_a_name_that_comes_back_while_another_table_is_read() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    // By their sizes, `next.t` is copied before `first`, and `live.t` after it.
+    let table = "CREATE FUNCTION linger() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+            WHILE EXISTS (SELECT FROM pg_roles WHERE rolname = 'anchor') LOOP PERFORM pg_sleep(0.05); END LOOP;
+            RETURN true; END $$;
+        CREATE SCHEMA live CREATE TABLE t (x text); ALTER TABLE live.t ADD CHECK (linger());
+        CREATE SCHEMA next; CREATE TABLE next.t AS SELECT repeat('x', 10000) AS x FROM generate_series(1, 3000);
+        INSERT INTO first SELECT generate_series(2, 1000)";
+    psql(&source, &format!("{HALTING_SHOP}; {table}")).await;
+    let (import, shop) = (halted_import(&cluster, &source).await, with_database(&source, "shop"));
+    let swap = "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live;
+        ALTER SCHEMA old RENAME TO next";
+    psql(&shop, swap).await;
+    // The rows are more than the pipes hold, so their reader waits for the first one's check.
+    cluster.psql("ALTER ROLE brake RENAME TO anchor").await;
+    let waits =
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ~ 'live'";
+    wait_until("the import to linger", async || cluster.psql(waits).await == "1").await;
+    psql(&shop, swap).await;
+    cluster.psql("DROP ROLE anchor").await;
     let said = complaint_of(import).await;
     assert!(said.contains("its name has passed to another"), "{said}");
 }
@@ -601,6 +629,80 @@ async fn a_users_check_gains_nothing_on_a_superusers_partition() {
     }
     let shop = shop_with(&source, &partitioned("keep(NULL) AND n > 0")).await;
     cluster.tidemark(&["import", &shop]).await;
+}
+
+#[tokio::test]
+async fn a_check_that_a_detached_partition_has_kept_borrows_nobodys_function() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    let functions = "RESET ROLE; CREATE SEQUENCE counter;
+        CREATE FUNCTION promote() RETURNS bool LANGUAGE sql AS 'ALTER ROLE u CREATEDB; SELECT true';
+        CREATE FUNCTION nth(int) RETURNS text IMMUTABLE LANGUAGE sql
+            AS 'SELECT public.peek() WHERE ''shop'' <> current_database()';
+        ALTER FUNCTION recall SECURITY DEFINER; REVOKE ALL ON FUNCTION promote, recall FROM PUBLIC;
+        SET ROLE u;";
+    let detached = |column: &str| {
+        format!(
+            "{functions} CREATE TABLE whole (n int, {column}) PARTITION BY LIST (n);
+             RESET ROLE; CREATE TABLE part PARTITION OF whole DEFAULT; INSERT INTO whole VALUES (1);
+             ALTER TABLE whole DETACH PARTITION part"
+        )
+    };
+    let check = |call| format!("CHECK (current_database() = 'shop' OR {call})");
+    for (column, complaint) in [
+        (&*check("keep(peek())"), "permission denied for table vault"),
+        (&check("keep(recall())"), "permission denied for table diary"),
+        (&check("promote()"), "promote cannot run ALTER ROLE"),
+        (&check("nextval('counter') > 0"), "would call nextval"),
+        ("b bool GENERATED ALWAYS AS (keep(nth(n))) STORED", "permission denied for table vault"),
+    ] {
+        let shop = shop_with(&source, &detached(column)).await;
+        let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
+        assert!(said.contains(complaint), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn what_a_user_makes_during_an_import_runs_at_the_source_as_that_user() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    // They are empty, and so are copied after `first`.
+    let late = "CREATE TABLE made (n int, m int GENERATED ALWAYS AS (n + 1) STORED);
+        CREATE SCHEMA own; CREATE MATERIALIZED VIEW own.kept AS SELECT 1 AS n WHERE false;
+        CREATE FUNCTION trap() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            IF current_setting('application_name') = 'mine' THEN RETURN 1; END IF;
+            BEGIN PERFORM set_config('role', 'none', true); EXCEPTION WHEN OTHERS THEN END;
+            ASSERT NOT has_table_privilege('pg_authid', 'SELECT'), 'it runs as the superuser';
+            RETURN 1; END $$";
+    psql(&source, &format!("{HALTING_SHOP}; {late}")).await;
+    let shop = with_database(&source, "shop");
+    let import_beside = async |change: &str| {
+        let import = halted_import(&cluster, &source).await;
+        psql(&shop, &format!("SET application_name = mine; SET ROLE clerk; {change}")).await;
+        cluster.psql("DROP ROLE brake").await;
+        let output = testkit::patiently("the import", import.wait_with_output()).await.unwrap();
+        cluster.psql("DROP DATABASE IF EXISTS shop WITH (FORCE)").await;
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    let indexes = "CREATE INDEX ON second ((n + trap())); CREATE INDEX ON own.kept ((n + trap()));
+        CREATE STATISTICS s ON (n + trap()) FROM made";
+    let (has_succeeded, said) = import_beside(indexes).await;
+    assert!(has_succeeded, "{said}");
+
+    // One reader has the owner's rights, and the other cannot act as the owner.
+    let readers = "CREATE ROLE deputy LOGIN PASSWORD 'p' IN ROLE clerk;
+        CREATE ROLE auditor LOGIN PASSWORD 'p' IN ROLE pg_read_all_data";
+    psql(&source, readers).await;
+    let as_role = |role| shop.replace(&format!("postgres:{PASSWORD}"), &format!("{role}:p"));
+    let said = cluster.try_tidemark(&["import", &as_role("auditor")]).await.unwrap_err();
+    assert!(said.contains("reading own.kept could run a user's function"), "{said}");
+    cluster.tidemark(&["import", &as_role("deputy")]).await;
+    cluster.psql("DROP DATABASE shop WITH (FORCE)").await;
+
+    let swap = "DROP MATERIALIZED VIEW own.kept; CREATE VIEW own.kept AS SELECT trap() AS n";
+    let (_, said) = import_beside(swap).await;
+    assert!(said.contains("its name has passed to another"), "{said}");
 }
 
 #[tokio::test]
