@@ -34,4 +34,5 @@ As on PostgreSQL, `count(DISTINCT n)` takes none, nor does a column that is grou
 ignored, and so were those to operators and casts in a query on the catalogs at an earlier position. `analytic/access`: `grouping_takes_the_right_to_the_equality_that_it_takes_on_postgresql` compares 46 queries after each of six revocations, and fails without the fix.
 
 **Its cost.** We deny also where PostgreSQL's plan drops the grouping, and more than it does on the catalogs at an earlier position (docs/security.md). No format changes, so a cut of an earlier version may lack `citext`'s rights
-until one of those functions, or of PostgreSQL's own, next changes. This has not been checked by another.
+until one of those functions, or of PostgreSQL's own, next changes.
+Checked independently, for wrong denials only: a few groupings, `DISTINCT`s and unions by a role that had lost no right ended as before. The rest was read only.

@@ -21,4 +21,5 @@ One of 22a2756, whose format was never released, describes a table as before unt
 
 **Rows that a query makes.** A table's whole row, or `ROW(...)`, did not keep its fields' domains, so `lag((r).c)` had another modifier. The binder now notes them for each row that it makes, and finds them
 again by the row's type, which all its copies share. A field of any other row is refused if a domain with a modifier is over its type. No format changes, and an array or `pg_typeof` of such a field is now answered.
-There are 32 more cases in `domains.sql`, which fails without the fix. This has not been checked by another.
+There are 32 more cases in `domains.sql`, which fails without the fix.
+Checked independently: of about 50 queries on rows' fields, in a database with such domains, none is newly refused or gives other rows. Their modifiers were not compared.

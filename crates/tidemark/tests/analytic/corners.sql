@@ -80,3 +80,6 @@ SET statement_timeout = '7h'; SELECT setting FROM pg_settings WHERE name = 'stat
 SELECT sum(1 / 0) FILTER (WHERE false) FROM generate_series(1, 2) n
 SELECT sum(CASE WHEN n > 5 THEN 'NaN'::numeric::int END) FILTER (WHERE NULL) FROM generate_series(1, 2) n
 SELECT sum(n / 0) FILTER (WHERE false), sum(CASE WHEN false THEN 1 / 0 END) FILTER (WHERE false) FROM generate_series(1, 2) n
+SELECT max(''::text::date) FILTER (WHERE ''::text <> ''), max(current_setting('app.none')) FILTER (WHERE false) FROM generate_series(1, 2) n
+SELECT count(*), CASE WHEN 0 <> 0 THEN sum(n * (1 / 0)) FILTER (WHERE 0 <> 0) END FROM generate_series(1, 2) n
+SELECT c FROM (SELECT count(*) c, sum(1 / 0) FILTER (WHERE false) FROM generate_series(1, 2) n) s
