@@ -32,8 +32,14 @@ Stamps that never go back were considered and not built: the hidden commits woul
 Under 2,400 commits a second from 12 clients, none of 150 times was refused. With 15 steps of 0.2 s, 78 of 150 were, and none of the rest lacked the commit just before it.
 That cluster had been made with layers of format 2, and `verify` passed.
 
-**Cost**, not measured. A compare-and-swap for each commit, and 19 bytes for a marked one. A time reads the newest ledger too, and `restore --to` a time fails if that or the newest archived log is damaged; a position does not need them.
+**Cost**, not measured. A compare-and-swap for each commit, and 19 bytes for a marked one. A time reads the newest ledger too (for damage there, see [B51](bug-B51-restore-to-a-time-needs-later-objects.md)).
 Layers with a journal or a snapshot have format 3. Older ones are read.
 
-**Left.** An earlier version's log has no marks, so there the rule of one second is all. If the search begins at a snapshot from after the step, the time is read as of its second coming, which leaves nothing out.
-This fix has not been checked by another.
+**Left.** An earlier version's log has no marks, so there the rule of one second is all.
+
+**Checked independently.** With a clock that jittered, 671 commits were marked among prepared transactions, aborts, DDL and procedures. Both endpoints had all rows, also after a kill, and `pg_waldump` read the marks.
+Stock recovery through a mark was only read. Under a good clock, with a restart, none of 81 times was refused. A step that is only in the archived log is refused, and has a test now. The changed test is as strict as before.
+
+**A snapshot between the two comings.** That check found that such a time was answered with commits that are stamped after it, so a restore to before a mistake could have the mistake.
+The ledger now also keeps the stamp that each step went back from, and the search begins before the step. The test is `a_time_is_refused_also_if_a_snapshot_lies_between_its_two_comings`, which fails without it.
+It costs this: after one commit that is stamped far ahead, all times up to that stamp are refused, with their positions, until the step has left the retention. This last fix has not been checked by another.

@@ -25,6 +25,8 @@ pub struct Setbacks {
     /// The stamp and the end of each commit that was the first to go back. Both ascend.
     commits: Vec<(Timestamp, Lsn)>,
     clock: Clock,
+    /// The stamp that each step went back from, and the end of the commit that made it.
+    peaks: Vec<(Timestamp, Lsn)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -52,6 +54,8 @@ impl Setbacks {
         };
         self.clock = clock;
         let Some(stamp) = first else { return };
+        self.peaks.push((last_commit, record_end));
+        self.peaks.drain(..self.peaks.len().saturating_sub(SETBACKS_MAX));
         self.commits.retain(|(earlier, _)| *earlier < stamp);
         self.commits.push((stamp, record_end));
         // The oldest two become one, which refuses the times between them too.
@@ -67,6 +71,12 @@ impl Setbacks {
         last.map(|(_, end)| *end).filter(|end| *end > position)
     }
 
+    /// The first step after `position` before which `time` had already passed.
+    pub fn undoing(&self, time: Timestamp, position: Lsn) -> Option<Lsn> {
+        let first = self.peaks.iter().find(|(stamp, end)| *stamp > time && *end > position);
+        first.map(|(_, end)| *end)
+    }
+
     /// Whether the next commit is the first of its primary.
     pub fn is_clock_new(&self) -> bool {
         self.clock == Clock::New
@@ -76,7 +86,7 @@ impl Setbacks {
 /// Watches the commits that follow the position that a time seems to name.
 pub struct Hindsight {
     time: Timestamp,
-    position: Lsn,
+    pub position: Lsn,
     latest: Timestamp,
     /// A boot or a marked commit has been seen, so no commit from there on has merely been overtaken.
     pub is_other_clock: bool,

@@ -190,37 +190,65 @@ impl<'a> Reader<'a> {
 
     /// The ledger before the first commit after `time`, or else at the applied position.
     pub fn ledger_at_time(&self, time: Timestamp) -> Result<Ledger, ReadError> {
-        let snapshots = &self.view.layers.snapshots;
-        // This node's clock only guesses where to begin. The commits' own times decide.
-        let mut first =
-            snapshots.iter().rposition(|it| time >= it.span.ended_by.into()).unwrap_or(0);
-        let mut ledger = loop {
-            let ledger =
-                self.ledger(snapshots.get(first).context("there is no snapshot")?.span.end)?;
-            if ledger.last_commit <= time {
-                break ledger;
-            }
-            let earliest = ledger.last_commit;
-            first =
-                first.checked_sub(1).ok_or(pageclient::Error::TimeOutsideRetention { earliest })?;
-        };
-        self.advance_to_time(&mut ledger, time)?;
-        if ledger.position() == self.view.applied {
-            return Ok(ledger);
+        let ledger = self.ledger_at_first_coming(time)?;
+        if ledger.position() < self.view.applied {
+            self.hindsight(time, ledger.position(), &self.ledger(self.view.applied)?)?.verdict()?;
         }
-        let mut hindsight = Hindsight::new(time, ledger.position());
-        let setbacks = self.ledger(self.view.applied)?.setbacks;
-        if let Some(setback) = setbacks.repeating(time, ledger.position()) {
-            let mut again = self.ledger(setback)?;
+        Ok(ledger)
+    }
+
+    /// The same, whether or not the time came again. It needs little of what follows.
+    pub fn ledger_at_first_coming(&self, time: Timestamp) -> Result<Ledger, ReadError> {
+        let mut ledger = self.snapshot_before(time, Lsn::MAX)?;
+        // A snapshot from after a step of the clock would lead to the second coming.
+        if let Some(step) = ledger.setbacks.undoing(time, self.view.layers.oldest()) {
+            ledger = self.snapshot_before(time, step)?;
+        }
+        self.advance_to_time(&mut ledger, time)?;
+        Ok(ledger)
+    }
+
+    /// What the log from `position` to `last`, the applied ledger, says of a time that first came there.
+    pub fn hindsight(
+        &self,
+        time: Timestamp,
+        position: Lsn,
+        last: &Ledger,
+    ) -> Result<Hindsight, ReadError> {
+        let mut hindsight = Hindsight::new(time, position);
+        if let Some(setback) = last.setbacks.repeating(time, position) {
+            let mut again = self.snapshot_before(time, Lsn::MAX)?;
+            if again.position() < setback {
+                again = self.ledger(setback)?;
+            }
             self.advance_to_time(&mut again, time)?;
             hindsight.hidden = Some(again.position());
         }
         let horizon = hindsight.horizon(&self.view.layers).min(self.view.applied);
-        self.read_journal(ledger.position(), horizon, |start, journal| {
+        self.read_journal(position, horizon, |start, journal| {
             hindsight.see_journal(start, journal).map(ControlFlow::Continue)
         })?;
-        hindsight.verdict()?;
-        Ok(ledger)
+        hindsight.is_other_clock |= hindsight.hidden.is_some() || last.setbacks.is_clock_new();
+        Ok(hindsight)
+    }
+
+    /// A late one that ends before `end`, and whose last commit is not after `time`.
+    fn snapshot_before(&self, time: Timestamp, end: Lsn) -> Result<Ledger, ReadError> {
+        let snapshots = &self.view.layers.snapshots;
+        // This node's clock only guesses where to begin. The commits' own times decide.
+        let mut first = (snapshots.iter())
+            .rposition(|it| time >= it.span.ended_by.into() && it.span.end < end)
+            .unwrap_or(0);
+        loop {
+            let ledger =
+                self.ledger(snapshots.get(first).context("there is no snapshot")?.span.end)?;
+            if ledger.last_commit <= time {
+                return Ok(ledger);
+            }
+            let earliest = ledger.last_commit;
+            first =
+                first.checked_sub(1).ok_or(pageclient::Error::TimeOutsideRetention { earliest })?;
+        }
     }
 
     /// A snapshot at a time, so that layers beyond the answer are not fetched.

@@ -42,7 +42,7 @@ impl Survey {
         };
         let read = |reader: &Reader| match target {
             Target::Position(position) => reader.ledger(position.min(manifest.position)),
-            Target::Time(time) => reader.ledger_at_time(time),
+            Target::Time(time) => reader.ledger_at_first_coming(time),
         };
         let in_layers = match manifest.layers.is_empty() {
             true => self.genesis,
@@ -51,12 +51,8 @@ impl Survey {
         let is_in_layers = in_layers.end < manifest.position || in_layers.end == until.position;
         let found = match (is_in_layers, target) {
             (true, Target::Position(_)) => Some(in_layers.end),
-            // The time may come again in the log that is in no layer yet.
             (true, Target::Time(time)) => {
-                let last = self.read(0, manifest, |it| it.ledger(manifest.position)).await?;
-                let mut hindsight = Hindsight::new(time, in_layers.end);
-                hindsight.is_other_clock = last.setbacks.is_clock_new();
-                self.find_in_log(last.log_end, until, Some(hindsight)).await?;
+                self.check_came_once(time, in_layers).await?;
                 Some(in_layers.end)
             }
             (false, _) => self.find_in_log(in_layers, until, None).await?,
@@ -72,6 +68,19 @@ impl Survey {
         })
     }
 
+    /// Later layers may be damaged, which may be why an earlier time is wanted. The log tells as much.
+    async fn check_came_once(&self, time: Timestamp, first: LogEnd) -> Result<()> {
+        let manifest = &self.shards[0].1.manifest;
+        let read = |reader: &Reader| {
+            let last = reader.ledger(manifest.position)?;
+            Ok((last.log_end, reader.hindsight(time, first.end, &last)?))
+        };
+        let in_layers = self.read(0, manifest, read).await;
+        let (from, hindsight) = in_layers.unwrap_or((first, Hindsight::new(time, first.end)));
+        let until = Until { position: Lsn::MAX, time };
+        self.find_in_log(from, until, Some(hindsight)).await.map(drop)
+    }
+
     /// `None` if the archive ends first. For a time, that is unless it has a later commit.
     async fn find_in_log(
         &self,
@@ -80,27 +89,40 @@ impl Survey {
         mut hindsight: Option<Hindsight>,
     ) -> Result<Option<Lsn>> {
         let (mut scanner, mut end) = (Scanner::new(self.cluster.id, from), from.end);
-        let mut pieces = Box::pin(archive::read(&*self.store, from.end..self.reach).await?);
-        while let Some(piece) = pieces.try_next().await? {
-            let mut bytes = &piece[..];
-            while let Some(record) = scanner.next(&mut bytes)? {
-                let parsed = Record::parse(&record)?;
-                let mark = Mark::of_commit(&parsed).unwrap_or(Mark::Unknown);
-                if record.end > until.position {
-                    return Ok(Some(end));
-                } else if hindsight.is_some() || until.excludes(record.end, mark.commit()) {
-                    hindsight.get_or_insert(Hindsight::new(until.time, end)).see(
-                        record.end,
-                        mark,
-                        Timestamp::is_boot(&parsed),
-                    );
-                } else {
-                    end = record.end;
+        let scan = async {
+            let mut pieces = Box::pin(archive::read(&*self.store, from.end..self.reach).await?);
+            while let Some(piece) = pieces.try_next().await? {
+                let mut bytes = &piece[..];
+                while let Some(record) = scanner.next(&mut bytes)? {
+                    let parsed = Record::parse(&record)?;
+                    let mark = Mark::of_commit(&parsed).unwrap_or(Mark::Unknown);
+                    if record.end > until.position {
+                        return Ok(true);
+                    } else if hindsight.is_some() || until.excludes(record.end, mark.commit()) {
+                        hindsight.get_or_insert(Hindsight::new(until.time, end)).see(
+                            record.end,
+                            mark,
+                            Timestamp::is_boot(&parsed),
+                        );
+                    } else {
+                        end = record.end;
+                    }
                 }
             }
-        }
+            anyhow::Ok(false)
+        };
+        let is_passed = scan.await;
         hindsight.iter().try_for_each(Hindsight::verdict)?;
-        Ok(Some(end).filter(|end| hindsight.is_some() || *end == until.position))
+        let is_passed = match &hindsight {
+            None => is_passed?,
+            Some(Hindsight { position, .. }) => is_passed.map(|_| true).with_context(|| {
+                format!(
+                    "that time is at {position}, but the later log cannot tell whether it came \
+                     again; give that position instead"
+                )
+            })?,
+        };
+        Ok(Some(end).filter(|end| is_passed || *end == until.position))
     }
 
     /// `position` is one that [`Survey::position_of`] gave. `report` is told how many objects have

@@ -182,6 +182,80 @@ async fn a_time_that_comes_again_under_the_next_primary_is_refused() {
 }
 
 #[tokio::test]
+async fn a_time_is_refused_also_if_a_snapshot_lies_between_its_two_comings() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let ahead = restart_with_clock(&cluster, dir.path()).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    std::fs::write(&ahead, "").unwrap();
+    cluster.psql("INSERT INTO t VALUES (2)").await;
+    std::fs::remove_file(&ahead).unwrap();
+    cluster.psql("INSERT INTO t VALUES (3)").await;
+    cluster.compact().await;
+    let twice = now(&cluster).await;
+    cluster.psql("INSERT INTO t VALUES (4)").await;
+
+    assert_eq!(rows_at_both(&cluster, &twice).await, ["1", "1 2 3"]);
+    cluster.checkpoint().await;
+    assert_fails(restore(&cluster, &twice, &cluster.prepare_another()).await, "set back");
+}
+
+#[tokio::test]
+async fn a_time_that_comes_again_only_in_the_archived_log_is_not_restored() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let clock = restart_with_clock(&cluster, dir.path()).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let twice = now(&cluster).await;
+    cluster.psql("INSERT INTO t VALUES (2)").await;
+    cluster.compact().await;
+    run_at(&cluster.connect().await, &clock, &twice, "INSERT INTO t VALUES (3)").await;
+    cluster.down().await;
+    assert_fails(restore(&cluster, &twice, &cluster.prepare_another()).await, "set back");
+}
+
+/// Overwrites the objects whose names have `part`, and end after `position`.
+fn damage_beyond(cluster: &Cluster, part: &str, position: base::Lsn) {
+    let is_beyond = |path: &PathBuf| {
+        let fields = path.file_name().unwrap().to_str().unwrap().split('-');
+        let mut positions =
+            fields.filter(|it| it.len() == 16).map(|it| u64::from_str_radix(it, 16));
+        positions.nth(1).is_some_and(|end| end.is_ok_and(|end| end > position.0))
+    };
+    let all = files(&bucket(cluster)).into_keys();
+    for path in all.filter(|it| it.to_str().unwrap().contains(part)).filter(is_beyond) {
+        std::fs::write(path, "damaged").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_time_is_restored_although_later_objects_are_damaged() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let clock = restart_with_clock(&cluster, dir.path()).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let once = now(&cluster).await;
+    cluster.psql("INSERT INTO t VALUES (2)").await;
+    let twice = now(&cluster).await;
+    cluster.psql("INSERT INTO t VALUES (3)").await;
+    cluster.compact().await;
+    let intact = cluster.position().await;
+    run_at(&cluster.connect().await, &clock, &twice, "INSERT INTO t VALUES (4)").await;
+    cluster.compact().await;
+    cluster.down().await;
+
+    // The archived log tells what the layers would have.
+    damage_beyond(&cluster, "/snapshot-", intact);
+    assert_fails(restore(&cluster, &twice, &cluster.prepare_another()).await, "set back");
+    restore(&cluster, &once, &cluster.prepare_another()).await.unwrap();
+
+    damage_beyond(&cluster, "/log/", intact);
+    let copy = cluster.prepare_another();
+    let refusal = restore(&cluster, &once, &copy).await.unwrap_err();
+    let position = refusal.split([' ', ',']).find(|it| it.parse::<base::Lsn>().is_ok());
+    restore(&cluster, position.expect(&refusal), &copy).await.unwrap();
+    copy.up(&[]).await;
+    assert_eq!(copy.psql(ROWS).await, "1");
+}
+
+#[tokio::test]
 async fn a_new_cluster_is_made_from_a_position_or_a_time_and_the_old_one_goes_on() {
     let source = Cluster::start_with(&["--shards", "2"]).await;
     let table = "CREATE TABLE wide AS SELECT n, md5(n::text) FROM generate_series(1, 50000) n;
