@@ -5,8 +5,8 @@ and the version before give NULL. So did a division by zero in an aggregate that
 
 **Cause.** Every constant in the arguments was computed while the query was bound. PostgreSQL computes only immutable functions, and only in what it keeps.
 
-**Fix.** Only arguments whose constants are computed from numbers count, and their error is left in the filter, so it goes if the aggregate does.
+**Fix.** That part of B45's fix is undone: rows where PostgreSQL gives an error do less harm than an error where it gives rows.
 
-**Test.** Three cases in `corners.sql`. Such queries were seen to fail before the fix, in a script.
+**Tried first.** Counting only constants that are computed from numbers, and leaving their error in the filter. Aggregates that the plan drops still failed.
 
-**Cost.** An immutable function of text that fails behind such a filter gives rows again, where PostgreSQL gives an error. B45's seeds were not run again. This fix has not been checked by another.
+**Test.** Three cases in `corners.sql`. Such queries were seen to fail before the fix. The two cases that needed B45's fix are now in its script, as expected to fail.

@@ -8,4 +8,7 @@ for id in 1 2; do same "SELECT a::int, b::int FROM t WHERE id = $id"; done; [ $F
 same 'SELECT a::int, b::int FROM t'
 q "$OLTP" -c "UPDATE t SET id = id WHERE id = 1" || exit 2
 echo "With the same rows in another order, PostgreSQL gives $(answer "$OLTP" 'SELECT a::int, b::int FROM t')"
+# PostgreSQL computes an aggregate's constants whatever its filter, and the analytic endpoint gives rows.
+same "SELECT sum(1 / 0) FILTER (WHERE false) FROM generate_series(1, 2) n"
+same "SELECT sum(CASE WHEN n > 5 THEN 'NaN'::numeric::int END) FILTER (WHERE NULL) FROM generate_series(1, 2) n"
 exit $FAILED

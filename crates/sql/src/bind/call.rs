@@ -1,6 +1,5 @@
 //! Calls of functions, aggregates and set-returning functions.
 
-use super::coerce::{Category, category};
 use super::resolve::{Resolved, Syntax, concrete};
 use super::*;
 use crate::functions::aggregate::{Aggregator, Definition, Input, is_row};
@@ -181,7 +180,6 @@ impl Binder<'_> {
             let check = if call.over.is_some() { without_windows } else { only_plain };
             check(part.clone(), "the arguments of an aggregate")?;
         }
-        let filter = filter.map(|filter| self.failing_with(&arguments, filter));
         if !order.is_empty()
             && !call.agg_within_group
             && matches!(result, PgType::Float4 | PgType::Float8)
@@ -231,31 +229,6 @@ impl Binder<'_> {
         let mut value = definition(&input, &result)?;
         window::aggregate_over(&mut value, &over);
         Ok(value)
-    }
-
-    /// PostgreSQL computes the constants in an aggregate's arguments, and may fail, even if no row can pass
-    /// the filter. It leaves stable functions alone, and we cannot tell those, so only numbers count.
-    fn failing_with(&self, arguments: &[Scalar], filter: Scalar) -> Scalar {
-        let mut folded = filter.clone();
-        if fold(&mut folded, self.session).is_err()
-            || !matches!(folded.value(), Some(Value::Null | Value::Bool(false)))
-        {
-            return filter;
-        }
-        let is_number = |it: &Scalar| it.ty == PgType::Bool || category(&it.ty) == Category::Number;
-        let mut may_be_stable = |it: &Scalar| {
-            matches!(it.op, Op::Call(_))
-                && it.columns().is_empty()
-                && !(is_number(it) && it.args.iter().all(is_number))
-        };
-        let failing = arguments.iter().find(|it| {
-            !it.any(&mut may_be_stable) && fold(&mut (*it).clone(), self.session).is_err()
-        });
-        // The error waits in the filter, in case the plan drops the aggregate.
-        match failing {
-            Some(it) => Scalar::new(Op::And, vec![it.clone().null_test(), filter], PgType::Bool),
-            None => filter,
-        }
     }
 
     /// Leaves an aggregate to the outer query that it belongs to, if it does.

@@ -77,8 +77,6 @@ SELECT '03:00 PM-02'::timetz, '2020-01-01 03:00 UTC+02'::timestamptz;
 SELECT set_config('a.b', '1', false), set_config('a.c', 2::text, false);
 SET app.tenant = '7'; SELECT current_setting('app.tenant', true) FROM pg_catalog.pg_am LIMIT 1;
 SET statement_timeout = '7h'; SELECT setting FROM pg_settings WHERE name = 'statement_timeout';
-SELECT sum(1 / 0) FILTER (WHERE false) FROM generate_series(1, 2) n
-SELECT sum(CASE WHEN n > 5 THEN 'NaN'::numeric::int END) FILTER (WHERE NULL) FROM generate_series(1, 2) n
 SELECT sum(n / 0) FILTER (WHERE false), sum(CASE WHEN false THEN 1 / 0 END) FILTER (WHERE false) FROM generate_series(1, 2) n
 SELECT max(''::text::date) FILTER (WHERE ''::text <> ''), max(current_setting('app.none')) FILTER (WHERE false) FROM generate_series(1, 2) n
 SELECT count(*), CASE WHEN 0 <> 0 THEN sum(n * (1 / 0)) FILTER (WHERE 0 <> 0) END FROM generate_series(1, 2) n
