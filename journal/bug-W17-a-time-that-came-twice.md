@@ -39,6 +39,7 @@ Layers with a journal or a snapshot have format 3. Older ones are read.
 
 **Checked independently.** With a clock that jittered, 671 commits were marked among prepared transactions, aborts, DDL and procedures. Both endpoints had all rows, also after a kill, and `pg_waldump` read the marks.
 Stock recovery through a mark was only read. Under a good clock, with a restart, none of 81 times was refused. A step that is only in the archived log is refused, and has a test now. The changed test is as strict as before.
+Clusters of a6a0212 came up on format 3 with all their rows, by `try-upgrade`'s ways `rolling` and `bucket`.
 
 **A snapshot between the two comings.** That check found that such a time was answered with commits that are stamped after it, so a restore to before a mistake could have the mistake.
 The ledger now also keeps the stamp that each step went back from, and the search begins before the step. The test is `a_time_is_refused_also_if_a_snapshot_lies_between_its_two_comings`, which fails without it.
