@@ -10,3 +10,5 @@ Drivers keep such statements for as long as a connection lasts.
 **Test.** `analytic/statements`: `a_prepared_statements_parameters_follow_their_enum`.
 
 **Cost.** Outside a block, a `Bind` with such a parameter asks for a position once more. Unmeasured.
+
+**Checked independently, read only.** A parameter holds its label's oid, so a change between `Bind`'s reading and the query's does not give it another value.

@@ -57,5 +57,10 @@ That starts a worker for each database to be counted. Unmeasured. The smallest n
 
 **An attempt that fell short.** With four shares, 100 roles' views of long constants still took a node of 200 MB to 189, and a query failed.
 
-**Left.** Some 32 further roles can use up the last half share, and then every ordinary role is refused, while queries go on. A database that is locked for over a second, or for which no worker is free,
-counts as what it last had, and on a new primary as empty.
+**Checked independently.** Three sessions of an ordinary role made, filled, renamed, copied and dropped 24 databases side by side, and two more went on through a handover. None failed or took 5 s,
+and the cluster stopped in 1.3 s beside a third round. The default limit is 4,071 MB. A new primary of a cluster that is over its limit refused a table and a view; writes, temporary tables, `TRUNCATE` and `DROP` went on,
+and a raised limit took effect on a reload. No failover by a kill and no real upgrade was run. The check found [C38](bug-C38-a-count-waits-for-its-worker.md).
+Read only: a count now prints other roles' constants of built-in types, so very long ones slow everybody's.
+
+**Still open.** A database that is locked, or for which no worker is free, counts as what it last had, and on a new primary as empty. In `columnar/locked_database_counts_as_empty`
+a role so gets 22 MB where 19.5 are allowed. Counting before `RENAME` would close only that way, since an owner can also end the worker. Many roles can use up the last half share: [B47](bug-B47-many-roles-use-up-the-reserve.md).

@@ -20,3 +20,6 @@ So it has a second case, with constants just below the bound.
 
 **Cost.** A view with a constant of a composite, of `citext` or of an array of an enum counts as 64 kB more. Longer ones are refused on the analytic endpoint, a superuser's too.
 Each constant of an ordinary role's view is printed once as the view is made.
+
+**Checked independently, with the change to its script.** The first case keeps its workload and bounds. It still fails without the fix (120 views, 103 MB, a query fails), and with it makes no view.
+The second passes on both builds, with 167 views before and 122 now, so it guards the new bound and does not show the old bug. The script is as strict as it was.

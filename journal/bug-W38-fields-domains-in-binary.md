@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Left.** A row with no named type, `ROW(email)`, still names the base type. The values are the same. A field of a domain over an array of a domain is not named rightly either.
+**Still open.** A row with no named type, `ROW(email)`, still names the base type. The values are the same. A field of a domain over an array of a domain is not named rightly either.
+
+**Checked independently.** `sql/unnamed_row_names_base_types` shows both. In the second, the field names the array's type, and its elements the outer domain. The catalog keeps one domain for each field, and this needs two.

@@ -9,3 +9,6 @@
 **Test.** `analytic/statements`: `a_parameter_does_not_get_past_a_domain`.
 
 **Cost.** That refusal, also for `array_position(array_agg(email), $1)`. Comparisons with a parameter are not affected.
+
+**Checked independently.** Of 20 prepared statements with parameters beside a domain, an enum and arrays of them, each had PostgreSQL's answer, failed the domain's check as there, or was refused.
+`array_position`, `array_remove` and `lag` are refused for a valid value too.

@@ -405,6 +405,19 @@ void tidemark_count_definitions(Datum database)
     CommitTransactionCommand();
 }
 
+/* Against logins, by another transaction or this one. A worker would wait in vain, and an owner can keep many so. */
+static bool is_locked(Oid database)
+{
+    LOCKTAG tag;
+
+    SET_LOCKTAG_OBJECT(tag, InvalidOid, DatabaseRelationId, database, 0);
+    if (LockHeldByMe(&tag, ShareLock) || LockHeldByMe(&tag, AccessExclusiveLock) ||
+        LockAcquire(&tag, RowExclusiveLock, false, true) == LOCKACQUIRE_NOT_AVAIL)
+        return true;
+    LockRelease(&tag, RowExclusiveLock, false);
+    return false;
+}
+
 /* If it cannot be counted just now, it is taken to have what it had. */
 static int64 database_bytes(Oid database, bool is_afresh)
 {
@@ -421,7 +434,7 @@ static int64 database_bytes(Oid database, bool is_afresh)
     HeapTuple row;
 
     if (database == Template0DbOid || !(is_afresh || tally_of(database)->has_grown || known_bytes(database) < 0) ||
-        (row = SearchSysCache1(DATABASEOID, ObjectIdGetDatum(database))) == NULL)
+        is_locked(database) || (row = SearchSysCache1(DATABASEOID, ObjectIdGetDatum(database))) == NULL)
         return Max(known_bytes(database), 0);
     memcpy(worker.bgw_extra, &((Form_pg_database) GETSTRUCT(row))->datdba, sizeof(Oid));
     ReleaseSysCache(row);
@@ -590,7 +603,8 @@ static void on_utility(PlannedStmt *plan, const char *text, bool read_only_tree,
     uint64 logged_before = pgWalUsage.wal_bytes;
     int64 of_outer = added_bytes_max;
 
-    if (IsA(plan->utilityStmt, CreatedbStmt) && is_limited(limit_of_all_mb))
+    /* On a standby the statement is refused, and a worker would never start. */
+    if (IsA(plan->utilityStmt, CreatedbStmt) && !XactReadOnly && is_limited(limit_of_all_mb))
         copied_bytes = template_bytes((CreatedbStmt *) plan->utilityStmt);
     added_bytes_max = 0;
     PG_TRY();

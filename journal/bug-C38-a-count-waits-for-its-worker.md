@@ -1,0 +1,12 @@
+# C38: a count of definitions waited for a worker that could not count
+
+**How it showed.** The check of [C14](bug-C14-copies-of-an-enum.md). A role renamed 20 of its databases in one open transaction, and another's `CREATE DATABASE` did not end in 15 s.
+With `tidemark.all_definitions_limit` in the cluster's configuration, an ordinary role's `CREATE DATABASE` on `rows-at` hung until it was cancelled.
+
+**Cause.** The worker for each locked database waited a second for the lock, one after another. On a standby, such a worker never starts.
+
+**Fix.** The backend tries the database's lock without waiting, and starts no worker if that fails. A read-only transaction does not count its template.
+
+**Test.** `columnar/locked_databases_hold_up_definitions` and `columnar/create_database_hangs_in_the_past`. Both fail without the fix, which has not been checked by another.
+
+**Cost.** A database that is locked for only a moment is also taken to have what it had, until the next count.
