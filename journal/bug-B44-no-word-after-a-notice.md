@@ -7,6 +7,6 @@ That met direct clients, and through the gateway sessions with a connection limi
 
 **Fix.** It is so after any whole messages (`shim/c/gate.c`). What a reply must wait for is reckoned as before.
 
-**Test.** `gateway`: `holding::a_reply_that_waits_in_its_backend_after_a_flush_is_said_to_be_in_doubt`, seen to fail without the fix. Not checked independently.
+**Test.** `gateway`: `holding::a_reply_that_waits_in_its_backend_after_a_flush_is_said_to_be_in_doubt`, seen to fail without the fix. Checked independently, by reading only: nothing was found.
 
 **Cost.** None. The connection still just closes in the middle of a long message, and where the backend itself encrypts a reply that is not in frames, as for a direct client with TLS. That too means that the outcome is unknown.

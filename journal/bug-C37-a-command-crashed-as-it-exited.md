@@ -6,6 +6,6 @@
 
 **Fix.** The runtime is left as it is, and its threads end with the process (`main.rs`). Nothing waited for them before either.
 
-**Test.** None, since the window is one instruction. With `pthread_detach` replaced by a counter, a command called it once for each thread before, and now does not. Not checked independently.
+**Test.** None, since the window is one instruction. With `pthread_detach` replaced by a counter, a command called it once for each thread before, and now does not. Checked independently, by reading only: nothing was found.
 
 **Cost.** None.

@@ -19,7 +19,7 @@
 - The tests are `moving::a_comparison_with_null_an_xml_constant_and_an_inlined_moment_keep_their_reading` and `signals::an_idle_sessions_row_has_its_last_statement_for_those_who_may_see_it`. Both fail on a9fd914.
 - It costs a copy of up to 1 kB at each move, unmeasured, and up to 69 MB of shared memory as sessions come and go.
 
-**Mended later.** `gateway/pooled_session_follows_changes_sooner.sh` had four cases that still differed, and now passes. This part has had no independent check.
+**Mended later.** `gateway/pooled_session_follows_changes_sooner.sh` had four cases that still differed, and now passes.
 
 | Answer | Fix |
 |---|---|
@@ -34,8 +34,17 @@
   `moving::an_inlined_comparison_with_null_and_the_unnamed_statement_keep_their_reading` and `signals::a_pooled_session_has_one_login_time_and_always_an_address`. Each fails on a326dd2.
 - "All are pooled" had not noticed a session that stays, since those take turns. It now reads a count of them. Conversations that keep a session have those lines after that check or in a twin without it,
   or first replace their unnamed statement. `generated` has no `%TYPE` in its second pass, and `in_cast` assigns to an argument, or no backend would be shared.
-- **It costs pooling.** Sessions that run functions with `%TYPE` or `%ROWTYPE` now have a backend each, so only `max_connections` of them can log in, as in PostgreSQL.
+- **It costs pooling.** Sessions that run functions with `%TYPE` or `%ROWTYPE` now have a backend each, so only `max_connections` of them are served, and none outlives a failover.
   A move carries 104 bytes more, and 16 for each function; unmeasured. The pooling protocol is version 8.
+
+**Checked independently**, the part that was mended later, in 24 conversations. It had caused [B49](bug-B49-the-parser-spoke-twice.md).
+- These held: the compiler's settings with triggers, polymorphic and nested functions, a rollback, `DISCARD ALL` and 1,100 functions; `= NULL` through a view and a second function; idle rows with TLS to the primary.
+  A rolling upgrade from a6a0212 under 8 pooled writers lost none of 686 commits. It ended their sessions, and the longest pause was 1.2 s.
+- With `max_connections` at 60, 90 sessions logged in and called a function with `%TYPE`. 55 were served. The other 35 waited a minute and ended with 53300, and new logins were refused. A superuser and the analytic endpoint still answered.
+  The rule stays: the old bug rounded values silently, and Kestrel's 2,000 connections are within the default of 2,200. By reading, no benchmark or example has such a function. The promise check's `rest` has one.
+- The changed tests were read, and are as strict but for one. The first half of `a_function_is_compiled_no_earlier_than_a_sessions_own_backend_would` now keeps its sessions, so no compiled function was left for a change of the catalogs to drop.
+  It has a twin again whose function is shared. The qualified `%TYPE` of `generated` depended on no setting, `in_cast` still runs its cast, and B9's script counts the same backends.
+  The count of kept sessions falls before the reply leaves, so reading it at once is no race.
 
 **Checked independently**, the part that was mended in the check: 44 new conversations, each beside quiet and beside busy sessions. Moments in nested and set-returning functions, `= NULL` in joins, unions, rows and `BEGIN ATOMIC`,
 dates in domains, ranges and composites, and the last statement when it is long, has failed or is not tracked all held. It found [W37](bug-W37-another-sessions-record-types.md), and what follows.
@@ -44,6 +53,7 @@ dates in domains, ranges and composites, and the last statement when it is long,
 A backend of its own gives that same answer after any `ANALYZE` of the table, which autovacuum runs when it likes: the script shows both. The old plan exists only where it was made, and any statement may call a function that
 is overloaded later. So only a backend for every session that prepares a statement would mend it, which is no pool for most drivers.
 Three small things differ too, and nothing was tried for them: whether an error's context qualifies a function's name, the numbers in `<unnamed portal 1>`, and `pg_stat_xact_*`, which can count a backend's earlier sessions.
+And after `ALTER TABLE` has changed the type of a field that a function reads from a record or an argument, a backend of its own fails with 42804, where a pooled session gets the right answer.
 
 **Tried first.** Carrying the values of constants along was not built: they would outlive invalidations.
 At first every reading of `pg_stat_activity` took 3 s while no majority answered, which two tests of `holding` found.

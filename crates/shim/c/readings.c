@@ -21,6 +21,7 @@
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
+#include "utils/guc.h"
 #include "utils/memutils.h"
 #include "utils/plancache.h"
 #include "utils/syscache.h"
@@ -167,6 +168,31 @@ static bool has_bare_null_operand(Node *node, void *unused)
            raw_expression_tree_walker(node, has_bare_null_operand, unused);
 }
 
+/* PostgreSQL parses the text itself when it needs to, and says then what is wrong with it. */
+static List *parse_quietly(const char *source)
+{
+    MemoryContext outer = CurrentMemoryContext;
+    const int level = client_min_messages;
+    List *volatile statements = NIL;
+
+    client_min_messages = ERROR;
+    PG_TRY();
+    {
+        statements = raw_parser(source, RAW_PARSE_DEFAULT);
+    }
+    PG_CATCH();
+    {
+        client_min_messages = level;
+        if (geterrcode() != ERRCODE_SYNTAX_ERROR)
+            PG_RE_THROW();
+        MemoryContextSwitchTo(outer);
+        FlushErrorState();
+    }
+    PG_END_TRY();
+    client_min_messages = level;
+    return statements;
+}
+
 /* Called when the planner may inline this function, whose text it then analyses without calling any hook. */
 void readings_note_inlining(Oid function)
 {
@@ -180,7 +206,7 @@ void readings_note_inlining(Oid function)
     source = TextDatumGetCString(SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &is_null));
     if (strcasestr(source, "null") == NULL || strchr(source, '=') == NULL)
         return;
-    foreach (cell, raw_parser(source, RAW_PARSE_DEFAULT)) {
+    foreach (cell, parse_quietly(source)) {
         Node *statement = lfirst_node(RawStmt, cell)->stmt;
 
         read_count += IsA(statement, SelectStmt) && has_bare_null_operand(statement, NULL);

@@ -119,6 +119,23 @@ async fn a_function_is_compiled_no_earlier_than_a_sessions_own_backend_would() {
     ];
     assert_same_answers(&cluster, Company::None, &lines).await;
 
+    // That function keeps its session. One with a built-in type is left behind for others, until the name means another.
+    for change in ["a Q CREATE DOMAIN int8 AS numeric", "b Q BEGIN; CREATE DOMAIN int8 AS numeric"]
+    {
+        let lines = [
+            "a Q CREATE FUNCTION amount() RETURNS numeric LANGUAGE plpgsql AS 'DECLARE it int8 := 19.49; BEGIN RETURN it; END'",
+            "a Q SET search_path = public, pg_catalog",
+            "b Q SET search_path = public, pg_catalog",
+            "a Q SELECT 1",
+            "b Q SELECT 1",
+            "a Q SELECT amount()",
+            "all are pooled",
+            change,
+            "b Q SELECT amount()",
+        ];
+        assert_same_answers(&cluster, Company::None, &lines).await;
+    }
+
     let lines = [
         "a Q CREATE TABLE account AS SELECT 1.2345::numeric(12, 4) AS balance",
         "a Q CREATE FUNCTION stamp() RETURNS timestamptz LANGUAGE plpgsql AS $$BEGIN RETURN 'now'::timestamptz; END$$",
@@ -686,6 +703,22 @@ async fn a_records_fields_do_not_have_the_types_that_another_session_gave_them()
         "a Q SELECT either(true)",
         "b Q SELECT either(false)",
         "all are pooled",
+    ];
+    assert_same_answers(&cluster, Company::None, &lines).await;
+}
+
+#[tokio::test]
+async fn what_the_parser_says_of_an_inlined_function_is_said_once_and_in_its_context() {
+    let (cluster, _) = start().await;
+    let lines = [
+        "x Q SET check_function_bodies = off",
+        &format!(
+            "x Q CREATE FUNCTION long() RETURNS bool LANGUAGE sql AS 'SELECT 1 = nullif(1, 2) AS {}'",
+            "n".repeat(70)
+        ),
+        "x Q CREATE FUNCTION broken() RETURNS bool LANGUAGE sql AS 'SELECT NULL = = 1'",
+        "a Q SELECT long()",
+        "a Q SELECT broken()",
     ];
     assert_same_answers(&cluster, Company::None, &lines).await;
 }
