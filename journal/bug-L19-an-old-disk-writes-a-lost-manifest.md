@@ -10,4 +10,6 @@ With no safekeeper to ask, a replica that took itself for the last uploader need
 
 **Test.** `bucket/manifests`: `a_lost_manifest_is_not_written_again_from_one_whose_log_has_expired`, which fails without the fix.
 
-**Cost.** One more listing when a manifest is written again. No format changes. This has not been checked independently.
+**Cost.** One more listing when a manifest is written again. No format changes.
+
+**Checked independently**, read only. No note of expiry can lie beyond a shard's true last manifest, so that one is never refused. Nothing was found.

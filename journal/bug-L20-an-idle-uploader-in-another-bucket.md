@@ -14,4 +14,8 @@ That is from reading, and has no test.
 
 **Tests.** `bucket/forks`: `an_idle_uploader_leaves_another_history_with_fewer_revisions_as_it_is` and `…_with_more_revisions_…`. Both fail without the fix.
 
-**Cost.** One more conditional read for each search for garbage and each gap. No format changes. A request that is under way when the buckets are exchanged still reaches the other. This has not been checked independently.
+**Cost.** One more conditional read for each search for garbage and each gap. No format changes. A request that is under way when the buckets are exchanged still reaches the other.
+
+**Checked independently.** Two shards took writes with a retention of 2 s, for a minute with 30% of the store's requests failing, half of those after their effect, and for another with 10% and 2 to 5 s.
+No uploader lost its turn, and the sweeps went on. Beside an older copy of the bucket, both uploaders stopped, nothing was deleted or changed, and one cut's object was added. Before the fix the same case deleted layers.
+With the true bucket back, a restore had all 229,000 rows. A busy publisher still replaces another history's head: [B50](bug-B50-another-historys-head.md).

@@ -56,3 +56,11 @@ at a load of about 100 on 32 cores, and no other failed. So few runs do not show
 - `silence::a_peer_that_vanishes_before_a_reply_loses_its_locks_and_a_slow_reader_does_not` waited 25 s of its 120 in each of four runs.
 - `security::logins_that_go_silent_keep_nobody_out_and_can_still_be_finished` needs both floods to end within a login's 60 s. The whole test took 13 s.
 - The tests of connection limits in `several` need both gateways' control connections, which are made anew after a second or two of silence. A longer stall of the machine could fail them.
+
+## Checked independently
+
+The four changes were read, and not run. Each is as strict as before, and hides no fault.
+
+- `cold_reads_share_the_fetch_of_one_part` still has 32 reads at once and counts exactly one fetch. Only other readers, of other layers, are gone.
+- The first of `losses` now starts its follower twice. That start only deletes a file that no catalog names, and the later one still has to set the layer aside. The second only waits longer before the kill.
+- `gate` signals at the same place, and has one more assertion.
