@@ -24,10 +24,17 @@ None of these was seen to fail. Each now waits for a condition that it used to a
 | `analytic`: all four of `ties` | That a cut has all the transactions once one replica has. Its position may come from the other, and only the uploader tells of commits. Eight runs of the old test with pageservers stopped at random did not hit that | It waits until every replica has applied them | The transactions, the held tables and every assertion are the same |
 | `analytic`: `hostile::one_roles_queries_that_never_yield_stop_no_others_that_has_begun` | That a thread is busy in the instant when the queries are listed as active | It waits for a busy thread | A thread must still be busy before the cursor moves, and none of the queries may have ended afterwards |
 | `analytic`: `positions::a_dropped_database_is_read_in_its_past_by_its_owner_and_superusers` | That the query node takes in a dropped or new database within the 2 to 7 s that a login waits | A read at `latest` comes first | No login is repeated, and each must give the same answer. `access::a_login_is_judged_by_the_roles_as_they_are_now` waits in the same way |
-| `analytic`: `statements::a_stored_setting_that_cannot_be_honoured_holds_again_after_a_reset` | The same of a stored setting. After 2 s the first superuser is let in with the catalog that the node has | An earlier session reads at `latest` first | Every assertion is the same, on a new session |
 | `cache`: `pins::a_visibility_bit_stays_cleared_while_its_record_is_yet_to_come` | That one vacuum sets the bit. An older snapshot, such as a login's, prevents that | It vacuums until the page is all-visible | The bit must still be found set, and then cleared after the eviction |
 
-The third and fourth no longer show by the way that a login catches up unaided, which was not their subject.
+The third no longer shows by the way that a login catches up unaided, which was not its subject.
+
+## Checked independently
+
+The changes were read. Those to the union, `ties`, `hostile` and `pins` are as strict as before: each waits for what its assertions presuppose, or orders what SQL leaves unordered.
+
+- `statements::a_stored_setting_that_cannot_be_honoured_holds_again_after_a_reset` had been given a wait too. That hid a wrong answer, [W40](bug-W40-a-login-with-old-stored-settings.md). The system is mended, and the test is as it was.
+- The wait in `positions` hides none. A node that is behind refuses others with 57P03, as documented, and the first superuser's statements find the database by the position that they read. Logins
+  that follow a change with no read between are still tested, by `protocol::a_stored_setting_is_honoured_or_queries_are_refused`.
 
 ## What was tried, and found nothing
 

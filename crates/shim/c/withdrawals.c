@@ -86,6 +86,10 @@ static bool may_withdraw(Node *statement)
     case T_AlterOwnerStmt:
     case T_AlterDatabaseStmt:
     case T_AlterObjectSchemaStmt:
+    /* A login to a node that is behind takes the stored settings from the same catalog as the roles. */
+    case T_AlterRoleSetStmt:
+    case T_AlterDatabaseSetStmt:
+    case T_AlterSystemStmt:
         return true;
     case T_RenameStmt:
         return ((RenameStmt *) statement)->renameType == OBJECT_ROLE;

@@ -325,6 +325,9 @@ async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_to
         "UPDATE pg_authid SET rolcanlogin = false WHERE rolname = 'di'",
         "DROP ROLE ed",
         "COMMIT PREPARED 'p'",
+        "ALTER ROLE ann SET timezone = 'Asia/Tokyo'",
+        "ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'",
+        "ALTER SYSTEM SET timezone = 'Asia/Tokyo'",
     ];
     let mut waiting = Vec::new();
     for sql in withdrawals {

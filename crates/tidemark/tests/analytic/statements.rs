@@ -65,7 +65,6 @@ async fn copy_of_a_table_has_postgresqls_columns() {
 #[tokio::test]
 async fn a_stored_setting_that_cannot_be_honoured_holds_again_after_a_reset() {
     let cluster = Cluster::start().await;
-    let earlier = cluster.connect_olap().await;
     for (name, stored, usual) in [
         ("timezone_abbreviations", "'India'", "'Default'"),
         ("quote_all_identifiers", "on", "off"),
@@ -73,8 +72,6 @@ async fn a_stored_setting_that_cannot_be_honoured_holds_again_after_a_reset() {
         ("array_nulls", "off", "on"),
     ] {
         cluster.psql(&format!("ALTER DATABASE postgres SET {name} = {stored}")).await;
-        // The superuser's login waits only briefly for a node that is behind.
-        answer(&earlier, "SELECT").await;
         let reader = cluster.connect_olap().await;
         assert_eq!(refusal(&reader, "SELECT 1").await, "0A000", "{name}");
         for reset in [&format!("RESET {name}"), "RESET ALL", "DISCARD ALL"] {
