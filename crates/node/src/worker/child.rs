@@ -8,6 +8,7 @@ use std::os::unix::net::UnixStream;
 use anyhow::{Context, Result};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::{SigHandler, SigSet, Signal, signal};
 use nix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -81,6 +82,7 @@ pub fn serve(kinds: &[Kind]) -> Result<()> {
     // If the machine runs short of memory after all, this is the process to lose.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     lower(Resource::RLIMIT_CORE, 0)?;
+    heed_cpu_limit()?;
     let (mut socket, at_start) = (Socket(BufReader::new(socket)), data_bytes()?);
     let mut is_background = false;
     while let Ok(order) = socket.receive::<Order>() {
@@ -114,6 +116,14 @@ fn end_with_node(socket: &UnixStream) -> Result<()> {
 fn lower(resource: Resource, limit: u64) -> nix::Result<()> {
     let (_, hard) = getrlimit(resource)?;
     setrlimit(resource, limit.min(hard), hard)
+}
+
+/// Nothing else ends a job that spins, and whoever started the node may have ignored or blocked the signal.
+#[allow(unsafe_code)]
+fn heed_cpu_limit() -> nix::Result<()> {
+    // SAFETY: no handler is installed.
+    unsafe { signal(Signal::SIGXCPU, SigHandler::SigDfl) }?;
+    SigSet::from(Signal::SIGXCPU).thread_unblock()
 }
 
 #[allow(unsafe_code)]

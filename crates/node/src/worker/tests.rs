@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use nix::sys::signal::kill;
+use nix::sys::signal::{SigHandler, kill, signal};
 
 use super::*;
 use crate::processes::Process;
@@ -46,9 +46,13 @@ impl Job for Trial {
 const MARK: &str = "--skip=worker-process";
 
 #[test]
+#[allow(unsafe_code)]
 fn as_a_worker() {
     if std::env::args().any(|argument| argument == MARK) {
         std::panic::set_hook(Box::new(|_| std::process::abort()));
+        // As it may be inherited from whatever started a node.
+        // SAFETY: no handler is installed.
+        unsafe { signal(Signal::SIGXCPU, SigHandler::SigIgn) }.unwrap();
         serve(&[Kind::of::<Trial>()]).unwrap();
     }
 }
