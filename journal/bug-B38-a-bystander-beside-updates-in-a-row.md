@@ -20,3 +20,6 @@ The leader asks each pageserver for its status twice a second more. The status h
 A table whose layers do not fit the disk is still read slowly.
 
 **No regression.** `bulk_update_stalls_latest` had failed once on b7f1eee, at a load of about 100. On a quiet machine its slowest reads took 463, 474 and 397 ms on a6a0212, and 434, 448 and 470 ms on a326dd2.
+
+**Checked independently**, read only. A transaction waits only for each 256 kB of log that it writes, at most 200 ms at a time. One shard's backlog slows the bulk writers of all.
+`while_ingest_lags_a_bulk_writer_waits_and_no_other` is unchanged, but its stalled store now also raises the backlog, so it may pass without the slowing for lag. The second fix still has no test.

@@ -23,3 +23,9 @@ The room is overdrawn meanwhile, by at most half of what the tail had.
 `columnar/updates_over_a_vacuumed_table_fill_a_tail` updates a table several times a second on a node with room for nine such updates, with vacuums and a publisher that is held for seconds.
 With condensing alone, 55 of 266 reads at `latest` and 23 of 147 in the past found the room used up. With both fixes 42 of 259 and 4 of 150 did. No answer was wrong, and `verify` passed.
 Without the vacuums, all 376 reads were answered. By reading, a vacuum spreads the live rows, so a file's range covers most of a bloated heap, and condensing then drops little. The files' indexes have the exact addresses. Using them was not attempted.
+
+## Checked independently
+
+On b83a3fc, two tables were changed on a node of 200 MB while the publisher was held and let go: updates, deletes, `VACUUM`, `VACUUM FULL`, `TRUNCATE`, and slow transactions with savepoints and rollbacks.
+Reads at `latest`, at `available`, in the past and in open blocks were compared with the row endpoint. In two runs, one with two shards and large steps, all 2,233 answers were right, and `verify` passed.
+In the first, 50 of 468 reads at `latest` were refused, against 206 of 425 on 3870ad8. In the second, with smaller tables and fewer vacuums, none was. Nothing counts condensings, so how many there were is not known.
