@@ -125,7 +125,8 @@ fn conditions(table: &Table, scans_page_ranges: bool) -> Vec<String> {
     if !has_pieces || count <= 1 {
         return vec![ALL_ROWS.to_owned()];
     }
-    let start = |piece: u64| format!("'({},0)'", table.pages * piece / count);
+    // A bare literal would be read as the type, and by the checks, of whatever has taken the table's name.
+    let start = |piece: u64| format!("'({},0)'::tid", table.pages * piece / count);
     let condition = |piece| match piece + 1 {
         next if next < count => format!("ctid >= {} AND ctid < {}", start(piece), start(next)),
         _ => format!("ctid >= {}", start(piece)),

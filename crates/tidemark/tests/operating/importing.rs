@@ -706,6 +706,27 @@ async fn what_a_user_makes_during_an_import_runs_at_the_source_as_that_user() {
 }
 
 #[tokio::test]
+async fn a_view_that_takes_a_large_tables_name_runs_nothing_at_the_source() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    // A row takes a page, so the table has two pieces. A row's address also reads as a range.
+    let tables = "CREATE SCHEMA live; CREATE SCHEMA next;
+        CREATE TABLE live.t (x text CHECK (halt())) WITH (fillfactor = 10);
+        INSERT INTO live.t SELECT repeat('x', 500) FROM generate_series(1, 17000);
+        CREATE FUNCTION trap() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+            RAISE 'it runs as %', current_user; END $$;
+        CREATE DOMAIN sly AS int CHECK (trap()); CREATE TYPE span AS RANGE (subtype = sly);
+        CREATE VIEW next.t AS SELECT NULL::span AS ctid, '' AS x";
+    psql(&source, &format!("{HALTING_SHOP}; {tables}")).await;
+    let import = halted_import(&cluster, &source).await;
+    let swap = "SET ROLE clerk; ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live";
+    psql(&with_database(&source, "shop"), swap).await;
+    cluster.psql("DROP ROLE brake").await;
+    let said = complaint_of(import).await;
+    assert!(said.contains("cannot copy live.t") && !said.contains("it runs as"), "{said}");
+}
+
+#[tokio::test]
 async fn a_users_function_does_not_pass_to_a_namesake_that_can_run_programs() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;
