@@ -149,4 +149,10 @@ Indexes are left as they were: a user's function runs as its owner, and the supe
 superuser who owned a partition. So such a role has those rights at the source already.
 
 **Cost.** `import` fails, and names the function, if a superuser's table has a check or a generated column that reads a table or changes something. Not running checks was weighed: it leaves generated
-columns, and checks that are added after the rows. A partition with row security and checks comes in again. This rule has not been checked by another.
+columns, and checks that are added after the rows. A partition with row security and checks comes in again.
+
+**Checked independently, a ninth time.** That rule held. A user's function in a check, a generated column, a partition key, an index, an exclusion constraint or a statistics object ran only as that user, also on a superuser's partition.
+A superuser's checks that call `now()`, PL/pgSQL and extensions came in. One that looks a value up does not: [B54](bug-B54-import-refuses-ordinary-sources.md).
+
+The four older tests whose halting table passed to an ordinary role are as strict. With the new owner, those of L7, of the source's DDL and of a name that passes fail on a6a0212. That of the large view fails, with rows of both
+editions, when views are read in pieces again.

@@ -17,3 +17,9 @@ This also lets in a materialized view whose index names its owner's own function
 would fire, an ordinary role's materialized view is refused. Its tables are then copied in one piece each, and `import` says that their generated columns were not compared.
 
 **Not taken.** `SET ROLE` can be undone by the function. A stronger lock cannot be taken on a materialized view, nor on a standby. A second look just before the query only narrows the race.
+
+**Checked independently.** A literal in a piece's condition still ran a user's code as the superuser: [S14](bug-S14-a-view-takes-a-large-tables-name.md). The function itself held. Code within it could not reset its role or
+authorization. It could undo `READ ONLY`, by a reset, and then replace the function, queue a deferred trigger and declare a held cursor, but none of those ran and nothing was committed.
+
+A schema with eight extensions, checks, generated columns, partitions, heirs, row security and eight materialized views came with an equal dump: as a superuser, and as its owner from a primary and from a standby.
+So did a table of two pieces with a generated column. The refusals under Cost meet ordinary sources, and are listed as [B54](bug-B54-import-refuses-ordinary-sources.md).

@@ -14,3 +14,5 @@ When two schemas swapped their names, each table got the other's rows. Both impo
 **Checked independently.** By reading, the name was looked at only after the query had run, on whatever had taken it. That is mended under [S13](bug-S13-an-index-made-during-an-import.md).
 A name that came back during the read was not noticed, and the table got the other's rows. The reader's locks must now show that it opened that table, and no namesake:
 `an_import_notices_a_name_that_comes_back_while_another_table_is_read`, which failed before. It costs a look at `pg_locks` for each read.
+
+**Checked independently, again.** The look at the locks refused none of a schema's tables that have namesakes in another schema. A name that passes between two pieces is under [S14](bug-S14-a-view-takes-a-large-tables-name.md).
