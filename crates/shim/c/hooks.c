@@ -291,6 +291,7 @@ static void log_auto_conf(void)
     end = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
     LWLockRelease(AutoFileLock);
     XLogFlush(end);
+    withdrawals_note_record(end);
 }
 
 /*

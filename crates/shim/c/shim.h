@@ -255,6 +255,7 @@ void definitions_init(void);
 /* withdrawals.c */
 void withdrawals_init(void);
 void withdrawals_note_utility(struct Node *statement);
+void withdrawals_note_record(XLogRecPtr end);
 
 /* sequences.c */
 void sequences_discard(void);

@@ -89,7 +89,6 @@ static bool may_withdraw(Node *statement)
     /* A login to a node that is behind takes the stored settings from the same catalog as the roles. */
     case T_AlterRoleSetStmt:
     case T_AlterDatabaseSetStmt:
-    case T_AlterSystemStmt:
         return true;
     case T_RenameStmt:
         return ((RenameStmt *) statement)->renameType == OBJECT_ROLE;
@@ -108,6 +107,12 @@ static bool may_withdraw(Node *statement)
 void withdrawals_note_utility(Node *statement)
 {
     withdraws |= may_withdraw(statement);
+}
+
+/* For ALTER SYSTEM, which has no commit record, and must work when no transaction can get an id. */
+void withdrawals_note_record(XLogRecPtr end)
+{
+    awaited = end;
 }
 
 /* A superuser can do the same by writing to the catalogs. */

@@ -351,6 +351,23 @@ async fn only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_to
 }
 
 #[tokio::test]
+async fn alter_system_works_when_wraparound_has_stopped_all_writes() {
+    let cluster = Cluster::start_with(&["--set", "autovacuum=off"]).await;
+    let (admin, holder) = (cluster.connect().await, cluster.connect().await);
+    answer(&admin, "CREATE DATABASE old").await;
+    let age = "UPDATE pg_database SET datfrozenxid = (txid_current() + 2148000000)::text::xid
+        WHERE datname = 'old'";
+    answer(&admin, age).await;
+    // The lock keeps autovacuum out, and any vacuum of a whole database sets the limit anew.
+    answer(&holder, "BEGIN; ALTER DATABASE old RENAME TO older").await;
+    answer(&admin, "VACUUM FREEZE").await;
+    assert_eq!(refusal(&admin, "SELECT txid_current()").await, "54000");
+
+    answer(&admin, "ALTER SYSTEM SET timezone = 'Asia/Tokyo'").await;
+    assert_eq!(cluster.olap("SHOW timezone").await, "Asia/Tokyo");
+}
+
+#[tokio::test]
 async fn a_node_that_is_long_behind_takes_only_the_secret_for_the_superusers_password() {
     let cluster = Cluster::start().await;
     cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
