@@ -71,8 +71,12 @@ impl Setbacks {
         last.map(|(_, end)| *end).filter(|end| *end > position)
     }
 
-    /// The first step after `position` before which `time` had already passed.
+    /// The first step after `position` before which `time` had already passed, or else a place before that.
     pub fn undoing(&self, time: Timestamp, position: Lsn) -> Option<Lsn> {
+        // It may be one of those that there was no room for.
+        if self.peaks.len() == SETBACKS_MAX && self.peaks[0].1 > position {
+            return Some(position);
+        }
         let first = self.peaks.iter().find(|(stamp, end)| *stamp > time && *end > position);
         first.map(|(_, end)| *end)
     }

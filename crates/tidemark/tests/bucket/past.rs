@@ -200,6 +200,24 @@ async fn a_time_is_refused_also_if_a_snapshot_lies_between_its_two_comings() {
 }
 
 #[tokio::test]
+async fn a_time_is_refused_however_many_steps_have_followed_the_one_that_brought_it_back() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let clock = restart_with_clock(&cluster, dir.path()).await;
+    let session = cluster.connect().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    run_at(&session, &clock, "2100-01-01", "INSERT INTO t VALUES (2)").await;
+    let commit = "SELECT pg_current_xact_id()";
+    for fraction in (1000..2100).rev() {
+        run_at(&session, &clock, &format!("2001-01-01 00:00:00.{fraction}"), commit).await;
+    }
+    cluster.psql("INSERT INTO t VALUES (3)").await;
+    cluster.compact().await;
+    let twice = now(&cluster).await;
+    cluster.psql("INSERT INTO t VALUES (4)").await;
+    assert_eq!(rows_at_both(&cluster, &twice).await, ["1", "1 2 3"]);
+}
+
+#[tokio::test]
 async fn a_time_that_comes_again_only_in_the_archived_log_is_not_restored() {
     let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
     let clock = restart_with_clock(&cluster, dir.path()).await;
