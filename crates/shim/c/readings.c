@@ -182,8 +182,11 @@ static List *parse_quietly(const char *source)
     }
     PG_CATCH();
     {
+        int class = ERRCODE_TO_CATEGORY(geterrcode());
+
         client_min_messages = level;
-        if (geterrcode() != ERRCODE_SYNTAX_ERROR)
+        if (class != ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION && class != ERRCODE_DATA_EXCEPTION &&
+            class != ERRCODE_FEATURE_NOT_SUPPORTED)
             PG_RE_THROW();
         MemoryContextSwitchTo(outer);
         FlushErrorState();

@@ -717,8 +717,10 @@ async fn what_the_parser_says_of_an_inlined_function_is_said_once_and_in_its_con
             "n".repeat(70)
         ),
         "x Q CREATE FUNCTION broken() RETURNS bool LANGUAGE sql AS 'SELECT NULL = = 1'",
+        "x Q CREATE FUNCTION wide() RETURNS bool LANGUAGE sql AS 'SELECT NULL = 1::float(99)'",
         "a Q SELECT long()",
         "a Q SELECT broken()",
+        "a Q SELECT wide()",
     ];
     assert_same_answers(&cluster, Company::None, &lines).await;
 }
