@@ -228,6 +228,33 @@ async fn while_ingest_lags_a_bulk_writer_waits_and_no_other() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_bulk_writer_waits_for_lag_also_without_a_backlog() {
+    let options = ["--replicas", "1", "--memory-table", "1MB"];
+    let (cluster, name) = (Cluster::start_with(&options).await, REPLICAS[0]);
+    let (bulk, leader) = (cluster.connect().await, cluster.leader().await.name);
+    let create = "CREATE TABLE t (n integer, noise text) WITH (autovacuum_enabled = off)";
+    let load =
+        "INSERT INTO t SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(1, 50000) n";
+    for statement in [create, load] {
+        bulk.batch_execute(statement).await.unwrap();
+    }
+    cluster.checkpoint().await;
+
+    // Ingest stops since no layer can be written, so none waits for the bucket.
+    let nodes = cluster.status().await.nodes;
+    let pid = format!("--pid={}", nodes.iter().find(|node| node.name == name).unwrap().pids[0]);
+    testkit::run(tokio::process::Command::new("prlimit").args([&pid, "--fsize=5000:"])).await;
+    let paced = async || cluster.metric(&leader, "tidemark_primary_paced_seconds_total").await;
+    let before = paced().await;
+    let is_paced = async || {
+        bulk.batch_execute(load).await.unwrap();
+        paced().await > before + 0.5
+    };
+    wait_until("the load to be slowed", is_paced).await;
+    assert!(!cluster.status_of(name).await.has_backlog);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_bulk_writer_waits_for_the_bucket_before_ingest_must() {
     let options = ["--replicas", "1", "--pageserver-disk", "64MB", "--memory-table", "1MB"];
     let (cluster, name) = (Cluster::start_with(&options).await, REPLICAS[0]);
