@@ -23,3 +23,6 @@ A table whose layers do not fit the disk is still read slowly.
 
 **Checked independently**, read only. A transaction waits only for each 256 kB of log that it writes, at most 200 ms at a time. One shard's backlog slows the bulk writers of all.
 `while_ingest_lags_a_bulk_writer_waits_and_no_other` is unchanged, but its stalled store now also raises the backlog, so it may pass without the slowing for lag. The second fix still has no test.
+
+**That test had lost strength.** With the slowing for lag taken out of the shim, it still passed. It stays, and `a_bulk_writer_waits_for_lag_also_without_a_backlog` is added, in which a limit on the size of files stops ingest.
+That one fails without the slowing for lag. It has not been checked by another.

@@ -12,3 +12,5 @@
 
 **Checked independently.** Its test passed three times at a load of over 100. But the kernel's signal was now all that ended a job that spins, and a worker inherited it as ignored or blocked from whatever
 started its node. Under `trap '' XCPU`, `a_job_that_runs_away_costs_only_itself` had not ended after 40 s. A worker now restores the signal, and the tests' workers begin by ignoring it.
+
+That second fix was checked independently: in a cluster started under `trap '' XCPU`, the pageservers ignore the signal and their workers do not. The change to the test only makes it stricter.

@@ -10,4 +10,6 @@ If the log that is needed is damaged too, nobody can tell whether the time came 
 
 **Test.** `bucket/past`: `a_time_is_restored_although_later_objects_are_damaged`. It fails without the fix.
 
-**Cost.** With damaged layers, all the archived log after the time is read. With damaged log it takes a second command. This fix has not been checked by another.
+**Cost.** With damaged layers, all the archived log after the time is read. With damaged log it takes a second command.
+
+**Checked independently.** The case of damage was only read, and nothing was found. Undamaged times were restored or refused as `read_at` has them.

@@ -43,4 +43,7 @@ Clusters of a6a0212 came up on format 3 with all their rows, by `try-upgrade`'s 
 
 **A snapshot between the two comings.** That check found that such a time was answered with commits that are stamped after it, so a restore to before a mistake could have the mistake.
 The ledger now also keeps the stamp that each step went back from, and the search begins before the step. The test is `a_time_is_refused_also_if_a_snapshot_lies_between_its_two_comings`, which fails without it.
-It costs this: after one commit that is stamped far ahead, all times up to that stamp are refused, with their positions, until the step has left the retention. This last fix has not been checked by another.
+It costs this: after one commit that is stamped far ahead, all times up to that stamp are refused, with their positions, until the step has left the retention.
+
+**Checked independently**, that last fix, with two shards, a snapshot before the step and more after it, and a handover. Two times from before were read and restored, and three from after were refused.
+It did not hold after 1,024 further steps: [W41](bug-W41-a-forgotten-step-of-the-clock.md).

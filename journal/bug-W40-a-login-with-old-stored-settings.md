@@ -9,6 +9,10 @@ or `ALTER ROLE` had set the time zone, a new session of the first superuser gave
 
 **Test.** `analytic/access`: `only_withdrawals_wait_for_a_silent_node_and_they_do_after_a_failover_too` has the three statements. The script fails for each of them without the fix.
 
-**Cost.** They wait for each query node, and for about a minute beside one that is frozen or cut off. `ALTER SYSTEM` now takes a transaction id. No format changes.
+**Cost.** They wait for each query node, and for about a minute beside one that is frozen or cut off. No format changes.
 
-**What is left.** A node without a lease lets that superuser in by the cluster's secret alone, and that session has the settings that the node had. This has not been checked independently.
+**What is left.** A node without a lease lets that superuser in by the cluster's secret alone, and that session has the settings that the node had.
+
+**Checked independently.** `ALTER SYSTEM` took a transaction id, which caused [B53](bug-B53-alter-system-at-wraparound.md). It worked in read-only and deferrable transactions, below the disk's reserve, and just after a handover and a restart.
+Beside a stopped query node it took 0.5 s. Beside a frozen one it waited, and `statement_timeout` does not end that wait. `rows-at` refuses all three statements. A hundred of them took 0.6 s.
+Chaos's jobs end with one, and five of them held beside query nodes that were paused, cut off or killed. CI's plans have no jobs. By reading, only the test of that wait makes one beside a silent node, and `import` waited before too.
