@@ -1,12 +1,21 @@
-# B50: a busy publisher replaces another history's head (open)
+# B50: a busy publisher replaced another history's head
 
 **How it showed.** In checking [L20](bug-L20-an-idle-uploader-in-another-bucket.md), the store came up on another history's bucket while cuts were being made (`storage/busy_publisher_replaces_another_historys_head`).
 That bucket got this history's `lake/head`. After a restore from it, the cuts were refused as another history's, and `up` waited for the query node. With `lake/head` deleted it came up, with all its rows, and `verify` passed.
 
-**Cause.** `StoredHead::replace` writes over any head of the same owner and epoch that is earlier than the one that it knows, taking it for one that was put back. The uploader looks at the manifest only every 5 s.
+**Cause.** `StoredHead::replace` wrote over any head of the same owner and epoch that was earlier than the one that it knew, taking it for one that was put back. The uploader looks at the manifest only every 5 s.
 
-**No fix has been built.** These were considered:
+**Fix.** The publisher reports such a head to its pageserver, and waits. The uploader then reads the manifest, and vouches for the bucket only if that is its own, as before a sweep.
+The write is conditional on the version that was read before the question, so the answer cannot serve for another head.
+
+**Tests.** `bucket/forks`: `a_busy_publisher_leaves_another_historys_head_as_it_is`, seen to fail on c7821d9. The script passes. `a_busy_publisher_replaces_an_earlier_head_of_its_own` guards what worked.
+
+**Cost.** None until an earlier head is found, and then one read and a second or two. The messages have a field more, and both ends are the same program. No format changes.
+
+**Limits**, by reading. A head that is missing or damaged is still written without asking. A publisher that starts in those 5 s claims the head that it finds, which keeps that one's cuts.
+Two histories of which neither has published a round since they parted can have the same manifest, and are then not told apart.
+
+**Considered and left.**
 
 - Writing only over a head whose newest cut is among one's own. That cannot be told once the cut has expired, which is the usual case for an old bucket.
 - Requiring one's own newest cut in the bucket. The publisher writes that again by itself when it is missing.
-- Asking the uploader for its own manifest before an earlier head is written over. That looks right, and needs a new message between the publisher and its pageserver.

@@ -157,13 +157,19 @@ impl StoredHead {
     /// until a later head is there, after which no copy of it can succeed any more: no two heads
     /// have the same bytes, and so none has this one's version. This head may meanwhile have been
     /// lost, or copied under another version, or have given way to an earlier one that was put back.
-    pub async fn replace(&self, store: &dyn ObjectStore, next: Head) -> StoredHead {
+    ///
+    /// Another history's head looks like such an earlier one, so that is left until `vouched` returns.
+    pub async fn replace<F: Future<Output = ()>>(
+        &self,
+        store: &dyn ObjectStore,
+        next: Head,
+        vouched: impl Fn() -> F,
+    ) -> StoredHead {
         let (bytes, mut version) = (Bytes::from(seal_root(&next)), self.version.clone());
-        let is_no_later = |found: &Head| {
+        let is_earlier = |found: &Head| {
             found.epoch == self.head.epoch
                 && found.origin.owner == self.head.origin.owner
                 && found.age() < self.head.age()
-                || [&*self.head, &Head::default()].contains(&found)
         };
         let _under_way = Request::begin(KEY);
         loop {
@@ -173,7 +179,14 @@ impl StoredHead {
                 Err(error) => error,
             };
             match StoredHead::or_empty(self.refreshed(store).await) {
-                Ok(found) if is_no_later(&found.head) => version = found.version,
+                Ok(found) if [&*self.head, &Head::default()].contains(&&*found.head) => {
+                    version = found.version
+                }
+                Ok(found) if is_earlier(&found.head) => {
+                    tracing::warn!("{KEY} is an earlier one; is this the right bucket?");
+                    vouched().await;
+                    version = found.version;
+                }
                 Ok(found) => return found,
                 Err(_) => {}
             }

@@ -17,7 +17,7 @@ use crate::cache::Cache;
 use crate::cut::{Cut, DataFile, Stamp};
 use crate::data_file::FileIndex;
 use crate::extent::{Blob, Extent};
-use crate::head::{Entry, StoredHead};
+use crate::head::{Entry, Head, StoredHead};
 use crate::iceberg::puffin;
 use crate::lost_metadata::LostMetadata;
 use crate::metrics::METRICS;
@@ -47,6 +47,7 @@ pub struct Lake {
     /// A cut that is known to have been published.
     expected: Mutex<Option<Stamp>>,
     pub(crate) lost_metadata: Mutex<LostMetadata>,
+    doubt: Mutex<Option<u64>>,
 }
 
 #[derive(Clone)]
@@ -94,6 +95,7 @@ impl Lake {
             head: Mutex::default(),
             expected: Mutex::default(),
             lost_metadata: Mutex::default(),
+            doubt: Mutex::default(),
         }))
     }
 
@@ -116,6 +118,26 @@ impl Lake {
         let _under_way = Request::begin(crate::head::KEY);
         let known = self.head.lock().clone().unwrap_or_default();
         self.note_head(known.refreshed(&*self.store).await?)
+    }
+
+    pub(crate) async fn replace_head(&self, known: &StoredHead, next: Head) -> Result<StoredHead> {
+        let vouched = || async {
+            *self.doubt.lock() = Some(rand::random());
+            while self.doubt().is_some() {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        };
+        self.note_head(known.replace(&*self.store, next, vouched).await)
+    }
+
+    /// There while the publisher waits to hear that the bucket is of its own history. None comes twice.
+    pub fn doubt(&self) -> Option<u64> {
+        *self.doubt.lock()
+    }
+
+    /// The bucket has been found to be of the publisher's history since that doubt arose.
+    pub fn vouch(&self, doubt: u64) {
+        self.doubt.lock().take_if(|it| *it == doubt);
     }
 
     /// Answers may overtake each other, so the later of the two heads is kept, and given.

@@ -23,7 +23,7 @@ pub async fn rewind(
         stored.head.origin.check_owner("the lake", owner)?;
         let head = rewound(store, &stored.head, &readable).await?;
         let next = Head { origin: head.origin.owned_by(owner), epoch, generation, ..head };
-        stored = stored.replace(store, next.clone()).await;
+        stored = stored.replace(store, next.clone(), || async {}).await;
         if *stored.head == next {
             return Ok(());
         }

@@ -82,11 +82,13 @@ pub async fn run() -> Result<()> {
             return Err(mending.await?.into());
         }
         inbox.send_modify(|inbox| inbox.add(std::mem::take(&mut new.commits)));
+        new.vouched.into_iter().for_each(|doubt| lake.vouch(doubt));
         orders.send_replace(new);
         let last = Report::clone(&report.borrow());
         let now = Report {
             problem: last.problem.or_else(lake::stuck_request),
             lost_objects: lake.lost(),
+            doubt: lake.doubt(),
             is_held: held.get() > 0,
             is_deposed: publishing.is_finished(),
             counts: METRICS.counts(),

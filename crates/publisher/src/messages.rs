@@ -48,6 +48,8 @@ pub struct Orders {
     /// Some of its images would replace a file that the bucket has lost.
     pub mends_a_loss: bool,
     pub lost_metadata: LostMetadata,
+    /// The last [`Report::doubt`] after which the bucket had this uploader's own manifest.
+    pub vouched: Option<u64>,
     /// Each is told once.
     pub commits: CommitNews,
 }
@@ -77,6 +79,8 @@ pub struct Report {
     /// Why no cut is published at all.
     pub problem: Option<String>,
     pub lost_objects: Vec<String>,
+    /// See [`lake::Lake::doubt`].
+    pub doubt: Option<u64>,
     pub is_held: bool,
     pub is_deposed: bool,
     pub counts: Counts,

@@ -83,7 +83,7 @@ impl Publisher {
             if claim.newest() == lost_cut.as_ref() {
                 (claim.pages, claim.recent) = Default::default();
             }
-            head = lake.note_head(head.replace(&*lake.store, claim.clone()).await)?;
+            head = lake.replace_head(&head, claim.clone()).await?;
             if *head.head != claim {
                 continue;
             }
@@ -124,7 +124,7 @@ impl Publisher {
     /// The one write that makes a cut visible. It waits for as long as the store does not answer.
     pub async fn publish(&mut self, uploaded: Uploaded) -> Result<()> {
         let Uploaded { previous, next, cut, .. } = uploaded;
-        let found = self.lake.note_head(previous.replace(&*self.lake.store, next.clone()).await)?;
+        let found = self.lake.replace_head(&previous, next.clone()).await?;
         ensure!(*found.head == next, Deposed(found.head.generation));
         METRICS.cuts.inc();
         METRICS.live_files.set(cut.files().count() as i64);

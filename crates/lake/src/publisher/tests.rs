@@ -105,7 +105,7 @@ async fn a_write_that_took_effect_and_is_repeated_is_no_defeat() {
     let bucket = Bucket::new();
     let mut publisher = bucket.claim(1).await.unwrap();
     let uploaded = upload(&publisher, 10).await;
-    uploaded.previous.replace(&*bucket.store, uploaded.next.clone()).await;
+    uploaded.previous.replace(&*bucket.store, uploaded.next.clone(), || async {}).await;
     publisher.publish(uploaded).await.unwrap();
     publisher.publish(upload(&publisher, 20).await).await.unwrap();
     assert_eq!(bucket.newest().await, Some(Lsn(20)));

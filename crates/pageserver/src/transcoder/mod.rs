@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::health::Concern;
 use crate::manifest::Generation;
 use crate::metrics::{Counted, METRICS};
-use crate::remote::{Tenure, not_the_uploader};
+use crate::remote::{Tenure, not_the_uploader, own_manifest};
 use crate::shard::Shard;
 use survey::{Survey, Surveyor};
 
@@ -170,6 +170,17 @@ impl Transcoder {
         }
     }
 
+    /// The head does not say of which history it is, and the manifest does.
+    async fn keep_vouching(&self) {
+        loop {
+            let doubt = self.report.borrow().doubt;
+            if doubt.is_some() && own_manifest(&self.shard).await.is_ok() {
+                self.order(|orders| orders.vouched = doubt);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     pub async fn run(&self) {
         tokio::join!(self.follow_cuts(), self.publish_in_turn());
     }
@@ -209,6 +220,7 @@ impl Transcoder {
                         () = self.keep_sweeping(generation) => {}
                         () = self.keep_surveying() => {}
                         () = self.keep_urging() => {}
+                        () = self.keep_vouching() => {}
                     }
                     self.hear(Report::default());
                 }

@@ -13,6 +13,7 @@ use crate::support::*;
 
 const HISTORIES: &str = "SELECT string_agg(DISTINCT history, ' ') || count(*) FROM t";
 const GENERATION: &str = "tidemark_pageserver_generation";
+const HEAD: &str = "lake/head";
 const MANIFEST: &str = "pages/0/manifest";
 const OTHER_HISTORY: &str = "of another history";
 const SAME_END: &str =
@@ -119,6 +120,46 @@ async fn an_idle_uploader_leaves_another_history_as_it_is(rounds: u32) {
     let is_new = |it: &PathBuf| !log.contains_key(&other.join(it.strip_prefix(&root).unwrap()));
     let added = files(&root.join("log")).into_keys().find(|it| *it < later && is_new(it));
     assert_eq!((gone, added), (None, None));
+}
+
+/// Gives way to `meanwhile` just before the publisher replaces the head.
+async fn interrupt_a_cut(cluster: &Cluster, meanwhile: impl Future) {
+    cluster.checkpoint().await;
+    cluster.hold_transcoder_of("pageserver-1", "uploaded");
+    cluster.psql(&insert("new", 1)).await;
+    cluster.held_transcoder().await;
+    meanwhile.await;
+    cluster.release_transcoder();
+}
+
+#[tokio::test]
+async fn a_busy_publisher_leaves_another_historys_head_as_it_is() {
+    let options = ["--replicas=1", "--query-nodes=0", "--cut-interval=1s"];
+    let (cluster, other) = fork(&options, 20_000).await;
+    let head = fs::read(other.join(HEAD)).unwrap();
+    interrupt_a_cut(&cluster, exchange_buckets(&cluster, &other)).await;
+    wait_until("its turn has ended", async || {
+        cluster.metric("pageserver-1", GENERATION).await == 0.0
+    })
+    .await;
+    assert!(fs::read(bucket(&cluster).join(HEAD)).unwrap() == head);
+
+    exchange_buckets(&cluster, &other).await;
+    cluster.checkpoint().await;
+}
+
+#[tokio::test]
+async fn a_busy_publisher_replaces_an_earlier_head_of_its_own() {
+    let options = ["--replicas=1", "--query-nodes=0", "--cut-interval=1s"];
+    let cluster = Cluster::start_with(&options).await;
+    let (path, earlier) = (bucket(&cluster).join(HEAD), cluster.dir().join("head"));
+    cluster.checkpoint().await;
+    fs::copy(&path, &earlier).unwrap();
+    let head = fs::read(&earlier).unwrap();
+    cluster.psql("CREATE TABLE t (history text)").await;
+    interrupt_a_cut(&cluster, async { fs::rename(&earlier, &path).unwrap() }).await;
+    cluster.checkpoint().await;
+    assert!(fs::read(&path).unwrap() != head);
 }
 
 #[tokio::test]
