@@ -36,7 +36,7 @@ No test has a parent that is served from an earlier cut than its members.
 **Cost.** `verify` no longer passes in an outage of the store. One read that hangs for 15 s fails it, or has that file written anew for nothing.
 
 **Limits.** Until a held-back table's next job has ended, other engines get an error that names the lost file. A layer or a data file that always gives an error is taken for an outage:
-`verify` now fails for it, but `checkpoint --compact` still waits (the open bug [B48](bug-B48-an-unreadable-layer.md)).
+`verify` now fails for it, and so does `checkpoint --compact` ([B48](bug-B48-an-unreadable-layer.md)).
 
 **The two cases, checked independently.** `columnar/verify_skips_an_earlier_cuts_metadata` has a parent that is served from an earlier cut. It failed on 3870ad8 and passed on b83a3fc, once each.
 By reading, no promise and no earlier test has `verify` pass while the store is stalled. One large object that takes over 30 s, with no other read ending meanwhile, would now fail it too.

@@ -1,9 +1,17 @@
-# B48: an unreadable layer or data file holds up compaction (open)
+# B48: an unreadable layer or data file held up compaction
 
 **How it showed.** In the check of [B32](bug-B32-lost-iceberg-metadata.md), on 32f7df6. In `columnar/unreadable_layer_holds_up_compaction` the store answers every read of one layer with an error.
 `checkpoint --compact` had not returned after 45 s, though the status named the object. With `DATA=1`, for a table's data file, it was the same. With a layer that is damaged and can be read, it returned.
 
 **Cause.** `Bucket::get` and `Lake::fetch_uncached` ask again after any error but "not found", so `repair::confirm` never calls such an object lost.
 
-**No fix was tried.** B32's rule for metadata goes by time. Layers are large and are read many at once, so it would condemn those that are only slow.
-A rule for them would count an object's errors while the store answers other requests, and must not take a refused permission for the loss of every layer.
+**Fix.** Each read counts its errors. While a step of `checkpoint --compact` waits, the uploader watches the oldest read that has had one, and asks the store about `lake/head` twice a second.
+After twenty answers in a row, between three of which that read was refused again, the command fails with a sentence that names the object.
+
+B32's rule goes by time alone, and would condemn a large layer that is only slow. Here a read that is slow has no errors, an error that took 30 s may be a timeout and does not count, and an outage begins the count anew.
+
+**Tests.** `bucket/unreadable`: `compaction_ends_and_names_an_unreadable_layer` and `…_data_file`. On c7821d9 neither had ended after 70 s. The script passes. Compaction succeeds once the object can be read again.
+
+**Cost.** Two small requests a second, while a compaction waits beside a read that has failed. No format changes.
+
+**Limits.** The object is not called lost, so that a refused permission cannot have every layer written again. Reads that only the publisher's process makes are not watched.

@@ -1,6 +1,7 @@
 //! Requests for the lake's unchanging objects, to a store that may be slow, failing or stalled.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -22,23 +23,69 @@ pub const FETCH_ATTEMPTS: usize = 3;
 
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(30);
 
+/// An object is unreadable once it has been refused between so many of the store's other answers,
+/// of which there have been so many in a row.
+const REFUSALS_MAX: usize = 3;
+const OTHER_ANSWERS: usize = 20;
+
 /// This process's that are under way, oldest first.
 static REQUESTS: Mutex<Vec<Weak<Request>>> = Mutex::new(Vec::new());
 
 /// One is repeated until it succeeds, so only [`stuck_request`] tells that it does not.
-pub(crate) struct Request {
+pub struct Request {
     key: String,
     began: Instant,
+    refusals: AtomicU64,
 }
 
 impl Request {
     /// It is under way until this is dropped.
     pub fn begin(key: &str) -> Arc<Request> {
-        let request = Arc::new(Request { key: key.into(), began: Instant::now() });
+        let request =
+            Arc::new(Request { key: key.into(), began: Instant::now(), refusals: 0.into() });
         let mut requests = REQUESTS.lock();
         requests.retain(|it| it.strong_count() > 0);
         requests.push(Arc::downgrade(&request));
         request
+    }
+
+    /// One attempt at reading. An error that takes long may be a timeout, and is no refusal.
+    pub async fn read<T, E>(&self, attempt: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        let began = Instant::now();
+        let outcome = attempt.await;
+        if outcome.is_err() && began.elapsed() < REQUEST_WAIT_MAX {
+            self.refusals.fetch_add(1, Ordering::Relaxed);
+        }
+        outcome
+    }
+
+    fn refusals(&self) -> u64 {
+        self.refusals.load(Ordering::Relaxed)
+    }
+}
+
+/// Waits until one of this process's reads is refused again and again by a store that answers other
+/// requests, and gives its key. A store that is slow or away never ends this wait.
+pub async fn unreadable_object(store: &dyn ObjectStore) -> String {
+    loop {
+        tokio::time::sleep(RETRY_PAUSE).await;
+        let refused = REQUESTS.lock().iter().filter_map(Weak::upgrade).find(|it| it.refusals() > 0);
+        let Some((mut seen, request)) = refused.map(|it| (it.refusals(), Arc::downgrade(&it)))
+        else {
+            continue;
+        };
+        let (mut answers, mut refusals) = (0, 0);
+        while let Ok(_) | Err(object_store::Error::NotFound { .. }) =
+            store.head(&crate::head::KEY.into()).await
+        {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            let Some(request) = request.upgrade() else { break };
+            let before = std::mem::replace(&mut seen, request.refusals());
+            (answers, refusals) = (answers + 1, refusals + usize::from(seen > before));
+            if answers >= OTHER_ANSWERS && refusals >= REFUSALS_MAX {
+                return request.key.clone();
+            }
+        }
     }
 }
 

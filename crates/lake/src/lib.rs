@@ -27,7 +27,7 @@ mod rewind;
 pub mod sealed;
 mod statistics;
 
-pub use bucket::{Lost, Unavailable, Uploads, stuck_request};
+pub use bucket::{Lost, Request, Unavailable, Uploads, stuck_request, unreadable_object};
 pub use cut::{Cut, DataFile, Shown, Stamp, StoredFile, Table, Unfinished};
 pub use data_file::{ColumnChunk, FileReader, FileWriter, LiveRows, ROW_GROUP_ROWS, Values};
 pub use digest::{Digest, StoredRows};

@@ -198,9 +198,13 @@ impl Lake {
 
     /// For bytes that the caller keeps in another form. Tries until the store gives an answer.
     pub async fn fetch_uncached(&self, extent: &Extent) -> Result<Bytes, Lost> {
-        let _under_way = Request::begin(&extent.key);
+        let request = Request::begin(&extent.key);
         loop {
-            match self.cache.fetch_past(extent).await.map_err(|error| error.downcast()) {
+            match request
+                .read(self.cache.fetch_past(extent))
+                .await
+                .map_err(|error| error.downcast())
+            {
                 Ok(contents) => return Ok(contents),
                 Err(Ok(lost)) => return Err(lost),
                 Err(Err(error)) => tracing::warn!("{error:#}"),

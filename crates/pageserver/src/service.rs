@@ -99,17 +99,29 @@ async fn answer(
             Ok(Answer::Position(ledger.position()))
         }
         Question::Checkpoint { at, compact } => {
-            checkpoint(replica, at, compact).await.map(|()| Answer::Checkpointed)
+            let checkpoint = checkpoint(replica, at, compact);
+            if compact { compacting(replica, checkpoint).await } else { checkpoint.await }?;
+            Ok(Answer::Checkpointed)
         }
         Question::Hold(claims) => {
             let oldest = replica.shard.retention.hold(claims).max(replica.shard.layers().oldest());
             Ok(Answer::Held { oldest, is_uploader: replica.remote.is_uploader() })
         }
-        Question::Expire { at } => reclaim::expire(replica, at).await.map(Answer::Expired),
-        Question::Sweep => reclaim::sweep(replica).await.map(|()| Answer::Swept),
-        Question::Image { at } => image(replica, at).await.map(|()| Answer::Checkpointed),
-        Question::EnterImages => enter_images(replica).await.map(|()| Answer::Checkpointed),
-        Question::ImageToast => image_toast(replica).await.map(|()| Answer::Checkpointed),
+        Question::Expire { at } => {
+            compacting(replica, reclaim::expire(replica, at)).await.map(Answer::Expired)
+        }
+        Question::Sweep => {
+            compacting(replica, reclaim::sweep(replica)).await.map(|()| Answer::Swept)
+        }
+        Question::Image { at } => {
+            compacting(replica, image(replica, at)).await.map(|()| Answer::Checkpointed)
+        }
+        Question::EnterImages => {
+            compacting(replica, enter_images(replica)).await.map(|()| Answer::Checkpointed)
+        }
+        Question::ImageToast => {
+            compacting(replica, image_toast(replica)).await.map(|()| Answer::Checkpointed)
+        }
     }
 }
 
@@ -161,6 +173,23 @@ async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {
         Ok(ledger.into_boot_state().encode().into())
     });
     read.await
+}
+
+/// A step of `checkpoint --compact`, which reads every layer and would wait for ever for one.
+async fn compacting<T>(
+    replica: &Replica,
+    step: impl Future<Output = Result<T, Refusal>>,
+) -> Result<T, Refusal> {
+    let key = tokio::select! {
+        biased;
+        outcome = step => return outcome,
+        key = lake::unreadable_object(replica.shard.bucket.store()) => key,
+    };
+    let problem = format!(
+        "{key} in the bucket cannot be read, though the store answers other requests; keep the \
+         pageservers' directories"
+    );
+    Err(Error::Failed(problem).into())
 }
 
 async fn image(replica: &Replica, at: Lsn) -> Result<(), Refusal> {

@@ -158,13 +158,14 @@ impl Bucket {
     }
 
     pub async fn get(&self, path: &Path) -> Option<Bytes> {
-        self.insist(|| async {
+        let request = lake::Request::begin(path.as_ref());
+        let get = || async {
             match self.store.get(path).await {
                 Err(Error::NotFound { .. }) => Ok(None),
                 object => object?.bytes().await.map(Some),
             }
-        })
-        .await
+        };
+        self.insist(|| request.read(get())).await
     }
 
     /// A name is only ever given to one content, so writing twice does no harm.

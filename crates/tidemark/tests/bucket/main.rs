@@ -10,3 +10,4 @@ mod past;
 mod restore;
 mod roster;
 mod support;
+mod unreadable;
