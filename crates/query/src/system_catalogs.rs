@@ -374,7 +374,7 @@ fn columns_of(statement: &Statement, zone: &Zone) -> Vec<Field> {
         };
         let ty = PgType::builtin(oid, column.type_modifier());
         let ty = ty.filter(|ty| zone.style.is_plain() || !has_styles(ty)).unwrap_or_else(printed);
-        Field { name: column.name().to_owned(), ty }
+        Field { name: column.name().to_owned(), ty, in_binary: None }
     };
     statement.columns().iter().map(field).collect()
 }

@@ -97,7 +97,7 @@ impl CopyFormat {
         let mut value = vec![];
         for (index, (values, column)) in batch.columns().iter().zip(columns).enumerate() {
             value.clear();
-            let present = encode(values, row, &column.ty, self.format, zone, &mut value)?;
+            let present = encode(values, row, column, self.format, zone, &mut value)?;
             if self.format == Format::Binary {
                 out.extend(if present { value.len() as i32 } else { -1 }.to_be_bytes());
                 out.extend_from_slice(&value);

@@ -3,6 +3,8 @@
 use datafusion::arrow::array::{Array, AsArray};
 use types::{PgType, Result, Value, Zone, binary, text};
 
+use crate::Field;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
     Text,
@@ -13,7 +15,7 @@ pub enum Format {
 pub fn encode(
     column: &dyn Array,
     row: usize,
-    ty: &PgType,
+    field: &Field,
     format: Format,
     zone: &Zone,
     out: &mut Vec<u8>,
@@ -21,7 +23,7 @@ pub fn encode(
     if column.is_null(row) {
         return Ok(false);
     }
-    let encoding = zone.style.encoding;
+    let (ty, encoding) = (&field.ty, zone.style.encoding);
     match (ty, format) {
         (
             PgType::Text | PgType::Varchar(_) | PgType::Bpchar(_) | PgType::Name | PgType::Json,
@@ -30,7 +32,10 @@ pub fn encode(
         (_, Format::Text) => {
             encoding.write(&text::to_string(&Value::at(column, row, ty)?, ty, zone)?, out)?
         }
-        (_, Format::Binary) => binary::encode(&Value::at(column, row, ty)?, ty, encoding, out)?,
+        (_, Format::Binary) => {
+            let sent = field.in_binary.as_ref().unwrap_or(ty);
+            binary::encode(&Value::at(column, row, ty)?, sent, encoding, out)?
+        }
     }
     Ok(true)
 }

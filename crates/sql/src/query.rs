@@ -12,6 +12,7 @@ use types::{Error, PgType, Result, SqlState, Value, Zone};
 
 use crate::bind::{Binder, Bound};
 use crate::error::from_planning;
+use crate::functions::aggregate::is_row;
 use crate::introspection::has_system_schema;
 use crate::lower::Lowering;
 use crate::plan::{Named, bounds};
@@ -44,6 +45,8 @@ enum Purpose {
 pub struct Field {
     pub name: String,
     pub ty: PgType,
+    /// Of one that holds rows: the type with all that their binary form names.
+    pub in_binary: Option<PgType>,
 }
 
 #[derive(Clone, Debug)]
@@ -98,7 +101,8 @@ impl Query {
                 .ok_or_else(|| Error::unsupported(format!("a parameter of type {oid}"))),
         });
         let mut binder = Binder::new(catalog, session, types.collect::<Result<_>>()?, None);
-        let columns = fields(&bounds::enforced(|| self.bind(&mut binder))?);
+        let bound = bounds::enforced(|| self.bind(&mut binder))?;
+        let columns = fields(&bound, &binder);
         if let Some(index) = binder.parameter_types.iter().position(|ty| *ty == PgType::Unknown) {
             let message = format!("could not determine data type of parameter ${}", index + 1);
             return Err(SqlState::INDETERMINATE_DATATYPE.error(message));
@@ -114,8 +118,12 @@ impl Query {
     ) -> Result<Plan> {
         let (types, values): (Vec<_>, Vec<_>) = parameters.iter().cloned().unzip();
         bounds::enforced(|| {
-            let bound = self.bind(&mut Binder::new(catalog, session, types, Some(&values)))?;
-            let columns = fields(&bound);
+            let (bound, columns) = {
+                let mut binder = Binder::new(catalog, session, types, Some(&values));
+                let bound = self.bind(&mut binder)?;
+                let columns = fields(&bound, &binder);
+                (bound, columns)
+            };
             let outputs = bound.fields.into_iter().map(|field| Named::fresh(field.value)).collect();
             let rel = bound.rel.sort(bound.order).project(outputs).optimize(session)?;
             let logical = Lowering::new(session.clone()).rel(&rel).map_err(from_planning)?;
@@ -161,12 +169,13 @@ pub(crate) fn text_of(tree: &SelectStmt) -> Option<String> {
     })
 }
 
-fn fields(bound: &Bound) -> Vec<Field> {
-    bound
-        .fields
-        .iter()
-        .map(|field| Field { name: field.name.clone(), ty: field.value.ty.clone() })
-        .collect()
+fn fields(bound: &Bound, binder: &Binder) -> Vec<Field> {
+    let field = |name: &String, ty: &PgType| Field {
+        name: name.clone(),
+        ty: ty.clone(),
+        in_binary: ty.has_part(&is_row).then(|| binder.in_binary(ty)),
+    };
+    bound.fields.iter().map(|it| field(&it.name, &it.value.ty)).collect()
 }
 
 impl Plan {

@@ -292,7 +292,7 @@ fn set_config(tree: &pb::SelectStmt) -> Option<Statement> {
             return None;
         }
         may_be_users |= call.funcname.len() == 1;
-        calls.push(Field { name: name.to_owned(), ty: PgType::Text });
+        calls.push(Field { name: name.to_owned(), ty: PgType::Text, in_binary: None });
         target_list.extend(call.args.iter().zip(["text", "text", "bool"]).map(cast).map(target));
     }
     let bare =

@@ -1,7 +1,7 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
-# What is left of W38. In binary, a record has the oid of each field's type. For a domain's value in a row with no named type, or a field
-# of a domain over an array of a domain, that is not PostgreSQL's.
+# More of W38. In binary, a record has the oid of each field's type. For a domain's value in a row with no named type, or a field
+# of a domain over an array of a domain, that was not PostgreSQL's.
 up
 q "$OLTP" -c "CREATE DOMAIN email text; CREATE DOMAIN emails email[]; CREATE TYPE list AS (v emails);
     CREATE TABLE t AS SELECT 'a'::email AS e, ROW('{a}')::list AS l" || exit 2

@@ -137,7 +137,7 @@ impl Rows {
                     sql::encode(
                         batch.column(index),
                         row,
-                        &self.columns[index].ty,
+                        &self.columns[index],
                         formats[index],
                         zone,
                         out,
@@ -192,5 +192,5 @@ impl Rows {
 }
 
 pub fn text_column(name: &str) -> Field {
-    Field { name: name.to_owned(), ty: PgType::Text }
+    Field { name: name.to_owned(), ty: PgType::Text, in_binary: None }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use types::definitions::UserType;
 use types::named::Kind;
-use types::{Array, ArrayType};
+use types::{Array, ArrayType, NamedType};
 
 use super::*;
 use crate::functions::aggregate::field_of;
@@ -14,6 +14,9 @@ use crate::functions::named_cast::to_record;
 
 /// Stands for the domain of what may have one, which then has no modifier.
 pub const UNKNOWN_DOMAIN: u32 = 0;
+
+/// Stands for the domain of a literal in a record, which PostgreSQL leaves of the type `unknown`.
+pub const LITERAL: u32 = 705;
 
 const FIRST_USER_OID: u32 = 16384;
 
@@ -56,12 +59,6 @@ impl<'a> Binder<'a> {
         };
         let find = || self.definitions.types.values().find(has_it);
         is_array_of_domain(array).then(|| find().map_or(UNKNOWN_DOMAIN, |it| it.oid))
-    }
-
-    /// Its own, or else that of its elements, if that is known.
-    pub(super) fn domain_to_name(&self, value: &Scalar) -> Option<u32> {
-        let domain = self.domain_of_elements(&value.ty).or(value.domain);
-        domain.filter(|oid| *oid != UNKNOWN_DOMAIN)
     }
 
     /// The type of arrays of `element`, or of a domain over it.
@@ -108,7 +105,7 @@ impl<'a> Binder<'a> {
             (Kind::Composite { domains, .. }, _) if let Some(named) = domains.get(place) => {
                 self.domain_of_column(&field.ty, *named)
             }
-            _ if let Some((_, domains)) = noted => domains[place],
+            _ if let Some((_, domains)) = noted => domains[place].filter(|oid| *oid != LITERAL),
             (_, Op::Unnest) if made_by(&row.args[0]) != "unnest" => None,
             _ => {
                 let possible = Vec::from_iter(self.definitions.types.values().filter(is_over_it));
@@ -184,5 +181,54 @@ impl<'a> Binder<'a> {
             }
             _ => value,
         }
+    }
+
+    /// A type as its values are sent in binary, where arrays and rows name the types of their parts.
+    /// Each row becomes a composite with its fields' own domains. If those are not known, it has no binary form.
+    pub fn in_binary(&self, ty: &PgType) -> PgType {
+        let (fields, domains) = match (ty, ty.kind()) {
+            (PgType::Array(array), _) => {
+                let element = self.in_binary(&array.element);
+                let domain = self.domain_of_elements(ty).filter(|oid| *oid != UNKNOWN_DOMAIN);
+                let is_of_rows = matches!(array.element, PgType::Record(_)) && domain.is_none();
+                let oid = element.array().filter(|_| is_of_rows).map_or(array.oid, |it| it.oid());
+                return PgType::Array(ArrayType { oid, element, domain }.into());
+            }
+            (PgType::Record(fields), _) => (fields, self.domains_of_record(ty, fields)),
+            (_, Kind::Composite { fields, domains, .. }) => {
+                let own = fields.iter().zip(domains);
+                (fields, Some(own.map(|((_, ty), it)| self.domain_of_column(ty, *it)).collect()))
+            }
+            _ => return ty.clone(),
+        };
+        let Some(domains) = domains.filter(|all| !all.contains(&Some(UNKNOWN_DOMAIN))) else {
+            let name = "record, where its fields' types may vary,";
+            return PgType::Opaque(NamedType::other(ty.oid(), name));
+        };
+        let named = self.row_type_of(ty).unwrap_or(ty);
+        let fields = fields.iter().map(|(name, ty)| (name.clone(), self.in_binary(ty))).collect();
+        let kind = Kind::Composite { fields, is_collated: false, has_domains: false, domains };
+        let (oid, array_oid) = (named.oid(), named.array().map_or(0, |it| it.oid()));
+        PgType::Printed(NamedType { oid, array_oid, name: named.to_string(), kind }.into())
+    }
+
+    /// One column can hold records that were made in several places, as by `UNION`, and each names its own
+    /// domains and tables. So those are known only if all of the statement's records with such base types agree.
+    fn domains_of_record(
+        &self,
+        record: &PgType,
+        fields: &[(String, PgType)],
+    ) -> Option<Vec<Option<u32>>> {
+        let noted = self.row_domains.iter().find(|(ty, _)| is_same_record(ty, record));
+        let own = noted.map_or_else(|| vec![None; fields.len()], |(_, domains)| domains.clone());
+        let table = |ty: &PgType| self.row_type_of(ty).map(PgType::oid);
+        let disagrees = |(other, domains): &(PgType, Vec<Option<u32>>)| {
+            let PgType::Record(other) = other else { return false };
+            let pairs = || other.iter().zip(fields).map(|(a, b)| (&a.1, &b.1));
+            other.len() == fields.len()
+                && pairs().all(|(a, b)| cast::same_type(a, b))
+                && (*domains != own || pairs().any(|(a, b)| table(a) != table(b)))
+        };
+        (!self.row_domains.iter().any(disagrees)).then_some(own)
     }
 }

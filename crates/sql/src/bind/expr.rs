@@ -64,11 +64,12 @@ impl Binder<'_> {
             }
             Ast::AArrayExpr(array) => self.array(&array.elements, None),
             Ast::RowExpr(row) => {
-                let mut fields = vec![];
+                let (mut fields, mut domains) = (vec![], vec![]);
                 for value in self.row_fields(&row.args)? {
+                    let is_literal = value.ty == PgType::Unknown && value.value().is_some();
+                    domains.push(if is_literal { Some(domain::LITERAL) } else { value.domain });
                     fields.push((format!("f{}", fields.len() + 1), self.settle(value)?));
                 }
-                let domains = fields.iter().map(|(_, value)| value.domain).collect();
                 let row = record(fields);
                 self.note_row(&row.ty, domains);
                 Ok(row)

@@ -231,7 +231,7 @@ impl Binder<'_> {
             let fields =
                 bound.fields.iter().map(|it| (it.name.clone(), it.value.ty.clone())).collect();
             // Only its binary form goes by these.
-            let domains = bound.fields.iter().map(|it| self.domain_to_name(&it.value)).collect();
+            let domains = bound.fields.iter().map(|it| it.value.domain).collect();
             let kind = Kind::Composite { fields, is_collated: false, has_domains: false, domains };
             NamedType { oid, array_oid, name: name.clone(), kind }
         });

@@ -169,13 +169,18 @@ impl Binder<'_> {
     /// A result column as the client gets it. A table's whole row is computed on as a record, and takes
     /// the table's type only here. It is known by its list of fields, which all copies of its type share.
     pub fn with_row_type(&self, value: Scalar) -> Result<Scalar> {
-        let is_its_type = |(record, _): &&(PgType, PgType)| {
-            super::domain::is_same_record(record, value.ty.element().unwrap_or(&value.ty))
-        };
-        match self.row_types.iter().find(is_its_type) {
-            Some((_, ty)) => named_cast::to_row_type(value, ty),
+        match self.row_type_of(&value.ty) {
+            Some(ty) => named_cast::to_row_type(value, ty),
             None => Ok(value),
         }
+    }
+
+    /// The table's type, if these are its whole rows or arrays of them.
+    pub(super) fn row_type_of(&self, ty: &PgType) -> Option<&PgType> {
+        let is_its_type = |(record, _): &&(PgType, PgType)| {
+            super::domain::is_same_record(record, ty.element().unwrap_or(ty))
+        };
+        self.row_types.iter().find(is_its_type).map(|(_, named)| named)
     }
 
     pub(super) fn source(&self, path: &[&str]) -> Result<&Source> {

@@ -161,7 +161,7 @@ impl Engine {
             for row in 0..batch.num_rows() {
                 let values = batch.columns().iter().zip(&columns).map(|(column, field)| {
                     let mut bytes = vec![];
-                    Ok(sql::encode(column, row, &field.ty, format, &self.session.zone, &mut bytes)?
+                    Ok(sql::encode(column, row, field, format, &self.session.zone, &mut bytes)?
                         .then_some(bytes))
                 });
                 rows.push(values.collect::<Result<_>>()?);

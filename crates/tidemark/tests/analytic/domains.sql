@@ -8,7 +8,21 @@ CREATE DOMAIN flags AS bit(4); CREATE TYPE tagged AS (b bit(2), c code, cs code[
 CREATE TABLE m AS SELECT B'101'::bit(3) b, B'110'::varbit(5) w, B'1011'::flags f, ARRAY[B'10']::bit(2)[] bs, 'ab'::varchar(3) v, '(10,ab,{a},ab)'::tagged t;
 CREATE VIEW shown AS SELECT p FROM d; CREATE VIEW gathered AS SELECT array_agg(p) all_p FROM d;
 CREATE TABLE names AS SELECT table_name FROM information_schema.tables WHERE table_name = 'd';
+CREATE DOMAIN emails AS email[]; CREATE TYPE list AS (v emails, w email[], x emails[], t tags);
+CREATE TABLE l AS SELECT '{x}'::emails v, '({x},{x},"{""{x}""}",{a})'::list list;
 
+SELECT ROW(e, n, b, price, tags, mood, ps, pair, NULL::pos) FROM d
+SELECT ROW(n, e::text) FROM d
+SELECT ROW(n, 'a', NULL, 'a'::text) FROM d
+SELECT ROW(ROW(p), ARRAY[ROW(e, c)]) FROM d
+SELECT array_agg(ROW(p, e)) FROM d
+SELECT x FROM (SELECT p, e FROM d) x
+SELECT ROW(d, ARRAY[d]) FROM d
+SELECT ROW(e) FROM d UNION ALL SELECT ROW(e) FROM d
+SELECT json_each_text('{"a": 1}')
+SELECT list FROM l
+SELECT l FROM l
+SELECT ROW(v, list) FROM l
 SELECT t FROM m
 SELECT ARRAY[pair] FROM d
 SELECT d FROM d
@@ -189,6 +203,11 @@ SELECT lag(a) OVER () FROM json_to_record('{"a": "b"}') x (a varchar(3))
 SELECT (e).key FROM (SELECT jsonb_each('{"a": 1}') e) s
 SELECT pg_typeof((r).c)::text FROM (SELECT d r FROM d) s
 -- From here on a refusal will do.
+SELECT CASE WHEN n = 2 THEN ROW(e::text) ELSE ROW(e) END FROM d
+SELECT CASE WHEN n = 2 THEN ROW(e) ELSE ROW(e::text) END FROM d
+SELECT ARRAY[ROW(p), ROW(b)] FROM d
+SELECT ARRAY[ROW(shown), ROW(x)] FROM shown, (SELECT p FROM d) x
+SELECT array_append(ARRAY[ROW(p)], ROW(n)) FROM d
 SELECT array_agg(p) @> ARRAY[1] FROM d
 SELECT ARRAY[tags] FROM d
 SELECT ARRAY(SELECT tags FROM d)

@@ -24,6 +24,7 @@ pub fn encode(value: &Value, ty: &PgType, encoding: Encoding, out: &mut Vec<u8>)
     match (value, ty) {
         (_, PgType::Opaque(_)) => return Err(no_binary_format(ty)),
         (Value::Text(text), PgType::Printed(ty)) => printed::encode(text, ty, encoding, out)?,
+        (Value::Record(values), PgType::Printed(ty)) => printed::row(values, ty, encoding, out)?,
         (Value::Oid(_), PgType::Enum(labels)) if labels.oid != crate::EnumType::REGCLASS => {
             encoding.write(&text::to_string(value, ty, &Zone::utc())?, out)?
         }

@@ -9,7 +9,7 @@ use crate::disk::nested::{
 };
 use crate::named::{Kind, Money, Network, Range, composite_fields, is_punctuation};
 use crate::text::Encoding;
-use crate::{ArrayType, Error, NamedType, PgType, Result};
+use crate::{Error, NamedType, PgType, Result, Value};
 
 const FAMILY_IPV4: u8 = 2;
 const FAMILY_IPV6: u8 = 3;
@@ -48,27 +48,22 @@ pub fn encode(text: &str, ty: &NamedType, encoding: Encoding, out: &mut Vec<u8>)
                 out.extend(count(bytes.len()).into_iter().chain(bytes));
             }
         }
-        Kind::Composite { fields, domains, .. } => {
-            out.extend(count(fields.len()));
-            for (place, value) in composite_fields(text, fields)?.iter().enumerate() {
-                let (oid, ty) = declared(&fields[place].1, domains.get(place).copied().flatten());
-                out.extend(oid.to_be_bytes());
-                encode_part(value, &ty, encoding, out)?;
-            }
-        }
+        Kind::Composite { fields, .. } => row(&composite_fields(text, fields)?, ty, encoding, out)?,
     }
     Ok(())
 }
 
-/// The oid that a field is sent with, and its type. `domain` is its own, or that of its elements.
-fn declared(ty: &PgType, domain: Option<u32>) -> (u32, PgType) {
-    match ty {
-        PgType::Array(array) if array.element.array().is_none_or(|it| it.oid() != array.oid) => {
-            let element = array.element.clone();
-            (array.oid, PgType::Array(ArrayType { element, domain, ..**array }.into()))
-        }
-        _ => (domain.unwrap_or(ty.oid()), ty.clone()),
+/// Each field is sent with the oid of its domain, or else of its type.
+pub fn row(values: &[Value], ty: &NamedType, encoding: Encoding, out: &mut Vec<u8>) -> Result<()> {
+    let Kind::Composite { fields, domains, .. } = &ty.kind else {
+        return Err(no_binary_format(&ty.name));
+    };
+    out.extend(count(fields.len()));
+    for (place, (value, (_, ty))) in values.iter().zip(fields.iter()).enumerate() {
+        out.extend(domains.get(place).copied().flatten().unwrap_or(ty.oid()).to_be_bytes());
+        encode_part(value, ty, encoding, out)?;
     }
+    Ok(())
 }
 
 /// Its flags, and its finite bounds.
