@@ -52,7 +52,9 @@ dates in domains, ranges and composites, and the last statement when it is long,
 **What is left.** `gateway/pooled_session_makes_plans_anew.sh`. A saved plan is made anew in another backend, so it sees a closer function, a renamed enum value or a new `extra_float_digits` at once.
 A backend of its own gives that same answer after any `ANALYZE` of the table, which autovacuum runs when it likes: the script shows both. The old plan exists only where it was made, and any statement may call a function that
 is overloaded later. So only a backend for every session that prepares a statement would mend it, which is no pool for most drivers.
-Three small things differ too, and nothing was tried for them: whether an error's context qualifies a function's name, the numbers in `<unnamed portal 1>`, and `pg_stat_xact_*`, which can count a backend's earlier sessions.
+Small things differ too: whether an error's context qualifies a function's name, `pg_stat_xact_*`, and the numbers in `<unnamed portal 1>`.
+No fix was built for those numbers. They come from a static counter in PostgreSQL's `CreateNewPortal`, which every `EXECUTE` and every PL/pgSQL loop over a query advances too. The packaged binary has no symbol for it (`nm`),
+and no hook sees that call, so it cannot be set. Keeping the session is no fix, since earlier sessions have advanced the counter by then. The name is still unique, and fetches the right rows.
 And after `ALTER TABLE` has changed the type of a field that a function reads from a record or an argument, a backend of its own fails with 42804, where a pooled session gets the right answer.
 
 **Tried first.** Carrying the values of constants along was not built: they would outlive invalidations.
