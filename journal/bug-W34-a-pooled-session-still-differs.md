@@ -49,10 +49,14 @@
 **Checked independently**, the part that was mended in the check: 44 new conversations, each beside quiet and beside busy sessions. Moments in nested and set-returning functions, `= NULL` in joins, unions, rows and `BEGIN ATOMIC`,
 dates in domains, ranges and composites, and the last statement when it is long, has failed or is not tracked all held. It found [W37](bug-W37-another-sessions-record-types.md), and what follows.
 
+**Mended last**, with no independent check: whether an error's context has the schemas of a function and of its arguments' types. That goes by the search path at the first call.
+A session takes along a bit for each of the first 64 names, and each backend writes the signature by them (`functions.c`). A schema that was renamed since has its new name.
+The test is `moving::an_errors_context_names_a_function_as_it_was_first_compiled`. A move carries 8 bytes more for each function, and the pooling protocol is version 9.
+
 **What is left.** `gateway/pooled_session_makes_plans_anew.sh`. A saved plan is made anew in another backend, so it sees a closer function, a renamed enum value or a new `extra_float_digits` at once.
 A backend of its own gives that same answer after any `ANALYZE` of the table, which autovacuum runs when it likes: the script shows both. The old plan exists only where it was made, and any statement may call a function that
 is overloaded later. So only a backend for every session that prepares a statement would mend it, which is no pool for most drivers.
-Small things differ too: whether an error's context qualifies a function's name, `pg_stat_xact_*`, and the numbers in `<unnamed portal 1>`.
+Small things differ too: `pg_stat_xact_*`, and the numbers in `<unnamed portal 1>`.
 No fix was built for those numbers. They come from a static counter in PostgreSQL's `CreateNewPortal`, which every `EXECUTE` and every PL/pgSQL loop over a query advances too. The packaged binary has no symbol for it (`nm`),
 and no hook sees that call, so it cannot be set. Keeping the session is no fix, since earlier sessions have advanced the counter by then. The name is still unique, and fetches the right rows.
 And after `ALTER TABLE` has changed the type of a field that a function reads from a record or an argument, a backend of its own fails with 42804, where a pooled session gets the right answer.

@@ -653,6 +653,29 @@ async fn a_function_keeps_the_settings_that_it_was_first_compiled_by() {
 }
 
 #[tokio::test]
+async fn an_errors_context_names_a_function_as_it_was_first_compiled() {
+    let (cluster, _) = start().await;
+    let call = r#"Q SELECT private."f.(,"(1, '{}', NULL)"#;
+    let lines = [
+        "x Q CREATE SCHEMA private; CREATE TYPE private.mood AS ENUM (); CREATE TYPE mine AS ENUM ()",
+        r#"x Q CREATE FUNCTION private."f.(,"(int, private.mood[], mine) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1 / 0; END'"#,
+        &format!("a {call}"),
+        "b Q SET search_path = private",
+        &format!("b {call}"),
+        "a Q SET search_path = private",
+        &format!("a {call}"),
+        "c Q SET search_path = private",
+        &format!("c {call}"),
+        &format!("a {call}"),
+        &format!("b {call}"),
+        "b Q RESET search_path",
+        &format!("b {call}"),
+        "all are pooled",
+    ];
+    assert_same_answers(&cluster, Company::Noisy, &lines).await;
+}
+
+#[tokio::test]
 async fn an_inlined_comparison_with_null_and_the_unnamed_statement_keep_their_reading() {
     let (cluster, _) = start().await;
     let lines = [
