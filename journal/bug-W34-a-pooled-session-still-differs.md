@@ -53,10 +53,13 @@ dates in domains, ranges and composites, and the last statement when it is long,
 A session takes along a bit for each of the first 64 names, and each backend writes the signature by them (`functions.c`). A schema that was renamed since has its new name.
 The test is `moving::an_errors_context_names_a_function_as_it_was_first_compiled`. A move carries 8 bytes more for each function, and the pooling protocol is version 9.
 
+Likewise `pg_stat_xact_*`, which counted what a backend's earlier sessions had done in the last second or so. A backend now hands in its statistics when a session moves in.
+The test is `moving::a_transactions_statistics_have_nothing_of_other_sessions`. It costs a lock in shared memory at each move, for the database and for each table and index that the last session used. Unmeasured.
+
 **What is left.** `gateway/pooled_session_makes_plans_anew.sh`. A saved plan is made anew in another backend, so it sees a closer function, a renamed enum value or a new `extra_float_digits` at once.
 A backend of its own gives that same answer after any `ANALYZE` of the table, which autovacuum runs when it likes: the script shows both. The old plan exists only where it was made, and any statement may call a function that
 is overloaded later. So only a backend for every session that prepares a statement would mend it, which is no pool for most drivers.
-Small things differ too: `pg_stat_xact_*`, and the numbers in `<unnamed portal 1>`.
+The numbers in `<unnamed portal 1>` differ too.
 No fix was built for those numbers. They come from a static counter in PostgreSQL's `CreateNewPortal`, which every `EXECUTE` and every PL/pgSQL loop over a query advances too. The packaged binary has no symbol for it (`nm`),
 and no hook sees that call, so it cannot be set. Keeping the session is no fix, since earlier sessions have advanced the counter by then. The name is still unique, and fetches the right rows.
 And after `ALTER TABLE` has changed the type of a field that a function reads from a record or an argument, a backend of its own fails with 42804, where a pooled session gets the right answer.

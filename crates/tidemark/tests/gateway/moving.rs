@@ -676,6 +676,18 @@ async fn an_errors_context_names_a_function_as_it_was_first_compiled() {
 }
 
 #[tokio::test]
+async fn a_transactions_statistics_have_nothing_of_other_sessions() {
+    let (cluster, _) = start().await;
+    let mut lines = vec!["x Q CREATE TABLE counted (n int)"];
+    for _ in 0..5 {
+        lines.push("a Q INSERT INTO counted SELECT count(*) FROM counted");
+        lines.push("b Q SELECT seq_scan, n_tup_ins FROM pg_stat_xact_user_tables WHERE relname = 'counted'");
+    }
+    lines.push("all are pooled");
+    assert_same_answers(&cluster, Company::None, &lines).await;
+}
+
+#[tokio::test]
 async fn an_inlined_comparison_with_null_and_the_unnamed_statement_keep_their_reading() {
     let (cluster, _) = start().await;
     let lines = [
