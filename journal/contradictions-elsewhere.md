@@ -17,7 +17,7 @@ What no replica has or can make is an error that names it, as promises.md and li
 **6. A pooled session gets its own backend's answers.** Not settled. promises.md still says so, and limits.md lists the answers that differ. There are fewer now, and they are [W34](bug-W34-a-pooled-session-still-differs.md), which is open.
 
 **11. Any one directory may be lost.** A misstatement, corrected. The interface promises it of nodes, and the top of promises.md always assumed that the object store keeps what it has synced. The local store
-stands in for the bucket, and its directory is the only copy. The row now says so. To survive its loss would take a replicated store, which was not built. What a store on an empty directory did to the
+stands in for the bucket, and its directory is the only copy. That assumption now names it. To survive its loss would take a replicated store, which was not built. What a store on an empty directory did to the
 other nodes was a bug, L13, and is mended.
 
 **13. The time to resume writes.** The three figures are for a primary that dies, and do not contradict each other: the README's second and a half is the usual time, the runbook's 2 s what to expect, and 3 s the promise.
