@@ -30,16 +30,14 @@ at first lacked a table that is missing at a position from before it was made, w
 One claim was not true: the ordinary clients recorded no error of a login. Now they record a refused password, role or database, and still no other. The test is
 `a_client_whose_login_is_refused_records_that`, which failed before. Plans 3, 6, 10, 12, 505 and 701 then passed once each. That mend was checked independently, by reading: it only records more.
 The checker takes 72000 at `latest` for spurious, though docs/limits.md allows it after a query node has stood still for 15 s. Plan 9 pauses one for 12 s. That was not seen.
-No harness can keep a pause from stretching on a busy machine, so it is now measured. The error that names a frozen node is allowed only after a pause of 14.5 s or more (the hold, less one renewal),
-and until that episode has recovered. No plan changed. The test is `a_lapsed_hold_is_excused_only_by_a_freeze_that_outlasted_it`.
 
-**That change was checked independently,** by reading. It is as strict for every kept plan that runs as planned, since their longest pause of a query node is 12 s. **It is not for drawn plans.**
-One fault in 43 is drawn to last 35 to 45 s, and after such a pause the error is now allowed where it was a violation. There the earlier check forbade what the documents allow. The check of a6a0212 allowed it everywhere.
+**An allowance for it, undone.** 89da5f2 measured each pause of a query node, and allowed that error after one of 14.5 s or more. An independent reading found it as strict for every kept plan,
+but **not for drawn plans**, in which one fault in 43 lasts 35 to 45 s. So it was undone, by one who had not written it. The harness is again, to the byte, what it was before 89da5f2:
+72000 outside the past is a violation on every plan (`an_error_that_no_fault_explains_is_found`). The checker of a6a0212 allowed it everywhere, and found no error that this one allows.
 
-Nor is the allowance exactly what was promised at a6a0212. promises.md said only that "a hold that lapsed is an error". limits.md gave 72000 to a reader that was frozen or cut off for 15 s, if its position then expired.
-
-- It is wider: 14.5 s, with the time to stop and resume the node counted in; statements that begin after the node has woken, until the episode has recovered; and the error's own word that the position expired.
-- It is narrower: a node that was cut off for as long, or paused within a rollback, is not excused. A drawn plan could still fail for that documented error.
+Could a kept plan now fail by chance? Plan 9's pause would have to stretch by 2.5 s, the position to expire, and a statement to need a deleted file that the node has not cached.
+A plan with pauses of 16 and 35 s, a retention of 2 s and compaction throughout was run once, at a load of about 100. No read at `latest` or `available` got 72000.
+A drawn plan could still meet that documented error, and would be reported.
 
 **The generated comparison, corrected.** It failed on the seeds 7322000..7370000. In four queries PostgreSQL's bad value had the code 0A000, which the test took for an error of form. In three we met another bad value first.
 In one (7367953) `'NaN'::numeric::int` stood behind a `FILTER` that is always null, which docs/sql.md lets protect it; where a row passes the filter, we fail as PostgreSQL does.

@@ -44,7 +44,6 @@ pub enum Event {
     Refusal(Refusal),
     Wait(Wait),
     Episode(Episode),
-    Freeze(Freeze),
     Inspection(Inspection),
     FinalState(FinalState),
 }
@@ -199,12 +198,6 @@ pub struct Episode {
     pub recovered: Time,
 }
 
-/// How long a query node was in fact paused, which on a busy machine is longer than was planned.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Freeze {
-    pub during: Range<Time>,
-}
-
 /// A check that needs the running cluster, such as `tidemark verify`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inspection {
@@ -241,7 +234,6 @@ impl History {
         refusals: Refusal,
         waits: Wait,
         episodes: Episode,
-        freezes: Freeze,
         inspections: Inspection,
         final_states: FinalState
     );

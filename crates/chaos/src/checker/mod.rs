@@ -13,13 +13,10 @@ mod tests;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
-use std::time::Duration;
 
 use crate::history::{FinalState, History, Key, Refusal, Source, Transaction, TransactionId};
 
 const EXAMPLES_MAX: usize = 5;
-/// A hold lasts 15 s from its last renewal, which may be half a second old.
-const HOLD_LAPSES_AFTER: Duration = Duration::from_millis(14_500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Violation {
@@ -165,25 +162,10 @@ fn check_inspections(history: &History, findings: &mut Findings) {
         }
     }
     for refusal in history.refusals() {
-        if let Some(violation) = violation_in(refusal)
-            && !is_for_a_lapsed_hold(refusal, history)
-        {
+        if let Some(violation) = violation_in(refusal) {
             findings.add(violation, format_args!("{refusal:?}"));
         }
     }
-}
-
-/// `docs/limits.md` allows that of a query node that was frozen for so long, until it has caught up.
-fn is_for_a_lapsed_hold(refusal: &Refusal, history: &History) -> bool {
-    let mut freezes = history.freezes().map(|freeze| &freeze.during);
-    refusal.sqlstate.as_deref() == Some("72000")
-        && refusal.message.contains("this query node was frozen")
-        && freezes.any(|frozen| {
-            let episode = history.episodes().find(|it| it.healed >= frozen.end);
-            frozen.end.since(frozen.start) >= HOLD_LAPSES_AFTER
-                && refusal.during.end > frozen.start
-                && episode.is_some_and(|it| refusal.during.start < it.recovered)
-        })
 }
 
 /// A fault may cost a client its connection, or the server something that it needs. It explains no other error.

@@ -263,38 +263,6 @@ fn an_error_that_no_fault_explains_is_found() {
 }
 
 #[test]
-fn a_lapsed_hold_is_excused_only_by_a_freeze_that_outlasted_it() {
-    let at = |seconds: u64| Time(seconds * 1_000_000);
-    let with = |woken, refused: Range<u64>, message: &str| {
-        let mut story = Story::sound();
-        story.others = vec![
-            Event::Freeze(Freeze { during: at(10)..at(woken) }),
-            Event::Episode(Episode {
-                number: 0,
-                kinds: vec![],
-                is_contained: false,
-                began: at(0),
-                healed: at(30),
-                recovered: at(31),
-            }),
-            Event::Refusal(Refusal {
-                source: Source::Latest,
-                during: at(refused.start)..at(refused.end),
-                sqlstate: Some("72000".into()),
-                message: message.into(),
-            }),
-        ];
-        story.violations()
-    };
-    let frozen = "this query node was frozen or cut off";
-    assert_eq!(with(25, 9..26, frozen), []);
-    assert_eq!(with(24, 9..26, frozen), [SpuriousError]);
-    assert_eq!(with(25, 8..9, frozen), [SpuriousError]);
-    assert_eq!(with(25, 32..33, frozen), [SpuriousError]);
-    assert_eq!(with(25, 9..26, "position 0/1 is not retained"), [SpuriousError]);
-}
-
-#[test]
 fn a_shelf_that_is_torn_or_out_of_step_with_its_list_is_found() {
     let with = |shelves: &[Shelf]| {
         let lists = query(Source::Available, 90..91, [&[1, 2], &[1]]);

@@ -26,7 +26,6 @@ use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 
 use crate::clients::{Shared, persist};
-use crate::history::{Event, Freeze};
 use hardware::Dial;
 pub use jobs::await_bystander;
 use kinds::{Fault, Kind, Victim};
@@ -117,14 +116,9 @@ impl Strike<'_> {
                 }
             }
             Kind::Pause => {
-                let recorder = &self.clients.recorder;
-                let began = recorder.now();
                 machines.cluster.pause(&victim.name).await;
                 sleep(lasts).await;
                 machines.cluster.resume(&victim.name).await;
-                if victim.role == Role::Query {
-                    recorder.record(Event::Freeze(Freeze { during: began..recorder.now() }));
-                }
             }
             Kind::KillProcess => {
                 self.some_process()?.signal(Signal::SIGKILL);
