@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use base::{Lsn, OtherHistory};
 use feed::{FeedClient, ReadAt};
+use futures::TryFutureExt;
 use lake::{Cut, Lake, Stamp};
 use logclient::CommitRounds;
 use node::{ClusterConfig, State, Status};
@@ -46,6 +47,8 @@ const PASTS_MAX: usize = 8;
 
 /// Reading the past may take many requests to a slow store, which `max_wait` is not meant for.
 const PAST_WAIT_MIN: Duration = Duration::from_secs(60);
+/// For all that a statement does to reach its tables there, unless `max_wait` is longer.
+const PAST_STATEMENT_WAIT_MIN: Duration = Duration::from_secs(90);
 const HORIZON_WAIT: Duration = Duration::from_millis(250);
 
 /// A cut that nobody can compare with the log by then is read on trust, until somebody can.
@@ -114,7 +117,9 @@ impl Positions {
             Choice::Latest => self.latest(deadline).await?,
             Choice::Available => self.available()?,
             Choice::AtTime(time) => {
-                self.exactly(self.position_at(time, deadline).await?, deadline).await?
+                let view =
+                    async { self.exactly(self.position_at(time, deadline).await?, deadline).await };
+                in_the_past(choice, Instant::now(), deadline, view).await?
             }
             Choice::Exactly(position) => self.exactly(position, deadline).await?,
         };
@@ -215,12 +220,13 @@ impl Positions {
         past.ok().and_then(Result::ok).unwrap_or_else(|| newest.clone())
     }
 
-    /// Brings tables to the reading's position. At the present that may take until the deadline.
+    /// Brings tables to the reading's position, for a statement that `began` then.
     pub async fn load(
         &self,
         choice: Choice,
         reading: &Reading,
         tables: &BTreeSet<TableId>,
+        began: Instant,
         deadline: Instant,
     ) -> Result<()> {
         let attempt = || reading.view.load(tables, &self.feed, &self.space);
@@ -235,7 +241,8 @@ impl Positions {
             }
         };
         if !matches!(choice, Choice::Latest | Choice::Available) {
-            return load.await.map_err(|error| self.explain(reading.position(), error));
+            let load = load.map_err(|error| self.explain(reading.position(), error));
+            return in_the_past(choice, began, deadline, load).await;
         }
         let outcome = timeout_at(deadline, load).await.map_err(|_| None);
         let outcome = outcome.and_then(|it| it.map_err(Some));
@@ -553,6 +560,23 @@ impl Positions {
             ..Status::default()
         }
     }
+}
+
+/// The feed waits for as long as the pageservers are slow or away, and a client must not.
+async fn in_the_past<T>(
+    choice: Choice,
+    began: Instant,
+    deadline: Instant,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let deadline = deadline.max(began + PAST_STATEMENT_WAIT_MIN);
+    timeout_at(deadline, work).await.unwrap_or_else(|_| {
+        Err(SqlState::IO_ERROR.error(format!(
+            "cannot read at {choice}: the store and the pageservers have not given all that it \
+             needs in {} s; set tidemark.max_wait higher than that to wait for longer",
+            (deadline - began).as_secs()
+        )))
+    })
 }
 
 fn other_history(cut: &Cut) -> OtherHistory {

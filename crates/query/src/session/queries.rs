@@ -206,7 +206,9 @@ impl Session {
             self.seat.occupant.activity.lock().wait = Some("Position");
             reading = match std::mem::take(&mut may_move) {
                 true => positions.read_again(choice, &first, &missing, self.seen, deadline).await,
-                false => positions.load(choice, &first, &missing, deadline).await.map(|()| first),
+                false => {
+                    positions.load(choice, &first, &missing, began, deadline).await.map(|()| first)
+                }
             };
             self.seat.occupant.activity.lock().wait = None;
             wait += since.elapsed();

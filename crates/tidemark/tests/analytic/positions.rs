@@ -167,3 +167,27 @@ async fn a_dropped_database_is_read_in_its_past_by_its_owner_and_superusers() {
         cluster.olap("SELECT").await;
     }
 }
+
+#[tokio::test]
+async fn a_read_of_the_past_waits_for_its_table_only_as_long_as_it_may() {
+    let cluster = Cluster::start_with(&["--replicas", "1"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.checkpoint().await;
+    cluster.psql("INSERT INTO t VALUES (2); SELECT pg_current_xact_id()").await;
+    // No step and no cut ends inside a record, so the table is not at hand there.
+    let at = Lsn(cluster.position().await.0 - 3);
+    let (usual, patient) = (cluster.connect_olap_at(at).await, cluster.connect_olap_at(at).await);
+    answer(&patient, "BEGIN; SELECT 1; SET tidemark.max_wait = '10min'").await;
+    answer(&usual, "BEGIN; SELECT 1; RESET tidemark.max_wait").await;
+
+    cluster.pause("pageserver-1").await;
+    let sum = "SELECT sum(n) FROM t";
+    let is_refused = async {
+        let (code, message) = attempt(&usual, sum).await.unwrap_err();
+        assert!(code == "58030" && message.contains("tidemark.max_wait"), "{code}: {message}");
+        cluster.resume("pageserver-1").await;
+    };
+    let (row, ()) = tokio::join!(patient.query_one(sum, &[]), is_refused);
+    assert_eq!(row.unwrap().get::<_, i64>(0), 3);
+    assert_eq!(answer(&usual, &format!("ROLLBACK; {sum}")).await, "3");
+}
