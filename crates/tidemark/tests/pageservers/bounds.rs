@@ -72,6 +72,38 @@ async fn ingest_does_not_wait_for_a_store_that_is_only_slow() {
 }
 
 #[tokio::test]
+async fn ingest_does_not_wait_for_evictions_from_an_overdrawn_disk_on_a_slow_store() {
+    let options = ["--replicas", "1", "--pageserver-disk", "64MB", "--memory-table", "1MB"];
+    let (cluster, name) = (Cluster::start_with(&options).await, REPLICAS[0]);
+    write_megabytes(&cluster, 1).await;
+    cluster.checkpoint().await;
+
+    // What is set aside counts as fetched layers do. This takes no room, and no manifest lets it go.
+    cluster.stop_node(name).await;
+    let aside = cluster.node_dir(name).join("aside");
+    std::fs::create_dir(&aside).unwrap();
+    let ballast = std::fs::File::create(aside.join(format!("seen-{}-0", u64::MAX))).unwrap();
+    ballast.set_len(1200 << 20).unwrap();
+    cluster.start_node(name).await;
+
+    let waits = || cluster.log(name).matches("ingest is waiting").count();
+    let has_waited = async || {
+        let before = waits();
+        write_megabytes(&cluster, 2).await;
+        write_megabytes(&cluster, 2).await;
+        write_megabytes(&cluster, 2).await;
+        let position = Some(cluster.position().await);
+        let has_it = async || cluster.status_of(name).await.consumed >= position;
+        wait_until("the replica to have the log", has_it).await;
+        waits() > before
+    };
+    wait_until("ingest to wait, since the store is quick", has_waited).await;
+    cluster.tidemark(&["store-faults", "--latency", "600ms"]).await;
+    wait_until("ingest to go on", async || !has_waited().await).await;
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+}
+
+#[tokio::test]
 async fn a_small_table_needs_no_store_after_a_large_one_has_had_its_layers_evicted() {
     const DISK_BYTES: u64 = 64_000_000;
 
