@@ -1,6 +1,6 @@
 # B55 and C39: an updated table falls ever further behind, and reads of its past get no reply
 
-Both are open. No fix was tried.
+B55 is open. [C39](bug-C39-a-read-of-the-past-has-no-time-limit.md) has since been mended.
 
 **How they showed.** The promise check on c7821d9, with `--seed 290603 --slow-store --small-disk --bulk 1000000 --only bulk_update --minutes 6`, at a load of 110 to 134 on 32 cores.
 
