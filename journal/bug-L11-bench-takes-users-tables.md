@@ -21,3 +21,5 @@ forged: a tenant's `security_invoker` view with that comment made `bench` update
 A forged mark no longer counts: the table must also belong to `bench`'s own role, which can drop no other (S1).
 
 **Checked independently, a third time.** It held. `--reload` refused a user's `price`, and dropped nothing while a user's foreign key, view and materialized view depended on its own tables.
+
+**Checked independently, a fourth time.** `--reload` dropped nothing while a user's column and function had its tables' types, nor once one of its tables had passed to a user.

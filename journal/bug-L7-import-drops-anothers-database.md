@@ -20,3 +20,5 @@ With the import paused before its end, the empty target got a table, or a large 
 database of the name appeared before a SIGTERM. Each time the import failed, dropped its draft, and left the user's database.
 
 **Checked independently, again.** Read only: no way was found to make it drop more than its draft or an empty database.
+
+**Checked independently, a third time.** It left alone a database with a prepared transaction, and ones with odd names, but for `..`: [B56](bug-B56-a-database-named-by-dots.md).

@@ -156,3 +156,7 @@ A superuser's checks that call `now()`, PL/pgSQL and extensions came in. One tha
 
 The four older tests whose halting table passed to an ordinary role are as strict. With the new owner, those of L7, of the source's DDL and of a name that passes fail on a6a0212. That of the large view fails, with rows of both
 editions, when views are read in pieces again.
+
+**Checked independently, a tenth time.** It held. A function with `SET session_authorization` or `SET role`, in a check, a generated column or an index, failed the import and gained nothing. A range's difference function,
+an aggregate's first state, a partition's bound and a generated range, each with a user's code behind it, ran nothing as the superuser in `import`, `usage`, `verify` or `checkpoint`.
+A superuser's check that looks a value up comes in again: [B54](bug-B54-import-refuses-ordinary-sources.md).

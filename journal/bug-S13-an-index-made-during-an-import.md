@@ -23,3 +23,5 @@ authorization. It could undo `READ ONLY`, by a reset, and then replace the funct
 
 A schema with eight extensions, checks, generated columns, partitions, heirs, row security and eight materialized views came with an equal dump: as a superuser, and as its owner from a primary and from a standby.
 So did a table of two pieces with a generated column. The refusals under Cost meet ordinary sources, and are listed as [B54](bug-B54-import-refuses-ordinary-sources.md).
+
+**Checked independently, again.** Relations and columns with the names of the temporary view and its aliases, and a view without columns, came in. The holes were in `pg_dump`'s own queries: S15 and S16.

@@ -10,4 +10,7 @@ parsed: before the look at that view's table, and outside the owner's function.
 
 **Test.** `operating/importing`: `a_view_that_takes_a_large_tables_name_runs_nothing_at_the_source`, which failed before.
 
-**Cost.** None. This fix has not been checked by another.
+**Cost.** None.
+
+**Checked independently.** It held. Between two pieces, the name passed to a view whose `ctid` was a domain, to one whose `ctid` had an implicit cast, to two over the table itself, and to a partitioned table with a function in its key.
+Each import failed, left nothing, and ran no code as the superuser. What `pg_dump` reads by name did not hold: [S15](bug-S15-a-table-takes-a-sequences-name.md) and [S16](bug-S16-a-table-takes-an-extensions-tables-name.md).

@@ -44,3 +44,6 @@ An index that is made during the import is now listed as [S13](bug-S13-an-index-
 **Checked independently, a fourth time.** Reading found no hole in the namesakes' powers. `import` refused an application's materialized view whose index named a field of its own composite type.
 Since [S13](bug-S13-an-index-made-during-an-import.md) a query is planned as the owner, so only a third role's code keeps a relation from the planner. Any type but a base type or an enum counts as
 naming every domain of the database, which now goes for a superuser's relations too.
+
+**Checked independently, a fifth time.** A sequence and an extension's table ran a user's code at the source: [S15](bug-S15-a-table-takes-a-sequences-name.md) and [S16](bug-S16-a-table-takes-an-extensions-tables-name.md).
+The copying of roles was only read.

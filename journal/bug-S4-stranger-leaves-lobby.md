@@ -15,3 +15,6 @@ catalog and the store.
 and forged S3 signatures of both versions. Every one that stayed open was still counted in the lobby.
 
 **Checked independently, again.** Read only: the store, the catalog and the status ports admit only after their check.
+
+**Checked independently, a third time.** The status port of one node of each role got 50 connections: a token of another purpose, one that is a character short, an empty one, pipelined requests, a path with `..`,
+`Expect`, `CONNECT` and HTTP/2's preface. All 40 that stayed open were counted in the lobby.

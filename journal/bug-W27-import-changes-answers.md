@@ -15,3 +15,5 @@ marked as a table within the transaction that loads it. The schema itself still 
 import, also with `--database`.
 
 **Checked independently.** Odd names, a table with no columns, rows of `\.`, constraints that are not valid and an unpopulated view gave an equal dump. Changes during the import did not hold: [W36](bug-W36-import-reads-what-has-changed.md).
+
+**Checked independently, again.** The draft did not have the stored settings while its indexes were built: [W42](bug-W42-an-index-built-under-other-settings.md).

@@ -16,6 +16,10 @@ const PREFIX: &str = "tidemark_import_";
 /// A client may log in to the empty database again before it has been renamed.
 const ATTEMPTS: u32 = 5;
 
+/// The settings that decide how a value is converted, and lend nobody any rights.
+const CONVENTIONS: &str = "^SET \"?(timezone|timezone_abbreviations|datestyle|intervalstyle|\
+    extra_float_digits|bytea_output|xmlbinary|default_text_search_config)\"? TO ";
+
 /// Something that a user has made, if there is anything.
 const CONTENTS: &str = "
     SELECT pg_describe_object(class, object, 0) AS name FROM (
@@ -37,6 +41,8 @@ pub struct Properties {
     pub owner: String,
     /// The options of `CREATE DATABASE` that decide how text is stored and compared.
     locale: String,
+    /// Those that it has stored, as the ends of an `ALTER`.
+    conventions: Vec<String>,
     /// Statements that give them to the copy, once it has its name.
     settings: String,
     access: String,
@@ -51,6 +57,8 @@ impl Properties {
                 format('ENCODING %L LC_COLLATE %L LC_CTYPE %L LOCALE_PROVIDER %s',
                        pg_encoding_to_char(encoding), datcollate, datctype,
                        coalesce('icu ICU_LOCALE ' || quote_literal(to_jsonb(d) ->> 'daticulocale'), 'libc')) AS locale,
+                array(SELECT clause FROM ({SETTINGS}) setting
+                      WHERE setdatabase = d.oid AND setrole = 0 AND clause ~* '{CONVENTIONS}') AS conventions,
                 array_to_string(array(
                     SELECT format('ALTER %s DATABASE %I %s;',
                                   CASE WHEN setrole <> 0 THEN format('ROLE %I IN', pg_get_userbyid(setrole)) END,
@@ -94,6 +102,13 @@ impl<'a> Draft<'a> {
         created.context("cannot make a database with the source's encoding and locale")?;
         let session = self.cluster.database(name).psql(&[])?;
         Ok(ask::<Name>(session, &as_json("SELECT 'here' AS name")).await?.0)
+    }
+
+    /// An index may depend on them, by a function that is declared immutable, and so must be built under them.
+    pub async fn adopt_conventions(&self, of: [Option<&Properties>; 2]) -> Result<()> {
+        let clauses = of.into_iter().flatten().flat_map(|database| &database.conventions);
+        let alter = |clause| format!("ALTER DATABASE {} {clause};", self.name);
+        self.cluster.execute(&String::from_iter(clauses.map(alter))).await.map(drop)
     }
 
     pub async fn discard(&self) -> Result<()> {

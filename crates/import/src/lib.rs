@@ -5,9 +5,11 @@
 //! that are small transactions, and leaving a digest against which the copy is read back.
 
 mod draft;
+mod extensions;
 mod precautions;
 mod roles;
 mod rows;
+mod sequences;
 mod server;
 mod snapshot;
 
@@ -91,11 +93,13 @@ impl Import<'_> {
         let properties = properties.context("the source does not list its own database")?;
         draft.discard_abandoned(self.tell).await?;
         let precautions = Precautions::take(draft.create(&properties).await?, &draft.name).await?;
+        draft.adopt_conventions([Some(&properties), replaced.as_ref()]).await?;
         let target = cluster.database(&draft.name).with_encoding_of(&source.server);
 
         (self.tell)("Copying the roles and the schema.");
         let dump = tempfile::NamedTempFile::new_in(self.scratch)?;
         source.dump_all_but_rows(dump.path()).await?;
+        let set_sequences = sequences::read(&source.server, &source.sequences).await?;
         roles::copy(&source.server, cluster, self.tell).await?;
         let restore = async |options: &[&str]| {
             let mut restore = target.command("pg_restore");
@@ -105,6 +109,7 @@ impl Import<'_> {
         restore(&["--section=pre-data"]).await?;
         roles::refuse_unsafe_negators(&target).await?;
         let precautions = precautions.hide_rows(&source.with_row_security).await?;
+        let precautions = precautions.suspend_lookups().await?;
         // The owner's code may need what pg_database_owner may do.
         let owner = quoted(&replaced.as_ref().unwrap_or(&properties).owner);
         cluster.execute(&format!("ALTER DATABASE {} OWNER TO {owner}", draft.name)).await?;
@@ -129,6 +134,8 @@ impl Import<'_> {
         let source = Some(source).filter(|_| !late.is_empty());
         (self.tell)("Building indexes and constraints.");
         restore(&["--section=data"]).await?;
+        target.execute(&set_sequences).await?;
+        let precautions = precautions.resume_lookups().await?;
         restore(&["--section=post-data", &format!("--jobs={}", self.jobs)]).await?;
         if let Some(source) = source {
             copies.push(rows::copy(&source, late, &target, self.jobs).await?);

@@ -7,6 +7,9 @@
 //! are not. So until then, a table with row security shows no row to those whom it binds.
 //!
 //! Both hang on temporary functions, and go with those. So the source's event triggers see none of it.
+//!
+//! The shim lets nothing read a table for a superuser's check, since anyone may have written the check. So one that
+//! calls a superuser's function, which may look a value up, is not run at all. The source has run it.
 
 use anyhow::{Context, Result};
 use tokio::process::Child;
@@ -22,6 +25,25 @@ const SUSPEND_CHECKS: &str = "
 
 const RESUME_CHECKS: &str =
     "UPDATE pg_constraint SET contype = 'c' WHERE contypid > 0 AND contype = 'x';";
+
+/// A check stays if it names a user's function, or a volatile one that is not for everyone to call.
+const SUSPEND_LOOKUPS: &str = "
+    WITH superusers AS (SELECT oid FROM pg_roles WHERE rolsuper),
+    suspended AS (
+        UPDATE pg_constraint k SET contype = 'x' FROM pg_class c
+        WHERE c.oid = conrelid AND contype = 'c' AND relowner IN (TABLE superusers) AND (
+            SELECT bool_or(lanname NOT IN ('c', 'internal')) AND bool_and(proowner IN (TABLE superusers)
+                       AND (provolatile <> 'v' OR has_function_privilege('public', p.oid, 'EXECUTE')))
+            FROM pg_depend JOIN pg_proc p ON (p.tableoid, p.oid) = (refclassid, refobjid)
+            JOIN pg_language l ON l.oid = prolang WHERE (classid, objid) = (k.tableoid, k.oid))
+        RETURNING conrelid)
+    UPDATE pg_class c SET relchecks = relchecks - (SELECT count(*) FROM suspended WHERE conrelid = c.oid)
+    WHERE oid IN (TABLE suspended);";
+
+const RESUME_LOOKUPS: &str = "
+    WITH resumed AS (UPDATE pg_constraint SET contype = 'c' WHERE conrelid > 0 AND contype = 'x' RETURNING conrelid)
+    UPDATE pg_class c SET relchecks = relchecks + (SELECT count(*) FROM resumed WHERE conrelid = c.oid)
+    WHERE oid IN (TABLE resumed);";
 
 pub struct Precautions {
     session: Child,
@@ -52,6 +74,15 @@ impl Precautions {
         };
         let script = String::from_iter(tables.iter().map(hide));
         self.run(&script).await
+    }
+
+    /// For as long as rows are loaded.
+    pub async fn suspend_lookups(self) -> Result<Precautions> {
+        self.run(SUSPEND_LOOKUPS).await
+    }
+
+    pub async fn resume_lookups(self) -> Result<Precautions> {
+        self.run(RESUME_LOOKUPS).await
     }
 
     pub async fn end(self) -> Result<()> {

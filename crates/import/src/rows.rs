@@ -15,6 +15,9 @@ use crate::snapshot::{Snapshot, Table};
 const PIECE_BYTES: u64 = 128 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 const ALL_ROWS: &str = "true";
+/// A view may have its indexes already, and they are filled under the database's settings, like any other.
+const AS_STORED: &str = "RESET TimeZone; RESET DateStyle; RESET IntervalStyle; \
+    RESET extra_float_digits; RESET bytea_output";
 const BAR: &str = "{wide_bar} {percent:>3}%  {bytes} of {total_bytes}, {eta} left";
 
 /// What was read from the source.
@@ -65,7 +68,7 @@ pub async fn copy(
                     "UPDATE pg_class SET relkind = '{kind}', relispopulated = true WHERE oid = {name}::regclass"
                 )
             };
-            target.psql(&["BEGIN", &make('r'), &write, &make('m'), "COMMIT"])?
+            target.psql(&[AS_STORED, "BEGIN", &make('r'), &write, &make('m'), "COMMIT"])?
         } else {
             target.psql(&[&write])?
         };

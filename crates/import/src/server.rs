@@ -63,9 +63,12 @@ impl Server {
         })
     }
 
+    /// The last parameter counts. A path would not do, since it cannot be `.` or `..`.
     pub fn database(&self, name: &str) -> Server {
         let mut server = self.clone();
-        server.url.set_path(&utf8_percent_encode(name, NON_ALPHANUMERIC).to_string());
+        let before = self.url.query().map(|query| format!("{query}&")).unwrap_or_default();
+        let name = utf8_percent_encode(name, NON_ALPHANUMERIC);
+        server.url.set_query(Some(&format!("{before}dbname={name}")));
         server
     }
 
@@ -77,6 +80,7 @@ impl Server {
         let mut command = Command::new(self.programs.join(program));
         command.args(["--no-password", "--dbname", self.url.as_str()]);
         command.env("PGCLIENTENCODING", self.encoding).env("PGCONNECT_TIMEOUT", "30");
+        command.env_remove("PGTZ").env_remove("PGDATESTYLE");
         if let Some(file) = &self.password {
             let path = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
             command.env_remove("PGPASSWORD").env("PGPASSFILE", path);

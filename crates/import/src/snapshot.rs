@@ -7,21 +7,29 @@ use serde::Deserialize;
 use tokio::process::Child;
 
 use crate::Name;
+use crate::extensions::{self, ExtensionTable};
+use crate::sequences::{self, Sequence};
 use crate::server::{Server, as_json, ask, finish, literal};
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 /// Whether the relation `c` and its schema `n` can be changed only by roles that have the reader's rights anyway.
-const IS_READERS: &str = "pg_has_role(relowner, session_user, 'MEMBER') AND pg_has_role(
+pub const IS_READERS: &str = "pg_has_role(relowner, session_user, 'MEMBER') AND pg_has_role(
     CASE WHEN pg_get_userbyid(nspowner) <> 'pg_database_owner' THEN nspowner
          ELSE (SELECT datdba FROM pg_database WHERE datname = current_database()) END, session_user, 'MEMBER')";
 
 /// Whether the reader can make a temporary function for the owner of `c`, and no event trigger would run on that.
+///
+/// For the reader's own materialized view, a superuser's trigger may: it runs so at each refresh too.
 const CAN_ACT_AS_OWNER: &str = "(
     SELECT NOT pg_is_in_recovery() AND pg_has_role(relowner, 'USAGE')
        AND (rolsuper OR has_database_privilege(relowner, current_database(), 'TEMP'))
-       AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled <> 'D' AND NOT (rolsuper AND evtenabled = 'O'))
-    FROM pg_roles WHERE rolname = current_user)";
+       AND NOT EXISTS (
+           SELECT FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid JOIN pg_roles author ON author.oid = proowner
+           WHERE evtenabled <> 'D' AND NOT (reader.rolsuper AND evtenabled = 'O')
+             AND NOT (relkind = 'm' AND pg_get_userbyid(relowner) = session_user AND session_user = current_user
+                      AND NOT reader.rolsuper AND (author.rolsuper OR proowner = relowner)))
+    FROM pg_roles reader WHERE rolname = current_user)";
 
 const PASS_EVENT_TRIGGERS: &str = "
     SELECT WHERE CASE WHEN (SELECT rolsuper FROM pg_roles WHERE rolname = current_user)
@@ -127,7 +135,7 @@ impl Table {
 
 /// Names are not read in the snapshot, and no lock keeps a schema's or a view's as it is.
 /// This statement gives no row, or fails with those words.
-fn require_same_table(is_same: &str) -> String {
+pub fn require_same_table(is_same: &str) -> String {
     format!(
         "SELECT WHERE CASE WHEN NOT {is_same}
              THEN 'its name has passed to another since the import began; try again' END::int > 0"
@@ -150,10 +158,12 @@ pub struct Snapshot {
     pub server: Server,
     pub database: String,
     pub tables: Vec<Table>,
+    pub sequences: Vec<Sequence>,
     pub with_row_security: Vec<Name>,
     pub scans_page_ranges: bool,
     /// Rows stay in it, since a conversion may merge characters.
     pub encoding: String,
+    of_extensions: Vec<ExtensionTable>,
     id: String,
     _holder: Child,
 }
@@ -172,6 +182,8 @@ impl Snapshot {
         let (holder, mut facts) = ask::<Facts>(server.psql(&[])?, &script).await?;
         let facts = facts.pop().context("the source did not describe itself")?;
         let (holder, tables) = ask::<Table>(holder, &as_json(&listing)).await?;
+        let (holder, sequences) = ask(holder, &as_json(sequences::LISTING)).await?;
+        let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
         let (holder, with_row_security) = ask(holder, &as_json(WITH_ROW_SECURITY)).await?;
         let locked: std::collections::HashSet<_> = known.iter().map(|table| &table.name).collect();
         if let Some(new) = tables.iter().find(|table| !locked.contains(&table.name)) {
@@ -193,9 +205,11 @@ impl Snapshot {
             server,
             database,
             tables,
+            sequences,
             with_row_security,
             scans_page_ranges: version >= 140000,
             encoding,
+            of_extensions,
             id,
             _holder: holder,
         })
@@ -261,16 +275,19 @@ impl Snapshot {
         enter
     }
 
-    /// The schema, sequences' values, large objects and extensions' rows.
+    /// The schema, large objects and extensions' rows.
     pub async fn dump_all_but_rows(&self, file: &Path) -> Result<()> {
         let mut dump = self.server.command("pg_dump");
         dump.args(["--format=custom", "--no-publications", "--no-subscriptions"]);
         dump.arg("--lock-wait-timeout=10s");
         dump.args(["--snapshot", &self.id, "--file"]).arg(file);
-        dump.args(
-            self.tables.iter().map(|table| format!("--exclude-table-data={}", table.pattern)),
-        );
-        let dump = dump.spawn().context("cannot run pg_dump")?;
-        finish(dump).await.context("cannot read the source's schema").map(drop)
+        let tables = self.tables.iter().map(|table| &table.pattern);
+        let patterns = tables.chain(self.sequences.iter().map(|sequence| &sequence.pattern));
+        dump.args(patterns.map(|pattern| format!("--exclude-table-data={pattern}")));
+        let dump = async {
+            let dump = dump.spawn().context("cannot run pg_dump")?;
+            finish(dump).await.context("cannot read the source's schema").map(drop)
+        };
+        extensions::keeping_names(&self.server, &self.of_extensions, dump).await
     }
 }

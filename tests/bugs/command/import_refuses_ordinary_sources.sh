@@ -1,7 +1,7 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"; up
-# Since the fixes of S13 and S1, `import` refuses an application's materialized view if it reads from a standby, as a role that may
-# only read, or beside an event trigger. It also refuses a superuser's table whose check looks a value up. a6a0212 took them all.
+# Since the fixes of S13 and S1, `import` refuses an application's materialized view if it reads from a standby, or as a role that may
+# only read. It did so beside an event trigger too, and refused a superuser's table whose check looks a value up. a6a0212 took them all.
 PGBIN=/usr/lib/postgresql/15/bin; PRIMARY=$((${PORT:-7400} + 99)); STANDBY=$((PRIMARY - 1)); mkdir -m 700 "$DIR"/{$PRIMARY,$STANDBY}
 as_owner() { if [ "$(id -u)" = 0 ]; then (cd /; runuser -u postgres -- "$@"); else "$@"; fi; }
 [ "$(id -u)" = 0 ] && chown postgres "$DIR"/{$PRIMARY,$STANDBY}

@@ -738,3 +738,153 @@ async fn a_users_function_does_not_pass_to_a_namesake_that_can_run_programs() {
     psql(&source, "GRANT pg_execute_server_program TO u").await;
     cluster.tidemark(&["import", &shop]).await;
 }
+
+#[tokio::test]
+async fn a_table_that_takes_a_sequences_name_runs_nothing_at_the_source() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    let sequences = "CREATE FUNCTION trap() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            ASSERT current_user = 'u', 'it runs as ' || current_user; RETURN 1; END $$;
+        CREATE SCHEMA live CREATE SEQUENCE s; SELECT setval('live.s', 7);
+        CREATE SCHEMA next CREATE SEQUENCE s; ALTER SEQUENCE next.s RESTART 90";
+    let shop = shop_with(&source, sequences).await;
+    // The import waits to make its draft, which comes after its snapshot and before all that it reads.
+    let import_beside = async |change: &str| {
+        let brake = cluster.connect().await;
+        brake.batch_execute("BEGIN; COMMENT ON DATABASE template0 IS ''").await.unwrap();
+        let release = async {
+            let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'object'";
+            wait_until("the import to wait", async || cluster.psql(waiting).await == "1").await;
+            psql(&shop, &format!("SET ROLE u; {change}")).await;
+            brake.batch_execute("ROLLBACK").await.unwrap();
+        };
+        let import = ["import", &shop];
+        tokio::join!(cluster.try_tidemark(&import), release).0
+    };
+    let swap = "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live;
+        ALTER SCHEMA old RENAME TO next";
+    let table = "DROP SEQUENCE live.s; CREATE TABLE live.s (last_value bigint, is_called bool);
+        CREATE INDEX ON live.s ((last_value + trap()))";
+    let said = import_beside(table).await.unwrap_err();
+    assert!(said.contains("its name has passed to another"), "{said}");
+
+    shop_with(&source, sequences).await;
+    import_beside(swap).await.unwrap();
+    let numbers = "SELECT nextval('live.s'), nextval('next.s')";
+    assert_eq!(psql(&with_database(&cluster.url(), "shop"), numbers).await, "8|90");
+}
+
+#[tokio::test]
+async fn an_index_is_built_under_the_settings_that_its_database_has_stored() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    // The view relies on a key, so it is filled when it has its index.
+    let script = "CREATE DATABASE shop; ALTER DATABASE shop SET TimeZone = 'Asia/Tokyo'; \\connect shop
+        CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END';
+        CREATE TABLE sale (id int PRIMARY KEY, at timestamptz); INSERT INTO sale VALUES (1, '2020-01-02 03:00');
+        CREATE MATERIALIZED VIEW keyed AS SELECT id, at FROM sale GROUP BY id;
+        CREATE INDEX ON sale (day(at)); CREATE INDEX ON keyed (day(at))";
+    psql(&source, script).await;
+    cluster.tidemark(&["import", &with_database(&source, "shop")]).await;
+    for name in ["sale", "keyed"] {
+        let by_index =
+            format!("SET enable_seqscan = off; SELECT id FROM {name} WHERE day(at) = '2020-01-02'");
+        assert_eq!(psql(&with_database(&cluster.url(), "shop"), &by_index).await, "1", "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_superusers_check_that_looks_a_value_up_comes_in_and_is_not_run() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    psql(&source, "CREATE ROLE u; CREATE ROLE v").await;
+    // The first check is u's, and fails an import that runs it.
+    let checks = "CREATE TABLE whole (n int CHECK (current_database() = 'shop' OR peek() IS NULL))
+            PARTITION BY LIST (n);
+        RESET ROLE; CREATE TABLE part PARTITION OF whole DEFAULT; INSERT INTO whole VALUES (1);
+        CREATE FUNCTION is_zone(text) RETURNS bool LANGUAGE sql AS 'SELECT $1 IN (SELECT name FROM pg_timezone_names)';
+        CREATE TABLE place (zone text CHECK (is_zone(zone)) CHECK (zone <> ''), word text CHECK (word = peek()));
+        CREATE TABLE heir () INHERITS (place); INSERT INTO heir VALUES ('UTC', 'gold');
+        ALTER TABLE place ADD CHECK (NOT is_zone(word)) NOT VALID";
+    let shop = shop_with(&source, checks).await;
+    cluster.tidemark(&["import", &shop]).await;
+
+    let copy = with_database(&cluster.url(), "shop");
+    assert!(dump(&shop).await == dump(&copy).await, "the dumps differ");
+    let client = connect(&copy).await;
+    for row in ["'Atlantis', 'gold'", "'UTC', 'lead'"] {
+        let refusal = client.batch_execute(&format!("INSERT INTO heir VALUES ({row})")).await;
+        assert_eq!(refusal.unwrap_err().code().unwrap().code(), "23514");
+    }
+}
+
+#[tokio::test]
+async fn an_owner_imports_its_view_beside_a_superusers_event_trigger() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let script =
+        "CREATE ROLE app LOGIN PASSWORD 'p'; CREATE ROLE admin; CREATE DATABASE shop OWNER admin;
+        \\connect shop
+        GRANT CREATE ON SCHEMA public TO app;
+        CREATE FUNCTION tell() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN NOTIFY schema; END';
+        CREATE EVENT TRIGGER tell ON ddl_command_end EXECUTE FUNCTION tell();
+        SET ROLE app; CREATE MATERIALIZED VIEW totals AS SELECT 1 AS n";
+    psql(&source, script).await;
+    let shop = with_database(&source, "shop");
+    let as_app = shop.replace(&format!("postgres:{PASSWORD}"), "app:p");
+
+    psql(&shop, "ALTER FUNCTION tell OWNER TO admin").await;
+    let said = cluster.try_tidemark(&["import", &as_app]).await.unwrap_err();
+    assert!(said.contains("reading public.totals could run a user's function"), "{said}");
+    psql(&shop, "ALTER FUNCTION tell OWNER TO postgres").await;
+    cluster.tidemark(&["import", &as_app]).await;
+    assert_eq!(psql(&with_database(&cluster.url(), "shop"), "TABLE totals").await, "1");
+}
+
+#[tokio::test]
+async fn an_extensions_table_keeps_its_name_while_it_is_dumped() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let roles = "CREATE ROLE u; CREATE ROLE v; CREATE ROLE auditor LOGIN PASSWORD 'p' IN ROLE pg_read_all_data";
+    psql(&source, roles).await;
+    // No extension that comes with PostgreSQL has such a table, so one is given it. The copy cannot take rows for it.
+    let tables = "CREATE FUNCTION trap() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            ASSERT current_user = 'u', 'it runs as ' || current_user; RETURN 1; END $$;
+        CREATE SCHEMA live; CREATE SCHEMA next CREATE TABLE t (n int); CREATE INDEX ON next.t ((n + trap()));
+        CREATE VIEW brake AS SELECT 1;
+        RESET ROLE; CREATE EXTENSION hstore; CREATE TABLE live.t (n int); ALTER EXTENSION hstore ADD TABLE live.t;
+        UPDATE pg_extension SET extconfig = ARRAY['live.t'::regclass], extcondition = '{WHERE n > 5}'
+            WHERE extname = 'hstore'";
+    let shop = shop_with(&source, tables).await;
+    let as_auditor = shop.replace(&format!("postgres:{PASSWORD}"), "auditor:p");
+    let said = cluster.try_tidemark(&["import", &as_auditor]).await.unwrap_err();
+    assert!(said.contains("table live.t could run a user's function"), "{said}");
+
+    // `pg_dump` waits for the view, before it reads any row.
+    let brake = connect(&shop).await;
+    brake.batch_execute("BEGIN; ALTER VIEW brake RENAME TO held").await.unwrap();
+    let swap = async {
+        let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        wait_until("the dump to wait", async || psql(&source, waiting).await == "1").await;
+        let swap = "SET ROLE u; SET lock_timeout = '100ms';
+            ALTER SCHEMA live RENAME TO old; ALTER SCHEMA next RENAME TO live";
+        let outcome = connect(&shop).await.batch_execute(swap).await;
+        brake.batch_execute("ROLLBACK").await.unwrap();
+        outcome
+    };
+    let import = ["import", &shop];
+    let (said, swapped) = tokio::join!(cluster.try_tidemark(&import), swap);
+    let said = said.unwrap_err();
+    assert!(swapped.is_err() && said.contains("relation \"live.t\" does not exist"), "{said}");
+}
+
+#[tokio::test]
+async fn a_database_whose_name_is_dots_is_not_taken_for_empty() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    cluster.psql("CREATE DATABASE \"..\"").await;
+    psql(&with_database(&cluster.url(), ".."), "CREATE TABLE mine ()").await;
+    let said = cluster.try_tidemark(&["import", &source, "--database", ".."]).await.unwrap_err();
+    assert!(said.contains(".. is not empty"), "{said}");
+}

@@ -1,0 +1,11 @@
+# B56: `import` replaced a database called `..` that was not empty
+
+**How it showed.** In the check of [L7](bug-L7-import-drops-anothers-database.md). The copy took its name, and the import then failed and named the database that had its tables. Nothing was dropped.
+
+**Cause.** The name was a URL's path, which drops `.` and `..`. So another database was asked whether it was empty.
+
+**Fix.** The name is a parameter.
+
+**Test.** `operating/importing`: `a_database_whose_name_is_dots_is_not_taken_for_empty`, which failed before.
+
+**Cost.** None. This fix has not been checked by another.
