@@ -11,8 +11,17 @@ or `ALTER ROLE` had set the time zone, a new session of the first superuser gave
 
 **Cost.** They wait for each query node, and for about a minute beside one that is frozen or cut off. No format changes.
 
-**What is left.** A node without a lease lets that superuser in by the cluster's secret alone, and that session has the settings that the node had.
-
 **Checked independently.** `ALTER SYSTEM` took a transaction id, which caused [B53](bug-B53-alter-system-at-wraparound.md). It worked in read-only and deferrable transactions, below the disk's reserve, and just after a handover and a restart.
 Beside a stopped query node it took 0.5 s. Beside a frozen one it waited, and `statement_timeout` does not end that wait. `rows-at` refuses all three statements. A hundred of them took 0.6 s.
 Chaos's jobs end with one, and five of them held beside query nodes that were paused, cut off or killed. CI's plans have no jobs. By reading, only the test of that wait makes one beside a silent node, and `import` waited before too.
+
+## A login with no lease
+
+**How it showed.** A node without a lease lets that superuser in by the cluster's secret. That session kept the time zone that the node had, and gave the wrong date at `latest` once the node had caught up.
+
+**Fix.** Such a session remembers its stored settings. Each query compares them with the node's newest catalog, until one that is known to be current has had them too.
+If they differ, its queries fail with 55000, and say to connect again. While the node stays behind it is answered, with the settings of the position that `available` reads.
+
+**Test.** `analytic/access`: `a_session_that_began_with_no_lease_is_refused_once_its_stored_settings_prove_old`, seen to fail without the fix.
+
+**Cost.** Such a session is also refused for a change that was made after its login, but before its first query on a current node, and for a setting that it does not use.

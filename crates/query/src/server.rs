@@ -174,6 +174,8 @@ impl Server {
         let stored = catalog.roles.settings(identity.role, identity.database);
         let stored =
             stored.map_err(|why| SqlState::PROGRAM_LIMIT_EXCEEDED.error(why.to_string()))?;
+        let owned = stored.iter().map(|&(name, value)| (name.to_owned(), value.to_owned()));
+        identity.doubtful_settings = is_too_old.then(|| owned.collect());
         let stored = cluster_wide.chain(stored);
         let found = &then.unwrap_or(catalog).databases[&identity.database];
         let collation = &found.definitions.default_collation;

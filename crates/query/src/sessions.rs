@@ -328,7 +328,14 @@ mod tests {
         let sessions = Arc::new(Sessions::default());
         let fill = |role, is_superuser| {
             let (user_name, database_name) = Default::default();
-            let who = Identity { role, database: 1, user_name, database_name, unconfirmed: None };
+            let who = Identity {
+                role,
+                database: 1,
+                user_name,
+                database_name,
+                unconfirmed: None,
+                doubtful_settings: None,
+            };
             let limits = Limits { is_superuser, ..Limits::default() };
             let take = || sessions.take_seat(who.clone(), limits, ([0; 4], 0).into()).ok();
             Vec::from_iter(std::iter::from_fn(take))

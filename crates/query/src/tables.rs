@@ -32,6 +32,8 @@ pub struct Identity {
     pub database_name: String,
     /// The password's verifier, if it was accepted while the node was not known to be current.
     pub unconfirmed: Option<String>,
+    /// The stored settings that the session began with, if the node may have missed a change of them by then.
+    pub doubtful_settings: Option<Arc<[(String, String)]>>,
 }
 
 impl Identity {
@@ -60,6 +62,7 @@ impl Identity {
             user_name,
             database_name,
             unconfirmed: None,
+            doubtful_settings: None,
         })
     }
 

@@ -45,6 +45,8 @@ pub struct Session {
     seat: Seat,
     output: Output,
     settings: Settings,
+    /// A current catalog has had the stored settings that the session began with.
+    are_settings_confirmed: bool,
     /// The values that the client has been told of.
     reported: BTreeMap<&'static str, String>,
     /// From a transaction's first message to its end, whether or not it had a `BEGIN`.
@@ -69,6 +71,7 @@ impl Session {
             seat,
             output,
             settings,
+            are_settings_confirmed: false,
             reported: BTreeMap::new(),
             transaction: None,
             statements: HashMap::new(),

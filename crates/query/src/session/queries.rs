@@ -263,7 +263,27 @@ impl Session {
         reading.and_then(|reading| roles.map(|()| reading))
     }
 
-    fn context(&self, reading: Reading) -> Result<Context> {
+    /// A node with no lease may have given the session stored settings that had already been changed.
+    fn check_stored_settings(&mut self) -> Result<()> {
+        let (positions, who) = (&self.server.positions, &self.seat.occupant.identity);
+        let Some(given) = who.doubtful_settings.as_ref().filter(|_| !self.are_settings_confirmed)
+        else {
+            return Ok(());
+        };
+        let is_current = self.settings.read_at() == Choice::Latest || positions.lease.is_held();
+        let (newest, given) = (positions.available()?, given.iter().map(|it| (&*it.0, &*it.1)));
+        if !newest.catalog.roles.settings(who.role, who.database).is_ok_and(|now| given.eq(now)) {
+            return Err(SqlState::NOT_IN_PREREQUISITE_STATE.error(
+                "this session began on a node that was behind, with stored settings that have \
+                 been changed: connect again",
+            ));
+        }
+        self.are_settings_confirmed = is_current;
+        Ok(())
+    }
+
+    fn context(&mut self, reading: Reading) -> Result<Context> {
+        self.check_stored_settings()?;
         self.settings.require_honoured()?;
         let (server, who) = (&self.server, &self.seat.occupant.identity);
         let neighbours = Arc::new(Neighbours {

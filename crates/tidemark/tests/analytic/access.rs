@@ -395,6 +395,45 @@ async fn a_node_that_is_long_behind_takes_only_the_secret_for_the_superusers_pas
 }
 
 #[tokio::test]
+async fn a_session_that_began_with_no_lease_is_refused_once_its_stored_settings_prove_old() {
+    const DAY: &str = "SELECT timestamptz '2020-01-01 20:00+00'::date";
+    let cluster = Cluster::start().await;
+    let admin = cluster.connect().await;
+    let change = |zone| format!("ALTER DATABASE postgres SET timezone = '{zone}'");
+    answer(&admin, "CREATE DATABASE other").await;
+    // The primary can write on only with pages that it has, so all is done once beforehand.
+    answer(&admin, &format!("{}; {}", change("Asia/Tokyo"), change("UTC"))).await;
+    let _node = restart_with_lease(&cluster, "1s").await;
+    let config = cluster.config();
+    let [password, secret] =
+        [&config.postgres.password, &config.secret].map(|it| format!("postgres:{}", it.reveal()));
+    let is_current =
+        async || log_in(&cluster, "nobody:x", "postgres").await.unwrap_err() != "57P03";
+    testkit::wait_until("the node to be current", is_current).await;
+    cluster.pause("pageserver-1").await;
+    cluster.pause("pageserver-2").await;
+    answer(&admin, &change("Asia/Tokyo")).await;
+
+    let (changed, unchanged) =
+        (session_of(&cluster, &secret).await, log_in(&cluster, &secret, "other").await.unwrap());
+    // That is the day at the position which it reads.
+    answer(&changed, "SET tidemark.read_at = 'available'").await;
+    assert_eq!(answer(&changed, DAY).await, "2020-01-01");
+    cluster.resume("pageserver-1").await;
+    cluster.resume("pageserver-2").await;
+    for choice in ["latest", "available"] {
+        answer(&changed, &format!("SET tidemark.read_at = '{choice}'")).await;
+        assert_eq!(refusal(&changed, DAY).await, "55000");
+    }
+    assert_eq!(answer(&session_of(&cluster, &password).await, DAY).await, "2020-01-02");
+
+    // A session whose settings have proved right keeps them, as any other does.
+    let day = answer(&unchanged, DAY).await;
+    answer(&admin, "ALTER DATABASE other SET timezone = 'Pacific/Auckland'").await;
+    assert_eq!(answer(&unchanged, DAY).await, day);
+}
+
+#[tokio::test]
 async fn a_partition_shows_neither_by_its_oid_nor_through_an_old_view() {
     let cluster = Cluster::start().await;
     let tables = "CREATE ROLE ann LOGIN PASSWORD 'x';
