@@ -6,6 +6,7 @@
 
 **Fix.** The runtime is left as it is, and its threads end with the process (`main.rs`). Nothing waited for them before either.
 
-**Test.** None, since the window is one instruction. With `pthread_detach` replaced by a counter, a command called it once for each thread before, and now does not. Checked independently, by reading only: nothing was found.
+**Test.** `command`: `a_command_detaches_no_thread_that_it_has_told_to_end`. The window is one instruction, so `late_detach.c` widens it to a second. It fails without the fix.
+With `pthread_detach` replaced by a counter, a command called it once for each thread before, and now does not. Checked independently, by reading only: nothing was found.
 
 **Cost.** None.

@@ -45,6 +45,16 @@ async fn first_line(child: &mut Child) -> String {
     patiently("a line of output", lines.next_line()).await.unwrap().expect("the command failed")
 }
 
+/// glibc can crash in detaching a thread that is just ending. `late_detach.c` makes sure of that.
+#[tokio::test]
+async fn a_command_detaches_no_thread_that_it_has_told_to_end() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/late_detach.c");
+    let library = dir.path().join("late_detach.so");
+    testkit::run(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
+    testkit::run(cluster.command(&["status", "--json"]).env("LD_PRELOAD", &library)).await;
+}
+
 #[tokio::test]
 async fn status_describes_the_default_cluster() {
     let cluster = Cluster::start().await;
