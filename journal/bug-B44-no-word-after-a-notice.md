@@ -10,3 +10,6 @@ That met direct clients, and through the gateway sessions with a connection limi
 **Test.** `gateway`: `holding::a_reply_that_waits_in_its_backend_after_a_flush_is_said_to_be_in_doubt`, seen to fail without the fix. Checked independently, by reading only: nothing was found.
 
 **Cost.** None. The connection still just closes in the middle of a long message, and where the backend itself encrypts a reply that is not in frames, as for a direct client with TLS. That too means that the outcome is unknown.
+
+**Checked independently** again, by running. It did not hold after a reply of over 8 kB and a Flush: one write that ended within a message counted until the next ReadyForQuery.
+The gate now follows the messages from write to write. The test is `a_reply_that_waits_in_its_backend_after_a_long_one_is_said_to_be_in_doubt`, seen to fail without that. A write that does not end a reply is walked once.

@@ -290,13 +290,32 @@ bool gate_mark(const char *bytes, size_t length, XLogRecPtr *needed)
     return true;
 }
 
-static bool are_whole_messages(const char *bytes, size_t length)
+/*
+ * Follows the messages from one write to the next. What is no message, as the answer to a request for TLS and
+ * what that encrypts, reads as the start of a very long one. A ReadyForQuery puts the count right.
+ */
+static bool ends_a_message(const char *bytes, size_t length, bool ends_reply)
 {
-    size_t at = 0;
+    enum { HEADER_BYTES = 5 };
+    static size_t header_bytes_seen, body_bytes_left;
+    static uint32 length_field;
 
-    for (uint32 field; at + 1 + sizeof(field) <= length; at += 1 + (size_t) pg_ntoh32(field))
-        memcpy(&field, bytes + at + 1, sizeof(field));
-    return at == length;
+    if (ends_reply)
+        header_bytes_seen = body_bytes_left = length = 0;
+    for (size_t at = 0; at < length;) {
+        if (body_bytes_left > 0) {
+            size_t taken = Min(body_bytes_left, length - at);
+
+            at += taken;
+            body_bytes_left -= taken;
+            continue;
+        }
+        length_field = length_field << 8 | (uint8) bytes[at++];
+        header_bytes_seen = (header_bytes_seen + 1) % HEADER_BYTES;
+        if (header_bytes_seen == 0)
+            body_bytes_left = (uint32) (length_field - sizeof(length_field));
+    }
+    return header_bytes_seen == 0 && body_bytes_left == 0;
 }
 
 ssize_t gate_note_sent(const char *bytes, ssize_t sent)
@@ -304,7 +323,7 @@ ssize_t gate_note_sent(const char *bytes, ssize_t sent)
     if (sent <= 0)
         return sent;
     client_between_replies = ends_with_ready_for_query(bytes, sent);
-    client_between_messages = client_between_replies || (client_between_messages && are_whole_messages(bytes, sent));
+    client_between_messages = ends_a_message(bytes, sent, client_between_replies);
     if (client_between_replies)
         placement_note_request();
     return sent;

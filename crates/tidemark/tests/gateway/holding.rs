@@ -321,3 +321,18 @@ async fn a_reply_that_waits_in_its_backend_after_a_flush_is_said_to_be_in_doubt(
     let said = session.until(b'E', 1).await;
     assert!(matches!(&said[..], [error] if error.contains("08007")), "{said:?}");
 }
+
+/// It leaves PostgreSQL's buffer in several pieces, which end in the middle of messages.
+#[tokio::test]
+async fn a_reply_that_waits_in_its_backend_after_a_long_one_is_said_to_be_in_doubt() {
+    let cluster = start(&[]).await;
+    let mut session = log_in(&cluster, &cluster.leader().await.name).await;
+    let long = "P _ SELECT repeat('x', n % 7) FROM generate_series(1, 20000) n
+                UNION ALL SELECT repeat('x', 20000)";
+    session.send(&[long, "B _", "E", "H"].map(encode).concat()).await;
+    session.until(b'C', 1).await;
+    freeze(&cluster, &SAFEKEEPERS[1..]).await;
+    session.send(&["P _ INSERT INTO t VALUES (0)", "B _", "E", "S"].map(encode).concat()).await;
+    let said = session.until(b'E', 1).await;
+    assert!(matches!(&said[..], [error] if error.contains("08007")), "{said:?}");
+}
