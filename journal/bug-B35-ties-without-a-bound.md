@@ -12,3 +12,5 @@ with several tables wrote stayed in memory. Each `TRUNCATE` or new table added o
 **Cost.** A table that is then still behind those commits is refused to other engines, even if it had no part in them.
 
 **Checked independently**, by reading alone. Nothing was found.
+
+**Checked independently** again, with `every_commit_up_to_a_cut_is_in_a_span_or_counts_as_unknown`: large and small commits, and cuts that come seldom or lag behind the news. It held. No cluster was taken to the bound.

@@ -11,3 +11,6 @@
 **Cost.** While it waits for a safekeeper that gets no further, `restart` polls all of them.
 
 **Checked independently.** Read only; it held.
+
+**Checked independently** again, by running, beside a writer. `replace` was killed as it changed the cluster's file and once it had started the newcomer, and `resize` while two were joining.
+Each time `restart` took 2 s, and the change could then be finished. No commit was lost. A kill while a member is leaving was tried, but the change was over too soon.

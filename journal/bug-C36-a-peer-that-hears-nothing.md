@@ -15,3 +15,6 @@ was acknowledged: `promises/reader_that_lost_packets_twice_is_ended`. That mend 
 **Cost.** None. Such a peer is given up only once TCP's pauses are longer than the limit, so later than a silent one.
 
 **Checked independently** once more, with that mend: read only, and nothing was found.
+
+**Checked independently** by running, with a limit of 7 s. The deaf peer sent keepalives or a request each second, had TLS, was owed 50 MB or a late reply, or was in a block or a `COPY`. Its lock was free after 24 s each time, and after 7 s if it was idle.
+A deaf client of the gateway lost its lock after 76 s if it was idle, and otherwise still had it after 130 s, as [the limits](../docs/limits.md) say.

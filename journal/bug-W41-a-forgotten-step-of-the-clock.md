@@ -6,6 +6,9 @@
 
 **Fix.** If that list is full and its oldest step is still retained, the search begins at the oldest snapshot (`hindsight.rs`).
 
-**Test.** `bucket/past`: `a_time_is_refused_however_many_steps_have_followed_the_one_that_brought_it_back`, seen to fail without the fix. Not checked independently.
+**Test.** `bucket/past`: `a_time_is_refused_however_many_steps_have_followed_the_one_that_brought_it_back`, seen to fail without the fix.
 
 **Cost**, not measured. After so many steps within the retention, a time reads all the retained journal before it. No format changes.
+
+**Checked independently**, with two shards, after 1,023, 1,024 and 2,200 steps whose stamps rose, with snapshots among them and a handover. A time among the steps and one after them were refused
+by `read_at` and `restore --to`. One from before the commit that was stamped ahead was read and restored.

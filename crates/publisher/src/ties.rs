@@ -241,4 +241,31 @@ mod tests {
             assert_eq!(ties.shown.unknown_through.0 + 1, ties.spans[0].first.0);
         }
     }
+
+    /// With large and small commits, and cuts that come seldom or lag behind the news.
+    #[tokio::test]
+    async fn every_commit_up_to_a_cut_is_in_a_span_or_counts_as_unknown() {
+        let mut has_forgotten = false;
+        for (cut_every, lag) in [(1, 0), (1, 200), (3, 130), (129, 1), (300, 0), (300, 150)] {
+            let mut ties = Ties::new(watch::Sender::default(), Lsn::ZERO);
+            for n in 1..=700_u32 {
+                let mut news = commit(n.into(), [2 * n, 2 * n + 1]);
+                let many = (n << 16..).map(|number| RelFile { database: 6, number });
+                let commits = news.commits.as_mut().unwrap();
+                commits.with_catalogs.extend(many.take(if n % 100 == 7 { 60_000 } else { 0 }));
+                ties.inbox.send_modify(|inbox| inbox.add(news));
+                if n % cut_every != 0 || n <= lag {
+                    continue;
+                }
+                ties.advance(&Cursor::default(), Lsn((n - lag).into())).await;
+                for known in ties.shown.unknown_through.0 as u32 + 1..=n - lag {
+                    let span = ties.spans.iter().find(|it| it.last >= Lsn(known.into())).unwrap();
+                    let least = span.together.least(RelFile { database: 5, number: 2 * known + 1 });
+                    assert_eq!(least.number, 2 * known, "{cut_every}, {lag}, {n}");
+                }
+            }
+            has_forgotten |= ties.shown.unknown_through > Lsn::ZERO;
+        }
+        assert!(has_forgotten);
+    }
 }
