@@ -35,8 +35,6 @@ That cluster had been made with layers of format 2, and `verify` passed.
 **Cost**, not measured. A compare-and-swap for each commit, and 19 bytes for a marked one. A time reads the newest ledger too (for damage there, see [B51](bug-B51-restore-to-a-time-needs-later-objects.md)).
 Layers with a journal or a snapshot have format 3. Older ones are read.
 
-**Left.** An earlier version's log has no marks, so there the rule of one second is all.
-
 **Checked independently.** With a clock that jittered, 671 commits were marked among prepared transactions, aborts, DDL and procedures. Both endpoints had all rows, also after a kill, and `pg_waldump` read the marks.
 Stock recovery through a mark was only read. Under a good clock, with a restart, none of 81 times was refused. A step that is only in the archived log is refused, and has a test now. The changed test is as strict as before.
 Clusters of a6a0212 came up on format 3 with all their rows, by `try-upgrade`'s ways `rolling` and `bucket`.
@@ -47,3 +45,23 @@ It costs this: after one commit that is stamped far ahead, all times up to that 
 
 **Checked independently**, that last fix, with two shards, a snapshot before the step and more after it, and a handover. Two times from before were read and restored, and three from after were refused.
 It did not hold after 1,024 further steps: [W41](bug-W41-a-forgotten-step-of-the-clock.md).
+
+## An earlier version's log
+
+**How it showed.** By reading, and then with a clock that stands before the shim, so that nothing is marked. After a step of a microsecond a time lacked a commit. With a snapshot between, it had later ones.
+
+**Cause.** That log has no marks, so a small step was taken for commits that overtook each other. Nothing in it tells the two apart.
+
+**Fix.** There both are refused, with the two positions. To tell the logs apart, a primary now marks its first commit too, and the ledger notes whether it has seen a mark since the last boot.
+Until it has, the search also begins a second before the time and goes on a second beyond it, by the commits' own stamps.
+At first that mark counted as a step, so after 1,023 real ones a time from before them all was refused. It no longer does.
+
+**Tests.** `bucket/past`: the three `a_small_step_in_an_earlier_versions_log_*` fail without the fix. `a_commit_that_was_only_overtaken_is_left_out_of_a_time` shows that a new log is not refused.
+No real earlier build was run. That its readers pass over a mark was only read, and `restart` replaces them before the primaries.
+
+**Cost.** Layers with a journal or a snapshot have format 4, for one more byte. Older ones are read. In a log from before this fix, a time is also refused if it lies between the stamps of two commits that overtook each other.
+In stock PostgreSQL's log, from 32 clients on a busy machine, that was none of the time at 300 commits a second, 0.00005% at 2,400 and 0.06% at 10,000.
+
+**Left.** In an earlier version's log, a step of over a second is missed if the primary alone took it and a layer ends between the two comings. The time is then answered at one of them: `storage/earlier_log_hides_a_large_step`.
+Only reading all of that log finds every such step. That fetches a day's layers for one time, which has a minute, and refusing instead would refuse every time from before the upgrade. Neither was built.
+It ends when that log leaves the retention, a day after the upgrade by default. Positions are not affected.

@@ -3,6 +3,7 @@
 //!
 //! Commits also overtake each other under a good clock. One that does so was under way at the time, and
 //! is rightly left out. The others are told from it by the shim's mark, or by a boot that lies between.
+//! An earlier version's log has no marks, so there each such commit is taken for a step of the clock.
 
 use std::time::{Duration, SystemTime};
 
@@ -14,10 +15,36 @@ use serde::{Deserialize, Serialize};
 use crate::layer_map::LayerMap;
 use crate::ledger::{JournalEntry, Mark, is_boot};
 
-/// More than this is taken for a step of the clock even with no mark, as in an earlier version's log.
+/// More than this is taken for a step of the clock even with no mark.
 const DISORDER_MAX: Duration = Duration::from_secs(1);
 
 const SETBACKS_MAX: usize = 1024;
+
+/// Whether the primary that wrote the log here marks steps of its clock. One that does marks its first commit.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Marking {
+    #[default]
+    Unproven,
+    Proven,
+}
+
+impl Marking {
+    pub fn pass(&mut self, mark: Mark, is_boot: bool) {
+        if is_boot {
+            *self = Marking::Unproven;
+        } else if matches!(mark, Mark::CommitBehind(_)) {
+            *self = Marking::Proven;
+        }
+    }
+
+    /// No commit before one that is stamped by then is stamped after `time`, but for a large or a marked step.
+    pub fn safely_before(self, time: Timestamp) -> Timestamp {
+        match self {
+            Marking::Proven => time,
+            Marking::Unproven => Timestamp(time.0.saturating_sub(DISORDER_MAX.as_micros() as i64)),
+        }
+    }
+}
 
 /// Where the stamps have gone back, so that it is known however much log lies between.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -33,7 +60,7 @@ pub struct Setbacks {
 enum Clock {
     #[default]
     Steady,
-    /// There has been no commit since a boot.
+    /// There has been no commit since a boot, but those that are marked only for being the first.
     New,
     /// The last commit was marked.
     Behind,
@@ -42,6 +69,9 @@ enum Clock {
 impl Setbacks {
     pub fn pass(&mut self, record_end: Lsn, mark: Mark, is_boot: bool, last_commit: Timestamp) {
         let (first, clock) = match mark {
+            Mark::CommitBehind(stamp) if self.clock == Clock::New && stamp >= last_commit => {
+                (None, Clock::New)
+            }
             Mark::CommitBehind(stamp) => {
                 let is_known = self.clock == Clock::Behind
                     && self.commits.last().is_some_and(|(known, _)| *known <= stamp);
@@ -81,7 +111,7 @@ impl Setbacks {
         first.map(|(_, end)| *end)
     }
 
-    /// Whether the next commit is the first of its primary.
+    /// Whether the next commit is among the first of its primary.
     pub fn is_clock_new(&self) -> bool {
         self.clock == Clock::New
     }
@@ -92,15 +122,23 @@ pub struct Hindsight {
     time: Timestamp,
     pub position: Lsn,
     latest: Timestamp,
-    /// A boot or a marked commit has been seen, so no commit from there on has merely been overtaken.
+    marking: Marking,
+    /// A boot or a marked commit has been seen, or the log may lack marks. So no commit from there on is known
+    /// to have merely been overtaken.
     pub is_other_clock: bool,
     /// The end of the last commit that belongs to the time, though it was made after a later one.
     pub hidden: Option<Lsn>,
 }
 
 impl Hindsight {
-    pub fn new(time: Timestamp, position: Lsn) -> Hindsight {
-        Hindsight { time, position, latest: time, is_other_clock: false, hidden: None }
+    pub fn new(time: Timestamp, position: Lsn, marking: Marking) -> Hindsight {
+        let is_other_clock = marking == Marking::Unproven;
+        Hindsight { time, position, latest: time, marking, is_other_clock, hidden: None }
+    }
+
+    /// Whether a small step that has no mark could still bring the time back.
+    pub fn is_near(&self) -> bool {
+        self.marking.safely_before(self.latest) < self.time
     }
 
     pub fn see(&mut self, record_end: Lsn, mark: Mark, is_boot: bool) {
@@ -150,5 +188,22 @@ impl Hindsight {
              of these positions instead",
             self.position
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_marks_of_a_primarys_first_commits_are_no_steps_unless_they_go_back() {
+        let mut setbacks = Setbacks::default();
+        setbacks.pass(Lsn(1), Mark::Unknown, true, Timestamp(10));
+        for (end, last, stamp) in [(2, 10, 20), (3, 20, 30)] {
+            setbacks.pass(Lsn(end), Mark::CommitBehind(Timestamp(stamp)), false, Timestamp(last));
+        }
+        assert!(setbacks.commits.is_empty() && setbacks.peaks.is_empty());
+        setbacks.pass(Lsn(4), Mark::CommitBehind(Timestamp(25)), false, Timestamp(30));
+        assert_eq!(setbacks.repeating(Timestamp(27), Lsn(2)), Some(Lsn(4)));
     }
 }

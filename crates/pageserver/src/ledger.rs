@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Disk;
-use crate::hindsight::Setbacks;
+use crate::hindsight::{Marking, Setbacks};
 use crate::layer::{Layer, LayerKind, Span};
 use crate::relations::{RelationChange, Relations};
 
@@ -37,9 +37,12 @@ pub struct Ledger {
     /// is the commit's own.
     #[serde(skip)]
     pub landmarks: Vec<Landmark>,
-    /// A snapshot has them last, from format 3 on.
+    /// A snapshot has them next, from format 3 on.
     #[serde(skip)]
     pub setbacks: Setbacks,
+    /// A snapshot has it last, from format 4 on.
+    #[serde(skip)]
+    pub marking: Marking,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -69,7 +72,8 @@ pub enum Mark {
     Unknown,
     Commit(Timestamp),
     Checksum([u8; 4]),
-    /// A commit that is stamped before an earlier one, because the clock was set back. From format 3 on.
+    /// A commit that is stamped before an earlier one, because the clock was set back, or that is
+    /// among the first since a boot. From format 3 on.
     CommitBehind(Timestamp),
 }
 
@@ -143,6 +147,7 @@ impl Ledger {
     pub fn pass(&mut self, log_end: LogEnd, mark: Mark, state: Option<&StateChange>) {
         let is_landmark = is_boot(state) || wal::segment_start(log_end.end) > self.position();
         self.setbacks.pass(log_end.end, mark, is_boot(state), self.last_commit);
+        self.marking.pass(mark, is_boot(state));
         self.log_end = log_end;
         self.last_commit = mark.commit().unwrap_or(self.last_commit);
         self.tail = match mark {
@@ -194,7 +199,7 @@ impl Ledger {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>> {
-        Ok(postcard::to_stdvec(&(self, self.tail, &self.landmarks, &self.setbacks))?)
+        Ok(postcard::to_stdvec(&(self, self.tail, &self.landmarks, &self.setbacks, self.marking))?)
     }
 
     pub fn decode(snapshot: &[u8]) -> Result<Ledger> {
@@ -204,7 +209,8 @@ impl Ledger {
         let (ledger, rest) = postcard::take_from_bytes(snapshot)?;
         let (tail, rest) = later_part(rest)?;
         let (landmarks, rest) = later_part(rest)?;
-        Ok(Ledger { tail, landmarks, setbacks: later_part(rest)?.0, ..ledger })
+        let (setbacks, rest) = later_part(rest)?;
+        Ok(Ledger { tail, landmarks, setbacks, marking: later_part(rest)?.0, ..ledger })
     }
 
     pub fn write_snapshot(&self, disk: &Disk, span: Span) -> Result<Arc<Layer>> {

@@ -17,7 +17,7 @@ use pgformat::state::Timestamp;
 use rustc_hash::FxHashMap;
 
 use crate::disk::Disk;
-use crate::hindsight::Hindsight;
+use crate::hindsight::{Hindsight, Marking};
 use crate::layer::{Cursor, Damage, Entry, EntryKind, Key, Layer, LayerId, LayerReader};
 use crate::layer_map::{LayerMap, StripeLayers};
 use crate::ledger::{Ledger, Until};
@@ -192,7 +192,8 @@ impl<'a> Reader<'a> {
     pub fn ledger_at_time(&self, time: Timestamp) -> Result<Ledger, ReadError> {
         let ledger = self.ledger_at_first_coming(time)?;
         if ledger.position() < self.view.applied {
-            self.hindsight(time, ledger.position(), &self.ledger(self.view.applied)?)?.verdict()?;
+            let last = self.ledger(self.view.applied)?;
+            self.hindsight(time, ledger.position(), ledger.marking, &last)?.verdict()?;
         }
         Ok(ledger)
     }
@@ -204,6 +205,14 @@ impl<'a> Reader<'a> {
         if let Some(step) = ledger.setbacks.undoing(time, self.view.layers.oldest()) {
             ledger = self.snapshot_before(time, step)?;
         }
+        // So would one from after a small step that has no mark.
+        while ledger.last_commit > ledger.marking.safely_before(time) {
+            let earlier = self.snapshot_before(time, ledger.position())?;
+            if earlier.position() >= ledger.position() {
+                break;
+            }
+            ledger = earlier;
+        }
         self.advance_to_time(&mut ledger, time)?;
         Ok(ledger)
     }
@@ -213,9 +222,11 @@ impl<'a> Reader<'a> {
         &self,
         time: Timestamp,
         position: Lsn,
+        marking: Marking,
         last: &Ledger,
     ) -> Result<Hindsight, ReadError> {
-        let mut hindsight = Hindsight::new(time, position);
+        let applied = self.view.applied;
+        let mut hindsight = Hindsight::new(time, position, marking);
         if let Some(setback) = last.setbacks.repeating(time, position) {
             let mut again = self.snapshot_before(time, Lsn::MAX)?;
             if again.position() < setback {
@@ -224,10 +235,19 @@ impl<'a> Reader<'a> {
             self.advance_to_time(&mut again, time)?;
             hindsight.hidden = Some(again.position());
         }
-        let horizon = hindsight.horizon(&self.view.layers).min(self.view.applied);
-        self.read_journal(position, horizon, |start, journal| {
-            hindsight.see_journal(start, journal).map(ControlFlow::Continue)
-        })?;
+        let (mut after, mut horizon) =
+            (position, hindsight.horizon(&self.view.layers).min(applied));
+        loop {
+            self.read_journal(after, horizon, |start, journal| {
+                hindsight.see_journal(start, journal).map(ControlFlow::Continue)
+            })?;
+            if horizon == applied || !hindsight.is_near() {
+                break;
+            }
+            let mut ends = self.view.layers.changes.iter().map(|layer| layer.span.end);
+            (after, horizon) =
+                (horizon, ends.find(|end| *end > horizon).unwrap_or(applied).min(applied));
+        }
         hindsight.is_other_clock |= hindsight.hidden.is_some() || last.setbacks.is_clock_new();
         Ok(hindsight)
     }

@@ -3,6 +3,7 @@
  *
  * The log alone does not tell, since commits also overtake each other between their stamps and their records.
  * The mark is a replication origin in the commit's record, which nothing else here can have.
+ * The first commit after a boot has it too. That tells this log from an earlier version's, which marked nothing.
  */
 #include "shim.h"
 
@@ -18,6 +19,7 @@
 #define STEP_MAX_US (60 * US_PER_SECOND)
 
 static _Atomic uint64 *latest_stamp;
+static atomic_bool *has_marked;
 static volatile bool is_committing;
 
 /* The clock is read again if another has been stamped meanwhile, so that the order of the readings is known. */
@@ -32,7 +34,7 @@ int gettimeofday(struct timeval *restrict now, void *restrict zone)
         if (REAL(gettimeofday)(now, zone) < 0)
             return -1;
         stamp = now->tv_sec * US_PER_SECOND + now->tv_usec;
-        if (stamp < latest)
+        if (stamp < latest || !*has_marked)
             replorigin_session_origin = DoNotReplicateId;
     } while ((stamp > latest || stamp + STEP_MAX_US < latest) && !atomic_compare_exchange_weak(latest_stamp, &latest, stamp));
     return 0;
@@ -41,8 +43,11 @@ int gettimeofday(struct timeval *restrict now, void *restrict zone)
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())
 {
     is_committing = event == XACT_EVENT_PRE_COMMIT;
-    if (!is_committing && replorigin_session_origin == DoNotReplicateId)
-        replorigin_session_origin = InvalidRepOriginId;
+    if (is_committing || replorigin_session_origin != DoNotReplicateId)
+        return;
+    replorigin_session_origin = InvalidRepOriginId;
+    if (event == XACT_EVENT_COMMIT && TransactionIdIsValid(GetTopTransactionIdIfAny()))
+        *has_marked = true;
 }
 
 /* COMMIT PREPARED writes its record before any event. */
@@ -55,5 +60,6 @@ void stamps_note_utility(struct Node *statement)
 void stamps_init(void)
 {
     latest_stamp = map_zeros(sizeof(*latest_stamp));
+    has_marked = map_zeros(sizeof(*has_marked));
     RegisterXactCallback(on_transaction_event, NULL);
 }

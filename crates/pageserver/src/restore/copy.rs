@@ -17,7 +17,7 @@ use pgformat::state::Timestamp;
 use pgformat::wal::Scanner;
 
 use super::{Survey, TRANSFERS_MAX, record};
-use crate::hindsight::Hindsight;
+use crate::hindsight::{Hindsight, Marking};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::ledger::{Mark, Until};
 use crate::manifest::Manifest;
@@ -44,18 +44,18 @@ impl Survey {
             Target::Position(position) => reader.ledger(position.min(manifest.position)),
             Target::Time(time) => reader.ledger_at_first_coming(time),
         };
-        let in_layers = match manifest.layers.is_empty() {
-            true => self.genesis,
-            false => self.read(0, manifest, read).await?.log_end,
+        let (in_layers, marking) = match manifest.layers.is_empty() {
+            true => (self.genesis, Marking::Unproven),
+            false => self.read(0, manifest, read).await.map(|it| (it.log_end, it.marking))?,
         };
         let is_in_layers = in_layers.end < manifest.position || in_layers.end == until.position;
         let found = match (is_in_layers, target) {
             (true, Target::Position(_)) => Some(in_layers.end),
             (true, Target::Time(time)) => {
-                self.check_came_once(time, in_layers).await?;
+                self.check_came_once(time, in_layers, marking).await?;
                 Some(in_layers.end)
             }
-            (false, _) => self.find_in_log(in_layers, until, None).await?,
+            (false, _) => self.find_in_log(in_layers, marking, until, None).await?,
         };
         let oldest =
             self.shards.iter().map(|(_, it)| it.manifest.oldest()).fold(self.genesis.end, Lsn::max);
@@ -69,22 +69,29 @@ impl Survey {
     }
 
     /// Later layers may be damaged, which may be why an earlier time is wanted. The log tells as much.
-    async fn check_came_once(&self, time: Timestamp, first: LogEnd) -> Result<()> {
+    async fn check_came_once(
+        &self,
+        time: Timestamp,
+        first: LogEnd,
+        marking: Marking,
+    ) -> Result<()> {
         let manifest = &self.shards[0].1.manifest;
         let read = |reader: &Reader| {
             let last = reader.ledger(manifest.position)?;
-            Ok((last.log_end, reader.hindsight(time, first.end, &last)?))
+            Ok((last.log_end, reader.hindsight(time, first.end, marking, &last)?))
         };
         let in_layers = self.read(0, manifest, read).await;
-        let (from, hindsight) = in_layers.unwrap_or((first, Hindsight::new(time, first.end)));
+        let (from, hindsight) =
+            in_layers.unwrap_or((first, Hindsight::new(time, first.end, marking)));
         let until = Until { position: Lsn::MAX, time };
-        self.find_in_log(from, until, Some(hindsight)).await.map(drop)
+        self.find_in_log(from, marking, until, Some(hindsight)).await.map(drop)
     }
 
     /// `None` if the archive ends first. For a time, that is unless it has a later commit.
     async fn find_in_log(
         &self,
         from: LogEnd,
+        mut marking: Marking,
         until: Until,
         mut hindsight: Option<Hindsight>,
     ) -> Result<Option<Lsn>> {
@@ -99,13 +106,14 @@ impl Survey {
                     if record.end > until.position {
                         return Ok(true);
                     } else if hindsight.is_some() || until.excludes(record.end, mark.commit()) {
-                        hindsight.get_or_insert(Hindsight::new(until.time, end)).see(
+                        hindsight.get_or_insert(Hindsight::new(until.time, end, marking)).see(
                             record.end,
                             mark,
                             Timestamp::is_boot(&parsed),
                         );
                     } else {
                         end = record.end;
+                        marking.pass(mark, Timestamp::is_boot(&parsed));
                     }
                 }
             }

@@ -1,5 +1,7 @@
 /* Puts PostgreSQL's clock an hour ahead for as long as the file AHEAD exists.
- * If that is a symbolic link, the clock stands at the microseconds since 1970 that it points to. */
+ * If that is a symbolic link, the clock stands at the microseconds since 1970 that it points to.
+ * With OVERTAKING the shim sees the true clock, so the log looks as if commits had overtaken each other.
+ * With UNMARKED the shim sees no clock, so the log is like an earlier version's. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -14,6 +16,9 @@ int gettimeofday(struct timeval *restrict tv, void *restrict tz) {
     struct timespec now;
     char micros[32] = {0};
     int saved = errno;
+#ifdef OVERTAKING
+    ((int (*)(struct timeval *, void *))dlsym(RTLD_NEXT, "gettimeofday"))(tv, tz);
+#endif
     clock_gettime(CLOCK_REALTIME, &now);
     tv->tv_sec = now.tv_sec + (access(AHEAD, F_OK) == 0 ? 3600 : 0);
     tv->tv_usec = now.tv_nsec / 1000;
@@ -23,12 +28,16 @@ int gettimeofday(struct timeval *restrict tv, void *restrict tz) {
     return 0;
 }
 
-/* Passes itself on to PostgreSQL, after the shim. */
+/* Passes itself on to PostgreSQL, beside the shim. */
 int execvp(const char *program, char *const arguments[]) {
     static char line[4096];
     for (char **entry = environ; *entry; entry++)
         if (!strncmp(*entry, "LD_PRELOAD=/proc", 16)) {
+#if defined OVERTAKING || defined UNMARKED
+            snprintf(line, sizeof line, "LD_PRELOAD=%s:%s", LIBRARY, strchr(*entry, '=') + 1);
+#else
             snprintf(line, sizeof line, "%s:%s", *entry, LIBRARY);
+#endif
             *entry = line;
         }
     return ((int (*)(const char *, char *const[]))dlsym(RTLD_NEXT, "execvp"))(program, arguments);

@@ -75,12 +75,17 @@ async fn restore(source: &Cluster, to: &str, copy: &Cluster) -> Result<String, S
 
 /// Starts the cluster anew under `clock_ahead.c`, and gives the name that it looks for.
 async fn restart_with_clock(cluster: &Cluster, dir: &Path) -> PathBuf {
+    restart_with_clock_as(cluster, dir, &[]).await
+}
+
+async fn restart_with_clock_as(cluster: &Cluster, dir: &Path, options: &[&str]) -> PathBuf {
     std::fs::set_permissions(dir, PermissionsExt::from_mode(0o755)).unwrap();
     let (library, ahead) = (dir.join("clock.so"), dir.join("ahead"));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/bucket/clock_ahead.c");
     let names = [format!("-DAHEAD={ahead:?}"), format!("-DLIBRARY={library:?}")];
     let mut cc = tokio::process::Command::new("cc");
-    run(cc.args(["-shared", "-fPIC", source]).args(names).arg("-o").arg(&library)).await;
+    run(cc.args(["-shared", "-fPIC", source]).args(names).args(options).arg("-o").arg(&library))
+        .await;
     cluster.down().await;
     run(cluster.command(&["up", "--detach"]).env("LD_PRELOAD", &library)).await;
     ahead
@@ -157,6 +162,87 @@ async fn a_time_is_refused_however_small_the_step_that_brought_it_back() {
         cluster.checkpoint().await;
     }
     assert_fails(restore(&cluster, &times[0].0, &cluster.prepare_another()).await, "set back");
+}
+
+/// Three instants in a row.
+async fn instants_from(cluster: &Cluster, first: &str) -> [String; 3] {
+    let times = format!("SELECT concat_ws('|', {first}, {first} + '1 us', {first} + '2 us')");
+    let times = Vec::from_iter(cluster.psql(&times).await.split('|').map(str::to_owned));
+    times.try_into().unwrap()
+}
+
+#[tokio::test]
+async fn a_small_step_in_an_earlier_versions_log_is_refused() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let clock = restart_with_clock_as(&cluster, dir.path(), &["-DUNMARKED"]).await;
+    let session = cluster.connect().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let [before, twice, after] = instants_from(&cluster, "now()").await;
+    run_at(&session, &clock, &after, "INSERT INTO t VALUES (2)").await;
+    run_at(&session, &clock, &twice, "INSERT INTO t VALUES (3)").await;
+    let once = now(&cluster).await;
+    cluster.psql("INSERT INTO t VALUES (4)").await;
+
+    // The commits are in memory, in the archived log, and after the upgrade in layers.
+    assert_eq!(rows_at_both(&cluster, &twice).await, ["1", "1 2 3"]);
+    cluster.down().await;
+    assert_fails(restore(&cluster, &twice, &cluster.prepare_another()).await, "set back");
+    cluster.up(&[]).await;
+    cluster.psql("INSERT INTO t VALUES (5)").await;
+    cluster.compact().await;
+    assert_eq!(rows_at_both(&cluster, &twice).await, ["1", "1 2 3"]);
+    assert_eq!(rows_at_time(&cluster, "", &before).await, "1");
+    assert_eq!(rows_at_time(&cluster, "", &once).await, "1 2 3");
+    assert_fails(restore(&cluster, &twice, &cluster.prepare_another()).await, "set back");
+}
+
+/// With snapshots between the time's two comings, which the pageserver's clock puts elsewhere.
+async fn check_unmarked_step_across_snapshots(time: &str) {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let clock = restart_with_clock_as(&cluster, dir.path(), &["-DUNMARKED"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let stand_at = async |time: &str| {
+        let micros = format!("SELECT (extract(epoch FROM timestamptz '{time}') * 1e6)::int8");
+        let next = clock.with_extension("next");
+        std::os::unix::fs::symlink(cluster.psql(&micros).await, &next).unwrap();
+        std::fs::rename(next, &clock).unwrap();
+    };
+    let [_, twice, after] = instants_from(&cluster, time).await;
+    cluster.psql("SELECT pg_sleep(1.5)").await;
+    for (time, n) in [(&after, 2), (&after, 3), (&twice, 4)] {
+        stand_at(time).await;
+        cluster.psql(&format!("INSERT INTO t VALUES ({n})")).await;
+        cluster.compact().await;
+    }
+    std::fs::remove_file(&clock).unwrap();
+    cluster.psql(&format!("INSERT INTO t SELECT 5 FROM pg_sleep_until('{after}')")).await;
+    assert_eq!(rows_at_both(&cluster, &twice).await, ["1", "1 2 3 4"]);
+}
+
+#[tokio::test]
+async fn a_small_step_in_an_earlier_versions_log_is_found_in_later_layers() {
+    check_unmarked_step_across_snapshots("now()").await;
+}
+
+#[tokio::test]
+async fn a_small_step_in_an_earlier_versions_log_is_found_before_the_snapshot() {
+    check_unmarked_step_across_snapshots("now() + '15 s'").await;
+}
+
+#[tokio::test]
+async fn a_commit_that_was_only_overtaken_is_left_out_of_a_time() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let clock = restart_with_clock_as(&cluster, dir.path(), &["-DOVERTAKING"]).await;
+    let session = cluster.connect().await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    // So it takes a snapshot to tell that this log would have marked a step.
+    cluster.compact().await;
+    let [_, time, after] = instants_from(&cluster, "now()").await;
+    run_at(&session, &clock, &after, "INSERT INTO t VALUES (2)").await;
+    run_at(&session, &clock, &time, "INSERT INTO t VALUES (3)").await;
+    assert_eq!(rows_at_time(&cluster, "", &time).await, "1");
+    cluster.down().await;
+    restore(&cluster, &time, &cluster.prepare_another()).await.unwrap();
 }
 
 #[tokio::test]
