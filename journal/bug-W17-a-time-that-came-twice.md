@@ -57,7 +57,8 @@ Until it has, the search also begins a second before the time and goes on a seco
 At first that mark counted as a step, so after 1,023 real ones a time from before them all was refused. It no longer does.
 
 **Tests.** `bucket/past`: the three `a_small_step_in_an_earlier_versions_log_*` fail without the fix. `a_commit_that_was_only_overtaken_is_left_out_of_a_time` shows that a new log is not refused.
-No real earlier build was run. That its readers pass over a mark was only read, and `restart` replaces them before the primaries.
+A cluster of a6a0212 answered a time across a step of 1 ms without its commit, and refused it after `restart`. Of 100 times within its load of about 3,800 commits a second, all were still answered, none with a later row.
+A cluster of format 3 came up by `try-upgrade`'s way `rolling`. This fix has not been checked independently.
 
 **Cost.** Layers with a journal or a snapshot have format 4, for one more byte. Older ones are read. In a log from before this fix, a time is also refused if it lies between the stamps of two commits that overtook each other.
 In stock PostgreSQL's log, from 32 clients on a busy machine, that was none of the time at 300 commits a second, 0.00005% at 2,400 and 0.06% at 10,000.

@@ -22,6 +22,6 @@ Chaos's jobs end with one, and five of them held beside query nodes that were pa
 **Fix.** Such a session remembers its stored settings. Each query compares them with the node's newest catalog, until one that is known to be current has had them too.
 If they differ, its queries fail with 55000, and say to connect again. While the node stays behind it is answered, with the settings of the position that `available` reads.
 
-**Test.** `analytic/access`: `a_session_that_began_with_no_lease_is_refused_once_its_stored_settings_prove_old`, seen to fail without the fix.
+**Test.** `analytic/access`: `a_session_that_began_with_no_lease_is_refused_once_its_stored_settings_prove_old`, seen to fail without the fix. Not checked independently.
 
 **Cost.** Such a session is also refused for a change that was made after its login, but before its first query on a current node, and for a setting that it does not use.
