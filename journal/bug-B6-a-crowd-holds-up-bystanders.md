@@ -22,5 +22,8 @@ It failed in one earlier run, during which a direct connection to another cluste
 **Checked independently.** 800 sessions at a row of 20 ms took 750 backends. 600 at such a row with `max_connections = 350` all committed, and new logins got 53300 meanwhile, as they did on a6a0212.
 On a busy machine the script passed with a longest wait of 10.0 s, which is at its limit. That was before the shapes. With them, `pool_collapses.sh` passed at a load of over 250, with 8,442 writes a second before and 8,017 after.
 
+**The script had come to pass, and the bug had not gone.** It had the default of four turns a core. With 128, the longest wait was 0.2 to 1.5 s in three runs. With 32, as on up to eight cores, 45 of 50 bystanders waited over 3 s.
+The script now sets 8 turns, and failed in three runs of three, with 29 to 50 such bystanders and a longest wait of 5.9 to 7.6 s.
+
 **Why it stays open.** Looked at again, and nothing was built. Such a bystander has sent the same bytes as the crowd, and shows itself only once its `BEGIN` has been answered. An answer takes a backend, so letting all through
 gives one to each of the crowd. If the gateway answered `BEGIN` itself, the transaction's `now()` would be later than that answer, which is worse than a wait.
