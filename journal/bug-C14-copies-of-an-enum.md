@@ -62,5 +62,20 @@ and the cluster stopped in 1.3 s beside a third round. The default limit is 4,07
 and a raised limit took effect on a reload. No failover by a kill and no real upgrade was run. The check found [C38](bug-C38-a-count-waits-for-its-worker.md).
 Read only: a count now prints other roles' constants of built-in types, so very long ones slow everybody's.
 
-**Still open.** A database that is locked, or for which no worker is free, counts as what it last had, and on a new primary as empty. In `columnar/locked_database_counts_as_empty`
-a role so gets 22 MB where 19.5 are allowed. Counting before `RENAME` would close only that way, since an owner can also end the worker. Many roles can use up the last half share: [B47](bug-B47-many-roles-use-up-the-reserve.md).
+## A database that cannot be counted
+
+**How it showed.** A database that is locked, or for which no worker is free, counted as what it last had, and on a new primary as empty. In `columnar/locked_database_counts_as_empty`
+a role so got 22 MB where 19.5 are allowed. With no new primary, what it had defined since the last count was hidden in the same way.
+
+**Fix.** Such a database counts as what it last had, and all the room that it has taken since. One that this primary has never counted may have all the common room.
+So until it is counted, only roles that have little can define more, and no ordinary role can make a database. That gives its owner nothing new, who could as well fill that room.
+
+**Not chosen.** Counting before `RENAME` would close only that way, since an owner can also end the worker. The sizes of the catalogs' files bound nothing usefully: a constant may print 32 times longer than it is stored,
+and dead rows would let an owner stop everyone. `pg_shdepend` can be read from outside, but has no sizes, and nothing of what `pg_database_owner` owns.
+
+**Test.** `analytic/hostile`: `a_database_that_cannot_be_counted_leaves_no_room_that_it_may_have_taken`, and that script. Both fail on 25df760. The fix has had no independent check.
+
+**Cost.** On a new primary, an ordinary role's `CREATE DATABASE`, and the definitions of one that has over 32 MB by default, get 53400 with "Try again later" while some database is locked and has never been counted.
+
+**Still open.** For roles that have little, such a database is still empty. One who may create roles and databases so gets 27.5 MB where 26 are allowed: `columnar/small_roles_define_beside_a_locked_database`.
+Refusing them too would let any owner of a database stop everyone's definitions after a failover. Many roles can also use up the last half share: [B47](bug-B47-many-roles-use-up-the-reserve.md).

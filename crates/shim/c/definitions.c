@@ -85,6 +85,8 @@ typedef struct {
     /* Its oid, and the kilobytes at its last count. */
     _Atomic uint64 counted;
     _Atomic bool has_grown;
+    /* What it has taken of the common room since. */
+    _Atomic int64 taken_bytes;
 } Tally;
 
 typedef struct {
@@ -381,6 +383,24 @@ static void note_bytes(Oid database, int64 bytes)
     tally_of(database)->counted = (uint64) database << 32 | Min(bytes / KB, PG_UINT32_MAX);
 }
 
+/* The most that it can have, if it has ever been counted. */
+static int64 possible_bytes(Oid database)
+{
+    int64 taken_bytes = tally_of(database)->taken_bytes;
+
+    return Max(known_bytes(database), 0) + taken_bytes;
+}
+
+/* Counts this database, and notes no less than `least_bytes`. */
+static int64 recount(int64 least_bytes)
+{
+    int64 taken_bytes = tally_of(MyDatabaseId)->taken_bytes, bytes = count_bytes(true);
+
+    note_bytes(MyDatabaseId, Max(bytes, least_bytes));
+    atomic_compare_exchange_strong(&tally_of(MyDatabaseId)->taken_bytes, &taken_bytes, 0);
+    return bytes;
+}
+
 void tidemark_count_definitions(Datum database)
 {
     pqsignal(SIGTERM, die);
@@ -394,7 +414,7 @@ void tidemark_count_definitions(Datum database)
     tally_of(MyDatabaseId)->has_grown = false;
     PG_TRY();
     {
-        note_bytes(MyDatabaseId, count_bytes(true));
+        recount(0);
     }
     PG_CATCH();
     {
@@ -418,7 +438,7 @@ static bool is_locked(Oid database)
     return false;
 }
 
-/* If it cannot be counted just now, it is taken to have what it had. */
+/* If it cannot be counted just now, it is taken to have what it had and all that it may have added. */
 static int64 database_bytes(Oid database, bool is_afresh)
 {
     BackgroundWorker worker = {
@@ -435,17 +455,28 @@ static int64 database_bytes(Oid database, bool is_afresh)
 
     if (database == Template0DbOid || !(is_afresh || tally_of(database)->has_grown || known_bytes(database) < 0) ||
         is_locked(database) || (row = SearchSysCache1(DATABASEOID, ObjectIdGetDatum(database))) == NULL)
-        return Max(known_bytes(database), 0);
+        return possible_bytes(database);
     memcpy(worker.bgw_extra, &((Form_pg_database) GETSTRUCT(row))->datdba, sizeof(Oid));
     ReleaseSysCache(row);
     snprintf(worker.bgw_library_name, BGW_MAXLEN, "/proc/self/fd/%d", LIBRARY_FD);
     if (RegisterDynamicBackgroundWorker(&worker, &handle))
         WaitForBackgroundWorkerShutdown(handle);
-    return Max(known_bytes(database), 0);
+    return possible_bytes(database);
 }
 
-/* Of all databases but this one and `made`, with those that others are making. */
-static int64 others_bytes(Oid made, bool is_afresh)
+/* One that has been dropped, or half so, never will be. */
+static bool is_yet_to_be_counted(Oid database)
+{
+    HeapTuple row;
+
+    if (database == Template0DbOid || known_bytes(database) >= 0)
+        return false;
+    row = SearchSysCacheCopy1(DATABASEOID, ObjectIdGetDatum(database));
+    return row != NULL && ((Form_pg_database) GETSTRUCT(row))->datconnlimit != DATCONNLIMIT_INVALID_DB;
+}
+
+/* Of all databases but this one and `made`, with those that others are making. `unknown` is set to one that may have any amount. */
+static int64 others_bytes(Oid made, bool is_afresh, Oid *unknown)
 {
     Relation catalog = table_open(DatabaseRelationId, AccessShareLock);
     List *databases = NIL;
@@ -462,42 +493,56 @@ static int64 others_bytes(Oid made, bool is_afresh)
     table_endscan(scan);
     table_close(catalog, AccessShareLock);
     foreach (cell, databases) {
-        if (lfirst_oid(cell) != MyDatabaseId && lfirst_oid(cell) != made)
-            bytes += database_bytes(lfirst_oid(cell), is_afresh);
+        Oid database = lfirst_oid(cell);
+
         bytes += DATABASE_BYTES;
+        if (database == MyDatabaseId || database == made)
+            continue;
+        bytes += database_bytes(database, is_afresh);
+        if (is_yet_to_be_counted(database))
+            *unknown = database;
     }
     return bytes;
 }
 
-/* The last of the room is for roles that have little, so that those who took the rest do not stop them. `made` is a new database, if any. */
+/*
+ * The last of the room is for roles that have little, so that those who took the rest do not stop them. A database that
+ * this primary has never been able to count may have all the rest. `made` is a new database, if any.
+ */
 static void check_whole(Oid made)
 {
     int64 limit_bytes = limit_of_all_mb * KB * KB, common_bytes = limit_bytes - limit_bytes / RESERVE_SHARES;
-    int64 own_bytes = count_bytes(true), allowed_bytes = common_bytes, bytes;
+    /* This transaction may have dropped what it will bring back, so its count lowers nothing. */
+    int64 own_bytes = recount(known_bytes(MyDatabaseId)), allowed_bytes = common_bytes, bytes;
+    Oid unknown = InvalidOid;
 
     whole->room_bytes = 0;
-    /* This transaction may have dropped what it will bring back, so its count lowers nothing. */
-    note_bytes(MyDatabaseId, Max(own_bytes, known_bytes(MyDatabaseId)));
     if (OidIsValid(made))
         own_bytes += copied_bytes;
-    bytes = own_bytes + others_bytes(made, false);
-    if (bytes > common_bytes && !OidIsValid(made) && count_bytes(false) <= limit_bytes / SMALL_ROLE_SHARES)
+    bytes = own_bytes + others_bytes(made, false, &unknown);
+    if ((bytes > common_bytes || OidIsValid(unknown)) && !OidIsValid(made) && count_bytes(false) <= limit_bytes / SMALL_ROLE_SHARES)
         allowed_bytes = limit_bytes;
+    else if (OidIsValid(unknown))
+        ereport(ERROR, errcode(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED), errmsg("all databases together may have too many definitions"),
+                errdetail("Those of the database with the oid %u cannot be counted. It is locked, or no background worker is free.", unknown),
+                errhint("Try again later."));
     /* What was dropped elsewhere is noticed only now. */
-    if (bytes > allowed_bytes && (bytes = own_bytes + others_bytes(made, true)) > allowed_bytes)
+    if (bytes > allowed_bytes && (bytes = own_bytes + others_bytes(made, true, &unknown)) > allowed_bytes)
         ereport(ERROR, errcode(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED), errmsg("all databases together have too many definitions"),
                 errdetail("Their tables, views, functions and types would take more than " INT64_FORMAT " MB on each query node.",
                           allowed_bytes / KB / KB),
                 errhint("Drop some. A superuser can raise tidemark.all_definitions_limit, if the nodes have the memory."));
-    whole->room_bytes = common_bytes - bytes;
+    whole->room_bytes = OidIsValid(unknown) ? 0 : common_bytes - bytes;
 }
 
 static void take_common_room(int64 bytes_max)
 {
     if (!atomic_exchange(&whole->is_opened, true))
         whole->room_bytes += limit_of_all_mb * KB * KB / FIRST_ROOM_SHARES;
-    if ((whole->room_bytes -= bytes_max) > 0)
+    if ((whole->room_bytes -= bytes_max) > 0) {
+        tally_of(MyDatabaseId)->taken_bytes += bytes_max;
         return;
+    }
     CommandCounterIncrement();
     check_whole(InvalidOid);
 }
@@ -525,10 +570,9 @@ static bool is_limited(int mb)
 static void on_new_database(Oid database)
 {
     tally_of(database)->has_grown = true;
-    if (is_limited(limit_of_all_mb)) {
-        note_bytes(database, copied_bytes);
+    note_bytes(database, is_limited(limit_of_all_mb) ? copied_bytes : 0);
+    if (is_limited(limit_of_all_mb))
         check_whole(database);
-    }
 }
 
 static void take_room(int64 bytes_max)

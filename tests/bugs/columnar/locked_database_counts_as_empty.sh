@@ -1,7 +1,7 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
-# What is left of C14. docs/security.md: 53400 once all databases together have three quarters of tidemark.all_definitions_limit.
-# A new primary takes a database for empty if it cannot count it, as while its owner renames it. LOCK=0 is the control.
+# C14. docs/security.md: 53400 once all databases together have three quarters of tidemark.all_definitions_limit.
+# A new primary took a database for empty if it could not count it, as while its owner renames it. LOCK=0 is the control.
 up --set tidemark.all_definitions_limit=26MB; role
 q "$OLTP" -c "ALTER ROLE u CREATEDB; CREATE SCHEMA u AUTHORIZATION u" -c "CREATE DATABASE first OWNER u" || exit 2
 # 11 MB of the 19.5 MB.

@@ -265,6 +265,48 @@ async fn all_roles_and_databases_together_can_define_only_so_much() {
     answer(&session, &fill(2)).await;
 }
 
+#[tokio::test]
+async fn a_database_that_cannot_be_counted_leaves_no_room_that_it_may_have_taken() {
+    let cluster = Cluster::start_with(&["--set", "tidemark.all_definitions_limit=26MB"]).await;
+    let roles =
+        "CREATE ROLE other; CREATE ROLE r CREATEDB; GRANT CREATE ON SCHEMA public TO PUBLIC";
+    cluster.psql(roles).await;
+    // A hundred take 1.35 MB. Four databases leave 15.5 MB that are not reserved.
+    let fill = |count: u32| {
+        expand(&format!(
+            "SET ROLE r; DO $$ BEGIN FOR i IN 1..{count} LOOP
+                EXECUTE format('CREATE FUNCTION f%s(«int, »99int) RETURNS int RETURN 1', i);
+            END LOOP; END $$"
+        ))
+    };
+    let lock = async || {
+        let inside = "SELECT count(*) FROM pg_stat_activity WHERE datname = 'first'";
+        wait_until("all to leave it", async || cluster.psql(inside).await == "0").await;
+        let holder = cluster.connect().await;
+        answer(&holder, "BEGIN; ALTER DATABASE first RENAME TO second").await;
+        holder
+    };
+    let session = cluster.connect().await;
+    for sql in ["SET ROLE r", "CREATE DATABASE first"] {
+        answer(&session, sql).await;
+    }
+    // So few are made with no count.
+    let url = cluster.url_of(&cluster.leader().await.name);
+    let url = format!("{}first", url.strip_suffix("postgres").unwrap());
+    answer(&testkit::connect(&url).await, &fill(120)).await;
+    let holder = lock().await;
+    assert_eq!(refusal(&session, &fill(1090)).await, "53400");
+    answer(&holder, "ROLLBACK").await;
+
+    // A new primary does not know how much it has. One who has little can go on.
+    cluster.tidemark(&["handover"]).await;
+    let (session, holder) = (cluster.connect().await, lock().await);
+    assert_eq!(refusal(&session, &fill(1090)).await, "53400");
+    answer(&session, "SET ROLE other; CREATE TABLE theirs (n int)").await;
+    answer(&holder, "ROLLBACK").await;
+    answer(&session, &fill(500)).await;
+}
+
 /// A query node with two threads in each pool.
 async fn cluster_of_two_cores() -> Cluster {
     let cluster = Cluster::start().await;
