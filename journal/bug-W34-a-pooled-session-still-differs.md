@@ -56,13 +56,34 @@ The test is `moving::an_errors_context_names_a_function_as_it_was_first_compiled
 Likewise `pg_stat_xact_*`, which counted what a backend's earlier sessions had done in the last second or so. A backend now hands in its statistics when a session moves in.
 The test is `moving::a_transactions_statistics_have_nothing_of_other_sessions`. It costs a lock in shared memory at each move, for the database and for each table and index that the last session used. Unmeasured.
 
-**What is left.** `gateway/pooled_session_makes_plans_anew.sh`. A saved plan is made anew in another backend, so it sees a closer function, a renamed enum value or a new `extra_float_digits` at once.
-A backend of its own gives that same answer after any `ANALYZE` of the table, which autovacuum runs when it likes: the script shows both. The old plan exists only where it was made, and any statement may call a function that
-is overloaded later. So only a backend for every session that prepares a statement would mend it, which is no pool for most drivers.
-The numbers in `<unnamed portal 1>` differ too.
-No fix was built for those numbers. They come from a static counter in PostgreSQL's `CreateNewPortal`, which every `EXECUTE` and every PL/pgSQL loop over a query advances too. The packaged binary has no symbol for it (`nm`),
-and no hook sees that call, so it cannot be set. Keeping the session is no fix, since earlier sessions have advanced the counter by then. The name is still unique, and fetches the right rows.
-And after `ALTER TABLE` has changed the type of a field that a function reads from a record or an argument, a backend of its own fails with 42804, where a pooled session gets the right answer.
+That was **checked independently**, by running. After each of 15 kinds of work, the next session in that backend saw no count of it: writes, functions, a rollback, an error, a savepoint, two-phase commit, TOAST,
+a procedure that commits, `TRUNCATE`, `VACUUM`, a dropped table, parallel workers, a snapshot of the statistics, and counting turned off and on. So too after a handover. 24 sessions on one turn, beside 437 drops and resets, met no error,
+and `n_tup_ins` ended at their 3,808 rows. A backend of its own also shows its session's earlier transactions for up to a second, and then none. A session that has moved shows none at once.
+
+**Three more parts**, with no independent check. Each test is in `moving`, and fails on 25df760.
+
+| Answer | Fix | Test |
+|---|---|---|
+| The number in `<unnamed portal 1>` | PostgreSQL's counter has no symbol. A backend finds it at its login, as the one variable that follows four sample cursors (`cursors.c`). A session takes its count along | `unnamed_cursors_are_numbered_for_each_session` |
+| A constant that a plan has printed, after `SET extra_float_digits`, `bytea_output` or `quote_all_identifiers` | A saved plan without parameters keeps its session, if the planner ran one of the 11 built-in functions that print by those | `a_constant_that_a_plan_has_printed_stays_as_it_was_printed` |
+| A session called a closer function in one backend, and then **the old one again** in another. No backend of its own can do that | A change of the catalogs drops the plans that other sessions have left, as it does their functions | `a_session_that_has_found_a_names_new_meaning_never_goes_back_to_the_old` |
+
+- Two tests had such printed constants in sessions that must be pooled. In `generated` they have joined those of the first pass, and the second prints the same values as it runs.
+  The last conversation of `tenants.txt` closes its statements before "all are pooled", and has a twin with a parameter, whose generic plan is shared.
+- It costs a search of the program's variables at each login, 9 bytes at each move, and a backend for each session with such a plan. Where temporary tables come and go all the time, pooled statements are planned again
+  that often. All unmeasured. The pooling protocol is version 10. If a build of PostgreSQL hides the counter, the names are the backend's, as before.
+  `pool_collapses.sh` passed at a load of 190, with 14,035 writes a second before, 12,725 after and 527 processes. On 25df760, at a load of 140, it had 21,623, 19,388 and 568.
+
+**What is left.** `gateway/pooled_session_makes_plans_anew.sh`. A saved plan is made anew in another backend, so it sees a closer function or a renamed enum value at once. It also sees a new setting, if that went into
+the generic plan of a statement with parameters or into the result of a user's `IMMUTABLE` function.
+- **Those are answers that its own backend can give at any time.** On stock PostgreSQL 15.20 without autovacuum, one session prepared a statement of each of the four kinds, and kept the old answers after the changes.
+  Then a session *in another database* made and dropped 300 temporary tables in one transaction, which overflows the queue of invalidations. All four now gave the pooled session's answers. So they did after another session's `CREATE SCHEMA` and `DROP SCHEMA`.
+  The script shows the same for a closer function, and `ANALYZE` too.
+- The old plan exists only where it was made, and any statement may call a function that is overloaded later. So only a backend for every session that prepares a statement would give the old answer, which is no pool for most drivers.
+- The planner prints a parameter's value as it does a constant. Keeping those sessions too would give a backend to each whose trigger puts a float into a text.
+- Dropping direct sessions' plans at each such change would make both agree. It was not built: those sessions would then differ from PostgreSQL's, and read `'now'` again.
+
+After `ALTER TABLE` has changed the type of a field that a function reads from a record or an argument, a backend of its own fails with 42804, where a pooled session gets the right answer.
 
 **Tried first.** Carrying the values of constants along was not built: they would outlive invalidations.
 At first every reading of `pg_stat_activity` took 3 s while no majority answered, which two tests of `holding` found.

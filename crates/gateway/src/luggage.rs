@@ -199,6 +199,7 @@ pub struct Luggage {
     unnamed: Vec<u8>,
     parameters: Vec<u8>,
     functions: Vec<u8>,
+    cursors: Vec<u8>,
     origin: Vec<u8>,
     pub timeouts: Timeouts,
     /// For all but the definitions.
@@ -224,6 +225,7 @@ impl Luggage {
                 SECTION_UNNAMED => self.unnamed = section.into(),
                 SECTION_PARAMETERS => section.clone_into(&mut self.parameters),
                 SECTION_FUNCTIONS => section.clone_into(&mut self.functions),
+                SECTION_CURSORS => section.clone_into(&mut self.cursors),
                 SECTION_ORIGIN => self.origin = section.into(),
                 SECTION_SETTINGS => {
                     self.settings = section.into();
@@ -313,6 +315,7 @@ impl Luggage {
             put(SECTION_UNNAMED, &self.unnamed);
             put(SECTION_PARAMETERS, &self.parameters);
             put(SECTION_FUNCTIONS, &self.functions);
+            put(SECTION_CURSORS, &self.cursors);
             put(SECTION_ORIGIN, &self.origin);
         })
     }

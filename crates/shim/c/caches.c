@@ -53,11 +53,15 @@ static TimestampTz reloaded_at;
 /* The same two for PL/pgSQL's functions alone, and the catalogs that they were compiled by. */
 static bool has_foreign_functions, has_outdated_functions;
 static bool spares_running_functions;
+/* And for the saved plans. */
+static bool has_foreign_plans, has_outdated_plans;
 /* Whether the session has run one whose plans depend on what its records held. */
 static bool has_run_untyped;
 
 /* Whether a plan here may hold the result of a user's function, which is IMMUTABLE only by its author's word. */
 static bool is_planning, has_folded;
+/* How often the planner has run a function that prints by a setting. */
+static uint64 printed_count;
 
 /* With the relations, all that a name in a function can stand for. */
 static const int NAMED[] = {AUTHMEMROLEMEM, AUTHOID, CASTSOURCETARGET, COLLOID,   ENUMOID, NAMESPACEOID,
@@ -134,12 +138,23 @@ void caches_note_run(const PLpgSQL_function *function)
     has_run_untyped |= has_untyped_fields(function);
 }
 
-/* A session's own backend would compile a function at its first call, by the catalogs as they are then. */
+static void invalidate_plans(void)
+{
+    has_foreign_plans = has_outdated_plans = false;
+    ResetPlanCache();
+}
+
+/*
+ * A session's own backend would compile a function at its first call, by the catalogs as they are then.
+ * And once it had found what a name means now, it would never go back to a plan from before.
+ */
 static void on_catalog_change(void)
 {
     if (has_foreign_functions)
         invalidate_compiled_functions();
-    has_outdated_functions = true;
+    if (has_foreign_plans)
+        invalidate_plans();
+    has_outdated_functions = has_outdated_plans = true;
 }
 
 static void on_relation_change(Datum unused pg_attribute_unused(), Oid relation pg_attribute_unused())
@@ -182,7 +197,7 @@ NOTING(timestamptz_in, true, true)
 static PlannedStmt *on_planning(Query *query, const char *text, int options, ParamListInfo parameters)
 {
     const bool was_planning = is_planning;
-    const uint64 read_count = readings_count();
+    const uint64 read_count = readings_count(), printed_before = printed_count;
     PlannedStmt *plan;
 
     is_planning = true;
@@ -197,7 +212,30 @@ static PlannedStmt *on_planning(Query *query, const char *text, int options, Par
     PG_END_TRY();
     if (readings_count() != read_count)
         readings_note_plan(text);
+    else if (printed_count != printed_before && parameters == NULL)
+        readings_note_printed_plan(text);
     return plan;
+}
+
+/* These are IMMUTABLE, though they go by extra_float_digits, bytea_output or quote_all_identifiers. */
+static bool prints_by_a_setting(Oid function)
+{
+    switch (function) {
+    case F_FLOAT4OUT:
+    case F_FLOAT8OUT:
+    case F_POINT_OUT:
+    case F_LINE_OUT:
+    case F_LSEG_OUT:
+    case F_BOX_OUT:
+    case F_PATH_OUT:
+    case F_POLY_OUT:
+    case F_CIRCLE_OUT:
+    case F_BYTEAOUT:
+    case F_QUOTE_IDENT:
+        return true;
+    default:
+        return false;
+    }
 }
 
 /* Called when a function is about to run. A domain's checks are folded without the planner, and kept with the type. */
@@ -208,9 +246,13 @@ void caches_note_function(Oid function)
     HeapTuple tuple;
     Form_pg_proc row;
 
-    if (function < FirstNormalObjectId)
+    if (function < FirstNormalObjectId && !prints_by_a_setting(function))
         return;
     is_for_domain = owner != NULL && strcmp(owner->name, "Domain constraints") == 0;
+    if (function < FirstNormalObjectId) {
+        printed_count += is_planning && !is_for_domain;
+        return;
+    }
     if (!(is_planning || is_for_domain) || (tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function))) == NULL)
         return;
     row = (Form_pg_proc) GETSTRUCT(tuple);
@@ -238,7 +280,7 @@ void caches_drop_foreign(void)
     if (!has_foreign)
         return;
     has_foreign = false;
-    ResetPlanCache();
+    invalidate_plans();
     for (int catalog = 0; catalog < SysCacheSize; catalog++)
         CallSyscacheCallbacks(catalog, 0);
     invalidate_users_relations();
@@ -289,13 +331,13 @@ bool caches_are_mixed(void)
 /* Called when a session moves in, with whether what suited the last one suits it. */
 void caches_resume(bool is_like_last)
 {
-    has_foreign = has_foreign_functions = true;
+    has_foreign = has_foreign_functions = has_foreign_plans = true;
     if (has_outdated_functions)
         invalidate_compiled_functions();
     if (has_run_untyped)
         for_each_compiled(invalidate_if_untyped);
-    if (has_folded)
-        ResetPlanCache();
+    if (has_folded || has_outdated_plans)
+        invalidate_plans();
     has_run_untyped = has_folded = false;
     if (!is_like_last || caches_are_mixed()) {
         need_transaction();

@@ -197,6 +197,7 @@ void readings_note_inlining(Oid function);
 void readings_note_query(struct ParseState *state, struct Query *query);
 uint64 readings_count(void);
 void readings_note_plan(const char *text);
+void readings_note_printed_plan(const char *text);
 void readings_look_at(struct PLpgSQL_function *function);
 bool readings_keep_session(void);
 
@@ -205,6 +206,11 @@ void functions_note_compiled(struct PLpgSQL_function *function, struct HeapTuple
 void functions_note_use(struct PLpgSQL_function *function);
 void functions_report(StringInfo report);
 void functions_resume(StringInfo section);
+
+/* cursors.c */
+void cursors_begin(void);
+void cursors_report(StringInfo report);
+void cursors_resume(StringInfo section);
 
 /* changes.c */
 void changes_watch(void);

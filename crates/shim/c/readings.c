@@ -276,6 +276,15 @@ void readings_note_plan(const char *text)
         plan->is_valid = was_valid;
 }
 
+/* Likewise when it has printed a constant by a setting. Not so with parameters, whose values it prints in the same way. */
+void readings_note_printed_plan(const char *text)
+{
+    const CachedPlanSource *plan = constants_context != NULL ? lasting_plan_of(text) : NULL;
+
+    if (plan != NULL && plan->num_custom_plans == 0)
+        readings_note_plan(text);
+}
+
 /* Called when PostgreSQL has saved the statement. */
 void readings_note_prepared(void)
 {

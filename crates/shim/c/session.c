@@ -66,6 +66,7 @@ void session_begin(Opening opening, uint64 password_mark)
     statements_begin();
     unnamed_begin();
     readings_begin();
+    cursors_begin();
     parameters_begin();
     exchange_begin();
 }
@@ -183,6 +184,7 @@ static bool report_state(StringInfo report)
     libraries_check();
     parameters_report(report);
     functions_report(report);
+    cursors_report(report);
     return !is_pinned && !holds_something() && settings_report(report) && statements_report(report) &&
            unnamed_report(report) && sequences_report(report) && !is_pinned;
 }
@@ -281,6 +283,8 @@ void session_resume(StringInfo sections)
             parameters_resume(&section);
         else if (tag == SECTION_FUNCTIONS)
             functions_resume(&section);
+        else if (tag == SECTION_CURSORS)
+            cursors_resume(&section);
         else if (tag == SECTION_ORIGIN)
             tenants_resume_origin(&section);
         else if (tag == SECTION_ID)

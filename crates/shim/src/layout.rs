@@ -51,7 +51,7 @@ pub const PINNED_VARIABLE: &str = "TIDEMARK_PINNED";
 
 /// What the shim and the gateway say to each other, in order to share backends among sessions.
 pub mod pooling {
-    pub const POOLING_VERSION: u8 = 9;
+    pub const POOLING_VERSION: u8 = 10;
 
     /// The first parameter of a startup packet from the gateway. Its value asks for a backend that may be
     /// shared after a client's login, for one with no login, or for a control connection.
@@ -136,6 +136,8 @@ pub mod pooling {
     pub const SECTION_ID: u8 = b'#';
     /// The PL/pgSQL functions that the session has run.
     pub const SECTION_FUNCTIONS: u8 = b'F';
+    /// How many unnamed cursors the session has had.
+    pub const SECTION_CURSORS: u8 = b'C';
     /// When and how it logged in, in [`ORIGIN_BYTES`]. The shim sends it once.
     pub const SECTION_ORIGIN: u8 = b'O';
     pub const ORIGIN_BYTES: usize = 104;
@@ -318,6 +320,7 @@ pub fn c_header() -> String {
         GATEWAY_SESSIONS_MAX,
         SECTION_ID,
         SECTION_FUNCTIONS,
+        SECTION_CURSORS,
         SECTION_ORIGIN,
         ORIGIN_BYTES,
         VERB_COUNT_ROLE,

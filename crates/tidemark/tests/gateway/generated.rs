@@ -47,12 +47,13 @@ fn is_harmless(name: &str) -> bool {
         || (name.starts_with("idle_") && name.ends_with("session_timeout"))
 }
 
-const CONSTANTS: &str = r"(1 / 3.0)::float8::text, 'ab'::bytea::text, :keeping 'a\\b',
-    to_tsvector('cats'), 'A' ~* 'a', to_char(1.5, 'L9D9'), quote_ident('a')";
+const CONSTANTS: &str = r"(1 / 3.0)::float8, 'ab'::bytea, :keeping 'a\\b',
+    to_tsvector('cats'), 'A' ~* 'a', to_char(1.5, 'L9D9'), format('%I', 'a')";
 
 /// A session that meets these keeps its backend, and then leaves no trace for that reason alone.
 const KEEPING_CONSTANTS: &str = "'01/02/2020 03:04'::timestamptz,
-    '2020-01-02 03:04 EST'::timestamptz, '-1 2:03'::interval, '{NULL}'::text[], NULL::int = NULL,";
+    '2020-01-02 03:04 EST'::timestamptz, '-1 2:03'::interval, '{NULL}'::text[], NULL::int = NULL,
+    (1 / 3.0)::float8::text, 'ab'::bytea::text, quote_ident('a'),";
 const KEEPING_DECLARATION: &str = "amount account.balance%TYPE := 19.4949; feeling mood := 'glad';";
 
 const PROBES: &[&str] = &[

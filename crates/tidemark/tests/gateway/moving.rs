@@ -759,3 +759,83 @@ async fn what_the_parser_says_of_an_inlined_function_is_said_once_and_in_its_con
     ];
     assert_same_answers(&cluster, Company::None, &lines).await;
 }
+
+#[tokio::test]
+async fn unnamed_cursors_are_numbered_for_each_session() {
+    let (cluster, _) = start().await;
+    let mut lines = vec![
+        "x Q CREATE FUNCTION opened() RETURNS refcursor LANGUAGE plpgsql AS
+             'DECLARE it refcursor; BEGIN OPEN it FOR SELECT 7; RETURN it; END'",
+        "b Q PREPARE p AS SELECT 1",
+    ];
+    for _ in 0..3 {
+        lines.extend([
+            "a Q SELECT opened()",
+            "b Q EXECUTE p; SELECT opened(), opened()",
+            "c Q SELECT opened(), 1 / (random() < 0)::int",
+            "c Q DISCARD ALL",
+        ]);
+    }
+    lines.extend([
+        r#"a Q SELECT opened(); FETCH "<unnamed portal 4>""#,
+        "c Q SELECT opened()",
+        "d Q SELECT opened()",
+        "all are pooled",
+    ]);
+    for company in [Company::None, Company::Displacing] {
+        assert_same_answers(&cluster, company, &lines).await;
+    }
+}
+
+#[tokio::test]
+async fn a_constant_that_a_plan_has_printed_stays_as_it_was_printed() {
+    let (cluster, _) = start().await;
+    let mut lines = vec![
+        "x Q CREATE FUNCTION third() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (1 / 3.0)::float8::text; END'".to_owned(),
+        "x Q CREATE FUNCTION shown(it float8) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT it::text); END'".to_owned(),
+        "x P p SELECT $1::float8::text, shown(n), n::float8::text FROM generate_series(1, 9) n | S".to_owned(),
+        format!("x {}", ["B p 1.5 | E | S"; 9].join(" | ")),
+        "x Q SELECT quote_ident('a')".to_owned(),
+        "all are pooled".to_owned(),
+    ];
+    let set =
+        "Q SET extra_float_digits = -5; SET bytea_output = escape; SET quote_all_identifiers = on";
+    let printed = [
+        "(1 / 3.0)::float4::text",
+        "point(1 / 3.0, 0) || ''",
+        "'a'::bytea::text",
+        "quote_ident('a')",
+        "third()",
+    ];
+    for (n, it) in printed.into_iter().enumerate() {
+        let (prepare, run) = (format!("P p SELECT {it} | S"), "B p | E | S");
+        lines.extend([&prepare, run, set, run, run].map(|step| format!("s{n} {step}")));
+    }
+    assert_same_answers(&cluster, Company::Displacing, &lines).await;
+}
+
+#[tokio::test]
+async fn a_session_that_has_found_a_names_new_meaning_never_goes_back_to_the_old() {
+    let (cluster, _) = start().await;
+    let function = |of, says| format!("CREATE FUNCTION which({of}) RETURNS text RETURN '{says}'");
+    let old = "CREATE SCHEMA postgres; CREATE TABLE public.said AS SELECT 'old' AS it";
+    cluster.psql(&format!("{}; {old}", function("numeric", "old"))).await;
+    for (query, change) in [
+        ("SELECT which(n) FROM generate_series(1, 1) n", function("int", "new")),
+        ("TABLE said", "CREATE TABLE postgres.said AS SELECT 'new' AS it".to_owned()),
+    ] {
+        let sessions = connect_many(&cluster, 3).await;
+        let [session, first, second] = &sessions[..] else { unreachable!() };
+        // The others sit in the backend that it has used, so it goes to another, and then back.
+        ask(session, &format!("PREPARE p AS {query}")).await;
+        assert_eq!(ask(session, "EXECUTE p").await, "old");
+        ask(first, "BEGIN").await;
+        ask(second, &change).await;
+        let mut answers = vec![ask(session, "EXECUTE p").await];
+        ask(second, "BEGIN").await;
+        ask(first, "COMMIT").await;
+        answers.push(ask(session, "EXECUTE p").await);
+        ask(second, "COMMIT").await;
+        assert_ne!(answers, ["new", "old"], "{query}");
+    }
+}
