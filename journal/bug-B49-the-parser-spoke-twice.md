@@ -14,3 +14,6 @@ A syntax error in the text had no context, and its position was given as one in 
 **Checked independently.** Syntax errors held, also under `STRICT` and inside `EXCEPTION`. The parser's other errors, as for `float(99)` or a bad byte, still had no context and the wrong position.
 They are now left to PostgreSQL too. The test has such a case, seen to fail without that, which has not been checked by another.
 The two conversations that came with the fix only add to the tests: each compares the pool's messages with the primary's, and no line was changed or removed. They passed five times of five.
+
+That last mend was checked independently. Thirty functions with errors or warnings of the parser, such as bad escapes, frames and reserved roles, and 12,000 parentheses, were called and prepared through the gateway.
+Every message was the same as a stock PostgreSQL's, with its context and position.

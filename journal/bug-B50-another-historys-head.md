@@ -12,10 +12,14 @@ The write is conditional on the version that was read before the question, so th
 
 **Cost.** None until an earlier head is found, and then one read and a second or two. The messages have a field more, and both ends are the same program. No format changes.
 
-**Limits**, by reading. A head that is missing or damaged is still written without asking. A publisher that starts in those 5 s claims the head that it finds, which keeps that one's cuts.
-Two histories of which neither has published a round since they parted can have the same manifest, and are then not told apart.
+**Limit**, by reading. Two histories of which neither has published a round since they parted can have the same manifest, and are then not told apart.
 
 **Considered and left.**
 
 - Writing only over a head whose newest cut is among one's own. That cannot be told once the cut has expired, which is the usual case for an old bucket.
 - Requiring one's own newest cut in the bucket. The publisher writes that again by itself when it is missing.
+
+**Checked independently.** Two more cases changed the other bucket: a publisher that started in those 5 s claimed its head, and a busy one gave it a head if it had lost its own.
+The publisher now asks before each claim, and before it writes over any version that it did not write. It also asks once before it gives way to a later head, which has no test.
+`bucket/exchanges` has `a_publisher_that_starts_leaves_another_historys_head_as_it_is` and `a_busy_publisher_gives_no_head_…`, and both fail on 25df760.
+That costs a publisher's start one read and two messages. A deposed one now stays until its uploader's turn ends. Readers remembered the other's head: [B57](bug-B57-another-historys-head-was-remembered.md).

@@ -19,3 +19,5 @@ That is from reading, and has no test.
 **Checked independently.** Two shards took writes with a retention of 2 s, for a minute with 30% of the store's requests failing, half of those after their effect, and for another with 10% and 2 to 5 s.
 No uploader lost its turn, and the sweeps went on. Beside an older copy of the bucket, both uploaders stopped, nothing was deleted or changed, and one cut's object was added. Before the fix the same case deleted layers.
 With the true bucket back, a restore had all 229,000 rows. A busy publisher still replaced another history's head: [B50](bug-B50-another-historys-head.md).
+
+**Checked independently, again.** A request that is under way may be repeated for as long as the store is down: [L21](bug-L21-a-change-that-was-under-way.md), which lists every write. The commands did not look at all: [L22](bug-L22-commands-added-to-another-log.md).

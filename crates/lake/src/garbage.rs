@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use base::Lsn;
 
 use crate::cut::{Cut, Listing, Stamp};
-use crate::head::Entry;
+use crate::head::{Entry, Head};
 use crate::reader::Lake;
 
 pub const DIRECTORY: &str = "lake";
@@ -28,8 +28,22 @@ impl Lake {
     /// Images from before `position` that have not entered a cut by now are the caller's concern.
     /// An earlier publisher may have some in a draft, so this fails until `generation` has fenced it.
     pub async fn keep_from(&self, position: Lsn, generation: u64) -> Result<Option<Kept>> {
-        let head = self.refreshed_head().await?.head;
-        ensure!(head.generation >= generation, "the last publisher has not been fenced yet");
+        let found = self.head_in_bucket().await?;
+        let (found, known) = (found.head.clone(), self.note_head(found)?.head);
+        ensure!(known.generation >= generation, "the last publisher has not been fenced yet");
+        let kept = self.kept_by(&known, position).await?;
+        if found == known {
+            return Ok(kept);
+        }
+        // The one that was found may have been put back, or the other be from another bucket.
+        Ok(kept.zip(self.kept_by(&found, position).await?).map(|(one, other)| Kept {
+            named: &one.named | &other.named,
+            newer_than: one.newer_than.min(other.newer_than),
+            images_from: one.images_from.min(other.images_from),
+        }))
+    }
+
+    async fn kept_by(&self, head: &Head, position: Lsn) -> Result<Option<Kept>> {
         let (earlier, later) =
             head.pages.split_at(head.pages.partition_point(|page| page.position < position));
         let mut retained: Vec<Entry> = Vec::new();

@@ -158,7 +158,8 @@ impl StoredHead {
     /// have the same bytes, and so none has this one's version. This head may meanwhile have been
     /// lost, or copied under another version, or have given way to an earlier one that was put back.
     ///
-    /// Another history's head looks like such an earlier one, so that is left until `vouched` returns.
+    /// Another history's bucket may look like any of these, or like a successor's work. So no other
+    /// version is written over, or given way to, until `vouched` has returned since it was read.
     pub async fn replace<F: Future<Output = ()>>(
         &self,
         store: &dyn ObjectStore,
@@ -166,12 +167,13 @@ impl StoredHead {
         vouched: impl Fn() -> F,
     ) -> StoredHead {
         let (bytes, mut version) = (Bytes::from(seal_root(&next)), self.version.clone());
-        let is_earlier = |found: &Head| {
-            found.epoch == self.head.epoch
-                && found.origin.owner == self.head.origin.owner
-                && found.age() < self.head.age()
+        let may_go = |found: &Head| {
+            [&*self.head, &Head::default()].contains(&found)
+                || found.epoch == self.head.epoch
+                    && found.origin.owner == self.head.origin.owner
+                    && found.age() < self.head.age()
         };
-        let _under_way = Request::begin(KEY);
+        let (_under_way, mut has_asked) = (Request::begin(KEY), false);
         loop {
             let mode = version.clone().map_or(PutMode::Create, PutMode::Update);
             let error = match store.put_opts(&KEY.into(), bytes.clone().into(), mode.into()).await {
@@ -179,15 +181,19 @@ impl StoredHead {
                 Err(error) => error,
             };
             match StoredHead::or_empty(self.refreshed(store).await) {
-                Ok(found) if [&*self.head, &Head::default()].contains(&&*found.head) => {
-                    version = found.version
-                }
-                Ok(found) if is_earlier(&found.head) => {
-                    tracing::warn!("{KEY} is an earlier one; is this the right bucket?");
+                Ok(found) if *found.head == next => return found,
+                Ok(found) if found.version == version => {}
+                Ok(found) if may_go(&found.head) => {
+                    tracing::warn!("{KEY} is not as it was left; is this the right bucket?");
                     vouched().await;
                     version = found.version;
                 }
-                Ok(found) => return found,
+                Ok(found) if has_asked => return found,
+                Ok(_) => {
+                    vouched().await;
+                    has_asked = true;
+                    continue;
+                }
                 Err(_) => {}
             }
             tracing::warn!("cannot write {KEY} yet: {error}");

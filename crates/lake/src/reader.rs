@@ -27,6 +27,7 @@ use crate::sealed::unseal;
 pub(crate) const EXPANSION: usize = 16;
 const TYPICAL_PARSED_BYTES: u64 = 32 << 10;
 const SHARED_LOAD_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(1);
+const DOUBT_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct CacheLimits {
@@ -115,19 +116,33 @@ impl Lake {
     }
 
     pub(crate) async fn refreshed_head(&self) -> Result<StoredHead> {
+        self.note_head(self.head_in_bucket().await?)
+    }
+
+    pub(crate) async fn head_in_bucket(&self) -> Result<StoredHead> {
         let _under_way = Request::begin(crate::head::KEY);
         let known = self.head.lock().clone().unwrap_or_default();
-        self.note_head(known.refreshed(&*self.store).await?)
+        known.refreshed(&*self.store).await
     }
 
     pub(crate) async fn replace_head(&self, known: &StoredHead, next: Head) -> Result<StoredHead> {
-        let vouched = || async {
-            *self.doubt.lock() = Some(rand::random());
-            while self.doubt().is_some() {
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-        };
-        self.note_head(known.replace(&*self.store, next, vouched).await)
+        self.note_head(known.replace(&*self.store, next, || self.vouched()).await)
+    }
+
+    /// Returns once the bucket has been found to be of the publisher's history.
+    pub(crate) async fn vouched(&self) {
+        *self.doubt.lock() = Some(rand::random());
+        while self.doubt().is_some() {
+            tokio::time::sleep(DOUBT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// For tests, in place of an uploader.
+    pub async fn vouch_for_any_bucket(self: Arc<Self>) {
+        loop {
+            *self.doubt.lock() = None;
+            tokio::time::sleep(DOUBT_POLL_INTERVAL).await;
+        }
     }
 
     /// There while the publisher waits to hear that the bucket is of its own history. None comes twice.
@@ -140,15 +155,19 @@ impl Lake {
         self.doubt.lock().take_if(|it| *it == doubt);
     }
 
-    /// Answers may overtake each other, so the later of the two heads is kept, and given.
+    /// Answers may overtake each other, so the later of the two heads is kept, and given. Another
+    /// history's may look later for ever, so it gives way to the next cut.
     pub(crate) fn note_head(&self, found: StoredHead) -> Result<StoredHead> {
         found.head.origin.check_owner("the lake", self.identity.owner)?;
         if found.exists() {
             self.identity.epoch.require("the lake", found.head.epoch)?;
         }
         let mut known = self.head.lock();
-        let later =
-            known.take().filter(|known| known.head.age() > found.head.age()).unwrap_or(found);
+        let stamp = |it: &StoredHead| it.head.newest().map(|cut| cut.stamp);
+        let is_later = |known: &StoredHead| {
+            known.head.age() > found.head.age() && stamp(known) >= stamp(&found)
+        };
+        let later = known.take().filter(is_later).unwrap_or(found);
         Ok(known.insert(later).clone())
     }
 

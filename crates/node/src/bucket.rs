@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use object_store::ObjectStore;
 use object_store::aws::{AmazonS3Builder, S3ConditionalPut};
 use object_store::client::{ClientOptions, HttpClient, HttpConnector};
 use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, RetryConfig};
 use wire::Tls;
 
 use crate::config::StoreConfig;
@@ -40,19 +40,32 @@ pub const SAFEKEEPERS: &str = "safekeepers";
 
 /// Every request fails while the bucket is not the cluster's own: see [`crate::deed`].
 pub fn open(config: &StoreConfig) -> Result<Arc<dyn ObjectStore>> {
-    let store = open_unguarded(config)?;
-    Ok(match config.owner.filter(|_| config.local.is_none()) {
+    Ok(guard(open_unguarded(config)?, config))
+}
+
+/// A request that is repeated may reach another bucket, which has come up at the address since.
+pub fn open_without_retries(config: &StoreConfig) -> Result<Arc<dyn ObjectStore>> {
+    Ok(guard(connect(config, RetryConfig { max_retries: 0, ..RetryConfig::default() })?, config))
+}
+
+fn guard(store: Arc<dyn ObjectStore>, config: &StoreConfig) -> Arc<dyn ObjectStore> {
+    match config.owner.filter(|_| config.local.is_none()) {
         Some(owner) => Arc::new(Guarded::new(store, owner)),
         None => store,
-    })
+    }
 }
 
 pub(crate) fn open_unguarded(config: &StoreConfig) -> Result<Arc<dyn ObjectStore>> {
+    connect(config, RetryConfig::default())
+}
+
+fn connect(config: &StoreConfig, retries: RetryConfig) -> Result<Arc<dyn ObjectStore>> {
     // The environment's credentials, endpoints and proxies are meant for a cloud.
     let mut builder = match config.local {
         Some(_) => AmazonS3Builder::new().with_http_connector(LocalConnector(config.tls.clone())),
         None => AmazonS3Builder::from_env(),
     };
+    builder = builder.with_retry(retries);
     builder =
         builder.with_bucket_name(&config.bucket).with_conditional_put(S3ConditionalPut::ETagMatch);
     if let Some(endpoint) = &config.url() {

@@ -6,11 +6,12 @@
 //! earlier epoch's runs count only up to where the restores since have left that history.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use base::{Epoch, Lsn};
+use base::{Epoch, Lsn, OtherHistory};
 use futures::{Stream, StreamExt, TryStreamExt};
-use logclient::LogReader;
+use logclient::{LogReader, Trimmed};
 use node::NodeConfig;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -31,6 +32,10 @@ const COMPRESSION_LEVEL: i32 = 1;
 /// A run is held in memory while it is sent or read, so these bound the memory.
 const UPLOADS_MAX: usize = 4;
 pub(crate) const DOWNLOADS_MAX: usize = 8;
+
+/// Of the runs that tell a bucket's history, no further one is read after so much.
+const COMPARED_BYTES: u64 = 16 << 20;
+const COMPARED_FROM_RUN_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
@@ -80,6 +85,63 @@ pub async fn upload(store: &dyn ObjectStore, config: &NodeConfig, range: Range<L
         written.map(drop).with_context(|| format!("cannot write {path} in the bucket"))
     };
     upload_with(config, range, put).await
+}
+
+/// For a command, which has no manifest of its own by which to know the bucket. Fails if the last
+/// runs before `end` differ from the safekeepers' log, as far as those still have it.
+pub async fn check_history(store: &dyn ObjectStore, config: &NodeConfig, end: Lsn) -> Result<()> {
+    let mut runs = list(store).await?;
+    runs.retain(|run| run.range.start < run.range.end.min(end));
+    runs.sort_by_key(|run| std::cmp::Reverse(run.range.end));
+    let mut bytes = 0;
+    let fits = |run: &&Run| {
+        let fits = bytes < COMPARED_BYTES;
+        bytes += run.range.end.bytes_since(run.range.start);
+        fits
+    };
+    let last = Vec::from_iter(runs.iter().take(DOWNLOADS_MAX).take_while(fits));
+    let compare = async |run: &Run| {
+        // One that is damaged, or has just expired, shows nothing.
+        let Ok(theirs) = run.read(store).await else { return Ok(()) };
+        let range = run.range.start..run.range.end.min(end);
+        // Nobody answers a read from the middle of a record, where another history's run may begin.
+        let from_the_start = async {
+            tokio::time::sleep(COMPARED_FROM_RUN_WITHIN).await;
+            is_on_safekeepers(config, Lsn::ZERO, &range, &theirs).await
+        };
+        let is_same = tokio::select! {
+            is_same = is_on_safekeepers(config, range.start, &range, &theirs) => is_same,
+            is_same = from_the_start => is_same,
+        };
+        ensure!(is_same, OtherHistory { what: "the bucket's log", position: range.end });
+        Ok(())
+    };
+    futures::future::try_join_all(last.into_iter().map(compare)).await.map(drop)
+}
+
+/// Whether they have the same bytes in `range`, or have trimmed them. Their log is read from `at` on.
+async fn is_on_safekeepers(
+    config: &NodeConfig,
+    mut at: Lsn,
+    range: &Range<Lsn>,
+    log: &[u8],
+) -> bool {
+    let mut reader = LogReader::new(config, at);
+    while at < range.end {
+        match reader.next().await {
+            Ok(chunk) => {
+                let ours =
+                    &chunk.bytes[..chunk.bytes.len().min(range.end.bytes_since(at) as usize)];
+                let ours = ours.get(range.start.bytes_since(at) as usize..).unwrap_or_default();
+                if !log[at.bytes_since(range.start) as usize..].starts_with(ours) {
+                    return false;
+                }
+                at = chunk.end();
+            }
+            Err(Trimmed { start, .. }) => (at, reader) = (start, LogReader::new(config, start)),
+        }
+    }
+    true
 }
 
 /// Copies whole records from one bucket to another, where they are of the first epoch.

@@ -63,7 +63,7 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     // A replica that has never published reports these too, as zeros.
     std::sync::LazyLock::force(&lake::metrics::METRICS);
     let health = Arc::new(Health::new());
-    let bucket = Bucket::new(node::bucket::open(&config.cluster.store)?, me.shard, health.clone());
+    let bucket = Bucket::open(&config.cluster.store, me.shard, health.clone())?;
     // Listening first keeps a second process for this node away from its directory.
     let listener = node::config::listen(&me.address).await?;
     let reported = health.clone();

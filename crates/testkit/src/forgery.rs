@@ -47,6 +47,7 @@ impl Cluster {
         mut falsify: impl FnMut(&Table, Changes) -> Vec<Changes>,
     ) -> Lsn {
         let (config, (lake, _cache)) = (self.config(), self.lake());
+        let _vouching = tokio::task::JoinSet::from_iter([lake.clone().vouch_for_any_bucket()]);
         let mut forger =
             Publisher::claim(lake, Warehouse::new(&config.store), generation).await.unwrap();
 

@@ -62,6 +62,8 @@ fn lanes(bytes: u64) -> [InFlight; 3] {
 impl Publisher {
     /// Fences every earlier publisher. Fails with [`Deposed`] if a later one was first.
     ///
+    /// It waits for [`Lake::vouch`], since the head does not say of which history it is.
+    ///
     /// If the head or the newest cut is lost, it begins with no cut, and so writes every table anew.
     pub async fn claim(
         lake: Arc<Lake>,
@@ -72,6 +74,7 @@ impl Publisher {
         let mut lost_cut = None;
         let newest = loop {
             ensure!(head.head.generation <= generation, Deposed(head.head.generation));
+            lake.vouched().await;
             let (origin, epoch) =
                 (head.head.origin.owned_by(lake.identity.owner), lake.identity.epoch);
             // Readers may remember the count of a head that has been lost.

@@ -32,8 +32,9 @@ impl Bucket {
     }
 
     async fn claim(&self, generation: u64) -> Result<Publisher> {
-        Publisher::claim(self.fresh_node(), Warehouse::new(&StoreConfig::default()), generation)
-            .await
+        let lake = self.fresh_node();
+        tokio::spawn(lake.clone().vouch_for_any_bucket());
+        Publisher::claim(lake, Warehouse::new(&StoreConfig::default()), generation).await
     }
 
     async fn keys(&self) -> Vec<Path> {

@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use node::config::StoreConfig;
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use parking_lot::Mutex;
@@ -34,6 +35,8 @@ const LIST_REQUESTS_MAX: usize = 32;
 #[derive(Clone)]
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
+    /// See [`super::own`].
+    pub(super) without_retries: Arc<dyn ObjectStore>,
     shard: u32,
     health: Arc<Health>,
     /// Each shard's manifest as it was last seen. Only what differs from it is transferred.
@@ -86,7 +89,13 @@ enum Found {
 
 impl Bucket {
     pub fn new(store: Arc<dyn ObjectStore>, shard: u32, health: Arc<Health>) -> Bucket {
-        Bucket { store, shard, health, known: Arc::default() }
+        Bucket { without_retries: store.clone(), store, shard, health, known: Arc::default() }
+    }
+
+    /// For a replica, which may become the uploader.
+    pub fn open(config: &StoreConfig, shard: u32, health: Arc<Health>) -> Result<Bucket> {
+        let without_retries = node::bucket::open_without_retries(config)?;
+        Ok(Bucket { without_retries, ..Bucket::new(node::bucket::open(config)?, shard, health) })
     }
 
     /// The same shard in another bucket.
@@ -168,23 +177,11 @@ impl Bucket {
         self.insist(|| request.read(get())).await
     }
 
-    /// A name is only ever given to one content, so writing twice does no harm.
+    /// For a random name. It is only ever given to one content, so writing it twice, or in another
+    /// history's bucket, does no harm.
     pub async fn put(&self, path: &Path, bytes: Bytes) {
         self.insist(|| self.store.put(path, bytes.clone().into())).await;
         METRICS.uploaded_bytes.inc_by(bytes.len() as u64);
-    }
-
-    pub async fn delete(&self, paths: &[Path]) {
-        self.insist(|| async {
-            let paths = futures::stream::iter(paths.to_vec()).map(Ok).boxed();
-            let outcomes: Vec<_> = self.store.delete_stream(paths).collect().await;
-            outcomes.into_iter().try_for_each(|outcome| match outcome {
-                Ok(_) | Err(Error::NotFound { .. }) => Ok(()),
-                Err(error) => Err(error),
-            })
-        })
-        .await;
-        METRICS.deleted_objects.inc_by(paths.len() as u64);
     }
 
     /// The newest manifest of any shard. Fails only with [`Unreadable`].
@@ -344,7 +341,7 @@ impl Bucket {
         }
     }
 
-    async fn pause_after(&self, request: &Request, error: &Error) {
+    pub(super) async fn pause_after(&self, request: &Request, error: &Error) {
         METRICS.store_errors.inc();
         let problem = format!("the object store is failing: {error}");
         *request.failure.lock() = Some(problem.clone());
@@ -446,6 +443,11 @@ mod tests {
         let store = Arc::new(InMemory::new());
         let open = || Bucket::new(store.clone(), 0, Arc::new(Health::new()));
         let (uploader, follower, mut stored) = (open(), open(), Stored::default());
+        let delete = async |paths: Vec<Path>| {
+            for path in paths {
+                store.delete(&path).await.unwrap();
+            }
+        };
         let random = &mut rand::SeedableRng::seed_from_u64(1);
         for revision in 1..=60 {
             let mut next = Manifest { revision, ..Manifest::clone(&stored.manifest) };
@@ -455,7 +457,7 @@ mod tests {
             let previous = stored.clone();
             stored = uploader.publish(&previous, next).await.unwrap();
             assert!(open().publish(&previous, rival).await.is_err_and(|it| it.is::<Deposed>()));
-            uploader.delete(&uploader.unused_lists().await.unwrap()).await;
+            delete(uploader.unused_lists().await.unwrap()).await;
             assert_eq!(uploader.list("pages/0/lists").await.len(), stored.lists.len());
             for reader in [&follower, &open()] {
                 assert!(reader.manifest(0).await.unwrap().manifest == stored.manifest);
@@ -463,7 +465,7 @@ mod tests {
         }
         assert!(!stored.lists.is_empty());
 
-        uploader.delete(&uploader.list("pages/0/lists").await).await;
+        delete(uploader.list("pages/0/lists").await).await;
         assert!(open().manifest(0).await.is_err());
         uploader.put_back_lists().await;
         assert!(open().manifest(0).await.unwrap().manifest == stored.manifest);

@@ -6,6 +6,7 @@
 mod bucket;
 pub mod lineage;
 mod lists;
+pub mod own;
 mod publish;
 mod put_back;
 pub mod sweep;
@@ -14,6 +15,7 @@ mod trim;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -480,10 +482,16 @@ async fn write_records(shard: &Shard) -> Result<()> {
     }
     if shard.number == 0 && cluster.epoch > Epoch::default() {
         let published = archived(shard).await?;
-        let rest = archive::upload(store, &shard.config, published..shard.applied().max(published));
-        Restores::mend(store, cluster.epoch, published, rest).await?;
+        let rest = archive_log(shard, published..shard.applied().max(published));
+        Restores::mend(store, cluster.epoch, published, rest, own::store(shard)).await?;
     }
     Ok(())
+}
+
+/// Runs count without a manifest, so none may be put in a bucket that another history has gone on in.
+async fn archive_log(shard: &Shard, range: Range<Lsn>) -> Result<()> {
+    let put = |path, bytes: Vec<u8>| async move { own::put(shard, &path, bytes.into()).await };
+    archive::upload_with(&shard.config, range, put).await
 }
 
 pub fn check_fit(manifest: &Manifest, cluster: &ClusterConfig) -> Result<()> {

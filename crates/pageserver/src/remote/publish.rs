@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use base::{Epoch, Lsn};
 use futures::{StreamExt, TryStreamExt};
 use pageclient::protocol::Refusal;
@@ -17,13 +17,13 @@ use pgformat::wal::segment_start;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout};
 
-use super::{Checkpoint, Deposed, POLL_INTERVAL, Stored, lineage};
+use super::{Checkpoint, POLL_INTERVAL, Stored, lineage};
 use crate::health::Concern;
 use crate::layer::{self, Layer, LayerId, LayerKind, Span};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::manifest::{Manifest, Published};
 use crate::shard::Shard;
-use crate::{archive, cache, eviction, read, repair, retention};
+use crate::{cache, eviction, read, repair, retention};
 
 /// Between the starts of two rounds, unless a checkpoint waits or the retention is short.
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
@@ -103,10 +103,7 @@ async fn round(
         true => segment_start(layers.oldest()),
         false => previous.manifest.position,
     };
-    tokio::try_join!(
-        upload_layers(shard, new_layers),
-        upload_log(shard, &previous, log_start..tip.end)
-    )?;
+    tokio::try_join!(upload_layers(shard, new_layers), upload_log(shard, log_start..tip.end))?;
     manifest.origin.fingerprint = Some(lineage::fingerprint(shard, tip.end).await?);
     let stored = shard.bucket.publish(&previous, manifest).await?;
 
@@ -301,17 +298,11 @@ async fn upload_layers(shard: &Arc<Shard>, layers: Vec<Published>) -> Result<()>
 }
 
 /// Shard 0 archives the log. It reads it afresh, so that it does not matter who ingested it.
-async fn upload_log(shard: &Arc<Shard>, previous: &Stored, range: Range<Lsn>) -> Result<()> {
+async fn upload_log(shard: &Arc<Shard>, range: Range<Lsn>) -> Result<()> {
     if shard.number != 0 || range.is_empty() {
         return Ok(());
     }
-    // Runs count without a manifest, so none may be put in a bucket that another history has gone on in.
-    ensure!(shard.bucket.manifest(0).await?.manifest == previous.manifest, Deposed);
-    let put = |path, bytes: Vec<u8>| async move {
-        shard.bucket.put(&path, bytes.into()).await;
-        Ok(())
-    };
-    archive::upload_with(&shard.config, range, put).await
+    super::archive_log(shard, range).await
 }
 
 fn bytes_of(layers: &[Arc<Layer>]) -> u64 {

@@ -1,7 +1,8 @@
 //! Deletes objects that nothing will ever name again. It finds them by listing the bucket, so it
 //! needs no record of what to delete, and a crash leaves nothing that the next sweep would miss.
 //!
-//! What is found is garbage for good, and so it is safe to delete however late the request arrives.
+//! What is found is garbage for good, and so it is safe to delete however late the request arrives,
+//! as long as that is in the same bucket.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use object_store::path::Path;
 use publisher::{Hold, Step};
 use tokio::time::{Instant, sleep};
 
-use super::{Deposed, Swept};
+use super::{Deposed, Swept, own};
 use crate::manifest::Generation;
 use crate::metrics::METRICS;
 use crate::shard::Shard;
@@ -75,11 +76,11 @@ pub async fn delete(shard: &Shard, ours: Generation, garbage: &[Path]) -> Result
     if garbage.is_empty() {
         return Ok(());
     }
-    let garbage = [garbage, &Swept::note(&shard.bucket, shard.number, &manifest).await].concat();
+    let garbage = [garbage, &Swept::note(shard, shard.number, &manifest).await?].concat();
     let hold = Hold::new(&shard.config.dir, &METRICS.transcoder_held);
     for batch in garbage.chunks(DELETED_AT_ONCE) {
         hold.at(Step::GarbageFound).await;
-        shard.bucket.delete(batch).await;
+        own::delete(shard, batch).await?;
         hold.at(Step::GarbageDeleted).await;
     }
     Ok(())

@@ -8,9 +8,10 @@ use anyhow::{Result, bail};
 use base::Epoch;
 use object_store::path::Path;
 
-use super::{Bucket, manifest_path};
+use super::{Bucket, manifest_path, own};
 use crate::manifest::Manifest;
 use crate::sealed::seal;
+use crate::shard::Shard;
 
 /// Of one shard. List them before reading the manifest that is to be checked.
 pub struct Swept {
@@ -41,12 +42,14 @@ impl Swept {
     }
 
     /// Gives the notes that this one makes needless.
-    pub async fn note(bucket: &Bucket, shard: u32, manifest: &Manifest) -> Vec<Path> {
+    pub async fn note(uploader: &Shard, shard: u32, manifest: &Manifest) -> Result<Vec<Path>> {
         let Manifest { epoch, revision, .. } = *manifest;
         let path = Path::from(format!("{}/{epoch}-{revision}", directory(shard)));
-        let write = bucket.put(&path, seal(&revision).into());
-        let ((), Swept { notes, .. }) = tokio::join!(write, Swept::list(bucket, shard));
-        notes.into_iter().filter(|it| it.0 < (epoch, revision)).map(|(_, path)| path).collect()
+        let write = own::put(uploader, &path, seal(&revision).into());
+        let (written, Swept { notes, .. }) =
+            tokio::join!(write, Swept::list(&uploader.bucket, shard));
+        let earlier = notes.into_iter().filter(|it| it.0 < (epoch, revision));
+        written.map(|()| earlier.map(|(_, path)| path).collect())
     }
 }
 

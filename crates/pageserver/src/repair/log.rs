@@ -91,7 +91,7 @@ async fn fill(shard: &Shard, gap: Range<Lsn>, damaged: Option<&Run>) -> Result<b
     shard.health.report(Concern::LostLog, problem);
     let stale = &Mutex::new(damaged.map(|run| run.path.clone()));
     let put = |path, bytes: Vec<u8>| async move {
-        shard.bucket.put(&path, bytes.into()).await;
+        remote::own::put(shard, &path, bytes.into()).await?;
         stale.lock().take_if(|stale| *stale == path);
         Ok(())
     };
@@ -102,7 +102,7 @@ async fn fill(shard: &Shard, gap: Range<Lsn>, damaged: Option<&Run>) -> Result<b
     // The new runs may end elsewhere, and a reader must not choose the damaged one.
     let stale = stale.lock().take();
     if let Some(stale) = stale {
-        shard.bucket.delete(&[stale]).await;
+        remote::own::delete(shard, &[stale]).await?;
     }
     Ok(true)
 }

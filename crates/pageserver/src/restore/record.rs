@@ -17,7 +17,9 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::archive;
+use crate::remote::own;
 use crate::sealed::{is_intact, seal, unseal};
+use crate::shard::Shard;
 
 const KEY: &str = "epochs/restores";
 const EXPIRED: &str = "epochs/expired";
@@ -75,12 +77,13 @@ impl Restores {
     /// Writes the record again if it is lost, damaged or older than `epoch`, whose first shard has been
     /// published up to `published`. It then says that each epoch began where its first run does. That is
     /// no later than it did, or else where the retained log begins. `archive_more` copies this epoch's
-    /// log from `published` on.
-    pub(crate) async fn mend(
+    /// log from `published` on, and `own_store` makes sure of the bucket.
+    pub(crate) async fn mend<'a>(
         store: &dyn ObjectStore,
         epoch: Epoch,
         published: Lsn,
         archive_more: impl Future<Output = Result<()>>,
+        own_store: impl Future<Output = Result<&'a dyn ObjectStore>>,
     ) -> Result<()> {
         let found = get(store, KEY).await?;
         if let Some((bytes, _)) = &found
@@ -117,7 +120,7 @@ impl Restores {
         // Damage on the way is not the same each time.
         if get(store, KEY).await? == found {
             let mode = found.map_or(PutMode::Create, |(_, version)| PutMode::Update(version));
-            if put(store, KEY, seal(&all), mode).await? {
+            if put(own_store.await?, KEY, seal(&all), mode).await? {
                 tracing::warn!("{KEY} in the bucket was lost, and has been written again");
             }
         }
@@ -152,13 +155,10 @@ pub async fn take_founders_ticket(
 
 /// Comes before any log up to `position` is deleted, and gives the notes that this makes needless.
 /// Each has a name of its own, so a backup that is copied over the bucket leaves the last in place.
-pub async fn note_expiry(store: &dyn ObjectStore, position: Lsn) -> Result<Vec<Path>> {
+pub async fn note_expiry(shard: &Shard, position: Lsn) -> Result<Vec<Path>> {
     let path = Path::from(format!("{EXPIRED}/{:016X}", position.0));
-    let write = async {
-        let written = store.put(&path, seal(&position).into()).await;
-        written.with_context(|| format!("cannot write {path} in the bucket"))
-    };
-    let (_, notes) = tokio::try_join!(write, expiries(store))?;
+    let write = own::put(shard, &path, seal(&position).into());
+    let ((), notes) = tokio::try_join!(write, expiries(shard.bucket.store()))?;
     Ok(notes.into_iter().filter(|(_, at)| *at < position).map(|(path, _)| path).collect())
 }
 

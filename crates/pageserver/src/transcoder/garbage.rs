@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use base::Lsn;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use object_store::path::Path;
 use tokio::time::sleep;
 
@@ -33,7 +33,7 @@ impl Transcoder {
         if self.shard.number != 0 {
             return Ok(Vec::new());
         }
-        // The notes that are written here would be false in another bucket.
+        // Another bucket's manifests and cuts would show other objects to be garbage.
         own_manifest(&self.shard).await?;
         let others = 1..self.shard.config.cluster.shards;
         let swept = join_all(others.map(|it| Swept::list(&self.shard.bucket, it))).await;
@@ -47,9 +47,9 @@ impl Transcoder {
         let relied_on = (1..).zip(&survey.manifests[1..]).filter(|_| !lake.is_empty());
         let note = |(number, manifest): (_, &Arc<_>)| {
             let manifest = Arc::clone(manifest);
-            async move { Swept::note(&self.shard.bucket, number, &manifest).await }
+            async move { Swept::note(&self.shard, number, &manifest).await }
         };
-        let needless = join_all(relied_on.map(note)).await.concat();
+        let needless = try_join_all(relied_on.map(note)).await?.concat();
         Ok([lake, log, needless].concat())
     }
 
@@ -85,7 +85,7 @@ impl Transcoder {
         let is_garbage = |run: &archive::Run| run.range.is_empty() || run.range.end <= oldest;
         let mut garbage = Vec::from_iter(runs.filter(is_garbage).map(|run| run.path));
         if !garbage.is_empty() {
-            garbage.extend(restore::note_expiry(self.shard.bucket.store(), oldest).await?);
+            garbage.extend(restore::note_expiry(&self.shard, oldest).await?);
         }
         Ok(garbage)
     }

@@ -172,12 +172,16 @@ impl Transcoder {
 
     /// The head does not say of which history it is, and the manifest does.
     async fn keep_vouching(&self) {
+        let (mut report, mut vouched) = (self.report.subscribe(), None);
         loop {
-            let doubt = self.report.borrow().doubt;
-            if doubt.is_some() && own_manifest(&self.shard).await.is_ok() {
+            let is_new = |report: &Report| report.doubt.is_some() && report.doubt != vouched;
+            let Ok(doubt) = report.wait_for(is_new).await.map(|it| it.doubt) else { return };
+            if own_manifest(&self.shard).await.is_ok() {
+                vouched = doubt;
                 self.order(|orders| orders.vouched = doubt);
+            } else {
+                sleep(POLL_INTERVAL).await;
             }
-            sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -13,12 +13,12 @@ use node::{ClusterConfig, NodeConfig, Role, Status, processes};
 use pageserver::restore::{Survey, published};
 
 use super::voters::{self, Disks};
-use super::{archive_log, as_client};
+use super::{archive_log, as_client, check_history};
 use crate::cluster_dir::{ClusterDir, remove_file, write_private};
 use crate::status;
 
 /// Enough for an election and for a few requests to a slow store.
-const ARCHIVE_WITHIN: Duration = Duration::from_secs(20);
+const ARCHIVE_WITHIN: Duration = Duration::from_secs(30);
 
 /// Ends the primaries, and archives all that is committed. Gives the end of the log.
 pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Result<Lsn> {
@@ -39,27 +39,28 @@ pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Resu
     // No disk is an old one that a leader has had all its log on since it started.
     let is_vouched_for = census.majority_has(|report| report.has_caught_up);
     let seen = statuses.iter().filter_map(Status::seen).max().unwrap_or_default();
-    let archive_from = async |start: Lsn, seen: Lsn| {
+    let settle = async |seen: Lsn| {
         ensure!(!voters::lack(&census, seen), "the safekeepers lack the log up to {seen}");
         // Only a leader can settle what becomes of the records that the primary had under way.
         let leader = logclient::campaign_with(&as_client(cluster), Witnesses::Asked(seen)).await?;
         let end = leader.inherited().end;
-        archive_log(cluster, start..end).await.map(|()| end)
+        check_history(cluster, end).await.map(|()| (leader, end))
     };
     let archive = async {
         let Some(start) = archived.filter(|archived| is_vouched_for && *archived > Lsn::ZERO)
         else {
             let survey = Survey::take(cluster).await?;
-            return archive_from(survey.reach, seen.max(survey.furthest().await)).await;
+            let (_leader, end) = settle(seen.max(survey.furthest().await)).await?;
+            return archive_log(cluster, survey.reach..end).await.map(|()| end);
         };
         // The store may have come up on an older copy of the bucket than the pageservers know.
-        let (reach, end) = tokio::join!(published(cluster), archive_from(start, seen));
-        let (reach, end) = (reach?, end?);
+        let (reach, (_leader, end)) = tokio::try_join!(published(cluster), settle(seen))?;
+        // That gap comes first. If it cannot be filled, nothing has shown whose bucket this is.
         if reach < start {
             let older = || format!("the bucket is an older copy, which ends at {reach}");
             archive_log(cluster, reach..start).await.with_context(older)?;
         }
-        Ok(end)
+        archive_log(cluster, start..end).await.map(|()| end)
     };
     let archived = tokio::time::timeout(ARCHIVE_WITHIN, archive).await;
     archived.ok().with_context(|| format!("that took more than {ARCHIVE_WITHIN:?}"))?

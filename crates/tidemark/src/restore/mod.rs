@@ -248,12 +248,20 @@ async fn salvage(survey: Survey, reach: Lsn, roster: &Roster) -> Result<Survey> 
     let cluster = &survey.cluster;
     let directory = Directory::of(cluster);
     directory.learn(roster);
-    let upload = archive_log(cluster, survey.reach..reach);
+    let upload = async {
+        check_history(cluster, reach).await?;
+        archive_log(cluster, survey.reach..reach).await
+    };
     let uploaded = tokio::time::timeout(SALVAGE_WITHIN, upload).await;
     uploaded.unwrap_or_else(|elapsed| Err(elapsed.into())).context(
         "cannot save the log of the safekeeper that is left; to do without it, take its disk away",
     )?;
     Survey::take(cluster).await
+}
+
+/// Comes before [`archive_log`].
+async fn check_history(cluster: &ClusterConfig, end: Lsn) -> Result<()> {
+    archive::check_history(&*node::bucket::open(&cluster.store)?, &as_client(cluster), end).await
 }
 
 async fn archive_log(cluster: &ClusterConfig, range: std::ops::Range<Lsn>) -> Result<()> {

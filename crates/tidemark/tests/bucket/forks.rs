@@ -11,20 +11,20 @@ use testkit::{Cluster, wait_until};
 
 use crate::support::*;
 
-const HISTORIES: &str = "SELECT string_agg(DISTINCT history, ' ') || count(*) FROM t";
-const GENERATION: &str = "tidemark_pageserver_generation";
-const HEAD: &str = "lake/head";
+pub const HISTORIES: &str = "SELECT string_agg(DISTINCT history, ' ') || count(*) FROM t";
+pub const GENERATION: &str = "tidemark_pageserver_generation";
+pub const HEAD: &str = "lake/head";
 const MANIFEST: &str = "pages/0/manifest";
 const OTHER_HISTORY: &str = "of another history";
 const SAME_END: &str =
     "SELECT pg_switch_wal(), pg_logical_emit_message(false, '', ''), pg_switch_wal()";
 
-fn insert(history: &str, rows: u32) -> String {
+pub fn insert(history: &str, rows: u32) -> String {
     format!("INSERT INTO t SELECT '{history}' FROM generate_series(1, {rows})")
 }
 
 /// The cluster runs on from before the 5,000 rows that the other bucket has.
-async fn fork(options: &[&str], new_rows: u32) -> (Cluster, PathBuf) {
+pub async fn fork(options: &[&str], new_rows: u32) -> (Cluster, PathBuf) {
     let cluster = Cluster::start_with(options).await;
     let (nodes, bucket) = (cluster.dir().join("nodes"), bucket(&cluster));
     let [old_nodes, old_bucket, other] = ["1", "2", "3"].map(|it| cluster.dir().join(it));
@@ -48,7 +48,7 @@ async fn fork(options: &[&str], new_rows: u32) -> (Cluster, PathBuf) {
     (cluster, other)
 }
 
-async fn exchange_buckets(cluster: &Cluster, other: &Path) {
+pub async fn exchange_buckets(cluster: &Cluster, other: &Path) {
     let (bucket, aside) = (bucket(cluster), cluster.dir().join("aside"));
     cluster.stop_node("store-1").await;
     for (from, to) in [(&*bucket, &*aside), (other, &bucket), (&aside, other)] {
@@ -57,7 +57,7 @@ async fn exchange_buckets(cluster: &Cluster, other: &Path) {
     cluster.start_node("store-1").await;
 }
 
-async fn says(cluster: &Cluster, name: &str, expected: &str) -> bool {
+pub async fn says(cluster: &Cluster, name: &str, expected: &str) -> bool {
     cluster.status_of(name).await.problem.is_some_and(|it| it.contains(expected))
 }
 
@@ -123,7 +123,7 @@ async fn an_idle_uploader_leaves_another_history_as_it_is(rounds: u32) {
 }
 
 /// Gives way to `meanwhile` just before the publisher replaces the head.
-async fn interrupt_a_cut(cluster: &Cluster, meanwhile: impl Future) {
+pub async fn interrupt_a_cut(cluster: &Cluster, meanwhile: impl Future) {
     cluster.checkpoint().await;
     cluster.hold_transcoder_of("pageserver-1", "uploaded");
     cluster.psql(&insert("new", 1)).await;

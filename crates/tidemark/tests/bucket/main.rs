@@ -2,6 +2,7 @@
 
 mod cache;
 mod deletion;
+mod exchanges;
 mod forks;
 mod manifests;
 mod old_disks;

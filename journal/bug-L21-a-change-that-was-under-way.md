@@ -1,0 +1,29 @@
+# L21: a deletion or a write that was under way reached the next bucket
+
+**How it showed.** In checking [L20](bug-L20-an-idle-uploader-in-another-bucket.md). The store came up on an older copy after a sweep had made sure of the bucket, and the sweep deleted that copy's log.
+And a store that could not write log was given another history's bucket: the refused run was repeated, and landed among that one's.
+
+**Cause.** The manifest was looked at once, before a whole round or sweep. Each request was then repeated until some store answered, by the client and by the uploader.
+
+**Fix.** Every attempt follows its own look at the manifest, and goes through a client that repeats nothing (`remote/own.rs`). A pageserver has no other way to delete.
+
+| Who writes or deletes | What | In another history's bucket, or an older copy |
+|---|---|---|
+| Uploader | deletes layers, lists, the lake's objects, log and notes | Looks before each attempt |
+| Uploader | log: a round, a gap, a lost record of restores | The same |
+| Uploader | `epochs/swept/`, `epochs/expired/`, `epochs/restores` | The same |
+| Any replica | the manifest | Conditional on a version that it has compared with its log. A lost one: [L19](bug-L19-an-old-disk-writes-a-lost-manifest.md) |
+| Any replica, publisher | layers, lists, the lake's objects | Random names. They may be added, and are garbage there |
+| Publisher | `lake/head` | Conditional on a version that it wrote, or that was vouched for ([B50](bug-B50-another-historys-head.md)) |
+| `down`, `restore` | the last log | Compared first ([L22](bug-L22-commands-added-to-another-log.md)) |
+| `restore` | the record, manifests and head of a new epoch | It is asked to take that bucket |
+| Uploader, founders | the deed, `epochs/N/NAME` | Only where there is none |
+| `up`, `restore --to` | a new cluster | Not looked at again here |
+| Primary, `safekeepers` | the list of safekeepers | **Replaced if that one is of an earlier edition.** It holds addresses only. From reading |
+
+**Tests.** `bucket/exchanges`: `a_sweep_that_has_begun_deletes_nothing_in_an_older_copy` and `log_that_the_store_has_refused_is_not_put_in_the_next_bucket`. Both fail on 25df760.
+`storage/buckets_are_exchanged_under_load` passes: two shards, nine exchanges with another history, an older copy and an empty directory.
+
+**Cost.** One conditional read for each run of log, note and batch of deletions. A round had one already, so it is slower only with more than four runs. No format changes.
+
+**Limits.** A store that changes buckets between the look and the request, with no request failing, is not noticed. Nor is it if the process is paused just then. The store has no condition that would say so.
