@@ -15,3 +15,7 @@ B32's rule goes by time alone, and would condemn a large layer that is only slow
 **Cost.** Two small requests a second, while a compaction waits beside a read that has failed. No format changes.
 
 **Limits.** The object is not called lost, so that a refused permission cannot have every layer written again. Reads that only the publisher's process makes are not watched.
+
+**Checked independently.** An unreadable snapshot was named in 14 s, and unreadable log or Iceberg metadata did not hold compaction up. But with a deletion vector or a cut it had not returned after 50 s.
+Those reads give up, and the step was asked for again before the watch could end. A step that fails now reads again what the store last refused, under the watch.
+`compaction_ends_and_names_an_unreadable_deletion_vector` is the test. That mend has not been checked by another.

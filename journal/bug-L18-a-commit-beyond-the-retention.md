@@ -11,3 +11,5 @@
 **Cost.** One more landmark in each snapshot, in the same format.
 
 **Checked independently**, by reading alone for missed forks, and none was found. Among [mixed faults](bug-L3-lost-manifest-restores-nothing.md), with many emptied pageservers, there was no false alarm.
+
+Three more forks beyond the retention were then run, and an emptied pageserver noticed each: the other history had ended its prepared transaction by a commit or by a rollback, or only the safekeepers' had committed.

@@ -13,3 +13,5 @@ With no safekeeper to ask, a replica that took itself for the last uploader need
 **Cost.** One more listing when a manifest is written again. No format changes.
 
 **Checked independently**, read only. No note of expiry can lie beyond a shard's true last manifest, so that one is never refused. Nothing was found.
+
+It was then run for the second of two shards. With no safekeeper the old disk refused, and the last manifest restored all rows. Beside safekeepers that still had the log it wrote its own and caught up, and a restore gave all rows.

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -44,6 +45,8 @@ pub struct Cache {
     home: Option<tokio::runtime::Handle>,
     /// The latest is first.
     lost: Mutex<VecDeque<Lost>>,
+    /// The last read that the store answered with an error.
+    refused: Mutex<Option<(Extent, Instant)>>,
 }
 
 /// What is on disk, by file name, and in what order it was last used.
@@ -77,6 +80,7 @@ impl Cache {
             loads: Mutex::default(),
             home: tokio::runtime::Handle::try_current().ok(),
             lost: Mutex::default(),
+            refused: Mutex::default(),
         };
         cache.take_stock().with_context(|| format!("cannot keep a cache in {}", dir.display()))?;
         Ok(Arc::new(cache))
@@ -123,8 +127,14 @@ impl Cache {
             lost.retain(|known| known.key != found.key);
             lost.push_front(found.clone());
             lost.truncate(LOST_REMEMBERED_MAX);
+        } else if fetched.is_err() {
+            *self.refused.lock() = Some((extent.clone(), Instant::now()));
         }
         fetched
+    }
+
+    pub fn refused_since(&self, since: Instant) -> Option<Extent> {
+        self.refused.lock().clone().filter(|(_, at)| *at >= since).map(|(extent, _)| extent)
     }
 
     pub fn lost(&self) -> Vec<String> {

@@ -232,6 +232,11 @@ impl Lake {
         }
     }
 
+    /// What the store last refused to give, unless that was before `since`.
+    pub fn refused_since(&self, since: std::time::Instant) -> Option<Extent> {
+        self.cache.refused_since(since)
+    }
+
     /// The objects that this node lately found lost. Some may not be needed any more.
     pub fn lost(&self) -> Vec<String> {
         self.cache.lost()

@@ -180,6 +180,18 @@ async fn compacting<T>(
     replica: &Replica,
     step: impl Future<Output = Result<T, Refusal>>,
 ) -> Result<T, Refusal> {
+    let (lake, began) = (&replica.shard.lake, std::time::Instant::now());
+    let step = async {
+        let outcome = step.await;
+        // Some reads give up, and the step is asked for again, too soon for that wait to end.
+        if let Err(Refusal::Unavailable(_)) = outcome
+            && let Some(extent) = lake.refused_since(began)
+            && replica.remote.is_uploader()
+        {
+            drop(lake.fetch_uncached(&extent).await);
+        }
+        outcome
+    };
     let key = tokio::select! {
         biased;
         outcome = step => return outcome,

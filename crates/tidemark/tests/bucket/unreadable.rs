@@ -17,12 +17,29 @@ async fn compaction_ends_and_names_an_unreadable_data_file() {
     compaction_ends_and_names_one_of("lake/tables", ".parquet").await;
 }
 
+/// Only the publisher has read it before.
+#[tokio::test]
+async fn compaction_ends_and_names_an_unreadable_deletion_vector() {
+    let cluster = compacted().await;
+    cluster.psql("DELETE FROM t WHERE n = 1").await;
+    cluster.checkpoint().await;
+    compaction_ends_and_names(&cluster, "lake/tables", ".puffin").await;
+}
+
 async fn compaction_ends_and_names_one_of(directory: &str, kind: &str) {
+    compaction_ends_and_names(&compacted().await, directory, kind).await
+}
+
+async fn compacted() -> Cluster {
     let options = ["--replicas=1", "--query-nodes=0", "--set", "autovacuum=off"];
     let cluster = Cluster::start_with(&options).await;
     cluster.psql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n").await;
     cluster.compact().await;
-    let mut paths = Vec::from_iter(files(&bucket(&cluster).join(directory)).into_keys());
+    cluster
+}
+
+async fn compaction_ends_and_names(cluster: &Cluster, directory: &str, kind: &str) {
+    let mut paths = Vec::from_iter(files(&bucket(cluster).join(directory)).into_keys());
     let name = |path: &Path| path.file_name().unwrap().to_str().unwrap().to_owned();
     let (link, aside) = (cluster.dir().join("link"), |path: &Path| cluster.dir().join(name(path)));
     // One that is garbage may have been deleted since.
