@@ -8,5 +8,13 @@ Computing them too made queries fail that PostgreSQL answers ([B52](bug-B52-filt
 
 **Open.** In the other three both fail. PostgreSQL goes row by row in the order of its pages, and we go column by column over the lake and the tail.
 `sql/another_bad_value_is_met_first` shows it with two rows, and that PostgreSQL's own error changes when an update that changes no value moves one of them.
-So no fix can always agree without the rows' order on the pages. Computing a batch again row by row after an error might agree more often, and was not attempted.
+So no fix can always agree without the rows' order on the pages.
 docs/sql.md leaves open which error is reported, but the test allows it less often than it happens here. The test is unchanged, and still fails on those seeds.
+
+**Tried and not kept: the first row that fails.** After an error, each projection and filter computed its batch again in halves, and reported the first error of the first row that failed. It took a physical rule of 100 lines.
+The script's first case then agreed. On the seeds 7322000..7370000, with tables in memory, the queries with another error of class 22 fell from 65 to 33.
+But the test still failed, for five queries where there had been four: 7327377, 7338394, 7355929, 7367953 and 7368708. One is the `FILTER` above. In the others PostgreSQL meets a 0A000 and we an error of class 22.
+By reading, their bad values are in aggregates, windows or joins. Which of those PostgreSQL reaches first depends on its plan, so on its statistics, and on the rows' order on its pages. A query node has neither.
+So the rule only moved which queries disagree, and would have changed every plan for that.
+
+**New seeds.** Without that rule, 9200000..9224000 in memory fails in the same way, for two queries in which PostgreSQL meets a NaN: we give another error in one, and rows in the other. No rows differed.

@@ -1,6 +1,6 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
-# What is left of W38. In binary, a record has the oid of each field's type. It is not PostgreSQL's if two records of one
+# More of W38. In binary, a record has the oid of each field's type. It was not PostgreSQL's if two records of one
 # column differ only in the domain of an array's elements, or for a literal with a collation. A refusal would do.
 up
 q "$OLTP" -c "CREATE DOMAIN pos int CHECK (VALUE > 0); CREATE TABLE t AS SELECT 1 AS n, '{1}'::pos[] AS ps" || exit 2

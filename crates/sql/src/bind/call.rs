@@ -65,10 +65,14 @@ impl Binder<'_> {
         for node in &call.agg_order {
             let (key, direction) = query::sort_by(node)?;
             let key = self.expr(key)?;
+            if key.ty == PgType::Unknown && matches!(name, "mode" | "percentile_disc") {
+                return Err(untyped_argument(name));
+            }
             order.push((self.settle(key)?, direction));
         }
         let is_argument = |key: &Scalar| {
-            arguments.iter().any(|it| it == key || it.ty == PgType::Unknown && it.op == key.op)
+            let is_settled = |it: &Scalar| it.op == key.op && it.args.is_empty();
+            arguments.iter().any(|it| it == key || it.ty == PgType::Unknown && is_settled(it))
         };
         if call.agg_distinct && !order.iter().all(|(key, _)| is_argument(key)) {
             return Err(SqlState::INVALID_COLUMN_REFERENCE.error(
@@ -98,7 +102,12 @@ impl Binder<'_> {
         if name == "pg_typeof" {
             return self.type_of(resolved.arguments.remove(0));
         }
-        Ok(returning_set(resolved)?.of_domain(domain))
+        let columns = resolved.function.set_columns.map_or(0, <[_]>::len);
+        let value = returning_set(resolved)?;
+        if columns > 1 {
+            self.note_row(&value.ty, vec![None; columns]);
+        }
+        Ok(value.of_domain(domain))
     }
 
     fn arguments(&mut self, function: &str, nodes: &[AstNode]) -> Result<Vec<Scalar>> {
@@ -238,6 +247,11 @@ impl Binder<'_> {
             None => aggregate,
         }
     }
+}
+
+/// Of a function whose result has its argument's type.
+pub fn untyped_argument(name: &str) -> Error {
+    SqlState::DATATYPE_MISMATCH.error(format!("the argument of {name} has no type: cast it to one"))
 }
 
 fn check_is_plain(name: &str, call: &pb::FuncCall) -> Result<()> {

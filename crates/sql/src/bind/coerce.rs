@@ -111,6 +111,10 @@ impl Binder<'_> {
                 value.ty = self.parameter_types[index].clone();
                 cast::convert(value, to)
             }
+            Op::Collate { collated, explicit } => {
+                let value = self.convert(value.args.remove(0), to)?;
+                Ok(if value.is_collatable() { value.collate(collated, explicit) } else { value })
+            }
             _ if to.oid() == types::EnumType::REGCLASS => {
                 Err(Error::unsupported("a literal of type regclass"))
             }
@@ -186,17 +190,13 @@ impl Binder<'_> {
 
     fn unify_base_types(&mut self, values: Vec<Scalar>, construct: &str) -> Result<Vec<Scalar>> {
         Collated::checked(&values)?;
+        self.check_one_row_type(&values)?;
         if shared_type(&values).is_some() {
             return Ok(values);
         }
         let mut ty = common_type(values.iter().map(|value| &value.ty), construct)?;
         let values =
             values.into_iter().map(|value| self.cast(value, &ty)).collect::<Result<Vec<_>>>()?;
-        if matches!(ty.element().unwrap_or(&ty), PgType::Record(_))
-            && values.iter().any(|v| v.ty != ty)
-        {
-            return Err(Error::unsupported(format!("{construct} of different row types")));
-        }
         let is_null = |value: &Scalar| value.value() == Some(&Value::Null);
         let mut shapes = values.iter().filter(|value| !is_null(value)).map(|value| &value.ty);
         if let (PgType::Numeric(_), Some(first)) = (&ty, shapes.next()) {

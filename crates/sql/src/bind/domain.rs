@@ -48,8 +48,11 @@ impl<'a> Binder<'a> {
     /// A table's column names the domain of its elements if it has none itself.
     pub(super) fn domain_of_column(&self, ty: &PgType, named: Option<u32>) -> Option<u32> {
         let is_itself = |it: &Arc<UserType>| cast::same_type(&it.ty, ty);
-        let is_of_elements =
-            |oid| ty.element().is_some() && !self.definitions.types.get(oid).is_some_and(is_itself);
+        let is_of_elements = |oid| {
+            ty.element().is_some()
+                && oid != &UNKNOWN_DOMAIN
+                && !self.definitions.types.get(oid).is_some_and(is_itself)
+        };
         named.filter(|_| !named.as_ref().is_some_and(is_of_elements))
     }
 
@@ -91,22 +94,23 @@ impl<'a> Binder<'a> {
 
     /// A field of a record or of a composite value.
     pub(super) fn field(&self, row: &Scalar, place: usize) -> Result<Scalar> {
-        let field = field_of(to_record(row.clone()), place);
+        let mut field = field_of(to_record(row.clone()), place);
+        // Other records of its column may have another scale.
+        if matches!(field.ty, PgType::Numeric(Some(shape)) if !shape.declared) {
+            field.ty = PgType::NUMERIC;
+        }
         let is_over_it = |it: &&Arc<UserType>| {
             it.oid >= FIRST_USER_OID && it.domain.is_some() && cast::same_type(&it.ty, &field.ty)
         };
-        let made_by = |value: &Scalar| match &value.op {
-            Op::Call(callee) => callee.name,
-            _ => "",
-        };
         let noted = self.row_domains.iter().find(|(ty, _)| is_same_record(ty, &row.ty));
-        let domain = match (row.ty.kind(), &row.op) {
-            (Kind::Composite { has_domains: false, .. }, _) => None,
-            (Kind::Composite { domains, .. }, _) if let Some(named) = domains.get(place) => {
+        let domain = match row.ty.kind() {
+            Kind::Composite { has_domains: false, .. } => None,
+            Kind::Composite { domains, .. } if let Some(named) = domains.get(place) => {
                 self.domain_of_column(&field.ty, *named)
             }
-            _ if let Some((_, domains)) = noted => domains[place].filter(|oid| *oid != LITERAL),
-            (_, Op::Unnest) if made_by(&row.args[0]) != "unnest" => None,
+            _ if let Some((_, domains)) = noted => {
+                domains[place].map(|oid| if oid == LITERAL { UNKNOWN_DOMAIN } else { oid })
+            }
             _ => {
                 let possible = Vec::from_iter(self.definitions.types.values().filter(is_over_it));
                 if possible.iter().any(|it| it.ty.modifier() != -1) {
@@ -125,7 +129,8 @@ impl<'a> Binder<'a> {
         let to = self.definitions.types.get(&domain).ok_or_else(refusal)?;
         let domain = to.domain.as_ref().ok_or_else(refusal)?;
         let is_free = domain.checks.is_empty() && !domain.is_not_null && to.ty == to.ty.plain();
-        if is_free {
+        // Once a parameter has its value it has the base type, and so would what is made of it.
+        if is_free && !matches!(value.op, Op::Parameter(_)) {
             return Ok(value);
         }
         fold(&mut value, self.session)?;
@@ -194,10 +199,12 @@ impl<'a> Binder<'a> {
                 let oid = element.array().filter(|_| is_of_rows).map_or(array.oid, |it| it.oid());
                 return PgType::Array(ArrayType { oid, element, domain }.into());
             }
-            (PgType::Record(fields), _) => (fields, self.domains_of_record(ty, fields)),
-            (_, Kind::Composite { fields, domains, .. }) => {
+            (PgType::Record(fields), _) => (fields, self.domains_of_record(ty)),
+            (_, Kind::Composite { fields, domains, has_domains, .. }) => {
+                let is_known = !has_domains || domains.len() == fields.len();
                 let own = fields.iter().zip(domains);
-                (fields, Some(own.map(|((_, ty), it)| self.domain_of_column(ty, *it)).collect()))
+                let own = own.map(|((_, ty), it)| self.domain_of_column(ty, *it));
+                (fields, is_known.then(|| own.collect()))
             }
             _ => return ty.clone(),
         };
@@ -212,23 +219,18 @@ impl<'a> Binder<'a> {
         PgType::Printed(NamedType { oid, array_oid, name: named.to_string(), kind }.into())
     }
 
-    /// One column can hold records that were made in several places, as by `UNION`, and each names its own
-    /// domains and tables. So those are known only if all of the statement's records with such base types agree.
-    fn domains_of_record(
-        &self,
-        record: &PgType,
-        fields: &[(String, PgType)],
-    ) -> Option<Vec<Option<u32>>> {
-        let noted = self.row_domains.iter().find(|(ty, _)| is_same_record(ty, record));
-        let own = noted.map_or_else(|| vec![None; fields.len()], |(_, domains)| domains.clone());
-        let table = |ty: &PgType| self.row_type_of(ty).map(PgType::oid);
-        let disagrees = |(other, domains): &(PgType, Vec<Option<u32>>)| {
-            let PgType::Record(other) = other else { return false };
-            let pairs = || other.iter().zip(fields).map(|(a, b)| (&a.1, &b.1));
-            other.len() == fields.len()
-                && pairs().all(|(a, b)| cast::same_type(a, b))
-                && (*domains != own || pairs().any(|(a, b)| table(a) != table(b)))
+    /// Known only for a record that was noted where it was made. One column can hold records that were made in
+    /// several places, as by `UNION`, and each names its own types. So all that it may stand for must agree.
+    fn domains_of_record(&self, record: &PgType) -> Option<Vec<Option<u32>>> {
+        let (_, own) = self.row_domains.iter().find(|(ty, _)| is_same_record(ty, record))?;
+        let PgType::Record(fields) = record else { return None };
+        let named = |(_, ty): &(_, PgType)| (ty.oid(), self.row_type_of(ty).map(PgType::oid));
+        let disagrees = |(ty, domains): &(PgType, Vec<Option<u32>>)| {
+            quota::checkpoint();
+            let PgType::Record(other) = ty else { return false };
+            (domains != own || other.iter().map(named).ne(fields.iter().map(named)))
+                && cast::is_read_alike(ty, record)
         };
-        (!self.row_domains.iter().any(disagrees)).then_some(own)
+        (!self.row_domains.iter().any(disagrees)).then(|| own.clone())
     }
 }

@@ -66,7 +66,7 @@ impl Binder<'_> {
             Ast::RowExpr(row) => {
                 let (mut fields, mut domains) = (vec![], vec![]);
                 for value in self.row_fields(&row.args)? {
-                    let is_literal = value.ty == PgType::Unknown && value.value().is_some();
+                    let is_literal = value.ty == PgType::Unknown;
                     domains.push(if is_literal { Some(domain::LITERAL) } else { value.domain });
                     fields.push((format!("f{}", fields.len() + 1), self.settle(value)?));
                 }
@@ -108,11 +108,13 @@ impl Binder<'_> {
             self.parameter_types.resize(index + 1, PgType::Unknown);
         }
         let ty = self.definitions.renewed(&self.parameter_types[index]);
-        match self.parameter_values.map(|values| literal(values[index].clone(), &ty)) {
-            Some(array) if domain::is_array_of_domain(&ty) => self.enter_array_of_domain(array),
-            Some(value) => Ok(value),
-            None => Ok(Scalar::new(Op::Parameter(index), vec![], ty)),
-        }
+        let value = match self.parameter_values.map(|values| literal(values[index].clone(), &ty)) {
+            Some(array) if domain::is_array_of_domain(&ty) => self.enter_array_of_domain(array)?,
+            Some(value) => value,
+            None => Scalar::new(Op::Parameter(index), vec![], ty),
+        };
+        let may_have_domain = self.parameters_cast_to_domains.contains(&number);
+        Ok(value.of_domain(may_have_domain.then_some(domain::UNKNOWN_DOMAIN)))
     }
 
     /// A row is null if all its fields are, and not null if none is.
@@ -195,6 +197,7 @@ impl Binder<'_> {
                 _ => self.expr(node)?,
             });
         }
+        self.check_one_row_type(values.iter().filter(|_| element.is_none()))?;
         let nested = values.iter().any(|value| value.ty.element().is_some());
         let mut typed = values.iter().filter(|value| value.ty != PgType::Unknown);
         // PostgreSQL does not take a domain over an array for a row of the array that it makes.
@@ -336,7 +339,6 @@ impl Binder<'_> {
 
     fn collate(&mut self, collate: &pb::CollateClause) -> Result<Scalar> {
         let value = self.expr(child(&collate.arg)?)?;
-        let value = self.settle(value)?;
         if !value.is_collatable() {
             let message = format!("collations are not supported by type {}", value.ty);
             return Err(SqlState::DATATYPE_MISMATCH.error(message));

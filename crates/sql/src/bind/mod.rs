@@ -48,6 +48,8 @@ pub struct Binder<'a> {
     pub parameter_types: Vec<PgType>,
     /// `None` while a statement is only described.
     parameter_values: Option<&'a [Value]>,
+    /// Unless the client gave it a type, such a parameter is of that domain from there on.
+    parameters_cast_to_domains: Vec<i32>,
     /// The innermost query's is last.
     scopes: Vec<scope::Scope>,
     common_tables: Vec<with::CommonTable>,
@@ -78,6 +80,7 @@ impl<'a> Binder<'a> {
             session,
             parameter_types,
             parameter_values,
+            parameters_cast_to_domains: vec![],
             scopes,
             common_tables,
             definitions: catalog.definitions(),

@@ -147,6 +147,10 @@ impl Binder<'_> {
         }
         let knows_only_ascii = self.knows_only_ascii(name, function, &given)?;
         let element = element_type(function, &types).unwrap_or(PgType::Text);
+        let alike = parameters(function).zip(&given).filter_map(|(declared, argument)| {
+            matches!(declared, Declared::Element | Declared::AnyArray).then_some(argument)
+        });
+        self.check_one_row_type(alike)?;
         let typed = parameters(function).zip(&given).filter(|(_, it)| it.ty != PgType::Unknown);
         let domain = common_domain(typed.filter_map(|(declared, argument)| match declared {
             Declared::Element => Some(argument.domain),

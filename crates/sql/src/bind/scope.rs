@@ -183,6 +183,22 @@ impl Binder<'_> {
         self.row_types.iter().find(is_its_type).map(|(_, named)| named)
     }
 
+    /// For values that are to have one type. Tables' rows are all records here, but not to PostgreSQL.
+    pub(super) fn check_one_row_type<'v>(
+        &self,
+        values: impl IntoIterator<Item = &'v Scalar>,
+    ) -> Result<()> {
+        let is_record = |ty: &&PgType| matches!(ty.element().unwrap_or(ty), PgType::Record(_));
+        let records = values.into_iter().map(|value| &value.ty).filter(is_record);
+        let mut tables = records.map(|ty| self.row_type_of(ty).map(PgType::oid));
+        match tables.next() {
+            Some(first) if tables.any(|table| table != first) => {
+                Err(Error::unsupported("mixing a table's rows with other rows"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn source(&self, path: &[&str]) -> Result<&Source> {
         let (name, schema) = (path.last().copied(), path.iter().rev().nth(1).copied());
         let is_meant = |s: &&Source| {

@@ -56,6 +56,9 @@ impl<'a> Binder<'a> {
                 "a parameter of a domain that has a length or precision",
             ));
         }
+        if let (Some(_), Ast::ParamRef(parameter)) = (domain, ast(argument)?) {
+            self.parameters_cast_to_domains.push(parameter.number);
+        }
         let value = self.cast(value, &ty)?;
         match domain {
             Some((user_type, domain)) => self.constrain(value, user_type, domain),

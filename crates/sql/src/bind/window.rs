@@ -63,17 +63,21 @@ impl Binder<'_> {
                 Some(..=0) => return Err(not_positive(SqlState::INVALID_NTILE_ARGUMENT)),
                 Some(tiles) => over.apply(Ntile, vec![Scalar::int8(tiles)], PgType::Int4),
             },
-            ("first_value", [value]) => of_value(NthValue, self.settle(value.clone())?, Some(1)),
-            ("last_value", [value]) => of_value(LastValue, self.settle(value.clone())?, None),
-            ("nth_value", [value, place]) => {
-                match (self.settle(value.clone())?, self.count(place, name)?) {
-                    (value, None) => Scalar::null(value.ty),
-                    (_, Some(..=0)) => {
-                        return Err(not_positive(SqlState::INVALID_NTH_VALUE_ARGUMENT));
-                    }
-                    (value, place) => of_value(NthValue, value, place),
-                }
+            ("first_value" | "last_value" | "lag" | "lead", [value])
+            | ("nth_value" | "lag" | "lead", [value, _])
+                if value.ty == PgType::Unknown =>
+            {
+                return Err(super::call::untyped_argument(name));
             }
+            ("first_value", [value]) => of_value(NthValue, value.clone(), Some(1)),
+            ("last_value", [value]) => of_value(LastValue, value.clone(), None),
+            ("nth_value", [value, place]) => match (value.clone(), self.count(place, name)?) {
+                (value, None) => Scalar::null(value.ty),
+                (_, Some(..=0)) => {
+                    return Err(not_positive(SqlState::INVALID_NTH_VALUE_ARGUMENT));
+                }
+                (value, place) => of_value(NthValue, value, place),
+            },
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
                 let offset = rest.first().map_or(Ok(Some(1)), |offset| self.count(offset, name))?;
                 let mut values =

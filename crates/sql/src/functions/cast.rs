@@ -19,6 +19,21 @@ pub fn same_type(a: &PgType, b: &PgType) -> bool {
     a.oid() == b.oid() && std::mem::discriminant(a) == std::mem::discriminant(b)
 }
 
+/// Whether a record of one type may stand where the other is expected. It is then read as that type, while
+/// in PostgreSQL each keeps its own. They may differ in modifiers and domains.
+pub fn is_read_alike(a: &PgType, b: &PgType) -> bool {
+    use PgType::*;
+    match (a, b) {
+        (Record(a), Record(b)) => {
+            a.len() == b.len()
+                && a.iter().zip(b.iter()).all(|(a, b)| a.0 == b.0 && is_read_alike(&a.1, &b.1))
+        }
+        (Array(a), Array(b)) => is_read_alike(&a.element, &b.element),
+        (Text | Varchar(_), Text | Varchar(_)) => true,
+        _ => same_type(a, b),
+    }
+}
+
 /// A number converts implicitly to any type of a higher rank.
 fn number_rank(ty: &PgType) -> Option<usize> {
     use PgType::*;
@@ -59,6 +74,11 @@ pub fn convert(value: Scalar, to: &PgType) -> Result<Scalar> {
     if let (PgType::Array(from), PgType::Array(array)) = (&value.ty, to) {
         convert(Scalar::null(from.element.clone()), &array.element)?;
         return Ok(Scalar::call("cast", convert_elements, vec![value], to.clone()));
+    }
+    if matches!((&value.ty, to), (PgType::Record(_), PgType::Record(_)))
+        && !is_read_alike(&value.ty, to)
+    {
+        return Err(Error::unsupported("mixing rows whose fields differ in name or type"));
     }
     let converted = if same_type(&value.ty, to) { value } else { change_type(value, to)? };
     if converted.ty.element().is_some() {

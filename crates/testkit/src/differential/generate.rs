@@ -85,10 +85,11 @@ fn world(number: u64) -> [String; 2] {
     [older, newer]
 }
 
-struct Grammar(HashMap<&'static str, Vec<&'static str>>);
+/// Rules as `grammar.txt` describes them.
+pub struct Grammar(HashMap<&'static str, Vec<&'static str>>);
 
 impl Grammar {
-    fn new(text: &'static str) -> Grammar {
+    pub fn new(text: &'static str) -> Grammar {
         let mut rules: HashMap<_, Vec<_>> = HashMap::new();
         let lines = text.lines().filter(|line| !line.starts_with('#'));
         for (name, alternatives) in lines.filter_map(|line| line.split_once(" = ")) {
@@ -97,7 +98,7 @@ impl Grammar {
         Grammar(rules)
     }
 
-    fn draw(&self, rule: &str, depth: u32, random: &mut StdRng) -> String {
+    pub fn draw(&self, rule: &str, depth: u32, random: &mut StdRng) -> String {
         let mut text = String::new();
         self.expand(rule, depth, random, &mut text);
         text

@@ -58,7 +58,18 @@ SELECT '2020-01-01 03:00 jan+02'::timestamptz;
 SELECT '2020-01-01 03:00 pm3'::timestamptz;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, u FROM r, unnest(ARRAY[n, n]) u LIMIT 3;
 SET statement_timeout = '60s'; WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r LIMIT (SELECT 3);
+SELECT CASE WHEN k = 1 THEN ROW(k) ELSE ROW(date '2020-01-01') END FROM a ORDER BY k
+SELECT CASE WHEN k = 1 THEN ROW(k, k) ELSE ROW(k) END FROM a ORDER BY k
+SELECT to_json(ARRAY[x, y]) FROM (SELECT 1 one) x, (SELECT 1 other) y
+SELECT ARRAY[a, x] FROM a, (SELECT * FROM a) x
 -- From here on a refusal will not do.
+SELECT ARRAY[ROW(1.5, 'a'), ROW(2.25, 'b'::varchar)]
+SELECT (r).f1 FROM (SELECT ROW(1.5) UNION ALL SELECT ROW(2.25)) s (r) ORDER BY 1
+SELECT c FROM ci WHERE c = 'a' COLLATE "C"
+SELECT 'a'::char(3) = 'a ' COLLATE "C", 'a' COLLATE "en-x-icu" < 'B', pg_typeof(coalesce('a' COLLATE "C", 'b'::varchar))
+PREPARE p AS SELECT c FROM ci WHERE c = $1 COLLATE "C"; EXECUTE p ('a')
+SELECT first_value('a') OVER ()
+SELECT mode() WITHIN GROUP (ORDER BY 'a' COLLATE "C")
 SELECT id, e FROM item JOIN LATERAL jsonb_array_elements(j) e ON jsonb_typeof(j) = 'array' AND e <> '2' ORDER BY 1;
 SET statement_timeout = '60s'; WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0) SELECT n FROM r WHERE n NOT IN (SELECT k FROM a) LIMIT 1;
 SELECT a.k FROM a, b WHERE ROW(a.*) = ROW(b.*) ORDER BY 1;

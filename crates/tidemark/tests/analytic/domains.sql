@@ -14,6 +14,7 @@ CREATE TABLE l AS SELECT '{x}'::emails v, '({x},{x},"{""{x}""}",{a})'::list list
 SELECT ROW(e, n, b, price, tags, mood, ps, pair, NULL::pos) FROM d
 SELECT ROW(n, e::text) FROM d
 SELECT ROW(n, 'a', NULL, 'a'::text) FROM d
+SELECT ROW('a' COLLATE "C", e COLLATE "C") FROM d
 SELECT ROW(ROW(p), ARRAY[ROW(e, c)]) FROM d
 SELECT array_agg(ROW(p, e)) FROM d
 SELECT x FROM (SELECT p, e FROM d) x
@@ -205,6 +206,8 @@ SELECT pg_typeof((r).c)::text FROM (SELECT d r FROM d) s
 -- From here on a refusal will do.
 SELECT CASE WHEN n = 2 THEN ROW(e::text) ELSE ROW(e) END FROM d
 SELECT CASE WHEN n = 2 THEN ROW(e) ELSE ROW(e::text) END FROM d
+SELECT CASE WHEN n = 1 THEN ROW(ps) ELSE ROW(ARRAY[n]) END FROM d
+SELECT ROW((ROW('a')).f1)
 SELECT ARRAY[ROW(p), ROW(b)] FROM d
 SELECT ARRAY[ROW(shown), ROW(x)] FROM shown, (SELECT p FROM d) x
 SELECT array_append(ARRAY[ROW(p)], ROW(n)) FROM d

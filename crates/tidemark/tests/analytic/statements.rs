@@ -4,7 +4,10 @@ use std::error::Error;
 
 use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use testkit::Cluster;
+use testkit::differential::generate::{Grammar, seeds};
 use tokio_postgres::types::{Format, IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
@@ -99,7 +102,7 @@ async fn outcome(client: Client, sql: &str) -> Result<Vec<String>, String> {
 }
 
 /// A value of any type, as it is sent in binary.
-#[derive(Debug, PartialEq)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Sent(Vec<u8>);
 
 impl tokio_postgres::types::FromSql<'_> for Sent {
@@ -139,6 +142,41 @@ async fn an_array_of_a_domains_values_has_postgresqls_type() {
         }
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[tokio::test]
+async fn generated_rows_are_sent_as_by_postgresql_or_refused() {
+    let cluster = Cluster::start().await;
+    cluster.psql(include_str!("domains.sql").split_once("\n\n").unwrap().0).await;
+    let ask = async |client: &Client, sql: &str| {
+        let rows = client.query(sql, &[]).await;
+        let rows = rows.map_err(|error| error.code().expect(sql).code().to_owned())?;
+        let cell = |row: &tokio_postgres::Row| {
+            (row.columns()[0].type_().oid(), row.get::<_, Option<Sent>>(0))
+        };
+        let mut cells = Vec::from_iter(rows.iter().map(cell));
+        cells.sort();
+        Ok::<_, String>(cells)
+    };
+    let (on_rows, on_columns) = (cluster.connect().await, cluster.connect_olap().await);
+    let grammar = Grammar::new(include_str!("rows.txt"));
+    let (mut same, mut refused, mut differences) = (0, 0, vec![]);
+    for seed in seeds(600) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let sql = grammar.draw("query", random.random_range(1..=3), random);
+        match tokio::join!(ask(&on_rows, &sql), ask(&on_columns, &sql)) {
+            (Ok(expected), Ok(actual)) if expected == actual => same += 1,
+            (Ok(_), Err(code)) if code == "0A000" => refused += 1,
+            (Err(_), Err(_)) => {}
+            (expected, actual) => {
+                differences.push(format!("{sql}\n    {expected:?}\n    but we give {actual:?}"))
+            }
+        }
+    }
+    println!("{same} the same, {refused} refused, {} different", differences.len());
+    differences.sort_by_key(String::len);
+    assert!(differences.is_empty(), "{}", differences[..differences.len().min(20)].join("\n"));
+    assert!(same > refused * 2, "many are refused");
 }
 
 #[tokio::test]
@@ -203,6 +241,21 @@ async fn a_parameter_does_not_get_past_a_domain() {
     }
     let (session, sql) = (cluster.connect_olap().await, "SELECT array_agg(p) @> $1 FROM t");
     assert!(session.query_one(sql, &[&Written("{1.004}")]).await.unwrap().get::<_, bool>(0));
+}
+
+#[tokio::test]
+async fn a_row_names_no_other_type_for_a_parameter_than_postgresql() {
+    let cluster = Cluster::start().await;
+    cluster.psql("CREATE DOMAIN free AS int; CREATE TABLE t AS SELECT 1::free AS f").await;
+    let (on_rows, on_columns) = (cluster.connect().await, cluster.connect_olap().await);
+    for fields in ["$1::free, $1", "lag(f, 1, $1) OVER ()", "array_append(ARRAY[f], $1)"] {
+        let sql = format!("SELECT ROW({fields}) FROM t");
+        let expected: Sent = on_rows.query_one(&sql, &[&Written("1")]).await.unwrap().get(0);
+        match on_columns.query_one(&sql, &[&Written("1")]).await {
+            Ok(row) => assert_eq!(row.get::<_, Sent>(0), expected, "{sql}"),
+            Err(error) => assert_eq!(error.code().unwrap().code(), "0A000", "{sql}"),
+        }
+    }
 }
 
 #[tokio::test]
