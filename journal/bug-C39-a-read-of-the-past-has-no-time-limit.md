@@ -10,7 +10,7 @@ So every retained position can still be read (P31), however long that takes.
 
 **Test.** `analytic/positions`: `a_read_of_the_past_waits_for_its_table_only_as_long_as_it_may`. With the pageserver paused, one session gets the error, and another with a longer `max_wait` gets its rows once the pageserver is back.
 It was seen to fail with the limit taken away. It takes over 90 s, nearly all of them idle.
-The first case was run again on a debug build, at a load of about 100. Two reads of the table's past got the error, after 90 and 91 s, and P86 held.
+The first case was run again on a debug build, at a load of about 100. Two reads of the table's past got the error, after 90 and 91 s, and P86 held. It also held on a release build, with the attempt at B55, where one read got the error.
 
 **Cost.** A read of the past that needs more than 90 s was answered, and now fails unless its session has raised `max_wait`. What it had read of the table is dropped.
 
