@@ -36,6 +36,7 @@ use node::{ClusterConfig, Member, NodeConfig};
 use crate::engine::{Engine, Threads};
 use crate::metrics::METRICS;
 use crate::positions::Positions;
+pub use crate::protocol::scram::is_verifier_of;
 use crate::scan::Files;
 use crate::server::Server;
 use crate::system_catalogs::SystemCatalogs;

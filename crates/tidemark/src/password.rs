@@ -28,12 +28,16 @@ async fn set_password(cluster: &ClusterConfig) -> Result<()> {
     let client = operator::connect(&config, &cluster.tls).await;
     let client = client.context("cannot log in to the primary")?;
 
-    let found = "SELECT FROM pg_roles WHERE rolname = $1";
-    let exists = client.query_opt(found, &[&postgres.superuser]).await?.is_some();
-    let verb = if exists { "ALTER" } else { "CREATE" };
+    let found = "SELECT rolpassword FROM pg_authid WHERE rolname = $1";
+    let found = client.query_opt(found, &[&postgres.superuser]).await?;
+    let verb = if found.is_some() { "ALTER" } else { "CREATE" };
     let role = escape_identifier(&postgres.superuser);
+    // A new salt would count as a new password, and so end the role's pooled sessions.
+    let password = postgres.password.reveal().as_bytes();
+    let stored = found.and_then(|row| row.get::<_, Option<String>>(0));
+    let kept = stored.filter(|stored| query::is_verifier_of(stored, password));
     // Not the password itself, since the server may log the statement.
-    let verifier = escape_literal(&scram_sha_256(postgres.password.reveal().as_bytes()));
+    let verifier = escape_literal(&kept.unwrap_or_else(|| scram_sha_256(password)));
     let reset =
         format!("{verb} ROLE {role} SUPERUSER LOGIN PASSWORD {verifier} VALID UNTIL 'infinity'");
     client.batch_execute(&reset).await.context("cannot set the password")?;

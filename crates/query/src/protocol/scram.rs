@@ -3,6 +3,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use hmac::{Hmac, Mac};
+use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 use types::Result;
@@ -49,6 +50,20 @@ impl Verifier {
             server_key: rand::random(),
         }
     }
+}
+
+/// Whether a login with `password` would succeed against `stored`. Never so for an unusual number of
+/// iterations, which could take any time to try.
+pub fn is_verifier_of(stored: &str, password: &[u8]) -> bool {
+    let log_in = || {
+        let verifier = Verifier::parse(stored).filter(|it| it.iterations == USUAL_ITERATIONS)?;
+        let mut client = ScramSha256::new(password, ChannelBinding::unsupported());
+        let (exchange, challenge) = Exchange::begin(verifier, client.message(), b"own").ok()?;
+        client.update(challenge.as_bytes()).ok()?;
+        let proof = exchange.finish(client.message())?;
+        client.finish(proof.as_bytes()).ok()
+    };
+    log_in().is_some()
 }
 
 pub struct Exchange {

@@ -186,6 +186,16 @@ async fn the_runbook_leads_back_from_a_full_lock_table() {
 }
 
 #[tokio::test]
+async fn a_reset_to_the_same_password_ends_no_pooled_session() {
+    let cluster = Cluster::start_with(&["--own-backends", "0", "--query-nodes", "0"]).await;
+    let session = cluster.connect().await;
+    session.batch_execute("SELECT 1").await.unwrap();
+    cluster.tidemark(&["reset-password"]).await;
+    cluster.tidemark(&["handover"]).await;
+    session.batch_execute("SELECT 1").await.unwrap();
+}
+
+#[tokio::test]
 async fn the_runbook_leads_back_from_a_lost_password() {
     let cluster = Cluster::start().await;
     for accident in [
