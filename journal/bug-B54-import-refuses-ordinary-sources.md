@@ -18,7 +18,7 @@
 - For the reader's own materialized view, an event trigger may fire if its function is a superuser's or the reader's. It runs with those rights at each refresh too.
 
 The tests are `a_superusers_check_that_looks_a_value_up_comes_in_and_is_not_run` and `an_owner_imports_its_view_beside_a_superusers_event_trigger` in `operating/importing`. Both failed before, and the script's
-last two cases now pass. These mends have not been checked by another.
+last two cases now pass.
 
 **Cost.** The rows are not tested against such a check again. The trigger sees a temporary view and function that are never committed, and may draw a sequence's numbers for them. One that fails, fails the import.
 
@@ -36,3 +36,6 @@ These were only considered:
 - Planning as the reader if no index names a user's code. That is S13 again. S15's way binds the name, but the planner still looks up the indexes anew.
 - Pausing the standby's replay around the planning. An import that dies then would leave it paused.
 - Letting a held function read. A user's check could then tell what it had read by how often it scans another table.
+
+**Checked independently.** The two tests, and those of S1 and S13 in `operating/importing`, were run again. Reading found that neither mend lends any rights: a check that is not run calls nothing, and the trigger has only
+the rights of a reader who is the view's owner. No new trap was run against them. The first mend had broken an extension's exclusion constraint: [B60](bug-B60-import-fails-on-ordinary-sources.md).

@@ -8,4 +8,6 @@
 
 **Test.** `operating/importing`: `a_database_whose_name_is_dots_is_not_taken_for_empty`, which failed before.
 
-**Cost.** None. This fix has not been checked by another.
+**Cost.** None.
+
+**Checked independently.** Its test was run again, and the change was read. No other names were tried.

@@ -12,6 +12,8 @@ setting is then turned off without which it does not parse. Each value goes by i
 2,540 gave the right value, 2,681 failed at the locks and 191 at the second parse. None ran the function. With the setting left on, it ran. A source with 246 sequences, with odd names and extreme values, gave an equal dump.
 
 **Cost.** A session for each 100 sequences, and an argument of `pg_dump` for each; not measured. An import fails if a sequence is locked for 50 s, or if five reads in a row meet a change to a schema.
-This fix has not been checked by another.
 
 **Not taken.** `pg_sequence_last_value` takes an OID, but gives nothing for a sequence that has not been called since it was set.
+
+**Checked independently.** Its test was run again. Sequences with quotes, dots, stars, line breaks and accents in their names, an identity's and an extension's gave equal dumps, as a superuser and as the owner,
+also from a standby. That a view or another sequence under the name fails at the locks was only read. The fix had broken two kinds of import, and there is no argument for each sequence any more: [B60](bug-B60-import-fails-on-ordinary-sources.md).

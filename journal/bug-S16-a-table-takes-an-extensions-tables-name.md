@@ -12,6 +12,8 @@ ordinary role's schema, which keeps its name. Any other reader refuses a table w
 also from a standby.
 
 **Cost.** A `GRANT` on such a schema, or a change of its name, waits for the dump. The refusal meets ordinary sources, and is listed under [B54](bug-B54-import-refuses-ordinary-sources.md).
-Where the schema cannot be locked, a name that passes and comes back during the dump is not noticed for a table without a condition. That is known from reading; it runs no code. This fix has not been checked by another.
 
 **Not taken.** S15's way: the condition's literals would be read by the types of whatever has the name, as in S14.
+
+**Checked independently.** Its test was run again. An extension made like PostGIS, in the schema `public` of an ordinary role's database, gave equal dumps as a superuser, and as that role, also from a standby.
+A role that may only read was refused, as B54 says. Reading found no way to run code. Where the schema is not locked, the copy could get another table's rows: [W46](bug-W46-an-extensions-table-gets-other-rows.md).

@@ -14,6 +14,7 @@ use crate::snapshot::{IS_READERS, require_same_table};
 pub fn listing() -> String {
     format!(
         "SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name, n.oid::bigint AS schema,
+                n.xmin::text AS schema_version, relfilenode::bigint AS file,
                 can_lock AND NOT ({IS_READERS}) AS locks_schema,
                 condition = '' OR {IS_READERS} OR can_lock AND pg_has_role(relowner, session_user, 'MEMBER') AS is_safe
          FROM pg_extension, unnest(extconfig, extcondition) dumped (relation, condition)
@@ -28,6 +29,10 @@ pub struct ExtensionTable {
     oid: u32,
     name: String,
     schema: u32,
+    /// A name that passes and comes back leaves another.
+    schema_version: String,
+    /// A table that is truncated or rewritten gets another, which looks empty to the snapshot.
+    file: u32,
     locks_schema: bool,
     is_safe: bool,
 }
@@ -42,7 +47,8 @@ pub async fn keeping_names(
     }
     let mut locks = "BEGIN ISOLATION LEVEL READ COMMITTED; SET lock_timeout = '10s';".to_owned();
     let mut checks = String::new();
-    for ExtensionTable { oid, name, schema, locks_schema, is_safe } in tables {
+    for ExtensionTable { oid, name, schema, schema_version, file, locks_schema, is_safe } in tables
+    {
         ensure!(
             is_safe,
             "reading the extension's table {name} could run a user's function with another's rights; \
@@ -58,7 +64,13 @@ pub async fn keeping_names(
             "EXISTS (SELECT FROM pg_class WHERE oid = {}::regclass AND oid = {oid} AND relnamespace = {schema})",
             literal(name)
         ));
-        checks += ";\n";
+        let changed = format!("{name} or its schema has changed since the import began; try again");
+        checks += &format!(
+            ";\nSELECT WHERE CASE WHEN NOT EXISTS (
+                 SELECT FROM pg_class c, pg_namespace n WHERE c.oid = {oid} AND relfilenode = '{file}'
+                 AND n.oid = {schema} AND ({locks_schema} OR n.xmin = '{schema_version}')) THEN {} END::int > 0;\n",
+            literal(&changed)
+        );
     }
     checks += &as_json("SELECT 'kept' AS name");
     let what = "cannot read an extension's table";

@@ -40,8 +40,10 @@ const SUSPEND_LOOKUPS: &str = "
     UPDATE pg_class c SET relchecks = relchecks - (SELECT count(*) FROM suspended WHERE conrelid = c.oid)
     WHERE oid IN (TABLE suspended);";
 
+/// An extension may have made an exclusion constraint, which is rightly of that kind, and has no expression.
 const RESUME_LOOKUPS: &str = "
-    WITH resumed AS (UPDATE pg_constraint SET contype = 'c' WHERE conrelid > 0 AND contype = 'x' RETURNING conrelid)
+    WITH resumed AS (UPDATE pg_constraint SET contype = 'c'
+                     WHERE conrelid > 0 AND contype = 'x' AND conbin IS NOT NULL RETURNING conrelid)
     UPDATE pg_class c SET relchecks = relchecks + (SELECT count(*) FROM resumed WHERE conrelid = c.oid)
     WHERE oid IN (TABLE resumed);";
 

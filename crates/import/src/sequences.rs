@@ -17,23 +17,21 @@ const AT_ONCE: usize = 100;
 /// A change to any schema makes the query fail.
 const ATTEMPTS: u32 = 5;
 
-/// An extension says itself which of its sequences are dumped.
-pub const LISTING: &str = r#"
-    SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name,
-           format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')) AS pattern
+/// An extension says itself which of its sequences are dumped. A standby has no value for one that is unlogged.
+pub const LISTING: &str = "
+    SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE relkind = 'S' AND nspname !~ '^(pg_|information_schema$)' AND NOT EXISTS (
         SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
         WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e'
           AND c.oid <> ALL (coalesce(extconfig, '{}')))
-    ORDER BY c.oid"#;
+      AND NOT (relpersistence = 'u' AND pg_is_in_recovery())
+    ORDER BY c.oid";
 
 #[derive(Deserialize)]
 pub struct Sequence {
     oid: u32,
     name: String,
-    /// What `pg_dump` takes for that name and no other.
-    pub pattern: String,
 }
 
 #[derive(Deserialize)]
@@ -57,7 +55,7 @@ pub async fn read(source: &Server, sequences: &[Sequence]) -> Result<String> {
         let answer = answer.context("cannot read the sequences, or their schemas keep changing")?;
         let positions: Vec<Position> = serde_json::from_slice(&answer)?;
         let positions: HashMap<_, _> = positions.iter().map(|it| (it.oid, it)).collect();
-        for Sequence { oid, name, .. } in some {
+        for Sequence { oid, name } in some {
             let Position { last_value, is_called, .. } =
                 positions.get(oid).with_context(|| format!("{name} has no value"))?;
             script += &format!("SELECT setval({}, {last_value}, {is_called});\n", literal(name));

@@ -73,7 +73,6 @@ fn tables_query(version: u32) -> String {
     let unsafe_to_plan = unsafe_to_plan(&trees);
     format!(
         "SELECT c.oid::bigint, format('%I.%I', nspname, relname) AS name,
-           format('\"%s\".\"%s\"', replace(nspname, '\"', '\"\"'), replace(relname, '\"', '\"\"')) AS pattern,
            array_to_string(array(
                SELECT quote_ident(attname) FROM pg_attribute
                WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND {is_given} ORDER BY attnum), ', ') AS columns,
@@ -98,6 +97,19 @@ const WITH_ROW_SECURITY: &str = "
     WHERE relrowsecurity AND c.oid >= 16384 AND relpersistence <> 't' AND NOT EXISTS (
         SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')";
 
+/// Patterns for every table and sequence, but the tables whose rows an extension has dumped. A program's arguments
+/// are limited, so each is the shortest beginning of a name that none of those shares.
+const NOT_DUMPED: &str = r#"
+    WITH dumped AS (
+        SELECT c.oid, relnamespace, relname FROM pg_extension JOIN pg_class c ON c.oid = ANY (extconfig)
+        WHERE relkind <> 'S' AND EXISTS (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e'))
+    SELECT DISTINCT format('"%s"."%s"%s', replace(nspname, '"', '""'), replace(coalesce(beginning, relname), '"', '""'),
+                           CASE WHEN beginning IS NOT NULL THEN '*' END) AS name
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
+        SELECT left(relname, min(k)) FROM generate_series(0, length(relname)) k WHERE NOT EXISTS (
+            SELECT FROM dumped d WHERE d.relnamespace = n.oid AND left(d.relname, k) = left(c.relname, k))) its (beginning)
+    WHERE relkind IN ('r', 'm', 'S') AND nspname !~ '^(pg_|information_schema$)' AND c.oid NOT IN (SELECT oid FROM dumped)"#;
+
 const FACTS: &str = "
     SELECT pg_export_snapshot() AS id, current_database() AS database,
            getdatabaseencoding() AS encoding";
@@ -107,8 +119,6 @@ pub struct Table {
     oid: u32,
     /// Quoted where it must be, with its schema.
     pub name: String,
-    /// What `pg_dump` takes for that name and no other.
-    pattern: String,
     /// Those that are stored as given, separated by commas.
     pub columns: String,
     /// With the generated ones.
@@ -164,6 +174,7 @@ pub struct Snapshot {
     /// Rows stay in it, since a conversion may merge characters.
     pub encoding: String,
     of_extensions: Vec<ExtensionTable>,
+    not_dumped: Vec<Name>,
     id: String,
     _holder: Child,
 }
@@ -184,6 +195,7 @@ impl Snapshot {
         let (holder, tables) = ask::<Table>(holder, &as_json(&listing)).await?;
         let (holder, sequences) = ask(holder, &as_json(sequences::LISTING)).await?;
         let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
+        let (holder, not_dumped) = ask(holder, &as_json(NOT_DUMPED)).await?;
         let (holder, with_row_security) = ask(holder, &as_json(WITH_ROW_SECURITY)).await?;
         let locked: std::collections::HashSet<_> = known.iter().map(|table| &table.name).collect();
         if let Some(new) = tables.iter().find(|table| !locked.contains(&table.name)) {
@@ -210,6 +222,7 @@ impl Snapshot {
             scans_page_ranges: version >= 140000,
             encoding,
             of_extensions,
+            not_dumped,
             id,
             _holder: holder,
         })
@@ -281,9 +294,7 @@ impl Snapshot {
         dump.args(["--format=custom", "--no-publications", "--no-subscriptions"]);
         dump.arg("--lock-wait-timeout=10s");
         dump.args(["--snapshot", &self.id, "--file"]).arg(file);
-        let tables = self.tables.iter().map(|table| &table.pattern);
-        let patterns = tables.chain(self.sequences.iter().map(|sequence| &sequence.pattern));
-        dump.args(patterns.map(|pattern| format!("--exclude-table-data={pattern}")));
+        dump.args(self.not_dumped.iter().map(|it| format!("--exclude-table-data={}", it.name)));
         let dump = async {
             let dump = dump.spawn().context("cannot run pg_dump")?;
             finish(dump).await.context("cannot read the source's schema").map(drop)

@@ -888,3 +888,140 @@ async fn a_database_whose_name_is_dots_is_not_taken_for_empty() {
     let said = cluster.try_tidemark(&["import", &source, "--database", ".."]).await.unwrap_err();
     assert!(said.contains(".. is not empty"), "{said}");
 }
+
+/// Imports while the source's `pg_dump`, which has read no row yet, waits for the view `brake`.
+async fn import_beside_dump(
+    cluster: &Cluster,
+    shop: &str,
+    meanwhile: impl Future<Output = ()>,
+) -> Result<String, String> {
+    let brake = connect(shop).await;
+    brake.batch_execute("BEGIN; ALTER VIEW brake RENAME TO held").await.unwrap();
+    let release = async {
+        let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        wait_until("the dump to wait", async || psql(shop, waiting).await == "1").await;
+        meanwhile.await;
+        brake.batch_execute("ROLLBACK").await.unwrap();
+    };
+    let import = ["import", shop];
+    tokio::join!(cluster.try_tidemark(&import), release).0
+}
+
+#[tokio::test]
+async fn an_extensions_table_that_is_renamed_and_back_or_truncated_fails_the_import() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let script = "CREATE DATABASE shop; \\connect shop
+        CREATE VIEW brake AS SELECT 1; CREATE SCHEMA live CREATE TABLE t (n int);
+        CREATE EXTENSION hstore; ALTER EXTENSION hstore ADD TABLE live.t;
+        UPDATE pg_extension SET extconfig = ARRAY['live.t'::regclass], extcondition = ARRAY[''] WHERE extname = 'hstore'";
+    psql(&source, script).await;
+    let (shop, expected) = (with_database(&source, "shop"), "live.t or its schema has changed");
+    let and_back = async {
+        psql(&shop, "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA old RENAME TO live").await;
+    };
+    let said = import_beside_dump(&cluster, &shop, and_back).await.unwrap_err();
+    assert!(said.contains(expected), "{said}");
+
+    // The import waits to make its draft, after its snapshot.
+    let brake = cluster.connect().await;
+    brake.batch_execute("BEGIN; COMMENT ON DATABASE template0 IS ''").await.unwrap();
+    let reload = async {
+        let waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'object'";
+        wait_until("the import to wait", async || cluster.psql(waiting).await == "1").await;
+        psql(&shop, "TRUNCATE live.t").await;
+        brake.batch_execute("ROLLBACK").await.unwrap();
+    };
+    let import = ["import", &shop];
+    let said = tokio::join!(cluster.try_tidemark(&import), reload).0.unwrap_err();
+    assert!(said.contains(expected), "{said}");
+}
+
+#[tokio::test]
+async fn the_arguments_of_the_dump_do_not_grow_with_the_sequences() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let script = "CREATE DATABASE shop; \\connect shop
+        CREATE VIEW brake AS SELECT 1;
+        DO $$ BEGIN FOR n IN 1..120 LOOP EXECUTE format('CREATE SEQUENCE s%s; SELECT setval(''s%1$s'', %1$s)', n); END LOOP; END $$";
+    psql(&source, script).await;
+    let shop = with_database(&source, "shop");
+    let mut exclusions = None;
+    let count = async {
+        let processes = std::fs::read_dir("/proc").unwrap().flatten();
+        let commands = processes.flat_map(|it| std::fs::read_to_string(it.path().join("cmdline")));
+        let place = format!(":{}/shop", ports.base);
+        let mut dumps = commands.filter(|it| it.contains(&place) && it.contains("--snapshot"));
+        exclusions = dumps.next().map(|dump| dump.matches("--exclude").count());
+    };
+    import_beside_dump(&cluster, &shop, count).await.unwrap();
+    assert_eq!(exclusions, Some(1));
+    let sum = "SELECT sum(last_value) FROM pg_sequences";
+    assert_eq!(psql(&with_database(&cluster.url(), "shop"), sum).await, "7260");
+}
+
+#[tokio::test]
+async fn a_standby_with_an_unlogged_sequence_comes_in() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (mut server, source) = stock_source(&ports).await;
+    let script = "CREATE DATABASE shop; \\connect shop
+        CREATE UNLOGGED SEQUENCE ticket; CREATE SEQUENCE kept START 7; CHECKPOINT";
+    psql(&source, script).await;
+    server.crash();
+    std::fs::write(server.data().join("standby.signal"), "").unwrap();
+    server.start("hot_standby = on", "SELECT pg_is_in_recovery()").await.unwrap();
+    cluster.tidemark(&["import", &with_database(&source, "shop")]).await;
+    let numbers = "SELECT nextval('ticket'), nextval('kept')";
+    assert_eq!(psql(&with_database(&cluster.url(), "shop"), numbers).await, "1|7");
+}
+
+#[tokio::test]
+async fn an_exclusion_constraint_that_is_there_before_the_rows_stays_one() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    // No extension that comes with PostgreSQL makes one, so the draft has it from its template.
+    let template = "ALTER DATABASE template0 ALLOW_CONNECTIONS true; \\connect template0
+        CREATE TABLE slot (during int4range, EXCLUDE USING gist (during WITH &&)); \\connect postgres
+        ALTER DATABASE template0 ALLOW_CONNECTIONS false";
+    psql(&cluster.url(), template).await;
+    let left = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+        WHERE datname = 'template0' AND backend_type = 'client backend'";
+    wait_until("the template to be left", async || cluster.psql(left).await == "0").await;
+    psql(&source, "CREATE DATABASE shop").await;
+    cluster.tidemark(&["import", &with_database(&source, "shop")]).await;
+    let client = connect(&with_database(&cluster.url(), "shop")).await;
+    let refusal = client.batch_execute("INSERT INTO slot VALUES ('[1,5)'), ('[2,3)')").await;
+    assert_eq!(refusal.unwrap_err().code().unwrap().code(), "23P01");
+}
+
+#[tokio::test]
+async fn an_index_that_depends_on_a_path_or_a_writers_setting_fails_the_import() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let script = "CREATE ROLE u LOGIN; ALTER ROLE u SET TimeZone = 'Asia/Tokyo'; CREATE DATABASE shop;
+        ALTER DATABASE shop SET app.rate = 2; \\connect shop
+        CREATE EXTENSION citext;
+        CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date';
+        CREATE FUNCTION is_ann(citext) RETURNS bool IMMUTABLE LANGUAGE sql AS $$ SELECT $1 = 'ann' $$;
+        CREATE FUNCTION gross(int) RETURNS int IMMUTABLE LANGUAGE sql AS $$ SELECT $1 * current_setting('app.rate', true)::int $$;
+        CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END';
+        CREATE TABLE sale (at timestamptz, who citext, n int); INSERT INTO sale VALUES ('2020-01-01 20:00+00', 'Ann', 1);
+        GRANT ALL ON sale TO u; CREATE INDEX ON sale (at, twice(n))";
+    psql(&source, script).await;
+    let shop = with_database(&source, "shop");
+    for (index, whose) in [
+        ("(gross(n))", "the database"),
+        ("(n) WHERE is_ann(who)", "the database"),
+        ("(day(at))", "the role u"),
+    ] {
+        psql(&shop, &format!("DROP INDEX IF EXISTS odd; CREATE INDEX odd ON sale {index}")).await;
+        let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
+        assert!(
+            said.contains("public.odd would give wrong rows") && said.contains(whose),
+            "{said}"
+        );
+    }
+    // A role that only reads gets from the copy what it gets from the source.
+    psql(&shop, "REVOKE INSERT, UPDATE ON sale FROM u").await;
+    cluster.tidemark(&["import", &shop]).await;
+}
