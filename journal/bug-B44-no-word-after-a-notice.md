@@ -13,3 +13,5 @@ That met direct clients, and through the gateway sessions with a connection limi
 
 **Checked independently** again, by running. It did not hold after a reply of over 8 kB and a Flush: one write that ended within a message counted until the next ReadyForQuery.
 The gate now follows the messages from write to write. The test is `a_reply_that_waits_in_its_backend_after_a_long_one_is_said_to_be_in_doubt`, seen to fail without that. A write that does not end a reply is walked once.
+
+That was **checked independently**, apart from a cluster: random messages of up to 70 kB were cut into 224,905 writes, and the count was right after each. TLS was only read.

@@ -58,11 +58,29 @@ At first that mark counted as a step, so after 1,023 real ones a time from befor
 
 **Tests.** `bucket/past`: the three `a_small_step_in_an_earlier_versions_log_*` fail without the fix. `a_commit_that_was_only_overtaken_is_left_out_of_a_time` shows that a new log is not refused.
 A cluster of a6a0212 answered a time across a step of 1 ms without its commit, and refused it after `restart`. Of 100 times within its load of about 3,800 commits a second, all were still answered, none with a later row.
-A cluster of format 3 came up by `try-upgrade`'s way `rolling`. This fix has not been checked independently.
+A cluster of format 3 came up by `try-upgrade`'s way `rolling`.
 
 **Cost.** Layers with a journal or a snapshot have format 4, for one more byte. Older ones are read. In a log from before this fix, a time is also refused if it lies between the stamps of two commits that overtook each other.
 In stock PostgreSQL's log, from 32 clients on a busy machine, that was none of the time at 300 commits a second, 0.00005% at 2,400 and 0.06% at 10,000.
 
-**Left.** In an earlier version's log, a step of over a second is missed if the primary alone took it and a layer ends between the two comings. The time is then answered at one of them: `storage/earlier_log_hides_a_large_step`.
-Only reading all of that log finds every such step. That fetches a day's layers for one time, which has a minute, and refusing instead would refuse every time from before the upgrade. Neither was built.
-It ends when that log leaves the retention, a day after the upgrade by default. Positions are not affected.
+**Checked independently.** The first commit after a boot was in turn a `COMMIT PREPARED` with DDL, a transaction with 200 subtransactions, DDL and a notification, the one after a transaction that failed as it committed, and 24 at once.
+Both endpoints had the same rows, `verify` passed, `pg_waldump` read the marks, and ten times around these boots were answered rightly. A user cannot set up an origin. The tests of `stock_recovery` pass, and each of their logs now has a mark.
+
+## A large step in an earlier version's log
+
+**How it showed.** `storage/earlier_log_hides_a_large_step`: the primary's clock alone went back by some seconds, a layer ended between the two comings, and the time lacked a commit.
+And after a commit that the earlier version had stamped an hour ahead, a time from after the upgrade had that commit.
+
+**Cause.** The search reads only the log near the time, and relies on the ledger for the rest. The ledger knows only marked steps.
+
+**Fix.** The ledger notes up to where the log is unmarked. While any of that is retained, each of its layers is read for its lowest and highest stamp, four at a time (`unmarked.rs`). A pageserver keeps these in memory.
+A time is refused if an earlier layer has a later stamp, or a later layer has one that belongs to the time. A cluster that this version began has no such log, and reads nothing more.
+
+**Tests.** `bucket/past`: the two `a_large_step_in_an_earlier_versions_log_*` fail without the fix. The script passes.
+A cluster of a6a0212 with two shards answered such a time without its commit, and refused it after `restart`, also from empty disks and in `restore --to`.
+Its 33 other times, 30 of them under load, were all answered rightly, and one was restored. So were three of a cluster of format 3. This fix has not been checked independently.
+
+**Cost.** It lasts until that log leaves the retention, a day after the upgrade by default. The first time that a pageserver process is asked for, also a recent one, fetches all of that log's layers, and so does each `restore --to` a time.
+From empty disks that read took 1.5 s for 67 MB of layers, and 38 s for 473 MB in a store that takes 2 to 5 s a request. Later ones took 0.1 to 0.9 s, but for one that read its position from the slow store, in 17 s.
+By reading, a larger log makes reads by time fail after a minute each, until all its layers have been read.
+One damaged layer there makes times fail. `restore --to` then names the position, which was restored. A snapshot of format 4 has a position more. Reads by position are not affected.

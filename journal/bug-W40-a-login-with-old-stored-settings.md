@@ -25,3 +25,5 @@ If they differ, its queries fail with 55000, and say to connect again. While the
 **Test.** `analytic/access`: `a_session_that_began_with_no_lease_is_refused_once_its_stored_settings_prove_old`, seen to fail without the fix. Not checked independently.
 
 **Cost.** Such a session is also refused for a change that was made after its login, but before its first query on a current node, and for a setting that it does not use.
+
+**Checked independently**, by reading only: each way to a query, a description or a `COPY` passes the check, and a block cannot change `read_at` so as to confirm old settings. Nothing was found.

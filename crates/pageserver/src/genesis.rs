@@ -51,8 +51,18 @@ pub fn write_layers(
     let state = genesis.state();
     let created = Duration::from_secs(state.created_unix_seconds());
     let last_commit = (SystemTime::UNIX_EPOCH + created).into();
-    let (tail, (landmarks, setbacks, marking)) = (Some(Default::default()), Default::default());
-    let ledger =
-        Ledger { log_end, last_commit, state, relations, tail, landmarks, setbacks, marking };
+    let tail = Some(Default::default());
+    let (landmarks, setbacks, marking, unmarked_until) = Default::default();
+    let ledger = Ledger {
+        log_end,
+        last_commit,
+        state,
+        relations,
+        tail,
+        landmarks,
+        setbacks,
+        marking,
+        unmarked_until,
+    };
     Ok(vec![Arc::new(images.finish(LayerKind::Images, span)?), ledger.write_snapshot(disk, span)?])
 }

@@ -40,9 +40,12 @@ pub struct Ledger {
     /// A snapshot has them next, from format 3 on.
     #[serde(skip)]
     pub setbacks: Setbacks,
-    /// A snapshot has it last, from format 4 on.
+    /// A snapshot has these two last, from format 4 on.
     #[serde(skip)]
     pub marking: Marking,
+    /// No later commit was made by a primary that does not mark.
+    #[serde(skip)]
+    pub unmarked_until: Lsn,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -148,6 +151,9 @@ impl Ledger {
         let is_landmark = is_boot(state) || wal::segment_start(log_end.end) > self.position();
         self.setbacks.pass(log_end.end, mark, is_boot(state), self.last_commit);
         self.marking.pass(mark, is_boot(state));
+        if self.marking == Marking::Unproven && mark.commit().is_some() {
+            self.unmarked_until = log_end.end;
+        }
         self.log_end = log_end;
         self.last_commit = mark.commit().unwrap_or(self.last_commit);
         self.tail = match mark {
@@ -199,18 +205,21 @@ impl Ledger {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>> {
-        Ok(postcard::to_stdvec(&(self, self.tail, &self.landmarks, &self.setbacks, self.marking))?)
+        let marks = (self.marking, Some(self.unmarked_until));
+        Ok(postcard::to_stdvec(&(self, self.tail, &self.landmarks, &self.setbacks, marks))?)
     }
 
     pub fn decode(snapshot: &[u8]) -> Result<Ledger> {
         fn later_part<T: Default + DeserializeOwned>(rest: &[u8]) -> postcard::Result<(T, &[u8])> {
             if rest.is_empty() { Ok((T::default(), rest)) } else { postcard::take_from_bytes(rest) }
         }
-        let (ledger, rest) = postcard::take_from_bytes(snapshot)?;
+        let (ledger, rest): (Ledger, _) = postcard::take_from_bytes(snapshot)?;
         let (tail, rest) = later_part(rest)?;
         let (landmarks, rest) = later_part(rest)?;
         let (setbacks, rest) = later_part(rest)?;
-        Ok(Ledger { tail, landmarks, setbacks, marking: later_part(rest)?.0, ..ledger })
+        let (marking, rest) = later_part(rest)?;
+        let unmarked_until = later_part::<Option<_>>(rest)?.0.unwrap_or(ledger.position());
+        Ok(Ledger { tail, landmarks, setbacks, marking, unmarked_until, ..ledger })
     }
 
     pub fn write_snapshot(&self, disk: &Disk, span: Span) -> Result<Arc<Layer>> {

@@ -36,6 +36,7 @@ mod sealed;
 mod service;
 mod shard;
 mod transcoder;
+mod unmarked;
 pub mod usage;
 mod witness;
 mod workers;

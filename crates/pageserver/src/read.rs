@@ -188,17 +188,19 @@ impl<'a> Reader<'a> {
         Ok(ledger)
     }
 
-    /// The ledger before the first commit after `time`, or else at the applied position.
-    pub fn ledger_at_time(&self, time: Timestamp) -> Result<Ledger, ReadError> {
+    /// The position before the first commit after `time`, or else the applied one. Also gives up to where
+    /// the log has no marks, which is left to [`Reader::check_unmarked`].
+    pub fn position_at_time(&self, time: Timestamp) -> Result<(Lsn, Lsn), ReadError> {
         let ledger = self.ledger_at_first_coming(time)?;
-        if ledger.position() < self.view.applied {
-            let last = self.ledger(self.view.applied)?;
-            self.hindsight(time, ledger.position(), ledger.marking, &last)?.verdict()?;
+        if ledger.position() >= self.view.applied {
+            return Ok((ledger.position(), ledger.unmarked_until));
         }
-        Ok(ledger)
+        let last = self.ledger(self.view.applied)?;
+        self.hindsight(time, ledger.position(), ledger.marking, &last)?.verdict()?;
+        Ok((ledger.position(), last.unmarked_until))
     }
 
-    /// The same, whether or not the time came again. It needs little of what follows.
+    /// The ledger there, whether or not the time came again. It needs little of what follows.
     pub fn ledger_at_first_coming(&self, time: Timestamp) -> Result<Ledger, ReadError> {
         let mut ledger = self.snapshot_before(time, Lsn::MAX)?;
         // A snapshot from after a step of the clock would lead to the second coming.
@@ -253,7 +255,7 @@ impl<'a> Reader<'a> {
     }
 
     /// A late one that ends before `end`, and whose last commit is not after `time`.
-    fn snapshot_before(&self, time: Timestamp, end: Lsn) -> Result<Ledger, ReadError> {
+    pub fn snapshot_before(&self, time: Timestamp, end: Lsn) -> Result<Ledger, ReadError> {
         let snapshots = &self.view.layers.snapshots;
         // This node's clock only guesses where to begin. The commits' own times decide.
         let mut first = (snapshots.iter())
@@ -272,7 +274,7 @@ impl<'a> Reader<'a> {
     }
 
     /// A snapshot at a time, so that layers beyond the answer are not fetched.
-    fn advance_to_time(&self, ledger: &mut Ledger, time: Timestamp) -> Result<(), ReadError> {
+    pub fn advance_to_time(&self, ledger: &mut Ledger, time: Timestamp) -> Result<(), ReadError> {
         let (ends, from) =
             (self.view.layers.snapshots.iter().map(|it| it.span.end), ledger.position());
         for position in ends.filter(|end| *end > from).chain([self.view.applied]) {
@@ -298,7 +300,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Visits the pieces of the journal that hold some of (after, at], each with its start.
-    fn read_journal(
+    pub fn read_journal(
         &self,
         mut after: Lsn,
         at: Lsn,

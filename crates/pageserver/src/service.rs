@@ -11,14 +11,16 @@ use pageclient::protocol::{
 };
 use pageclient::{Error, PAGE_BYTES, ReadAt, Stripe};
 use pgformat::relation::{BlockNumber, RelFork};
+use pgformat::state::Timestamp;
 use tokio::sync::watch;
 
+use crate::layer::Layer;
 use crate::metrics::{Counted, METRICS};
 use crate::read::{ReadError, Reader};
-use crate::reclaim;
 use crate::remote::not_the_uploader;
 use crate::replica::Replica;
 use crate::shard::Shard;
+use crate::{reclaim, unmarked};
 
 /// Beyond either of these, a connection's further requests are not read for the time being.
 const REQUESTS_IN_FLIGHT_MAX: usize = 256;
@@ -95,8 +97,7 @@ async fn answer(
         Question::Applied => Ok(Answer::Position(replica.shard.applied())),
         Question::PositionAt { time, applied } => {
             replica.reach(applied).await?;
-            let ledger = replica.shard.read(move |_, reader| reader.ledger_at_time(time)).await?;
-            Ok(Answer::Position(ledger.position()))
+            position_at(&replica.shard, time).await.map(Answer::Position)
         }
         Question::Checkpoint { at, compact } => {
             let checkpoint = checkpoint(replica, at, compact);
@@ -162,6 +163,26 @@ async fn pages(
         return Ok(page);
     }
     replica.shard.read(read).await
+}
+
+async fn position_at(shard: &Arc<Shard>, time: Timestamp) -> Result<Lsn, Refusal> {
+    let (position, until) = shard.read(move |_, reader| reader.position_at_time(time)).await?;
+    let layers = shard.layers();
+    if until > layers.oldest() {
+        let read = |layer: Arc<Layer>| async move {
+            if let Some(known) = shard.stamps.lock().get(&layer.id) {
+                return Ok::<_, Refusal>(*known);
+            }
+            let span = layer.span;
+            let stamps = shard.read(move |_, reader| reader.stamps(span)).await?;
+            shard.stamps.lock().insert(layer.id, stamps);
+            Ok(stamps)
+        };
+        let unmarked = layers.changes_between(layers.oldest(), until).cloned().collect();
+        let stamps = unmarked::gather(unmarked, read).await?;
+        shard.read(move |_, reader| reader.check_unmarked(time, position, &stamps, until)).await?;
+    }
+    Ok(position)
 }
 
 async fn boot_state(replica: &Arc<Replica>, at: Lsn) -> Result<Bytes, Refusal> {

@@ -1,5 +1,6 @@
 //! This replica's copy of its shard: the view that readers take, and the ways in which it moves on.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Weak};
 
@@ -19,7 +20,7 @@ use crate::eviction::{self, Eviction};
 use crate::feed::Ledgers;
 use crate::health::Health;
 use crate::ingest::Writers;
-use crate::layer::{Damage, Layer, LayerKind};
+use crate::layer::{Damage, Layer, LayerId, LayerKind};
 use crate::layer_map::{Catalog, LayerMap};
 use crate::memory::Shares;
 use crate::memtable::MemTable;
@@ -28,6 +29,7 @@ use crate::read::{ReadError, Reader, View};
 use crate::relations::Lifetimes;
 use crate::remote::Bucket;
 use crate::retention::Retention;
+use crate::unmarked::Stamps;
 use crate::workers::Workers;
 
 /// A layer that is damaged again as soon as it is fetched points to the disk, or to a bug.
@@ -52,6 +54,8 @@ pub struct Shard {
     pub work: TaskTracker,
     pub retention: Retention,
     pub ledgers: Arc<Ledgers>,
+    /// Of those layers of an earlier version's log that have been read.
+    pub stamps: Mutex<HashMap<LayerId, Stamps>>,
     /// Only the first shard keeps them.
     pub writers: Mutex<Writers>,
     /// Keeps the uploader from deleting the layers that this replica has yet to fetch.
@@ -101,6 +105,7 @@ impl Shard {
             stranded: CancellationToken::new(),
             work: TaskTracker::new(),
             ledgers: Arc::default(),
+            stamps: Mutex::default(),
             writers: Mutex::default(),
             retention,
             adopted: Mutex::new(holder.following(layers.catalog.manifest.position)),

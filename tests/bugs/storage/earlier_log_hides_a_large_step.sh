@@ -1,7 +1,7 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
 # W17. In an earlier version's log the primary's clock goes back by some seconds, and a snapshot lies between the two
-# comings of the time T. `read_at = T` leaves out the commit that is stamped T, and says nothing. Needs cc.
+# comings of the time T. `read_at = T` must not leave out the commit that is stamped T in silence. Needs cc.
 # The clock stands before the shim, which so marks nothing, like an earlier version. CONTROL=1: this version's log.
 cc -shared -fPIC -o "$DIR/clock.so" "$(dirname "$0")/../../../crates/tidemark/tests/bucket/clock_ahead.c" \
     -DAHEAD="\"$DIR/clock\"" -DLIBRARY="\"$DIR/clock.so\"" $([ -n "${CONTROL:-}" ] || echo -DUNMARKED) || exit 2

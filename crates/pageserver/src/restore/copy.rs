@@ -23,7 +23,7 @@ use crate::ledger::{Mark, Until};
 use crate::manifest::Manifest;
 use crate::read::Reader;
 use crate::remote::Stored;
-use crate::{archive, retention};
+use crate::{archive, retention, unmarked};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Target {
@@ -44,9 +44,12 @@ impl Survey {
             Target::Position(position) => reader.ledger(position.min(manifest.position)),
             Target::Time(time) => reader.ledger_at_first_coming(time),
         };
-        let (in_layers, marking) = match manifest.layers.is_empty() {
-            true => (self.genesis, Marking::Unproven),
-            false => self.read(0, manifest, read).await.map(|it| (it.log_end, it.marking))?,
+        let (in_layers, marking, unmarked_until) = match manifest.layers.is_empty() {
+            true => (self.genesis, Marking::Unproven, Lsn::ZERO),
+            false => {
+                let ledger = self.read(0, manifest, read).await?;
+                (ledger.log_end, ledger.marking, ledger.unmarked_until)
+            }
         };
         let is_in_layers = in_layers.end < manifest.position || in_layers.end == until.position;
         let found = match (is_in_layers, target) {
@@ -57,6 +60,11 @@ impl Survey {
             }
             (false, _) => self.find_in_log(in_layers, marking, until, None).await?,
         };
+        if let (Target::Time(time), Some(found), false) =
+            (target, found, manifest.layers.is_empty())
+        {
+            self.check_unmarked(time, found, unmarked_until).await?;
+        }
         let oldest =
             self.shards.iter().map(|(_, it)| it.manifest.oldest()).fold(self.genesis.end, Lsn::max);
         found.filter(|found| (oldest..=until.position).contains(found)).with_context(|| {
@@ -85,6 +93,28 @@ impl Survey {
             in_layers.unwrap_or((first, Hindsight::new(time, first.end, marking)));
         let until = Until { position: Lsn::MAX, time };
         self.find_in_log(from, marking, until, Some(hindsight)).await.map(drop)
+    }
+
+    /// If the newest ledger is damaged, the later log has been read, and `until` is as far as is left.
+    async fn check_unmarked(&self, time: Timestamp, position: Lsn, until: Lsn) -> Result<()> {
+        let manifest = &self.shards[0].1.manifest;
+        let last = self.read(0, manifest, |reader| reader.ledger(manifest.position)).await;
+        let until = last.map_or(until, |it| it.unmarked_until);
+        if until <= manifest.oldest() {
+            return Ok(());
+        }
+        let layers = LayerMap::new(Catalog { manifest: manifest.clone(), own: Vec::new() });
+        let unmarked = layers.changes_between(layers.oldest(), until).cloned().collect();
+        let stamps = unmarked::gather(unmarked, |layer| {
+            self.read(0, manifest, move |reader| reader.stamps(layer.span))
+        });
+        let stamps = stamps.await.with_context(|| {
+            format!(
+                "that time is at {position}, but the log from before the upgrade cannot tell \
+                 whether it came twice; give that position instead"
+            )
+        })?;
+        self.read(0, manifest, |reader| reader.check_unmarked(time, position, &stamps, until)).await
     }
 
     /// `None` if the archive ends first. For a time, that is unless it has a later commit.

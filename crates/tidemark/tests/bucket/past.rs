@@ -230,6 +230,52 @@ async fn a_small_step_in_an_earlier_versions_log_is_found_before_the_snapshot() 
 }
 
 #[tokio::test]
+async fn a_large_step_in_an_earlier_versions_log_is_found_in_later_layers() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let clock = restart_with_clock_as(&cluster, dir.path(), &["-DUNMARKED"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let twice = now(&cluster).await;
+    cluster.psql("INSERT INTO t SELECT 2 FROM pg_sleep(3)").await;
+    cluster.compact().await;
+    run_at(&cluster.connect().await, &clock, &twice, "INSERT INTO t VALUES (3)").await;
+    let once = now(&cluster).await;
+    cluster.psql("INSERT INTO t VALUES (4)").await;
+
+    // The step is in memory, and after the upgrade in a layer.
+    assert_eq!(rows_at_both(&cluster, &twice).await, ["1", "1 2 3"]);
+    cluster.down().await;
+    cluster.up(&[]).await;
+    cluster.compact().await;
+    assert_eq!(rows_at_both(&cluster, &twice).await, ["1", "1 2 3"]);
+    assert_eq!(rows_at_time(&cluster, "", &once).await, "1 2 3");
+    assert_fails(restore(&cluster, &twice, &cluster.prepare_another()).await, "set back");
+    restore(&cluster, &once, &cluster.prepare_another()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_large_step_in_an_earlier_versions_log_is_found_before_the_snapshot() {
+    let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let ahead = restart_with_clock_as(&cluster, dir.path(), &["-DUNMARKED"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    let once = now(&cluster).await;
+    std::fs::write(&ahead, "").unwrap();
+    cluster.psql("INSERT INTO t VALUES (2)").await;
+    std::fs::remove_file(&ahead).unwrap();
+    cluster.psql("INSERT INTO t VALUES (3)").await;
+    cluster.down().await;
+
+    // The time is after the upgrade, but the earlier primary had already passed it.
+    cluster.up(&[]).await;
+    cluster.compact().await;
+    let twice = now(&cluster).await;
+    cluster.psql("INSERT INTO t VALUES (4)").await;
+    assert_eq!(rows_at_both(&cluster, &twice).await, ["1", "1 2 3"]);
+    assert_eq!(rows_at_time(&cluster, "", &once).await, "1");
+    cluster.compact().await;
+    assert_fails(restore(&cluster, &twice, &cluster.prepare_another()).await, "set back");
+}
+
+#[tokio::test]
 async fn a_commit_that_was_only_overtaken_is_left_out_of_a_time() {
     let (cluster, dir) = (Cluster::start().await, tempfile::tempdir().unwrap());
     let clock = restart_with_clock_as(&cluster, dir.path(), &["-DOVERTAKING"]).await;
