@@ -53,10 +53,11 @@ impl Verifier {
 }
 
 /// Whether a login with `password` would succeed against `stored`. Never so for an unusual number of
-/// iterations, which could take any time to try.
+/// iterations, which could take any time to try, or an unusual salt, which a real login may refuse.
 pub fn is_verifier_of(stored: &str, password: &[u8]) -> bool {
     let log_in = || {
         let verifier = Verifier::parse(stored).filter(|it| it.iterations == USUAL_ITERATIONS)?;
+        BASE64.decode(&verifier.salt).ok().filter(|salt| salt.len() == USUAL_SALT_BYTES)?;
         let mut client = ScramSha256::new(password, ChannelBinding::unsupported());
         let (exchange, challenge) = Exchange::begin(verifier, client.message(), b"own").ok()?;
         client.update(challenge.as_bytes()).ok()?;
@@ -110,4 +111,22 @@ fn key(encoded: &str) -> Option<Key> {
 fn hmac(key: &[u8], message: &str) -> Key {
     let mac = Hmac::<Sha256>::new_from_slice(key).expect("a key may have any length");
     mac.chain_update(message).finalize().into_bytes().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use postgres_protocol::password::scram_sha_256;
+
+    use super::*;
+
+    #[test]
+    fn only_a_usual_verifier_counts_as_a_passwords_own() {
+        let usual = scram_sha_256(b"p");
+        assert!(is_verifier_of(&usual, b"p"));
+        assert!(!is_verifier_of(&usual, b"q"));
+        // Its keys are right, but PostgreSQL takes it for a password in plain text.
+        let unsalted = "SCRAM-SHA-256$4096:$E7MY2RFAVB5QBwsS5zi/tRNrdCZ7kqK9hzs64BQljF0=\
+            :xK2gxAazdrnRuYc5WengwdF26Llf1LHhRR9erI+Eoqw=";
+        assert!(!is_verifier_of(unsalted, b"p"));
+    }
 }
