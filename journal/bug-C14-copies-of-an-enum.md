@@ -73,9 +73,18 @@ So until it is counted, only roles that have little can define more, and no ordi
 **Not chosen.** Counting before `RENAME` would close only that way, since an owner can also end the worker. The sizes of the catalogs' files bound nothing usefully: a constant may print 32 times longer than it is stored,
 and dead rows would let an owner stop everyone. `pg_shdepend` can be read from outside, but has no sizes, and nothing of what `pg_database_owner` owns.
 
-**Test.** `analytic/hostile`: `a_database_that_cannot_be_counted_leaves_no_room_that_it_may_have_taken`, and that script. Both fail on 25df760. The fix has had no independent check.
+**Test.** `analytic/hostile`: `a_database_that_cannot_be_counted_leaves_no_room_that_it_may_have_taken`, and that script. Both fail on 25df760.
 
 **Cost.** On a new primary, an ordinary role's `CREATE DATABASE`, and the definitions of one that has over 32 MB by default, get 53400 with "Try again later" while some database is locked and has never been counted.
+
+**Checked independently**, by running. That fix refused an ordinary role's `CREATE DATABASE` with 53400 in three everyday cases, which all worked on 25df760:
+- beside a superuser's, which locks `template1`, when that had never been counted;
+- 5 of 20 at once after a handover;
+- five copies of a template beside a superuser's, after 250 `ADD COLUMN` in it. Each may take 4 MB of room, so every copy counted for 1 GB.
+
+So an ordinary role's `CREATE DATABASE` now waits up to 30 s, before it locks anything, until every database has a count and its template's is fresh. Then all those worked.
+So did a `DROP DATABASE` beside it, `template0`, databases that allow no connection, and 24 copies at once. The test is `a_new_database_waits_for_one_that_cannot_be_counted_just_now`, and each half failed without its part.
+The wait has had no independent check. Read only: a role with over 32 MB does not wait, and where no worker is ever free, no ordinary role can make a database.
 
 **Still open.** For roles that have little, such a database is still empty. One who may create roles and databases so gets 27.5 MB where 26 are allowed: `columnar/small_roles_define_beside_a_locked_database`.
 Refusing them too would let any owner of a database stop everyone's definitions after a failover. Many roles can also use up the last half share: [B47](bug-B47-many-roles-use-up-the-reserve.md).

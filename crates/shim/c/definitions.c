@@ -29,6 +29,7 @@
 #include "common/hashfn.h"
 #include "executor/instrument.h"
 #include "postmaster/bgworker.h"
+#include "storage/latch.h"
 #include "storage/proc.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
@@ -41,6 +42,8 @@
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
+#include "utils/timestamp.h"
+#include "utils/wait_event.h"
 
 #define KB ((int64) 1 << 10)
 
@@ -70,6 +73,10 @@
 /* Shares of the limit on all: the last of it, and the most that a role may have to take from that. */
 #define RESERVE_SHARES 4
 #define SMALL_ROLE_SHARES 128
+
+/* A new database waits so long for the counts that it needs. */
+#define COUNTS_WAIT_MS 30000
+#define COUNTS_RETRY_MS 200
 
 #define ACCOUNTS 4096
 #define TALLIES 65536
@@ -547,6 +554,31 @@ static void take_common_room(int64 bytes_max)
     check_whole(InvalidOid);
 }
 
+/* The room that it has taken is far more than it has, and each copy would count for that. */
+static bool is_overrated(Oid template)
+{
+    return template != Template0DbOid && tally_of(template)->taken_bytes > 0;
+}
+
+/* What stops a count is mostly brief: a copy locks its template, and many at once take all the workers. */
+static void wait_for_counts(Oid template)
+{
+    TimestampTz started_at = GetCurrentTimestamp();
+
+    while (!TimestampDifferenceExceeds(started_at, GetCurrentTimestamp(), COUNTS_WAIT_MS)) {
+        Oid unknown = InvalidOid;
+
+        others_bytes(InvalidOid, false, &unknown);
+        if (is_overrated(template))
+            database_bytes(template, true);
+        if (!OidIsValid(unknown) && !is_overrated(template))
+            return;
+        WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, COUNTS_RETRY_MS, WAIT_EVENT_PG_SLEEP);
+        ResetLatch(MyLatch);
+        CHECK_FOR_INTERRUPTS();
+    }
+}
+
 /* It is counted before the statement locks it. */
 static int64 template_bytes(CreatedbStmt *statement)
 {
@@ -558,7 +590,10 @@ static int64 template_bytes(CreatedbStmt *statement)
         if (strcmp(lfirst_node(DefElem, cell)->defname, "template") == 0 && lfirst_node(DefElem, cell)->arg)
             name = defGetString(lfirst(cell));
     template = get_database_oid(name, true);
-    return OidIsValid(template) ? database_bytes(template, whole->room_bytes <= 0) : 0;
+    if (!OidIsValid(template))
+        return 0;
+    wait_for_counts(template);
+    return database_bytes(template, whole->room_bytes <= 0);
 }
 
 static bool is_limited(int mb)

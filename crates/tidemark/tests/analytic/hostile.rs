@@ -307,6 +307,39 @@ async fn a_database_that_cannot_be_counted_leaves_no_room_that_it_may_have_taken
     answer(&session, &fill(500)).await;
 }
 
+#[tokio::test]
+async fn a_new_database_waits_for_one_that_cannot_be_counted_just_now() {
+    let cluster = Cluster::start_with(&["--set", "tidemark.all_definitions_limit=100MB"]).await;
+    cluster.psql("CREATE ROLE r CREATEDB").await;
+    cluster.psql("CREATE DATABASE first OWNER r").await;
+    let copy_once_unlocked = async |name: &str| {
+        let inside = "SELECT count(*) FROM pg_stat_activity WHERE datname = 'first'";
+        wait_until("all to leave it", async || cluster.psql(inside).await == "0").await;
+        let (session, holder) = (cluster.connect().await, cluster.connect().await);
+        answer(&holder, "BEGIN; ALTER DATABASE first RENAME TO second").await;
+        answer(&session, "SET ROLE r").await;
+        let copy = format!("CREATE DATABASE {name} TEMPLATE first");
+        let waiting = format!(
+            "SELECT count(*) FROM pg_stat_activity WHERE query = '{copy}' AND wait_event IN ('PgSleep', 'object')"
+        );
+        let unlock = async {
+            wait_until("it to wait", async || cluster.psql(&waiting).await == "1").await;
+            answer(&holder, "ROLLBACK").await;
+        };
+        tokio::join!(answer(&session, &copy), unlock);
+    };
+    // A new primary has never counted it.
+    cluster.tidemark(&["handover"]).await;
+    copy_once_unlocked("one").await;
+
+    // Each view may have taken 4 MB, until it is counted.
+    let url = cluster.url_of(&cluster.leader().await.name);
+    let url = format!("{}first", url.strip_suffix("postgres").unwrap());
+    let views = expand("SET ROLE r; «CREATE VIEW v# AS SELECT 1; »12");
+    answer(&testkit::connect(&url).await, &views).await;
+    copy_once_unlocked("two").await;
+}
+
 /// A query node with two threads in each pool.
 async fn cluster_of_two_cores() -> Cluster {
     let cluster = Cluster::start().await;
