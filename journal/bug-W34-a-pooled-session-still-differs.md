@@ -60,7 +60,7 @@ That was **checked independently**, by running. After each of 15 kinds of work, 
 a procedure that commits, `TRUNCATE`, `VACUUM`, a dropped table, parallel workers, a snapshot of the statistics, and counting turned off and on. So too after a handover. 24 sessions on one turn, beside 437 drops and resets, met no error,
 and `n_tup_ins` ended at their 3,808 rows. A backend of its own also shows its session's earlier transactions for up to a second, and then none. A session that has moved shows none at once.
 
-**Three more parts**, with no independent check. Each test is in `moving`, and fails on 25df760.
+**Three more parts.** Each test is in `moving`, and fails on 25df760.
 
 | Answer | Fix | Test |
 |---|---|---|
@@ -73,6 +73,16 @@ and `n_tup_ins` ended at their 3,808 rows. A backend of its own also shows its s
 - It costs a search of the program's variables at each login, 9 bytes at each move, and a backend for each session with such a plan. Where temporary tables come and go all the time, pooled statements are planned again
   that often. All unmeasured. The pooling protocol is version 10. If a build of PostgreSQL hides the counter, the names are the backend's, as before.
   `pool_collapses.sh` passed at a load of 190, with 14,035 writes a second before, 12,725 after and 527 processes. On 25df760, at a load of 140, it had 21,623, 19,388 and 568.
+
+Those were **checked independently**.
+- *The two changed tests.* Both demanded that a session with such a plan be pooled, which is what the fix ends, so they had to change. The second pass of `generated` had become weaker: no plan that it shares printed a constant.
+  `in_constants` now prints them in a generic plan, with the same random draws. The twin in `tenants.txt` is as strict as the conversation it follows, but passes even if the shim ignores those settings, since two sessions each find a warm backend.
+  `moving::what_a_shared_plan_has_printed_reaches_no_session_with_other_settings` has four, and fails then.
+- *Run.* Twelve pooled sessions beside 3,116 changes of the catalogs got 25,200 right answers and no error. On 25df760, 7,543 had another cursor's number. 48 generated conversations of each kind on the seed 7301 agreed.
+  `restart` from a6a0212 and from 25df760 under six writers lost nothing. Each writer had one error for the protocol's version, and waited at most 1.4 s.
+- *Who keeps a backend.* Of 29 kinds of statement from asyncpg, those with plain constants of floats, dates and `bytea`, or with parameters, kept none. Seven did, which is the cost of this fix. Three print a constant themselves.
+  One has it in a column's default, and one in a trigger that calls `quote_ident('log')`, which is for good. In two the planner only estimated by it, as for `WHERE s = quote_ident(current_user)`.
+- *Only read:* the search for the counter, and that dropping plans frees no memory that is in use.
 
 **What is left.** `gateway/pooled_session_makes_plans_anew.sh`. A saved plan is made anew in another backend, so it sees a closer function or a renamed enum value at once. It also sees a new setting, if that went into
 the generic plan of a statement with parameters or into the result of a user's `IMMUTABLE` function.

@@ -25,7 +25,10 @@ CREATE FUNCTION in_declaration() RETURNS text LANGUAGE plpgsql AS $$
     BEGIN RETURN concat(amount, feeling < 'sad'); END $$;
 CREATE FUNCTION in_names() RETURNS text LANGUAGE plpgsql AS $$
     DECLARE balance int := 1; BEGIN RETURN (SELECT balance FROM public.account); END $$;
-CREATE FUNCTION in_constants() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT ROW(:constants)); END $$;
+-- The sixth plan is generic. It has printed its constants, and keeps no session since it has a parameter.
+CREATE FUNCTION in_constants(it text = NULL) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+    FOR n IN 1..6 LOOP it = (SELECT ROW((1 / 3.0)::float8::text, 'ab'::bytea::text, quote_ident('a'), n)); END LOOP;
+    RETURN it || (SELECT ROW(:constants))::text; END $$;
 CREATE FUNCTION as_owner(probe text) RETURNS text SECURITY DEFINER LANGUAGE plpgsql AS $$
     DECLARE answer text; BEGIN EXECUTE probe INTO answer; RETURN answer; END $$;
 ALTER FUNCTION as_owner OWNER TO other;

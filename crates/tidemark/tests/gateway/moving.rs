@@ -815,6 +815,25 @@ async fn a_constant_that_a_plan_has_printed_stays_as_it_was_printed() {
 }
 
 #[tokio::test]
+async fn what_a_shared_plan_has_printed_reaches_no_session_with_other_settings() {
+    let (cluster, _) = start().await;
+    let prepare =
+        "P p SELECT (1 / 3.0)::float8::text, 'a'::bytea::text, quote_ident('a'), $1::int | S";
+    // The sixth plan is generic.
+    let run = ["B p 1 | E | S"; 6].join(" | ");
+    // Two would each find a backend that is warm for it.
+    let settings =
+        ["", "extra_float_digits=-10", "bytea_output=escape", "quote_all_identifiers=on"];
+    let log_in = |(n, setting)| format!("s{n} logs in {setting}");
+    let mut lines: Vec<_> = settings.iter().enumerate().map(log_in).collect();
+    for step in [prepare, &run, &run, &run] {
+        lines.extend((0..settings.len()).map(|n| format!("s{n} {step}")));
+    }
+    lines.push("all are pooled".to_owned());
+    assert_same_answers(&cluster, Company::None, &lines).await;
+}
+
+#[tokio::test]
 async fn a_session_that_has_found_a_names_new_meaning_never_goes_back_to_the_old() {
     let (cluster, _) = start().await;
     let function = |of, says| format!("CREATE FUNCTION which({of}) RETURNS text RETURN '{says}'");
