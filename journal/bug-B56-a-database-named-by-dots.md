@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Checked independently.** Its test was run again, and the change was read. No other names were tried.
+**Checked independently.** Its test was run again, and the change was read. Later, databases called `.`, `%2e`, `a&dbname=postgres`, `x?y#z/..` and `dbname=postgres` were each rightly refused as not empty.

@@ -11,4 +11,7 @@
 **Test.** `operating/importing`: `the_arguments_of_the_dump_do_not_grow_with_the_sequences`, `a_standby_with_an_unlogged_sequence_comes_in` and `an_exclusion_constraint_that_is_there_before_the_rows_stays_one`,
 which all failed before. By hand, tables whose names begin like an extension's, or hold quotes, stars and line breaks, gave equal dumps. The 13,500 sequences came in.
 
-**Cost.** None. These fixes have not been checked by another.
+**Cost.** None.
+
+**Checked independently.** Its tests were run again. A source with 17 tables, among them a partition, an heir, a materialized view, an unlogged table and names with `|`, `?`, `$`, `*`, a quote and a backslash, gave an equal dump,
+with its sequences and a large object. With two of those tables given to an extension, `pg_dump` took the patterns and gave the rows of exactly those two. The other two fixes were only read, beyond their tests.

@@ -14,16 +14,14 @@ configuration. `PGTZ` and `PGDATESTYLE` do not override them. The others still c
 
 **Checked independently.** Its test was run again. An index was still built without an application's own setting, a role's settings, and any path. So a function that compares a `citext` compared it as text, with nothing stored at all.
 
-**Those now fail the import** (`import/src/indexes.rs`). For each index that calls a function which is not compiled, its entries are computed as they were built, then under the database's path and settings, and under those
-of each role that may write the table. All must be equal. A role that only reads is left out: it gets from the copy what it gets from the source. So is a function that differs from itself, since the source's index is no better.
+**Open** (`command/import_builds_an_index_under_other_settings`). The import succeeds, and does not name such an index.
 
-The test is `an_index_that_depends_on_a_path_or_a_writers_setting_fails_the_import`, which failed before. By hand, a wrapper of `unaccent`, a partial index on a partition, an exclusion constraint, a whole row and a random value
-came in. Six traps on a database owner's path were all refused, and that owner's code ran only as the owner. This check has not been checked by another.
+**An attempt that failed.** Each index that calls a function which is not compiled was computed again under the database's path and settings, and under those of each role that may write its table. A difference failed
+the import. That caught those three cases, but for functions that read a table, are `SECURITY DEFINER` or are in an untrusted language. It was taken out, since it showed a user the rows of a table that the user may not read:
+[S17](bug-S17-a-stored-path-shows-a-user-anothers-rows.md).
 
-**Its cost.** Two scans for each such index, and one more for each different set of a writer's settings, up to 17 in all; not measured.
+These were only considered:
 
-**Open** (`command/import_builds_an_index_under_other_settings`). The shim refuses the computation if the function reads a table, is `SECURITY DEFINER` or is in an untrusted language. The import then names the index and goes on,
-as it does for a type with no binary form, or over 15 sets of writers' settings. It does not try settings that only tune the server, or those of a role that writes by a view, a function or `SET ROLE`.
-
-- Running such a function unheld would run it, with its owner's rights, under a path that another role has chosen. That is S1 again.
-- Refusing every such index would refuse a source for any index on a function that reads a table, since the path always differs. An older test requires that one comes in.
+- Building under a stored path. That is S1 again.
+- Keeping the comparison for settings other than the path. It would still evaluate users' expressions in the superuser's statement, under settings that they choose, and had no check of its own.
+- Refusing every such index. That would refuse a source for any index on a function that is not compiled, since the path always differs. Older tests require that those come in.

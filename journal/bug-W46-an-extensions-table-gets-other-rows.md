@@ -10,4 +10,7 @@ extension's table had the other table's row. When the table was truncated and fi
 
 **Test.** `operating/importing`: `an_extensions_table_that_is_renamed_and_back_or_truncated_fails_the_import`, which failed before. Both cases by hand now fail so. Undisturbed, the extension came in from a standby too.
 
-**Cost.** A `GRANT` on such a schema before the dump ends fails the import too. This fix has not been checked by another.
+**Cost.** A `GRANT` on such a schema before the dump ends fails the import too.
+
+**Checked independently.** Its test was run again. Just after the snapshot, a column's type was changed, and then the table was renamed and another made under its name. Each failed the import, and said to try again.
+The extension was `hstore` with a table added by hand. No standby was tried.

@@ -6,7 +6,6 @@
 
 mod draft;
 mod extensions;
-mod indexes;
 mod precautions;
 mod roles;
 mod rows;
@@ -20,7 +19,6 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use crate::draft::{Draft, Properties, require_empty};
-use crate::indexes::Stored;
 use crate::precautions::Precautions;
 use crate::server::{Server, finish, quoted};
 use crate::snapshot::{Snapshot, Table};
@@ -93,10 +91,6 @@ impl Import<'_> {
         }
         let properties = Properties::of(&source.server, &source.database, name).await?;
         let properties = properties.context("the source does not list its own database")?;
-        let mut stored = Stored::in_database(&source.server, properties.oid).await?;
-        if let Some(replaced) = &replaced {
-            stored.extend(Stored::in_database(cluster, replaced.oid).await?);
-        }
         draft.discard_abandoned(self.tell).await?;
         let precautions = Precautions::take(draft.create(&properties).await?, &draft.name).await?;
         draft.adopt_conventions([Some(&properties), replaced.as_ref()]).await?;
@@ -152,7 +146,6 @@ impl Import<'_> {
         for copy in copies {
             rows += copy.check(&target, self.jobs).await?;
         }
-        indexes::check(&target, stored, self.jobs, self.tell).await?;
         precautions.end().await?;
         let imported = Imported { database: name.to_owned(), tables, rows };
         Ok(Filled { imported, source: properties, replaced })

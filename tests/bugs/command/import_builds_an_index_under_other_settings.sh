@@ -1,7 +1,7 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"; up
-# `import` cannot check an index whose function reads a table. If that also depends on a setting of the role that writes, the copy
-# gives that role other rows than the source does. The import says that it has not checked the index, and succeeds.
+# `import` builds an index under no role's settings. If its function depends on one of the role that writes, the copy
+# gives that role other rows than the source does, and the import succeeds.
 PGBIN=/usr/lib/postgresql/15/bin; SOURCE=$((${PORT:-7400} + 99)); mkdir -m 700 "$DIR/source"
 as_owner() { if [ "$(id -u)" = 0 ]; then (cd /; runuser -u postgres -- "$@"); else "$@"; fi; }
 [ "$(id -u)" = 0 ] && chown postgres "$DIR/source"

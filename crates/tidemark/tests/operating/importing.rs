@@ -995,33 +995,18 @@ async fn an_exclusion_constraint_that_is_there_before_the_rows_stays_one() {
 }
 
 #[tokio::test]
-async fn an_index_that_depends_on_a_path_or_a_writers_setting_fails_the_import() {
+async fn a_users_stored_path_shows_its_function_no_row() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;
-    let script = "CREATE ROLE u LOGIN; ALTER ROLE u SET TimeZone = 'Asia/Tokyo'; CREATE DATABASE shop;
-        ALTER DATABASE shop SET app.rate = 2; \\connect shop
-        CREATE EXTENSION citext;
-        CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date';
-        CREATE FUNCTION is_ann(citext) RETURNS bool IMMUTABLE LANGUAGE sql AS $$ SELECT $1 = 'ann' $$;
-        CREATE FUNCTION gross(int) RETURNS int IMMUTABLE LANGUAGE sql AS $$ SELECT $1 * current_setting('app.rate', true)::int $$;
-        CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END';
-        CREATE TABLE sale (at timestamptz, who citext, n int); INSERT INTO sale VALUES ('2020-01-01 20:00+00', 'Ann', 1);
-        GRANT ALL ON sale TO u; CREATE INDEX ON sale (at, twice(n))";
+    // The user may write the table, and not read it. Its `lower` would tell a row by the import's outcome.
+    let script = "CREATE ROLE u LOGIN; ALTER ROLE u SET search_path = u, pg_catalog;
+        CREATE DATABASE shop; \\connect shop
+        CREATE FUNCTION norm(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lower($1); END';
+        CREATE TABLE card AS SELECT 'secret' AS number; CREATE INDEX ON card (norm(number));
+        GRANT INSERT ON card TO u; CREATE SCHEMA AUTHORIZATION u; SET ROLE u;
+        CREATE FUNCTION u.lower(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN replace($1, 'secret', 'seen'); END $$";
     psql(&source, script).await;
-    let shop = with_database(&source, "shop");
-    for (index, whose) in [
-        ("(gross(n))", "the database"),
-        ("(n) WHERE is_ann(who)", "the database"),
-        ("(day(at))", "the role u"),
-    ] {
-        psql(&shop, &format!("DROP INDEX IF EXISTS odd; CREATE INDEX odd ON sale {index}")).await;
-        let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
-        assert!(
-            said.contains("public.odd would give wrong rows") && said.contains(whose),
-            "{said}"
-        );
-    }
-    // A role that only reads gets from the copy what it gets from the source.
-    psql(&shop, "REVOKE INSERT, UPDATE ON sale FROM u").await;
-    cluster.tidemark(&["import", &shop]).await;
+    let said = cluster.tidemark(&["import", &with_database(&source, "shop")]).await;
+    assert!(said.contains("shop equals its source"), "{said}");
 }
