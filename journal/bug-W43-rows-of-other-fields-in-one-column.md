@@ -10,4 +10,9 @@ A field that is taken from a record is plain `numeric` unless its scale is decla
 
 **Test.** Six cases in `corners.sql`, and the text and JSON forms in `rows.txt`.
 
-**Cost.** Some mixtures that printed rightly by luck are refused, such as `ARRAY[ROW(1, 2), ROW(3, NULL)]`. A cast of the field mends the query.
+**Cost.** Some mixtures that printed rightly by luck are refused, such as `ROW(a_date)` with `ROW('2020-01-01')`. A cast of the field mends the query.
+
+**Checked independently.** Some 260 new statements on rows and collations were compared in text with PostgreSQL, before the fix and after. Comparisons of tables' rows and `json_agg` over rows were as before.
+But the fix refused ordinary ones: a bare `NULL` or a `0` in one of the rows of a `UNION ALL`, `VALUES`, `ARRAY`, `COALESCE` or `lag`'s default.
+Now such rows get one type, if each field prints the same in it (`bind/row.rs`). They have no binary form and cannot be compared, since each keeps its own types in PostgreSQL. Four cases in `corners.sql` must be answered.
+Arrays of two tables' rows could also be compared, which PostgreSQL rejects. That is refused.

@@ -194,6 +194,7 @@ impl Binder<'_> {
         if shared_type(&values).is_some() {
             return Ok(values);
         }
+        let values = self.mix_rows(values);
         let mut ty = common_type(values.iter().map(|value| &value.ty), construct)?;
         let values =
             values.into_iter().map(|value| self.cast(value, &ty)).collect::<Result<Vec<_>>>()?;

@@ -94,6 +94,9 @@ impl<'a> Binder<'a> {
 
     /// A field of a record or of a composite value.
     pub(super) fn field(&self, row: &Scalar, place: usize) -> Result<Scalar> {
+        if self.is_untraced(&row.ty) {
+            return Err(Error::unsupported("taking apart this row, which has no named type,"));
+        }
         let mut field = field_of(to_record(row.clone()), place);
         // Other records of its column may have another scale.
         if matches!(field.ty, PgType::Numeric(Some(shape)) if !shape.declared) {
@@ -108,9 +111,10 @@ impl<'a> Binder<'a> {
             Kind::Composite { domains, .. } if let Some(named) = domains.get(place) => {
                 self.domain_of_column(&field.ty, *named)
             }
-            _ if let Some((_, domains)) = noted => {
-                domains[place].map(|oid| if oid == LITERAL { UNKNOWN_DOMAIN } else { oid })
-            }
+            _ if let Some((_, domains)) = noted => match domains[place] {
+                Some(LITERAL) => return Err(Error::unsupported("a field that is a bare literal")),
+                domain => domain,
+            },
             _ => {
                 let possible = Vec::from_iter(self.definitions.types.values().filter(is_over_it));
                 if possible.iter().any(|it| it.ty.modifier() != -1) {

@@ -4,7 +4,7 @@ use types::{Array, Error, Numeric, PgType, Result, SqlState, Value};
 
 use super::coerce::literal;
 use super::*;
-use crate::functions::aggregate::{field_of, record};
+use crate::functions::aggregate::field_of;
 use crate::functions::named_cast::to_record;
 use crate::functions::{Call, array, cast, compare};
 use crate::plan::{Collated, Comparison};
@@ -15,7 +15,14 @@ const PARAMETERS_MAX: usize = 65_535;
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &AstNode) -> Result<Scalar> {
         let value = self.deeper(|binder| binder.expr_of(ast(node)?))?;
-        self.check_money(&value.ty).map(|()| value)
+        self.check_money(&value.ty)?;
+        let declares_columns =
+            |call: &Scalar| matches!(&call.op, Op::Call(callee) if callee.name != "unnest");
+        Ok(match ast(node)? {
+            Ast::ColumnRef(_) | Ast::RowExpr(_) | Ast::AIndirection(_) => value,
+            Ast::FuncCall(_) if value.op == Op::Unnest && declares_columns(&value.args[0]) => value,
+            _ => self.untraced(value),
+        })
     }
 
     pub(super) fn exprs(&mut self, nodes: &[AstNode]) -> Result<Vec<Scalar>> {
@@ -63,17 +70,7 @@ impl Binder<'_> {
                 self.cast(value, &ty)
             }
             Ast::AArrayExpr(array) => self.array(&array.elements, None),
-            Ast::RowExpr(row) => {
-                let (mut fields, mut domains) = (vec![], vec![]);
-                for value in self.row_fields(&row.args)? {
-                    let is_literal = value.ty == PgType::Unknown;
-                    domains.push(if is_literal { Some(domain::LITERAL) } else { value.domain });
-                    fields.push((format!("f{}", fields.len() + 1), self.settle(value)?));
-                }
-                let row = record(fields);
-                self.note_row(&row.ty, domains);
-                Ok(row)
-            }
+            Ast::RowExpr(row) => self.row(row, &[]),
             Ast::AIndirection(access) => self.indirection(access),
             Ast::CollateClause(collate) => self.collate(collate),
             Ast::GroupingFunc(grouping) if grouping.args.len() >= 32 => {
@@ -194,10 +191,13 @@ impl Binder<'_> {
                 Ast::AArrayExpr(inner) => {
                     self.deeper(|binder| binder.array(&inner.elements, element))?
                 }
-                _ => self.expr(node)?,
+                _ => self.expr_for(node, element.unwrap_or(&PgType::Unknown))?,
             });
         }
-        self.check_one_row_type(values.iter().filter(|_| element.is_none()))?;
+        if element.is_none() {
+            self.check_one_row_type(&values)?;
+            values = self.mix_rows(values);
+        }
         let nested = values.iter().any(|value| value.ty.element().is_some());
         let mut typed = values.iter().filter(|value| value.ty != PgType::Unknown);
         // PostgreSQL does not take a domain over an array for a row of the array that it makes.
@@ -271,6 +271,7 @@ impl Binder<'_> {
                     return Err(Error::unsupported(format!("taking apart a value of type {ty}")));
                 }
             };
+            value = self.untraced(value);
         }
         Ok(value)
     }
@@ -340,6 +341,12 @@ impl Binder<'_> {
     fn collate(&mut self, collate: &pb::CollateClause) -> Result<Scalar> {
         let value = self.expr(child(&collate.arg)?)?;
         if !value.is_collatable() {
+            // It had no type when the statement was prepared, and lost the clause as it got one.
+            if self.parameter_values.is_some()
+                && matches!(ast(child(&collate.arg)?)?, Ast::ParamRef(_))
+            {
+                return Ok(value);
+            }
             let message = format!("collations are not supported by type {}", value.ty);
             return Err(SqlState::DATATYPE_MISMATCH.error(message));
         }

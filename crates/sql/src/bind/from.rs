@@ -301,7 +301,10 @@ impl Binder<'_> {
                 vec![take_field(&mut left_fields, &name)?, take_field(&mut right_fields, &name)?];
             conditions.push(self.operator("=", pair.clone())?);
             let value = match join.jointype() {
-                pb::JoinType::JoinFull => self.coalesce(pair, "JOIN/USING")?,
+                pb::JoinType::JoinFull => {
+                    let either = self.coalesce(pair, "JOIN/USING")?;
+                    self.untraced(either)
+                }
                 kind => {
                     self.unify(pair, "JOIN/USING")?.remove((kind == pb::JoinType::JoinRight).into())
                 }

@@ -29,13 +29,9 @@ impl Binder<'_> {
                     if call.args.len() > 1 && builtin_name(&call.funcname)? == "unnest" =>
                 {
                     for array in &call.args {
-                        calls.push((
-                            "unnest".to_owned(),
-                            self.call(&pb::FuncCall {
-                                args: vec![array.clone()],
-                                ..(**call).clone()
-                            })?,
-                        ));
+                        let one = pb::FuncCall { args: vec![array.clone()], ..(**call).clone() };
+                        let elements = self.call(&one)?;
+                        calls.push(("unnest".to_owned(), self.untraced(elements)));
                     }
                 }
                 _ => calls.push((self.column_name(node), self.expr(node)?)),
@@ -46,6 +42,12 @@ impl Binder<'_> {
             is_scalar: calls.iter().all(|(_, call)| !is_row(&call.ty)),
             row_type: match calls.iter().map(|(_, call)| &call.ty).collect::<Vec<_>>()[..] {
                 [ty @ PgType::Printed(own)] if is_row(ty) && !item.ordinality => {
+                    Some((**own).clone())
+                }
+                [ty @ PgType::Record(_)]
+                    if let Some(PgType::Printed(own)) = self.row_type_of(ty)
+                        && !item.ordinality =>
+                {
                     Some((**own).clone())
                 }
                 _ => None,

@@ -15,6 +15,7 @@ mod naming;
 mod operator;
 mod query;
 mod resolve;
+mod row;
 mod scope;
 mod select;
 mod set_operation;
@@ -57,6 +58,8 @@ pub struct Binder<'a> {
     row_types: Vec<(PgType, PgType)>,
     /// The types of the records that were made, each with the domains of its fields.
     row_domains: Vec<(PgType, Vec<Option<u32>>)>,
+    /// Those among them whose fields PostgreSQL could not find.
+    untraced_rows: Vec<PgType>,
     subquery_names: naming::SubqueryNames,
     /// The SQL is a view's or a domain's, whose names PostgreSQL has already resolved.
     is_in_view: bool,
@@ -86,6 +89,7 @@ impl<'a> Binder<'a> {
             definitions: catalog.definitions(),
             row_types: vec![],
             row_domains: vec![],
+            untraced_rows: vec![],
             subquery_names: Default::default(),
             session_at_prepare: None,
             is_in_view: false,

@@ -136,9 +136,10 @@ impl Binder<'_> {
         for column in columns {
             let column = self.unify(column, "VALUES")?;
             let output = crate::plan::Column::fresh(column[0].ty.clone());
+            let value = output.scalar().of_domain(column[0].domain).collated_as(&column);
             fields.push(Field {
                 name: format!("column{}", fields.len() + 1),
-                value: output.scalar().of_domain(column[0].domain).collated_as(&column),
+                value: self.untraced(value),
             });
             outputs.push(output);
             for (row, mut value) in rows.iter_mut().zip(column) {

@@ -148,7 +148,9 @@ impl Binder<'_> {
         let knows_only_ascii = self.knows_only_ascii(name, function, &given)?;
         let element = element_type(function, &types).unwrap_or(PgType::Text);
         let alike = parameters(function).zip(&given).filter_map(|(declared, argument)| {
-            matches!(declared, Declared::Element | Declared::AnyArray).then_some(argument)
+            let is_array = *declared == Declared::Constructed && argument.ty.element().is_some();
+            (is_array || matches!(declared, Declared::Element | Declared::AnyArray))
+                .then_some(argument)
         });
         self.check_one_row_type(alike)?;
         let typed = parameters(function).zip(&given).filter(|(_, it)| it.ty != PgType::Unknown);
@@ -179,7 +181,7 @@ impl Binder<'_> {
                 // That gives a parameter no type, and the statement fails unless something else does.
                 Declared::Any
                     if argument.ty == PgType::Unknown
-                        && matches!(argument.op, Op::Parameter(_)) =>
+                        && argument.has(|op| matches!(op, Op::Parameter(_))) =>
                 {
                     argument.relabel(PgType::Text)
                 }

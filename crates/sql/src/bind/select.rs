@@ -199,7 +199,8 @@ impl Binder<'_> {
             );
         };
         let field = |(place, (name, _)): (usize, &(String, PgType))| {
-            Ok(Field { name: name.clone(), value: self.field(&value, place)? })
+            let field = self.field(&value, place)?;
+            Ok(Field { name: name.clone(), value: self.untraced(field) })
         };
         fields.iter().enumerate().map(field).collect::<Result<_>>().map(Some)
     }

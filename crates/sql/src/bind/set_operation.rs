@@ -24,6 +24,8 @@ impl Binder<'_> {
         }
         let (mut outputs, mut columns, mut fields) = ([vec![], vec![]], vec![], vec![]);
         for (a, b) in left.fields.into_iter().zip(right.fields) {
+            // PostgreSQL looks for a row's fields on the left.
+            let is_traced = self.has_fields_of(&a.value.ty, &b.value.ty);
             let pair = self.unify(vec![a.value, b.value], construct)?;
             if self.names_default_collation && Collated::of(&pair) != Collated::Default {
                 let both = "COLLATE \"default\" and another collation";
@@ -31,6 +33,7 @@ impl Binder<'_> {
             }
             let column = Column::fresh(pair[0].ty.clone());
             let value = column.scalar().of_domain(pair[0].domain).collated_as(&pair);
+            let value = if is_traced { value } else { self.untraced(value) };
             fields.push(Field { name: a.name, value });
             columns.push(column);
             outputs.iter_mut().zip(pair).for_each(|(side, value)| side.push(Named::fresh(value)));

@@ -44,7 +44,7 @@ impl<'a> Binder<'a> {
             (Ast::AArrayExpr(array), Some(element)) => {
                 self.array(&array.elements, Some(element))?
             }
-            _ => self.expr(argument)?,
+            _ => self.expr_for(argument, &ty)?,
         };
         // A parameter would take the domain's type, and be rejected where a cast cuts it short.
         if domain.is_some()

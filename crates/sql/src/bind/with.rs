@@ -95,7 +95,10 @@ impl Binder<'_> {
         let id = Id::fresh();
         let mut work = Bound {
             rel: Node::WorkTable { id, columns: columns.clone() }.over([]),
-            fields: fields.clone(),
+            fields: fields
+                .iter()
+                .map(|it| Field { name: it.name.clone(), value: self.untraced(it.value.clone()) })
+                .collect(),
             order: vec![],
         };
         rename(&mut work.fields, &table.aliascolnames, &table.ctename)?;

@@ -62,6 +62,27 @@ SELECT CASE WHEN k = 1 THEN ROW(k) ELSE ROW(date '2020-01-01') END FROM a ORDER 
 SELECT CASE WHEN k = 1 THEN ROW(k, k) ELSE ROW(k) END FROM a ORDER BY k
 SELECT to_json(ARRAY[x, y]) FROM (SELECT 1 one) x, (SELECT 1 other) y
 SELECT ARRAY[a, x] FROM a, (SELECT * FROM a) x
+SELECT (r).f1 FROM (VALUES (ROW(1)), (ROW(2))) v (r)
+SELECT (r).* FROM (SELECT CASE WHEN k = 1 THEN ROW(k) END r FROM a) s
+SELECT (ARRAY[ROW(1)])[1].f1
+SELECT (lag(y) OVER ()).k FROM (TABLE a) y
+SELECT ((SELECT ROW(1))).f1
+SELECT (ROW(ROW(1))).f1.f1
+SELECT (ROW('a')).f1
+SELECT (r).f1 FROM (SELECT NULL r UNION ALL SELECT ROW(1)) s
+SELECT (r).f1 FROM (SELECT ROW('a'::text) r UNION ALL SELECT ROW('b'::varchar)) s
+SELECT (r).f1 FROM (SELECT ROW(1) r) x FULL JOIN (SELECT ROW(1) r) y USING (r)
+WITH RECURSIVE w (r) AS (SELECT ROW(1) UNION ALL SELECT ROW((r).f1 + 1) FROM w WHERE (r).f1 < 3) TABLE w
+SELECT * FROM unnest(ARRAY[ROW(1)])
+SELECT r::couple FROM (SELECT ROW(k, s) r FROM a) x
+SELECT other::couple FROM other
+SELECT array_agg(ROW(k, s))::couple[] FROM a
+SELECT x::couple FROM other LEFT JOIN (SELECT k, s FROM a) x ON k = id ORDER BY id
+SELECT ARRAY[a] = ARRAY[b] FROM a, b
+PREPARE p AS SELECT ROW($1)
+PREPARE p AS SELECT concat($1 COLLATE "C")
+SELECT count(DISTINCT CASE WHEN k > 1 THEN ROW(k) ELSE ROW(1::int8) END) FROM a
+SELECT to_json(r) FROM (SELECT ROW(NULL) UNION ALL SELECT ROW('2') UNION ALL SELECT ROW(1)) s (r) ORDER BY r::text
 -- From here on a refusal will not do.
 SELECT ARRAY[ROW(1.5, 'a'), ROW(2.25, 'b'::varchar)]
 SELECT (r).f1 FROM (SELECT ROW(1.5) UNION ALL SELECT ROW(2.25)) s (r) ORDER BY 1
@@ -92,3 +113,13 @@ SELECT sum(n / 0) FILTER (WHERE false), sum(CASE WHEN false THEN 1 / 0 END) FILT
 SELECT max(''::text::date) FILTER (WHERE ''::text <> ''), max(current_setting('app.none')) FILTER (WHERE false) FROM generate_series(1, 2) n
 SELECT count(*), CASE WHEN 0 <> 0 THEN sum(n * (1 / 0)) FILTER (WHERE 0 <> 0) END FROM generate_series(1, 2) n
 SELECT c FROM (SELECT count(*) c, sum(1 / 0) FILTER (WHERE false) FROM generate_series(1, 2) n) s
+PREPARE p AS SELECT k FROM a WHERE k = $1 COLLATE "C"; EXECUTE p (1)
+PREPARE p AS SELECT ROW($1, $2)::couple, $1 + 1, ARRAY[ROW($3, NULL)]::couple[]; EXECUTE p (1, 'a', 2)
+WITH w AS (SELECT DISTINCT ROW(k, s) r, json_each_text('{"a": 1}')::text e FROM a) SELECT (r).*, e FROM w ORDER BY 1
+SELECT (e).key, (x).e, (jsonb_each('{"b": 2}')).* FROM (SELECT json_each_text('{"a": 1}') e) x
+SELECT ((array_agg(a ORDER BY k))[1]).s, (SELECT y::couple FROM (SELECT 1, 'a'::text) y) FROM a
+SELECT (lag(u) OVER (ORDER BY k)).k FROM unnest(ARRAY(SELECT a FROM a)) u ORDER BY 1
+SELECT ROW(k, x), k FROM a UNION ALL SELECT ROW(5, NULL), 5 UNION ALL SELECT ROW(NULL, 0.50), 6 ORDER BY 2
+SELECT to_json(ARRAY[ROW(1, NULL), ROW(3, 4), NULL]), to_json(r) FROM (VALUES (ROW(NULL, 1)), (ROW(true, 2::int8))) v (r)
+SELECT lag(ROW(k::int8, s), 1, ROW(0, NULL)) OVER (ORDER BY k) FROM a ORDER BY k
+SELECT to_json(coalesce((SELECT ROW(v, id) FROM other WHERE id = k), ROW(NULL, NULL))) FROM a ORDER BY k

@@ -17,3 +17,4 @@ CREATE FUNCTION own.set_config(text, text, bool) RETURNS text LANGUAGE sql AS $$
 CREATE TABLE item (id int, d int, s text, kind text, j jsonb);
 INSERT INTO item VALUES (1, 0, 'x', 'word', '1'), (2, 5, '7', 'number', '[1]'), (3, 2, '3', 'number', '[2]');
 CREATE TABLE other (id int, v int); INSERT INTO other VALUES (1, 10), (2, 30), (7, 60);
+CREATE TYPE couple AS (a int, b text);
