@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use base::Lsn;
-use pgformat::relation::{Fork, PageId, RelFile};
+use pgformat::relation::{Fork, PageId, RelFile, RelFork};
 use rows::diff::ChangedBlocks;
 
 use crate::layer::{Cursor, Layer};
@@ -29,17 +29,25 @@ pub fn blocks(
         pages.into_iter().filter(is_wanted).for_each(|page| add(&mut changed, page));
     }
 
-    let layers: Vec<_> = view.layers.changes_between(after, up_to).collect();
-    let search = |share: &[&Arc<Layer>]| -> Result<ChangedBlocks, ReadError> {
+    // The catalogs were last read when they last changed, which may be many large layers ago. All
+    // tables wait for this, so it must not ask the store for more than it has to.
+    let source = |layer: &Arc<Layer>| {
+        let shares = layer.stripes.iter().filter(|share| share.newest > after);
+        let stripes = shares.map(|share| share.stripe);
+        let stripes = Vec::from_iter(stripes.filter(|it| is_wanted(&it.relation.page(0))));
+        let excerpt = shard.disk.excerpt(layer, *stripes.first()?).filter(|excerpt| {
+            stripes.iter().all(|stripe| excerpt.stripes.iter().any(|it| it.stripe == *stripe))
+        });
+        let relations = BTreeSet::from_iter(stripes.iter().map(|stripe| stripe.relation));
+        Some((excerpt.unwrap_or_else(|| layer.clone()), relations))
+    };
+    let layers: Vec<_> = view.layers.changes_between(after, up_to).filter_map(source).collect();
+    let search = |share: &[(Arc<Layer>, BTreeSet<RelFork>)]| -> Result<ChangedBlocks, ReadError> {
         let mut changed = ChangedBlocks::new();
-        for layer in share {
-            let relations = layer.stripes.iter().map(|share| share.stripe.relation);
-            let relations: BTreeSet<_> = relations.filter(|it| is_wanted(&it.page(0))).collect();
-            if relations.is_empty() {
-                continue;
-            }
-            let mut cursor = Cursor::new(read::open(&shard.disk, layer, layers.iter().copied())?);
-            for relation in relations {
+        for (layer, relations) in share {
+            let needed = layers.iter().map(|(layer, _)| layer);
+            let mut cursor = Cursor::new(read::open(&shard.disk, layer, needed)?);
+            for &relation in relations {
                 cursor.keys_of(relation, |key| {
                     if after < key.lsn && key.lsn <= up_to {
                         add(&mut changed, key.page);

@@ -1,6 +1,9 @@
 //! What keeps a pageserver bounded: short redo chains, eviction, and retention.
 
+use std::collections::BTreeMap;
+
 use pageclient::{Error, PageClient, ReadAt};
+use pgformat::relation::RelFile;
 use testkit::{Cluster, patiently, wait_until};
 
 use crate::support::*;
@@ -124,6 +127,41 @@ async fn a_small_table_needs_no_store_after_a_large_one_has_had_its_layers_evict
     cluster.tidemark(&["store-faults", "--stall"]).await;
     assert_eq!(read().await.unwrap(), expected);
     cluster.tidemark(&["store-faults", "--clear"]).await;
+}
+
+#[tokio::test]
+async fn what_has_changed_in_the_catalogs_is_known_without_the_store() {
+    const DISK_BYTES: u64 = 64_000_000;
+
+    let options = ["--replicas", "1", "--pageserver-disk", &DISK_BYTES.to_string()];
+    let (cluster, name) = (Cluster::start_with(&options).await, REPLICAS[0]);
+    cluster.checkpoint().await;
+    let start = cluster.position().await;
+    cluster.psql("CREATE TABLE filler (value uuid[]) WITH (autovacuum_enabled = off)").await;
+    write_megabytes(&cluster, 60).await;
+    let filled = cluster.position().await;
+    cluster.psql("CREATE TABLE last ()").await;
+    let classes = main_fork(&cluster, "pg_class").await.file;
+    let (filler, at) = (main_fork(&cluster, "filler").await.file, cluster.position().await);
+
+    let client = client_of(&cluster, name);
+    let changed = async |files: &[RelFile], after| {
+        let blocks = patiently("the blocks", client.changed(files, after, at, u32::MAX)).await;
+        BTreeMap::from_iter(blocks.unwrap())
+    };
+    let (both, of_classes) = ([classes, filler], changed(&[classes], start).await);
+    let (of_both, since_filled) = (changed(&both, start).await, changed(&both, filled).await);
+    assert_eq!((of_classes.len(), of_both.len(), since_filled.len()), (1, 2, 1));
+    cluster.checkpoint().await;
+
+    let changes = || files(&cluster.node_dir(name).join("layers"), "changes-").into_values();
+    wait_until("the large layer to go", async || changes().all(|it| it < DISK_BYTES / 2)).await;
+    cluster.tidemark(&["store-faults", "--stall"]).await;
+    assert_eq!(changed(&[classes], start).await, of_classes);
+    assert_eq!(changed(&both, filled).await, since_filled);
+    // No excerpt has the large table.
+    cluster.tidemark(&["store-faults", "--clear"]).await;
+    assert_eq!(changed(&both, start).await, of_both);
 }
 
 #[tokio::test]
