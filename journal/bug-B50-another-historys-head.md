@@ -23,3 +23,6 @@ The write is conditional on the version that was read before the question, so th
 The publisher now asks before each claim, and before it writes over any version that it did not write. It also asks once before it gives way to a later head, which has no test.
 `bucket/exchanges` has `a_publisher_that_starts_leaves_another_historys_head_as_it_is` and `a_busy_publisher_gives_no_head_…`, and both fail on 25df760.
 That costs a publisher's start one read and two messages. A deposed one now stays until its uploader's turn ends. Readers remembered the other's head: [B57](bug-B57-another-historys-head-was-remembered.md).
+
+That mend was checked independently too: beside a store of 2 to 5 s, a checkpoint was published 44 s after the first pageserver was killed. By reading, a publisher waits only while its uploader cannot read its own manifest.
+The lake's tests and the forger now vouch for any bucket. That only stands in for the uploader, and no assertion, limit or workload changed, so they are as strict. The refusals are tested in `bucket`.

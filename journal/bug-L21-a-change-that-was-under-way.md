@@ -19,11 +19,19 @@ And a store that could not write log was given another history's bucket: the ref
 | `restore` | the record, manifests and head of a new epoch | It is asked to take that bucket |
 | Uploader, founders | the deed, `epochs/N/NAME` | Only where there is none |
 | `up`, `restore --to` | a new cluster | Not looked at again here |
-| Primary, `safekeepers` | the list of safekeepers | **Replaced if that one is of an earlier edition.** It holds addresses only. From reading |
+| Primary, `safekeepers` | the list of safekeepers | Compared first, and conditional on the version that was read before (below) |
 
 **Tests.** `bucket/exchanges`: `a_sweep_that_has_begun_deletes_nothing_in_an_older_copy` and `log_that_the_store_has_refused_is_not_put_in_the_next_bucket`. Both fail on 25df760.
 `storage/buckets_are_exchanged_under_load` passes: two shards, nine exchanges with another history, an older copy and an empty directory.
 
 **Cost.** One conditional read for each run of log, note and batch of deletions. A round had one already, so it is slower only with more than four runs. No format changes.
 
-**Limits.** A store that changes buckets between the look and the request, with no request failing, is not noticed. Nor is it if the process is paused just then. The store has no condition that would say so.
+**Limits.** A store that changes buckets between the look and the request, with no request failing, is not noticed: [L23](bug-L23-an-exchange-under-a-request.md).
+
+**The list of safekeepers.** `safekeepers replace`, beside another history's bucket, wrote its list there. The command and the primaries now compare the bucket with the safekeepers' log as `down` does, between reading the list and replacing it.
+They also refuse a bucket whose log ends before the safekeepers' begins. The primaries try again until the right one is back. That is in the background, and only while the list is out of date, so no failover waits for it.
+`new_safekeepers_are_not_listed_in_another_historys_bucket` is the test, and fails on ceb3d6a. The command takes a listing of the log and a round of reads longer. This mend has not been checked by another.
+By reading, a primary that finds a *newer* list in the wrong bucket takes its own for written until it restarts, as it did before.
+
+**Checked independently.** For what was run, see [L22](bug-L22-commands-added-to-another-log.md). Read only: each run takes two requests in a row, so a large backlog of log may reach a slow store at half the rate that it did.
+The unit test that deleted through `Bucket::delete` now deletes from the store itself, and asserts what it did before. It is as strict.

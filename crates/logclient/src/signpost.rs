@@ -41,21 +41,29 @@ pub async fn roster(cluster: &ClusterConfig) -> Result<Roster> {
     Ok(if listed.epoch == cluster.epoch { listed.roster } else { Roster::default() })
 }
 
-/// Does nothing if the bucket has a newer roster.
-pub async fn write(cluster: &ClusterConfig, roster: &Roster) -> Result<()> {
+/// Does nothing if the bucket has a newer roster. The list does not say of which history it is, so
+/// `check_bucket` comes between reading it and replacing that version.
+pub async fn write<F: Future<Output = Result<()>>>(
+    cluster: &ClusterConfig,
+    roster: &Roster,
+    check_bucket: impl Fn(ClusterConfig) -> F,
+) -> Result<()> {
     let bucket = node::bucket::open(&cluster.store)?;
     let contents = serde_json::to_vec(&Signpost {
         format: FORMAT,
         epoch: cluster.epoch,
         roster: roster.clone(),
     })?;
+    let (key, silent) = (SAFEKEEPERS.into(), "the store does not answer");
     let writing = async {
         loop {
-            let (listed, mode) = load(&bucket).await?;
+            let (listed, mode) = timeout(STORE_WAIT_MAX, load(&bucket)).await.context(silent)??;
             if (listed.epoch, listed.roster.edition()) >= (cluster.epoch, roster.edition()) {
                 return anyhow::Ok(());
             }
-            match bucket.put_opts(&SAFEKEEPERS.into(), contents.clone().into(), mode.into()).await {
+            check_bucket(cluster.clone()).await?;
+            let put = bucket.put_opts(&key, contents.clone().into(), mode.into());
+            match timeout(STORE_WAIT_MAX, put).await.context(silent)? {
                 Err(
                     object_store::Error::Precondition { .. }
                     | object_store::Error::AlreadyExists { .. },
@@ -64,17 +72,20 @@ pub async fn write(cluster: &ClusterConfig, roster: &Roster) -> Result<()> {
             }
         }
     };
-    let outcome = timeout(STORE_WAIT_MAX, writing).await.context("the store does not answer");
-    outcome.flatten().context("cannot list the safekeepers in the bucket")
+    writing.await.context("cannot list the safekeepers in the bucket")
 }
 
 /// For the primaries, so that a change is recorded though its command has died.
-pub async fn keep_up_to_date(cluster: ClusterConfig, directory: Directory) {
+pub async fn keep_up_to_date<F: Future<Output = Result<()>>>(
+    cluster: ClusterConfig,
+    directory: Directory,
+    check_bucket: fn(ClusterConfig) -> F,
+) {
     let mut written = Roster::default();
     loop {
         let is_news = |roster: &Roster| roster.has_ever_changed() && *roster != written;
         let roster = directory.census_when(|census| is_news(&census.roster)).await.roster;
-        match write(&cluster, &roster).await {
+        match write(&cluster, &roster, check_bucket).await {
             Ok(()) => written = roster,
             Err(error) => {
                 tracing::warn!("{error:#}");

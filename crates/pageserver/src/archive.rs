@@ -14,12 +14,13 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use logclient::{LogReader, Trimmed};
 use node::NodeConfig;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use pgformat::wal::{SEGMENT_BYTES, segment_name, segment_start};
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
+use tokio::time::timeout;
 
-use crate::remote::{Root, manifest_path};
-use crate::restore::Restores;
+use crate::remote::{Root, lineage, manifest_path};
+use crate::restore::{Restores, first_manifest};
 use crate::sealed::unseal_manifest;
 
 pub(crate) const DIRECTORY: &str = "log";
@@ -87,11 +88,18 @@ pub async fn upload(store: &dyn ObjectStore, config: &NodeConfig, range: Range<L
     upload_with(config, range, put).await
 }
 
-/// For a command, which has no manifest of its own by which to know the bucket. Fails if the last
-/// runs before `end` differ from the safekeepers' log, as far as those still have it.
-pub async fn check_history(store: &dyn ObjectStore, config: &NodeConfig, end: Lsn) -> Result<()> {
-    let mut runs = list(store).await?;
+/// For those that have no manifest of their own by which to know the bucket. Fails if the last of its
+/// `runs` before `end` differ from the safekeepers' log, as far as those still have it.
+pub async fn check_history(
+    store: &dyn ObjectStore,
+    config: &NodeConfig,
+    mut runs: Vec<Run>,
+    end: Lsn,
+) -> Result<()> {
     runs.retain(|run| run.range.start < run.range.end.min(end));
+    if runs.is_empty() {
+        return check_manifest(config, end).await;
+    }
     runs.sort_by_key(|run| std::cmp::Reverse(run.range.end));
     let mut bytes = 0;
     let fits = |run: &&Run| {
@@ -117,6 +125,15 @@ pub async fn check_history(store: &dyn ObjectStore, config: &NodeConfig, end: Ls
         Ok(())
     };
     futures::future::try_join_all(last.into_iter().map(compare)).await.map(drop)
+}
+
+/// All the log of an idle cluster expires.
+async fn check_manifest(config: &NodeConfig, end: Lsn) -> Result<()> {
+    let manifest = first_manifest(&config.cluster).await?;
+    let Some(theirs) = manifest.origin.fingerprint else { return Ok(()) };
+    let other = OtherHistory { what: "the bucket's manifest", position: manifest.position };
+    ensure!(manifest.position <= end && lineage::may_lead_to(config, theirs).await?, other);
+    Ok(())
 }
 
 /// Whether they have the same bytes in `range`, or have trimmed them. Their log is read from `at` on.
@@ -196,12 +213,33 @@ pub async fn list(store: &dyn ObjectStore) -> Result<Vec<Run>> {
     list_by(store, Restores::read(store)).await
 }
 
+/// A day's runs take many requests to list, so each has `patience` to itself.
+pub async fn list_unless_silent(store: &dyn ObjectStore, patience: Duration) -> Result<Vec<Run>> {
+    let silent = || format!("the store has not answered for {patience:?}");
+    let objects = async {
+        let (mut listing, mut objects) = (store.list(Some(&DIRECTORY.into())), Vec::new());
+        while let Some(it) = timeout(patience, listing.try_next()).await.with_context(silent)?? {
+            objects.push(it);
+        }
+        Ok(objects)
+    };
+    let restores = async { timeout(patience, Restores::read(store)).await.with_context(silent)? };
+    runs_among(objects, restores).await
+}
+
 pub(crate) async fn list_by(
     store: &dyn ObjectStore,
     restores: impl Future<Output = Result<Restores>>,
 ) -> Result<Vec<Run>> {
     let directory = DIRECTORY.into();
     let objects = async { Ok(store.list(Some(&directory)).try_collect::<Vec<_>>().await?) };
+    runs_among(objects, restores).await
+}
+
+async fn runs_among(
+    objects: impl Future<Output = Result<Vec<ObjectMeta>>>,
+    restores: impl Future<Output = Result<Restores>>,
+) -> Result<Vec<Run>> {
     let (mut objects, restores) = tokio::try_join!(objects, restores)?;
     // What lies deeper is not this cluster's.
     objects.retain(|object| object.location.parts().count() == 2);

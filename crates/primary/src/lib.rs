@@ -23,7 +23,7 @@ mod unlogged;
 
 use anyhow::Result;
 use logclient::{Directory, signpost};
-use node::{NodeConfig, State, Status};
+use node::{ClusterConfig, NodeConfig, State, Status};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -37,10 +37,14 @@ pub use unlogged::{
     has_unlogged_rows,
 };
 
-pub async fn run(config: NodeConfig) -> Result<()> {
+/// For `check_bucket`, see [`signpost::write`].
+pub async fn run<F: Future<Output = Result<()>> + Send + 'static>(
+    config: NodeConfig,
+    check_bucket: fn(ClusterConfig) -> F,
+) -> Result<()> {
     // Opened here, so that its work stays off the commit thread.
     let safekeepers = Directory::of(&config.cluster);
-    tokio::spawn(signpost::keep_up_to_date(config.cluster.clone(), safekeepers));
+    tokio::spawn(signpost::keep_up_to_date(config.cluster.clone(), safekeepers, check_bucket));
     let (status, current) = watch::channel(Status { state: State::Waiting, ..Status::default() });
     let mut supervisor = Supervisor::new(config.clone(), commit_thread()?, status)?;
     node::admin::serve_with(&config, move || current.borrow().clone(), supervisor.routes()).await?;

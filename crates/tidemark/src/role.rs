@@ -8,7 +8,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use node::{NodeConfig, Role};
 
 use crate::deploy::founding;
-use crate::restore::{clean_stop, epoch};
+use crate::restore::{check_bucket, clean_stop, epoch};
 
 #[derive(Args)]
 pub struct RoleOptions {
@@ -55,7 +55,7 @@ async fn serve(role: Role, config: NodeConfig) -> Result<()> {
             founding::await_database(&config).await?;
             pageserver::run(config).await
         }
-        Role::Primary => primary::run(config).await,
+        Role::Primary => primary::run(config, check_bucket).await,
         Role::Gateway => {
             let dashboard = monitor::dashboard::start(&config.cluster);
             gateway::run(config, dashboard).await

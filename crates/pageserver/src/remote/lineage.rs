@@ -172,6 +172,37 @@ async fn leads_to(
     Ok(theirs.agrees_with(Fingerprint { log_end, next_xid: theirs.next_xid, ..ours }))
 }
 
+/// The same with no layers to go by. Log that the safekeepers have trimmed counts as the same.
+pub async fn may_lead_to(config: &NodeConfig, theirs: Fingerprint) -> Result<bool> {
+    let mut from = Lsn::ZERO;
+    'anew: while from < theirs.log_end.end {
+        let start = LogEnd { end: from, last_record: Lsn::ZERO };
+        let mut scanner = Scanner::new(config.cluster.id, start);
+        let (mut log, mut ours) = (LogReader::new(config, from), theirs);
+        loop {
+            let chunk = match log.next().await {
+                Ok(chunk) => chunk,
+                Err(Trimmed { start, .. }) => {
+                    from = start;
+                    continue 'anew;
+                }
+            };
+            let mut bytes = &chunk.bytes[..];
+            while let Some(record) = scanner.next(&mut bytes)? {
+                if record.is_commit()
+                    && let Some(Timestamp(micros)) = Timestamp::of_commit(&Record::parse(&record)?)
+                {
+                    ours.last_commit_micros = micros;
+                }
+                if record.end >= theirs.log_end.end {
+                    return Ok(theirs == Fingerprint { log_end: record.log_end(), ..ours });
+                }
+            }
+        }
+    }
+    Ok(true)
+}
+
 async fn next_chunk(log: &mut LogReader) -> Result<Chunk> {
     Ok(timeout(SAFEKEEPERS_WITHIN, log.next()).await.context("no safekeeper gives the log")??)
 }

@@ -283,8 +283,12 @@ impl Survey {
 
 /// How far the first shard's manifest says that the log is archived.
 pub async fn published(cluster: &ClusterConfig) -> Result<Lsn> {
+    Ok(first_manifest(cluster).await?.position)
+}
+
+pub(crate) async fn first_manifest(cluster: &ClusterConfig) -> Result<Arc<Manifest>> {
     let bucket = Bucket::new(node::bucket::open(&cluster.store)?, 0, Arc::new(Health::new()));
-    Ok(bucket.manifest(0).await?.manifest.position)
+    Ok(bucket.manifest(0).await?.manifest)
 }
 
 /// For a new cluster. From then on, a manifest that is not found has been lost.

@@ -13,7 +13,7 @@ use node::{ClusterConfig, NodeConfig, Role, Status, processes};
 use pageserver::restore::{Survey, published};
 
 use super::voters::{self, Disks};
-use super::{archive_log, as_client, check_history};
+use super::{archive_log, as_client, check_history, list_log};
 use crate::cluster_dir::{ClusterDir, remove_file, write_private};
 use crate::status;
 
@@ -39,12 +39,13 @@ pub async fn archive_last_log(dir: &ClusterDir, cluster: &ClusterConfig) -> Resu
     // No disk is an old one that a leader has had all its log on since it started.
     let is_vouched_for = census.majority_has(|report| report.has_caught_up);
     let seen = statuses.iter().filter_map(Status::seen).max().unwrap_or_default();
+    let runs = list_log(cluster).await?;
     let settle = async |seen: Lsn| {
         ensure!(!voters::lack(&census, seen), "the safekeepers lack the log up to {seen}");
         // Only a leader can settle what becomes of the records that the primary had under way.
         let leader = logclient::campaign_with(&as_client(cluster), Witnesses::Asked(seen)).await?;
         let end = leader.inherited().end;
-        check_history(cluster, end).await.map(|()| (leader, end))
+        check_history(cluster, runs, end).await.map(|()| (leader, end))
     };
     let archive = async {
         let Some(start) = archived.filter(|archived| is_vouched_for && *archived > Lsn::ZERO)

@@ -15,12 +15,13 @@ use base::Lsn;
 use clap::Args;
 use futures::future::{join_all, try_join_all};
 use logclient::protocol::configured_seats;
-use logclient::{Directory, signpost};
+use logclient::{Directory, LogReader, signpost};
 use node::{ClusterConfig, Member, NodeConfig, Role, Status, processes};
-use pageserver::archive;
-use pageserver::restore::{Restore, Survey};
+use pageserver::archive::{self, Run};
+use pageserver::restore::{Restore, Survey, published};
 use quorum::Roster;
 use safekeeper::Memory;
+use tokio::time::timeout;
 
 use crate::cluster_dir::ClusterDir;
 use crate::nodes::{self, Started};
@@ -29,6 +30,7 @@ use voters::Disks;
 
 /// For all that a surviving safekeeper has beyond the bucket.
 const SALVAGE_WITHIN: Duration = Duration::from_secs(600);
+const ANSWER_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct RestoreOptions {
@@ -76,7 +78,9 @@ async fn restore_elsewhere(cluster: &ClusterConfig, dry_run: bool) -> Result<Lsn
          at whatever addresses: {roster}"
     );
     let Restore { epoch, position, .. } = salvage(survey, reach, &roster).await?.restore().await?;
-    signpost::write(&ClusterConfig { epoch, ..cluster.clone() }, &founders).await?;
+    let restored = ClusterConfig { epoch, ..cluster.clone() };
+    // Its history is now that of this bucket.
+    signpost::write(&restored, &founders, |_| async { Ok(()) }).await?;
     progress(format_args!(
         "Restored to {position}, to go on with {founders}. Set \"epoch = {epoch}\" under [cluster] \
          in every node's configuration, and start them all. Nodes without it stop."
@@ -249,19 +253,44 @@ async fn salvage(survey: Survey, reach: Lsn, roster: &Roster) -> Result<Survey> 
     let directory = Directory::of(cluster);
     directory.learn(roster);
     let upload = async {
-        check_history(cluster, reach).await?;
+        check_history(cluster, list_log(cluster).await?, reach).await?;
         archive_log(cluster, survey.reach..reach).await
     };
-    let uploaded = tokio::time::timeout(SALVAGE_WITHIN, upload).await;
+    let uploaded = timeout(SALVAGE_WITHIN, upload).await;
     uploaded.unwrap_or_else(|elapsed| Err(elapsed.into())).context(
         "cannot save the log of the safekeeper that is left; to do without it, take its disk away",
     )?;
     Survey::take(cluster).await
 }
 
+/// Fails unless the bucket's log leads to that of the safekeepers, which must be running.
+pub async fn check_bucket(cluster: ClusterConfig) -> Result<()> {
+    let silent = "the bucket could not be compared with the safekeepers' log";
+    // They trim only what is archived, so this is asked first.
+    let mut log = LogReader::new(&as_client(&cluster), Lsn::ZERO);
+    let first = timeout(ANSWER_WITHIN, log.next()).await.context(silent)?;
+    drop(log);
+    let start = first.map_or_else(|trimmed| trimmed.start, |_| Lsn::ZERO);
+    let runs = list_log(&cluster).await?;
+    let reach = match runs.iter().filter(|it| !it.range.is_empty()).map(|it| it.range.end).max() {
+        Some(end) => end,
+        None => timeout(ANSWER_WITHIN, published(&cluster)).await.context(silent)??,
+    };
+    ensure!(
+        reach == Lsn::ZERO || reach >= start,
+        "the bucket's log ends before the safekeepers' begins; is this the right bucket?"
+    );
+    timeout(ANSWER_WITHIN, check_history(&cluster, runs, Lsn::MAX)).await.context(silent)?
+}
+
+async fn list_log(cluster: &ClusterConfig) -> Result<Vec<Run>> {
+    archive::list_unless_silent(&*node::bucket::open(&cluster.store)?, ANSWER_WITHIN).await
+}
+
 /// Comes before [`archive_log`].
-async fn check_history(cluster: &ClusterConfig, end: Lsn) -> Result<()> {
-    archive::check_history(&*node::bucket::open(&cluster.store)?, &as_client(cluster), end).await
+async fn check_history(cluster: &ClusterConfig, runs: Vec<Run>, end: Lsn) -> Result<()> {
+    let store = node::bucket::open(&cluster.store)?;
+    archive::check_history(&*store, &as_client(cluster), runs, end).await
 }
 
 async fn archive_log(cluster: &ClusterConfig, range: std::ops::Range<Lsn>) -> Result<()> {

@@ -16,6 +16,7 @@ use quorum::{Gossip, Mark, MemberId, Seat};
 use tokio::time::timeout;
 
 use crate::cluster_dir::ClusterDir;
+use crate::restore::check_bucket;
 use crate::{output, progress};
 use local::Local;
 
@@ -108,7 +109,7 @@ pub async fn run(dir: &ClusterDir, options: Options) -> Result<()> {
 
     let roster = change.make(&directory, view::reporter()).await?;
     if roster.has_ever_changed()
-        && let Err(error) = signpost::write(&cluster, &roster).await
+        && let Err(error) = signpost::write(&cluster, &roster, check_bucket).await
     {
         progress(format_args!("Warning: {error:#}. The primaries keep trying."));
     }

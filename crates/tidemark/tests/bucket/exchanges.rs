@@ -90,13 +90,47 @@ async fn log_that_the_store_has_refused_is_not_put_in_the_next_bucket() {
 }
 
 /// This history has more revisions, so the pageserver takes the other for an older copy.
-#[tokio::test]
-async fn a_clean_stop_adds_nothing_to_another_historys_log() {
+async fn fork_and_get_ahead() -> (Cluster, PathBuf) {
     let (cluster, other) = fork(&SMALL, 20_000).await;
     for _ in 0..20 {
         cluster.psql(&insert("new", 1)).await;
         cluster.checkpoint().await;
     }
+    (cluster, other)
+}
+
+#[tokio::test]
+async fn new_safekeepers_are_not_listed_in_another_historys_bucket() {
+    let (cluster, other) = fork_and_get_ahead().await;
+    new_safekeepers_are_listed_only_in_the_right_bucket(cluster, other).await
+}
+
+/// As once it has been idle for as long as the retention.
+#[tokio::test]
+async fn another_history_is_known_with_no_log() {
+    let (cluster, other) = fork_and_get_ahead().await;
+    fs::remove_dir_all(other.join("log")).unwrap();
+    new_safekeepers_are_listed_only_in_the_right_bucket(cluster, other).await
+}
+
+async fn new_safekeepers_are_listed_only_in_the_right_bucket(cluster: Cluster, other: PathBuf) {
+    let is_listed = async || bucket(&cluster).join(node::bucket::SAFEKEEPERS).exists();
+    exchange_buckets(&cluster, &other).await;
+    cluster.tidemark(&["safekeepers", "replace", "safekeeper-3"]).await;
+    let has_refused = |name: &String| cluster.log(name).contains("cannot list the safekeepers");
+    wait_until("the primaries have tried", async || {
+        is_listed().await || names(&cluster, Role::Primary).iter().all(has_refused)
+    })
+    .await;
+    assert!(!is_listed().await);
+
+    exchange_buckets(&cluster, &other).await;
+    wait_until("they are listed in the right bucket", is_listed).await;
+}
+
+#[tokio::test]
+async fn a_clean_stop_adds_nothing_to_another_historys_log() {
+    let (cluster, other) = fork_and_get_ahead().await;
     let before = objects(&other, "log");
     cluster.psql(&insert("new", 1)).await;
     exchange_buckets(&cluster, &other).await;

@@ -227,3 +227,18 @@ async fn safekeepers_found_a_restored_cluster_by_themselves_and_only_once() {
         assert_eq!(safekeeper::memory(&config).unwrap(), safekeeper::Memory::Rejoining);
     }
 }
+
+/// A day has 8,640 runs. Listing these takes longer than `down` waits for a store that is silent.
+#[tokio::test]
+async fn a_clean_stop_waits_for_a_long_log_to_be_listed() {
+    let cluster = Cluster::start_with(&["--replicas=1", "--query-nodes=0"]).await;
+    cluster.hold_transcoder_of("pageserver-1", "garbage-found");
+    cluster.checkpoint().await;
+    for start in 1..=15_000 {
+        let name = format!("log/{start:016X}-{:016X}-0.v1.zst", start + 1);
+        std::fs::write(bucket(&cluster).join(name), "").unwrap();
+    }
+    cluster.tidemark(&["store-faults", "--latency", "2s"]).await;
+    cluster.down().await;
+    assert!(cluster.dir().join("stopped").exists());
+}
