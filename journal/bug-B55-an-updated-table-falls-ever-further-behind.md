@@ -12,7 +12,7 @@ After the tenth or eleventh it fails with 57P03, "it is still taking in a large 
 | That with C39's fix and tracing, a debug build | about 100 | 8, 50, 40, 121 | |
 | That with C39's fix and the attempt below | 115 to 172 | 4, 31, 19, over 120 | P7; P42 four times |
 
-So at that stage **a bystander's `latest` can be refused too** (P42). The messages that were read have the node 28 and 80 kB of log behind for 5 to 8 s, and on 25df760 ingest logged no wait. The traced run did not show this, so its cause is not known.
+So at that stage **a bystander's `latest` can be refused too** (P42). The messages that were read have the node 28 and 80 kB of log behind for 5 to 8 s, and on 25df760 ingest logged no wait. The traced run did not show this. It is now [B62](bug-B62-a-step-waits-for-catalog-pages.md).
 
 **Cause.** Traced with a build that logged each leap, difference, fetch and eviction.
 

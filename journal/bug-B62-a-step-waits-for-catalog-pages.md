@@ -1,0 +1,26 @@
+# B62: a step waits for catalog pages of which a follower has kept nothing
+
+Open. One cause is shown. That it is all of what the seed met is a guess.
+
+**How it showed.** Seed 290603 of the promise check, as in [B55](bug-B55-an-updated-table-falls-ever-further-behind.md), broke P42 once on 25df760, and four times with an attempt at B55.
+Late in the run a bystander's `latest` was refused. The query node was 28 to 80 kB of log behind for 5 to 8 s, and on 25df760 ingest logged no wait.
+
+**Traced.** The seed was run once more, at a load of 80 to 130, on a debug build with [B65](bug-B65-a-catalog-change-waits-for-evicted-layers.md)'s fix that logged each layer which a step's plan lacked.
+P42 held in it, and P7 broke after the twelfth update (B55). So the refusal itself was not traced.
+
+- The follower's plans lacked layers 43 times, in six spells of up to 11 s. It was always for a page of a catalog: `pg_index`, `pg_attribute`, `pg_class` or `pg_enum`. The check alters tables all the time.
+- They were published change layers of 17 to 107 MB. For the first spell the directory was listed a minute later, and had no [excerpt](bug-B1-a-bystander-on-a-small-disk.md) of them.
+- The uploader lacked layers once, as it replaced them with a merged one. It answered in the follower's place, and no step took a replica more than 1.5 s.
+
+A plan has no deadline, and all tables wait for it. Its fetch waits for room like any other, which took up to 11 s in B55's trace.
+
+**Cause.** A follower fetches a manifest's new layers before it adopts the manifest. Eviction goes by the map that it has, which does not name them.
+So if adopting takes over 15 s they are among the first to go, and `excerpt::choose` finds no relation that needs them. Then the own layers go, which had the same changes.
+
+**Script.** `promises/follower_keeps_nothing_of_a_new_layer` stalls the store while the follower adopts, and in the end pauses the uploader. The layer left no excerpt, and `latest` was refused after 15 s.
+With `PAUSE=0`, which leaves out the first stall, every evicted layer left one and `latest` answered. Each was run once in this form, and took 90 s.
+
+**Guessed.** That the seed's layers lost their excerpts in this way: evictions were not logged. By reading, an excerpt that is made before the adoption can also be evicted, and small images come before excerpts in the reserve.
+And that in the runs which broke P42 the uploader was slow at the same moment, or lacked a layer too. B65 may have had a part in those, but the traced run met its case only for old positions.
+
+**What is left to try.** Let eviction and `excerpt::choose` see the map that is being adopted, as `check_heirs` does. No fix was tried: there was no time left to test a change to eviction.
