@@ -18,5 +18,5 @@ The first case was run again on a debug build, at a load of about 100. Two reads
 
 **What else was weighed.** `max_wait` alone, 5 s by default, would refuse most cold reads on a slow store. A limit on the time without progress would not have ended these reads, which did make progress.
 
-**Checked independently**, by reading. `verify` sets `max_wait` to 5 minutes, so that is now all that a table has there, also at the end of a large `import`. It is then named as not compared.
+**Checked independently**, by reading. `verify` sets `max_wait` to 5 minutes, so that was all that a table had there, also at the end of a large `import`: [B64](bug-B64-verify-gives-up-on-a-slow-table.md).
 By running, a read by time from empty disks, in a store that takes 2 to 5 s a request, was answered in 38 s.

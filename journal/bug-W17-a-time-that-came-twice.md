@@ -78,9 +78,15 @@ A time is refused if an earlier layer has a later stamp, or a later layer has on
 
 **Tests.** `bucket/past`: the two `a_large_step_in_an_earlier_versions_log_*` fail without the fix. The script passes.
 A cluster of a6a0212 with two shards answered such a time without its commit, and refused it after `restart`, also from empty disks and in `restore --to`.
-Its 33 other times, 30 of them under load, were all answered rightly, and one was restored. So were three of a cluster of format 3. This fix has not been checked independently.
+Its 33 other times, 30 of them under load, were all answered rightly, and one was restored. So were three of a cluster of format 3.
 
 **Cost.** It lasts until that log leaves the retention, a day after the upgrade by default. The first time that a pageserver process is asked for, also a recent one, fetches all of that log's layers, and so does each `restore --to` a time.
 From empty disks that read took 1.5 s for 67 MB of layers, and 38 s for 473 MB in a store that takes 2 to 5 s a request. Later ones took 0.1 to 0.9 s, but for one that read its position from the slow store, in 17 s.
 By reading, a larger log makes reads by time fail after a minute each, until all its layers have been read.
 One damaged layer there makes times fail. `restore --to` then names the position, which was restored. A snapshot of format 4 has a position more. Reads by position are not affected.
+
+**Checked independently**, on clusters of a6a0212 after `restart`, with no step of the clock. One had two shards, transactions that were open across checkpoints, a retention of 200 s and empty disks.
+While its old layers expired, a pageserver was killed and the primary handed over. 384 reads by time were right, and 66 were refused as not retained, none younger than 229 s. `restore --to` a time gave the right rows.
+Another had 3 GB in its bucket, disks of 64 MiB and a store of 2 to 5 s. Its first read by time took 35 s. Meanwhile a commit and a read at `latest` together took at most 0.3 s, and none failed.
+The layers filled the overdraft of 1 GiB: `du` once counted 1,145 MiB. A cluster of this version fetched no old layer for a time, after a handover, a killed backend, `down` and `restart`.
+A read that needs over a minute, and damage, were only read.

@@ -30,6 +30,10 @@ use compare::{Pair, Verdict};
 const TABLES_AT_ONCE: usize = 4;
 const BUCKET_WAIT_MAX: Duration = Duration::from_secs(30);
 
+/// A query node must come to the position soon. A large table may then take far longer to get there.
+const REACH_POSITION: &str =
+    "SET tidemark.max_wait = '5min'; SELECT 1; SET tidemark.max_wait = '24h'";
+
 /// Both sides must print alike, whatever the database and the role have set.
 const SESSION: &str = "-c TimeZone=UTC -c DateStyle=ISO,MDY -c IntervalStyle=postgres \
     -c extra_float_digits=1 -c bytea_output=hex -c lc_monetary=C -c lc_numeric=C -c lc_time=C";
@@ -218,8 +222,13 @@ impl Verification<'_> {
                     None => self.pair(name, name_now).await?,
                 };
                 let title = format!("{name}.{}", table.name);
+                let compared = async {
+                    let reached = pair.columnar.batch_execute(REACH_POSITION).await;
+                    reached.context("the analytic endpoint failed")?;
+                    pair.compare(&table.query(known, &title)).await
+                };
                 // After a failure, either connection may be gone or in the middle of its answer.
-                match pair.compare(&table.query(known, &title)).await {
+                match compared.await {
                     Ok(verdict) => {
                         self.record(title, verdict)?;
                         kept = Some(pair);
