@@ -15,7 +15,15 @@ A parameter in `ROW($1)` is an error, unless the row is cast. Then it has its fi
 
 **Cost.** A few are refused that PostgreSQL answers, such as `((s).r).f1` for `(s.r).f1`.
 
-**Open.** `sql/untyped_values_are_compared`. No fix was tried for these.
-- PostgreSQL cannot compare a bare literal in a row. It fails only when two rows tie before that field, so a refusal would also hit queries that it answers.
-- `$1 IS NULL OR n = $1` fails there, since `$1` has no type at its first use.
-- Under `DISTINCT`, PostgreSQL does not match an aggregate's `ORDER BY v COLLATE "C"` with the same argument, once that is converted from `varchar`.
+**Checked independently.** The two fixes above, and the mixing of rows of W43, were read, and some 20 new statements on mixed rows, fields and casts were compared with PostgreSQL in text. Each had its rows or was refused.
+
+**Mended: comparisons, `$1 IS NULL` and `COLLATE`.**
+- PostgreSQL cannot compare a bare literal in a row. Comparing, sorting or grouping such rows is refused with 0A000. Once one shares a column or an array with another row, so is that of any unnamed row in the statement.
+- `$1 IS NULL OR n = $1` fails with 42P08, since `$1` has no type at its first use. So does `concat($1)` before `s = $1`. The `ELSE` of a `CASE` is now read last, as in PostgreSQL.
+- Under `DISTINCT`, an aggregate's `ORDER BY v COLLATE "C"` fails with 42P10 if the argument is converted, as from `varchar` or a domain.
+
+Their tests are `sql/untyped_values_are_compared` and 13 cases in `corners.sql`, of which 10 differed without the fix and 3 guard everyday use. Some 50 more statements were compared by hand.
+They cost two rare refusals. One is of rows with a literal that never tie before it, which PostgreSQL can compare. The other is of `$1 IS NULL` in a window's definition, where only a later clause gives `$1` a type.
+
+**Open.** `sql/parameter_is_typed_out_of_turn`. The check of parameters follows the order in which we read a statement, and so misses where PostgreSQL's differs: it reads a window's definition last, and an aggregate's `ORDER BY` after its `FILTER`.
+There may be more such places. Reading those later was not attempted. Refusing every `$1 IS NULL` with no declared type would refuse `n = $1 OR $1 IS NULL`, which is in everyday use.

@@ -107,6 +107,10 @@ impl Query {
             let message = format!("could not determine data type of parameter ${}", index + 1);
             return Err(SqlState::INDETERMINATE_DATATYPE.error(message));
         }
+        if let Some(index) = binder.untyped_parameter {
+            let message = format!("could not determine data type of parameter ${}", index + 1);
+            return Err(SqlState("42P08").error(message));
+        }
         Ok(Description { parameters: binder.parameter_types, columns })
     }
 

@@ -1,6 +1,6 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
-# What is left of W45. PostgreSQL fails these for want of a type, and the analytic endpoint answers. A refusal would do.
+# W45. PostgreSQL fails these for want of a type, and the analytic endpoint answered. A refusal would do.
 . "$(dirname "$0")/compare.sh"; up
 control "SELECT ROW('a'::text) UNION SELECT ROW('a'::text)"
 same "SELECT ROW('a') UNION SELECT ROW('a')"

@@ -68,6 +68,7 @@ impl Binder<'_> {
             if key.ty == PgType::Unknown && matches!(name, "mode" | "percentile_disc") {
                 return Err(untyped_argument(name));
             }
+            self.check_comparable([&key])?;
             order.push((self.settle(key)?, direction));
         }
         let is_argument = |key: &Scalar| {
@@ -75,9 +76,7 @@ impl Binder<'_> {
             arguments.iter().any(|it| it == key || it.ty == PgType::Unknown && is_settled(it))
         };
         if call.agg_distinct && !order.iter().all(|(key, _)| is_argument(key)) {
-            return Err(SqlState::INVALID_COLUMN_REFERENCE.error(
-                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list",
-            ));
+            return Err(key_is_no_argument());
         }
         if is_hypothetical {
             return self.hypothetical(name, call, arguments, order);
@@ -207,6 +206,17 @@ impl Binder<'_> {
             if call.over.is_some() {
                 return Err(Error::unsupported("DISTINCT in a window function"));
             }
+            self.check_comparable(&input.arguments)?;
+            // PostgreSQL converts an argument beneath its `COLLATE`, and then it is no longer the key.
+            let is_converted = |key: &Scalar| {
+                let has_domain = key.domain.is_some_and(|it| it != domain::UNKNOWN_DOMAIN);
+                matches!(key.op, Op::Collate { explicit: true, .. })
+                    && matches!(name, "string_agg" | "min" | "max")
+                    && (has_domain || input.arguments.iter().all(|it| it.ty.oid() != key.ty.oid()))
+            };
+            if order.iter().any(|(key, _)| is_converted(key)) {
+                return Err(key_is_no_argument());
+            }
             // PostgreSQL asks for no right to compare single values here.
             self.check_equality(input.arguments.iter().filter(|_| input.arguments.len() > 1))?;
             let keys = input.arguments.iter().map(|value| compare::equality_key(value.clone()));
@@ -252,6 +262,11 @@ impl Binder<'_> {
 /// Of a function whose result has its argument's type.
 pub fn untyped_argument(name: &str) -> Error {
     SqlState::DATATYPE_MISMATCH.error(format!("the argument of {name} has no type: cast it to one"))
+}
+
+fn key_is_no_argument() -> Error {
+    SqlState::INVALID_COLUMN_REFERENCE
+        .error("in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 }
 
 fn check_is_plain(name: &str, call: &pb::FuncCall) -> Result<()> {

@@ -176,6 +176,16 @@ impl Binder<'_> {
         Ok(bound)
     }
 
+    /// For a value in a place that takes any type, and so gives a parameter none.
+    pub(super) fn leave_untyped(&mut self, value: &Scalar) {
+        match value.op {
+            _ if value.ty != PgType::Unknown => {}
+            Op::Parameter(index) => self.untyped_parameter = self.untyped_parameter.or(Some(index)),
+            Op::Collate { .. } => self.leave_untyped(&value.args[0]),
+            _ => {}
+        }
+    }
+
     /// Makes it text if nothing has given it a type.
     pub(super) fn settle(&mut self, value: Scalar) -> Result<Scalar> {
         if value.ty == PgType::Unknown { self.cast(value, &PgType::Text) } else { Ok(value) }

@@ -117,6 +117,7 @@ impl Binder<'_> {
     /// A row is null if all its fields are, and not null if none is.
     fn null_test(&mut self, test: &pb::NullTest) -> Result<Scalar> {
         let value = to_record(self.expr(child(&test.arg)?)?);
+        self.leave_untyped(&value);
         let parts = match (&value.ty, &value.op) {
             (PgType::Record(_), Op::Call(callee)) if callee.name == "row" => value.args,
             (PgType::Record(fields), _) if fields.is_empty() => {
@@ -148,10 +149,7 @@ impl Binder<'_> {
         let subject =
             case.arg.as_deref().map(|arg| self.expr(arg).and_then(|value| self.settle(value)));
         let subject = subject.map(|subject| repeatable(subject?, "CASE")).transpose()?;
-        let default = case.defresult.as_deref().map(|default| self.expr(default)).transpose()?;
-        // The default comes first when the type is chosen.
-        let (mut conditions, mut results) =
-            (vec![], vec![default.unwrap_or(Scalar::null(PgType::Unknown))]);
+        let (mut conditions, mut results) = (vec![], vec![]);
         for branch in &case.args {
             let Ast::CaseWhen(branch) = ast(branch)? else { return Err(incomplete()) };
             let test = self.expr(child(&branch.expr)?)?;
@@ -161,6 +159,9 @@ impl Binder<'_> {
             });
             results.push(self.expr(child(&branch.result)?)?);
         }
+        let default = case.defresult.as_deref().map(|default| self.expr(default)).transpose()?;
+        // The default comes first when the type is chosen.
+        results.insert(0, default.unwrap_or(Scalar::null(PgType::Unknown)));
         let mut results = self.unify(results, "CASE")?;
         let default = results.remove(0);
         without_sets(branches(conditions.into_iter().zip(results), default), "CASE")
@@ -180,6 +181,7 @@ impl Binder<'_> {
     fn greatest_or_least(&mut self, pick: &pb::MinMaxExpr) -> Result<Scalar> {
         let values = self.exprs(&pick.args)?;
         let values = self.unify(values, "GREATEST or LEAST")?;
+        self.check_comparable(&values)?;
         let domain = values.first().and_then(|value| value.domain);
         Ok(compare::extreme(values, pick.op() == pb::MinMaxOp::IsGreatest)?.of_domain(domain))
     }

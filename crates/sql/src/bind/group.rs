@@ -31,6 +31,7 @@ impl Binder<'_> {
         const ANY_ENUM: u32 = 3500;
         const ANY_RANGE: u32 = 3831;
         for key in keys {
+            self.check_comparable([key])?;
             let operand = match (&key.ty, key.ty.kind()) {
                 (PgType::Varchar(_) | PgType::Unknown, _) => PgType::Text.oid(),
                 (PgType::Array(_), _) => ANY_ARRAY,

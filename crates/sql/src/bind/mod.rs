@@ -51,6 +51,8 @@ pub struct Binder<'a> {
     parameter_values: Option<&'a [Value]>,
     /// Unless the client gave it a type, such a parameter is of that domain from there on.
     parameters_cast_to_domains: Vec<i32>,
+    /// One that was used with no type, and was not given one there. PostgreSQL fails if it gets one later.
+    pub untyped_parameter: Option<usize>,
     /// The innermost query's is last.
     scopes: Vec<scope::Scope>,
     common_tables: Vec<with::CommonTable>,
@@ -60,6 +62,8 @@ pub struct Binder<'a> {
     row_domains: Vec<(PgType, Vec<Option<u32>>)>,
     /// Those among them whose fields PostgreSQL could not find.
     untraced_rows: Vec<PgType>,
+    /// A row with a bare literal has shared a column or an array with another, whose type may now stand for it.
+    mixes_literal_rows: std::cell::Cell<bool>,
     subquery_names: naming::SubqueryNames,
     /// The SQL is a view's or a domain's, whose names PostgreSQL has already resolved.
     is_in_view: bool,
@@ -84,12 +88,14 @@ impl<'a> Binder<'a> {
             parameter_types,
             parameter_values,
             parameters_cast_to_domains: vec![],
+            untyped_parameter: None,
             scopes,
             common_tables,
             definitions: catalog.definitions(),
             row_types: vec![],
             row_domains: vec![],
             untraced_rows: vec![],
+            mixes_literal_rows: false.into(),
             subquery_names: Default::default(),
             session_at_prepare: None,
             is_in_view: false,

@@ -124,6 +124,7 @@ impl Binder<'_> {
         for mut pair in paired(self.operand(left, are_rows)?, self.operand(right, are_rows)?)? {
             if let Some(null) = pair.iter().position(|side| *side == Scalar::null(PgType::Unknown))
             {
+                self.leave_untyped(&pair[1 - null]);
                 tests.push(pair.remove(1 - null).null_test());
             } else {
                 tests.push(Scalar {

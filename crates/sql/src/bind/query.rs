@@ -105,6 +105,7 @@ impl Binder<'_> {
             {
                 return Err(Error::unsupported("an expression in the ORDER BY of a set operation"));
             }
+            self.check_comparable([&key])?;
             self.check_equality(
                 (select.limit_option() == pb::LimitOption::WithTies).then_some(&key),
             )?;

@@ -153,6 +153,9 @@ impl Binder<'_> {
                 .then_some(argument)
         });
         self.check_one_row_type(alike)?;
+        if super::row::COMPARING.split(' ').any(|it| it == name) {
+            self.check_comparable(&given)?;
+        }
         let typed = parameters(function).zip(&given).filter(|(_, it)| it.ty != PgType::Unknown);
         let domain = common_domain(typed.filter_map(|(declared, argument)| match declared {
             Declared::Element => Some(argument.domain),
@@ -183,6 +186,7 @@ impl Binder<'_> {
                     if argument.ty == PgType::Unknown
                         && argument.has(|op| matches!(op, Op::Parameter(_))) =>
                 {
+                    self.leave_untyped(&argument);
                     argument.relabel(PgType::Text)
                 }
                 Declared::Any | Declared::NonArray | Declared::Record => self.settle(argument)?,

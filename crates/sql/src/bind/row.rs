@@ -10,7 +10,30 @@ use crate::functions::aggregate::record;
 use crate::functions::{Call, cast};
 use crate::plan::Collated;
 
+/// The operators and functions that compare rows, or arrays of them.
+pub const COMPARING: &str =
+    "= <> < <= > >= @> <@ && min max array_position array_positions array_remove array_replace";
+
 impl Binder<'_> {
+    /// PostgreSQL has no way to compare a row's bare literal, and fails once two rows tie before it.
+    pub(super) fn check_comparable<'v>(
+        &self,
+        values: impl IntoIterator<Item = &'v Scalar>,
+    ) -> Result<()> {
+        match values.into_iter().any(|value| self.may_have_literal(&value.ty)) {
+            true => Err(Error::unsupported("comparing rows that have a literal with no cast")),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn may_have_literal(&self, ty: &PgType) -> bool {
+        let row @ PgType::Record(fields) = ty.element().unwrap_or(ty) else { return false };
+        let has_one =
+            |own: &[Option<u32>]| own.contains(&Some(LITERAL)) || self.mixes_literal_rows.get();
+        self.domains_of_unnamed(row).is_some_and(has_one)
+            || fields.iter().any(|(_, ty)| self.may_have_literal(ty))
+    }
+
     /// An expression that is about to be cast to `to`, which gives a row's parameters their types.
     pub(super) fn expr_for(&mut self, node: &AstNode, to: &PgType) -> Result<Scalar> {
         let Kind::Composite { fields, .. } = to.element().unwrap_or(to).kind() else {

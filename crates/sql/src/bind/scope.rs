@@ -189,8 +189,11 @@ impl Binder<'_> {
         values: impl IntoIterator<Item = &'v Scalar>,
     ) -> Result<()> {
         let is_record = |ty: &&PgType| matches!(ty.element().unwrap_or(ty), PgType::Record(_));
-        let records = values.into_iter().map(|value| &value.ty).filter(is_record);
-        let mut tables = records.map(|ty| self.row_type_of(ty).map(PgType::oid));
+        let records = Vec::from_iter(values.into_iter().map(|value| &value.ty).filter(is_record));
+        if records.len() > 1 && records.iter().any(|ty| self.may_have_literal(ty)) {
+            self.mixes_literal_rows.set(true);
+        }
+        let mut tables = records.into_iter().map(|ty| self.row_type_of(ty).map(PgType::oid));
         match tables.next() {
             Some(first) if tables.any(|table| table != first) => {
                 Err(Error::unsupported("mixing a table's rows with other rows"))

@@ -53,6 +53,7 @@ impl Binder<'_> {
         }
         let (mut sorted, directions): (Vec<_>, Vec<_>) =
             self.order_by(&select.sort_clause, &fields)?.into_iter().unzip();
+        self.check_comparable(&sorted)?;
         let on = select.distinct_clause.iter().filter(|_| !is_distinct);
         let mut distinct_on = on
             .map(|node| self.output_or_expr(node, &fields, "DISTINCT ON"))

@@ -83,6 +83,12 @@ PREPARE p AS SELECT ROW($1)
 PREPARE p AS SELECT concat($1 COLLATE "C")
 SELECT count(DISTINCT CASE WHEN k > 1 THEN ROW(k) ELSE ROW(1::int8) END) FROM a
 SELECT to_json(r) FROM (SELECT ROW(NULL) UNION ALL SELECT ROW('2') UNION ALL SELECT ROW(1)) s (r) ORDER BY r::text
+SELECT ROW('a') UNION SELECT ROW('a')
+SELECT ROW('a'::text) UNION SELECT ROW('a')
+SELECT ROW(x, 'a') FROM a ORDER BY 1
+SELECT count(DISTINCT (x, NULL)) FROM a
+SELECT (k, s) = ANY (ARRAY[(1, 'a')]) FROM a ORDER BY k
+SELECT greatest(ROW(ROW('a')), ROW(ROW('b')))
 -- From here on a refusal will not do.
 SELECT ARRAY[ROW(1.5, 'a'), ROW(2.25, 'b'::varchar)]
 SELECT (r).f1 FROM (SELECT ROW(1.5) UNION ALL SELECT ROW(2.25)) s (r) ORDER BY 1
@@ -123,3 +129,10 @@ SELECT ROW(k, x), k FROM a UNION ALL SELECT ROW(5, NULL), 5 UNION ALL SELECT ROW
 SELECT to_json(ARRAY[ROW(1, NULL), ROW(3, 4), NULL]), to_json(r) FROM (VALUES (ROW(NULL, 1)), (ROW(true, 2::int8))) v (r)
 SELECT lag(ROW(k::int8, s), 1, ROW(0, NULL)) OVER (ORDER BY k) FROM a ORDER BY k
 SELECT to_json(coalesce((SELECT ROW(v, id) FROM other WHERE id = k), ROW(NULL, NULL))) FROM a ORDER BY k
+PREPARE p AS SELECT k FROM a WHERE $1 IS NULL OR k = $1
+PREPARE p AS SELECT CASE WHEN $1 IS NULL THEN true ELSE k = $1 END FROM a
+PREPARE p AS SELECT concat($1) FROM a WHERE s = $1
+PREPARE p AS SELECT k FROM a WHERE (k = $1 OR $1 IS NULL) AND ($2::text IS NULL OR s = $2); EXECUTE p (1, NULL)
+SELECT string_agg(DISTINCT s::varchar COLLATE "C", ',' ORDER BY s::varchar COLLATE "C") FROM a
+SELECT string_agg(DISTINCT s COLLATE "C", ',' ORDER BY s COLLATE "C"), array_agg(DISTINCT s::varchar COLLATE "C" ORDER BY s::varchar COLLATE "C") FROM a
+SELECT ROW(k, 'a'), (k, s) IN ((1, 'a'), (2, NULL)), ROW(k, 'a')::couple = ROW(1, 'a')::couple FROM a ORDER BY (k, s)
