@@ -12,4 +12,7 @@ and did not know of [B1](bug-B1-a-bystander-on-a-small-disk.md)'s excerpts. If o
 
 **Cost.** None is known.
 
-**Limits.** An excerpt lacks a stripe that was imaged before the eviction, so that one still needs the layer. This was only read. The fix has not been checked by another.
+**Limits.** An excerpt lacks a stripe that was imaged before the eviction, so that one still needs the layer. This was only read.
+
+**Checked independently.** Three runs of 9 to 12 rounds, on a disk of 32 MB beside a bulk load, with 21 to 34 evictions each. They had new columns, enum labels and tables, renames, `TRUNCATE`, `VACUUM FULL` of the catalogs and restarts of the query node.
+Both endpoints agreed after each round, and so did `verify`. Two of them showed [B66](bug-B66-a-file-on-its-way-is-called-missing.md). Read only: if an excerpt is evicted during the search, the search begins again with the whole layer.

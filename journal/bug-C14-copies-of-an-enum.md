@@ -84,7 +84,10 @@ and dead rows would let an owner stop everyone. `pg_shdepend` can be read from o
 
 So an ordinary role's `CREATE DATABASE` now waits up to 30 s, before it locks anything, until every database has a count and its template's is fresh. Then all those worked.
 So did a `DROP DATABASE` beside it, `template0`, databases that allow no connection, and 24 copies at once. The test is `a_new_database_waits_for_one_that_cannot_be_counted_just_now`, and each half failed without its part.
-The wait has had no independent check. Read only: a role with over 32 MB does not wait, and where no worker is ever free, no ordinary role can make a database.
+Read only: a role with over 32 MB does not wait, and where no worker is ever free, no ordinary role can make a database.
+
+**The wait was checked independently**, beside a locked database that had never been counted. A cancel, `statement_timeout` and `pg_terminate_backend` each ended it at once. It gave 53400's error after 30 s, or went on when the lock ended.
+A superuser made and dropped a database meanwhile. Copies of the session's own database, and three loops of copying and dropping, took under a second each, with no deadlock. In a transaction block, where the statement can only fail, it waits first.
 
 **Still open.** For roles that have little, such a database is still empty. One who may create roles and databases so gets 27.5 MB where 26 are allowed: `columnar/small_roles_define_beside_a_locked_database`.
 Refusing them too would let any owner of a database stop everyone's definitions after a failover. Many roles can also use up the last half share: [B47](bug-B47-many-roles-use-up-the-reserve.md).

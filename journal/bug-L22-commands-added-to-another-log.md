@@ -15,7 +15,7 @@ And `restore` saved a surviving safekeeper's log in another history's bucket.
 
 **Checked independently.** Two things were found. `down` gave up on its own bucket if that had a long log: [B61](bug-B61-down-gave-up-on-a-long-log.md).
 And all the log of an idle cluster expires, so that there was nothing to compare. The manifest's last record and last commit are then compared with the safekeepers' log.
-`another_history_is_known_with_no_log` is the test, by way of the list of safekeepers, which has the same comparison. That mend has not been checked by another.
+`another_history_is_known_with_no_log` is the test, by way of the list of safekeepers, which has the same comparison. For the independent check of that mend, on a cluster's own bucket only, see [L21](bug-L21-a-change-that-was-under-way.md).
 
 With both, on two shards, `down` took its own bucket after an upgrade from a6a0212, after a failover without the one safekeeper that had the end of a term's log, with a lagging and a replaced safekeeper, just after a restore,
 with a store of 2 to 5 s, and with all its log expired. So did a `restore` with one safekeeper left.
