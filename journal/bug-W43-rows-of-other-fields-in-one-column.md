@@ -16,3 +16,5 @@ A field that is taken from a record is plain `numeric` unless its scale is decla
 But the fix refused ordinary ones: a bare `NULL` or a `0` in one of the rows of a `UNION ALL`, `VALUES`, `ARRAY`, `COALESCE` or `lag`'s default.
 Now such rows get one type, if each field prints the same in it (`bind/row.rs`). They have no binary form and cannot be compared, since each keeps its own types in PostgreSQL. Four cases in `corners.sql` must be answered.
 Arrays of two tables' rows could also be compared, which PostgreSQL rejects. That is refused.
+
+That change was checked independently with the statements on rows of [W45](bug-W45-rows-that-postgresql-cannot-type.md). None got another answer than PostgreSQL's.

@@ -23,7 +23,23 @@ A parameter in `ROW($1)` is an error, unless the row is cast. Then it has its fi
 - Under `DISTINCT`, an aggregate's `ORDER BY v COLLATE "C"` fails with 42P10 if the argument is converted, as from `varchar` or a domain.
 
 Their tests are `sql/untyped_values_are_compared` and 13 cases in `corners.sql`, of which 10 differed without the fix and 3 guard everyday use. Some 50 more statements were compared by hand.
-They cost two rare refusals. One is of rows with a literal that never tie before it, which PostgreSQL can compare. The other is of `$1 IS NULL` in a window's definition, where only a later clause gives `$1` a type.
+They cost a rare refusal: of rows with a literal that never tie before it, which PostgreSQL can compare.
 
-**Open.** `sql/parameter_is_typed_out_of_turn`. The check of parameters follows the order in which we read a statement, and so misses where PostgreSQL's differs: it reads a window's definition last, and an aggregate's `ORDER BY` after its `FILTER`.
-There may be more such places. Reading those later was not attempted. Refusing every `$1 IS NULL` with no declared type would refuse `n = $1 OR $1 IS NULL`, which is in everyday use.
+**Checked independently, again.** Some 210 statements such as drivers send were prepared and run on both endpoints, with values, with nulls and with declared types: optional filters, keyset paging, `DISTINCT` aggregates, rows and their fields.
+The fixes above had cost two of them, with `$1 IS NULL` in a window or in an aggregate's `ORDER BY`, and one that is listed in `docs/sql.md`: a `DISTINCT` of rows beside a `CASE` of rows with literals.
+`(a, b) > (SELECT a, b ...)` and `rows || (a, b)` are refused. They never were bound, and are now listed there too.
+Then `$1` was put in each two places of 20 statements, which made 2,024. 297 differed, and that was more than a missing error:
+- `rank() OVER (ORDER BY k / $1) ... WHERE price > $1` made `$1` an integer where PostgreSQL makes it `numeric`, and so divided otherwise.
+- `at BETWEEN $1 AND $1 + interval '1 day'` was refused, and so was `SELECT NULL, sum(n) ... GROUP BY k UNION ALL SELECT k, n ...`.
+
+**Mended: the order of reading.** A parameter gets its type from the first use that converts it, so the binder now reads in PostgreSQL's order (`bind/parameter.rs`).
+- Windows come after `LIMIT`, those that no call names too, and their `ORDER BY` before their `PARTITION BY`. For that, a statement with a window is bound twice when it is described: once for its parameters' types, and then with them.
+- `FILTER` comes before an aggregate is chosen, and its `ORDER BY` after. `GROUP BY` comes before `DISTINCT ON`. `BETWEEN` is one comparison after another. The constants of `IN` come before its other items.
+- A bare literal or parameter in the select list becomes `text` early only if it is a key.
+- The queries of `WITH RECURSIVE` are read in PostgreSQL's order, and an attempt that is given up leaves no types behind.
+- A use that was read with no type must be converted to the type that the parameter has by then, or the statement fails with 42P08, as `SELECT $1 ... WHERE n = $1` does in PostgreSQL.
+
+**Test.** `analytic/statements`: `a_parameter_that_is_used_twice_gets_postgresqls_type` compares the types or the error for the pairs of `parameters.txt`. Ten more cases in `corners.sql`, of which 7 differed, and `sql/parameter_is_typed_out_of_turn`.
+All three were seen to fail without the fix. A construct that is not in `parameters.txt` has its order from reading alone.
+
+**Cost.** The second binding, which was not timed. A named window that no call uses can now be the reason for a refusal.

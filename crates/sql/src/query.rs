@@ -8,7 +8,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::SelectStmt;
-use types::{Error, PgType, Result, SqlState, Value, Zone};
+use types::{Error, PgType, Result, Value, Zone};
 
 use crate::bind::{Binder, Bound};
 use crate::error::from_planning;
@@ -101,16 +101,15 @@ impl Query {
                 .ok_or_else(|| Error::unsupported(format!("a parameter of type {oid}"))),
         });
         let mut binder = Binder::new(catalog, session, types.collect::<Result<_>>()?, None);
-        let bound = bounds::enforced(|| self.bind(&mut binder))?;
+        binder.infers_types = true;
+        let mut bound = bounds::enforced(|| self.bind(&mut binder))?;
+        binder.check_parameters()?;
+        if binder.has_put_off_windows {
+            drop(bound);
+            binder = Binder::new(catalog, session, binder.parameter_types, None);
+            bound = bounds::enforced(|| self.bind(&mut binder))?;
+        }
         let columns = fields(&bound, &binder);
-        if let Some(index) = binder.parameter_types.iter().position(|ty| *ty == PgType::Unknown) {
-            let message = format!("could not determine data type of parameter ${}", index + 1);
-            return Err(SqlState::INDETERMINATE_DATATYPE.error(message));
-        }
-        if let Some(index) = binder.untyped_parameter {
-            let message = format!("could not determine data type of parameter ${}", index + 1);
-            return Err(SqlState("42P08").error(message));
-        }
         Ok(Description { parameters: binder.parameter_types, columns })
     }
 

@@ -1,6 +1,6 @@
 #!/bin/bash
 . "$(dirname "$0")/../lib.sh"
-# What is left of W45. PostgreSQL reads a window's definition last, and so meets `$1 IS NULL` before `$1` has a type. A refusal would do.
+# W45. PostgreSQL reads a window's definition last, and so meets `$1 IS NULL` before `$1` has a type. A refusal would do.
 . "$(dirname "$0")/compare.sh"; up
 control 'PREPARE p (int) AS SELECT count(*) OVER (PARTITION BY $1 = 1) WHERE $1 IS NULL; EXECUTE p (NULL)'
 same 'PREPARE p AS SELECT count(*) OVER (PARTITION BY $1 = 1) WHERE $1 IS NULL'

@@ -61,30 +61,35 @@ impl Binder<'_> {
             }
             return self.cast(arguments.remove(0), &ty);
         }
+        // PostgreSQL reads `WITHIN GROUP` and `FILTER` before it chooses the function, and `ORDER BY` after.
+        let within = call.agg_order.iter().filter(|_| call.agg_within_group);
+        let within = within.map(|node| self.aggregate_key(node)).collect::<Result<Vec<_>>>()?;
+        let filter = call.agg_filter.as_deref().map(|filter| self.condition(filter, "FILTER"));
+        let filter = filter.transpose()?;
         let mut order = vec![];
-        for node in &call.agg_order {
-            let (key, direction) = query::sort_by(node)?;
-            let key = self.expr(key)?;
+        for (key, direction) in within {
             if key.ty == PgType::Unknown && matches!(name, "mode" | "percentile_disc") {
                 return Err(untyped_argument(name));
             }
-            self.check_comparable([&key])?;
             order.push((self.settle(key)?, direction));
-        }
-        let is_argument = |key: &Scalar| {
-            let is_settled = |it: &Scalar| it.op == key.op && it.args.is_empty();
-            arguments.iter().any(|it| it == key || it.ty == PgType::Unknown && is_settled(it))
-        };
-        if call.agg_distinct && !order.iter().all(|(key, _)| is_argument(key)) {
-            return Err(key_is_no_argument());
         }
         if is_hypothetical {
             return self.hypothetical(name, call, arguments, order);
         }
-        if call.agg_within_group {
-            arguments.extend(order.iter().map(|(key, _)| key.clone()));
-        }
+        let written = if call.agg_distinct { arguments.clone() } else { vec![] };
+        arguments.extend(order.iter().map(|(key, _)| key.clone()));
         let mut resolved = self.resolve(name, arguments, syntax)?;
+        for node in call.agg_order.iter().filter(|_| !call.agg_within_group) {
+            let (key, direction) = self.aggregate_key(node)?;
+            order.push((self.settle(key)?, direction));
+        }
+        let is_argument = |key: &Scalar| {
+            let is_settled = |it: &Scalar| it.op == key.op && it.args.is_empty();
+            written.iter().any(|it| it == key || it.ty == PgType::Unknown && is_settled(it))
+        };
+        if call.agg_distinct && !order.iter().all(|(key, _)| is_argument(key)) {
+            return Err(key_is_no_argument());
+        }
         let domain = resolved.domain;
         if let Body::Aggregate(definition) = resolved.function.body {
             let is_single = |it: &Scalar| it.ty.element().is_none();
@@ -93,7 +98,7 @@ impl Binder<'_> {
                 ("percentile_disc", [fractions, _]) => domain.filter(|_| !is_single(fractions)),
                 _ => None,
             };
-            let value = self.aggregate(call, resolved, definition, order)?;
+            let value = self.aggregate(call, resolved, definition, filter, order)?;
             let value = self.array_of_domain(value, gathers)?;
             return Ok(value.of_domain(domain.filter(|_| gathers.is_none())));
         }
@@ -107,6 +112,12 @@ impl Binder<'_> {
             self.note_row(&value.ty, vec![None; columns]);
         }
         Ok(value.of_domain(domain))
+    }
+
+    fn aggregate_key(&mut self, node: &AstNode) -> Result<(Scalar, Direction)> {
+        let (key, direction) = query::sort_by(node)?;
+        let key = self.expr(key)?;
+        self.check_comparable([&key]).map(|()| (key, direction))
     }
 
     fn arguments(&mut self, function: &str, nodes: &[AstNode]) -> Result<Vec<Scalar>> {
@@ -172,6 +183,7 @@ impl Binder<'_> {
         call: &pb::FuncCall,
         resolved: Resolved,
         definition: Definition,
+        filter: Option<Scalar>,
         mut order: Vec<(Scalar, Direction)>,
     ) -> Result<Scalar> {
         let Resolved { name, arguments, result, .. } = resolved;
@@ -179,11 +191,7 @@ impl Binder<'_> {
             return Err(SqlState::WRONG_OBJECT_TYPE
                 .error("count(*) must be used to call a parameterless aggregate function"));
         }
-        let filter = call
-            .agg_filter
-            .as_deref()
-            .map(|filter| repeatable(self.condition(filter, "FILTER")?, "FILTER"))
-            .transpose()?;
+        let filter = filter.map(|filter| repeatable(filter, "FILTER")).transpose()?;
         for part in arguments.iter().chain(&filter).chain(order.iter().map(|(key, _)| key)) {
             let check = if call.over.is_some() { without_windows } else { only_plain };
             check(part.clone(), "the arguments of an aggregate")?;

@@ -105,10 +105,7 @@ impl Binder<'_> {
         }
         match value.op {
             Op::Parameter(index) => {
-                if self.parameter_types[index] == PgType::Unknown {
-                    self.parameter_types[index] = to.plain();
-                }
-                value.ty = self.parameter_types[index].clone();
+                value.ty = self.infer(index, to)?;
                 cast::convert(value, to)
             }
             Op::Collate { collated, explicit } => {
@@ -180,7 +177,7 @@ impl Binder<'_> {
     pub(super) fn leave_untyped(&mut self, value: &Scalar) {
         match value.op {
             _ if value.ty != PgType::Unknown => {}
-            Op::Parameter(index) => self.untyped_parameter = self.untyped_parameter.or(Some(index)),
+            Op::Parameter(index) => _ = self.untyped_parameters.insert(index),
             Op::Collate { .. } => self.leave_untyped(&value.args[0]),
             _ => {}
         }

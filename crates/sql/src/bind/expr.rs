@@ -95,7 +95,7 @@ impl Binder<'_> {
         Ok(values)
     }
 
-    fn parameter(&mut self, number: i32) -> Result<Scalar> {
+    pub(super) fn parameter(&mut self, number: i32) -> Result<Scalar> {
         let count = self.parameter_values.map_or(PARAMETERS_MAX, <[Value]>::len);
         let index = usize::try_from(number - 1).ok().filter(|index| *index < count);
         let index = index.ok_or_else(|| {
@@ -344,9 +344,7 @@ impl Binder<'_> {
         let value = self.expr(child(&collate.arg)?)?;
         if !value.is_collatable() {
             // It had no type when the statement was prepared, and lost the clause as it got one.
-            if self.parameter_values.is_some()
-                && matches!(ast(child(&collate.arg)?)?, Ast::ParamRef(_))
-            {
+            if !self.infers_types && matches!(ast(child(&collate.arg)?)?, Ast::ParamRef(_)) {
                 return Ok(value);
             }
             let message = format!("collations are not supported by type {}", value.ty);

@@ -48,6 +48,17 @@ impl Binder<'_> {
         let by_distance = units == Units::Range && has_offset;
         let mut order = order.to_vec();
         if by_distance {
+            // A parameter takes an integer key's own type.
+            for offset in [&window.start_offset, &window.end_offset].into_iter().flatten() {
+                if let (Ast::ParamRef(parameter), key @ (PgType::Int2 | PgType::Int4)) =
+                    (ast(offset)?, &order[0].0.ty)
+                {
+                    let offset = self.parameter(parameter.number)?;
+                    if offset.ty == PgType::Unknown {
+                        self.cast(offset, key)?;
+                    }
+                }
+            }
             order[0].0 = measurable(repeatable(order[0].0.clone(), "a RANGE frame")?)?;
         }
         let mut keys = vec![place(&order)?];

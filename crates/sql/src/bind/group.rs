@@ -51,7 +51,7 @@ impl Binder<'_> {
     pub(super) fn grouping_sets(
         &mut self,
         select: &pb::SelectStmt,
-        fields: &[Field],
+        fields: &mut [Field],
     ) -> Result<Sets> {
         let mut sets = vec![vec![]];
         for node in &select.group_clause {
@@ -62,7 +62,7 @@ impl Binder<'_> {
             |key: &Scalar| fields.iter().filter(|field| field.value == *key).count() > 1;
         if sets.len() > 1
             && sets.iter().flatten().any(is_repeated)
-            && !select.group_clause.iter().all(|node| self.grouping_element(node, &[]).is_ok())
+            && !select.group_clause.iter().all(|node| self.grouping_element(node, &mut []).is_ok())
         {
             return Err(Error::unsupported("selecting a key of grouping sets twice"));
         }
@@ -80,7 +80,7 @@ impl Binder<'_> {
         Ok(sets)
     }
 
-    fn grouping_element(&mut self, node: &AstNode, fields: &[Field]) -> Result<Sets> {
+    fn grouping_element(&mut self, node: &AstNode, fields: &mut [Field]) -> Result<Sets> {
         let set = match ast(node)? {
             Ast::GroupingSet(set) => set,
             Ast::RowExpr(row) if row.row_format() == pb::CoercionForm::CoerceImplicitCast => {

@@ -13,6 +13,7 @@ mod from_function;
 mod group;
 mod naming;
 mod operator;
+mod parameter;
 mod query;
 mod resolve;
 mod row;
@@ -25,6 +26,8 @@ pub mod type_name;
 mod user_defined;
 mod window;
 mod with;
+
+use std::collections::BTreeSet;
 
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
@@ -51,8 +54,12 @@ pub struct Binder<'a> {
     parameter_values: Option<&'a [Value]>,
     /// Unless the client gave it a type, such a parameter is of that domain from there on.
     parameters_cast_to_domains: Vec<i32>,
-    /// One that was used with no type, and was not given one there. PostgreSQL fails if it gets one later.
-    pub untyped_parameter: Option<usize>,
+    /// Those that were used with no type, and were not given one there.
+    untyped_parameters: BTreeSet<usize>,
+    /// This reading of the statement is the one that finds its parameters' types.
+    pub infers_types: bool,
+    /// It has bound a window function without its window, so it has found only those types.
+    pub has_put_off_windows: bool,
     /// The innermost query's is last.
     scopes: Vec<scope::Scope>,
     common_tables: Vec<with::CommonTable>,
@@ -88,7 +95,9 @@ impl<'a> Binder<'a> {
             parameter_types,
             parameter_values,
             parameters_cast_to_domains: vec![],
-            untyped_parameter: None,
+            untyped_parameters: BTreeSet::new(),
+            infers_types: false,
+            has_put_off_windows: false,
             scopes,
             common_tables,
             definitions: catalog.definitions(),

@@ -124,8 +124,10 @@ impl Binder<'_> {
         for mut pair in paired(self.operand(left, are_rows)?, self.operand(right, are_rows)?)? {
             if let Some(null) = pair.iter().position(|side| *side == Scalar::null(PgType::Unknown))
             {
-                self.leave_untyped(&pair[1 - null]);
-                tests.push(pair.remove(1 - null).null_test());
+                let other = pair.remove(1 - null);
+                let other = if are_rows { self.settle(other)? } else { other };
+                self.leave_untyped(&other);
+                tests.push(other.null_test());
             } else {
                 tests.push(Scalar {
                     op: Op::Compare(Comparison::NotDistinct),
@@ -156,25 +158,29 @@ impl Binder<'_> {
         let [low, high] = bounds else { return Err(incomplete()) };
         let are_rows = self.are_rows(subject, bounds)?;
         let subject = self.repeated(subject, are_rows, "BETWEEN")?;
-        let (low, high) = (self.operand(low, are_rows)?, self.operand(high, are_rows)?);
         let is_within = matches!(kind, Kind::AexprBetween | Kind::AexprBetweenSym);
-        let mut test = |low: &Operand, high: &Operand| -> Result<Scalar> {
-            let mut to = |name, bound: &Operand| self.apply(name, subject.clone(), bound.clone());
-            Ok(match is_within {
-                true => Scalar::and(vec![to(">=", low)?, to("<=", high)?]),
-                false => Scalar::or(vec![to("<", low)?, to(">", high)?]),
-            })
+        let [from, to] = if is_within { [">=", "<="] } else { ["<", ">"] };
+        let (both, either): (fn(_) -> _, fn(_) -> _) =
+            if is_within { (Scalar::and, Scalar::or) } else { (Scalar::or, Scalar::and) };
+        // PostgreSQL reads each comparison in turn, so one may give the next a parameter's type.
+        let test = |binder: &mut Self, name, bound: &Operand| {
+            let [left, right] = [&subject, bound]
+                .map(|side| side.iter().map(|it| binder.read_again(it)).collect::<Result<_>>());
+            binder.apply(name, left?, right?)
         };
-        Ok(match kind {
-            Kind::AexprBetween | Kind::AexprNotBetween => test(&low, &high)?,
-            Kind::AexprBetweenSym => Scalar::or(vec![test(&low, &high)?, test(&high, &low)?]),
-            _ => Scalar::and(vec![test(&low, &high)?, test(&high, &low)?]),
-        })
+        let low = self.operand(low, are_rows)?;
+        let first = test(self, from, &low)?;
+        let high = self.operand(high, are_rows)?;
+        let forward = both(vec![first, test(self, to, &high)?]);
+        if matches!(kind, Kind::AexprBetween | Kind::AexprNotBetween) {
+            return Ok(forward);
+        }
+        Ok(either(vec![forward, both(vec![test(self, from, &high)?, test(self, to, &low)?])]))
     }
 
     fn in_list(&mut self, name: &str, subject: &AstNode, items: &[AstNode]) -> Result<Scalar> {
         let are_rows = self.are_rows(subject, items)?;
-        let subject = self.repeated(subject, are_rows, "IN")?;
+        let mut subject = self.repeated(subject, are_rows, "IN")?;
         let mut items =
             items.iter().map(|item| self.operand(item, are_rows)).collect::<Result<Vec<_>>>()?;
         // Two or more items that read no column are first given one type, if they have one.
@@ -195,6 +201,11 @@ impl Binder<'_> {
             }
             for item in constants {
                 *item = self.cast(item.clone(), &common)?;
+            }
+            // The array is compared first, and gives a parameter its type for the other items.
+            if matches!(subject[0].op, Op::Parameter(_)) && subject[0].ty == PgType::Unknown {
+                self.operator(name, vec![subject[0].clone(), Scalar::null(common)])?;
+                subject[0] = self.read_again(&subject[0])?;
             }
         }
         let tests = items.into_iter().map(|item| match name {

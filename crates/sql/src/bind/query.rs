@@ -52,7 +52,11 @@ pub fn sort_by(node: &AstNode) -> Result<(&AstNode, Direction)> {
 impl Binder<'_> {
     /// A query whose result columns all have types.
     pub fn subquery(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
-        let mut bound = self.query(select)?;
+        let bound = self.query(select)?;
+        self.settled(bound)
+    }
+
+    pub(super) fn settled(&mut self, mut bound: Bound) -> Result<Bound> {
         if bound.fields.iter().all(|field| field.value.ty != PgType::Unknown) {
             return Ok(bound);
         }
@@ -74,8 +78,13 @@ impl Binder<'_> {
             select.with_clause.iter().try_for_each(|with| binder.with(with))?;
             binder.scopes.push(Scope::default());
             let bound = binder.body(select)?;
-            *binder.scope() = Scope::default();
-            binder.limit(bound, select)
+            let own = std::mem::take(binder.scope());
+            let bound = binder.limit(bound, select)?;
+            if binder.infers_types {
+                *binder.scope() = own;
+                binder.read_put_off_windows()?;
+            }
+            Ok(bound)
         });
         self.scopes.truncate(scopes);
         self.common_tables.truncate(common_tables);
@@ -88,7 +97,7 @@ impl Binder<'_> {
     }
 
     fn body(&mut self, select: &pb::SelectStmt) -> Result<Bound> {
-        let Bound { rel, fields, .. } = match (&select.larg, &select.rarg) {
+        let Bound { rel, mut fields, .. } = match (&select.larg, &select.rarg) {
             (Some(left), Some(right)) => {
                 let (left, right) = (self.query(left)?, self.query(right)?);
                 self.set_operation(select.op(), select.all, left, right)?
@@ -98,7 +107,7 @@ impl Binder<'_> {
         };
         self.scope().sources.push(Source { fields: fields.clone(), ..Source::default() });
         let mut order = vec![];
-        for (key, direction) in self.order_by(&select.sort_clause, &fields)? {
+        for (key, direction) in self.order_by(&select.sort_clause, &mut fields)? {
             if select.larg.is_some()
                 && !fields.iter().any(|field| field.value == key)
                 && !key.columns().is_empty()

@@ -180,7 +180,10 @@ impl Binder<'_> {
         let mut arguments = vec![];
         for (argument, declared) in given.into_iter().zip(parameters(function)) {
             arguments.push(match declared {
-                _ if name == "pg_typeof" => argument,
+                _ if name == "pg_typeof" => {
+                    self.leave_untyped(&argument);
+                    argument
+                }
                 // That gives a parameter no type, and the statement fails unless something else does.
                 Declared::Any
                     if argument.ty == PgType::Unknown

@@ -53,6 +53,8 @@ pub struct Scope {
     pub sources: Vec<Source>,
     /// The `WINDOW` clause.
     pub windows: Vec<pb::WindowDef>,
+    /// The windows that are written in calls, and have not been read yet.
+    pub put_off_windows: Vec<pb::WindowDef>,
     /// The order of the only source, if it is a sorted subquery. PostgreSQL does not promise to
     /// keep it, but it does, and queries rely on that.
     pub order: Vec<SortKey>,

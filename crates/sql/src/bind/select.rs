@@ -46,24 +46,22 @@ impl Binder<'_> {
             .map(|having| without_windows(self.condition(having, "HAVING")?, "HAVING"));
         let mut having = having.transpose()?;
         let is_distinct = select.distinct_clause.first().is_some_and(|first| first.node.is_none());
-        if is_distinct || is_grouped || !select.sort_clause.is_empty() {
-            for field in &mut fields {
-                field.value = self.settle(field.value.clone())?;
-            }
-        }
         let (mut sorted, directions): (Vec<_>, Vec<_>) =
-            self.order_by(&select.sort_clause, &fields)?.into_iter().unzip();
+            self.order_by(&select.sort_clause, &mut fields)?.into_iter().unzip();
         self.check_comparable(&sorted)?;
-        let on = select.distinct_clause.iter().filter(|_| !is_distinct);
-        let mut distinct_on = on
-            .map(|node| self.output_or_expr(node, &fields, "DISTINCT ON"))
-            .collect::<Result<Vec<_>>>()?;
-        check_distinct(is_distinct, &distinct_on, &fields, &sorted)?;
         let grouping = Grouping {
-            sets: self.grouping_sets(select, &fields)?,
+            sets: self.grouping_sets(select, &mut fields)?,
             sources: self.scope().sources.clone(),
             merged: self.scope().merged.clone(),
         };
+        for field in fields.iter_mut().filter(|_| is_distinct) {
+            field.value = self.settle(field.value.clone())?;
+        }
+        let on = select.distinct_clause.iter().filter(|_| !is_distinct);
+        let mut distinct_on = on
+            .map(|node| self.output_or_expr(node, &mut fields, "DISTINCT ON"))
+            .collect::<Result<Vec<_>>>()?;
+        check_distinct(is_distinct, &distinct_on, &fields, &sorted)?;
         let distinct_fields = fields.iter().map(|field| &field.value).filter(|_| is_distinct);
         let tied = sorted.iter().filter(|_| select.limit_option() == pb::LimitOption::WithTies);
         let compared = grouping.compared_keys().chain(distinct_fields).chain(&distinct_on);
@@ -209,7 +207,7 @@ impl Binder<'_> {
     pub(super) fn order_by(
         &mut self,
         nodes: &[AstNode],
-        fields: &[Field],
+        fields: &mut [Field],
     ) -> Result<Vec<(Scalar, Direction)>> {
         let key = |node| {
             let (key, direction) = query::sort_by(node)?;
@@ -218,23 +216,36 @@ impl Binder<'_> {
         nodes.iter().map(key).collect()
     }
 
-    /// A result column by its number or its name, or else an expression.
+    /// A result column by its number or its name, or else an expression. Only a column that is a key
+    /// becomes text here. The others may yet get their types from a set operation.
     pub(super) fn output_or_expr(
+        &mut self,
+        node: &AstNode,
+        fields: &mut [Field],
+        clause: &str,
+    ) -> Result<Scalar> {
+        let key = match self.output_named(node, fields, clause)? {
+            Some(place) => &mut fields[place].value,
+            None => &mut self.expr(node)?,
+        };
+        *key = self.settle(key.clone())?;
+        Ok(key.clone())
+    }
+
+    fn output_named(
         &mut self,
         node: &AstNode,
         fields: &[Field],
         clause: &str,
-    ) -> Result<Scalar> {
+    ) -> Result<Option<usize>> {
         match ast(node)? {
             Ast::AConst(pb::AConst { val: Some(pb::a_const::Val::Ival(place)), .. }) => {
-                let field = usize::try_from(i64::from(place.ival) - 1)
-                    .ok()
-                    .and_then(|index| fields.get(index));
+                let index = usize::try_from(i64::from(place.ival) - 1).ok();
                 let missing = || {
                     SqlState::INVALID_COLUMN_REFERENCE
                         .error(format!("{clause} position {} is not in select list", place.ival))
                 };
-                return Ok(field.ok_or_else(missing)?.value.clone());
+                return index.filter(|index| *index < fields.len()).map(Some).ok_or_else(missing);
             }
             Ast::AConst(_) => {
                 return Err(
@@ -245,11 +256,12 @@ impl Binder<'_> {
                 let name = names(&column.fields).pop().unwrap_or_default();
                 let is_input =
                     scope::visible_fields(&self.scope().sources).any(|field| field.name == name);
-                let mut outputs = fields.iter().filter(|field| field.name == name);
-                if let Some(first) = outputs.next().filter(|_| !(is_input && clause == "GROUP BY"))
+                let mut outputs = fields.iter().enumerate().filter(|(_, field)| field.name == name);
+                if let Some((index, first)) =
+                    outputs.next().filter(|_| !(is_input && clause == "GROUP BY"))
                 {
-                    return match outputs.all(|other| other.value == first.value) {
-                        true => Ok(first.value.clone()),
+                    return match outputs.all(|(_, other)| other.value == first.value) {
+                        true => Ok(Some(index)),
                         false => Err(SqlState::AMBIGUOUS_COLUMN
                             .error(format!("{clause} \"{name}\" is ambiguous"))),
                     };
@@ -257,8 +269,7 @@ impl Binder<'_> {
             }
             _ => {}
         }
-        let value = self.expr(node)?;
-        self.settle(value)
+        Ok(None)
     }
 }
 

@@ -37,7 +37,8 @@ impl Binder<'_> {
         let mut value = self.new_sublink(link)?;
         let lent = self.scope().lent.split_off(earlier);
         // Even one that is not read makes this query a grouped one, or is out of place in it.
-        if !lent.iter().all(|it| value.reads_any(std::slice::from_ref(&it.column))) {
+        let is_read = |it: &Named| value.reads_any(std::slice::from_ref(&it.column));
+        if !self.has_put_off_windows && !lent.iter().all(is_read) {
             return Err(Error::unsupported("an outer query's aggregate that nothing reads"));
         }
         value.substitute(&Named::substitution(&lent));

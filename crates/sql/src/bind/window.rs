@@ -132,18 +132,35 @@ impl Binder<'_> {
     }
 
     pub(super) fn over(&mut self, written: &pb::WindowDef) -> Result<Over> {
-        let window = &match written.name.as_str() {
+        let window = match written.name.as_str() {
             "" => self.inherit(written.clone())?,
             name => self.named_window(name)?,
         };
-        let mut partition = vec![];
-        for node in &window.partition_clause {
-            partition.push(compare::equality_key(self.window_key(node)?)?);
+        if !self.infers_types {
+            return self.window(&window);
         }
+        self.has_put_off_windows = true;
+        self.scope().put_off_windows.extend(written.name.is_empty().then_some(window));
+        Ok(Over::whole(vec![], vec![]))
+    }
+
+    /// PostgreSQL reads a query's windows after all its clauses, and those that no call names too.
+    pub(super) fn read_put_off_windows(&mut self) -> Result<()> {
+        let scope = self.scope();
+        let all = [scope.windows.clone(), std::mem::take(&mut scope.put_off_windows)];
+        all.iter().flatten().try_for_each(|window| self.window(window).map(drop))
+    }
+
+    fn window(&mut self, window: &pb::WindowDef) -> Result<Over> {
         let mut order = vec![];
         for node in &window.order_clause {
             let (key, direction) = query::sort_by(node)?;
             order.push((self.window_key(key)?, direction));
+        }
+        // PostgreSQL reads `PARTITION BY` after `ORDER BY`.
+        let mut partition = vec![];
+        for node in &window.partition_clause {
+            partition.push(compare::equality_key(self.window_key(node)?)?);
         }
         let (frame, frame_keys) = self.frame(window, &order)?;
         let order = order

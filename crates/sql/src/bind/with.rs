@@ -42,18 +42,22 @@ impl Binder<'_> {
             waiting.push(&**table);
         }
         // Under RECURSIVE a query may read one that is written after it, and then waits for that.
-        while !waiting.is_empty() {
-            let (count, mut refusal) = (waiting.len(), None);
-            for table in std::mem::take(&mut waiting) {
-                match self.common_table(table, with.recursive) {
-                    Err(error) if with.recursive && error == unready() => {
-                        waiting.push(table);
-                        refusal = Some(error);
+        // As in PostgreSQL, the first that can be read changes places with the first that waits.
+        for turn in 0..waiting.len() {
+            let mut ready = turn;
+            loop {
+                let before = with.recursive.then(|| self.inferred());
+                match (self.common_table(waiting[ready], with.recursive), before) {
+                    (Err(error), Some(before))
+                        if error == unready() && ready + 1 < waiting.len() =>
+                    {
+                        self.go_back_to(before);
+                        ready += 1;
                     }
-                    outcome => outcome?,
+                    (outcome, _) => break outcome?,
                 }
             }
-            refusal.filter(|_| waiting.len() == count).map_or(Ok(()), Err)?;
+            waiting.swap(turn, ready);
         }
         Ok(())
     }
@@ -81,8 +85,18 @@ impl Binder<'_> {
         else {
             return Ok(None);
         };
+        let at_start = self.inferred();
         select.with_clause.iter().try_for_each(|with| self.with(with))?;
-        let first = self.subquery(first)?;
+        let mut first = self.query(first)?;
+        // The step reads an untyped column as text, but a parameter in it has no type until then.
+        let mut untyped = vec![];
+        for Field { value, .. } in &mut first.fields {
+            if value.ty == PgType::Unknown && value.has(|op| matches!(op, Op::Parameter(_))) {
+                untyped.push(value.clone());
+                *value = value.clone().relabel(PgType::Text);
+            }
+        }
+        let first = self.settled(first)?;
         // Later rows may be of any scale, unless one is declared.
         let declared = |ty: &PgType| if ty.modifier() == -1 { ty.plain() } else { ty.clone() };
         let columns: Vec<Column> =
@@ -105,8 +119,10 @@ impl Binder<'_> {
         self.common_tables.push(CommonTable { name: table.ctename.clone(), bound: Some(work) });
         let step = self.query(step)?;
         if !step.rel.any(&|node| matches!(node, Node::WorkTable { id: own, .. } if *own == id)) {
+            self.go_back_to(at_start);
             return Ok(None);
         }
+        untyped.into_iter().try_for_each(|value| self.settle(value).map(drop))?;
 
         let is_own_key = |field: &Field| {
             compare::equality_key(field.value.clone()).is_ok_and(|key| key == field.value)

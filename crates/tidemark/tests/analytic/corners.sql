@@ -136,3 +136,13 @@ PREPARE p AS SELECT k FROM a WHERE (k = $1 OR $1 IS NULL) AND ($2::text IS NULL 
 SELECT string_agg(DISTINCT s::varchar COLLATE "C", ',' ORDER BY s::varchar COLLATE "C") FROM a
 SELECT string_agg(DISTINCT s COLLATE "C", ',' ORDER BY s COLLATE "C"), array_agg(DISTINCT s::varchar COLLATE "C" ORDER BY s::varchar COLLATE "C") FROM a
 SELECT ROW(k, 'a'), (k, s) IN ((1, 'a'), (2, NULL)), ROW(k, 'a')::couple = ROW(1, 'a')::couple FROM a ORDER BY (k, s)
+PREPARE p AS SELECT k, rank() OVER (ORDER BY k / $1) FROM a WHERE 2.5 > $1 ORDER BY k; EXECUTE p (2)
+PREPARE p AS SELECT k, rank() OVER (ORDER BY $1 IS NULL, k) FROM a WHERE k = $1; EXECUTE p (2)
+PREPARE p AS SELECT k FROM a WHERE date '2020-01-01' + k BETWEEN $1 AND $1 + interval '1 day' ORDER BY k; EXECUTE p ('2020-01-03')
+PREPARE p AS SELECT k FROM a WHERE k * 1.0 BETWEEN $1 AND $1 + 1 ORDER BY k; EXECUTE p (1.5)
+PREPARE p AS SELECT $1 FROM a WHERE k = $1
+SELECT NULL, count(*), 'each' FROM a GROUP BY x UNION ALL SELECT 1, 9, 'all' ORDER BY 2, 3
+SELECT 'a', NULL FROM a HAVING true
+SELECT 'a' AS c, 'a', x FROM a GROUP BY c, ROLLUP (x) ORDER BY c, x
+SELECT NULL FROM a GROUP BY 1 UNION SELECT 1
+PREPARE p AS SELECT rank() OVER (ORDER BY k + $1) FROM a GROUP BY x

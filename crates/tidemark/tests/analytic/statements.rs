@@ -258,6 +258,56 @@ async fn a_row_names_no_other_type_for_a_parameter_than_postgresql() {
     }
 }
 
+/// The statement with `$1` in each two of its places, in each way.
+fn with_parameter_in_pairs(statement: &str) -> Vec<String> {
+    // The places are the odd ones.
+    let parts = Vec::from_iter(statement.split(['{', '}']));
+    let uses = (1..parts.len()).step_by(2).flat_map(|place| {
+        let conditions = ["($1 IS NULL)", "($1 = 1)", "($1 = 1::int2)"];
+        let uses = if parts[place].is_empty() { conditions.to_vec() } else { vec!["$1"] };
+        uses.into_iter().map(move |text| (place, text))
+    });
+    let uses = Vec::from_iter(uses);
+    let mut statements = vec![];
+    for first in &uses {
+        for second in uses.iter().filter(|it| it.0 > first.0 && (it.1 != first.1 || it.1 == "$1")) {
+            let part = |(place, part): (usize, &&str)| match place {
+                _ if place == first.0 => first.1.to_owned(),
+                _ if place == second.0 => second.1.to_owned(),
+                _ if place % 2 == 1 && part.is_empty() => format!("(0 < {place})"),
+                _ => (*part).to_owned(),
+            };
+            statements.push(parts.iter().enumerate().map(part).collect());
+        }
+    }
+    statements
+}
+
+#[tokio::test]
+async fn a_parameter_that_is_used_twice_gets_postgresqls_type() {
+    let cluster = Cluster::start().await;
+    cluster.psql(include_str!("corners_schema.sql")).await;
+    let describe = async |client: &Client, sql: &str| {
+        let statement = client.prepare(sql).await;
+        let statement = statement.map_err(|error| error.code().expect(sql).code().to_owned())?;
+        let columns = Vec::from_iter(statement.columns().iter().map(|it| it.type_().oid()));
+        Ok::<_, String>((Vec::from_iter(statement.params().iter().map(Type::oid)), columns))
+    };
+    let (on_rows, on_columns) = (cluster.connect().await, cluster.connect_olap().await);
+    let mut differences = vec![];
+    for sql in include_str!("parameters.txt").lines().skip(1).flat_map(with_parameter_in_pairs) {
+        let (expected, actual) =
+            tokio::join!(describe(&on_rows, &sql), describe(&on_columns, &sql));
+        // A function that does not exist for the parameter's type may be refused instead.
+        let has_other_fault = expected.as_ref().is_err_and(|code| !code.starts_with("42P"));
+        if actual != expected && !(has_other_fault && actual.is_err()) {
+            differences.push(format!("{sql}\n    {expected:?}\n    but we give {actual:?}"));
+        }
+    }
+    let shown = differences[..differences.len().min(20)].join("\n");
+    assert!(differences.is_empty(), "{} differ:\n{shown}", differences.len());
+}
+
 #[tokio::test]
 async fn corners_of_sql_get_postgresqls_answer_or_are_refused() {
     let cluster = Cluster::start().await;
