@@ -1,12 +1,23 @@
-# B66: the publisher calls a file of its own missing
-
-**Open, with no script.** It was found too late for one, or for a fix.
+# B66: the publisher called a file of its own missing
 
 **How it showed.** With `--replicas 1 --pageserver-disk 32MB`, a table of `uuid[]` took about ten inserts of 12 MB, with checkpoints between them. The pageserver then logged once that the table
-"is held back", because a data file "in the bucket is missing". Nothing had touched the bucket. The status had no problem afterwards, and `verify` agreed.
-It showed in two of three runs on e60a70c, and not in one on ceb3d6a or in one on a6a0212. So it is not known whether it is new.
+"is held back", because a data file "in the bucket is missing". Nothing had touched the bucket. The status had no problem afterwards, and `verify` agreed. It showed in two of three runs on e60a70c.
 
-**Cause**, by reading alone. `TableDraft::compact` merges small files, starts the upload of the result, and may then compare that with an image. If the cache has not kept it, it is read from the bucket before it is there.
-The job fails as for a lost file, which counts towards writing the table anew. a6a0212 starts its uploads in the same way.
+**Cause.** The publisher starts an upload and goes on, and relied on its cache for whatever it read again. If the cache had not kept the object, it was read from the bucket before it was there.
+The job failed as for a lost file, so the table was written anew. There were three ways:
 
-**A fix to try.** Wait for that upload before entering images.
+- A file that was just merged gives rows to an image.
+- A row of such a file ends in the same job.
+- A table's next job begins before the cut that would wait for the last job's files and deletion vectors.
+
+**It is not new.** a6a0212 has all three, by reading.
+
+**Fix.** A read of the bucket first waits for this process's upload of that key, if one is under way (`bucket::until_uploaded`). So no writer need know what it will read again. An upload that is abandoned ends the wait.
+
+**Tests.** Three in `lake`'s `publisher/tests.rs`, one for each way, and one in `bucket.rs` for an abandoned upload. All four were seen to fail without the fix.
+`columnar/file_on_its_way_is_called_missing` is the case above, with rows deleted all the while. It failed in three of three runs on 9498a74, and passed in two of two with the fix.
+Without the deletes it passed once with the fix, but also twice without it, so that says little.
+
+**Cost.** Such a read waits for the upload, where it failed before. No format has changed.
+
+**Not checked independently.**

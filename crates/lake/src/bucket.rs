@@ -10,7 +10,7 @@ use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
 
 use crate::extent::Extent;
@@ -30,6 +30,9 @@ const OTHER_ANSWERS: usize = 20;
 
 /// This process's that are under way, oldest first.
 static REQUESTS: Mutex<Vec<Weak<Request>>> = Mutex::new(Vec::new());
+
+/// This process's uploads. Each channel closes when its upload is done or abandoned.
+static UPLOADS: Mutex<Vec<(Path, watch::Sender<()>)>> = Mutex::new(Vec::new());
 
 /// One is repeated until it succeeds, so only [`stuck_request`] tells that it does not.
 pub struct Request {
@@ -143,7 +146,18 @@ impl Lost {
 #[error("{0}")]
 pub struct Unavailable(pub(crate) String);
 
+/// A writer goes on from its objects while they are on their way, and its cache need not keep them.
+/// Until they have arrived, the bucket's "not found" is no loss.
+pub async fn until_uploaded(key: &str) {
+    let path = Path::from(key);
+    let upload = UPLOADS.lock().iter().rfind(|it| it.0 == path).map(|it| it.1.clone());
+    if let Some(upload) = upload {
+        upload.closed().await;
+    }
+}
+
 pub async fn fetch(store: &dyn ObjectStore, extent: &Extent) -> Result<Bytes> {
+    until_uploaded(&extent.key).await;
     let (path, lost) =
         (Path::from(&*extent.key), |problem| Lost { key: extent.key.clone(), problem });
     let mut wrong = Vec::new();
@@ -187,8 +201,14 @@ impl Uploads {
         let room = self.in_flight.admit(contents.len() as u64).await;
         let (store, path) = (self.store.clone(), Path::from(key));
         self.started += 1;
+        let (upload, awaited) = watch::channel(());
+        {
+            let mut uploads = UPLOADS.lock();
+            uploads.retain(|(_, upload)| !upload.is_closed());
+            uploads.push((path.clone(), upload));
+        }
         self.tasks.spawn(async move {
-            let _under_way = Request::begin(path.as_ref());
+            let _under_way = (Request::begin(path.as_ref()), awaited);
             while let Err(error) = store.put(&path, contents.clone().into()).await {
                 tracing::warn!("cannot upload {path} yet: {error}");
                 tokio::time::sleep(RETRY_PAUSE).await;
@@ -206,5 +226,26 @@ impl Uploads {
             outcome.context("an upload was interrupted")?;
         }
         Ok(self.started)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_object_is_missing_only_once_its_upload_is_abandoned() {
+        let never =
+            ThrottleConfig { wait_put_per_call: Duration::from_secs(3600), ..Default::default() };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), never));
+        let (extent, mut uploads) = (Extent::whole("abandoned", b"x"), Uploads::new(store.clone()));
+        uploads.start(&extent.key, Bytes::from_static(b"x")).await;
+        let mut read = std::pin::pin!(fetch(&*store, &extent));
+        assert!(futures::poll!(&mut read).is_pending());
+        drop(uploads);
+        assert!(read.await.unwrap_err().is::<Lost>());
     }
 }

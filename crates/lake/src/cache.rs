@@ -218,6 +218,8 @@ impl Cache {
     }
 
     async fn recover_or_fetch(self: &Arc<Self>, extent: &Extent) -> Result<Option<Bytes>> {
+        // Before it takes room from other loads.
+        bucket::until_uploaded(&extent.key).await;
         let is_large = (WHOLE_BYTES_MAX..self.bytes_max / 4).contains(&extent.bytes);
         let mut room = self.in_flight.admit(extent.bytes.min(WHOLE_BYTES_MAX)).await;
         if self.recover(extent).await

@@ -7,6 +7,7 @@ use futures::TryStreamExt;
 use node::config::StoreConfig;
 use object_store::memory::InMemory;
 use object_store::path::Path;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use rows::{Batch, Column, HeapAddress};
 use tempfile::TempDir;
@@ -239,4 +240,87 @@ async fn only_an_older_versions_floats_are_written_anew() {
     assert!(!file.may_hide_nan(&columns));
     Arc::make_mut(&mut file.statistics).columns[0].lower = None;
     assert!(file.may_hide_nan(&columns));
+}
+
+/// Writes one table to a bucket that takes long to show an upload, with a cache that keeps nothing.
+struct SlowUploads {
+    output: Output,
+    columns: Arc<[Column]>,
+    _bucket: Bucket,
+}
+
+impl SlowUploads {
+    const TABLE: TableId = TableId { database: 5, oid: 16384 };
+
+    async fn new() -> SlowUploads {
+        let bucket = Bucket::new();
+        let publisher = bucket.claim(1).await.unwrap();
+        let mut output = publisher.draft(Lsn(10), Arc::default()).unwrap().output(Lane::Small);
+        let slow =
+            ThrottleConfig { wait_put_per_call: Duration::from_secs(1), ..Default::default() };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), slow));
+        let limits = CacheLimits { disk_bytes: 0, memory_bytes: 1 << 20 };
+        let cache = bucket.caches.path().join("none");
+        output.lake = Lake::open(store, Default::default(), &cache, limits).unwrap();
+        output.uploads = output.lake.uploads();
+        SlowUploads { output, columns: [Column::new(1, "n", PgType::Int4)].into(), _bucket: bucket }
+    }
+
+    fn draft(&self, base: Option<Arc<Table>>) -> TableDraft {
+        TableDraft::new(Self::TABLE, self.columns.clone(), base, false)
+    }
+
+    /// Rows are named by their slots in the first block.
+    async fn finish(&mut self, mut draft: TableDraft, ended: &[u16], born: &[u16]) -> Arc<Table> {
+        let address = |slot: &u16| HeapAddress { block: 0, slot: *slot };
+        let addresses = UInt64Array::from_iter_values(born.iter().map(|it| address(it).to_bits()));
+        let values = Arc::new(Int32Array::from_iter_values(born.iter().map(|it| i32::from(*it))));
+        let born = Batch::new(self.columns.clone(), vec![values], addresses).unwrap();
+        let changes =
+            Changes { table: Self::TABLE, ended: ended.iter().map(address).collect(), born };
+        draft.apply(changes, &mut self.output).await.unwrap();
+        draft.finish(&mut self.output).await.unwrap()
+    }
+
+    /// A draft that has just merged a file with rows 1 to 3, and entered these images.
+    async fn merging(&mut self, images: Vec<StripeImage>) -> TableDraft {
+        let base = self.finish(self.draft(None), &[], &[1, 2, 3]).await;
+        self.output.uploads.finish().await.unwrap();
+        let (small, mut draft) = (base.files().cloned().collect(), self.draft(Some(base)));
+        draft.compact(images, small, &mut self.output).await.unwrap();
+        draft
+    }
+}
+
+fn live_rows(table: &Table) -> u64 {
+    table.files().map(DataFile::live_rows).sum()
+}
+
+#[tokio::test]
+async fn a_merged_file_on_its_way_gives_its_rows_to_an_image() {
+    let mut slow = SlowUploads::new().await;
+    let imaged = slow.finish(slow.draft(None), &[], &[1, 2, 3, 4]).await;
+    let files = imaged.files().map(DataFile::stored).collect();
+    let image = StripeImage { table: SlowUploads::TABLE, stripe: 0, position: Lsn(10), files };
+    let draft = slow.merging(vec![image]).await;
+    let table = slow.finish(draft, &[], &[]).await;
+    assert!(table.files().all(|file| file.is_image));
+    assert_eq!(live_rows(&table), 3);
+}
+
+#[tokio::test]
+async fn a_merged_file_on_its_way_loses_a_row() {
+    let mut slow = SlowUploads::new().await;
+    let draft = slow.merging(Vec::new()).await;
+    assert_eq!(live_rows(&*slow.finish(draft, &[2], &[]).await), 2);
+}
+
+#[tokio::test]
+async fn a_table_is_written_again_while_its_file_or_its_vector_is_on_its_way() {
+    let mut slow = SlowUploads::new().await;
+    let mut table = slow.finish(slow.draft(None), &[], &[1, 2, 3]).await;
+    for ended in [1, 2] {
+        table = slow.finish(slow.draft(Some(table)), &[ended], &[]).await;
+    }
+    assert_eq!(live_rows(&table), 1);
 }
