@@ -1,6 +1,6 @@
 # B62: a step waits for catalog pages of which a follower has kept nothing
 
-Open. One cause is shown. That it is all of what the seed met is a guess.
+One cause is shown and mended. The seed's refusal was never traced to it, and the seed has not been run with the fix. So the README still lists it, with no script.
 
 **How it showed.** Seed 290603 of the promise check, as in [B55](bug-B55-an-updated-table-falls-ever-further-behind.md), broke P42 once on 25df760, and four times with an attempt at B55.
 Late in the run a bystander's `latest` was refused. The query node was 28 to 80 kB of log behind for 5 to 8 s, and on 25df760 ingest logged no wait.
@@ -14,13 +14,22 @@ P42 held in it, and P7 broke after the twelfth update (B55). So the refusal itse
 
 A plan has no deadline, and all tables wait for it. Its fetch waits for room like any other, which took up to 11 s in B55's trace.
 
-**Cause.** A follower fetches a manifest's new layers before it adopts the manifest. Eviction goes by the map that it has, which does not name them.
-So if adopting takes over 15 s they are among the first to go, and `excerpt::choose` finds no relation that needs them. Then the own layers go, which had the same changes.
+**Cause.** A follower fetches a manifest's new layers before it adopts the manifest. Eviction went by the map that it had, which does not name them.
+So if adopting took over 15 s they were among the first to go, and `excerpt::choose` found no relation that needed them. Then the own layers went, which had the same changes.
 
-**Script.** `promises/follower_keeps_nothing_of_a_new_layer` stalls the store while the follower adopts, and in the end pauses the uploader. The layer left no excerpt, and `latest` was refused after 15 s.
+**Script.** `promises/follower_keeps_nothing_of_a_new_layer` stalls the store while the follower adopts, and in the end pauses the uploader. Without the fix the layer left no excerpt, and `latest` was refused after 15 s.
 With `PAUSE=0`, which leaves out the first stall, every evicted layer left one and `latest` answered. Each was run once in this form, and took 90 s.
 
-**Guessed.** That the seed's layers lost their excerpts in this way: evictions were not logged. By reading, an excerpt that is made before the adoption can also be evicted, and small images come before excerpts in the reserve.
+**Guessed.** That the seed's layers lost their excerpts in this way: evictions were not logged. By reading, small images come before excerpts in the reserve, and a new image of the catalogs has no rank there until it is adopted. The fix changes neither.
 And that in the runs which broke P42 the uploader was slow at the same moment, or lacked a layer too. B65 may have had a part in those, but the traced run met its case only for old positions.
 
-**What is left to try.** Let eviction and `excerpt::choose` see the map that is being adopted, as `check_heirs` does. No fix was tried: there was no time left to test a change to eviction.
+**Fix.** Eviction knows the map that is being adopted. A layer that only this map names leaves the excerpt that it would leave afterwards, and that excerpt ranks as current.
+Which layers may go, the checks before they do, and the size of the reserve are as they were. The new layers themselves still go first, since only they can go while the store is away.
+Also, if eviction and `check_heirs` both reduce a layer, the later no longer deletes the other's excerpt. That race, and the excerpt's rank, have no test of their own.
+
+**Test.** The script failed on 9498a74, and passed with the fix, where the layer left an excerpt. Two more runs with the fix, at a load over 300, could not set the case up: the follower had adopted before the stall.
+The tests of `pageservers` and `images` pass, and seven scripts of small disks.
+
+**Cost.** One more excerpt for each such layer, of at most 8 MB, within the same bound.
+
+**Not checked independently.**

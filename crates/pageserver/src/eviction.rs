@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -11,6 +11,7 @@ use base::Lsn;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use node::NodeConfig;
+use parking_lot::Mutex;
 use pgformat::catalog::FIRST_USER_OID;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -48,6 +49,21 @@ const SMALL_LAYERS_IN_RESERVE: u64 = 4;
 pub struct Eviction {
     wanted: Notify,
     is_under_way: AtomicBool,
+    /// The map that is being adopted. It decides only which excerpts are made and kept.
+    next: Mutex<Weak<LayerMap>>,
+}
+
+impl Eviction {
+    /// Fetching a manifest's new layers can take so long that the first are evicted before the map
+    /// names them. They leave excerpts for as long as `next` is held.
+    pub fn expect(&self, next: &Arc<LayerMap>) {
+        *self.next.lock() = Arc::downgrade(next);
+    }
+
+    /// To be taken before the view, so that one of them has a map that is adopted meanwhile.
+    fn next(&self) -> Option<Arc<LayerMap>> {
+        self.next.lock().upgrade()
+    }
 }
 
 /// What layers may take of the disk just now.
@@ -168,7 +184,12 @@ pub async fn run(shard: &Arc<Shard>) {
                     (Some(_), Some(false)) => {}
                     // No read here relies on a copy of a layer that the catalog does not name.
                     (None, _) | (_, Some(true)) => {
-                        reduce(shard, &shard.view(), &layer);
+                        let next = shard.eviction.next().filter(|it| it.contains(layer.id));
+                        let mut view = shard.view();
+                        if let Some(next) = next.filter(|_| !view.layers.contains(layer.id)) {
+                            view.layers = next;
+                        }
+                        reduce(shard, &view, &layer);
                         METRICS.evictions.inc();
                     }
                 }
@@ -202,6 +223,8 @@ pub fn reduce(shard: &Shard, view: &View, layer: &Arc<Layer>) {
     let excerpt = excerpt::write(&shard.disk, view, layer, small_layer_bytes(shard));
     match excerpt.inspect_err(|it| tracing::warn!("cannot keep a part of a layer: {it}")) {
         Ok(Some(excerpt)) => shard.disk.reduce(layer, excerpt.into()),
+        // Eviction and adoption may both reduce it, and the later must leave the other's excerpt.
+        _ if !shard.disk.has(layer) => {}
         _ => shard.disk.remove(layer),
     }
 }
@@ -209,14 +232,19 @@ pub fn reduce(shard: &Shard, view: &View, layer: &Arc<Layer>) {
 /// The layers to remove: first those that serve only old positions, and among equals the one unused
 /// for longest. What a restart needs stays, and so does what the bucket has lost.
 fn surplus(shard: &Shard) -> Vec<Arc<Layer>> {
-    let (view, room) = (shard.view(), Room::of(shard));
+    let (next, view, room) = (shard.eviction.next(), shard.view(), Room::of(shard));
     let limit = if room.is_store_slow { room.in_use } else { room.usual };
     let allowed = limit.min(room.published + view.layers.own_bytes());
     let Some(excess) = shard.disk.bytes().checked_sub(allowed) else { return Vec::new() };
 
     let mut residents = shard.disk.residents();
     let current = view.layers.current(&view.lifetimes);
-    let is_current = |it: &Residence| current.contains(&it.excerpt_of.unwrap_or(it.layer.id));
+    // Its whole layers still go first, since only they can go without an answer from the store.
+    let coming = next.map(|next| next.current(&view.lifetimes)).unwrap_or_default();
+    let is_current = |it: &Residence| match it.excerpt_of {
+        Some(whole) => current.contains(&whole) || coming.contains(&whole),
+        None => current.contains(&it.layer.id),
+    };
     // Changes are of no use without the images beneath them, and an excerpt has only what is small.
     residents.sort_by_cached_key(|it| {
         let is_image = it.layer.kind == LayerKind::Images;

@@ -293,6 +293,7 @@ impl Remote {
         let is_new = |it: &Published| !known.contains(it.layer.id) && !shard.disk.has(&it.layer);
         catalog.adopt(manifest.clone());
         let next = Arc::new(LayerMap::new(catalog));
+        shard.eviction.expect(&next);
         let mut warmed = cache::heirs_to_keep(shard, &next);
         warmed.retain(|it| warm_up_first && is_new(it));
         let ids: HashSet<_> = warmed.iter().map(|it| it.layer.id).collect();
@@ -300,7 +301,7 @@ impl Remote {
         let others = Vec::from_iter(others.cloned());
         let others = async {
             match warm_up_first {
-                true => cache::check_heirs(shard, next, others).await,
+                true => cache::check_heirs(shard, next.clone(), others).await,
                 false => repair::unconfirmed(shard, others).await,
             }
         };
