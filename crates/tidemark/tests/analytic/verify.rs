@@ -1,10 +1,19 @@
 //! `tidemark verify` passes when the views agree, and names the row when they do not.
 
+use std::fs;
+use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 
+use base::Lsn;
+use node::Role;
 use rows::{Changes, Table};
 use testkit::workload::Workload;
 use testkit::{Cluster, patiently, wait_until};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Command;
+
+use crate::{answer, refusal};
 
 /// Takes the publisher's place for good, and publishes a cut that lacks this table's first row.
 /// Returns once analysts miss the row.
@@ -140,4 +149,74 @@ async fn a_type_or_a_view_that_the_columnar_view_lacks_is_a_failure() {
     for name in ["typed", "shown"] {
         assert!(said.contains(&format!(".{name} could not be compared: ")), "{name} in {said}");
     }
+}
+
+/// Passes one session on to `address`. `before_copy` runs when it first asks for a table's rows.
+async fn relay(listener: TcpListener, address: &str, before_copy: impl Future<Output = ()>) {
+    let mut client = listener.accept().await.unwrap().0;
+    let mut server = TcpStream::connect(address).await.unwrap();
+    let ((mut requests, mut to_client), (mut replies, mut to_server)) =
+        (client.split(), server.split());
+    let forward = async {
+        let (mut sent, mut start) = (Vec::new(), 0);
+        while !sent.windows(4).any(|word| word == b"COPY") {
+            to_server.write_all(&sent[start..]).await.unwrap();
+            start = sent.len();
+            assert_ne!(requests.read_buf(&mut sent).await.unwrap(), 0, "it asked for no table");
+        }
+        before_copy.await;
+        to_server.write_all(&sent[start..]).await.unwrap();
+        tokio::io::copy(&mut requests, &mut to_server).await
+    };
+    tokio::select! {
+        _ = forward => {}
+        _ = tokio::io::copy(&mut replies, &mut to_client) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_table_may_take_ten_minutes_to_reach_the_position() {
+    let cluster = Cluster::start_with(&["--replicas", "1"]).await;
+    cluster.psql("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.checkpoint().await;
+    cluster.psql("INSERT INTO t VALUES (2); SELECT pg_current_xact_id()").await;
+    // No step and no cut ends inside a record, so the table is not at hand there.
+    let at = Lsn(cluster.position().await.0 - 3).to_string();
+
+    let (dir, config) = (cluster.dir(), cluster.config());
+    let (library, lag) = (dir.join("still.so"), fs::File::create(dir.join("missed")).unwrap());
+    let set_lag = |seconds: i64| lag.write_all_at(&(seconds * 1_000_000_000).to_ne_bytes(), 0);
+    set_lag(0).unwrap();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/promises/still.c");
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", source, &format!("-DWHERE={dir:?}"), "-o"]).arg(&library);
+    testkit::run(&mut cc).await;
+    cluster.stop_node("query-1").await;
+    let mut node = Command::new(Cluster::binary());
+    node.args(["query", "--config"]).arg(cluster.config_file("query-1")).stderr(Stdio::null());
+    let _node = node.env("LD_PRELOAD", &library).kill_on_drop(true).spawn().unwrap();
+    cluster.wait_for_state("query-1", node::State::Up).await;
+    let observer = cluster.connect_olap().await;
+    answer(&observer, "SET tidemark.read_at = 'available'").await;
+    // It waits for a position that never comes, and so shows when five minutes are over.
+    let timer = cluster.connect_olap_at(Lsn(1 << 60)).await;
+
+    let address = &config.with_role(Role::Query).next().unwrap().address;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (file, relayed) = (dir.join("cluster.toml"), listener.local_addr().unwrap().to_string());
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(address, &relayed)).unwrap();
+    let hold_up = async {
+        let waiting = "SELECT count(*) FROM pg_stat_activity
+            WHERE wait_event = 'Position' AND (query LIKE 'COPY%' OR query LIKE '%SELECT 7')";
+        let pass_time = async {
+            wait_until("both to wait", async || answer(&observer, waiting).await == "2").await;
+            set_lag(-600).unwrap();
+        };
+        tokio::join!(refusal(&timer, "SET tidemark.max_wait = '5min'; SELECT 7"), pass_time);
+        cluster.resume("pageserver-1").await;
+    };
+    let (verify, relay) =
+        (["verify", "--at", &at], relay(listener, address, cluster.pause("pageserver-1")));
+    let (verdict, (), ()) = tokio::join!(cluster.tidemark(&verify), relay, hold_up);
+    assert!(verdict.ends_with("2 rows in 1 tables."), "{verdict}");
 }
