@@ -24,4 +24,8 @@ So they do if the stored password is an MD5 hash, or has an unusual salt or numb
 **The fix had one fault, now mended.** A hand-made verifier of the right password was kept whatever its salt. With an empty salt, or one of 2,400 bytes, the reset reported success and the password did not log in. With 900 bytes the analytic endpoint refused.
 Now only a salt of the usual 16 bytes is kept. The test is `only_a_usual_verifier_counts_as_a_passwords_own` in `query`, which fails without that. All the cases above were then run again, and those three logged in.
 
-One password did not work even with a new verifier, which is the path from before the fix: a lone soft hyphen, written into the file by hand. It was not traced. The cluster never makes such a password.
+One password did not work even with a new verifier, which is the path from before the fix: a lone soft hyphen, written into the file by hand. That is [B67](bug-B67-a-reset-sets-a-password-that-does-not-log-in.md).
+
+**Checked independently** again, for the salt. Salts of 0, 1, 15, 17, 32 and 900 bytes were replaced, and so were a salt without its padding and verifiers with a stray space or colon. The password then logged in on both endpoints.
+One fault was left: with 1,500 zeros before its count of iterations, a verifier was kept, and the analytic endpoint refused it. The count is now compared as text.
+`a_reset_keeps_no_verifier_that_is_too_long_for_the_analytic_endpoint` fails without that. That mend has not been checked by another.

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use node::ClusterConfig;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use postgres_protocol::password::scram_sha_256;
+use stringprep::tables::{commonly_mapped_to_nothing, non_ascii_space_character};
+use unicode_normalization::is_nfkc;
 
 use crate::cluster_dir::ClusterDir;
 use crate::maintenance::ClusterOptions;
@@ -17,9 +19,21 @@ const TIME_MAX: Duration = Duration::from_secs(80);
 
 pub async fn reset(dir: &ClusterDir, options: ClusterOptions) -> Result<()> {
     let cluster = dir.load_unless(options.config.as_deref())?;
+    ensure!(
+        is_hashed_as_it_is(cluster.postgres.password.reveal()),
+        "the password in the configuration is empty, or has a character that a login may drop or \
+         replace, such as a soft hyphen or a ligature; choose another there"
+    );
     tokio::time::timeout(TIME_MAX, set_password(&cluster))
         .await
         .context("the primary has not confirmed the new password; see \"tidemark status\"")?
+}
+
+/// Where SASLprep changes a password, libpq and our library do not always agree on the result.
+/// And PostgreSQL takes the verifier of an empty one for none.
+fn is_hashed_as_it_is(password: &str) -> bool {
+    let is_mapped = |it| commonly_mapped_to_nothing(it) || non_ascii_space_character(it);
+    !password.is_empty() && !password.contains(is_mapped) && is_nfkc(password)
 }
 
 async fn set_password(cluster: &ClusterConfig) -> Result<()> {

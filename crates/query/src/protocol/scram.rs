@@ -56,7 +56,9 @@ impl Verifier {
 /// iterations, which could take any time to try, or an unusual salt, which a real login may refuse.
 pub fn is_verifier_of(stored: &str, password: &[u8]) -> bool {
     let log_in = || {
-        let verifier = Verifier::parse(stored).filter(|it| it.iterations == USUAL_ITERATIONS)?;
+        // By its text, since zeros in front can make a verifier too long for a login.
+        stored.strip_prefix(&format!("{MECHANISM}${USUAL_ITERATIONS}:"))?;
+        let verifier = Verifier::parse(stored)?;
         BASE64.decode(&verifier.salt).ok().filter(|salt| salt.len() == USUAL_SALT_BYTES)?;
         let mut client = ScramSha256::new(password, ChannelBinding::unsupported());
         let (exchange, challenge) = Exchange::begin(verifier, client.message(), b"own").ok()?;

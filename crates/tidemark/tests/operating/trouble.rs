@@ -196,6 +196,32 @@ async fn a_reset_to_the_same_password_ends_no_pooled_session() {
 }
 
 #[tokio::test]
+async fn a_reset_sets_no_password_that_would_not_log_in() {
+    let cluster = Cluster::start_with(&["--query-nodes", "0"]).await;
+    let (file, own) = (cluster.dir().join("edited.toml"), cluster.config().postgres.password);
+    let config = std::fs::read_to_string(cluster.config_file("gateway-1")).unwrap();
+    let reset = async |password| {
+        std::fs::write(&file, config.replace(own.reveal(), password)).unwrap();
+        cluster.try_tidemark(&["reset-password", "--config", file.to_str().unwrap()]).await
+    };
+    for password in ["", "\u{ad}", "a\u{1d2c}", "a\u{340}", "a\u{2135}"] {
+        assert!(reset(password).await.expect_err(password).contains("choose another"));
+        cluster.psql("SELECT 1").await;
+    }
+    reset("\u{e4}").await.unwrap();
+    testkit::psql(&cluster.url().replace(own.reveal(), "%C3%A4"), "SELECT 1").await;
+}
+
+#[tokio::test]
+async fn a_reset_keeps_no_verifier_that_is_too_long_for_the_analytic_endpoint() {
+    let cluster = Cluster::start().await;
+    let padded = "replace(rolpassword, '$4096:', '$' || repeat('0', 1500) || '4096:')";
+    cluster.psql(&format!("UPDATE pg_authid SET rolpassword = {padded} WHERE oid = 10")).await;
+    cluster.tidemark(&["reset-password"]).await;
+    cluster.olap("SELECT 1").await;
+}
+
+#[tokio::test]
 async fn the_runbook_leads_back_from_a_lost_password() {
     let cluster = Cluster::start().await;
     for accident in [
