@@ -18,4 +18,7 @@ B32's rule goes by time alone, and would condemn a large layer that is only slow
 
 **Checked independently.** An unreadable snapshot was named in 14 s, and unreadable log or Iceberg metadata did not hold compaction up. But with a deletion vector or a cut it had not returned after 50 s.
 Those reads give up, and the step was asked for again before the watch could end. A step that fails now reads again what the store last refused, under the watch.
-`compaction_ends_and_names_an_unreadable_deletion_vector` is the test. That mend has not been checked by another.
+`compaction_ends_and_names_an_unreadable_deletion_vector` is the test.
+
+**That mend was checked independently.** With two shards of two replicas, and deletes going on, an unreadable deletion vector was named in 39 s. On pageservers with new disks, an unreadable skeleton was named in 23 s.
+With every cut unreadable, compaction succeeded, also on new disks. Each time it succeeded once the objects were back, and `verify` agreed.

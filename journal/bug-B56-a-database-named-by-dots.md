@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Checked independently.** Its test was run again, and the change was read. Later, databases called `.`, `%2e`, `a&dbname=postgres`, `x?y#z/..` and `dbname=postgres` were each rightly refused as not empty.
+On 9498a74, 15 more names were each refused while they had a table, and took the copy once they were empty. Among them were `..`, `../postgres`, `host=x`, `%00`, `-d`, a URL, a space, quotes, a line break and 63 bytes.

@@ -15,4 +15,4 @@ A table that took over 5 minutes to reach the position "could not be compared". 
 **Checked independently**, on 9498a74. While a table waited for frozen pageservers, SIGINT and SIGTERM each ended `verify` within 3 s, and left no process or directory. A query node that died was reported at once,
 an unreadable data file in 6 s, and pageservers that died or froze before the row store had given its rows in a minute.
 The cost is as stated: with the pageservers killed after that, `verify` said nothing for 90 s and across ten minutes of the query node's clock, and named the table once that clock had passed the day.
-On a loaded machine the script often ends as not set up, since it may stop the pageservers too early. The suite's test stops them when the table is asked for.
+On a loaded machine the script's way of stopping the pageservers came too early in four tries of five. The suite's test stops them when the table is asked for.

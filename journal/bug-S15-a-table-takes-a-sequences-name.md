@@ -17,3 +17,5 @@ setting is then turned off without which it does not parse. Each value goes by i
 
 **Checked independently.** Its test was run again. Sequences with quotes, dots, stars, line breaks and accents in their names, an identity's and an extension's gave equal dumps, as a superuser and as the owner,
 also from a standby. That a view or another sequence under the name fails at the locks was only read. The fix had broken two kinds of import, and there is no argument for each sequence any more: [B60](bug-B60-import-fails-on-ordinary-sources.md).
+
+Later, 16 whole imports ran while an ordinary role swapped a sequence with a table that had such an index, every 2 to 600 ms. Three came in and the rest failed with an error. The function never ran at the source.

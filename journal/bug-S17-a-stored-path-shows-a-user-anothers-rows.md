@@ -11,4 +11,11 @@ by a setting, by the time it takes, or by whether the import fails.
 
 **Test.** `operating/importing`: `a_users_stored_path_shows_its_function_no_row`, which failed before. It replaces the comparison's own test. The case by hand shows no row now.
 
-**Cost.** W42 is open for all that the comparison had caught. The code is again what it was before that fix; the removal has not been checked by another.
+**Cost.** W42 is open for all that the comparison had caught. The code is again what it was before that fix.
+
+**Checked independently**, on 9498a74. The database's owner stored paths for itself, for the database and for the empty one that was replaced, and a text search configuration of its own. It put its own `lower`, `md5`, `||`, `format`, `setval`,
+`current_setting` and `pg_namespace` into three schemas. Each logged its role, its argument and what it could read. The superuser's and a third role's indexes, checks, statistics, generated columns, partition key and materialized view
+called such names without a schema. An ordinary query by the superuser did spring the trap.
+
+In four imports, as the superuser and as a role that may only read, none of that code ran at the source. In the copy it ran only as its owner, on its own rows, and read no others. The dumps were equal, as for pgbench's tables with 500,000 rows.
+A stored `role` failed the import with "permission denied".

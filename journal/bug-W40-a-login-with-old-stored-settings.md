@@ -27,3 +27,7 @@ If they differ, its queries fail with 55000, and say to connect again. While the
 **Cost.** Such a session is also refused for a change that was made after its login, but before its first query on a current node, and for a setting that it does not use.
 
 **Checked independently**, by reading only: each way to a query, a description or a `COPY` passes the check, and a block cannot change `read_at` so as to confirm old settings. Nothing was found.
+
+It was then run, on 9498a74, with the time zone changed for the system, the database, the role, the role in the database and all roles, and also added and reset. Once the node had caught up, these all failed with 55000:
+a statement that had been prepared before, an open block, a query after `DISCARD ALL`, `COPY`, a query on the catalogs, an exact position, and `current_setting`. A new session had the right date.
+A cursor from before still gave its rows, which are those of its position. `SHOW` is not refused, and gives the session's old value.

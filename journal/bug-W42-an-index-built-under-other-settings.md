@@ -25,3 +25,5 @@ These were only considered:
 - Building under a stored path. That is S1 again.
 - Keeping the comparison for settings other than the path. It would still evaluate users' expressions in the superuser's statement, under settings that they choose, and had no check of its own.
 - Refusing every such index. That would refuse a source for any index on a function that is not compiled, since the path always differs. Older tests require that those come in.
+
+The removal was checked independently: see S17.
