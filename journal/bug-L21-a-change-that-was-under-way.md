@@ -26,7 +26,7 @@ And a store that could not write log was given another history's bucket: the ref
 
 **Cost.** One conditional read for each run of log, note and batch of deletions. A round had one already, so it is slower only with more than four runs. No format changes.
 
-**Limits.** A store that changes buckets between the look and the request, with no request failing, is not noticed: [L23](bug-L23-an-exchange-under-a-request.md).
+**Limits.** A store that changes buckets between the look and the request, with no request failing, still gets the deletions: [L23](bug-L23-an-exchange-under-a-request.md).
 
 **The list of safekeepers.** `safekeepers replace`, beside another history's bucket, wrote its list there. The command and the primaries now compare the bucket with the safekeepers' log as `down` does, between reading the list and replacing it.
 They also refuse a bucket whose log ends before the safekeepers' begins. The primaries try again until the right one is back. That is in the background, and only while the list is out of date, so no failover waits for it.

@@ -6,6 +6,7 @@
 //! earlier epoch's runs count only up to where the restores since have left that history.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,6 +18,7 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use pgformat::wal::{SEGMENT_BYTES, segment_name, segment_start};
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::remote::{Root, lineage, manifest_path};
@@ -33,6 +35,9 @@ const COMPRESSION_LEVEL: i32 = 1;
 /// A run is held in memory while it is sent or read, so these bound the memory.
 const UPLOADS_MAX: usize = 4;
 pub(crate) const DOWNLOADS_MAX: usize = 8;
+
+/// With those that have been sent, and wait for their names.
+const UNFINISHED_MAX: usize = 4 * UPLOADS_MAX;
 
 /// Of the runs that tell a bucket's history, no further one is read after so much.
 const COMPARED_BYTES: u64 = 16 << 20;
@@ -81,8 +86,9 @@ impl Run {
 
 /// Copies committed log from the safekeepers. The range begins and ends where records do.
 pub async fn upload(store: &dyn ObjectStore, config: &NodeConfig, range: Range<Lsn>) -> Result<()> {
-    let put = |path: Path, bytes: Vec<u8>| async move {
+    let put = |path: Path, bytes: Vec<u8>, room| async move {
         let written = store.put(&path, bytes.into()).await;
+        drop(room);
         written.map(drop).with_context(|| format!("cannot write {path} in the bucket"))
     };
     upload_with(config, range, put).await
@@ -176,13 +182,16 @@ pub(crate) async fn copy(
     Ok(())
 }
 
+/// `put` is given the run's room in memory too, and drops it when it no longer holds the bytes.
 pub(crate) async fn upload_with<F: Future<Output = Result<()>>>(
     config: &NodeConfig,
     range: Range<Lsn>,
-    put: impl Fn(Path, Vec<u8>) -> F,
+    put: impl Fn(Path, Vec<u8>, OwnedSemaphorePermit) -> F,
 ) -> Result<()> {
     let run_bytes_max = crate::memory::Shares::of(&config.cluster).archived_run;
+    let memory = &Arc::new(Semaphore::new(UPLOADS_MAX));
     let next_run = |(mut reader, start): (LogReader, Lsn)| async move {
+        let room = memory.clone().acquire_owned().await?;
         let mut log = Vec::new();
         let left = range.end.bytes_since(start);
         while (log.len() as u64) < left.min(run_bytes_max) {
@@ -191,15 +200,15 @@ pub(crate) async fn upload_with<F: Future<Output = Result<()>>>(
         log.truncate(left as usize);
         let run = Run::new(config.cluster.epoch, start..start + log.len() as u64);
         let end = run.range.end;
-        anyhow::Ok((start < end).then_some(((run, log), (reader, end))))
+        anyhow::Ok((start < end).then_some(((run, log, room), (reader, end))))
     };
     let put = &put;
-    let upload = |(run, log): (Run, Vec<u8>)| async move {
-        put(run.path, tokio::task::spawn_blocking(move || compress(&log)).await??).await
+    let upload = |(run, log, room): (Run, Vec<u8>, OwnedSemaphorePermit)| async move {
+        put(run.path, tokio::task::spawn_blocking(move || compress(&log)).await??, room).await
     };
     let reader = LogReader::new(config, range.start);
     let runs = futures::stream::try_unfold((reader, range.start), next_run);
-    runs.try_for_each_concurrent(UPLOADS_MAX, upload).await
+    runs.try_for_each_concurrent(UNFINISHED_MAX, upload).await
 }
 
 fn compress(log: &[u8]) -> std::io::Result<Vec<u8>> {

@@ -27,6 +27,10 @@ pub enum Step {
     GarbageFound,
     /// They have been, and others may not have.
     GarbageDeleted,
+    /// The uploader has made sure of the bucket, and is about to write log or a note.
+    WriteAllowed,
+    /// It has, and is about to delete.
+    DeletionAllowed,
 }
 
 #[derive(Clone)]
@@ -61,6 +65,8 @@ impl Hold {
             Step::ImageEntering => "image-entering",
             Step::GarbageFound => "garbage-found",
             Step::GarbageDeleted => "garbage-deleted",
+            Step::WriteAllowed => "write-allowed",
+            Step::DeletionAllowed => "deletion-allowed",
         };
         let mut held = None;
         let is_named = |text: String| text.trim().split(',').any(|it| it == name);

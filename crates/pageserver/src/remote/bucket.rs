@@ -3,10 +3,11 @@
 //! ```text
 //! pages/<shard>/manifest
 //! pages/<shard>/lists/<revision>-<random>
+//! pages/<shard>/staged/<random>
 //! pages/<shard>/<generation>/<layer>
 //! ```
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ pub struct Bucket {
     store: Arc<dyn ObjectStore>,
     /// See [`super::own`].
     pub(super) without_retries: Arc<dyn ObjectStore>,
+    /// Those of [`super::own::Staged`] that are still to be copied.
+    pub(super) staged: Arc<Mutex<HashSet<Path>>>,
     shard: u32,
     health: Arc<Health>,
     /// Each shard's manifest as it was last seen. Only what differs from it is transferred.
@@ -89,7 +92,8 @@ enum Found {
 
 impl Bucket {
     pub fn new(store: Arc<dyn ObjectStore>, shard: u32, health: Arc<Health>) -> Bucket {
-        Bucket { without_retries: store.clone(), store, shard, health, known: Arc::default() }
+        let (staged, known) = Default::default();
+        Bucket { without_retries: store.clone(), store, staged, shard, health, known }
     }
 
     /// For a replica, which may become the uploader.

@@ -491,7 +491,11 @@ async fn write_records(shard: &Shard) -> Result<()> {
 
 /// Runs count without a manifest, so none may be put in a bucket that another history has gone on in.
 async fn archive_log(shard: &Shard, range: Range<Lsn>) -> Result<()> {
-    let put = |path, bytes: Vec<u8>| async move { own::put(shard, &path, bytes.into()).await };
+    let put = |path, bytes: Vec<u8>, room| async move {
+        let staged = own::stage(shard, bytes.into()).await?;
+        drop(room);
+        staged.copy_to(&path).await
+    };
     archive::upload_with(&shard.config, range, put).await
 }
 

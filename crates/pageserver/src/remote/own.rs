@@ -3,16 +3,21 @@
 //!
 //! The store may come up on such a bucket whenever it has failed to answer. So each attempt follows a
 //! look at the manifest, and the client repeats none by itself. All fail as [`own_manifest`] does.
+//!
+//! The bucket may still be exchanged between the look and the request. So an object is first [`stage`]d
+//! under a random name. After the look it is copied to its own name, which fails in a bucket that did
+//! not get it. Nothing ties a deletion to its look in that way.
 
 use std::collections::HashSet;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, future};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
+use publisher::{Hold, Step};
 use tokio::time::sleep;
 
 use super::own_manifest;
@@ -29,16 +34,81 @@ pub async fn store(shard: &Shard) -> Result<&dyn ObjectStore> {
 }
 
 pub async fn put(shard: &Shard, path: &Path, bytes: Bytes) -> Result<()> {
-    let bytes = &bytes;
-    insist(shard, |store| async move { store.put(path, bytes.clone().into()).await.map(drop) })
-        .await?;
+    stage(shard, bytes).await?.copy_to(path).await
+}
+
+/// An object under a random name, which nobody reads. It is deleted when this is dropped, or else by a sweep.
+pub struct Staged<'a> {
+    shard: &'a Shard,
+    path: Path,
+}
+
+pub async fn stage(shard: &Shard, bytes: Bytes) -> Result<Staged<'_>> {
+    // An attempt that failed may have reached another bucket, so each has a name of its own.
+    let staged = insist(shard, || async {
+        let staged = Staged::new(shard);
+        let written = shard.bucket.without_retries.put(&staged.path, bytes.clone().into()).await;
+        Ok(written.map(|_| staged))
+    })
+    .await?;
     METRICS.uploaded_bytes.inc_by(bytes.len() as u64);
-    Ok(())
+    Ok(staged)
+}
+
+impl Staged<'_> {
+    fn new(shard: &Shard) -> Staged<'_> {
+        let path = Path::from(format!("{}/{:032x}", staging(shard), rand::random::<u128>()));
+        shard.bucket.staged.lock().insert(path.clone());
+        Staged { shard, path }
+    }
+
+    pub async fn copy_to(self, path: &Path) -> Result<()> {
+        let shard = self.shard;
+        let is_copied = insist(shard, || async {
+            let store = store(shard).await?;
+            hold(shard, Step::WriteAllowed).await;
+            Ok(match store.copy(&self.path, path).await {
+                Err(Error::NotFound { .. }) => Ok(false),
+                copied => copied.map(|()| true),
+            })
+        })
+        .await?;
+        ensure!(is_copied, "what was sent for {path} is not there; is this the right bucket?");
+        Ok(())
+    }
+}
+
+impl Drop for Staged<'_> {
+    fn drop(&mut self) {
+        let (bucket, path) = (self.shard.bucket.clone(), self.path.clone());
+        bucket.staged.lock().remove(&path);
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async move { bucket.without_retries.delete(&path).await });
+        }
+    }
+}
+
+/// Deletes those that this uploader does not wait for. No manifest names one, so that takes no note.
+pub async fn sweep_staged(shard: &Shard) -> Result<()> {
+    let mut paths = shard.bucket.list(&staging(shard)).await;
+    // What lies deeper is not this cluster's.
+    paths.retain(|path| path.parts().count() == 4 && !shard.bucket.staged.lock().contains(path));
+    if paths.is_empty() { Ok(()) } else { delete(shard, &paths).await }
+}
+
+fn staging(shard: &Shard) -> String {
+    format!("pages/{}/staged", shard.number)
+}
+
+async fn hold(shard: &Shard, step: Step) {
+    Hold::new(&shard.config.dir, &METRICS.transcoder_held).at(step).await
 }
 
 pub async fn delete(shard: &Shard, paths: &[Path]) -> Result<()> {
     let left = &Mutex::new(HashSet::<_>::from_iter(paths.iter().cloned()));
-    insist(shard, |store| async move {
+    insist(shard, || async move {
+        let store = store(shard).await?;
+        hold(shard, Step::DeletionAllowed).await;
         let paths = Vec::from_iter(left.lock().iter().cloned().map(Ok));
         let mut failure = Ok(());
         let note = |outcome| {
@@ -50,25 +120,31 @@ pub async fn delete(shard: &Shard, paths: &[Path]) -> Result<()> {
             future::ready(())
         };
         store.delete_stream(futures::stream::iter(paths).boxed()).for_each(note).await;
-        failure
+        Ok(failure)
     })
     .await?;
     METRICS.deleted_objects.inc_by(paths.len() as u64);
     Ok(())
 }
 
-async fn insist<'a, F: Future<Output = object_store::Result<()>>>(
-    shard: &'a Shard,
-    request: impl Fn(&'a dyn ObjectStore) -> F,
-) -> Result<()> {
+/// Repeats an attempt for as long as it is the store that fails it.
+async fn insist<T, F: Future<Output = Result<object_store::Result<T>>>>(
+    shard: &Shard,
+    attempt: impl Fn() -> F,
+) -> Result<T> {
     let (under_way, mut failures) = (shard.health.begin_request(), 0);
-    while let Err(error) = request(store(shard).await?).await {
+    loop {
+        let error = match attempt().await? {
+            Ok(answer) => {
+                shard.health.note_answer(&under_way);
+                return Ok(answer);
+            }
+            Err(error) => error,
+        };
         failures += 1;
         match failures < QUIET_ATTEMPTS {
             true => sleep(QUIET_PAUSE * failures).await,
             false => shard.bucket.pause_after(&under_way, &error).await,
         }
     }
-    shard.health.note_answer(&under_way);
-    Ok(())
 }

@@ -49,13 +49,18 @@ pub async fn run<F: Future<Output = Result<Vec<Path>>>>(
     }
 }
 
-/// Replaced layers, and the leavings of uploads that were cut short.
+/// Replaced layers, and the leavings of uploads that were cut short. What those had staged is deleted at once.
 ///
 /// Each manifest is its predecessor plus layers of its own generation. So an object of this
 /// generation or an earlier one, which this uploader has neither in its manifest nor waiting to go
 /// there, will never be named.
 pub async fn layers(shard: &Shard, ours: Generation) -> Result<Vec<Path>> {
-    let (objects, lists) = tokio::join!(shard.bucket.list_layers(), shard.bucket.unused_lists());
+    let (objects, lists, staged) = tokio::join!(
+        shard.bucket.list_layers(),
+        shard.bucket.unused_lists(),
+        own::sweep_staged(shard)
+    );
+    staged?;
     // Taken after the listing, so that it knows of every upload that the listing saw.
     let layers = shard.layers();
     let garbage = objects.into_iter().filter(|&(_, generation, id)| {

@@ -90,8 +90,10 @@ async fn fill(shard: &Shard, gap: Range<Lsn>, damaged: Option<&Run>) -> Result<b
     );
     shard.health.report(Concern::LostLog, problem);
     let stale = &Mutex::new(damaged.map(|run| run.path.clone()));
-    let put = |path, bytes: Vec<u8>| async move {
-        remote::own::put(shard, &path, bytes.into()).await?;
+    let put = |path, bytes: Vec<u8>, room| async move {
+        let staged = remote::own::stage(shard, bytes.into()).await?;
+        drop(room);
+        staged.copy_to(&path).await?;
         stale.lock().take_if(|stale| *stale == path);
         Ok(())
     };

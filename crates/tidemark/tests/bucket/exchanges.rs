@@ -89,6 +89,51 @@ async fn log_that_the_store_has_refused_is_not_put_in_the_next_bucket() {
     cluster.checkpoint().await;
 }
 
+/// Returns when a run of log is on its way, and the uploader has made sure of the bucket.
+async fn hold_a_run(cluster: &Cluster) {
+    cluster.checkpoint().await;
+    cluster.hold_transcoder_of("pageserver-1", "write-allowed");
+    cluster.psql(&insert("new", 1)).await;
+    let hurry = async {
+        let _ = cluster.try_tidemark(&["checkpoint"]).await;
+        std::future::pending().await
+    };
+    let is_held =
+        async || cluster.metric("pageserver-1", "tidemark_pageserver_transcoder_held").await > 0.0;
+    tokio::select! {
+        () = hurry => {}
+        () = wait_until("a run is on its way", is_held) => {}
+    }
+}
+
+#[tokio::test]
+async fn log_that_is_on_its_way_does_not_reach_the_next_bucket() {
+    let (cluster, other) = fork(&SMALL, 20_000).await;
+    let before = objects(&other, "log");
+    hold_a_run(&cluster).await;
+    exchange_buckets(&cluster, &other).await;
+    cluster.release_transcoder();
+    until_its_turn_has_ended(&cluster).await;
+    assert_eq!(objects(&bucket(&cluster), "log"), before);
+
+    exchange_buckets(&cluster, &other).await;
+    cluster.checkpoint().await;
+}
+
+#[tokio::test]
+async fn what_a_killed_uploader_had_staged_is_swept() {
+    let cluster = Cluster::start_with(&[&SMALL[..], &["--retention=1s"]].concat()).await;
+    cluster.psql("CREATE TABLE t (history text)").await;
+    hold_a_run(&cluster).await;
+    cluster.stop_node("pageserver-1").await;
+    let left = objects(&bucket(&cluster), "pages/0/staged");
+    assert!(!left.is_empty());
+    cluster.release_transcoder();
+    cluster.start_node("pageserver-1").await;
+    let is_swept = async || left.keys().all(|key| !bucket(&cluster).join(key).exists());
+    wait_until("it is swept", is_swept).await;
+}
+
 /// This history has more revisions, so the pageserver takes the other for an older copy.
 async fn fork_and_get_ahead() -> (Cluster, PathBuf) {
     let (cluster, other) = fork(&SMALL, 20_000).await;
