@@ -25,6 +25,7 @@ And a store that could not write log was given another history's bucket: the ref
 `storage/buckets_are_exchanged_under_load` passes: two shards, nine exchanges with another history, an older copy and an empty directory.
 
 **Cost.** One conditional read for each run of log, note and batch of deletions. A round had one already, so it is slower only with more than four runs. No format changes.
+It was much slower then. A backlog of 745 MB, in 45 runs, took 71 s to reach a store of 2 to 5 s on 9498a74. With [L23](bug-L23-an-exchange-under-a-request.md)'s fix, where the look no longer holds up the next run, it takes 42 s. One run each.
 
 **Limits.** A store that changes buckets between the look and the request, with no request failing, still gets the deletions: [L23](bug-L23-an-exchange-under-a-request.md).
 
@@ -33,7 +34,7 @@ They also refuse a bucket whose log ends before the safekeepers' begins. The pri
 `new_safekeepers_are_not_listed_in_another_historys_bucket` is the test, and fails on ceb3d6a. The command takes a listing of the log and a round of reads longer.
 By reading, a primary that finds a *newer* list in the wrong bucket takes its own for written until it restarts, as it did before.
 
-**Checked independently.** For what was run, see [L22](bug-L22-commands-added-to-another-log.md). Read only: each run takes two requests in a row, so a large backlog of log may reach a slow store at half the rate that it did.
+**Checked independently.** For what was run, see [L22](bug-L22-commands-added-to-another-log.md). Read only: each run takes two requests in a row, so a large backlog of log may reach a slow store at half the rate that it did. That has since been measured: see the cost.
 The unit test that deleted through `Bucket::delete` now deletes from the store itself, and asserts what it did before. It is as strict.
 
 **The list was checked independently**, for whether a cluster can fail to list its safekeepers in its own bucket. None did. It was listed after an upgrade from a6a0212, with all three replaced (two under load), after a restore,

@@ -1,16 +1,40 @@
 # L23: the bucket is exchanged under a request
 
-**Open.** It is what is left of [L21](bug-L21-a-change-that-was-under-way.md).
+**Mended for the uploader's log and notes. Open for deletions.** It is what is left of [L21](bug-L21-a-change-that-was-under-way.md).
 
 **How it showed.** `storage/bucket_is_exchanged_under_a_request` renames the directory of a running store of 3 s, after the uploader has looked at the manifest. The other history got the run of log that followed.
-By reading, a batch of deletions can reach an older copy in the same way. So can either if the uploader is paused between the look and the request.
+`storage/bucket_is_exchanged_under_a_deletion` does so with an older copy, which loses a run. Either can happen too if the uploader is paused between the look and the request.
 
-**Cause.** The look and the change are two requests, and nothing ties the second to the bucket that answered the first.
+**Cause.** The look and the change are two requests, and nothing tied the second to the bucket that answered the first.
 
-**Why it is not mended.** S3's conditions speak only of the object that is changed.
+**Fix.** A run or a note is put under a random name, `pages/N/staged/…`. Then comes the look, and then a copy to its own name (`remote/own.rs`). Another bucket lacks the source, so the copy fails there, and the uploader's turn ends.
+The staged object is deleted at once, or else by the next sweep. A run gives up its memory once it is staged, so four are being sent at all times, as before L21.
 
-- A deletion cannot be made safe. An older copy has the same object under the same key and tag, and differs only in other objects. However late the look, the exchange can come after it.
-- A write could be. The run would be put under a random name before the look, and copied to its own after it, which fails in any other bucket. An upload in parts would do likewise.
-  That adds requests in a row to every round, and a new kind of garbage. It was not built.
+| Thought of, and not built | Why not |
+|---|---|
+| Readers ignore a run whose writer the manifest does not know | A fork of a running cluster's copy knows the writer too. And it changes the format, and what a restore reaches |
+| A conditional put over a placeholder | Every reader of `log/` would have to know placeholders, and a sweep could delete one that has since been filled |
+| The writer looks again, and takes its run back | It may die first, or have replaced the other's run of that name. And the deletion may reach the right bucket |
+| An upload in parts | Its leavings are in no listing, and the local store's uploads outlive an exchange |
+
+**Tests.** `bucket/exchanges`: `log_that_is_on_its_way_does_not_reach_the_next_bucket` fails with a plain put in place of the copy. `what_a_killed_uploader_had_staged_is_swept` is for the new garbage, and has not been seen to fail.
+The first script fails on 9498a74 and passes now.
+
+**Cost.** A copy and a deletion for each run and note, and a listing for each sweep. A round waits for the look and the copy after its last run: two requests, and with `--store s3://…` the reads of the deed around the copy.
+A bucket that keeps versions keeps the log twice. No format changes, but an older version does not sweep `staged/`.
+A backlog of 745 MB reached a store of 2 to 5 s at 18 MB/s, and at 10 before the fix. That is one run each, with the least memory and so runs of 16 MB. Kestrel's peak is 16 MB/s, and by default runs are eight times as large.
+Kestrel's job itself was not run, nor anything on real S3. By reading, if S3 fails a copy after it has answered 200 and the client misses that, the run is put back before any trimming, as a lost one is.
+
+**What is left, by reading.**
+
+- Two exchanges within three requests, so that the other bucket gets the put and the copy, and the right one the look. Or a copy of the bucket that was taken while the run was staged, and has become another history before the uploader goes on.
+- The writes of `down` and `restore` ([L22](bug-L22-commands-added-to-another-log.md)), and that of a lost `epochs/restores`, are not staged.
+
+**Deletions are open, and no fix was built.** An older copy has the same object under the same key and, on S3, the same tag. So no single request can be safe, however late the look.
+It is not impossible in several: copy a staged tombstone over the object, read its tag, and delete on condition of that tag. But:
+
+- `object_store` has no conditional deletion, nor has the local store. A store that ignores the condition gains nothing.
+- It takes three requests for each object, where one now takes a thousand.
+- A crash leaves tombstones under real names. `restore` takes an earlier manifest if all that it names is listed, so it would restore a broken one. Every listing and read would first have to learn of tombstones, older versions' too.
 
 **What avoids it.** Stop the cluster before its bucket is exchanged. A store that is only restarted on another bucket fails the requests that are under way, and L21's fix covers those.
