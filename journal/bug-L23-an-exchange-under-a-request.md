@@ -18,7 +18,9 @@ The staged object is deleted at once, or else by the next sweep. A run gives up 
 | An upload in parts | Its leavings are in no listing, and the local store's uploads outlive an exchange |
 
 **Tests.** `bucket/exchanges`: `log_that_is_on_its_way_does_not_reach_the_next_bucket` fails with a plain put in place of the copy. `what_a_killed_uploader_had_staged_is_swept` is for the new garbage, and has not been seen to fail.
-The first script fails on 9498a74 and passes now.
+The first script fails on 9498a74 and passes now. The fix has not been checked independently.
+On an overloaded machine, three older tests failed with it. `bucket/cache`'s `a_disk_a_third_…` and `pageservers/damage`'s `a_damaged_layer_that_is_not_published_…` failed there without it too.
+`pageservers/uploads`' `a_stalled_store_…` counted too many layers in one of two runs, and in neither of two without it. The cause was not found.
 
 **Cost.** A copy and a deletion for each run and note, and a listing for each sweep. A round waits for the look and the copy after its last run: two requests, and with `--store s3://…` the reads of the deed around the copy.
 A bucket that keeps versions keeps the log twice. No format changes, but an older version does not sweep `staged/`.
