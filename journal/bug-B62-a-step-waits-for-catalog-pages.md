@@ -27,7 +27,8 @@ And that in the runs which broke P42 the uploader was slow at the same moment, o
 Which layers may go, the checks before they do, and the size of the reserve are as they were. The new layers themselves still go first, since only they can go while the store is away.
 Also, if eviction and `check_heirs` both reduce a layer, the later no longer deletes the other's excerpt. That race, and the excerpt's rank, have no test of their own.
 
-**Test.** The script failed on 9498a74, and passed with the fix, where the layer left an excerpt. Two more runs with the fix, at a load over 300, could not set the case up: the follower had adopted before the stall.
+**Test.** The script failed in three of three runs on 9498a74. With the fix it passed twice, and the layer left an excerpt. Four more runs with the fix, at loads of 200 to 370, could not set the case up.
+By their directories the uploader had split the layers among its manifests otherwise, and the follower had adopted before the stall. By reading the fix has no part in that, but no run without it met this.
 The tests of `pageservers` and `images` pass, and seven scripts of small disks.
 
 **Cost.** One more excerpt for each such layer, of at most 8 MB, within the same bound.
