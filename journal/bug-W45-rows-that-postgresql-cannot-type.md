@@ -43,3 +43,16 @@ Then `$1` was put in each two places of 20 statements, which made 2,024. 297 dif
 All three were seen to fail without the fix. A construct that is not in `parameters.txt` has its order from reading alone.
 
 **Cost.** The second binding, which was not timed. A named window that no call uses can now be the reason for a refusal.
+
+What it mended beside has numbers of its own: [W47](bug-W47-parameter-in-a-window-divides-as-an-integer.md), [B69](bug-B69-between-refuses-a-parameter-used-twice.md) and [B70](bug-B70-literal-in-a-grouped-side-of-a-union.md).
+
+**The order of reading was checked independently.** Some 1,200 new statements were prepared and run on PostgreSQL, on 9498a74 and on the fix: named, nested and correlated windows, grouping sets, `FILTER`, recursion, views, `LATERAL`,
+set operations, volatile calls, and parameters beside columns of 18 types. 28 ran as a role with column privileges, row security and a revoked function, and nothing was checked less. 77 agreed with PostgreSQL that had not. No answer became wrong.
+- The fix had caused [C40](bug-C40-inherited-windows-are-read-again.md). The check also found the older [W48](bug-W48-window-that-no-call-uses.md). Both are mended.
+- It cost two rare errors, which stay. A negative or null frame offset fails also in a window that no call uses. An aggregate in a subquery is refused if it reads an outer column, and its own query's only in the window of a further subquery.
+- 6,000 generated queries ran on the fix, and the next 4,000 with those two mended (seeds 7,450,000 to 7,460,000). Two differed, and do so on 9498a74. In seed 7,455,497 only PostgreSQL casts an infinity that the result does not need,
+  and in 7,458,871 each side meets another bad value first. [docs/sql.md](../docs/sql.md) leaves both open, but the test excuses only errors of class 22, and PostgreSQL's are 0A000 here. The test was left as it is.
+- As before, a column's privilege is checked at the scan. So one that is never read needs none, as in a window that no call uses or in `2 IN (1, 2, secret)`, where PostgreSQL denies it.
+
+**Open.** `sql/untyped_value_in_a_rare_place`, found by that check, and older than the fix. Three statements are answered that PostgreSQL rejects: `string_agg(DISTINCT 'a', ',' ORDER BY 'a')`,
+`$1 COLLATE "C"` as a column of a recursion's first term, and `lag($1, 1, a_domain)` with a value that the domain forbids. No fix was attempted.

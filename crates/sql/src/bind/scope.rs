@@ -53,7 +53,7 @@ pub struct Scope {
     pub sources: Vec<Source>,
     /// The `WINDOW` clause.
     pub windows: Vec<pb::WindowDef>,
-    /// The windows that are written in calls, and have not been read yet.
+    /// The windows that have not been read yet, as written: without what they inherit.
     pub put_off_windows: Vec<pb::WindowDef>,
     /// The order of the only source, if it is a sorted subquery. PostgreSQL does not promise to
     /// keep it, but it does, and queries rely on that.

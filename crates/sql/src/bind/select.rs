@@ -22,6 +22,7 @@ impl Binder<'_> {
                 return Err(SqlState::WINDOWING_ERROR
                     .error(format!("window \"{}\" is already defined", window.name)));
             }
+            self.scope().put_off_windows.push((**window).clone());
             let window = self.inherit((**window).clone())?;
             self.scope().windows.push(window);
         }
@@ -81,6 +82,7 @@ impl Binder<'_> {
             let known = outputs.iter().find(|output| output.value == *value).map(Named::reference);
             *value = known.unwrap_or_else(|| Named::intern(&mut outputs, value));
         }
+        outputs.extend(self.keys_of_unused_windows()?.into_iter().map(Named::fresh));
 
         let aggregates =
             |value: &Scalar| value.has(|op| matches!(op, Op::Aggregate(_) | Op::Grouping));

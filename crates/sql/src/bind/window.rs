@@ -137,18 +137,47 @@ impl Binder<'_> {
             name => self.named_window(name)?,
         };
         if !self.infers_types {
+            // A call reads its window, and all that this inherits from.
+            let mut name =
+                if written.name.is_empty() { &written.refname } else { &written.name }.clone();
+            let unread = &mut self.scope().put_off_windows;
+            while let Some(place) = unread.iter().position(|it| it.name == name) {
+                name = unread.remove(place).refname;
+            }
             return self.window(&window);
         }
         self.has_put_off_windows = true;
-        self.scope().put_off_windows.extend(written.name.is_empty().then_some(window));
+        self.scope().put_off_windows.extend(written.name.is_empty().then(|| written.clone()));
         Ok(Over::whole(vec![], vec![]))
     }
 
     /// PostgreSQL reads a query's windows after all its clauses, and those that no call names too.
     pub(super) fn read_put_off_windows(&mut self) -> Result<()> {
-        let scope = self.scope();
-        let all = [scope.windows.clone(), std::mem::take(&mut scope.put_off_windows)];
-        all.iter().flatten().try_for_each(|window| self.window(window).map(drop))
+        for mut window in std::mem::take(&mut self.scope().put_off_windows) {
+            // What it inherits has been read. Only a frame that is not of rows needs it again.
+            if window.frame_options & (option::NOT_DEFAULT | option::ROWS) == option::NOT_DEFAULT {
+                window.order_clause = self.inherit(window.clone())?.order_clause;
+            }
+            self.window(&window)?;
+        }
+        Ok(())
+    }
+
+    /// PostgreSQL computes these too, so an aggregate among them makes the query a grouped one.
+    pub(super) fn keys_of_unused_windows(&mut self) -> Result<Vec<Scalar>> {
+        let mut keys = vec![];
+        if self.infers_types {
+            return Ok(keys);
+        }
+        for window in std::mem::take(&mut self.scope().put_off_windows) {
+            for node in &window.order_clause {
+                keys.push(self.window_key(query::sort_by(node)?.0)?);
+            }
+            for node in &window.partition_clause {
+                keys.push(self.window_key(node)?);
+            }
+        }
+        Ok(keys)
     }
 
     fn window(&mut self, window: &pb::WindowDef) -> Result<Over> {

@@ -309,6 +309,21 @@ async fn a_parameter_that_is_used_twice_gets_postgresqls_type() {
 }
 
 #[tokio::test]
+async fn a_window_is_not_read_again_for_each_that_inherits_it() {
+    let cluster = Cluster::start().await;
+    let client = cluster.connect_olap().await;
+    client.batch_execute("SET statement_timeout = '60s'").await.unwrap();
+    for level in [
+        "(SELECT rank() OVER (w) WINDOW w AS (ORDER BY @))",
+        "(SELECT 1::int8 WINDOW w AS (PARTITION BY @), v AS (w), u AS (w))",
+    ] {
+        let nested = (0..30).fold("1".to_owned(), |inner, _| level.replace('@', &inner));
+        let row = client.query_one(&format!("SELECT {nested}"), &[]).await.expect(level);
+        assert_eq!(row.get::<_, i64>(0), 1);
+    }
+}
+
+#[tokio::test]
 async fn corners_of_sql_get_postgresqls_answer_or_are_refused() {
     let cluster = Cluster::start().await;
     cluster.psql(include_str!("corners_schema.sql")).await;
