@@ -19,6 +19,10 @@ pub const GENESIS: &str = "genesis";
 /// Below these, a cluster deletes what it does not need.
 pub const DIRECTORIES: [&str; 4] = ["epochs", "lake", "log", "pages"];
 
+/// If `KEY` with this ending is among the keys of a request to delete, the local store deletes them
+/// only while it has `KEY`. To any other store it is one more key, which has no object.
+pub const ONLY_IF_PRESENT: &str = ".only-if-present-v1";
+
 /// The same as `object_store` gives a cloud.
 const REQUEST_WITHIN: Duration = Duration::from_secs(30);
 

@@ -5,6 +5,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use node::bucket::ONLY_IF_PRESENT;
 use node::deed::Directory;
 use s3s::dto::{self, ETag, ETagCondition, StreamingBlob, Timestamp};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -241,7 +242,7 @@ impl S3 for Api {
         if input.if_match.is_some() {
             return Err(s3_error!(NotImplemented, "this store has no conditional deletes"));
         }
-        self.on_bucket(&input.bucket, move |bucket| bucket.delete(&input.key)).await?;
+        self.on_bucket(&input.bucket, move |bucket| bucket.delete(&input.key, None)).await?;
         Ok(S3Response::new(Default::default()))
     }
 
@@ -251,9 +252,13 @@ impl S3 for Api {
     ) -> S3Result<S3Response<dto::DeleteObjectsOutput>> {
         let input = request.input;
         let mut deleted = Vec::new();
-        for object in input.delete.objects {
-            let key = object.key.clone();
-            self.on_bucket(&input.bucket, move |bucket| bucket.delete(&key)).await?;
+        let objects = input.delete.objects;
+        let witness = objects.iter().find_map(|it| it.key.strip_suffix(ONLY_IF_PRESENT));
+        let witness = witness.map(str::to_owned);
+        for object in objects {
+            let (key, witness) = (object.key.clone(), witness.clone());
+            let delete = move |bucket: &Bucket| bucket.delete(&key, witness.as_deref());
+            self.on_bucket(&input.bucket, delete).await?;
             deleted.push(dto::DeletedObject { key: Some(object.key), ..Default::default() });
         }
         Ok(S3Response::new(dto::DeleteObjectsOutput {

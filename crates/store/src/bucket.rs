@@ -7,6 +7,10 @@ use std::path::{Path, PathBuf};
 use std::sync::RwLock;
 use std::time::{Duration, SystemTime};
 
+use nix::errno::Errno;
+use nix::fcntl::AtFlags;
+use nix::sys::stat::fstatat;
+use nix::unistd::{UnlinkatFlags, unlinkat};
 use tempfile::NamedTempFile;
 
 use crate::listing::{self, Listing, Query};
@@ -128,13 +132,22 @@ impl Bucket {
         open_object(&path)?.ok_or(Error::NotFound)
     }
 
-    /// Deletes the object, if there is one. Durable on return.
-    pub fn delete(&self, key: &str) -> Result<(), Error> {
+    /// Deletes the object, if there is one. Durable on return. Fails in a bucket that lacks `witness`.
+    pub fn delete(&self, key: &str, witness: Option<&str>) -> Result<(), Error> {
         let path = self.path_of(key)?;
         let _names = self.names.write().expect("a writer never panics");
+        // Another directory may take this one's name between the check and the deletion.
+        let root = File::open(&self.objects)?;
+        if let Some(witness) = witness {
+            self.path_of(witness)?;
+            fstatat(&root, witness, AtFlags::empty()).map_err(|errno| match errno {
+                Errno::ENOENT => Error::ConditionFailed,
+                errno => Error::Io(errno.into()),
+            })?;
+        }
         // Kept open so that the blocks are freed after the directory is synced, not before.
         let Some(_object) = open_object(&path)? else { return Ok(()) };
-        fs::remove_file(&path)?;
+        unlinkat(&root, key, UnlinkatFlags::NoRemoveDir).map_err(io::Error::from)?;
         let mut directory = path.parent().expect("a key is below the bucket");
         while directory != self.objects && fs::remove_dir(directory).is_ok() {
             directory = directory.parent().expect("the loop ends at the bucket");

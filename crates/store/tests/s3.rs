@@ -300,3 +300,25 @@ async fn a_strangers_form_is_refused_before_it_is_read() {
     answered.await.expect("it waits for the body").unwrap();
     assert_eq!(&answer, b"HTTP/1.1 501");
 }
+
+#[tokio::test]
+async fn a_deletion_that_names_a_witness_needs_it() {
+    let store = Fixture::start().await;
+    let condition = format!("witness{}", node::bucket::ONLY_IF_PRESENT);
+    let delete = async || {
+        let keys = ["log/run", &condition].map(|key| Ok(key.into()));
+        store
+            .client
+            .delete_stream(futures::stream::iter(keys).boxed())
+            .try_collect::<Vec<_>>()
+            .await
+    };
+    store.put("log/run", "", PutMode::Create).await.unwrap();
+    assert!(delete().await.is_err());
+    assert!(store.file("log/run").exists());
+
+    store.put("witness", "", PutMode::Create).await.unwrap();
+    delete().await.unwrap();
+    assert!(!store.file("log/run").exists());
+    assert!(store.file("witness").exists());
+}

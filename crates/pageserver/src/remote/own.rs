@@ -6,7 +6,8 @@
 //!
 //! The bucket may still be exchanged between the look and the request. So an object is first [`stage`]d
 //! under a random name. After the look it is copied to its own name, which fails in a bucket that did
-//! not get it. Nothing ties a deletion to its look in that way.
+//! not get it. A deletion names an empty staged object as its witness, and the local store refuses it
+//! in a bucket that lacks that. S3 has no such condition, so there nothing ties a deletion to its look.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, future};
+use node::bucket::ONLY_IF_PRESENT;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -27,6 +29,9 @@ use crate::shard::Shard;
 /// So many failures are no problem for the status, as when the client repeats a request.
 const QUIET_ATTEMPTS: u32 = 10;
 const QUIET_PAUSE: Duration = Duration::from_millis(50);
+
+/// S3's limit, at which the client begins another request. Each must name the witness.
+const KEYS_IN_A_REQUEST: usize = 1000;
 
 /// For one request, at once.
 pub async fn store(shard: &Shard) -> Result<&dyn ObjectStore> {
@@ -107,9 +112,18 @@ async fn hold(shard: &Shard, step: Step) {
 pub async fn delete(shard: &Shard, paths: &[Path]) -> Result<()> {
     let left = &Mutex::new(HashSet::<_>::from_iter(paths.iter().cloned()));
     insist(shard, || async move {
+        let witness = match shard.config.cluster.store.local {
+            Some(_) => Some(stage(shard, Bytes::new()).await?),
+            None => None,
+        };
         let store = store(shard).await?;
         hold(shard, Step::DeletionAllowed).await;
-        let paths = Vec::from_iter(left.lock().iter().cloned().map(Ok));
+        let condition =
+            witness.as_ref().map(|it| Path::from(format!("{}{ONLY_IF_PRESENT}", it.path)));
+        let paths = Vec::from_iter(left.lock().iter().cloned());
+        let requests = paths.chunks(KEYS_IN_A_REQUEST - 1);
+        let keys = requests.flat_map(|paths| condition.iter().chain(paths));
+        let paths = Vec::from_iter(keys.cloned().map(Ok));
         let mut failure = Ok(());
         let note = |outcome| {
             match outcome {

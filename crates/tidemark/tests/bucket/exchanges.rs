@@ -121,6 +121,34 @@ async fn log_that_is_on_its_way_does_not_reach_the_next_bucket() {
 }
 
 #[tokio::test]
+async fn deletions_that_are_on_their_way_do_not_reach_an_older_copy() {
+    let cluster = Cluster::start_with(&[&SMALL[..], &["--retention=1s"]].concat()).await;
+    let (bucket, older) = (bucket(&cluster), cluster.dir().join("older"));
+    cluster.psql("CREATE TABLE t (history text)").await;
+    cluster.checkpoint().await;
+    cluster.down().await;
+    // More than one request takes.
+    let garbage = Vec::from_iter((0..1100).map(|it| format!("pages/0/staged/{it}")));
+    fs::create_dir_all(bucket.join("pages/0/staged")).unwrap();
+    garbage.iter().for_each(|key| fs::write(bucket.join(key), "").unwrap());
+    copy_dir(&bucket, &older).await;
+    let left = || garbage.iter().filter(|key| bucket.join(key).exists()).count();
+    cluster.hold_transcoder_of("pageserver-1", "deletion-allowed");
+    cluster.up(&[]).await;
+    let is_held =
+        async || cluster.metric("pageserver-1", "tidemark_pageserver_transcoder_held").await > 0.0;
+    wait_until("a deletion is on its way", is_held).await;
+
+    exchange_buckets(&cluster, &older).await;
+    cluster.release_transcoder();
+    until_its_turn_has_ended(&cluster).await;
+    assert_eq!(left(), garbage.len());
+
+    exchange_buckets(&cluster, &older).await;
+    wait_until("the right bucket is swept", async || left() == 0).await;
+}
+
+#[tokio::test]
 async fn what_a_killed_uploader_had_staged_is_swept() {
     let cluster = Cluster::start_with(&[&SMALL[..], &["--retention=1s"]].concat()).await;
     cluster.psql("CREATE TABLE t (history text)").await;
