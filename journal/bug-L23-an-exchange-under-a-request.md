@@ -1,6 +1,6 @@
 # L23: the bucket is exchanged under a request
 
-**Mended for the uploader's log and notes. Open for deletions.** It is what is left of [L21](bug-L21-a-change-that-was-under-way.md).
+**Mended for the uploader's log and notes. Mended for deletions in the local store, and open for those in others.** It is what is left of [L21](bug-L21-a-change-that-was-under-way.md).
 
 **How it showed.** `storage/bucket_is_exchanged_under_a_request` renames the directory of a running store of 3 s, after the uploader has looked at the manifest. The other history got the run of log that followed.
 `storage/bucket_is_exchanged_under_a_deletion` does so with an older copy, which loses a run. Either can happen too if the uploader is paused between the look and the request.
@@ -32,11 +32,26 @@ Kestrel's job itself was not run, nor anything on real S3. By reading, if S3 fai
 - Two exchanges within three requests, so that the other bucket gets the put and the copy, and the right one the look. Or a copy of the bucket that was taken while the run was staged, and has become another history before the uploader goes on.
 - The writes of `down` and `restore` ([L22](bug-L22-commands-added-to-another-log.md)), and that of a lost `epochs/restores`, are not staged.
 
-**Deletions are open, and no fix was built.** An older copy has the same object under the same key and, on S3, the same tag. So no single request can be safe, however late the look.
-It is not impossible in several: copy a staged tombstone over the object, read its tag, and delete on condition of that tag. But:
+**Deletions: the fix.** An older copy has the same object under the same key and, on S3, the same tag. So the condition must be on another object.
+Before the look, the uploader stages an empty one, the witness. Each request to delete has one more key, `WITNESS.only-if-present-v1`, and the local store deletes only while it has the witness.
+It checks and deletes through one open directory. Each attempt has a new witness. A copy that has it was taken after the garbage was found, so that is garbage there too.
+The condition can only keep a deletion from happening, and no real name ever holds anything but its object.
 
-- `object_store` has no conditional deletion, nor has the local store. A store that ignores the condition gains nothing.
-- It takes three requests for each object, where one now takes a thousand.
-- A crash leaves tombstones under real names. `restore` takes an earlier manifest if all that it names is listed, so it would restore a broken one. Every listing and read would first have to learn of tombstones, older versions' too.
+**Deletions: tests.** `bucket/exchanges`' `deletions_that_are_on_their_way_do_not_reach_an_older_copy`, with more keys than a request takes, the store's `a_deletion_that_names_a_witness_needs_it`, and the second script.
+All three fail with a store that ignores the condition, as an older one does. A cluster of a6a0212 was upgraded, and killed with a witness staged. `up` and `restore` each gave all rows, the views agreed, and the witness was swept.
+The fix has not been checked independently.
+
+**Deletions: cost.** With the local store, an empty put and its deletion for each attempt at up to 10,000 objects. A request takes 999 of them. The ending is a new part of that store's protocol.
+A minute of Kestrel's job at 200 writes a second, with a retention of 5 s, deleted 121 objects in 10 sweeps, and the store had 1,454 requests in all. No answer was wrong. One check failed, since its position had expired.
+
+**Deletions: what is open.**
+
+- A store outside the cluster gets no witness, since S3 has no condition on another key. `storage/outside_bucket_is_exchanged_under_a_deletion` shows it.
+- An older copy that is copied *over* the live directory leaves the witness in place. The second script, changed to do so, loses the run.
+- By reading, two exchanges within three requests, as above.
+
+For S3 one could copy a staged tombstone over the object, and delete on condition of its tag. That was not built. What a crash would leave was made by hand, for 35 swept objects, on 9498a74.
+With the last manifest, `restore` and `up` gave all rows. With an earlier one, the tombstones got past the check that all it names is there, and only the note of expired log made `restore` refuse.
+So every listing would first have to learn of tombstones. Besides, `object_store` has no conditional deletion, each object would take a copy of its own, and a store that ignores the condition gains nothing.
 
 **What avoids it.** Stop the cluster before its bucket is exchanged. A store that is only restarted on another bucket fails the requests that are under way, and L21's fix covers those.
