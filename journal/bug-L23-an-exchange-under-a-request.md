@@ -39,7 +39,7 @@ The condition can only keep a deletion from happening, and no real name ever hol
 
 **Deletions: tests.** `bucket/exchanges`' `deletions_that_are_on_their_way_do_not_reach_an_older_copy`, with more keys than a request takes, the store's `a_deletion_that_names_a_witness_needs_it`, and the second script.
 All three fail with a store that ignores the condition, as an older one does. A cluster of a6a0212 was upgraded, and killed with a witness staged. `up` and `restore` each gave all rows, the views agreed, and the witness was swept.
-The fix has not been checked independently.
+Of the 120 tests of `bucket`, 119 passed on an overloaded machine. `a_disk_a_third_…` failed there again, with no page rebuilt. The fix has not been checked independently.
 
 **Deletions: cost.** With the local store, an empty put and its deletion for each attempt at up to 10,000 objects. A request takes 999 of them. The ending is a new part of that store's protocol.
 A minute of Kestrel's job at 200 writes a second, with a retention of 5 s, deleted 121 objects in 10 sweeps, and the store had 1,454 requests in all. No answer was wrong. One check failed, since its position had expired.
