@@ -17,15 +17,25 @@ The staged object is deleted at once, or else by the next sweep. A run gives up 
 | The writer looks again, and takes its run back | It may die first, or have replaced the other's run of that name. And the deletion may reach the right bucket |
 | An upload in parts | Its leavings are in no listing, and the local store's uploads outlive an exchange |
 
-**Tests.** `bucket/exchanges`: `log_that_is_on_its_way_does_not_reach_the_next_bucket` fails with a plain put in place of the copy. `what_a_killed_uploader_had_staged_is_swept` is for the new garbage, and has not been seen to fail.
-The first script fails on 9498a74 and passes now. The fix has not been checked independently.
+**Tests.** `bucket/exchanges`: `log_that_is_on_its_way_does_not_reach_the_next_bucket` fails with a plain put in place of the copy. `what_a_killed_uploader_had_staged_is_swept` fails without the sweep.
+The first script fails on 9498a74 and passes now.
 On an overloaded machine, three older tests failed with it. `bucket/cache`'s `a_disk_a_third_…` and `pageservers/damage`'s `a_damaged_layer_that_is_not_published_…` failed there without it too.
-`pageservers/uploads`' `a_stalled_store_…` counted too many layers in one of two runs, and in neither of two without it. The cause was not found.
+`pageservers/uploads`' `a_stalled_store_…` counted too many layers in one of two runs, and in neither of two without it. That test and `damage`'s were [wrong](tests-that-failed-by-chance-nodes.md), and have been replaced.
 
 **Cost.** A copy and a deletion for each run and note, and a listing for each sweep. A round waits for the look and the copy after its last run: two requests, and with `--store s3://…` the reads of the deed around the copy.
 A bucket that keeps versions keeps the log twice. No format changes, but an older version does not sweep `staged/`.
 A backlog of 745 MB reached a store of 2 to 5 s at 18 MB/s, and at 10 before the fix. That is one run each, with the least memory and so runs of 16 MB. Kestrel's peak is 16 MB/s, and by default runs are eight times as large.
 Kestrel's job itself was not run, nor anything on real S3. By reading, if S3 fails a copy after it has answered 200 and the client misses that, the run is put back before any trimming, as a lost one is.
+
+**Checked independently.** The local store read a copy's source and then wrote by path, so a directory that was exchanged during the copy still got the log.
+It now keeps to the directory that it opened. `store/tests/s3.rs`'s `a_copy_does_not_reach_a_directory_that_never_had_its_source` fails without that. This mend has had no check of its own.
+
+- Twice, under writes and with a fifth of the requests failing, a run was held between the look and the copy, six times. The uploader was killed, or paused until the other had taken over, or the store was killed, or the staged object removed.
+  Each time uploads went on, and `checkpoint --compact` left nothing staged. After `down --now` with a run staged, the bucket alone restored every acknowledged row, once with 9498a74, which ignores the leftovers. `verify` was run in the second, and agreed.
+- By reading: a sweep lists before it looks, so a deposed uploader deletes nothing of its successor's. a6a0212's store can copy, and its sweep takes nothing in `staged/` for a layer. A run is about 128 MB at most, and S3 copies 5 GB.
+  The client takes `InternalError` or `SlowDown` in a copy's 200 for a failure. The local store syncs a copy as it does a put.
+- On a store of 2 to 5 s, `checkpoint --compact` after a backlog of 70 MB took 138 s, and 108 s on 9498a74. That is one run each, at different loads.
+- Not run: a6a0212 itself, real S3, runs of the largest size.
 
 **What is left, by reading.**
 

@@ -170,11 +170,7 @@ impl S3 for Api {
             return Err(s3_error!(NotImplemented));
         };
         self.check_name(&source_bucket)?;
-        let copy = move |bucket: &Bucket| {
-            let mut staged = bucket.stage()?;
-            io::copy(&mut bucket.read(&source_key)?.0, staged.as_file_mut())?;
-            bucket.publish(&input.key, staged, &Condition::None)
-        };
+        let copy = move |bucket: &Bucket| bucket.copy(&source_key, &input.key);
         let version = self.on_bucket(&input.bucket, copy).await?;
         let result = dto::CopyObjectResult {
             e_tag: e_tag(&version),

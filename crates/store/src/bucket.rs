@@ -2,9 +2,10 @@
 
 use std::fs::{self, DirBuilder, File, Metadata};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::RwLock;
+use std::sync::{Arc, RwLock};
 use std::time::{Duration, SystemTime};
 
 use nix::errno::Errno;
@@ -64,13 +65,14 @@ impl Version {
 }
 
 /// All methods block on the disk.
+#[derive(Clone)]
 pub struct Bucket {
     objects: PathBuf,
     staging: PathBuf,
     /// Held exclusively from a write's check until its directory is synced, so that checks and
     /// writes are atomic and no reader sees what a power cut could take back. The value is the
     /// newest modification time that was given out.
-    names: RwLock<SystemTime>,
+    names: Arc<RwLock<SystemTime>>,
 }
 
 impl Bucket {
@@ -87,7 +89,7 @@ impl Bucket {
         Ok(Self {
             objects: objects.to_owned(),
             staging: staging.to_owned(),
-            names: RwLock::new(SystemTime::UNIX_EPOCH),
+            names: Arc::new(RwLock::new(SystemTime::UNIX_EPOCH)),
         })
     }
 
@@ -123,6 +125,16 @@ impl Bucket {
         staged.persist(&path).map_err(|failure| explain_collision(failure.error))?;
         sync_directory_or_stop(directory);
         Ok(version)
+    }
+
+    /// The copy goes to the directory that had its source, even if that is exchanged meanwhile.
+    pub fn copy(&self, from: &str, to: &str) -> Result<Version, Error> {
+        let directory = File::open(&self.objects)?;
+        let objects = format!("/proc/self/fd/{}", directory.as_raw_fd()).into();
+        let bucket = Bucket { objects, ..self.clone() };
+        let mut staged = bucket.stage()?;
+        io::copy(&mut bucket.read(from)?.0, staged.as_file_mut())?;
+        bucket.publish(to, staged, &Condition::None)
     }
 
     /// Opens the current version, which stays readable whatever later happens to the key.

@@ -97,6 +97,27 @@ async fn objects_are_plain_files_that_keep_their_tags_across_a_restart() {
     assert!(!store.file("lake").exists());
 }
 
+/// The uploader relies on that to keep its log from another history's bucket.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_does_not_reach_a_directory_that_never_had_its_source() {
+    let store = Fixture::start().await;
+    std::fs::write(store.file("source"), vec![1; 64 << 20]).unwrap();
+    let client = store.client.clone();
+    let copy = tokio::spawn(async move { client.copy(&"source".into(), &"log/run".into()).await });
+    let staging = || std::fs::read_dir(store.dir.path().join("node/staging")).unwrap().flatten();
+    let has_begun = || staging().any(|file| file.metadata().is_ok_and(|it| it.len() > 0));
+    while !has_begun() && !copy.is_finished() {
+        std::thread::yield_now();
+    }
+    let (bucket, aside) = (store.dir.path().join("bucket"), store.dir.path().join("aside"));
+    std::fs::rename(&bucket, &aside).unwrap();
+    std::fs::create_dir(&bucket).unwrap();
+
+    copy.await.unwrap().unwrap();
+    assert!(!store.file("log").exists());
+    assert!(aside.join("log/run").exists());
+}
+
 #[tokio::test]
 async fn ranges_follow_http() {
     let store = Fixture::start().await;

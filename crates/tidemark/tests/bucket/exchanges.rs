@@ -153,7 +153,7 @@ async fn what_a_killed_uploader_had_staged_is_swept() {
     let cluster = Cluster::start_with(&[&SMALL[..], &["--retention=1s"]].concat()).await;
     cluster.psql("CREATE TABLE t (history text)").await;
     hold_a_run(&cluster).await;
-    cluster.stop_node("pageserver-1").await;
+    cluster.kill("pageserver-1").await;
     let left = objects(&bucket(&cluster), "pages/0/staged");
     assert!(!left.is_empty());
     cluster.release_transcoder();
