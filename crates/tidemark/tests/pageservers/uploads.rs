@@ -1,5 +1,7 @@
 //! Who uploads, what a checkpoint leaves in the bucket, and a store that is slow, failing or stalled.
 
+use std::path::PathBuf;
+
 use base::Lsn;
 use node::State;
 use pgformat::wal::{LogEnd, Scanner, segment_name};
@@ -118,8 +120,17 @@ async fn a_stalled_store_holds_up_nothing_but_uploads_and_trimming() {
     };
     testkit::wait_until("the backlog to be written", has_grown).await;
     cluster.tidemark(&["store-faults", "--clear"]).await;
-    cluster.tidemark(&["checkpoint", "--compact"]).await;
-    assert!(files(&bucket.join("pages"), "changes").len() <= layers_before + 3);
+    let at: Lsn = cluster.tidemark(&["checkpoint", "--compact"]).await.parse().unwrap();
+    let span = |path: &PathBuf| {
+        let mut parts = path.file_name().unwrap().to_str().unwrap().split('-').skip(1);
+        [(); 2].map(|()| Lsn(u64::from_str_radix(parts.next().unwrap(), 16).unwrap()))
+    };
+    let mut spans = Vec::from_iter(files(&bucket.join("pages"), "changes").keys().map(span));
+    spans.sort();
+    assert!(spans.is_sorted_by(|[_, end], [next, _]| end <= next), "{spans:?}");
+    // Later log makes layers of its own, for as long as compacting takes.
+    spans.retain(|[start, _]| *start < at);
+    assert!(spans.len() <= layers_before + 3, "{layers_before} have become {spans:?}");
 }
 
 /// As under a policy for one prefix. Layers and log still go up, so no request of a pageserver's own fails.
