@@ -51,6 +51,10 @@ async fn a_damaged_layer_that_is_not_published_is_made_again_from_the_log() {
     let cluster = start(&[]).await;
     cluster.checkpoint().await;
     let (uploader, follower) = roles(&cluster).await;
+    // A round that began during the stall would read the new layers while they are whole.
+    cluster.hold_transcoder_of(uploader, "write-allowed");
+    write_megabytes(&cluster, 8).await;
+    cluster.held_transcoder().await;
     cluster.tidemark(&["store-faults", "--stall"]).await;
     let layers = cluster.node_dir(uploader).join("layers");
     let layers_before = files(&layers, "changes").len();
@@ -62,6 +66,7 @@ async fn a_damaged_layer_that_is_not_published_is_made_again_from_the_log() {
     // Nothing reads them before the uploader does, and it must not publish them.
     let rebuilds_before = metric(&cluster, uploader, "rebuilds_total").await;
     damage(&layers, "changes");
+    cluster.release_transcoder();
     cluster.tidemark(&["store-faults", "--clear"]).await;
     cluster.checkpoint().await;
     expected.assert_served_by(&cluster, uploader, at).await;
