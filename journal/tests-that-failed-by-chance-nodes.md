@@ -46,6 +46,25 @@ before its reply, it rightly says something else.
 
 It failed once at a load of 100. The system was at fault ([B46](bug-B46-a-starved-worker.md)), and the test is unchanged.
 
+## `pageservers`: `uploads::a_stalled_store_holds_up_nothing_but_uploads_and_trimming`
+
+It counted too many change layers once, at a load of 300, where `checkpoint --compact` took over 35 s.
+
+**Cause.** It counted all layers, and log goes on being written and flushed while compacting lasts. With the same steps and a store of 2 to 5 s, 9498a74 published five where three are allowed:
+the backlog in one, the checkpoint's, and three of later log. So [L23](bug-L23-an-exchange-under-a-request.md)'s fix is not the cause, though it makes compacting a little longer. The failed run's own files were not kept.
+
+**Change.** The same limit, for the layers that begin before the checkpoint's position. And no two layers may overlap, which any leftover of the killed uploader would.
+
+## `pageservers`: `damage::a_damaged_layer_that_is_not_published_is_made_again_from_the_log`
+
+It failed three times at that load. In the two runs whose output was kept, it saw no rebuild.
+
+**Cause.** Rounds are 10 s apart. If one began between the last flush and the damage, it had the layers in memory while they were whole, and rightly published them. With a pause of 11 s before the damage it failed in the same way.
+
+**Change.** An earlier round is held until the damage is done, so none can read the new layers before. With that pause it then passed. The assertions are the same.
+
+Neither of these two changes has been checked independently.
+
 ## Read and repeated, and left as they are
 
 The tests that were added since 8ccbaf1 to `images`, `pageservers`, `failover`, `failover_state`, `gate`, `gateway`, `operating` and `command` were read. Most were run one to five times,
@@ -59,7 +78,7 @@ at a load of about 100 on 32 cores, and no other failed. So few runs do not show
 
 ## Checked independently
 
-The four changes were read, and not run. Each is as strict as before, and hides no fault.
+The first four changes were read, and not run. Each is as strict as before, and hides no fault.
 
 - `cold_reads_share_the_fetch_of_one_part` still has 32 reads at once and counts exactly one fetch. Only other readers, of other layers, are gone.
 - The first of `losses` now starts its follower twice. That start only deletes a file that no catalog names, and the later one still has to set the layer aside. The second only waits longer before the kill.
