@@ -232,7 +232,7 @@ async fn image(replica: &Replica, at: Lsn) -> Result<(), Refusal> {
     replica.reach(at).await?;
     replica.transcoder.checkpoint(at).await?;
     replica.ingest.flush(at).await;
-    replica.imager.image_all().await?;
+    replica.imager.image_all(&replica.transcoder).await?;
     replica.remote.checkpoint(replica.shard.layers().position(), false).await
 }
 
@@ -247,7 +247,7 @@ async fn image_toast(replica: &Replica) -> Result<(), Refusal> {
     if !replica.remote.is_uploader() {
         return Err(not_the_uploader());
     }
-    replica.imager.image_all_toast().await?;
+    replica.imager.image_all_toast(&replica.transcoder).await?;
     replica.remote.checkpoint(replica.shard.layers().position(), false).await
 }
 

@@ -167,6 +167,7 @@ impl Cuts {
             let is_awaited = orders.wanted > newest.position
                 || mends_a_loss && self.pace.may_mend(Instant::now())
                 || orders.wanted > settled_through(newest) && has_tables
+                || orders.incomplete >= Some(newest.stamp) && has_tables
                 || is_retry_awaited
                 || orders.outdated >= Some(newest.stamp);
             if self.pace.is_due(Instant::now(), news, is_awaited) {

@@ -42,6 +42,8 @@ pub struct Orders {
     pub retries: u64,
     /// A checkpoint waits for a cut after this one, for images to enter.
     pub outdated: Option<Stamp>,
+    /// A checkpoint waits for the tables that are slow in this cut, to image them.
+    pub incomplete: Option<Stamp>,
     /// The cuts before this have been given up for deletion.
     pub expired: Lsn,
     pub offer: Arc<Offer>,

@@ -31,6 +31,7 @@ use crate::memory::until_room;
 use crate::metrics::METRICS;
 use crate::read::Reader;
 use crate::shard::Shard;
+use crate::transcoder::Transcoder;
 use choice::{Candidate, Credit, Urgency};
 pub use tables::tables_by_file;
 use tables::{Relations, TableImager};
@@ -63,20 +64,20 @@ impl Imager {
     }
 
     /// Images every stripe that has changed: a table's up to the newest cut.
-    pub async fn image_all(&self) -> Result<(), Refusal> {
+    pub async fn image_all(&self, transcoder: &Transcoder) -> Result<(), Refusal> {
         self.tables.load_cut().await?;
-        let (tables, pages) =
-            tokio::join!(self.tables.image_all(Relations::Heaps), self.pass(Urgency::All));
+        let tables = self.tables.image_all(Relations::Heaps, transcoder);
+        let (tables, pages) = tokio::join!(tables, self.pass(Urgency::All));
         tables.and(pages)
     }
 
     /// Images every stripe of a TOAST relation that has changed, or whose table's images have.
-    pub async fn image_all_toast(&self) -> Result<(), Refusal> {
+    pub async fn image_all_toast(&self, transcoder: &Transcoder) -> Result<(), Refusal> {
         // The cut with the tables' new images may have the position of one that is known here.
         let head = self.shard.lake.refresh().await;
         head.map_err(|error| Refusal::Unavailable(format!("{error:#}")))?;
         self.tables.load_cut().await?;
-        self.tables.image_all(Relations::Toast).await
+        self.tables.image_all(Relations::Toast, transcoder).await
     }
 
     async fn image_pages(&self, is_uploader: impl Fn() -> bool) {

@@ -3,17 +3,18 @@
 //! At a cut's position the lake has just the rows that an image must have. So the two can be
 //! compared, and a later cut can put the image in those rows' place without asking the pages.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use base::Lsn;
 use futures::future::join_all;
 use lake::{Cut, Stamp};
 use pageclient::protocol::Refusal;
 use pageclient::{Error, PageClient, Stripe};
 use parking_lot::Mutex;
 use pgformat::relation::{Fork, RelFile};
-use rows::Table;
+use rows::{Table, TableId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -28,6 +29,7 @@ use crate::memory::until_room;
 use crate::metrics::METRICS;
 use crate::remote::all_manifests;
 use crate::shard::Shard;
+use crate::transcoder::Transcoder;
 
 /// On all shards together. They count towards the files by which cuts are paced.
 const IMAGES_PER_CUT: usize = 6;
@@ -36,6 +38,9 @@ const IMAGES_AT_ONCE_MAX: u32 = 32;
 
 /// A stripe that was kept as pages is not tried again sooner, unless someone asks.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(600);
+
+/// A table that is still behind after being written so often changes too fast to be waited for.
+const CATCH_UPS_MAX: usize = 10;
 
 /// Which of a table's two relations a pass looks at.
 #[derive(Clone, Copy, PartialEq)]
@@ -67,6 +72,11 @@ impl<'a> TablesByFile<'a> {
     pub fn has(&self, stripe: Stripe) -> bool {
         self.get(stripe).is_some()
     }
+}
+
+/// Whether it is held back, and catches up by itself.
+fn is_slow(cut: &Cut, table: TableId) -> bool {
+    cut.is_held_back(table) && cut.cursor.failure(table).is_none()
 }
 
 pub struct TableImager {
@@ -106,8 +116,37 @@ impl TableImager {
         tokio::join!(self.follow_cuts(), self.pass_after_each_cut(&is_uploader), scrub);
     }
 
-    pub async fn image_all(&self, relations: Relations) -> Result<(), Refusal> {
-        self.pass(relations, Urgency::All, usize::MAX).await?;
+    /// A pass leaves out the tables that are slow in its cut, so each gets another once it has caught up.
+    pub async fn image_all(
+        &self,
+        relations: Relations,
+        transcoder: &Transcoder,
+    ) -> Result<(), Refusal> {
+        let (_, mut cut) = self.pass(relations, Urgency::All, usize::MAX).await?;
+        // Each with the positions at which it has been seen.
+        let mut left_out = BTreeMap::<TableId, BTreeSet<Option<Lsn>>>::new();
+        let slow = cut.tables.keys().filter(|id| is_slow(&cut, **id));
+        left_out.extend(slow.map(|id| (*id, BTreeSet::new())));
+        while !left_out.is_empty() {
+            for (&id, positions) in &mut left_out {
+                positions.insert(cut.cursor.position_of(id));
+                if positions.len() > CATCH_UPS_MAX {
+                    let name = cut.catalog.name_of(id);
+                    let problem = format!(
+                        "{name} cannot be imaged, because it changes too fast for any cut to have \
+                         all of it; try again when it is written less"
+                    );
+                    return Err(Error::Failed(problem).into());
+                }
+            }
+            transcoder.hasten_slow_tables(cut.stamp).await?;
+            self.load_cut().await?;
+            cut = self.known_cut().unwrap_or_default();
+            if left_out.keys().any(|id| !is_slow(&cut, *id)) {
+                (_, cut) = self.pass(relations, Urgency::All, usize::MAX).await?;
+                left_out.retain(|id, _| is_slow(&cut, *id));
+            }
+        }
         self.alarm().map_or(Ok(()), |alarm| Err(Error::Failed(alarm).into()))
     }
 
@@ -154,7 +193,7 @@ impl TableImager {
             left = if is_new { most } else { left.max(1) };
             (last_cut, last_pass) = (newest, Instant::now());
             match self.pass(Relations::Both, Urgency::usual(shard), left).await {
-                Ok(imaged) => {
+                Ok((imaged, _)) => {
                     left = left.saturating_sub(imaged);
                     shard.health.clear(Concern::ImagingTables);
                 }
@@ -166,13 +205,13 @@ impl TableImager {
         }
     }
 
-    /// Says how many stripes it took.
+    /// Says how many stripes it took, and at which cut.
     async fn pass(
         &self,
         relations: Relations,
         urgency: Urgency,
         most: usize,
-    ) -> Result<usize, Refusal> {
+    ) -> Result<(usize, Arc<Cut>), Refusal> {
         let shard = &self.shard;
         let mut credit = self.credit.lock().await;
         let lost = Arc::new(losses::reported(shard).await);
@@ -184,7 +223,7 @@ impl TableImager {
             return if urgency == Urgency::All {
                 Err(Refusal::Unavailable(problem))
             } else {
-                Ok(0)
+                Ok((0, cut))
             };
         }
         let tables = tables_by_file(&cut);
@@ -224,7 +263,7 @@ impl TableImager {
             Some(alarm) => shard.health.report(Concern::RefusedImage, alarm),
             None => shard.health.clear(Concern::RefusedImage),
         }
-        outcomes.into_iter().collect::<Result<(), _>>().map(|()| chosen.len())
+        outcomes.into_iter().collect::<Result<(), _>>().map(|()| (chosen.len(), cut.clone()))
     }
 
     async fn holders(&self, cut: &Cut, lost: &HashSet<String>) -> Result<Holders, Refusal> {

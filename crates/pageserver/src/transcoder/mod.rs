@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base::Lsn;
+use lake::Stamp;
 use pageclient::protocol::Refusal;
 use parking_lot::Mutex;
 use publisher::{Orders, Report};
@@ -89,6 +90,12 @@ impl Transcoder {
             self.news().await?;
         }
         Ok(())
+    }
+
+    /// Asks for a cut as soon as a table that is slow in `cut` can move, and waits a while for one.
+    pub async fn hasten_slow_tables(&self, cut: Stamp) -> Result<(), Refusal> {
+        self.order(|orders| orders.incomplete = orders.incomplete.max(Some(cut)));
+        self.news().await
     }
 
     /// Returns once the images in all shards' manifests have entered a cut, or never can.

@@ -99,6 +99,31 @@ async fn hot_rows_leave_few_files_and_few_deleted_rows_without_anyone_asking() {
     cluster.assert_no_image_was_refused();
 }
 
+/// The cut that takes a slow job begins the table's next, and does not wait for that.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_was_slow_to_publish_is_imaged_too() {
+    let options = ["--cut-interval", "1h", "--replicas", "1", "--query-nodes", "0"];
+    let cluster = Cluster::start_with(&options).await;
+    let name = &pageservers(&cluster)[0];
+    cluster.psql(&noise("t", 500)).await;
+    cluster.checkpoint().await;
+    cluster.hold_tables(&["t"]).await;
+    cluster.psql("UPDATE t SET version = 1 WHERE id <= 5").await;
+    let be_slow = async {
+        let is_held_back = async || !cluster.status_of(name).await.held_back.is_empty();
+        wait_until("a cut without the table", is_held_back).await;
+        cluster.psql("UPDATE t SET version = 2 WHERE id <= 5").await;
+        let updated = cluster.position().await;
+        let has_update = async || cluster.status_of(name).await.consumed >= Some(updated);
+        wait_until("the replica to have the update", has_update).await;
+        cluster.release_transcoder();
+    };
+    tokio::join!(cluster.compact(), be_slow);
+    let files = files(&cluster, "t").await;
+    assert!(files.iter().any(|file| file.is_image), "none of {} files is an image", files.len());
+    cluster.assert_no_image_was_refused();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_image_that_differs_from_the_lake_is_not_published() {
     let cluster = Cluster::start_with(&OFTEN).await;
