@@ -28,7 +28,9 @@ A backlog of 745 MB reached a store of 2 to 5 s at 18 MB/s, and at 10 before the
 Kestrel's job itself was not run, nor anything on real S3. By reading, if S3 fails a copy after it has answered 200 and the client misses that, the run is put back before any trimming, as a lost one is.
 
 **Checked independently.** The local store read a copy's source and then wrote by path, so a directory that was exchanged during the copy still got the log.
-It now keeps to the directory that it opened. `store/tests/s3.rs`'s `a_copy_does_not_reach_a_directory_that_never_had_its_source` fails without that. This mend has had no check of its own.
+It now keeps to the directory that it opened. `store/tests/s3.rs`'s `a_copy_does_not_reach_a_directory_that_never_had_its_source` fails without that. This mend was checked independently, by reading alone, and no fault was found.
+The directory stays open until the copy is synced, and the lock is still the bucket's one lock. Its test cannot fail by chance, but shows nothing if the copy ends before the exchange.
+`what_a_killed_uploader_had_staged_is_swept` now kills the node that it used to stop, with the same assertions, which is as strict.
 
 - Twice, under writes and with a fifth of the requests failing, a run was held between the look and the copy, six times. The uploader was killed, or paused until the other had taken over, or the store was killed, or the staged object removed.
   Each time uploads went on, and `checkpoint --compact` left nothing staged. After `down --now` with a run staged, the bucket alone restored every acknowledged row, once with 9498a74, which ignores the leftovers. `verify` was run in the second, and agreed.
@@ -49,7 +51,11 @@ The condition can only keep a deletion from happening, and no real name ever hol
 
 **Deletions: tests.** `bucket/exchanges`' `deletions_that_are_on_their_way_do_not_reach_an_older_copy`, with more keys than a request takes, the store's `a_deletion_that_names_a_witness_needs_it`, and the second script.
 All three fail with a store that ignores the condition, as an older one does. A cluster of a6a0212 was upgraded, and killed with a witness staged. `up` and `restore` each gave all rows, the views agreed, and the witness was swept.
-Of the 120 tests of `bucket`, 119 passed on an overloaded machine. `a_disk_a_third_…` failed there again, with no page rebuilt. The fix has not been checked independently.
+Of the 120 tests of `bucket`, 119 passed on an overloaded machine. `a_disk_a_third_…` failed there again, with no page rebuilt.
+
+**Deletions: checked independently,** by reading alone. No way to lose an object was found. Each request begins with the witness, and no sweep of the same uploader takes one that is in use.
+Only the check and the unlinking go through the open directory. Opening the object, removing empty directories and the sync still go by path.
+So an exchange at that instant can leave garbage for a later sweep, remove an empty directory of the other bucket, or stop the store because it has no directory to sync, as it can during a put.
 
 **Deletions: cost.** With the local store, an empty put and its deletion for each attempt at up to 10,000 objects. A request takes 999 of them. The ending is a new part of that store's protocol.
 A minute of Kestrel's job at 200 writes a second, with a retention of 5 s, deleted 121 objects in 10 sweeps, and the store had 1,454 requests in all. No answer was wrong. One check failed, since its position had expired.
