@@ -10,4 +10,6 @@ Nesting those still doubles the time at each level, as nesting two calls of one 
 
 **Test.** `analytic/statements`: `a_window_is_not_read_again_for_each_that_inherits_it`.
 
-**Cost.** None measured. The fix was not checked independently.
+**Cost.** None measured.
+
+**Checked independently**, with [W48](bug-W48-window-that-no-call-uses.md). The fix was read, and ten new prepared statements with parameters in inherited windows and in `ROWS`, `RANGE` and `GROUPS` frames had PostgreSQL's rows or error. The times were not measured again.

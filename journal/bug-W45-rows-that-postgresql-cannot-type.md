@@ -52,7 +52,15 @@ set operations, volatile calls, and parameters beside columns of 18 types. 28 ra
 - It cost two rare errors, which stay. A negative or null frame offset fails also in a window that no call uses. An aggregate in a subquery is refused if it reads an outer column, and its own query's only in the window of a further subquery.
 - 6,000 generated queries ran on the fix, and the next 4,000 with those two mended (seeds 7,450,000 to 7,460,000). Two differed, and do so on 9498a74. In seed 7,455,497 only PostgreSQL casts an infinity that the result does not need,
   and in 7,458,871 each side meets another bad value first. [docs/sql.md](../docs/sql.md) leaves both open, but the test excuses only errors of class 22, and PostgreSQL's are 0A000 here. The test was left as it is.
-- As before, a column's privilege is checked at the scan. So one that is never read needs none, as in a window that no call uses or in `2 IN (1, 2, secret)`, where PostgreSQL denies it.
+- A column that was never scanned needed no privilege, as before. That is [B71](bug-B71-column-that-is-never-scanned.md), and mended.
 
-**Open.** `sql/untyped_value_in_a_rare_place`, found by that check, and older than the fix. Three statements are answered that PostgreSQL rejects: `string_agg(DISTINCT 'a', ',' ORDER BY 'a')`,
-`$1 COLLATE "C"` as a column of a recursion's first term, and `lag($1, 1, a_domain)` with a value that the domain forbids. No fix was attempted.
+**Mended: three rare places.** That check found them, and they are older than the fix. PostgreSQL rejects each, and we answered.
+- `string_agg(DISTINCT 'a', ',' ORDER BY 'a')`. Under `DISTINCT`, a key that has no type is refused with 0A000.
+- `$1 COLLATE "C"` as a column of a recursion's first term. PostgreSQL gives it no type in any side of any set operation, so it is refused in all of them.
+- `lag($1, 1, a_domain)`. An untyped value now enters the domain as an untyped default did (W39): a literal is checked and rounded, and a parameter is refused.
+
+**Test.** `sql/untyped_value_in_a_rare_place`, and seven cases in `corners.sql`, with three that must be answered. The statements were seen to differ without the fix.
+The script's second control ran the `lag` with an allowed value. That is refused now too, so the control declares its parameter. The three statements that it tests are unchanged.
+
+**Cost.** Refused, though PostgreSQL answers: that `lag` with an allowed value, and `count(DISTINCT 'a' ORDER BY 'a')`. A cast gets round both. A literal that the domain forbids fails even if no row takes it.
+Neither these three fixes nor the change of the control were checked independently.

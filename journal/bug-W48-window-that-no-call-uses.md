@@ -9,4 +9,9 @@ A column that is not grouped by was also allowed there.
 
 **Test.** Two cases in `corners.sql`, which differ without the fix, and one that guards everyday use.
 
-**Cost.** What we cannot bind is refused in such a window too. The fix was not checked independently.
+**Cost.** What we cannot bind is refused in such a window too.
+
+**Checked independently.** The fix was read, and 54 new statements were compared with PostgreSQL: unused windows under `DISTINCT`, `WITH TIES`, grouping sets, set operations, recursion and subqueries, and beside used ones that they inherit from. No rows differed.
+- A key of a type that cannot be sorted, such as `json`, was still allowed there. It now fails, as in a window that is used. Two more cases in `corners.sql`. That change was not checked independently.
+- A set-returning function in such a key is refused. Before the fix it gave too few rows.
+- A key that would fail, such as `1 / (k - 1)`, is not computed, and PostgreSQL computes it. [docs/sql.md](../docs/sql.md) leaves that open.

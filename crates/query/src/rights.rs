@@ -75,6 +75,20 @@ impl Rights {
         self.check_no_policies(then)
     }
 
+    /// The places of the columns that the table still has, and that are not granted.
+    pub fn denied_columns(&self, then: &Table) -> Vec<usize> {
+        let Some(now) = self.present(then) else { return vec![] };
+        let is_granted = |numbers: &[i16]| {
+            self.catalog.roles.may_select(self.role, &self.database, now, numbers)
+        };
+        let numbers = Vec::from_iter(then.columns.iter().map(|it| it.number));
+        if is_granted(&numbers) {
+            return vec![];
+        }
+        let is_denied = |number| column(now, number).is_some() && !is_granted(&[number]);
+        (0..numbers.len()).filter(|place| is_denied(numbers[*place])).collect()
+    }
+
     /// Of a table whose rows the role may count.
     pub fn may_read_table_oid(&self, then: &Table) -> bool {
         self.present(then).is_none_or(|now| {

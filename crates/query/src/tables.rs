@@ -339,6 +339,21 @@ impl sql::Catalog for Tables {
         })
     }
 
+    fn denied_columns(&self, schema: &str, name: &str, columns: &[TableColumn]) -> Vec<usize> {
+        if (schema, name) == ("pg_catalog", ACTIVITY) {
+            let is_denied = |column| self.rights.check_builtin(ACTIVITY, Some(column)).is_err();
+            return (0..columns.len()).filter(|place| is_denied(&columns[*place].name)).collect();
+        }
+        // A view that is not today's has no grants to go by, and is left to the check at the scan.
+        let has_grants = |table: &&Arc<Table>| {
+            self.view_role.is_none()
+                || self.is_in_present_view && self.rights.has_kept_its_names(table)
+        };
+        let rights = self.rights.of(self.view_role.unwrap_or(self.reader));
+        let table = self.database.table(schema, name).filter(has_grants);
+        table.map_or(vec![], |table| rights.denied_columns(table))
+    }
+
     fn check_usage(&self, schema: &str) -> Result<()> {
         let is_closed = self.database.schema(schema).is_some() && !self.may_search(schema);
         if is_closed { Err(denied("schema", schema)) } else { Ok(()) }

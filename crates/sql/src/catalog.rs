@@ -27,6 +27,11 @@ pub trait Catalog: Send + Sync {
         false
     }
 
+    /// The places of those among a table's columns that the reader may not name.
+    fn denied_columns(&self, _schema: &str, _name: &str, _columns: &[TableColumn]) -> Vec<usize> {
+        vec![]
+    }
+
     /// Fails if the schema exists, and the reader may not use it.
     fn check_usage(&self, _schema: &str) -> Result<()> {
         Ok(())

@@ -81,6 +81,10 @@ impl Binder<'_> {
         let mut resolved = self.resolve(name, arguments, syntax)?;
         for node in call.agg_order.iter().filter(|_| !call.agg_within_group) {
             let (key, direction) = self.aggregate_key(node)?;
+            // PostgreSQL looks for it among the arguments, most of which have a type by now.
+            if call.agg_distinct && key.ty == PgType::Unknown {
+                return Err(Error::unsupported("DISTINCT with an ORDER BY key that has no type"));
+            }
             order.push((self.settle(key)?, direction));
         }
         let is_argument = |key: &Scalar| {

@@ -216,6 +216,10 @@ impl Binder<'_> {
                 let mut bound;
                 (bound, source.table_oid) = scan(name, &columns, parts);
                 source.denies_table_oid = self.catalog.denies_table_oid(&schema, name);
+                for place in self.catalog.denied_columns(&schema, name, &columns) {
+                    let read = bound.fields[place].value.columns();
+                    self.denied_columns.extend(read.iter().map(|it| (it.id, name.clone())));
+                }
                 for (field, column) in bound.fields.iter_mut().zip(&columns) {
                     field.value.domain = self.domain_of_column(&column.ty, column.domain);
                 }
@@ -297,8 +301,10 @@ impl Binder<'_> {
         }
         let (mut conditions, mut merged) = (vec![], vec![]);
         for name in using {
-            let pair =
-                vec![take_field(&mut left_fields, &name)?, take_field(&mut right_fields, &name)?];
+            let pair = vec![
+                self.read(&take_field(&mut left_fields, &name)?)?,
+                self.read(&take_field(&mut right_fields, &name)?)?,
+            ];
             conditions.push(self.operator("=", pair.clone())?);
             let value = match join.jointype() {
                 pb::JoinType::JoinFull => {
@@ -381,15 +387,15 @@ fn scan(name: &str, columns: &[TableColumn], mut parts: Vec<Part>) -> (Bound, Op
     (Bound { fields, rel, order: vec![] }, Some(oid))
 }
 
-fn take_field(fields: &mut Vec<Field>, name: &str) -> Result<Scalar> {
+fn take_field(fields: &mut Vec<Field>, name: &str) -> Result<Field> {
     let missing = || {
         SqlState::UNDEFINED_COLUMN.error(format!(
             "column \"{name}\" specified in USING clause does not exist in both tables"
         ))
     };
-    let value = find(fields.iter(), name)?.ok_or_else(missing)?.read()?;
+    let taken = find(fields.iter(), name)?.ok_or_else(missing)?.clone();
     fields.retain(|field| field.name != name);
-    Ok(value)
+    Ok(taken)
 }
 
 fn combine(kind: pb::JoinType, left: Rel, right: Rel, mut on: Scalar) -> Result<Rel> {

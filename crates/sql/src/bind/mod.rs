@@ -27,7 +27,7 @@ mod user_defined;
 mod window;
 mod with;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pg_query::NodeEnum as Ast;
 use pg_query::protobuf::{self as pb, Node as AstNode};
@@ -36,7 +36,7 @@ use types::{Definitions, Error, PgType, Result, SqlState, Value, Zone};
 use domain::common_domain;
 pub use query::Bound;
 
-use crate::plan::{Op, Scalar, fold::fold};
+use crate::plan::{Id, Op, Scalar, fold::fold};
 use crate::{Catalog, Session};
 
 /// How deep expressions, joins, subqueries and views may nest.
@@ -63,6 +63,8 @@ pub struct Binder<'a> {
     /// The innermost query's is last.
     scopes: Vec<scope::Scope>,
     common_tables: Vec<with::CommonTable>,
+    /// The columns that the reader may not name, each with its table's name.
+    denied_columns: BTreeMap<Id, String>,
     /// The types of the whole rows that were named, each with the type that its table gives it.
     row_types: Vec<(PgType, PgType)>,
     /// The types of the records that were made, each with the domains of its fields.
@@ -100,6 +102,7 @@ impl<'a> Binder<'a> {
             has_put_off_windows: false,
             scopes,
             common_tables,
+            denied_columns: BTreeMap::new(),
             definitions: catalog.definitions(),
             row_types: vec![],
             row_domains: vec![],

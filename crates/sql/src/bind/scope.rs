@@ -85,19 +85,23 @@ pub fn visible_fields(sources: &[Source]) -> impl Iterator<Item = &Field> {
     sources.iter().filter(|source| !source.joined).flat_map(|source| &source.fields)
 }
 
-impl Field {
-    /// Its value, for a query that touches it.
-    pub fn read(&self) -> Result<Scalar> {
-        match &self.value.ty {
+impl Binder<'_> {
+    /// A field's value, for a query that touches it. That takes the privilege, even if it is never scanned.
+    pub(super) fn read(&self, field: &Field) -> Result<Scalar> {
+        if let Some(table) =
+            field.value.columns().iter().find_map(|it| self.denied_columns.get(&it.id))
+        {
+            let message = format!("permission denied for table {table}");
+            return Err(SqlState::INSUFFICIENT_PRIVILEGE.error(message));
+        }
+        match &field.value.ty {
             PgType::Opaque(ty) => {
-                Err(Error::unsupported(format!("column \"{}\" of type {}", self.name, ty.name)))
+                Err(Error::unsupported(format!("column \"{}\" of type {}", field.name, ty.name)))
             }
-            _ => Ok(self.value.clone()),
+            _ => Ok(field.value.clone()),
         }
     }
-}
 
-impl Binder<'_> {
     pub(super) fn scope(&mut self) -> &mut Scope {
         if self.scopes.is_empty() {
             self.scopes.push(Scope::default());
@@ -120,7 +124,7 @@ impl Binder<'_> {
             find(&self.source(table)?.fields, name)?
         };
         match field {
-            Some(field) => field.read(),
+            Some(field) => self.read(field),
             None if let ("tableoid", Some(oid)) = (*name, self.table_oid(table)) => oid,
             None if ["ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"].contains(name) => {
                 Err(Error::unsupported(format!("system column \"{name}\"")))
@@ -150,9 +154,9 @@ impl Binder<'_> {
     pub(super) fn whole_row(&mut self, path: &[&str]) -> Result<Scalar> {
         let source = self.source(path)?;
         if let (true, [only]) = (source.is_scalar, &source.fields[..]) {
-            return only.read();
+            return self.read(only);
         }
-        let fields = source.fields.iter().map(|field| Ok((field.name.clone(), field.read()?)));
+        let fields = source.fields.iter().map(|field| Ok((field.name.clone(), self.read(field)?)));
         let mut row = source.where_present(record(fields.collect::<Result<_>>()?));
         let (row_type, is_of_domain) = (source.row_type.clone(), source.is_of_domain);
         let domains = Vec::from_iter(source.fields.iter().map(|field| field.value.domain));

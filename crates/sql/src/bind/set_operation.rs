@@ -16,6 +16,15 @@ pub struct Aligned {
     pub fields: Vec<Field>,
 }
 
+/// In PostgreSQL a set operation gives no type to a parameter beneath `COLLATE`.
+pub fn check_can_be_typed(column: &Scalar) -> Result<()> {
+    let is_collated = column.ty == PgType::Unknown && matches!(column.op, Op::Collate { .. });
+    if is_collated && column.has(|op| matches!(op, Op::Parameter(_))) {
+        return Err(Error::unsupported("a parameter with COLLATE and no cast in a set operation"));
+    }
+    Ok(())
+}
+
 impl Binder<'_> {
     pub(super) fn align(&mut self, left: Bound, right: Bound, construct: &str) -> Result<Aligned> {
         if left.fields.len() != right.fields.len() {
@@ -24,6 +33,7 @@ impl Binder<'_> {
         }
         let (mut outputs, mut columns, mut fields) = ([vec![], vec![]], vec![], vec![]);
         for (a, b) in left.fields.into_iter().zip(right.fields) {
+            [&a.value, &b.value].into_iter().try_for_each(check_can_be_typed)?;
             // PostgreSQL looks for a row's fields on the left.
             let is_traced = self.has_fields_of(&a.value.ty, &b.value.ty);
             let pair = self.unify(vec![a.value, b.value], construct)?;

@@ -80,11 +80,12 @@ impl Binder<'_> {
             },
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
                 let offset = rest.first().map_or(Ok(Some(1)), |offset| self.count(offset, name))?;
-                let mut values =
-                    self.unify([value].into_iter().chain(rest.get(1)).cloned().collect(), name)?;
-                if let (Some(PgType::Unknown), Some(to)) = (rest.get(1).map(|it| &it.ty), domain) {
-                    values[1] =
-                        cast::reform(self.enter_domain(values[1].clone(), to)?, &values[0].ty);
+                let given = Vec::from_iter([value].into_iter().chain(rest.get(1)).cloned());
+                let untyped = given.iter().position(|it| it.ty == PgType::Unknown);
+                let mut values = self.unify(given, name)?;
+                if let (Some(place), Some(to)) = (untyped, domain) {
+                    let entered = self.enter_domain(values[place].clone(), to)?;
+                    values[place] = cast::reform(entered, &values[1 - place].ty);
                 }
                 let function = if (name == "lag") == (offset >= Some(0)) { Lag } else { Lead };
                 let shifted = |value| of_value(function, value, offset.map(i64::abs));
@@ -171,10 +172,10 @@ impl Binder<'_> {
         }
         for window in std::mem::take(&mut self.scope().put_off_windows) {
             for node in &window.order_clause {
-                keys.push(self.window_key(query::sort_by(node)?.0)?);
+                keys.push(compare::order_key(self.window_key(query::sort_by(node)?.0)?)?);
             }
             for node in &window.partition_clause {
-                keys.push(self.window_key(node)?);
+                keys.push(compare::equality_key(self.window_key(node)?)?);
             }
         }
         Ok(keys)

@@ -122,6 +122,8 @@ impl Binder<'_> {
             self.go_back_to(at_start);
             return Ok(None);
         }
+        let later = step.fields.iter().map(|field| &field.value);
+        untyped.iter().chain(later).try_for_each(set_operation::check_can_be_typed)?;
         untyped.into_iter().try_for_each(|value| self.settle(value).map(drop))?;
 
         let is_own_key = |field: &Field| {

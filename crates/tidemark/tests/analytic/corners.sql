@@ -89,6 +89,15 @@ SELECT ROW(x, 'a') FROM a ORDER BY 1
 SELECT count(DISTINCT (x, NULL)) FROM a
 SELECT (k, s) = ANY (ARRAY[(1, 'a')]) FROM a ORDER BY k
 SELECT greatest(ROW(ROW('a')), ROW(ROW('b')))
+SELECT string_agg(DISTINCT 'a', ',' ORDER BY 'a')
+SELECT string_agg(DISTINCT s, ',' ORDER BY ',') FROM a
+PREPARE p AS WITH RECURSIVE r (t) AS (SELECT $1 COLLATE "C" UNION SELECT t FROM r) TABLE r
+PREPARE p AS SELECT lag($1, 1, p) OVER () FROM d; EXECUTE p (-1)
+PREPARE p AS WITH RECURSIVE r (t) AS (SELECT 'a' COLLATE "C" UNION SELECT $1 COLLATE "C" FROM r) TABLE r
+PREPARE p AS SELECT $1 COLLATE "C" UNION SELECT 'b'
+SELECT lag('abcd', 0, 'a'::code) OVER ()
+SELECT id FROM item WINDOW w AS (ORDER BY j::json)
+SELECT id FROM item WINDOW w AS (PARTITION BY j::json)
 -- From here on a refusal will not do.
 SELECT ARRAY[ROW(1.5, 'a'), ROW(2.25, 'b'::varchar)]
 SELECT (r).f1 FROM (SELECT ROW(1.5) UNION ALL SELECT ROW(2.25)) s (r) ORDER BY 1
@@ -151,3 +160,7 @@ SELECT x FROM a GROUP BY x WINDOW w AS (ORDER BY k)
 SELECT k, rank() OVER (v) FROM a WINDOW w AS (PARTITION BY x), v AS (w ORDER BY k), u AS (ORDER BY s) ORDER BY k
 PREPARE p AS SELECT k, sum(k) OVER (w RANGE $1 PRECEDING) FROM a WINDOW w AS (ORDER BY k) ORDER BY k; EXECUTE p (1)
 SELECT count(*) FROM (SELECT 'A' FROM a GROUP BY x UNION SELECT lower(c)::citext FROM ci) s
+SELECT lag('2', 0, p) OVER (), lag(NULL, 1, p) OVER (), lag(p, 1, '3') OVER () FROM d
+PREPARE p AS SELECT string_agg(DISTINCT s, $1 ORDER BY s) FROM a; EXECUTE p (',')
+PREPARE p AS WITH RECURSIVE r (t) AS (SELECT $1::text COLLATE "C" UNION SELECT t FROM r) TABLE r; EXECUTE p ('a')
+SELECT u, count(*) FROM words GROUP BY u WINDOW w AS (PARTITION BY u ORDER BY u, avg(length(p))) ORDER BY u
