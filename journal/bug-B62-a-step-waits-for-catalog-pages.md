@@ -33,4 +33,5 @@ The tests of `pageservers` and `images` pass, and seven scripts of small disks.
 
 **Cost.** One more excerpt for each such layer, of at most 8 MB, within the same bound.
 
-**Not checked independently.**
+**Checked independently,** by reading alone. No fault was found. The coming map only chooses and ranks excerpts, which hold a layer's own entries, so it cannot change a page.
+It is forgotten when an adoption ends in any way, and an excerpt can still be evicted.

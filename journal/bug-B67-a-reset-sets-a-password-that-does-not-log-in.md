@@ -9,6 +9,9 @@ and look for prohibited characters before they normalize, not after. So the soft
 
 **Fix.** The command refuses, and changes nothing, if the password is empty or preparing it could change it. Every client hashes any other as it is.
 
-**Test.** `operating/trouble`: `a_reset_sets_no_password_that_would_not_log_in`, which fails without the fix. The fix has not been checked independently.
+**Test.** `operating/trouble`: `a_reset_sets_no_password_that_would_not_log_in`, which fails without the fix.
+
+**Checked independently,** by reading alone. A password that passes is its own prepared form, so it is hashed as it is whether or not a client finds a prohibited character in it.
+One with a zero byte passes too, and libpq cannot send that.
 
 **Cost.** Some passwords are refused that worked, such as one with a ligature, a no-break space or an accent that is not composed. `ALTER ROLE` still sets them. The two crates that it uses were in the build already.

@@ -14,4 +14,11 @@ CI's output does not show the note, so for that run this is inferred. The same t
 **Cost.** The command waits for such tables. If one is still behind at the eleventh position at which it is seen, it fails and names the table, where it used to succeed without it. No test reaches that error.
 No format has changed.
 
-**Not checked independently.**
+**Checked independently.** No wait without end was met. Each case was run once.
+
+- Two tables were written in the same transactions all the while, on a store of 1 to 2 s, and one was held up for 25 s. With one shard and with two, the command succeeded in under 70 s.
+- With every job of that table held up for 12 s, it failed after 140 s and named the table. Once the writes had ended, it succeeded.
+- It waited for a table whose job was held for good, and succeeded a second after that was dropped.
+
+By reading, it waits for as long as the store fails a slow table's job, as a plain checkpoint does. It does not wait for a table that fails by itself.
+Only the first shard can hasten a cut, so another may wait for the usual ones. The error ends the command at once, so other tables' images and garbage are left to the usual pace.

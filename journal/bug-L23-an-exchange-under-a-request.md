@@ -57,6 +57,12 @@ Of the 120 tests of `bucket`, 119 passed on an overloaded machine. `a_disk_a_thi
 Only the check and the unlinking go through the open directory. Opening the object, removing empty directories and the sync still go by path.
 So an exchange at that instant can leave garbage for a later sweep, remove an empty directory of the other bucket, or stop the store because it has no directory to sync, as it can during a put.
 
+**Deletions: checked independently** again, by running each case once. Garbage of 999, 1,000, 1,998 and 12,500 objects was all deleted. So were 3,000 with 30% of the requests failing,
+3,000 on a store of 2 to 5 s, and 2,500 by a6a0212's store, with `mark` taken out of its configuration. No witness was left. An idle cluster swept and deleted exactly as much as on 9498a74, and then came to rest.
+
+One cost was found. A store that can make no file deletes nothing, since it cannot take the witness: with no inode free, garbage stayed that 9498a74 deleted. With no block free on tmpfs, the witness was taken.
+But the [note](bug-L3-lost-manifest-restores-nothing.md) comes first and needs a block, so a full disk stopped sweeps before this fix too. The status says that the store is failing, and deletion goes on by itself once there is room.
+
 **Deletions: cost.** With the local store, an empty put and its deletion for each attempt at up to 10,000 objects. A request takes 999 of them. The ending is a new part of that store's protocol.
 A minute of Kestrel's job at 200 writes a second, with a retention of 5 s, deleted 121 objects in 10 sweeps, and the store had 1,454 requests in all. No answer was wrong. One check failed, since its position had expired.
 
