@@ -12,4 +12,11 @@ The check at the scan stays. It alone covers what has no grants today: a dropped
 34 statements were also compared with PostgreSQL as such a role, with joins, aliases, partitions, views, `COPY` and `pg_stat_activity`. 14 differed before, and one does now, which is the cost.
 
 **Cost.** A column is denied also in a part that PostgreSQL's plan drops, such as a `WITH` query that nothing reads, and as soon as the statement is prepared. That was so for tables already.
-One more look at the grants for each table of a statement, which was not timed. The fix was not checked independently.
+One more look at the grants for each table of a statement, which was not timed.
+
+**Checked independently.** The fix was read, and 213 statements of ordinary roles, 42 of them for W45 and W48, were compared with PostgreSQL on release builds of 9498a74 and of the fix.
+They had column grants with `count(*)`, `EXISTS`, `USING` and `NATURAL`, aliases, whole rows, system and generated columns, partitions and heirs, policies, and views: plain, nested, `security_invoker` and `security_barrier`.
+21 more ran at `latest` and at a past position, after columns, tables and grants had changed. No value leaked, and no rows differed. Seven that PostgreSQL denies were answered before, and are denied now.
+- Only a `WITH` query that nothing reads is newly denied, in a statement or in a view. That is the cost above. One statement that fails on both sides now has 42501 in place of 42803.
+- Users' SQL functions, and tables whose policies apply, are refused as before, so the fix does not reach them.
+- As before the fix, a role whose only grant on a table is `SELECT (tableoid)` is denied that column, which PostgreSQL shows. That was not mended.

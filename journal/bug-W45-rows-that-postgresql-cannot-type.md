@@ -63,4 +63,9 @@ set operations, volatile calls, and parameters beside columns of 18 types. 28 ra
 The script's second control ran the `lag` with an allowed value. That is refused now too, so the control declares its parameter. The three statements that it tests are unchanged.
 
 **Cost.** Refused, though PostgreSQL answers: that `lag` with an allowed value, and `count(DISTINCT 'a' ORDER BY 'a')`. A cast gets round both. A literal that the domain forbids fails even if no row takes it.
-Neither these three fixes nor the change of the control were checked independently.
+
+**Checked independently**, with [B71](bug-B71-column-that-is-never-scanned.md). Statements with `lag` and `lead` of parameters, literals and domains, with `DISTINCT` aggregates and with `COLLATE` had PostgreSQL's rows or error, or were refused.
+Of those that PostgreSQL answers, only `lag($1, 1, a_domain)` is newly refused. `lag(x, 1, $1)` is answered as before, unless `x` is of a domain.
+- The script is as strict in what it tests. With the new control it fails on 9498a74 in all three statements, and it passes with the fix.
+- The control itself asks less: the old one required an answer to the untyped `lag` with an allowed value. That was wrong of it. The script allows a refusal, which comes when the statement is prepared,
+  before any value is known, and [docs/sql.md](../docs/sql.md) already refused a parameter that would be of a domain. The new control still requires PostgreSQL's rows for that call on that table.
