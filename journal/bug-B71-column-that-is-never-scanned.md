@@ -19,4 +19,4 @@ They had column grants with `count(*)`, `EXISTS`, `USING` and `NATURAL`, aliases
 21 more ran at `latest` and at a past position, after columns, tables and grants had changed. No value leaked, and no rows differed. Seven that PostgreSQL denies were answered before, and are denied now.
 - Only a `WITH` query that nothing reads is newly denied, in a statement or in a view. That is the cost above. One statement that fails on both sides now has 42501 in place of 42803.
 - Users' SQL functions, and tables whose policies apply, are refused as before, so the fix does not reach them.
-- As before the fix, a role whose only grant on a table is `SELECT (tableoid)` is denied that column, which PostgreSQL shows. That was not mended.
+- As before the fix, a role whose only grant on a table is `SELECT (tableoid)` is denied that column, which PostgreSQL shows. That is [B73](bug-B73-a-grant-on-a-system-column-alone.md).

@@ -69,7 +69,7 @@ on whose word it does so. An earlier one is not claimed, nor restored if anythin
 
 It costs a write and a listing for each sweep that deletes, and in the first shard for each shard, and a listing for each takeover. A pageserver also refuses an old manifest that would still have served,
 until the note is moved away. `restore` did so at first, which broke a test that restores one with all its layers. The earlier rules stay, for buckets that have no note yet.
-And a store whose disk is full cannot take the note, so it deletes nothing until it is given room. a6a0212 still deleted what was garbage already. Each was seen once, with garbage that filled the disk.
+And a store whose disk is full cannot take the note, so it deletes nothing until it is given room. a6a0212 still deleted what was garbage already. Each was seen once, with garbage that filled the disk. That is [B72](bug-B72-a-full-store-deletes-nothing.md).
 
 **Checked independently, a seventh time.** Three ways past the notes were found: [L17](bug-L17-old-manifests-that-passed-the-notes.md). By reading, each sweep deletes the earlier notes, so `epochs/swept/` does not grow,
 and no note outranks a restore's manifest or reaches a copy.
