@@ -1,6 +1,6 @@
 # B62: a step waits for catalog pages of which a follower has kept nothing
 
-One cause is shown and mended. The seed's refusal was never traced to it, and the seed has not been run with the fix. So the README still lists it, with no script.
+One cause is shown and mended. The seed's refusal was never traced to it, and did not come in two runs of the seed with the fix. It had not come in every run before, either. So the README still lists it, with no script.
 
 **How it showed.** Seed 290603 of the promise check, as in [B55](bug-B55-an-updated-table-falls-ever-further-behind.md), broke P42 once on 25df760, and four times with an attempt at B55.
 Late in the run a bystander's `latest` was refused. The query node was 28 to 80 kB of log behind for 5 to 8 s, and on 25df760 ingest logged no wait.
@@ -30,6 +30,9 @@ Also, if eviction and `check_heirs` both reduce a layer, the later no longer del
 **Test.** The script failed in three of three runs on 9498a74. With the fix it passed twice, and the layer left an excerpt. Four more runs with the fix, at loads of 200 to 370, could not set the case up.
 By their directories the uploader had split the layers among its manifests otherwise, and the follower had adopted before the stall. By reading the fix has no part in that, but no run without it met this.
 The tests of `pageservers` and `images` pass, and seven scripts of small disks.
+
+**The seed, with the fix.** Run independently on 21f1ecf. With `--minutes 6`, at a load of 228 to 299, P42 held in 2,333 checks, but the run ended after eight updates, before the stage of the refusals.
+With `--minutes 10`, at 144 to 224, P42 held in 5,540 checks, until P7 broke after the eleventh update (B55). That fits the fix and does not prove it: P42 also held on c7821d9 and in the traced run.
 
 **Cost.** One more excerpt for each such layer, of at most 8 MB, within the same bound.
 
