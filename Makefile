@@ -98,7 +98,7 @@ bench-job: build
 bench-closed-loop: build
 	target/release/bench-commit closed-loop $(ARGS)
 
-# Faults under load, with every history checked against docs/promises.md. See crates/chaos/README.md.
+# Faults under load, with every history checked against docs/promises.md. See crates/test/chaos/README.md.
 .PHONY: chaos
 SEED ?= $(shell date +%s)
 MINUTES ?= 10
@@ -198,7 +198,7 @@ bench-beside: build
 BOOKINGS ?= 20000000
 bench-queries: build
 	dir=$$(mktemp -d); trap 'target/release/tidemark down --dir $$dir/cluster; rm -rf $$dir' EXIT; \
-	scripts/python crates/benchmarks/queries.py target/release/tidemark $$dir/cluster $(BOOKINGS)
+	scripts/python crates/test/benchmarks/queries.py target/release/tidemark $$dir/cluster $(BOOKINGS)
 
 # The bytes that a manifest costs in each round, by simulation, for a shard of 1.5 TB.
 .PHONY: bench-manifest

@@ -38,7 +38,7 @@ The first sketch had a Rust library. It became C, for three reasons.
 - Rust's standard library calls the very functions that the shim replaces.
 
 The cost is a build dependency on `postgresql-server-dev-15`, and two languages on one shared memory. So
-that the layout is not written twice, the C header is generated from `crates/shim/src/layout.rs`.
+that the layout is not written twice, the C header is generated from `crates/pg/shim/src/layout.rs`.
 
 ## Wrong guesses
 

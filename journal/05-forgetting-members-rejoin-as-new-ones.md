@@ -22,7 +22,7 @@ These were weighed on paper. Only the last was built.
 
 ## The choice and its cost
 
-Incarnations; [the quorum's README](../crates/quorum/README.md) has the argument. The same small vector
+Incarnations; [the quorum's README](../crates/log/quorum/README.md) has the argument. The same small vector
 that carries them carries each member's highest known term and position, which is what exposes an old
 disk. So an empty disk and a rolled-back one take one path.
 

@@ -16,7 +16,7 @@ conditional writes. A prototype had found that s3s-fs never syncs, let several w
 | Our own operations behind s3s | The ETag is the file's own time, inode and size, so one rename changes both | About 750 lines |
 
 We took the third. One lock covers every write's check, rename and directory sync, which bounds the
-write rate by one sync's time. That is the price of a ten-line argument (`crates/store/README.md`),
+write rate by one sync's time. That is the price of a ten-line argument (`crates/tools/store/README.md`),
 and pageservers write a few large objects a second.
 
 Half of the injected errors strike after the write has taken effect, since that is the case that

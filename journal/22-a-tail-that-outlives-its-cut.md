@@ -24,7 +24,7 @@ row that is updated 500 times a second would keep a version for each step.
 
 **Keep only what is true now, with enough to cut it at any step** (chosen). A live row has the step of
 its birth, and an ended address has the last step in which it ended. Moving to a cut needs one short
-difference, from the cut to the next step, and two filters (`crates/query/README.md`). Pieces are merged
+difference, from the cut to the next step, and two filters (`crates/olap/query/README.md`). Pieces are merged
 like a binary counter up to 65,536 rows, and dead rows are masked when a step arrives, not when a query does.
 
 ## Figures

@@ -1,6 +1,6 @@
 # The promises under fire
 
-Each part's tests were written by its author, one fault at a time, on an idle cluster. `crates/chaos` was
+Each part's tests were written by its author, one fault at a time, on an idle cluster. `crates/test/chaos` was
 written from the promises alone. It records what clients see while faults overlap under load.
 
 ## Lists, and not a bank or a register

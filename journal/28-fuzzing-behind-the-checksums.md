@@ -53,5 +53,5 @@ allocation beyond 512 MB and no hang. That is short. Edges are those of our own 
 | `cut` | 1,173,226 | 4,303 | `page` | 50,232 | 2,439 |
 
 A second run, of 45 s each, tried 9,817,153 more and found nothing. `make test` replays the inputs that caused
-the failures above. [The crate's README](../crates/fuzz/README.md) lists what is
+the failures above. [The crate's README](../crates/test/fuzz/README.md) lists what is
 not fuzzed.

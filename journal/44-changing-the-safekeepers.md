@@ -17,7 +17,7 @@ Weighed on paper. Only the last was built.
 | Joint majorities, outside the log | Two sets in every count, for no gain: with one of three dead, both ways need the two that live |
 | **One voter at a time, outside the log, as MongoDB has it** | It needs a primary |
 
-[The quorum's README](../crates/quorum/README.md#changing-the-members) has the argument. The goal is part of the
+[The quorum's README](../crates/log/quorum/README.md#changing-the-members) has the argument. The goal is part of the
 roster, so any leader finishes a change, and the command only asks and watches. A configuration file now says whom
 to ask first and nothing more. Once all of those are gone, an object in the bucket says where the others are.
 

@@ -1,7 +1,7 @@
 # What the new faults found
 
 The runs and their figures are in [faults.md](../docs/faults.md). No commit was lost. Each plan named here is in
-`crates/chaos/plans`.
+`crates/test/chaos/plans`.
 
 ## Wrong sums from a spilled tail (plan 6)
 

@@ -19,7 +19,7 @@ These were weighed and not measured: they differ in what they get wrong, not in 
 ## The choice
 
 The last. The gateway keeps the state as bytes that it does not read, so a session between transactions also
-survives a failover, which we had not set out to get. [The README](../crates/gateway/README.md) has the argument.
+survives a failover, which we had not set out to get. [The README](../crates/oltp/gateway/README.md) has the argument.
 
 - The state goes in the client's own stream, as a message that the shim takes out in `recv`. A `SET` or a function
   call would have needed an answer, which waits at the gate, and a secret to keep clients from sending it.

@@ -24,4 +24,4 @@ This part is reasoned and not measured: no run has been long enough. `autovacuum
 because a boot copies the status of every transaction that is not frozen. Instead each freeze is given little to do.
 A table is vacuumed when it has grown by 5% where PostgreSQL waits for 20%, and rows are frozen at an age of a
 million where it waits for 50. So new pages are frozen at their first vacuum, and are not fetched and imaged again later. The
-workers, their cost limit and their memory follow the machine (`crates/primary/src/settings.rs`).
+workers, their cost limit and their memory follow the machine (`crates/oltp/primary/src/settings.rs`).

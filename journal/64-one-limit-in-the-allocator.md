@@ -17,7 +17,7 @@ cross to it, or the tail and the caches would have to be in shared memory. Not b
 into Arrow can ask for anything. In our list, a window over a cross join asks for 298 GiB at once.
 
 **The same, and refuse the allocation.** Chosen. Whatever nobody thought of still allocates. The allocator returns null, and Rust's
-hook for that unwinds the statement. The [README](../crates/quota/README.md) says which allocations are refused, and why those are safe.
+hook for that unwinds the statement. The [README](../crates/common/quota/README.md) says which allocations are refused, and why those are safe.
 
 ## The cost
 

@@ -12,7 +12,7 @@ a refused `UNION ALL ... ORDER BY`, and a few literals.
   whose subquery reads both is a left join and the unmatched rows.
 - A lateral item was run for a copy of the left side that the `WHERE` never reached. Joins are now made after the `WHERE` is bound, and its conditions on the left side come first.
 
-**Tests.** `crates/sql/tests/sql/order.sql` and `planner.sql`, and `sql/case_does_not_protect_a_nested_subquery` in tests/bugs.
+**Tests.** `crates/olap/sql/tests/sql/order.sql` and `planner.sql`, and `sql/case_does_not_protect_a_nested_subquery` in tests/bugs.
 
 **Cost.** For such a subquery the outer rows are computed again, up to the first that needs it. Such a full join holds its right side and its matches in memory. Neither was measured.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A cut does not wait for a slow table, and the catalog served that table at its earlier position, whatever it shared with the others.
 
-**Fix.** The first shard's pageservers note from the WAL which files each transaction writes, and the uploader tells its publisher. [The publisher's README](../crates/publisher/README.md#why-no-cut-shows-half-a-transaction) has the argument.
+**Fix.** The first shard's pageservers note from the WAL which files each transaction writes, and the uploader tells its publisher. [The publisher's README](../crates/columns/publisher/README.md#why-no-cut-shows-half-a-transaction) has the argument.
 
 - Tables that share a transaction move in one round, as partitions do ([B3](bug-B3-busy-parent-is-never-published.md)). So both are served, at one position. No other table waits.
 - A round is still given up after 20 or 60 s, and a failing table is not waited for. The cut then says which transactions a held-back table lacks, and the catalog refuses it with 503.

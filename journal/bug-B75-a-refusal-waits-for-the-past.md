@@ -5,7 +5,7 @@ Open. The last promise check found it, and no fix was attempted. No answer is wr
 **How it showed.** Seed 330201 with `--harsh --wide --old-disks 1 --retention 10 --minutes 7`, on 21f1ecf, broke P30 in one of 72 checks. A read at a past position was refused with 57P03 after 17.9 s, where `max_wait` is 5 s.
 Both pageservers were away, and a primary was cut off and then killed. Six other reads of that position waited until the pageservers were back, and were answered.
 
-**Cause.** `reading` in `crates/query/src/session/queries.rs` does two things at once. It opens the position, for which the past has a minute. For an ordinary role it also asks for the latest position, to know its rights, and that has `max_wait`.
+**Cause.** `reading` in `crates/olap/query/src/session/queries.rs` does two things at once. It opens the position, for which the past has a minute. For an ordinary role it also asks for the latest position, to know its rights, and that has `max_wait`.
 `join!` waits for both. So a statement whose rights could not be confirmed goes on waiting for a position that it will not read.
 
 **Script.** `promises/refusal_waits_for_the_past` pauses the safekeepers, and the pageservers for 15 s, with a `max_wait` of 1 s. The refusal came after 15 s, on a6a0212 too.

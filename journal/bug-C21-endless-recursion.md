@@ -6,7 +6,7 @@
 
 **Fix.** A recursion whose step drops no rows counts as the largest input, so it is the side that is read bit by bit. An uncorrelated `EXISTS` of a recursion stops at its first row.
 
-**Tests.** `crates/sql/tests/sql/planner.sql`, and `analytic/corners.sql`.
+**Tests.** `crates/olap/sql/tests/sql/planner.sql`, and `analytic/corners.sql`.
 
 **Cost.** None measured.
 

@@ -5,7 +5,7 @@ directories emptied, as the runbook then allows, no primary could boot. Eviction
 
 **Cause.** Only tables' images were scrubbed, a failed download told nobody, and nothing uploaded a published layer twice.
 
-**Fix.** [`repair`](../crates/pageserver/src/repair/README.md). The uploader compares listings with the manifest and scrubs every kind of layer.
+**Fix.** [`repair`](../crates/pages/pageserver/src/repair/README.md). The uploader compares listings with the manifest and scrubs every kind of layer.
 A loss is in the status, and any replica that has the file writes it again. Eviction reads the object back before it removes the file.
 Lists of the manifest come back from memory. Archived log is read back before the safekeepers may trim it, and copied from them again if it is lost.
 `verify` lists the bucket, and fails with the name of what is missing. If the store does not answer within 30 s of the comparison's end, it says so, and since [B32](bug-B32-lost-iceberg-metadata.md) it fails.

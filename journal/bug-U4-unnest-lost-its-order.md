@@ -6,7 +6,7 @@
 
 **Fix.** A correlated function that is alone in its `FROM`, or in a select list, passes on the order of its elements, as a sorted subquery does.
 
-**Test.** The last part of `crates/sql/tests/sql/order.sql`.
+**Test.** The last part of `crates/olap/sql/tests/sql/order.sql`.
 
 **Cost.** The elements are sorted by their places. It was not measured.
 

@@ -8,7 +8,7 @@ This entry also has the fix, the tests and the cost of W3 to W8.
 beliefs about order, constants, uniqueness and statistics, of which several are false. Switching rules off one by one, and fencing
 sorts and limits, had been tried and left 876 and 613 of 900 wrong answers (tests/bugs/sql/REPORT.md).
 
-**Fix.** The rules are named in `crates/sql/src/physical`. Of DataFusion's only JoinSelection, the joining of an aggregate's two phases
+**Fix.** The rules are named in `crates/olap/sql/src/physical`. Of DataFusion's only JoinSelection, the joining of an aggregate's two phases
 on one thread, EnsureCooperative and its final check remain. Our own rule puts an operator that claims nothing above every input, and
 gives each operator the repartition, sort or merge that it asks for. Limits stay where they are, and only tell the operator below how
 many rows will do. The earlier workaround for one sample, `forget_constants`, is gone.

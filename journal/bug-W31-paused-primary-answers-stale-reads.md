@@ -6,7 +6,7 @@
 
 **Fix.** A reply also waits until a majority has answered something that was sent after its request came: its own record, or a round of
 heartbeats. One round is under way at a time, and serves all who wait. The gate counts a round as one byte of log
-([the shim's README](../crates/shim/README.md#why-the-gate-is-enough)), so no protocol changes, and a shared backend is still free at once.
+([the shim's README](../crates/pg/shim/README.md#why-the-gate-is-enough)), so no protocol changes, and a shared backend is still free at once.
 
 **Tests.** `gateway/holding::a_lease_alone_lets_no_read_out`. In the quorum's simulation, `leader_whose_clock_stood_still` and 2,000 storms with
 reads, in which primaries' clocks stand still and others jump ahead. Both notice when the rule is removed. A first version of those storms let a clock

@@ -41,6 +41,6 @@ The changes were read. Those to the union, `ties`, `hostile` and `pins` are as s
 - The tests that were added or changed since a6a0212 in `analytic`, `bucket`, `cache`, `exactness`, `refusals` and `differential` were read, with their SQL, and so were the new unit tests of `lake`, `publisher` and `query`.
 - About 200 runs of single tests at a load of 75 to 160 all passed. In most, a pageserver, publisher, query node, gateway or store was stopped for up to 0.3 to 0.8 s, two or three times a second.
   Those of `analytic` that are new since 8ccbaf1 and pause no node also ran once with a cut every 200 ms and autovacuum every second.
-- Each query of `corners.sql`, `domains.sql` and `crates/sql/tests/sql` was put to one query node between 2 and 300 times, as far as 0.6 s allowed (0.04 s for the simplest). No answer varied in a way that its test compares.
+- Each query of `corners.sql`, `domains.sql` and `crates/olap/sql/tests/sql` was put to one query node between 2 and 300 times, as far as 0.6 s allowed (0.04 s for the simplest). No answer varied in a way that its test compares.
 
 That rules out only what fails often. The `exactness` tests still draw their statements and positions anew in each run, on purpose: a failure there may be the system's.

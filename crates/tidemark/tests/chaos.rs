@@ -1,6 +1,6 @@
 //! Faults under load, with the history checked against the promises. `make chaos` runs more.
 //!
-//! The plans are in `crates/chaos/plans`. Each that has ever failed is kept there, under its seed.
+//! The plans are in `crates/test/chaos/plans`. Each that has ever failed is kept there, under its seed.
 
 use std::path::Path;
 
@@ -9,7 +9,7 @@ use chaos::faults::plan::Plan;
 use testkit::{Cluster, wait_until};
 
 async fn replay(seed: u64) {
-    let plan = format!("{}/../chaos/plans/{seed}.jsonl", env!("CARGO_MANIFEST_DIR"));
+    let plan = format!("{}/../test/chaos/plans/{seed}.jsonl", env!("CARGO_MANIFEST_DIR"));
     let plan = Plan::load(plan.as_ref()).unwrap();
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     let load = Load { rate: (250 * cores).min(4000), writers: (2 * cores).clamp(8, 64) };

@@ -1,0 +1,256 @@
+//! What is wrong with a cluster, and what to do about it.
+
+use std::collections::BTreeMap;
+
+use bytesize::ByteSize;
+use node::{Role, State, Status};
+use serde::Serialize;
+
+use crate::{Lag, Sighting, Survey};
+
+/// A node that keeps up is some milliseconds behind.
+const NODE_LAG_SECONDS_MAX: f64 = 10.0;
+/// Uploads and cuts are paced, and a cluster that is nearly idle makes few.
+const STORE_LAG_MAX: Lag = Lag { bytes: 16 << 20, seconds: 300.0 };
+/// A disk is nearly full with less than a tenth free, and less than this.
+const DISK_FREE_BYTES_MIN: u64 = 5 << 30;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Problem {
+    pub severity: Severity,
+    pub what: String,
+    pub remedy: String,
+    /// A heading of `docs/runbook.md`.
+    pub runbook: &'static str,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Clients are being refused or kept waiting.
+    Outage,
+    Warning,
+}
+
+/// What depends on the nodes of one role, or of one shard.
+struct Duty {
+    outage: &'static str,
+    runbook: &'static str,
+}
+
+fn duty(role: Role) -> Duty {
+    let (outage, runbook) = match role {
+        Role::Safekeeper => ("nothing can be committed", "A safekeeper is down"),
+        Role::Primary => ("transactions wait for a primary", "No primary leads"),
+        Role::Pageserver => ("its pages and fresh queries are unavailable", "A pageserver is down"),
+        Role::Query => ("analysts cannot connect", "A query node is down"),
+        Role::Gateway => ("applications cannot connect", "A gateway is down"),
+        Role::Store => ("uploads and cold reads wait", "The object store is failing"),
+    };
+    Duty { outage, runbook }
+}
+
+pub fn diagnose(survey: &Survey) -> Vec<Problem> {
+    if survey.nodes.iter().all(|node| node.status.state == State::Down) {
+        return vec![Problem {
+            severity: Severity::Outage,
+            what: "No node answers.".to_owned(),
+            remedy: "Start the cluster: \"tidemark up\", or each node's service.".to_owned(),
+            runbook: "Everything is down",
+        }];
+    }
+    let mut teams = BTreeMap::<_, Vec<_>>::new();
+    let is_member = |it: &&Sighting| it.status.problem.as_deref() != Some(Status::NOT_A_MEMBER);
+    for node in survey.nodes.iter().filter(is_member) {
+        teams.entry((node.role, node.shard)).or_default().push(node);
+    }
+    let mut problems: Vec<_> = teams.values().filter_map(|team| missing_nodes(team)).collect();
+    if survey.leader().is_none() && problems.iter().all(|it| it.severity != Severity::Outage) {
+        problems.push(Problem {
+            severity: Severity::Outage,
+            what: "No primary leads.".to_owned(),
+            remedy: "An election takes about 2 s. After that, the primaries' logs say why not."
+                .to_owned(),
+            runbook: duty(Role::Primary).runbook,
+        });
+    }
+    for node in &survey.nodes {
+        problems.extend([complaint(node), lagging(node), full_disk(node)].into_iter().flatten());
+    }
+    problems.extend(backlog("The log in the object store", survey.archived_lag));
+    problems.extend(backlog("The newest cut of the columnar tables", survey.columnar_lag));
+    problems.sort_by_key(|problem| problem.severity);
+    problems
+}
+
+fn missing_nodes(team: &[&Sighting]) -> Option<Problem> {
+    let in_state = |state| -> Vec<_> {
+        team.iter().filter(|it| it.status.state == state).map(|it| it.name.as_str()).collect()
+    };
+    let (down, catching_up) = (in_state(State::Down), in_state(State::CatchingUp));
+    let facts = [(&down, "down"), (&catching_up, "catching up")].into_iter();
+    let facts = facts.filter(|(names, _)| !names.is_empty()).map(|(names, state)| {
+        format!("{} {} {state}", names.join(" and "), if names.len() == 1 { "is" } else { "are" })
+    });
+    let facts = Some(facts.collect::<Vec<_>>().join(", and ")).filter(|it| !it.is_empty())?;
+
+    let counted = || team.iter().filter(|it| it.counts);
+    let works = |it: &&&Sighting| !matches!(it.status.state, State::Down | State::CatchingUp);
+    let (role, working) = (team[0].role, counted().filter(works).count());
+    let Duty { outage, runbook } = duty(role);
+    let needed = if role == Role::Safekeeper { counted().count() / 2 + 1 } else { 1 };
+    let (severity, what) = match working.checked_sub(needed) {
+        None => (Severity::Outage, format!("{facts}, so {outage}.")),
+        Some(0) => (Severity::Warning, format!("{facts}. After one more failure, {outage}.")),
+        Some(_) => (Severity::Warning, format!("{facts}.")),
+    };
+    let remedy = match down.first() {
+        None => "Wait, and watch the lag fall.".to_owned(),
+        Some(name) if role == Role::Safekeeper && severity == Severity::Warning => format!(
+            "Start it: \"tidemark node start {name}\". If its machine is gone: \
+             \"tidemark safekeepers replace {name}\"."
+        ),
+        Some(name) => format!("Start it: \"tidemark node start {name}\"."),
+    };
+    Some(Problem { severity, what, remedy, runbook })
+}
+
+fn warning(what: String, remedy: &str, runbook: &'static str) -> Problem {
+    Problem { severity: Severity::Warning, what, remedy: remedy.to_owned(), runbook }
+}
+
+fn complaint(node: &Sighting) -> Option<Problem> {
+    let what = format!("{} says: {}.", node.name, node.status.problem.as_ref()?);
+    Some(warning(what, "Its log says more.", "A node reports a problem"))
+}
+
+fn lagging(node: &Sighting) -> Option<Problem> {
+    let is_late = |lag: &Lag| lag.seconds > NODE_LAG_SECONDS_MAX;
+    let lag = node.lag.filter(is_late).filter(|_| node.status.state != State::CatchingUp)?;
+    let what = format!("{} is behind by {lag}.", node.name);
+    Some(warning(what, "Look at its machine's CPU, disk and network.", "A node lags"))
+}
+
+fn full_disk(node: &Sighting) -> Option<Problem> {
+    let disk = node.status.disk?;
+    (disk.free_bytes < DISK_FREE_BYTES_MIN.min(disk.bytes / 10)).then(|| {
+        let what =
+            format!("{} has {} of disk left.", node.name, ByteSize(disk.free_bytes).display().si());
+        warning(what, "Give it more room. Do not delete its files.", "A disk is filling")
+    })
+}
+
+fn backlog(title: &str, lag: Option<Lag>) -> Option<Problem> {
+    let lag =
+        lag.filter(|it| it.bytes > STORE_LAG_MAX.bytes && it.seconds > STORE_LAG_MAX.seconds)?;
+    let remedy = "Check the object store. Commits go on until a safekeeper's disk fills.";
+    Some(warning(format!("{title} is behind by {lag}."), remedy, "The object store is failing"))
+}
+
+#[cfg(test)]
+mod tests {
+    use base::Lsn;
+    use node::vitals::Disk;
+    use node::{Member, Status};
+
+    use super::*;
+
+    const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+
+    /// What is wrong with the default cluster after `change` has been made to each node's status.
+    fn problems(change: impl Fn(&str, &mut Status)) -> Vec<(Severity, String)> {
+        let roles = [(Role::Safekeeper, 3), (Role::Primary, 2), (Role::Pageserver, 2)];
+        let member = |role, number| Member {
+            name: format!("{role}-{number}"),
+            role,
+            address: String::new(),
+            admin_address: String::new(),
+            shard: 0,
+        };
+        let members = roles.into_iter().flat_map(|(role, n)| (1..=n).map(move |n| member(role, n)));
+        let members: Vec<_> = members.collect();
+        let status = |member: &Member| {
+            let state = match member.name.as_str() {
+                "primary-1" => State::Leading,
+                "primary-2" => State::Waiting,
+                _ => State::Up,
+            };
+            let mut status = Status { state, commit: Some(Lsn(1000)), ..Status::default() };
+            change(&member.name, &mut status);
+            status
+        };
+        let survey = Survey::of(members.iter().map(|it| (it, status(it))).collect());
+        for Problem { runbook, .. } in &survey.problems {
+            assert!(RUNBOOK.contains(&format!("## {runbook}\n")), "the runbook lacks: {runbook}");
+        }
+        survey.problems.into_iter().map(|problem| (problem.severity, problem.what)).collect()
+    }
+
+    fn without(names: &[&str]) -> Vec<(Severity, String)> {
+        problems(|name, status| {
+            if names.contains(&name) {
+                *status = Status::default();
+            }
+        })
+    }
+
+    #[test]
+    fn only_the_first_shard_says_how_far_the_log_is_in_the_store() {
+        let members = [0, 1].map(|shard| Member {
+            role: Role::Pageserver,
+            shard,
+            ..Member::safekeeper("pageserver", "", "")
+        });
+        let status = |at| Status { state: State::Up, archived: Some(Lsn(at)), ..Status::default() };
+        let survey = Survey::of(members.iter().zip([100, 200].map(status)).collect());
+        assert_eq!(survey.archived_lsn, Some(Lsn(100)));
+    }
+
+    #[test]
+    fn lost_redundancy_is_told_from_an_outage() {
+        assert_eq!(without(&[]), []);
+        let warning = "safekeeper-2 is down. After one more failure, nothing can be committed.";
+        assert_eq!(without(&["safekeeper-2"]), [(Severity::Warning, warning.to_owned())]);
+        let outage = "safekeeper-1 and safekeeper-3 are down, so nothing can be committed.";
+        let found = without(&["pageserver-1", "safekeeper-1", "safekeeper-3"]);
+        assert_eq!(found[0], (Severity::Outage, outage.to_owned()));
+        assert_eq!(found[1].0, Severity::Warning);
+        assert_eq!(without(&["primary-1"])[0], (Severity::Outage, "No primary leads.".to_owned()));
+    }
+
+    #[test]
+    fn a_safekeeper_that_is_no_member_raises_no_majority() {
+        let (up, down) = (Status { state: State::Up, ..Status::default() }, Status::default());
+        let problem = Some(Status::NOT_A_MEMBER.to_owned());
+        let stranger = Status { state: State::CatchingUp, problem, ..Status::default() };
+        let members = ["a", "b", "c", "d"].map(|name| Member::safekeeper(name, "", ""));
+        let survey = Survey::of(members.iter().zip([up.clone(), down, up, stranger]).collect());
+        let says = |text: &str| survey.problems.iter().any(|it| it.what.contains(text));
+        assert!(says("b is down. After one more failure") && says("it is not a member"));
+    }
+
+    #[test]
+    fn a_stopped_cluster_is_one_problem() {
+        assert_eq!(problems(|_, status| *status = Status::default()).len(), 1);
+    }
+
+    #[test]
+    fn a_full_disk_and_a_complaint_are_passed_on() {
+        let found = problems(|name, status| {
+            if name == "pageserver-2" {
+                status.disk = Some(Disk { bytes: 100 << 30, free_bytes: 1_000_000_000 });
+                status.problem = Some("the object store is failing".to_owned());
+            }
+        });
+        assert_eq!(found[0].1, "pageserver-2 says: the object store is failing.");
+        assert_eq!(found[1].1, "pageserver-2 has 1.0 GB of disk left.");
+    }
+
+    #[test]
+    fn the_runbook_has_each_role() {
+        use Role::*;
+        for role in [Store, Safekeeper, Pageserver, Primary, Gateway, Query] {
+            assert!(RUNBOOK.contains(&format!("## {}\n", duty(role).runbook)), "{role}");
+        }
+    }
+}
