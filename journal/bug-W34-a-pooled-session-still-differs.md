@@ -1,4 +1,4 @@
-# W34: answers of a pooled session that differ (the eight listed are mended; some of the kind are open)
+# W34: answers of a pooled session that differ (eight are mended; the rest are [answers that stock could give](bug-W55-a-hidden-built-in-type.md))
 
 **How it showed.** `docs/promises.md` says that a pooled session gets the answers that its own backend would give, and `docs/limits.md` listed some that it did not.
 `gateway/pooled_session_still_differs.sh` has a case for each. All eight differed, and all now agree.

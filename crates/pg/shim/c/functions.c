@@ -28,6 +28,8 @@ typedef struct {
     bool print_strict_params;
     /* Its text has a backslash, and was read without standard_conforming_strings. */
     bool has_old_escapes;
+    /* One of its variables has a type or a collation that is not built in. */
+    bool has_users_type;
     /* A bit for each name in its signature that has a schema: its own, and then its arguments' types. */
     uint64 qualified;
 } Compilation;
@@ -121,7 +123,7 @@ static void qualify(PLpgSQL_function *function, const Label *label, uint64 wante
     pfree(text.data);
 }
 
-void functions_note_compiled(PLpgSQL_function *function, HeapTuple row, const char *source)
+void functions_note_compiled(PLpgSQL_function *function, HeapTuple row, const char *source, bool has_users_type)
 {
     Label *label;
 
@@ -135,6 +137,7 @@ void functions_note_compiled(PLpgSQL_function *function, HeapTuple row, const ch
     label->compilation.resolve_option = function->resolve_option;
     label->compilation.print_strict_params = function->print_strict_params;
     label->compilation.has_old_escapes = !standard_conforming_strings && strchr(source, '\\') != NULL;
+    label->compilation.has_users_type = has_users_type;
     label->compilation.qualified = qualified_in(function->fn_signature);
     label->signature = function->fn_signature;
     label->on_drop.func = on_drop;
@@ -149,6 +152,13 @@ static void restore(PLpgSQL_function *function, const Compilation *now, const Co
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
                 errmsg("standard_conforming_strings has changed since this pooled session first ran %s", function->fn_signature),
                 errhint("Change it back, or log in again."));
+    }
+    /* The namesake was made after the session had left the backend that first compiled it. */
+    if (now->has_users_type && !first->has_users_type) {
+        function->fn_xmin = InvalidTransactionId;
+        ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+                errmsg("a built-in type or collation has been hidden since this pooled session first ran %s", function->fn_signature),
+                errhint("Put pg_catalog first in search_path, or log in again."));
     }
     if (now->resolve_option == first->resolve_option && now->print_strict_params == first->print_strict_params)
         return;

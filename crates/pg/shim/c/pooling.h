@@ -202,7 +202,8 @@ void readings_look_at(struct PLpgSQL_function *function);
 bool readings_keep_session(void);
 
 /* functions.c */
-void functions_note_compiled(struct PLpgSQL_function *function, struct HeapTupleData *row, const char *source);
+void functions_note_compiled(struct PLpgSQL_function *function, struct HeapTupleData *row, const char *source,
+                             bool has_users_type);
 void functions_note_use(struct PLpgSQL_function *function);
 void functions_report(StringInfo report);
 void functions_resume(StringInfo section);

@@ -3,7 +3,7 @@
  *
  * A prepared statement or a PL/pgSQL function reads its constants once, and a function its variables' types.
  * For 'now' or '01/02/2020' the outcome depends on the clock or the settings of that moment, and for a type that
- * is not built in, on the search path and the catalogs. So such a statement keeps its session while it lasts, and
+ * is not built in or has a namesake, on the search path and the catalogs. So such a statement keeps its session while it lasts, and
  * such a function for good.
  */
 #include "pooling.h"
@@ -19,9 +19,11 @@
 #include "storage/sinval.h"
 #include "tcop/utility.h"
 #include "utils/builtins.h"
+#include "utils/catcache.h"
 #include "utils/fmgroids.h"
 #include "utils/fmgrprotos.h"
 #include "utils/guc.h"
+#include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/plancache.h"
 #include "utils/syscache.h"
@@ -312,7 +314,32 @@ static bool may_copy_a_type(const char *source)
     return false;
 }
 
-static bool declares_a_users_type(const PLpgSQL_function *function)
+static bool is_users(const PLpgSQL_type *type)
+{
+    return Max(type->typoid, type->collation) >= FirstNormalObjectId;
+}
+
+/* Whether a user has made a type or a collation of this name. Both catalogs begin with the id. */
+static bool is_users_name(int by_name, const char *name)
+{
+    CatCList *namesakes = SearchSysCacheList1(by_name, CStringGetDatum(name));
+    bool is_found = false;
+
+    for (int i = 0; i < namesakes->n_members; i++)
+        is_found |= *(Oid *) GETSTRUCT(&namesakes->members[i]->tuple) >= FirstNormalObjectId;
+    ReleaseSysCacheList(namesakes);
+    return is_found;
+}
+
+/* Another search path could then give the declaration another meaning. An array's namesake comes with its element's. */
+static bool has_namesake(const PLpgSQL_type *type)
+{
+    const char *collation = OidIsValid(type->collation) ? get_collation_name(type->collation) : NULL;
+
+    return is_users_name(TYPENAMENSP, type->typname) || (collation != NULL && is_users_name(COLLNAMEENCNSP, collation));
+}
+
+static bool declares(const PLpgSQL_function *function, bool (*is_such)(const PLpgSQL_type *))
 {
     /* The arguments come before FOUND, and have their types by oid. */
     for (int i = function->found_varno + 1; i < function->ndatums; i++) {
@@ -321,7 +348,7 @@ static bool declares_a_users_type(const PLpgSQL_function *function)
                                    : it->dtype == PLPGSQL_DTYPE_REC ? ((const PLpgSQL_rec *) it)->datatype
                                                                     : NULL;
 
-        if (type != NULL && Max(type->typoid, type->collation) >= FirstNormalObjectId)
+        if (type != NULL && is_such(type))
             return true;
     }
     return false;
@@ -336,7 +363,7 @@ void readings_look_at(PLpgSQL_function *function)
 {
     HeapTuple row;
     const char *source;
-    bool is_null;
+    bool is_null, has_users_type;
 
     if (!OidIsValid(function->fn_oid))
         return;
@@ -344,11 +371,12 @@ void readings_look_at(PLpgSQL_function *function)
     if (!calls_on_drop(function->fn_cxt, was_looked_at) &&
         (row = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function->fn_oid))) != NULL) {
         source = TextDatumGetCString(SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &is_null));
-        if (declares_a_users_type(function) || may_copy_a_type(source)) {
+        has_users_type = declares(function, is_users);
+        if (has_users_type || declares(function, has_namesake) || may_copy_a_type(source)) {
             session_pin();
             caches_keep_what_follows();
         }
-        functions_note_compiled(function, row, source);
+        functions_note_compiled(function, row, source, has_users_type);
         heap_freetuple(row);
         call_on_drop(function->fn_cxt, was_looked_at);
     }

@@ -653,6 +653,45 @@ async fn a_function_keeps_the_settings_that_it_was_first_compiled_by() {
 }
 
 #[tokio::test]
+async fn a_variable_keeps_its_built_in_type_when_a_namesake_comes_first() {
+    let (cluster, _) = start().await;
+    let function = |name: &str, variable: &str, result: &str| {
+        format!(
+            "CREATE FUNCTION public.{name}() RETURNS text LANGUAGE plpgsql AS \
+             $$DECLARE x {variable}; BEGIN RETURN {result}; END$$"
+        )
+    };
+    let lines = [
+        "x Q SET client_min_messages = warning; DROP SCHEMA IF EXISTS early CASCADE",
+        "x Q CREATE SCHEMA early; CREATE DOMAIN early.float8 AS int",
+        r#"x Q CREATE COLLATION early."C" (provider = icu, locale = 'en')"#,
+        &format!("x Q {}", function("plain", "float8 := 19.49", "x")),
+        &format!("x Q {}", function("many", "float8[] := ARRAY[19.49]", "x")),
+        &format!("x Q {}", function("sorted", r#"text COLLATE "C" := 'a'"#, "x < 'B'")),
+        "a Q SELECT plain()",
+        "b Q SELECT many()",
+        "c Q SELECT sorted()",
+        "a Q SET search_path = early, pg_catalog, public",
+        "b Q SET search_path = early, pg_catalog, public",
+        "c Q SET search_path = early, pg_catalog, public",
+        "a Q SELECT plain()",
+        "b Q SELECT many()",
+        "c Q SELECT sorted()",
+    ];
+    assert_same_answers(&cluster, Company::Noisy, &lines).await;
+
+    // A namesake that is made later finds the session gone from its first backend.
+    let (mut session, other) = (log_in(&cluster, "gateway-1").await, cluster.connect().await);
+    other.batch_execute(&function("later", "float4 := 19.49", "x")).await.unwrap();
+    assert!(session.query("SELECT later()").await[1].ends_with("19.49"));
+    other.batch_execute("CREATE DOMAIN early.float4 AS int").await.unwrap();
+    session.query("SET search_path = early, pg_catalog, public").await;
+    let said = session.query("SELECT later()").await;
+    assert!(said.iter().any(|it| it.contains("0A000") || it.ends_with("19.49")), "{said:?}");
+    assert!(session.query("RESET ALL; SELECT later()").await[2].ends_with("19.49"));
+}
+
+#[tokio::test]
 async fn an_errors_context_names_a_function_as_it_was_first_compiled() {
     let (cluster, _) = start().await;
     let call = r#"Q SELECT private."f.(,"(1, '{}', NULL)"#;
