@@ -18,3 +18,5 @@ By reading, their bad values are in aggregates, windows or joins. Which of those
 So the rule only moved which queries disagree, and would have changed every plan for that.
 
 **New seeds.** Without that rule, 9200000..9224000 in memory fails in the same way, for two queries in which PostgreSQL meets a NaN: we give another error in one, and rows in the other. No rows differed.
+
+**Closed as a difference from PostgreSQL.** No row differs, and PostgreSQL's own choice changes with the order of its pages. docs/sql.md says so.

@@ -6,3 +6,5 @@ docs/sql.md listed it among what varies with PostgreSQL's plan. It does not, and
 **Cause.** PostgreSQL sends whether the array has a bitmap of nulls. We send whether it has a null. The elements are the same.
 
 **Open.** `sql/slice_lacks_its_flag_for_nulls`. A stored array is an Iceberg list, which cannot say that it had a bitmap, so a fix takes a new format. It was not attempted.
+
+**Closed as a difference from PostgreSQL.** No element differs, and PostgreSQL's own reader ignores the flag. docs/sql.md says so.
