@@ -795,6 +795,49 @@ async fn an_index_is_built_under_the_settings_that_its_database_has_stored() {
 }
 
 #[tokio::test]
+async fn an_index_that_would_get_other_entries_is_named() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let script = "CREATE ROLE app; CREATE ROLE third; CREATE DATABASE shop OWNER app; \\connect shop
+        CREATE EXTENSION citext; GRANT CREATE ON SCHEMA public TO third; SET TimeZone = 'Asia/Tokyo';
+        CREATE SCHEMA roots; CREATE TABLE roots.sale AS SELECT timestamptz '2020-01-02 03:00' AS at;
+        CREATE FUNCTION roots.day(timestamptz) RETURNS date IMMUTABLE LANGUAGE internal AS 'timestamptz_date';
+        CREATE INDEX odd_root ON roots.sale (roots.day(at));
+        SET ROLE third;
+        CREATE FUNCTION thirds(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        SET ROLE app;
+        CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END';
+        CREATE FUNCTION is_a(citext) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT $1 = 'a'$$;
+        CREATE FUNCTION honest(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
+            $$BEGIN ASSERT current_user = 'app'; RETURN nullif($1 % 3, 0); END$$;
+        CREATE TABLE sale AS SELECT timestamptz '2020-01-02 03:00' AS at, 'A'::citext AS c, n, nullif(n % 2, 0) AS m
+            FROM generate_series(1, 300) n;
+        CREATE TABLE other AS SELECT 1 AS n; CREATE INDEX by_third ON other (thirds(n));
+        CREATE INDEX odd_zone ON sale (m, day(at) DESC);
+        CREATE INDEX odd_path ON sale (is_a(c));
+        CREATE INDEX odd_null ON sale (nullif(day(at), '2020-01-01'));
+        CREATE INDEX odd_more ON sale (n) WHERE day(at) = '2020-01-02';
+        CREATE INDEX odd_fewer ON sale (n) WHERE day(at) = '2020-01-01';
+        CREATE INDEX right_keys ON sale (honest(n) COLLATE \"C\" text_pattern_ops, c) INCLUDE (n);
+        CREATE INDEX right_part ON sale (at) WHERE honest(n) = '1';
+        CREATE INDEX by_hash ON sale USING hash (honest(m))";
+    psql(&source, script).await;
+    let shop = with_database(&source, "shop");
+
+    let said = cluster.try_tidemark(&["import", &shop]).await.unwrap_err();
+    let odd = "public.odd_fewer, public.odd_more, public.odd_null, public.odd_path, public.odd_zone, roots.odd_root";
+    assert!(said.contains(&format!("in these indexes: {odd};")), "{said}");
+
+    psql(&shop, &format!("DROP INDEX {odd}")).await;
+    let import = cluster.command(&["import", &shop]).output().await.unwrap();
+    let said = String::from_utf8_lossy(&import.stderr);
+    let passed_over = said.lines().filter_map(|line| line.split_once(" cannot be compared"));
+    let passed_over = Vec::from_iter(passed_over.map(|(index, _)| index));
+    assert!(import.status.success(), "{said}");
+    assert_eq!(passed_over, ["The index public.by_hash", "The index public.by_third"], "{said}");
+}
+
+#[tokio::test]
 async fn a_superusers_check_that_looks_a_value_up_comes_in_and_is_not_run() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;

@@ -17,8 +17,8 @@ const PREFIX: &str = "tidemark_import_";
 const ATTEMPTS: u32 = 5;
 
 /// The settings that decide how a value is converted, and lend nobody any rights.
-const CONVENTIONS: &str = "^SET \"?(timezone|timezone_abbreviations|datestyle|intervalstyle|\
-    extra_float_digits|bytea_output|xmlbinary|default_text_search_config)\"? TO ";
+pub const CONVENTIONS: &str = "timezone|timezone_abbreviations|datestyle|intervalstyle|\
+    extra_float_digits|bytea_output|xmlbinary|default_text_search_config";
 
 /// Something that a user has made, if there is anything.
 const CONTENTS: &str = "
@@ -58,7 +58,7 @@ impl Properties {
                        pg_encoding_to_char(encoding), datcollate, datctype,
                        coalesce('icu ICU_LOCALE ' || quote_literal(to_jsonb(d) ->> 'daticulocale'), 'libc')) AS locale,
                 array(SELECT clause FROM ({SETTINGS}) setting
-                      WHERE setdatabase = d.oid AND setrole = 0 AND clause ~* '{CONVENTIONS}') AS conventions,
+                      WHERE setdatabase = d.oid AND setrole = 0 AND clause ~* '^SET \"?({CONVENTIONS})\"? TO ') AS conventions,
                 array_to_string(array(
                     SELECT format('ALTER %s DATABASE %I %s;',
                                   CASE WHEN setrole <> 0 THEN format('ROLE %I IN', pg_get_userbyid(setrole)) END,

@@ -6,6 +6,7 @@
 
 mod draft;
 mod extensions;
+mod indexes;
 mod precautions;
 mod roles;
 mod rows;
@@ -95,6 +96,8 @@ impl Import<'_> {
         let precautions = Precautions::take(draft.create(&properties).await?, &draft.name).await?;
         draft.adopt_conventions([Some(&properties), replaced.as_ref()]).await?;
         let target = cluster.database(&draft.name).with_encoding_of(&source.server);
+
+        indexes::compare(&source, &target, self.jobs, self.tell).await?;
 
         (self.tell)("Copying the roles and the schema.");
         let dump = tempfile::NamedTempFile::new_in(self.scratch)?;

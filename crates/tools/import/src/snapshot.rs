@@ -8,6 +8,7 @@ use tokio::process::Child;
 
 use crate::Name;
 use crate::extensions::{self, ExtensionTable};
+use crate::indexes::{self, Index};
 use crate::sequences::{self, Sequence};
 use crate::server::{Server, as_json, ask, finish, literal};
 
@@ -116,7 +117,7 @@ const FACTS: &str = "
 
 #[derive(Clone, Deserialize)]
 pub struct Table {
-    oid: u32,
+    pub oid: u32,
     /// Quoted where it must be, with its schema.
     pub name: String,
     /// Those that are stored as given, separated by commas.
@@ -169,6 +170,7 @@ pub struct Snapshot {
     pub database: String,
     pub tables: Vec<Table>,
     pub sequences: Vec<Sequence>,
+    pub indexes: Vec<Index>,
     pub with_row_security: Vec<Name>,
     pub scans_page_ranges: bool,
     /// Rows stay in it, since a conversion may merge characters.
@@ -194,6 +196,7 @@ impl Snapshot {
         let facts = facts.pop().context("the source did not describe itself")?;
         let (holder, tables) = ask::<Table>(holder, &as_json(&listing)).await?;
         let (holder, sequences) = ask(holder, &as_json(sequences::LISTING)).await?;
+        let (holder, indexes) = ask(holder, &as_json(indexes::LISTING)).await?;
         let (holder, of_extensions) = ask(holder, &as_json(&extensions::listing())).await?;
         let (holder, not_dumped) = ask(holder, &as_json(NOT_DUMPED)).await?;
         let (holder, with_row_security) = ask(holder, &as_json(WITH_ROW_SECURITY)).await?;
@@ -218,6 +221,7 @@ impl Snapshot {
             database,
             tables,
             sequences,
+            indexes,
             with_row_security,
             scans_page_ranges: version >= 140000,
             encoding,
@@ -259,6 +263,28 @@ impl Snapshot {
             self.copy_out("(SELECT (answer).* FROM (SELECT pg_temp.piece() AS answer) answers)");
         let (begin, enter) = (BEGIN.replace("READ ONLY", "READ WRITE"), self.enter(table));
         self.server.psql(&[&begin, &enter, PASS_EVENT_TRIGGERS, &define, &check, &copy])
+    }
+
+    /// The one boolean that a query on a table that is safe to plan gives, under these settings.
+    ///
+    /// As in [`Snapshot::select`]. But the query has the owner's expressions, so it is also parsed as the owner.
+    pub async fn decide(&self, table: &Table, settings: &str, query: &str) -> Result<Option<bool>> {
+        let enter = self.enter(table);
+        let session = match &table.planner {
+            None => self.server.psql(&[BEGIN, &enter, settings, query])?,
+            Some(owner) => {
+                let define = format!(
+                    "SET check_function_bodies = off;
+                     CREATE FUNCTION pg_temp.verdict() RETURNS bool STABLE SECURITY DEFINER LANGUAGE sql AS {};
+                     ALTER FUNCTION pg_temp.verdict() OWNER TO {owner}; SET TRANSACTION READ ONLY",
+                    literal(query)
+                );
+                let (begin, ask) =
+                    (BEGIN.replace("READ ONLY", "READ WRITE"), "SELECT pg_temp.verdict()");
+                self.server.psql(&[&begin, &enter, PASS_EVENT_TRIGGERS, &define, settings, ask])?
+            }
+        };
+        Ok(finish(session).await?.trim_ascii().first().map(|&letter| letter == b't'))
     }
 
     fn copy(&self, table: &Table, what: &str) -> Result<Child> {

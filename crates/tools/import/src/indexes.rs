@@ -1,0 +1,176 @@
+//! Finds the indexes that would get other entries in the copy than they have in the source.
+//!
+//! A function is immutable only by its author's word. If it goes by a role's time zone or by the path, an
+//! index that is built anew files its rows elsewhere, and queries miss them. So each such index's keys are
+//! computed at the source, under the settings that the copy is built with, and looked up in the source's index.
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, stream};
+use serde::Deserialize;
+
+use crate::Name;
+use crate::draft::CONVENTIONS;
+use crate::server::Server;
+use crate::snapshot::{Snapshot, Table};
+
+/// The lookup has a branch for each way in which the keys can be null.
+const NULLABLE_KEYS_MAX: usize = 6;
+
+/// The indexes that call a function which is neither built in nor an extension's compiled one.
+pub const LISTING: &str = r"
+    SELECT indexrelid::bigint AS oid, indrelid::bigint AS table, indexrelid::regclass::text AS name,
+           pg_get_expr(indpred, indrelid) AS predicate,
+           (SELECT jsonb_agg(key ORDER BY place) FROM (
+                SELECT place, format('(%s)', pg_get_indexdef(indexrelid, place + 1, false)) || coalesce((
+                           SELECT format(' COLLATE %I.%I', nspname, collname)
+                           FROM pg_collation k JOIN pg_namespace n ON n.oid = collnamespace
+                           WHERE k.oid = indcollation[place]), '') AS expression,
+                       format('OPERATOR(%I.%s)', nspname, oprname) AS equals,
+                       NOT EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attnum) = (indrelid, indkey[place])
+                                   AND attnotnull) AS is_nullable
+                FROM generate_subscripts(indclass, 1) place JOIN pg_opclass class ON class.oid = indclass[place]
+                JOIN pg_am method ON method.oid = opcmethod AND amname = 'btree'
+                JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
+                JOIN pg_operator o ON o.oid = amopopr JOIN pg_namespace n ON n.oid = oprnamespace) key) AS keys,
+           NOT EXISTS (
+               SELECT FROM pg_depend, pg_identify_object(refclassid, refobjid, 0) named
+               JOIN pg_namespace n ON quote_ident(nspname) = named.schema
+               JOIN pg_roles keeper ON keeper.oid = CASE WHEN pg_get_userbyid(nspowner) <> 'pg_database_owner' THEN nspowner
+                   ELSE (SELECT datdba FROM pg_database WHERE datname = current_database()) END
+               WHERE classid = 'pg_class'::regclass AND objid = indexrelid
+                 AND NOT rolsuper AND keeper.oid <> relowner AND rolname <> session_user) AS has_firm_names
+    FROM pg_index JOIN pg_class c ON c.oid = indrelid
+    WHERE indisvalid AND EXISTS (
+        SELECT FROM regexp_matches(concat(indexprs, indpred), ':(?:op)?funcid (\d+)', 'g') called
+        JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang
+        WHERE p.oid >= 16384 AND NOT (lanname IN ('c', 'internal') AND EXISTS (
+            SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')))
+    ORDER BY name";
+
+/// Scans of the table are then left to what no index can answer, and those of the index are counted here.
+const BY_INDEX: &str = "SET enable_seqscan = off; SET enable_bitmapscan = off;
+    SELECT FROM pg_settings WHERE CASE WHEN name IN ('jit', 'max_parallel_workers_per_gather')
+                                       THEN set_config(name, '0', false) = '' END";
+
+#[derive(Deserialize)]
+pub struct Index {
+    oid: u32,
+    table: u32,
+    name: String,
+    predicate: Option<String>,
+    /// Only of a B-tree.
+    keys: Option<Vec<Key>>,
+    /// No third role could put something of its own under a name that the comparison uses.
+    has_firm_names: bool,
+}
+
+#[derive(Deserialize)]
+struct Key {
+    expression: String,
+    equals: String,
+    is_nullable: bool,
+}
+
+/// Fails if an index would differ in `target`, and tells of those that cannot be compared.
+pub async fn compare(
+    source: &Snapshot,
+    target: &Server,
+    jobs: usize,
+    tell: &dyn Fn(&str),
+) -> Result<()> {
+    let table_of = |index: &Index| source.tables.iter().find(|table| table.oid == index.table);
+    let indexes = Vec::from_iter(source.indexes.iter().filter_map(|it| Some((it, table_of(it)?))));
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    tell(&format!("Comparing the {} indexes that call users' functions.", indexes.len()));
+    let settings = settings_of_restore(target).await?;
+    let compare = async |(index, table): (&Index, &Table)| {
+        let outcome = index.is_same(source, table, &settings).await;
+        let name = &index.name;
+        if let Err(why) = &outcome {
+            tell(&format!(
+                "The index {name} cannot be compared with the source's: {why:#}. If a function that it \
+                 calls depends on a setting or on the search path, REINDEX it under those."
+            ));
+        }
+        matches!(outcome, Ok(false)).then(|| name.clone())
+    };
+    let outcomes: Vec<_> = stream::iter(indexes).map(compare).buffered(jobs).collect().await;
+    let differing = Vec::from_iter(outcomes.into_iter().flatten());
+    ensure!(
+        differing.is_empty(),
+        "the copy would have other entries than the source in these indexes: {}; each calls a function \
+         that is declared IMMUTABLE and is not, as when it depends on a role's setting or on the search \
+         path; give that function its settings with ALTER FUNCTION ... SET, and REINDEX at the source",
+        differing.join(", ")
+    );
+    Ok(())
+}
+
+/// Statements that give a session the settings under which `pg_restore` builds indexes there.
+async fn settings_of_restore(target: &Server) -> Result<String> {
+    let query = format!(
+        "SELECT format('SET %I = %L;', name, reset_val) AS name FROM pg_settings WHERE name ~* '^({CONVENTIONS})$'"
+    );
+    let settings = target.query::<Name>(&query).await?.into_iter().map(|it| it.name);
+    Ok(format!("{} SET search_path = ''; {BY_INDEX}", String::from_iter(settings)))
+}
+
+impl Index {
+    async fn is_same(&self, source: &Snapshot, table: &Table, settings: &str) -> Result<bool> {
+        let Some(keys) = &self.keys else { anyhow::bail!("it is not a B-tree") };
+        ensure!(
+            table.is_safe_to_plan && self.has_firm_names,
+            "that could run one role's code with another's rights"
+        );
+        let nullable = Vec::from_iter((0..keys.len()).filter(|&place| keys[place].is_nullable));
+        ensure!(nullable.len() <= NULLABLE_KEYS_MAX, "too many of its keys can be null");
+        let query = self.comparison(table, keys, &nullable);
+        let verdict = source.decide(table, settings, &query).await?;
+        verdict.ok_or_else(|| anyhow::anyhow!("the source's planner does not use it"))
+    }
+
+    /// Gives whether the index has just the rows that it should under each key, or null if it was not read.
+    ///
+    /// `coalesce` and `OFFSET` keep the index out of the scan that computes the keys.
+    fn comparison(&self, table: &Table, keys: &[Key], nullable: &[usize]) -> String {
+        let (table, predicate) = (&table.name, self.predicate.as_deref().unwrap_or("true"));
+        let list = |separator, each: &dyn Fn(usize, &Key) -> String| {
+            Vec::from_iter(keys.iter().enumerate().map(|(place, key)| each(place, key)))
+                .join(separator)
+        };
+        let lookup = |nulls: usize| {
+            let is_null = |place| {
+                nullable.iter().zip(0..).any(|(&it, bit)| it == place && nulls >> bit & 1 == 1)
+            };
+            let matches = list(" AND ", &|place, Key { expression, equals, .. }| {
+                let key = format!("tidemark_keys.key{place}");
+                match is_null(place) {
+                    true => format!("num_nulls({key}) = 1 AND {expression} IS NULL"),
+                    false => format!("num_nulls({key}) = 0 AND {expression} {equals} {key}"),
+                }
+            });
+            format!("SELECT ctid FROM ONLY {table} WHERE ({predicate}) AND {matches}")
+        };
+        let lookups = Vec::from_iter((0..1 << nullable.len()).map(lookup)).join(" UNION ALL ");
+        let computed = list(", ", &|place, key| format!("{} AS key{place}", key.expression));
+        let names = list(", ", &|place, _| format!("key{place}"));
+        let digest = "count(*) AS rows, sum(hashtext(ctid::text)) AS digest";
+        let listed = match self.predicate {
+            Some(_) => format!("(SELECT count(ctid) FROM ONLY {table} WHERE {predicate})"),
+            None => "rows".to_owned(),
+        };
+        format!(
+            "SELECT CASE WHEN differing > 0 OR rows <> {listed} THEN false
+                         WHEN pg_stat_get_xact_numscans({oid}) >= lookups THEN true END
+             FROM (SELECT count(*) AS lookups, coalesce(sum(tidemark_keys.rows), 0) AS rows, count(*) FILTER (
+                       WHERE (found.rows, found.digest) IS DISTINCT FROM (tidemark_keys.rows, tidemark_keys.digest)) AS differing
+                   FROM (SELECT {names}, {digest} FROM (
+                             SELECT ctid, {computed} FROM ONLY {table} WHERE coalesce({predicate}, false) OFFSET 0) computed
+                         GROUP BY {names}) tidemark_keys,
+                   LATERAL (SELECT {digest} FROM ({lookups}) entries) found) totals",
+            oid = self.oid
+        )
+    }
+}
