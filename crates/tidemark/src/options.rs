@@ -51,6 +51,8 @@ pub struct UpOptions {
     /// Use this bucket, with credentials from the AWS_ variables [default: a local store]
     #[arg(long, value_name = "s3://BUCKET/PREFIX")]
     store: Option<BucketUrl>,
+    // It shows on one machine what a cloud's store would cost, and gains no speed. Zero, since it only slows
+    // uploads and cold reads. Set it for tests and benchmarks; Kestrel's job has 2s..5s. See journal/13.
     /// How long each request to the local store takes, such as 2s..5s [default: 0s]
     #[arg(long, value_name = "RANGE", conflicts_with = "store")]
     store_latency: Option<Latency>,

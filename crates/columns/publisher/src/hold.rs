@@ -1,6 +1,9 @@
 //! Stops the transcoder, and nothing else, while the node's directory has a file `hold-transcoder`.
 //!
 //! If the file is empty, no new cut is begun. Tests name a later step in it, and kill the node there.
+//!
+//! It shows what a stopped transcoder costs, and gains no speed. There is no such file by default, since the
+//! lake would fall behind. Make it only to test or to measure. See journal/16 for the steps of a cut.
 
 use std::path::{Path, PathBuf};
 

@@ -6,7 +6,9 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::process::Stdio;
 use std::time::Duration;
 
-/// Set it to `json`. Nodes inherit it from `tidemark up`.
+/// Set it to `json`. Nodes inherit it from `tidemark up`. A collector then gets each line's fields without
+/// parsing; the cost is not measured. Off, since people read the files. Turn it on where logs are shipped.
+/// It was no decision of design, and has no entry in the journal.
 const FORMAT_VARIABLE: &str = "TIDEMARK_LOG_FORMAT";
 
 /// A longer line is logged in pieces, so that the shim can stop it when the disk gets short.

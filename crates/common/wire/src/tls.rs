@@ -36,10 +36,14 @@ pub struct Unusable(Problem);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsConfig {
-    /// Treat loopback like any other network.
+    /// Treat loopback like any other network, which keeps the machine's other users from the nodes' traffic.
+    /// Off, so that a cluster on one machine pays nothing for encryption; that cost is not measured.
+    /// Turn it on where local users are not trusted, or for channel binding. See journal/54.
     #[serde(default)]
     pub on_loopback: bool,
-    /// Let SQL clients on any network do without TLS.
+    /// Let SQL clients on any network do without TLS. That admits drivers that lack it; the CPU that it
+    /// saves is not measured. Off, since rows would cross the network in the clear. Turn it on only on a
+    /// network that is private or encrypted already. See journal/54.
     #[serde(default)]
     pub plain_clients: bool,
     /// The certificate that signed the nodes'.

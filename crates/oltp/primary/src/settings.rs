@@ -9,6 +9,9 @@ use node::{Secret, Tls};
 use shim::ShimDirectory;
 use shim::pooling::{GATEWAY_KEY_FILE, GATEWAY_KEY_PURPOSE};
 
+/// What is off here would give a stock server its own durability, standbys and logical replication. The
+/// safekeepers and pageservers do that work, so none of it is ever to be turned on, and no gain from it was
+/// measured. Each group has its reason. See journal/01, and journal/08 for the log's contents.
 const PINNED: &[(&str, &str)] = &[
     // What the log holds. One committed record that pageservers cannot read would stop them all.
     ("wal_level", "replica"),

@@ -106,6 +106,10 @@ static bool on_relations(List *range_table, bool reports pg_attribute_unused())
 
 void confinement_init(void)
 {
+    /*
+     * Lets a query node answer from the catalogs without running users' code; it has no bearing on speed. Off, since
+     * a primary must serve tables. Only a query node turns it on, for its own PostgreSQL. See journal/23.
+     */
     DefineCustomBoolVariable("tidemark.catalogs_only", "Refuses users' tables and functions.", NULL, &is_confined,
                              false, PGC_POSTMASTER, GUC_NO_SHOW_ALL | GUC_DISALLOW_IN_AUTO_FILE, NULL, NULL, NULL);
     if (!is_confined)

@@ -441,6 +441,10 @@ void rations_init(void)
                 PGC_POSTMASTER);
     DefineCustomStringVariable("tidemark.memory_group", "The directory of the control group that limits the memory.", NULL,
                                &memory_group, "", PGC_SIGHUP, 0, NULL, NULL, NULL);
+    /*
+     * Gives ordinary roles two-phase commit; it has no bearing on speed. Off, since a prepared transaction keeps its
+     * locks for ever, with no session to end. Turn it on for the role of a transaction manager. See journal/72.
+     */
     DefineCustomBoolVariable("tidemark.prepare_transactions", "Lets roles that are no superusers prepare transactions.",
                              NULL, &may_prepare, false, PGC_SUSET, 0, NULL, NULL, NULL);
     RegisterXactCallback(on_transaction_event, NULL);

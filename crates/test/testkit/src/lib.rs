@@ -12,6 +12,9 @@
 //! All that concerns a cluster panics on failure. A test that panics prints the end of every node's log, and
 //! with `TIDEMARK_KEEP=1` leaves its directory behind. With `TIDEMARK_POOL_ALL=1` every session of
 //! every cluster is pooled, where normally the first few are not.
+//!
+//! Neither gains speed. The first is off so that failures do not fill the disk: turn it on to debug one. The
+//! second is off so that tests see the defaults: turn it on after changing the pool. See journal/51.
 
 mod analytic;
 mod cluster;

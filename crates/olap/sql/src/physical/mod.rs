@@ -30,7 +30,9 @@ type Operator = Arc<dyn ExecutionPlan>;
 /// A planner with the settings and the rules that our plans rely on.
 pub fn planner(mut config: SessionConfig) -> SessionStateBuilder {
     let options = config.options_mut();
-    // Our scans make no use of these filters, and a join can wait for ever to build one.
+    // These filters let a scan skip rows that a join or a limit would drop; the gain is not measured. They are
+    // off since our scans make no use of them, and a join can wait for ever to build one. Turn them on once the
+    // scans take them and that hang is traced. See journal/21.
     options.optimizer.enable_dynamic_filter_pushdown = false;
     options.optimizer.enable_join_dynamic_filter_pushdown = false;
     options.optimizer.enable_topk_dynamic_filter_pushdown = false;
