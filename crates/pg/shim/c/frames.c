@@ -5,6 +5,7 @@
 #include "pooling.h"
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include "libpq/libpq-be.h"
 
@@ -29,9 +30,10 @@ bool frames_are_on(void)
     return is_framing;
 }
 
-bool frames_are_being_written(void)
+/* If so, what OpenSSL sends is part of a frame. */
+bool frames_are_being_encrypted(void)
 {
-    return is_writing;
+    return is_writing && MyProcPort->ssl_in_use;
 }
 
 static void make_frame(const char *payload, size_t length, XLogRecPtr needed)
@@ -68,6 +70,9 @@ static ssize_t write_frame(void)
 /* Stands in for a write to the client. PostgreSQL offers the same bytes again until it is told that they have left. */
 ssize_t frames_write(const char *bytes, size_t length)
 {
+    /* Only the handler of SIGQUIT gets here inside a frame. Its warning would break that one, so it ends without. */
+    if (is_writing)
+        _exit(2);
     for (;;) {
         ssize_t outcome;
 

@@ -338,7 +338,7 @@ ssize_t send(int socket, const void *bytes, size_t length, int flags)
     /* A backend speaks to its client before it can be asked to speak to anyone else. */
     if (client_socket < 0 && MyProcPort != NULL)
         client_socket = socket;
-    if (socket == client_socket && frames_are_being_written())
+    if (socket == client_socket && frames_are_being_encrypted())
         return REAL(send)(socket, bytes, length, flags);
     if (socket == client_socket && frames_are_on() && !MyProcPort->ssl_in_use)
         return frames_write(bytes, length);

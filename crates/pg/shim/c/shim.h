@@ -98,7 +98,7 @@ void end_incarnation(const char *why) pg_attribute_noreturn();
 /* frames.c */
 void frames_begin(void);
 bool frames_are_on(void);
-bool frames_are_being_written(void);
+bool frames_are_being_encrypted(void);
 ssize_t frames_write(const char *bytes, size_t length);
 void frames_interject(const char *bytes, size_t length);
 void frames_say_parked(void);

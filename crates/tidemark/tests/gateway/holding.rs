@@ -336,3 +336,23 @@ async fn a_reply_that_waits_in_its_backend_after_a_long_one_is_said_to_be_in_dou
     let said = session.until(b'E', 1).await;
     assert!(matches!(&said[..], [error] if error.contains("08007")), "{said:?}");
 }
+
+/// A backend that often says that it is parked is told to quit in the middle of a frame.
+#[tokio::test]
+async fn a_handover_ends_no_session_with_a_broken_frame() {
+    const NAPS: &str = "DO $$ BEGIN LOOP PERFORM pg_sleep(0.002); END LOOP; END $$";
+    const NAPPING: &str = "SELECT count(*) >= 60 FROM pg_stat_activity WHERE query LIKE 'DO %'";
+    let cluster = Cluster::start_with(&["--own-backends", "0", "--query-nodes", "0"]).await;
+    for _ in 0..10 {
+        let url = cluster.url();
+        let sessions = join_all((0..60).map(|_| connect(&url))).await;
+        let naps = join_all(sessions.iter().map(|session| session.batch_execute(NAPS)));
+        let hand_over = async {
+            wait_until("all nap", async || cluster.psql(NAPPING).await == "t").await;
+            cluster.tidemark(&["handover"]).await;
+        };
+        for error in tokio::join!(naps, hand_over).0.into_iter().map(Result::unwrap_err) {
+            assert!(error.code().is_none_or(|code| code.code() != "08P01"), "{error:?}");
+        }
+    }
+}
