@@ -107,14 +107,27 @@ impl ClusterDir {
         self.root.join("creating")
     }
 
-    /// The paths by which a node's processes are recognised.
+    /// The paths by which a node's processes are recognised. Its directory may be a link to another disk.
     pub fn homes_of(&self, name: &str) -> [PathBuf; 2] {
-        [self.config_file(name), self.node_dir(name)]
+        let dir = self.node_dir(name);
+        [self.config_file(name), dir.canonicalize().unwrap_or(dir)]
     }
 
     /// The paths by which all the cluster's processes are recognised.
-    pub fn homes(&self) -> [PathBuf; 3] {
-        [self.configs(), self.nodes(), self.scratch()]
+    pub fn homes(&self) -> Vec<PathBuf> {
+        let linked = self.started_nodes().into_iter().flat_map(|name| self.homes_of(&name));
+        [self.configs(), self.nodes(), self.scratch()].into_iter().chain(linked).collect()
+    }
+
+    /// The names of the nodes that have been started, the latest first.
+    fn started_nodes(&self) -> Vec<String> {
+        let mut files =
+            Vec::from_iter(fs::read_dir(self.configs()).into_iter().flatten().flatten());
+        files.sort_by_cached_key(|file| file.metadata().and_then(|it| it.modified()).ok());
+        let name = |file: &fs::DirEntry| {
+            Some(file.file_name().to_str()?.strip_suffix(".toml")?.to_owned())
+        };
+        files.iter().rev().filter_map(name).collect()
     }
 
     /// Keeps other commands from starting or stopping nodes until it is dropped.
@@ -133,6 +146,14 @@ impl ClusterDir {
     pub fn load(&self) -> Result<ClusterConfig> {
         self.load_if_created()?.with_context(|| {
             format!("there is no cluster in {}; \"tidemark up\" creates one", self.root.display())
+        })
+    }
+
+    /// For stopping nodes. The file may be half edited for the next start, and they run by their own.
+    pub fn load_as_running(&self) -> Result<ClusterConfig> {
+        self.load().or_else(|error| {
+            let latest = self.started_nodes().into_iter().next().ok_or(error)?;
+            self.load_unless(Some(&self.config_file(&latest)))
         })
     }
 

@@ -89,9 +89,9 @@ impl Unlogged {
         Ok(bars)
     }
 
-    /// As [`Unlogged::check`]. A cluster whose file cannot be read can still be stopped.
+    /// As [`Unlogged::check`]. A cluster whose files cannot be read can still be stopped.
     pub async fn check_stop(self, dir: &ClusterDir, name: Option<&str>) -> Result<Bars> {
-        let Ok(cluster) = dir.load() else { return Ok(Bars::default()) };
+        let Ok(cluster) = dir.load_as_running() else { return Ok(Bars::default()) };
         self.check(dir, &cluster, name).await
     }
 }

@@ -199,12 +199,8 @@ pub async fn stop(dir: &ClusterDir, name: &str) -> Result<()> {
 pub async fn down(dir: &ClusterDir, now: bool) -> Result<()> {
     let _lock = if dir.root().is_dir() { Some(dir.lock().await?) } else { None };
     let was_running = !Processes::scan().belonging_to(&dir.homes()).is_empty();
-    let archived = match dir.load() {
-        Ok(cluster) if was_running && !now => {
-            Some(clean_stop::archive_last_log(dir, &cluster).await)
-        }
-        _ => None,
-    };
+    let archive = async { clean_stop::archive_last_log(dir, &dir.load_as_running()?).await };
+    let archived = if was_running && !now { Some(archive.await) } else { None };
     processes::end(&dir.homes()).await?;
     match archived {
         Some(Ok(position)) => clean_stop::note(dir, position)?,

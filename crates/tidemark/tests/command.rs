@@ -177,6 +177,41 @@ async fn down_ends_a_paused_orphan_without_the_right_to_trace() {
 }
 
 #[tokio::test]
+async fn down_ends_orphans_whose_directory_is_a_link() {
+    let cluster = Cluster::start().await;
+    cluster.down().await;
+    let (nodes, disk) = (cluster.dir().join("nodes"), cluster.dir().join("another disk"));
+    fs::rename(&nodes, &disk).unwrap();
+    std::os::unix::fs::symlink(&disk, &nodes).unwrap();
+    cluster.up(&[]).await;
+    let leader = cluster.leader().await;
+    let orphans = cluster.processes(&leader.name);
+    cluster.pause(&leader.name).await;
+    leader.pids.iter().rev().for_each(|pid| signal(*pid, Signal::SIGKILL));
+    cluster.tidemark(&["down", "--now"]).await;
+    let left = Vec::from_iter(orphans.iter().filter(|process| process.is_alive()));
+    left.iter().for_each(|process| process.signal(Signal::SIGKILL));
+    assert!(orphans.len() > 2 && left.is_empty(), "{} of {} are left", left.len(), orphans.len());
+}
+
+#[tokio::test]
+async fn down_stops_cleanly_although_the_file_has_a_slip() {
+    let cluster = Cluster::start().await;
+    let file = cluster.dir().join("cluster.toml");
+    let good = fs::read_to_string(&file).unwrap();
+    fs::write(&file, format!("retention = 48h\n{good}")).unwrap();
+    cluster.psql("CREATE UNLOGGED TABLE cart AS SELECT 1 AS n").await;
+    assert_fails(cluster.try_tidemark(&["down"]).await, "unlogged tables have rows");
+    cluster.psql("DROP TABLE cart; CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.down().await;
+
+    fs::write(&file, good).unwrap();
+    fs::remove_dir_all(cluster.dir().join("nodes")).unwrap();
+    cluster.up(&[]).await;
+    assert_eq!(cluster.psql("SELECT n FROM t").await, "1");
+}
+
+#[tokio::test]
 async fn creation_follows_no_link_that_postgresqls_user_has_made() {
     let cluster = Cluster::prepare().await;
     let (programs, secret) = (cluster.dir().join("programs"), cluster.dir().join("secret"));

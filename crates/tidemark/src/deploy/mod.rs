@@ -60,6 +60,15 @@ fn prepare(dir: &ClusterDir, file: &Path) -> Result<()> {
         }
     };
     layout.apply(&mut cluster, &before, options.port_base())?;
+    // Those that were prepared may be running already, and wait for each other.
+    let safekeepers = cluster.with_role(Role::Safekeeper).map(|it| &it.name);
+    ensure!(
+        !dir.creating().is_dir() || safekeepers.eq(&cluster.founders),
+        "this deployment was prepared with {}, and is not founded yet; found it with those and then \
+         use \"tidemark safekeepers\", or delete {} and all that was installed from it",
+        cluster.founders.join(", "),
+        dir.root().display()
+    );
     dir.save(&cluster)?;
     for host in layout.hosts() {
         output(bundle::write(dir, &layout, &cluster, host)?.display())?;

@@ -37,6 +37,10 @@ async fn a_deployment_is_founded_once() {
         .unwrap();
     let prepare = ["deploy", "prepare", file.to_str().unwrap()];
     assert_eq!(cluster.tidemark(&prepare).await.lines().count(), machines.len());
+    let layout = fs::read_to_string(&file).unwrap();
+    fs::write(&file, layout.replace("safekeeper-3", "safekeeper-4")).unwrap();
+    assert!(cluster.try_tidemark(&prepare).await.unwrap_err().contains("is not founded yet"));
+    fs::write(&file, layout).unwrap();
     // Where the test kit looks for the cluster's addresses.
     fs::create_dir(cluster.dir().join("config")).unwrap();
     let gateways = cluster.dir().join("machines/127.0.0.2/gateway-1.toml");

@@ -838,6 +838,22 @@ async fn an_index_that_would_get_other_entries_is_named() {
 }
 
 #[tokio::test]
+async fn a_foreign_partition_that_is_out_of_reach_comes_in() {
+    let (cluster, ports) = (Cluster::start().await, Ports::reserve());
+    let (_server, source) = stock_source(&ports).await;
+    let script = "CREATE DATABASE shop; \\connect shop
+        CREATE EXTENSION file_fdw; CREATE SERVER archive FOREIGN DATA WRAPPER file_fdw;
+        CREATE TABLE sale (n int) PARTITION BY LIST (n); CREATE TABLE new PARTITION OF sale DEFAULT;
+        CREATE FOREIGN TABLE old PARTITION OF sale FOR VALUES IN (0) SERVER archive OPTIONS (filename '/nowhere');
+        CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE TABLE part PARTITION OF whole DEFAULT;
+        INSERT INTO new VALUES (1); INSERT INTO whole VALUES (1)";
+    psql(&source, script).await;
+    cluster.tidemark(&["import", &with_database(&source, "shop")]).await;
+    let analysed = "SELECT tablename FROM pg_stats WHERE schemaname = 'public' ORDER BY 1";
+    assert_eq!(psql(&with_database(&cluster.url(), "shop"), analysed).await, "new\npart\nwhole");
+}
+
+#[tokio::test]
 async fn a_superusers_check_that_looks_a_value_up_comes_in_and_is_not_run() {
     let (cluster, ports) = (Cluster::start().await, Ports::reserve());
     let (_server, source) = stock_source(&ports).await;

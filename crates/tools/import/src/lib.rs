@@ -26,6 +26,14 @@ use crate::snapshot::{Snapshot, Table};
 
 const VIEWS: &str = "SELECT format('%I.%I', schemaname, matviewname) AS name FROM pg_matviews";
 
+/// A table is analysed with its partitions. One that has a foreign table below it is not: its server may be out of reach.
+const ANALYZE: &str = r"
+    WITH RECURSIVE remote (oid) AS (
+        SELECT oid FROM pg_class WHERE relkind = 'f' UNION SELECT inhparent FROM pg_inherits JOIN remote ON oid = inhrelid)
+    SELECT format('ANALYZE %s', oid::regclass) FROM pg_class c
+    WHERE relkind IN ('r', 'm', 'p') AND relpersistence <> 't' AND oid NOT IN (TABLE remote) AND NOT (
+        relispartition AND EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent NOT IN (TABLE remote))) \gexec";
+
 pub struct Import<'a> {
     pub source_url: &'a str,
     /// The operator's, for any database of the cluster: its sessions run users' code only as its owner.
@@ -143,7 +151,7 @@ impl Import<'_> {
         if let Some(source) = source {
             copies.push(rows::copy(&source, late, &target, self.jobs).await?);
         }
-        target.execute("ANALYZE").await?;
+        target.execute(ANALYZE).await?;
         (self.tell)("Reading the rows back.");
         let mut rows = 0;
         for copy in copies {
