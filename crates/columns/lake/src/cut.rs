@@ -17,9 +17,10 @@ use serde::{Deserialize, Serialize};
 use types::PgType;
 
 use crate::cut_object::Parts;
-use crate::data_file::FileIndex;
+use crate::data_file::{FileIndex, Forms};
 use crate::extent::{Blob, Extent};
-use crate::iceberg::{Manifest, Snapshot, puffin};
+use crate::iceberg::{Manifest, Schema, Snapshot, puffin};
+use crate::scales::{Digits, Scales};
 use crate::statistics::Statistics;
 
 /// Names a cut: when it was begun, in milliseconds since 1970, but always later than the cut before.
@@ -102,6 +103,15 @@ impl Cut {
         self.shown.as_ref().and_then(last).unwrap_or(self.position) > position
     }
 
+    /// The tables that the next cut writes anew, for the sake of other engines.
+    pub fn outdated_tables(&self) -> BTreeSet<TableId> {
+        let scales = Scales::new(&self.catalog, &self.tables);
+        let is_outdated = |(id, table): &(&TableId, &Arc<Table>)| {
+            self.untidy.contains(id) && table.is_misread() || scales.would_change(**id, table)
+        };
+        self.tables.iter().filter(is_outdated).map(|(id, _)| *id).collect()
+    }
+
     /// Those that are at the cut's own position.
     pub fn current_tables(&self) -> impl Iterator<Item = (&TableId, &Arc<Table>)> {
         self.tables.iter().filter(|(id, _)| !self.is_held_back(**id))
@@ -159,9 +169,45 @@ pub struct Table {
     pub(crate) columns: Arc<[Column]>,
     pub(crate) groups: Vec<Group>,
     pub(crate) snapshot: Snapshot,
+    #[serde(deserialize_with = "types::added::since::<7, _, _>")]
+    pub(crate) forms: Forms,
+    /// Of all its files, for the columns whose forms have a scale.
+    #[serde(deserialize_with = "types::added::since::<7, _, _>")]
+    pub(crate) digits: BTreeMap<i16, Digits>,
+    /// Of the last cut that wrote all its files anew.
+    #[serde(deserialize_with = "types::added::since::<7, _, _>")]
+    pub rewritten: Stamp,
 }
 
 impl Table {
+    /// Those of every file that enters it.
+    pub fn forms(&self) -> &Forms {
+        &self.forms
+    }
+
+    /// The scales that its files bind it to, by column.
+    pub(crate) fn scales(&self) -> impl Iterator<Item = (i16, u8)> {
+        self.forms.scales().filter(|_| !self.groups.is_empty())
+    }
+
+    /// Whether other engines would read its files right under these columns.
+    pub(crate) fn suits(&self, columns: &[Column]) -> bool {
+        let is_new = |column: &Column| self.columns.iter().all(|it| it.number != column.number);
+        // Readers take a column that a file lacks for null.
+        let is_lacking = |column: &Column| {
+            column.has_missing_value()
+                && self.files().any(|file| file.statistics.column(column.number).is_none())
+        };
+        Schema::can_evolve(&self.columns, columns)
+            && columns.iter().all(|it| (self.forms.suit(it) || is_new(it)) && !is_lacking(it))
+            && !self.files().any(|file| file.may_hide_nan(columns))
+    }
+
+    /// Only a table that an older version wrote is.
+    pub(crate) fn is_misread(&self) -> bool {
+        !self.suits(&self.columns) || self.files().any(DataFile::has_shared_vector)
+    }
+
     /// Of the last cut that changed it.
     pub fn stamp(&self) -> Stamp {
         self.snapshot.stamp

@@ -21,7 +21,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 
-use crate::cut::{Cut, DataFile, Stamp};
+use crate::cut::{Cut, Stamp};
 use crate::iceberg::Warehouse;
 use crate::reader::Lake;
 
@@ -43,8 +43,8 @@ const REDEFINED: &str = "it is still being written, and its last snapshot is fro
     renamed, altered or rewritten; try again";
 const LACKS_A_PART: &str = "it is still being written, and its last snapshot may lack its part of a \
     transaction that other tables show; try again";
-const SHARED_VECTORS: &str = "an older version wrote its deletion vectors in a form that DuckDB \
-    misreads; the next cut writes them again, and `tidemark checkpoint` makes one";
+const MISREAD: &str = "an older version wrote it in a form that other engines misread; it is being \
+    written anew, and `tidemark checkpoint` waits for that";
 const MISFIT: &str = "its partitions or heirs cannot be one Iceberg table; read each of them";
 
 struct Catalog {
@@ -77,7 +77,7 @@ pub fn router(
     let (hold, warehouse) = (Box::new(hold), Warehouse::new(store));
     let catalog = Arc::new(Catalog { lake, hold, warehouse, retention, token, defaults });
     let exists = |answer: Answer| answer.map(|_| StatusCode::NO_CONTENT);
-    Router::new()
+    let routes = Router::new()
         .route("/v1/config", get(config))
         .route(NAMESPACES, get(namespaces))
         .route(
@@ -91,7 +91,16 @@ pub fn router(
         )
         .fallback(async || not_found("NotFoundException", "this catalog has no such route".into()))
         .layer(middleware::from_fn_with_state(catalog.clone(), admit))
-        .with_state(catalog)
+        .with_state(catalog);
+    Router::new().fallback_service(routes).layer(middleware::map_request(plus_as_space))
+}
+
+/// Java's client sends a space in a path as `+`. Every client sends a `+` as `%2B`.
+async fn plus_as_space(mut request: Request) -> Request {
+    if let Ok(uri) = request.uri().to_string().replace('+', "%20").parse() {
+        *request.uri_mut() = uri;
+    }
+    request
 }
 
 async fn admit(State(catalog): Shared, request: Request, next: Next) -> Result<Response, Refusal> {
@@ -169,13 +178,25 @@ async fn table(
     headers: HeaderMap,
 ) -> Answer {
     let cut = catalog.newest_cut().await?;
+    let database = database(&cut, &prefix)?;
+    let found = database.table(&schema, &name);
+    // Whether or not the schema exists. Only after this error does Java's client take a name such as
+    // `t.snapshots` for a metadata table.
     let missing = |why: &str| not_found("NoSuchTableException", format!("{schema}.{name}: {why}"));
-    let found = database_with_schema(&cut, &prefix, &schema)?.table(&schema, &name);
     let found = found.ok_or_else(|| missing(&format!("no such table at {}", cut.position)))?;
+    let is_pyiceberg = is_pyiceberg(&headers);
+    if let Some(twin) = twin(database, found).filter(|_| !is_pyiceberg) {
+        let why = format!(
+            "{schema}.{name}: its name differs only in case from {}.{}, and other engines read one \
+             for the other; rename either",
+            twin.schema, twin.name
+        );
+        return Err(Refusal(StatusCode::BAD_REQUEST, "BadRequestException", why));
+    }
     if found.columns.is_empty() {
         return Err(missing("it has no columns, and other engines cannot read such a table"));
     }
-    let members = cut.catalog.databases[&found.id.database].family(found);
+    let members = database.family(found);
     if let Some(why) = members.iter().find_map(|member| cut.cursor.failure(member.id)) {
         return Err(missing(&format!("it cannot be published at present: {why}")));
     }
@@ -197,8 +218,8 @@ async fn table(
         _ if is_held_back => missing("its first snapshot is still being written"),
         _ => missing(MISFIT),
     })?;
-    if groups.iter().any(|group| group.files.iter().any(DataFile::has_shared_vector)) {
-        return Err(unavailable(anyhow!("{schema}.{name}: {SHARED_VECTORS}")));
+    if members.iter().filter_map(|it| source.tables.get(&it.id)).any(|it| it.is_misread()) {
+        return Err(unavailable(anyhow!("{schema}.{name}: {MISREAD}")));
     }
     (catalog.hold)(source.position);
     let position = source.snapshot_position(found.id).unwrap_or_default();
@@ -217,11 +238,22 @@ async fn table(
         metadata["snapshots"][0]["summary"][HELD_BACK] = cut.position.to_string().into();
         metadata["properties"][HELD_BACK] = cut.position.to_string().into();
     }
-    if headers.get(header::USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"PyIceberg/")) {
+    if is_pyiceberg {
         metadata["snapshot-log"][0]["timestamp-ms"] = YEAR_ONE_MS.into();
     }
     let location = catalog.warehouse.url(&snapshot.metadata_key);
     Ok(Json(json!({"metadata-location": location, "metadata": metadata, "config": {}})))
+}
+
+fn is_pyiceberg(headers: &HeaderMap) -> bool {
+    headers.get(header::USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"PyIceberg/"))
+}
+
+/// DuckDB and Spark keep the tables that they have loaded by their names, without regard to case.
+fn twin<'a>(database: &'a Database, table: &rows::Table) -> Option<&'a Arc<rows::Table>> {
+    let (schema, name) = (table.schema.to_lowercase(), table.name.to_lowercase());
+    let mut others = database.tables.values().filter(|other| other.id != table.id);
+    others.find(|other| other.name.to_lowercase() == name && other.schema.to_lowercase() == schema)
 }
 
 /// What a table is asked for by, and all that can change its rows though none is written.

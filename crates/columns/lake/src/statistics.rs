@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use types::PgType;
 use types::disk::Withheld;
 
+use crate::scales::Digits;
+
 const TEXT_BOUND_BYTES: usize = 32;
 
 /// Orders as the Arrow value that it stands for. A decimal is its number of units.
@@ -89,6 +91,9 @@ pub struct ColumnStatistics {
     /// `None` if unknown, or if all values are null.
     pub lower: Option<Bound>,
     pub upper: Option<Bound>,
+    /// Only of numerics whose scale is chosen by their values.
+    #[serde(deserialize_with = "types::added::since::<7, _, _>")]
+    pub(crate) digits: Option<Digits>,
 }
 
 impl ColumnStatistics {
@@ -111,6 +116,7 @@ impl ColumnStatistics {
             overflowed,
             lower: lower.and_then(|bound| bound.shortened(|last| Some(last.into()))),
             upper: upper.and_then(|bound| bound.shortened(next)),
+            digits: None,
         }
     }
 }
@@ -132,6 +138,7 @@ impl Statistics {
                 ours.lower = ours.lower.take().zip(theirs.lower.clone()).map(|(a, b)| a.min(b));
                 ours.upper = ours.upper.take().zip(theirs.upper.clone()).map(|(a, b)| a.max(b));
             }
+            ours.digits = Digits::of_both(ours.digits, theirs.digits);
             ours.nulls += theirs.nulls;
             ours.overflowed += theirs.overflowed;
         }

@@ -134,6 +134,8 @@ impl Cuts {
     }
 
     async fn until_due(&mut self, newest: &Cut) {
+        let mut outdated = newest.outdated_tables();
+        outdated.retain(|table| !newest.is_held_back(*table));
         loop {
             let (orders, offer) =
                 (self.around.orders.borrow().clone(), self.around.offer.borrow().clone());
@@ -151,8 +153,10 @@ impl Cuts {
             let is_worth_trying = |(table, lag): (&TableId, &Lag)| {
                 self.jobs.may_start(*table) && lag.failure.is_none()
             };
-            let has_tables =
-                self.jobs.is_any_done() || self.cursor.behind().iter().any(is_worth_trying);
+            let has_outdated = outdated.iter().any(|table| self.jobs.may_start(*table));
+            let has_tables = has_outdated
+                || self.jobs.is_any_done()
+                || self.cursor.behind().iter().any(is_worth_trying);
             // One that fails is tried now and then, in case the cause was not in the log.
             let is_retry_due = self.pace.has_long_rested(Instant::now())
                 && self.cursor.behind().keys().any(|table| self.jobs.may_start(*table));
@@ -163,6 +167,7 @@ impl Cuts {
             let is_mending = |table: &TableId| self.jobs.may_mend(*table);
             let mends_a_loss = has_images && orders.mends_a_loss
                 || lacks_metadata
+                || has_outdated
                 || self.cursor.behind().keys().any(is_mending);
             let is_awaited = orders.wanted > newest.position
                 || mends_a_loss && self.pace.may_mend(Instant::now())

@@ -217,15 +217,7 @@ impl Jobs {
         let (unfinished, hold) = (writer.unfinished(), self.hold.clone());
         let work = async move {
             hold.at(Step::Table(table.oid)).await;
-            let done = match source {
-                Source::AtHand { is_reset, changes, cursor } => {
-                    write(writer, is_reset, changes).await.map(|written| Done { written, cursor })
-                }
-                Source::Stream(from) => {
-                    let _turn = streams.acquire().await;
-                    stream(writer, table, Request::only([table].into(), from, &target), &feed).await
-                }
-            };
+            let done = write(writer, table, source, &target, &feed, &streams).await;
             (done, Instant::now())
         };
         let holder = Holder::new().unwrap_or_else(|| self.overflow.clone());
@@ -306,30 +298,54 @@ fn explain(error: JoinError) -> anyhow::Error {
     }
 }
 
-async fn write(mut writer: TableWriter, is_reset: bool, all: Vec<Changes>) -> Result<Written> {
-    writer.begin(is_reset).await?;
-    for changes in all {
-        writer.apply(changes).await?;
+async fn write(
+    mut writer: TableWriter,
+    table: TableId,
+    source: Source,
+    to: &Target,
+    feed: &FeedClient,
+    streams: &Semaphore,
+) -> Result<Done> {
+    let (mut source, mut turn) = (source, None);
+    loop {
+        let cursor = match source {
+            Source::AtHand { is_reset, changes, cursor } => {
+                writer.begin(is_reset).await?;
+                for changes in changes {
+                    writer.apply(changes).await?;
+                }
+                cursor
+            }
+            Source::Stream(from) => {
+                if turn.is_none() {
+                    turn = Some(streams.acquire().await);
+                }
+                stream(&mut writer, table, Request::only([table].into(), from, to), feed).await?
+            }
+        };
+        if !writer.should_begin_again().await? {
+            return Ok(Done { written: writer.finish().await?, cursor });
+        }
+        source = Source::Stream(Cursor::default());
     }
-    writer.finish().await
 }
 
 async fn stream(
-    mut writer: TableWriter,
+    writer: &mut TableWriter,
     table: TableId,
     request: Request,
     feed: &FeedClient,
-) -> Result<Done> {
+) -> Result<Cursor> {
     let mut diff = feed.diff_or_whole(request).await?;
     writer.begin(diff.reset.contains(&table)).await?;
     while let Some(changes) = diff.next().await? {
         writer.apply(changes).await?;
     }
     let cursor = diff.into_cursor();
-    if let Some(why) = cursor.failure(table) {
-        return Err(anyhow::Error::msg(Unreadable(why.into())));
+    match cursor.failure(table) {
+        Some(why) => Err(anyhow::Error::msg(Unreadable(why.into()))),
+        None => Ok(cursor),
     }
-    Ok(Done { written: writer.finish().await?, cursor })
 }
 
 #[cfg(test)]

@@ -116,7 +116,7 @@ impl<'a> Values<'a> {
             let Some((chunk, column)) = self.later.split_off_first().zip(self.column) else {
                 return Ok(None);
             };
-            self.rows = self.rows.end..self.rows.end + chunk.rows as usize;
+            self.rows = self.rows.end..self.rows.end + chunk.shape.rows as usize;
             self.current = None;
             if row < self.rows.end {
                 self.current = Some(Encoder::new(column.stored(), &(self.decode)(chunk, column)?));

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use base::Lsn;
 use bytes::Bytes;
-use lake::{ColumnChunk, FileWriter, ROW_GROUP_ROWS};
+use lake::{ColumnChunk, FileWriter, Forms, ROW_GROUP_ROWS};
 use pgformat::PAGE_BYTES;
 use pgformat::heap::{HeapAddress, HeapPage, Layout};
 use pgformat::page::PageBytes;
@@ -96,14 +96,16 @@ pub struct Keys {
 }
 
 /// Makes an image of the first of the pages: of all, unless their rows are too large for one file.
+/// `forms` are those of the table in the lake.
 pub fn take_apart(
     stripe: Stripe,
     rows: &mut Rows,
+    forms: &Forms,
     keys: Keys,
     limits: Limits,
 ) -> Result<Image, Error> {
     let Stripe { table, at, first_block, .. } = stripe;
-    let mut file = FileWriter::new(table.columns.clone()).map_err(unreadable)?;
+    let mut file = FileWriter::new(table.columns.clone(), forms.clone()).map_err(unreadable)?;
     let mut rows =
         RowStream { portion: rows(HeapAddress { block: first_block, slot: 0 })?, more: rows };
     let (mut drafts, mut rest, mut made_bytes) = (Vec::new(), stripe, 0);
@@ -122,7 +124,7 @@ pub fn take_apart(
         let data_file = has_rows.then(|| file.finish(keys.data_file, at)).transpose()?;
         let (chunks, contents) = match &data_file {
             Some((file, it)) => {
-                (ColumnChunk::all(&file.contents.key, it, &table.columns)?, it.clone())
+                (ColumnChunk::all(&file.contents.key, it, &table.columns, forms)?, it.clone())
             }
             None => Default::default(),
         };
@@ -352,7 +354,7 @@ pub(crate) fn homes<'a>(
         let Some((_, column)) = column else { continue };
         let mut first_row = 0;
         for chunk in source.chunks {
-            let end = first_row + chunk.rows as usize;
+            let end = first_row + chunk.shape.rows as usize;
             while let Some((row, pointer)) = pointers.next_if(|(row, _)| *row < end) {
                 homes.push(Home {
                     pointer,

@@ -19,7 +19,11 @@ use crate::stream::{self, BonesReader, BonesWriter};
 use crate::{Damaged, Image, SECTION_PAGES_MAX, heap, toast};
 
 /// Of the index and the bones, and of all that turns a value back into its bytes.
-const FORMAT: u16 = 2;
+const FORMAT: u16 = 3;
+
+/// Its bones have each [`ColumnChunk`] as this format of the lake's records does.
+const OLDEST_FORMAT: u16 = 2;
+const OLDEST_CHUNK_FORMAT: u16 = 6;
 
 /// Columns of a file that are nearer than this are fetched with one request.
 const GAP_BYTES_MAX: u64 = 256 << 10;
@@ -63,7 +67,8 @@ impl Skeleton {
         let parse = || {
             let skeleton: Skeleton = unseal(bytes)?;
             let Skeleton { format, sections, .. } = &skeleton;
-            ensure!(*format == FORMAT, "its format is {format}, and this version reads {FORMAT}");
+            let is_known = (OLDEST_FORMAT..=FORMAT).contains(format);
+            ensure!(is_known, "its format is {format}, and this version reads {FORMAT}");
             let is_sound = |it: &Section| {
                 (1..=SECTION_PAGES_MAX).contains(&it.blocks.len()) && !it.extents.is_empty()
             };
@@ -95,7 +100,14 @@ impl Skeleton {
 
     /// The pages of a section, with zeros in their free space, from the bytes of each of its extents.
     pub fn rebuild(&self, section: usize, bytes: &[Bytes]) -> Result<Vec<PageBytes>, Damaged> {
-        self.sections[section].rebuild(&self.relation, bytes)
+        self.reading_bones(|| self.sections[section].rebuild(&self.relation, bytes))
+    }
+
+    pub(crate) fn reading_bones<T>(&self, read: impl FnOnce() -> T) -> T {
+        match self.format {
+            OLDEST_FORMAT => types::added::reading_format(OLDEST_CHUNK_FORMAT, read),
+            _ => read(),
+        }
     }
 
     /// Whether [`Skeleton::rebuild`] would give these pages. It takes only the section's first extent.

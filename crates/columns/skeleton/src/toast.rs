@@ -133,18 +133,18 @@ fn find_homes<'a>(
         for section in heap.sections() {
             let bounds = section.out_of_line.clone().filter(|bounds| !bounds.is_empty());
             if bounds.is_some_and(|bounds| values.range(bounds).next().is_some()) {
-                sections.push((descriptor, section.bones()));
+                sections.push((heap, descriptor, section.bones()));
             }
         }
     }
     let mut homes = BTreeMap::new();
     for sections in sections.chunks(BONES_PER_FETCH) {
-        let extents: Vec<_> = sections.iter().map(|(_, bones)| (*bones).clone()).collect();
+        let extents: Vec<_> = sections.iter().map(|(.., bones)| (*bones).clone()).collect();
         let bytes = fetch(&extents).map_err(Error::Source)?;
         Fetched::new(&extents, &bytes).map_err(damaged)?;
-        for ((descriptor, bones), bytes) in sections.iter().zip(&bytes) {
-            let all =
-                heap::homes(descriptor, bytes).map_err(|it| damaged(Damaged::at(bones, it)))?;
+        for ((heap, descriptor, bones), bytes) in sections.iter().zip(&bytes) {
+            let all = heap.reading_bones(|| heap::homes(descriptor, bytes));
+            let all = all.map_err(|it| damaged(Damaged::at(bones, it)))?;
             let wanted = all.into_iter().filter(|home| values.contains(&home.pointer.value));
             homes.extend(wanted.map(|home| (home.pointer.value, home)));
         }

@@ -18,6 +18,14 @@ pub fn reading_format<T>(format: u16, read: impl FnOnce() -> T) -> T {
     read()
 }
 
+/// For `deserialize_with`, beside `skip_serializing`. Passes over a field of type `T` that only the
+/// formats before `FIRST` have.
+pub fn dropped_in<'de, const FIRST: u16, T: Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<(), D::Error> {
+    if FORMAT.get() < FIRST { T::deserialize(deserializer).map(drop) } else { Ok(()) }
+}
+
 /// For `deserialize_with`. In a record of a format before `FIRST`, the field has its default.
 pub fn since<'de, const FIRST: u16, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
     deserializer: D,

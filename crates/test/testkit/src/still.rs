@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use base::Lsn;
 use bytes::Bytes;
-use lake::Extent;
+use lake::{Extent, Forms};
 use pageclient::{PageClient, ReadAt, STRIPE_BLOCKS};
 use pgformat::boot::BootState;
 use pgformat::page::PageBytes;
@@ -60,7 +60,9 @@ impl Still {
             let portion = Portion { bytes: 1 << 20, ..Portion::ALL };
             let rows = &mut |first| stripe.rows(first, &self.state, &mut &*self, portion);
             let limits = Limits { file_bytes: 128 << 20, row_bytes_max: 1 << 30 };
-            let image = skeleton::take_apart(stripe, rows, Keys { data_file, skeleton }, limits);
+            let forms = &Forms::new(&table.columns, |_| 4);
+            let image =
+                skeleton::take_apart(stripe, rows, forms, Keys { data_file, skeleton }, limits);
             let image = image.unwrap_or_else(|error| panic!("{}: {error}", table.name));
             first_block = image.blocks.end;
             let skeleton = images.put(image);

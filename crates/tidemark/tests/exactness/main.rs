@@ -7,12 +7,14 @@
 
 mod catalogs;
 mod churn;
+mod comparisons;
 mod contents;
 mod cuts;
 mod differences;
 mod drawn;
 mod endpoint;
 mod mirror;
+mod older_lake;
 mod outside;
 mod pruning;
 mod published;

@@ -1,22 +1,26 @@
 """Reads every table with DuckDB and pyiceberg, and compares it with `rows-at` at its snapshot.
 
-Usage: outside.py TIDEMARK DIR
+Usage: outside.py TIDEMARK DIR [QUERY]...
 
 PostgreSQL itself prints what each engine returns, so that both sides are its own text.
+With queries, DuckDB must instead give PostgreSQL's answer to each, or fail with the words that follow its "--".
 """
 
 import json
+import re
 import struct
 import subprocess
 import sys
 from collections import Counter
 from contextlib import contextmanager
+from decimal import Context, Decimal
 from signal import SIGINT
 
 import duckdb
 import duckdb_extensions
 import psycopg
 import pyarrow as pa
+import pyarrow.parquet as pq
 import requests
 from psycopg.sql import SQL, Identifier, Literal
 from pyiceberg.catalog.rest import RestCatalog
@@ -26,6 +30,7 @@ TIDEMARK, DIR = sys.argv[1:3]
 STATUS = json.loads(subprocess.check_output([TIDEMARK, "status", "--json", "--dir", DIR]))
 URL, TOKEN, STORE = STATUS["catalog_url"], STATUS["catalog_token"], STATUS["store"]
 
+WIDE = Context(prec=38)
 JULIAN_1970 = 2440588
 # The first table uses them up, since DuckDB takes its time over each refusal.
 EARLY_TIMES = iter(["1969-07-20", "290309-12-22 (BC)", "-infinity"])
@@ -36,10 +41,16 @@ FILTERED = {
     "integer": "true",
     "bigint": "true",
     "numeric(12,2)": "c <> 'NaN'",
-    "text": "c ~ '^[a-z0-9 ]+$'",
+    "numeric": "abs(c) < 1e9 AND scale(c) < 9",
+    "character(4)": "c ~ '^[a-z]'",
+    "text": "c COLLATE ucs_basic ~ '^[a-z0-9 ]+$'",
     "date": "c BETWEEN '1000-01-01' AND '9000-01-01'",
     "timestamp with time zone": "c BETWEEN '1000-01-01' AND '9000-01-01'",
 }
+
+# What other engines do not get of a value, by its type's oid: a numeric's last zeros, and padding.
+LAST_ZEROS = re.compile(rb"\.0+\b|(\.\d*[1-9])0+\b")
+DETAILS = {1700: LAST_ZEROS, 1231: LAST_ZEROS, 1042: re.compile(rb"() +$")}
 
 TABLES = """
     SELECT nspname, relname, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -112,12 +123,20 @@ def inputs(array):
 
 def printed(postgres, query):
     result = postgres.execute(query).pgresult
-    row = lambda number: tuple(result.get_value(number, at) for at in range(result.nfields))
-    return Counter(map(row, range(result.ntuples)))
+
+    def value(row, at):
+        text, details = result.get_value(row, at), DETAILS.get(result.ftype(at))
+        return details.sub(rb"\1", text) if text and details else text
+
+    return Counter(tuple(value(row, at) for at in range(result.nfields)) for row in range(result.ntuples))
+
+
+def full_field(column, fields):
+    return column if column in fields or f"{column}__partial" in fields else f"{column}__text"
 
 
 def own_field(column, fields):
-    return f"{column}__partial" if f"{column}__overflow" in fields else column
+    return full_field(column, fields) + "__partial" * (f"{column}__overflow" in fields)
 
 
 def as_postgres_prints(postgres, found, columns):
@@ -127,7 +146,7 @@ def as_postgres_prints(postgres, found, columns):
     assert [name for name in found.column_names if not name.endswith("__overflow")] == fields, found.column_names
     texts = []
     for name, field in zip(names, fields):
-        overflowed = found[f"{name}__overflow"].to_pylist() if field != name else [None] * len(found)
+        overflowed = found[f"{name}__overflow"].to_pylist() if field.endswith("__partial") else [None] * len(found)
         pairs = list(zip(inputs(found[field]), overflowed))
         assert all(None in pair for pair in pairs), pairs
         texts.append([text if value is None else value for value, text in pairs])
@@ -136,8 +155,9 @@ def as_postgres_prints(postgres, found, columns):
     return printed(postgres, SQL("SELECT {} FROM jsonb_array_elements({}) row").format(casts, rows))
 
 
-def filters(postgres, table, columns, fields):
+def filters(postgres, table, columns, schema):
     """Those that make an engine trust the bounds of manifests and of files: for PostgreSQL, DuckDB and pyiceberg."""
+    fields = schema.column_names
     yield SQL("true"), SQL("true"), AlwaysTrue()
     for column in [name for name, kind in columns if name.startswith("nan_")]:
         condition = SQL("{} <> 1").format(Identifier(column))
@@ -146,7 +166,11 @@ def filters(postgres, table, columns, fields):
         for column in [name for name, its_kind in columns if its_kind == kind][:3]:
             ends = SQL(f"SELECT min(c), max(c) FROM (SELECT {{}} AS c FROM {{}}) _ WHERE {is_ordinary}")
             for value in set(postgres.execute(ends.format(Identifier(column), table)).fetchone()) - {None}:
-                field = own_field(column, fields)
+                field, value = own_field(column, fields), value.rstrip() if "character" in kind else value
+                # An engine may refuse a value that its decimal cannot hold.
+                if kind == "numeric" and field != column:
+                    continue
+                value = value.quantize(Decimal(10) ** -schema.find_field(field).field_type.scale, context=WIDE) if kind == "numeric" else value
                 yield *(SQL("{} = {}").format(Identifier(it), value) for it in [column, field]), EqualTo(field, value)
 
 
@@ -176,6 +200,16 @@ def withheld_numeric(text):
     return f"{whole}.{fraction}" if scale else whole
 
 
+def misleading(table):
+    """What Iceberg's Java reader, and so Spark, would lose rows by."""
+    yield from (f"{it.name} has a default" for it in table.schema().fields if it.initial_default is not None)
+    for task in table.scan().plan_files():
+        footer = pq.read_metadata(table.io.new_input(task.file.file_path).open())
+        for at in range(footer.num_columns):
+            if footer.schema.column(at).logical_type.type == "UUID" and footer.row_group(0).column(at).is_stats_set:
+                yield f"{footer.schema.column(at).path} has bounds, whose order engines disagree on"
+
+
 def differences(postgres, iceberg, duck, schema, name, oid):
     columns = postgres.execute(COLUMNS, [oid]).fetchall()
     table, loaded = Identifier(schema, name), iceberg.load_table((schema, name))
@@ -188,6 +222,7 @@ def differences(postgres, iceberg, duck, schema, name, oid):
             expected = postgres.execute("SELECT value::text FROM withheld").fetchall()
             assert sorted(map(withheld_numeric, texts)) == sorted(text for (text,) in expected)
         return
+    yield from misleading(loaded)
     fields = loaded.schema().column_names
     if overflows := tuple(field for field in fields if field.endswith("__overflow")):
         found = loaded.scan(selected_fields=overflows).to_arrow()
@@ -199,7 +234,7 @@ def differences(postgres, iceberg, duck, schema, name, oid):
         except duckdb.Error as error:
             assert "no-time-travel" in str(error), error
     assert len(loaded.inspect.history()) == len(loaded.inspect.snapshots()) == 2
-    for condition, for_duck, expression in filters(postgres, table, columns, fields):
+    for condition, for_duck, expression in filters(postgres, table, columns, loaded.schema()):
         query = SQL("SELECT * FROM {} WHERE {}")
         expected = printed(postgres, query.format(table, condition))
         for_duck = query.format(Identifier("lake", schema, name), for_duck).as_string()
@@ -207,6 +242,21 @@ def differences(postgres, iceberg, duck, schema, name, oid):
             found = as_postgres_prints(postgres, scan(), columns)
             if found != expected:
                 yield f"{engine}: {for_duck}: extra {found - expected!s:.300}, missing {expected - found!s:.300}"
+
+
+def wrong_answers(queries):
+    with psycopg.connect(STATUS["oltp_url"], autocommit=True) as postgres:
+        duck = open_duckdb()
+        duck.sql("USE lake.public")
+        for query in queries:
+            expected, refusal = postgres.execute(query).fetchall(), query.partition("-- ")[2]
+            try:
+                found = duck.sql(query).fetchall()
+                is_right = found == expected and not refusal
+            except duckdb.Error as error:
+                found, is_right = error, refusal and refusal in str(error)
+            if not is_right:
+                yield f"{query}: PostgreSQL gives {expected}, and DuckDB {found}"
 
 
 def main():
@@ -225,4 +275,6 @@ def main():
     sys.exit("\n".join(problems) or None)
 
 
+if queries := sys.argv[3:]:
+    sys.exit("\n".join(wrong_answers(queries)) or None)
 main()

@@ -10,15 +10,15 @@ use tokio::process::Command;
 use crate::churn::{self, Churn};
 use crate::scale;
 
-const OFTEN: [&str; 2] = ["--cut-interval", "200ms"];
+pub const OFTEN: [&str; 2] = ["--cut-interval", "200ms"];
 
-async fn check(cluster: &Cluster) {
+pub async fn check(cluster: &Cluster) {
     cluster.checkpoint().await;
     read(cluster).await;
 }
 
 /// Every row is then in an image, which later changes find in place.
-async fn check_compacted(cluster: &Cluster) {
+pub async fn check_compacted(cluster: &Cluster) {
     cluster.compact().await;
     cluster.assert_no_image_was_refused();
     read(cluster).await;
@@ -35,12 +35,18 @@ async fn read(cluster: &Cluster) {
 }
 
 async fn read_current(cluster: &Cluster) {
+    ask(cluster, &[]).await;
+}
+
+/// See `outside.py`.
+pub async fn ask(cluster: &Cluster, queries: &[&str]) {
     let package = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut python = Command::new(package.join("../../scripts/python"));
     python
         .arg(package.join("tests/exactness/outside.py"))
         .arg(Cluster::binary())
-        .arg(cluster.dir());
+        .arg(cluster.dir())
+        .args(queries);
     run(&mut python).await;
 }
 
@@ -72,8 +78,7 @@ async fn schema_changes_with_and_without_new_files() {
         async || cluster.metric("pageserver-1", "tidemark_lake_rewritten_tables_total").await;
     let followed = "
         DELETE FROM t WHERE gone % 3 = 0;
-        ALTER TABLE t ADD late text DEFAULT 'as before', ADD later int, ADD yes bool DEFAULT true,
-            ADD price numeric(12, 2) DEFAULT -1.5, ADD ratio real DEFAULT 0.1, ADD big bigint DEFAULT -1;
+        ALTER TABLE t ADD late text, ADD later int, ADD total numeric, ADD code char(4);
         ALTER TABLE t ALTER late SET DEFAULT 'from now on', DROP gone;
         ALTER TABLE t RENAME word TO gone;
         ALTER TABLE t ALTER exact TYPE numeric(20, 2), ALTER gone TYPE text;
@@ -88,6 +93,9 @@ async fn schema_changes_with_and_without_new_files() {
     for beyond_iceberg in [
         "ALTER TABLE other.u ALTER exact TYPE numeric, ALTER at TYPE timestamptz",
         "ALTER TYPE mood RENAME VALUE 'sad' TO 'glad'",
+        "ALTER TABLE other.u ADD early text DEFAULT 'as before', ADD yes bool DEFAULT true,
+             ADD price numeric(12, 2) DEFAULT -1.5, ADD ratio real DEFAULT 0.1, ADD big bigint DEFAULT -1,
+             ADD inverse float8 DEFAULT 1 / 1.1::float8",
         "ALTER TABLE other.u ADD never date DEFAULT 'infinity', ADD list int[] DEFAULT '{1}'",
         "ALTER TABLE other.u ADD day date DEFAULT '2027-01-04'",
         "ALTER TABLE other.u ADD since timestamptz DEFAULT '2027-01-04 12:00:00.5+02'",

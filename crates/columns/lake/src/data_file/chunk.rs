@@ -3,6 +3,7 @@
 //! Whoever keeps a [`ColumnChunk`] needs neither the file's footer nor the rest of its bytes, which
 //! saves a request to the store and lets each range have its own checksum.
 
+use std::ops::Range;
 use std::slice;
 use std::sync::Arc;
 
@@ -18,32 +19,54 @@ use rows::Column;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Layout, Place};
-use super::{ROW_GROUP_ROWS, overflow};
+use super::{Form, Forms, ROW_GROUP_ROWS};
 use crate::extent::Extent;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ColumnChunk {
-    /// The values, and after them the overflow field if it is not all null.
+    /// The values, their details, and the overflow field if it is not all null.
     pub extent: Extent,
+    pub shape: Shape,
+}
+
+/// What it takes to decode a chunk's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shape {
     pub rows: u32,
     value_bytes: u64,
+    #[serde(deserialize_with = "types::added::since::<7, _, _>")]
+    detail_bytes: u64,
+    #[serde(deserialize_with = "types::added::since::<7, _, _>")]
+    form: Form,
+}
+
+impl Shape {
+    /// With the chunk's place in its file.
+    pub(super) fn of(group: &RowGroupMetaData, place: Place) -> (Shape, Range<u64>) {
+        let (rows, size) = (group.num_rows() as u64, |field| group.column(field).byte_range().1);
+        let nulls = |field| group.column(field).statistics()?.null_count_opt();
+        let place = place.with_overflow(place.overflow.and_then(nulls) != Some(rows));
+        let (start, value_bytes) = group.column(place.value).byte_range();
+        let detail_bytes = place.details.map_or(0, size);
+        let shape = Shape { rows: rows as u32, value_bytes, detail_bytes, form: place.form };
+        (shape, start..start + place.fields().map(size).sum::<u64>())
+    }
 }
 
 impl ColumnChunk {
     /// For each row group of a data file, the chunk of each of its columns.
-    pub fn all(key: &Arc<str>, contents: &Bytes, columns: &[Column]) -> Result<Vec<Vec<Self>>> {
+    pub fn all(
+        key: &Arc<str>,
+        contents: &Bytes,
+        columns: &[Column],
+        forms: &Forms,
+    ) -> Result<Vec<Vec<Self>>> {
         let metadata = ParquetMetaDataReader::new().parse_and_finish(contents)?;
-        let places = Layout::new(columns).places;
+        let places = Layout::new(columns, forms).places;
         let chunk = |group: &RowGroupMetaData, place: &Place| {
-            let rows = group.num_rows() as u64;
-            let (start, value_bytes) = group.column(place.value).byte_range();
-            let overflow = place.overflow.map(|field| group.column(field)).filter(|overflow| {
-                overflow.statistics().and_then(|it| it.null_count_opt()) != Some(rows)
-            });
-            let bytes = value_bytes + overflow.map_or(0, |overflow| overflow.byte_range().1);
-            let extent =
-                Extent::part(key.clone(), start, &contents[start as usize..][..bytes as usize]);
-            ColumnChunk { extent, rows: rows as u32, value_bytes }
+            let (shape, Range { start, end }) = Shape::of(group, *place);
+            let extent = Extent::part(key.clone(), start, &contents[start as usize..end as usize]);
+            ColumnChunk { extent, shape }
         };
         let of_group = |group| places.iter().map(|place| chunk(group, place)).collect();
         Ok(metadata.row_groups().iter().map(of_group).collect())
@@ -51,15 +74,14 @@ impl ColumnChunk {
 
     /// The values as they were given to the writer. `bytes` are the extent's.
     pub fn decode(&self, column: &Column, bytes: Bytes) -> Result<ArrayRef> {
-        ChunkBytes { rows: self.rows, value_bytes: self.value_bytes, bytes }.decode(column)
+        ChunkBytes { shape: self.shape, bytes }.decode(column)
     }
 }
 
 /// What a [`ColumnChunk`] refers to.
 #[derive(Serialize, Deserialize)]
 pub struct ChunkBytes {
-    pub(super) rows: u32,
-    pub(super) value_bytes: u64,
+    pub(super) shape: Shape,
     pub(super) bytes: Bytes,
 }
 
@@ -69,18 +91,25 @@ impl ChunkBytes {
     }
 
     pub fn decode(&self, column: &Column) -> Result<ArrayRef> {
-        let (rows, all_bytes) = (self.rows as usize, self.bytes.len() as u64);
-        ensure!(rows <= ROW_GROUP_ROWS && self.value_bytes <= all_bytes, "it is not a column");
-        let layout = Layout::new(slice::from_ref(column));
-        let Place { value, overflow } = layout.places[0];
-        let overflow = overflow.filter(|_| self.value_bytes < all_bytes);
+        let Shape { rows, value_bytes, detail_bytes, form } = self.shape;
+        let (own_bytes, all_bytes) =
+            (value_bytes.saturating_add(detail_bytes), self.bytes.len() as u64);
+        let forms = Forms::from_iter([(column.number, form)]);
+        let is_known = form == Form::Plain || forms.suit(column);
+        let is_sound = is_known && rows as usize <= ROW_GROUP_ROWS && own_bytes <= all_bytes;
+        ensure!(is_sound, "it is not a column");
+        let layout = Layout::new(slice::from_ref(column), &forms);
+        let place = layout.places[0].with_overflow(own_bytes < all_bytes);
 
         // The footer of a file that would have this column alone.
         let (schema, properties) = layout.parquet()?;
         let schema = Arc::new(schema);
         let field = |index| {
-            let range =
-                if index == value { 0..self.value_bytes } else { self.value_bytes..all_bytes };
+            let range = match index {
+                _ if index == place.value => 0..value_bytes,
+                _ if Some(index) == place.details => value_bytes..own_bytes,
+                _ => own_bytes..all_bytes,
+            };
             ColumnChunkMetaData::builder(schema.column(index))
                 .set_compression(properties.compression(schema.column(index).path()))
                 .set_data_page_offset(range.start.cast_signed())
@@ -88,23 +117,20 @@ impl ChunkBytes {
                 .build()
         };
         let fields = (0..schema.num_columns()).map(field).collect::<Result<_, _>>()?;
-        let group = RowGroupMetaData::builder(schema.clone()).set_num_rows(self.rows.into());
+        let group = RowGroupMetaData::builder(schema.clone()).set_num_rows(rows.into());
         let group = group.set_column_metadata(fields).build()?;
-        let file = FileMetaData::new(1, self.rows.into(), None, None, schema.clone(), None);
+        let file = FileMetaData::new(1, rows.into(), None, None, schema.clone(), None);
         let footer = Arc::new(ParquetMetaData::new(file, vec![group]));
         let options = ArrowReaderOptions::new().with_schema(layout.arrow);
         let footer = ArrowReaderMetadata::try_new(footer, options)?;
 
         let mut batches =
             ParquetRecordBatchReaderBuilder::new_with_metadata(self.bytes.clone(), footer)
-                .with_projection(ProjectionMask::roots(
-                    &schema,
-                    [value].into_iter().chain(overflow),
-                ))
-                .with_batch_size(rows)
+                .with_projection(ProjectionMask::roots(&schema, place.fields()))
+                .with_batch_size(rows as usize)
                 .build()?;
         let stored = batches.next().context("a column has no rows")??;
-        ensure!(stored.num_rows() == rows, "a column has too few rows");
-        overflow::restore(stored.column(0), stored.columns().get(1), column.stored())
+        ensure!(stored.num_rows() == rows as usize, "a column has too few rows");
+        place.restore(column, |field| stored.column(field).clone())
     }
 }

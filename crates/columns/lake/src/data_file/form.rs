@@ -1,190 +1,199 @@
-//! A column's way from its form in memory to its Iceberg type, and back.
+//! How a file holds a column whose plain Iceberg type other engines would compare wrongly.
 //!
-//! A value that the type cannot hold becomes null. [`super::overflow`] checks what comes back, and
-//! keeps the rest.
+//! They get a value that compares as PostgreSQL's does. What that leaves out, a numeric's display
+//! scale or a `char(n)`'s padding, is its *detail*, in a field that only Tidemark reads.
 
-use std::collections::HashMap;
-use std::sync::{Arc, LazyLock};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow_array::builder::StringViewBuilder;
 use arrow_array::cast::AsArray;
-use arrow_array::types::{
-    Date32Type, Decimal128Type, Int32Type, Int64Type, Time64MicrosecondType,
-    TimestampMicrosecondType,
-};
-use arrow_array::{Array, ArrayRef, ListArray, UInt32Array};
-use arrow_buffer::{NullBuffer, OffsetBuffer};
-use arrow_cast::cast;
-use arrow_schema::{DataType, Field, FieldRef, TimeUnit};
-use types::named::held_value;
-use types::time::{MICROS_PER_DAY, UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS};
-use types::{ArrayType, ColumnBuilder, EnumType, PgType, Value, Zone, text};
+use arrow_array::types::{Decimal128Type, Int32Type};
+use arrow_array::{Array, ArrayRef, Decimal128Array, Int32Array, StringViewArray};
+use rows::Column;
+use serde::{Deserialize, Serialize};
+use types::named::{Kind, Money};
+use types::{ColumnBuilder, Numeric, PgType, Rounding};
 
-use crate::iceberg::Type;
+/// Of every decimal whose scale is chosen by its values.
+pub const DECIMAL_DIGITS: u8 = PgType::DECIMAL_DIGITS_MAX as u8;
 
-static UTC: LazyLock<Zone> = LazyLock::new(Zone::utc);
+/// The precision and scale that hold any `money`.
+pub const MONEY_DECIMAL: (u8, u8) = (19, 2);
 
-/// What Parquet's writer is given for an Iceberg type, and what its reader gives back.
-pub fn arrow_type(kind: &Type) -> DataType {
-    match kind {
-        Type::Boolean => DataType::Boolean,
-        Type::Int => DataType::Int32,
-        Type::Long => DataType::Int64,
-        Type::Float => DataType::Float32,
-        Type::Double => DataType::Float64,
-        Type::Decimal { precision, scale } => DataType::Decimal128(*precision, scale.cast_signed()),
-        Type::Date => DataType::Date32,
-        Type::Time => DataType::Time64(TimeUnit::Microsecond),
-        Type::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
-        Type::Timestamptz => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
-        Type::String => DataType::Utf8View,
-        Type::Uuid => DataType::FixedSizeBinary(16),
-        Type::Binary => DataType::BinaryView,
-        Type::List(element) => DataType::List(element_field(element)),
-    }
+/// The greatest length that PostgreSQL pads to.
+const PADDING_MAX: usize = 10 << 20;
+
+/// An array has its elements' form. Files of formats before 7 have every column plain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Form {
+    #[default]
+    Plain,
+    /// A `uuid`, with no bounds in Parquet's footer. Java compares those as signed numbers.
+    Unordered,
+    /// The text of a value that can equal one with another text, as a `citext` or an `interval` can.
+    /// Its field does not go by the column's name.
+    Spelled,
+    /// A `char(n)` without its padding.
+    Trimmed,
+    /// A `money` as a decimal.
+    Cents,
+    /// A numeric whose declared shape, if it has one, is not a decimal's.
+    Decimal { scale: u8 },
 }
 
-fn element_field(element: &Type) -> FieldRef {
-    Arc::new(Field::new("element", arrow_type(element), true))
-}
-
-/// The values in their Iceberg type, with nulls in place of those that it cannot hold.
-pub fn store(values: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
-    let kind = Type::of(ty);
-    let stored_type = arrow_type(&kind);
-    Ok(match (&kind, ty) {
-        (Type::Decimal { precision, .. }, _) => {
-            // NaN is beyond every precision. Parquet would cut such a number short.
-            let limit = 10u128.pow((*precision).into());
-            let fits = |units: i128| (units.unsigned_abs() < limit).then_some(units);
-            let units = values.as_primitive::<Decimal128Type>();
-            Arc::new(units.unary_opt::<_, Decimal128Type>(fits).with_data_type(stored_type))
-        }
-        (Type::Date, _) => {
-            let shift = |days: i32| days.checked_add(UNIX_EPOCH_DAYS).filter(|_| days != i32::MIN);
-            Arc::new(values.as_primitive::<Int32Type>().unary_opt::<_, Date32Type>(shift))
-        }
-        (Type::Time, _) => {
-            let within_day = |micros| (0..MICROS_PER_DAY).contains(&micros).then_some(micros);
-            let micros = values.as_primitive::<Int64Type>();
-            Arc::new(micros.unary_opt::<_, Time64MicrosecondType>(within_day))
-        }
-        (Type::Timestamp | Type::Timestamptz, _) => {
-            // Other engines take the greatest number for infinity.
-            let shift = |micros: i64| {
-                let unix = micros.checked_add(UNIX_EPOCH_MICROS);
-                unix.filter(|unix| micros != i64::MIN && *unix != i64::MAX)
-            };
-            let micros = values.as_primitive::<Int64Type>();
-            let shifted = micros.unary_opt::<_, TimestampMicrosecondType>(shift);
-            Arc::new(shifted.with_data_type(stored_type))
-        }
-        (Type::List(element), PgType::Array(array)) => store_lists(values, ty, array, element)?,
-        (Type::String, _) if ty.arrow() != stored_type => print(values, ty)?,
-        _ => cast(values, &stored_type)?,
-    })
-}
-
-/// The values that [`store`] kept.
-pub fn restore(stored: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
-    Ok(match (Type::of(ty), ty) {
-        (Type::Date, _) => {
-            let days = stored.as_primitive::<Date32Type>();
-            Arc::new(days.unary::<_, Int32Type>(|days| days.wrapping_sub(UNIX_EPOCH_DAYS)))
-        }
-        (Type::Timestamp | Type::Timestamptz, _) => {
-            let micros = stored.as_primitive::<TimestampMicrosecondType>();
-            Arc::new(micros.unary::<_, Int64Type>(|micros| micros.wrapping_sub(UNIX_EPOCH_MICROS)))
-        }
-        (Type::List(_), PgType::Array(array)) => restore_lists(stored.as_list(), ty, array)?,
-        (_, PgType::Enum(labels)) => restore_labels(stored, labels)?,
-        (Type::String, _) if ty.arrow() != DataType::Utf8View => parse(stored, ty)?,
-        _ => cast(stored, &ty.arrow())?,
-    })
-}
-
-/// Null for a value that has no text.
-fn print(values: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
-    let (mut texts, mut text) = (StringViewBuilder::with_capacity(values.len()), String::new());
-    for row in 0..values.len() {
-        text.clear();
-        match values.is_valid(row)
-            && text::print(&Value::at(values, row, ty)?, ty, &UTC, &mut text).is_ok()
-        {
-            true => texts.try_append_value(&text)?,
-            false => texts.append_null(),
+impl Form {
+    /// The form in which a column is written. `scale` is asked only if the form has one.
+    pub fn of(column: &Column, scale: impl FnOnce() -> u8) -> Form {
+        let ty = column.pg_type.element().unwrap_or(&column.pg_type);
+        let is_loosely_collated = column.collation.as_ref().is_some_and(|it| !it.is_deterministic);
+        match (ty, ty.kind()) {
+            _ if is_loosely_collated => Form::Spelled,
+            (PgType::Interval(_), _) | (_, Kind::CaseInsensitive) => Form::Spelled,
+            (PgType::Uuid, _) => Form::Unordered,
+            (PgType::Bpchar(_), _) => Form::Trimmed,
+            (_, Kind::Money) => Form::Cents,
+            (PgType::Numeric(_), _) if ty.decimal().is_none() => Form::Decimal { scale: scale() },
+            _ => Form::Plain,
         }
     }
-    Ok(Arc::new(texts.finish()))
-}
 
-fn parse(texts: &ArrayRef, ty: &PgType) -> Result<ArrayRef> {
-    let mut values = ColumnBuilder::new(ty, texts.len());
-    for text in texts.as_string_view() {
-        match text {
-            Some(text) => values.push(&held_value(text, ty)?)?,
-            None => values.push_null(),
-        }
-    }
-    Ok(values.finish())
-}
-
-fn restore_labels(stored: &ArrayRef, ty: &EnumType) -> Result<ArrayRef> {
-    let oids: HashMap<_, _> = ty.labels.iter().map(|(oid, label)| (&label[..], *oid)).collect();
-    let oid = |label| {
-        oids.get(label).copied().with_context(|| format!("{} has no label {label}", ty.name))
-    };
-    let oids = stored.as_string_view().iter().map(|label| label.map(oid).transpose());
-    Ok(Arc::new(oids.collect::<Result<UInt32Array>>()?))
-}
-
-fn store_lists(
-    values: &ArrayRef,
-    ty: &PgType,
-    array: &ArrayType,
-    element_kind: &Type,
-) -> Result<ArrayRef> {
-    let mut elements = ColumnBuilder::new(&array.element, values.len());
-    let fits = |element: &Value| match (element, array.element.decimal()) {
-        (Value::Numeric(number), Some((_, scale))) => number.to_decimal(scale).is_some(),
-        _ => true,
-    };
-    let mut lengths = Vec::with_capacity(values.len());
-    for row in 0..values.len() {
-        lengths.push(match Value::at(values, row, ty)? {
-            Value::Array(list) if list.is_list() && list.elements.iter().all(fits) => {
-                list.elements.iter().try_for_each(|element| elements.push(element))?;
-                Some(list.elements.len())
-            }
+    pub fn scale(self) -> Option<u8> {
+        match self {
+            Form::Decimal { scale } => Some(scale),
             _ => None,
-        });
+        }
     }
-    let elements = elements.finish();
-    let stored = store(&elements, &array.element)?;
-    let offsets = OffsetBuffer::<i32>::from_lengths(lengths.iter().map(|it| it.unwrap_or(0)));
-    let is_whole = |(length, ends): (&Option<usize>, &[i32])| {
-        let is_held = |at: i32| stored.is_valid(at as usize) || elements.is_null(at as usize);
-        length.is_some() && (ends[0]..ends[1]).all(is_held)
-    };
-    let nulls: NullBuffer = lengths.iter().zip(offsets.windows(2)).map(is_whole).collect();
-    Ok(Arc::new(ListArray::try_new(element_field(element_kind), offsets, stored, Some(nulls))?))
+
+    pub fn has_details(self) -> bool {
+        matches!(self, Form::Trimmed | Form::Decimal { .. })
+    }
+
+    /// `None` if the form leaves values as their type has them. One that it cannot hold becomes null.
+    pub(super) fn split(self, values: &ArrayRef) -> Result<Option<Parts>> {
+        let (own, details): (ArrayRef, Option<Int32Array>) = match self {
+            Form::Plain | Form::Unordered | Form::Spelled => return Ok(None),
+            Form::Trimmed => {
+                let texts = values.as_string_view();
+                let trimmed = || texts.iter().map(|it| Some((it?, it?.trim_end_matches(' '))));
+                let padding =
+                    trimmed().map(|it| it.map(|(all, own)| (all.len() - own.len()) as i32));
+                let own: StringViewArray = trimmed().map(|it| Some(it?.1)).collect();
+                (Arc::new(own), Some(padding.collect()))
+            }
+            Form::Cents => {
+                let cents = |text: Option<&str>| Some(text?.parse::<Money>().ok()?.cents.into());
+                let own: Decimal128Array = values.as_string_view().iter().map(cents).collect();
+                (decimals(own, MONEY_DECIMAL)?, None)
+            }
+            Form::Decimal { scale } => {
+                let split = |bytes: Option<&[u8]>| {
+                    let number = Numeric::read(bytes?);
+                    Some((number.to_decimal(scale)?, i32::from(number.scale()?)))
+                };
+                let (units, shown): (Vec<_>, Vec<_>) =
+                    values.as_binary_view().iter().map(|it| split(it).unzip()).unzip();
+                (decimals(units.into(), (DECIMAL_DIGITS, scale))?, Some(shown.into()))
+            }
+        };
+        Ok(Some(Parts { own, details: details.map(|it| Arc::new(it) as _) }))
+    }
+
+    /// The values that [`Form::split`] kept.
+    pub(super) fn join(self, parts: &Parts) -> Result<Option<ArrayRef>> {
+        let Parts { own, details } = parts;
+        let details = || {
+            let details = details.as_ref().and_then(|it| it.as_primitive_opt::<Int32Type>());
+            details.filter(|it| it.len() == own.len()).context("a column lacks its details")
+        };
+        let units = || own.as_primitive::<Decimal128Type>();
+        Ok(Some(match self {
+            Form::Plain | Form::Unordered | Form::Spelled => return Ok(None),
+            Form::Trimmed => padded(own.as_string_view(), details()?.values())?,
+            Form::Cents => {
+                let text = |cents: i128| Money { cents: cents as i64 }.to_string();
+                Arc::new(StringViewArray::from_iter(units().iter().map(|it| it.map(text))))
+            }
+            Form::Decimal { scale } => {
+                let mut numbers = ColumnBuilder::new(&PgType::NUMERIC, own.len());
+                for (units, &shown) in units().iter().zip(details()?.values()) {
+                    match units.map(|units| Numeric::Small { units, scale: scale.into() }) {
+                        None => numbers.push_null(),
+                        Some(number) if shown == i32::from(scale) => {
+                            numbers.push_numeric(&number)?
+                        }
+                        Some(it) => {
+                            numbers.push_numeric(&it.round(shown, Rounding::TowardZero)?)?
+                        }
+                    }
+                }
+                numbers.finish()
+            }
+        }))
+    }
 }
 
-fn restore_lists(lists: &ListArray, ty: &PgType, array: &ArrayType) -> Result<ArrayRef> {
-    // The lists may be a slice.
-    let (first, last) = (lists.offsets()[0], lists.offsets()[lists.len()]);
-    let elements = lists.values().slice(first as usize, (last - first) as usize);
-    let elements = restore(&elements, &array.element)?;
-    let mut values = ColumnBuilder::new(ty, lists.len());
-    for (row, ends) in lists.offsets().windows(2).enumerate() {
-        if lists.is_null(row) {
-            values.push_null();
-            continue;
-        }
-        let list = (ends[0]..ends[1])
-            .map(|at| Value::at(&elements, (at - first) as usize, &array.element));
-        values.push(&Value::Array(types::Array::list(list.collect::<Result<_, _>>()?)))?;
+/// Some values of a column, in their Iceberg type.
+pub(super) struct Parts {
+    pub own: ArrayRef,
+    /// If the form has any: a number for each value, or a list of them for each list.
+    pub details: Option<ArrayRef>,
+}
+
+impl Parts {
+    pub fn map(&self, change: impl Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<Parts> {
+        let details = self.details.as_ref().map(&change).transpose()?;
+        Ok(Parts { own: change(&self.own)?, details })
     }
-    Ok(values.finish())
+}
+
+fn decimals(units: Decimal128Array, (precision, scale): (u8, u8)) -> Result<ArrayRef> {
+    Ok(Arc::new(units.with_precision_and_scale(precision, scale.cast_signed())?))
+}
+
+fn padded(texts: &StringViewArray, spaces: &[i32]) -> Result<ArrayRef> {
+    let (mut all, mut padded) = (StringViewBuilder::with_capacity(texts.len()), String::new());
+    for (text, &spaces) in texts.iter().zip(spaces) {
+        let Some(text) = text else {
+            all.append_null();
+            continue;
+        };
+        ensure!(spaces as usize <= PADDING_MAX, "a text cannot have {spaces} spaces of padding");
+        text.clone_into(&mut padded);
+        padded.extend(std::iter::repeat_n(' ', spaces as usize));
+        all.try_append_value(&padded)?;
+    }
+    Ok(Arc::new(all.finish()))
+}
+
+/// Those of a table's columns, by number. All the files of one snapshot agree on them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forms(BTreeMap<i16, Form>);
+
+impl Forms {
+    pub fn new(columns: &[Column], scale: impl Fn(&Column) -> u8) -> Forms {
+        columns.iter().map(|it| (it.number, Form::of(it, || scale(it)))).collect()
+    }
+
+    pub(crate) fn of(&self, column: i16) -> Form {
+        self.0.get(&column).copied().unwrap_or_default()
+    }
+
+    /// Each column that has one, with its scale.
+    pub(crate) fn scales(&self) -> impl Iterator<Item = (i16, u8)> {
+        self.0.iter().filter_map(|(column, form)| Some((*column, form.scale()?)))
+    }
+
+    /// Whether this version would write the column so, with some scale.
+    pub(crate) fn suit(&self, column: &Column) -> bool {
+        let form = self.of(column.number);
+        form == Form::of(column, || form.scale().unwrap_or_default())
+    }
+}
+
+impl FromIterator<(i16, Form)> for Forms {
+    fn from_iter<I: IntoIterator<Item = (i16, Form)>>(forms: I) -> Forms {
+        Forms(forms.into_iter().filter(|(_, form)| *form != Form::Plain).collect())
+    }
 }

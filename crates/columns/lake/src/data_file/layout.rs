@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use arrow_array::ArrayRef;
 use arrow_schema::{Field as ArrowField, Schema, SchemaRef};
 use parquet::basic::{
     Compression, Encoding, LogicalType, Repetition, TimeUnit, Type as Physical, ZstdLevel,
@@ -11,7 +12,8 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::{SchemaDescriptor, Type as ParquetType, TypePtr};
 use rows::Column;
 
-use super::form;
+use super::form::{Form, Forms, Parts};
+use super::{conversion, overflow};
 use crate::iceberg::{ColumnFields, Field, Type};
 
 /// A column chunk whose dictionary outgrows this goes on without one.
@@ -35,29 +37,51 @@ pub struct Layout {
     pub arrow: SchemaRef,
 }
 
+/// A column's fields, which lie side by side in this order.
 #[derive(Clone, Copy)]
 pub struct Place {
+    pub form: Form,
     pub value: usize,
+    pub details: Option<usize>,
     pub overflow: Option<usize>,
 }
 
+impl Place {
+    /// For rows of which it is known whether any has overflowed.
+    pub fn with_overflow(self, has_overflowed: bool) -> Place {
+        Place { overflow: self.overflow.filter(|_| has_overflowed), ..self }
+    }
+
+    pub fn fields(self) -> impl Iterator<Item = usize> {
+        [self.value].into_iter().chain(self.details).chain(self.overflow)
+    }
+
+    /// The values as they were given to the writer, from what each field holds.
+    pub fn restore(self, column: &Column, field: impl Fn(usize) -> ArrayRef) -> Result<ArrayRef> {
+        let parts = Parts { own: field(self.value), details: self.details.map(&field) };
+        overflow::restore(&parts, self.overflow.map(&field).as_ref(), column.stored(), self.form)
+    }
+}
+
 impl Layout {
-    /// Each column is followed by its overflow field, and the address comes last.
-    pub fn new(columns: &[Column]) -> Layout {
-        let (by_column, address) = Field::of_file(columns);
+    /// The address comes last.
+    pub fn new(columns: &[Column], forms: &Forms) -> Layout {
+        let (by_column, address) = Field::of_file(columns, forms);
         let mut fields = Vec::new();
         let mut add = |field| {
             fields.push(field);
             fields.len() - 1
         };
-        let place = |ColumnFields { value, overflow }| Place {
+        let place = |ColumnFields { form, value, details, overflow }| Place {
+            form,
             value: add(value),
+            details: details.map(&mut add),
             overflow: overflow.map(&mut add),
         };
         let places = by_column.into_iter().map(place).collect();
         fields.push(address);
         let arrow =
-            |field: &Field| ArrowField::new(&field.name, form::arrow_type(&field.kind), true);
+            |field: &Field| ArrowField::new(&field.name, conversion::arrow_type(&field.kind), true);
         let arrow = Arc::new(Schema::new(fields.iter().map(arrow).collect::<Vec<_>>()));
         Layout { fields, places, arrow }
     }
@@ -87,12 +111,15 @@ impl Layout {
                             properties.set_column_encoding(path(), Encoding::DELTA_BINARY_PACKED);
                     }
                 }
-                // Parquet's bounds pass over NaN, and other engines would skip its rows by them.
-                Physical::FLOAT | Physical::DOUBLE => {
-                    properties =
-                        properties.set_column_statistics_enabled(path(), EnabledStatistics::None);
-                }
                 _ => {}
+            }
+            // Other engines would skip rows by these bounds: those of floats pass over NaN, and Java
+            // takes those of UUIDs for signed.
+            if matches!(column.physical_type(), Physical::FLOAT | Physical::DOUBLE)
+                || column.logical_type_ref() == Some(&LogicalType::Uuid)
+            {
+                properties =
+                    properties.set_column_statistics_enabled(path(), EnabledStatistics::None);
             }
         }
         Ok((schema, properties.build()))

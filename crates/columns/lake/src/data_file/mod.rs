@@ -5,6 +5,7 @@
 
 mod batches;
 mod chunk;
+mod conversion;
 mod form;
 mod layout;
 mod overflow;
@@ -26,6 +27,7 @@ use crate::addresses::AddressMap;
 use crate::cut::LiveInStripe;
 use crate::statistics::{ColumnStatistics, Statistics};
 pub use chunk::{ChunkBytes, ColumnChunk};
+pub use form::{DECIMAL_DIGITS, Form, Forms, MONEY_DECIMAL};
 pub use reader::{FileReader, LiveRows, Values};
 pub use writer::{FileWriter, ROW_GROUP_ROWS, value_bytes};
 
@@ -39,6 +41,8 @@ pub struct FileIndex {
     pub value_bytes: u64,
     /// Only in a merged file: for each row, the position at which it was read from the pages.
     pub positions: Vec<Lsn>,
+    #[serde(deserialize_with = "types::added::since::<7, _, _>")]
+    pub forms: Forms,
 }
 
 impl FileIndex {

@@ -2,7 +2,7 @@
 //!
 //! A value is in the first of three places that gives it back, which is tried as it is written:
 //!
-//! 1. its own field, in its Iceberg type;
+//! 1. its own field, in its Iceberg type, with its [detail](super::form) if it has one;
 //! 2. the column's overflow field, as PostgreSQL's text: a numeric NaN, an infinite date, 24:00:00,
 //!    an array that is not a list;
 //! 3. that field, as PostgreSQL's bytes on disk. These begin with a backslash, as no text of a type
@@ -21,46 +21,52 @@ use types::disk::{Budget, Decoder, Encoder, Stored, Withheld};
 use types::named::{held_text, held_value};
 use types::{Value, text};
 
-use super::form;
+use super::conversion;
+use super::form::{Form, Parts};
 
 /// Before the bytes of a value that is decoded as it is read.
 const BYTES: &str = "\\x";
 
-/// The column's own field, and its overflow field.
-pub fn store(values: &ArrayRef, stored: &Stored) -> Result<(ArrayRef, ArrayRef)> {
-    let ty = &stored.ty;
+/// The column's own fields, and its overflow field.
+pub(super) fn store(values: &ArrayRef, stored: &Stored, form: Form) -> Result<(Parts, ArrayRef)> {
+    let restore = |parts: &Parts| conversion::restore(parts, &stored.ty, form);
     let decoded = without(values, &Withheld::rows(values))?;
-    let mut own = form::store(&decoded, ty)?;
-    if own.data_type() != values.data_type() {
-        let changed = match form::restore(&own, ty) {
+    let mut parts = conversion::store(&decoded, &stored.ty, form)?;
+    if parts.own.data_type() != values.data_type() || form.has_details() {
+        let changed = match restore(&parts) {
             Ok(back) => differing_rows(&back, &decoded),
             Err(_) => {
                 let is_same = |row| {
-                    form::restore(&own.slice(row, 1), ty)
-                        .is_ok_and(|back| *back == *decoded.slice(row, 1))
+                    let back = parts.map(|it| Ok(it.slice(row, 1))).and_then(|it| restore(&it));
+                    back.is_ok_and(|back| *back == *decoded.slice(row, 1))
                 };
-                (0..own.len()).filter(|row| !is_same(*row)).collect()
+                (0..values.len()).filter(|row| !is_same(*row)).collect()
             }
         };
-        own = without(&own, &changed)?;
+        parts = parts.map(|it| without(it, &changed))?;
     }
-    if own.null_count() == values.null_count() {
-        return Ok((own, new_null_array(&DataType::Utf8View, values.len())));
+    if parts.own.null_count() == values.null_count() {
+        return Ok((parts, new_null_array(&DataType::Utf8View, values.len())));
     }
 
     let mut overflow = StringViewBuilder::with_capacity(values.len());
     for row in 0..values.len() {
-        match values.is_valid(row) && own.is_null(row) {
+        match values.is_valid(row) && parts.own.is_null(row) {
             true => overflow.try_append_value(overflowed(&values.slice(row, 1), stored)?)?,
             false => overflow.append_null(),
         }
     }
-    Ok((own, Arc::new(overflow.finish())))
+    Ok((parts, Arc::new(overflow.finish())))
 }
 
 /// The values that were given to [`store`].
-pub fn restore(own: &ArrayRef, overflow: Option<&ArrayRef>, stored: &Stored) -> Result<ArrayRef> {
-    let values = form::restore(own, &stored.ty)?;
+pub(super) fn restore(
+    parts: &Parts,
+    overflow: Option<&ArrayRef>,
+    stored: &Stored,
+    form: Form,
+) -> Result<ArrayRef> {
+    let values = conversion::restore(parts, &stored.ty, form)?;
     let Some(overflow) = overflow.filter(|texts| texts.null_count() < texts.len()) else {
         return Ok(values);
     };

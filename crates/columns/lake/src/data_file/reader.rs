@@ -18,12 +18,13 @@ use parquet::file::reader::{ChunkReader, Length};
 use roaring::RoaringBitmap;
 use rows::{Column, HeapAddress};
 
+use super::chunk::Shape;
 use super::layout::{Layout, Place};
-use super::{ChunkBytes, FileIndex, overflow};
+use super::{ChunkBytes, FileIndex};
 use crate::cut::DataFile;
 use crate::extent::{Blob, Extent};
 use crate::reader::Lake;
-use crate::statistics::{ColumnStatistics, Statistics};
+use crate::statistics::Statistics;
 
 pub struct FileReader {
     lake: Arc<Lake>,
@@ -53,7 +54,7 @@ impl Lake {
         let parse = |tail: Bytes| {
             let metadata = ParquetMetaDataReader::new().parse_and_finish(&tail)?;
             let (bytes, Layout { places, arrow, .. }) =
-                (metadata.memory_size(), Layout::new(&index.columns));
+                (metadata.memory_size(), Layout::new(&index.columns, &index.forms));
             let options = ArrowReaderOptions::new().with_schema(arrow);
             let metadata = ArrowReaderMetadata::try_new(Arc::new(metadata), options)?;
             Ok((Footer { metadata, places }, bytes))
@@ -174,22 +175,10 @@ impl FileReader {
     /// Each column of a row group, not decoded.
     pub(crate) async fn chunks(&self, row_group: usize) -> Result<Vec<ChunkBytes>> {
         let group = self.footer.metadata.metadata().row_group(row_group);
-        let statistics = &self.row_groups()[row_group];
-        let size = |field| group.column(field).byte_range().1;
-        let range = |(place, known): (&Place, &ColumnStatistics)| {
-            let (start, value_bytes) = group.column(place.value).byte_range();
-            let overflow = place.overflow.filter(|_| known.overflowed > 0);
-            start..start + value_bytes + overflow.map_or(0, size)
-        };
-        let ranges: Vec<_> =
-            self.footer.places.iter().zip(&statistics.columns).map(range).collect();
+        let (shapes, ranges): (Vec<_>, Vec<_>) =
+            self.footer.places.iter().map(|place| Shape::of(group, *place)).unzip();
         let all = self.lake.cache.read_ranges(&self.contents, &ranges).await?;
-        let chunk = |(place, bytes): (&Place, Bytes)| ChunkBytes {
-            rows: statistics.rows as u32,
-            value_bytes: size(place.value),
-            bytes,
-        };
-        Ok(self.footer.places.iter().zip(all).map(chunk).collect())
+        Ok(shapes.into_iter().zip(all).map(|(shape, bytes)| ChunkBytes { shape, bytes }).collect())
     }
 
     fn rows_of(&self, row_group: usize) -> Range<u32> {
@@ -201,10 +190,9 @@ impl FileReader {
     fn source(&self, wanted: &Column, row_group: usize, fields: &mut Vec<usize>) -> Option<Source> {
         let own = self.index.columns.iter().position(|own| own.number == wanted.number)?;
         let statistics = self.row_groups()[row_group].column(wanted.number)?;
-        let Place { value, overflow } = self.footer.places[own];
-        let overflow = overflow.filter(|_| statistics.overflowed > 0);
-        fields.extend([value].into_iter().chain(overflow));
-        Some(Source { own, place: Place { value, overflow } })
+        let place = self.footer.places[own].with_overflow(statistics.overflowed > 0);
+        fields.extend(place.fields());
+        Some(Source { own, place })
     }
 
     async fn decoder(
@@ -274,14 +262,13 @@ impl LiveRows {
             let live = BooleanArray::new(live, None);
             stored = arrow_select::filter::filter_record_batch(&stored, &live)?;
         }
-        let field = |field| stored.column(self.fields.partition_point(|it| *it < field));
+        let field = |field| stored.column(self.fields.partition_point(|it| *it < field)).clone();
         let array = |(source, wanted): (&Option<Source>, &Column)| {
             let Some(Source { own, place }) = source else {
                 return Ok(rows::conform(None, wanted, rows)?);
             };
             let own = &self.own[*own];
-            let values =
-                overflow::restore(field(place.value), place.overflow.map(field), own.stored())?;
+            let values = place.restore(own, field)?;
             Ok(rows::conform(Some((own, &values)), wanted, rows)?)
         };
         let arrays = self.sources.iter().zip(&*self.wanted).map(array).collect::<Result<_>>()?;

@@ -14,7 +14,7 @@ use types::{
     Array, ColumnBuilder, Dimension, EnumType, Interval, NumericShape, PgType, TimeTz, Value,
 };
 
-use super::FileWriter;
+use super::{FileWriter, Forms};
 use crate::{CacheLimits, DataFile, Lake};
 
 fn decimal(precision: u16, scale: i16) -> PgType {
@@ -36,6 +36,11 @@ fn scalar_types() -> Vec<PgType> {
         Interval(None),
     ]);
     types.extend([1, 9, 10, 18, 19, 21, 38].map(|precision| decimal(precision, 1)));
+    types.extend([
+        Bpchar(None),
+        Bpchar(Some(20)),
+        PgType::builtin(types::named::MONEY, -1).unwrap(),
+    ]);
     types.extend([Numeric(None), decimal(60, 30), decimal(3, -2)]);
     types
 }
@@ -65,8 +70,11 @@ fn values(ty: &PgType) -> BoxedStrategy<Value> {
                     format!("NaN|-?(9{{{0}}}\\.9|0[0-9]{{0,{0}}}\\.[0-9])", precision - 1);
                 prop::string::string_regex(&pattern).unwrap().prop_map(numeric).boxed()
             }
-            None => "NaN|-?Infinity|-?[0-9]{1,50}(\\.[0-9]{0,40}0{0,3})?".prop_map(numeric).boxed(),
+            None => "NaN|-?Infinity|-?[0-9]{1,50}(\\.[0-9]{0,40}0{0,3})?|-?[0-9]{1,33}\\.[0-9]{0,7}0{0,50}".prop_map(numeric).boxed(),
         },
+        PgType::Printed(_) => edgy(i64::MIN..=i64::MAX, &[])
+            .prop_map(|cents| Value::Text(types::named::Money { cents }.to_string()))
+            .boxed(),
         PgType::Bytea => any::<Vec<u8>>().prop_map(Value::Bytes).boxed(),
         PgType::Uuid => any::<[u8; 16]>().prop_map(Value::Uuid).boxed(),
         PgType::Enum(_) => select(vec![5, 7, 9]).prop_map(Value::Oid).boxed(),
@@ -114,7 +122,7 @@ fn address(row: usize) -> HeapAddress {
 /// A lake with one file, which holds these arrays a thousand rows at a time.
 async fn lake_with(columns: &Arc<[Column]>, arrays: Vec<ArrayRef>) -> (Arc<Lake>, DataFile) {
     let rows = arrays[0].len();
-    let mut writer = FileWriter::new(columns.clone()).unwrap();
+    let mut writer = FileWriter::new(columns.clone(), Forms::new(columns, |_| 6)).unwrap();
     for start in (0..rows).step_by(1000) {
         let part = start..rows.min(start + 1000);
         let arrays = arrays.iter().map(|array| array.slice(start, part.len())).collect();

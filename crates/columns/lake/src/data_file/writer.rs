@@ -11,10 +11,11 @@ use rows::{Batch, Column, HeapAddress};
 
 use super::layout::Layout;
 use super::row_group::{File, RowGroupWriter};
-use super::{FileIndex, overflow};
+use super::{FileIndex, Forms, overflow};
 use crate::addresses::AddressMap;
 use crate::cut::{DataFile, StoredFile};
 use crate::extent::Extent;
+use crate::scales::Digits;
 use crate::sealed::seal;
 use crate::statistics::{ColumnStatistics, Statistics};
 
@@ -38,12 +39,12 @@ pub struct FileWriter {
 }
 
 impl FileWriter {
-    pub fn new(columns: Arc<[Column]>) -> Result<FileWriter> {
-        let layout = Layout::new(&columns);
+    pub fn new(columns: Arc<[Column]>, forms: Forms) -> Result<FileWriter> {
+        let layout = Layout::new(&columns, &forms);
         let (schema, properties) = layout.parquet()?;
         let parquet = File::new(Vec::new(), schema.root_schema_ptr(), properties.into())?;
         let (addresses, row_groups, positions) = Default::default();
-        let index = FileIndex { columns, addresses, row_groups, value_bytes: 0, positions };
+        let index = FileIndex { columns, addresses, row_groups, value_bytes: 0, positions, forms };
         Ok(FileWriter {
             parquet,
             encoder: None,
@@ -94,12 +95,15 @@ impl FileWriter {
         let (mut arrays, mut columns) = (Vec::new(), Vec::new());
         let places = self.index.columns.iter().zip(&self.layout.places);
         for ((column, place), values) in places.zip(batch.values.columns()) {
-            let (own, overflow) = overflow::store(values, column.stored())
+            let (parts, overflow) = overflow::store(values, column.stored(), place.form)
                 .with_context(|| format!("cannot store column {}", column.name))?;
-            let overflowed = (own.null_count() - values.null_count()) as u64;
+            let overflowed = (parts.own.null_count() - values.null_count()) as u64;
             ensure!(overflowed == 0 || place.overflow.is_some(), "{} would change", column.name);
-            columns.push(ColumnStatistics::of(column.number, values, &column.pg_type, overflowed));
-            arrays.extend([own].into_iter().chain(place.overflow.map(|_| overflow)));
+            let digits = place.form.scale().and_then(|_| Digits::of(values, &column.pg_type));
+            let known = ColumnStatistics::of(column.number, values, &column.pg_type, overflowed);
+            columns.push(ColumnStatistics { digits, ..known });
+            let overflow = place.overflow.map(|_| overflow);
+            arrays.extend([parts.own].into_iter().chain(parts.details).chain(overflow));
             self.row_group_bytes += long_value_bytes(values);
         }
         self.index.value_bytes += value_bytes(batch.values.columns()) as u64;

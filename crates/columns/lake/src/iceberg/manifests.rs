@@ -9,6 +9,7 @@ use serde_bytes::ByteBuf;
 
 use super::{Schema, Warehouse};
 use crate::cut::{DataFile, Stamp};
+use crate::data_file::{Form, Forms};
 use crate::statistics::Bound;
 
 static MANIFEST_ENTRY: LazyLock<apache_avro::Schema> =
@@ -54,9 +55,14 @@ pub struct ManifestWriter<'a> {
 
 impl ManifestWriter<'_> {
     /// The manifest of these files, or of their deletion vectors. It has no key yet.
-    pub fn manifest(&self, content: Content, files: &[DataFile]) -> Result<(Manifest, Vec<u8>)> {
+    pub fn manifest(
+        &self,
+        content: Content,
+        files: &[DataFile],
+        forms: &Forms,
+    ) -> Result<(Manifest, Vec<u8>)> {
         let entries: Vec<_> = match content {
-            Content::Data => files.iter().map(|file| self.data_entry(file)).collect(),
+            Content::Data => files.iter().map(|file| self.data_entry(file, forms)).collect(),
             Content::Deletes => files.iter().filter_map(|file| self.vector_entry(file)).collect(),
         };
         let header = [
@@ -116,7 +122,7 @@ impl ManifestWriter<'_> {
         write(&MANIFEST_FILE, &header, &manifests.map(entry).collect::<Vec<_>>())
     }
 
-    fn data_entry(&self, file: &DataFile) -> Entry {
+    fn data_entry(&self, file: &DataFile, forms: &Forms) -> Entry {
         let (mut values, mut nulls, mut lower, mut upper) = (vec![], vec![], vec![], vec![]);
         for field in &self.schema.fields {
             let number = i16::try_from(field.id).ok();
@@ -127,8 +133,10 @@ impl ManifestWriter<'_> {
                 values.push(Pair { key, value: file.rows() as i64 });
                 nulls.push(Pair { key, value: (column.nulls + column.overflowed) as i64 });
             }
+            // Our bounds are of the values as PostgreSQL has them.
+            let are_bounded = column.overflowed == 0 && forms.of(column.number) != Form::Trimmed;
             let pair = |bound: &Option<Bound>| {
-                let bound = bound.as_ref().filter(|_| column.overflowed == 0)?;
+                let bound = bound.as_ref().filter(|_| are_bounded)?;
                 Some(Pair { key, value: ByteBuf::from(field.kind.encode_bound(bound)?) })
             };
             lower.extend(pair(&column.lower));

@@ -1,18 +1,21 @@
 //! The Iceberg form of PostgreSQL's types and columns, and which changes to them it can follow.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use rows::Column;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
-use types::disk::Withheld;
+use types::PgType;
 use types::time::{UNIX_EPOCH_DAYS, UNIX_EPOCH_MICROS};
-use types::{PgType, Value, Zone, text};
 
 use crate::cut::Table;
+use crate::data_file::{DECIMAL_DIGITS, Form, Forms, MONEY_DECIMAL};
+use crate::scales::Evidence;
 use crate::statistics::Bound;
 
 // A column's field id is its number in PostgreSQL, which is at most 1600. Others count from these.
+const DETAIL_IDS: i32 = 5_000;
+const PENDING_IDS: i32 = 7_000;
 const ELEMENT_IDS: i32 = 10_000;
 const OVERFLOW_IDS: i32 = 20_000;
 const ADDRESS_ID: i32 = 30_000;
@@ -36,11 +39,16 @@ pub enum Type {
 }
 
 impl Type {
-    pub fn of(ty: &PgType) -> Type {
-        if let Some((precision, scale)) = ty.decimal() {
-            return Type::Decimal { precision, scale };
-        }
+    pub fn of(ty: &PgType, form: Form) -> Type {
+        let decimal = |(precision, scale)| Type::Decimal { precision, scale };
         match ty {
+            // An array of a domain over an array is rare enough to be text.
+            PgType::Array(array) if array.element.element().is_none() => {
+                Type::List(Box::new(Type::of(&array.element, form)))
+            }
+            _ if let Some(declared) = ty.decimal() => decimal(declared),
+            _ if let Some(scale) = form.scale() => decimal((DECIMAL_DIGITS, scale)),
+            _ if form == Form::Cents => decimal(MONEY_DECIMAL),
             PgType::Bool => Type::Boolean,
             PgType::Int2 | PgType::Int4 => Type::Int,
             PgType::Int8 | PgType::Oid => Type::Long,
@@ -52,10 +60,6 @@ impl Type {
             PgType::Timestamptz(_) => Type::Timestamptz,
             PgType::Uuid => Type::Uuid,
             PgType::Bytea | PgType::Opaque(_) | PgType::Record(_) => Type::Binary,
-            // An array of a domain over an array is rare enough to be text.
-            PgType::Array(array) if array.element.element().is_none() => {
-                Type::List(Box::new(Type::of(&array.element)))
-            }
             _ => Type::String,
         }
     }
@@ -122,43 +126,45 @@ pub struct Field {
     pub id: i32,
     pub name: String,
     pub kind: Type,
-    /// As JSON: the value in files that lack the field.
-    default: Option<String>,
+    /// No field has an `initial-default`: readers take it for null when they filter.
+    #[serde(skip_serializing)]
+    #[serde(deserialize_with = "types::added::dropped_in::<7, Option<String>, _>")]
+    default: (),
 }
 
 /// The fields in which a data file holds one column.
 pub struct ColumnFields {
+    pub form: Form,
     pub value: Field,
+    pub details: Option<Field>,
     pub overflow: Option<Field>,
 }
 
 impl Field {
+    fn new(id: i32, name: String, kind: Type) -> Field {
+        Field { id, name, kind, default: () }
+    }
+
     pub fn element_id(list_id: i32) -> i32 {
         ELEMENT_IDS + list_id
     }
 
     /// The fields of a data file with these columns. The last holds each row's heap address.
-    pub fn of_file(columns: &[Column]) -> (Vec<ColumnFields>, Field) {
-        let mut names: HashSet<_> = columns.iter().map(|column| column.name.clone()).collect();
-        let mut extra =
-            |id, name, kind| Field { id, name: unused(name, &mut names), kind, default: None };
+    pub fn of_file(columns: &[Column], forms: &Forms) -> (Vec<ColumnFields>, Field) {
+        let mut names = Names::new(columns.iter().map(|column| &column.name));
+        let mut extra = |id, name, kind| Field::new(id, names.unused(name), kind);
         let fields = |column: &Column| {
-            let (id, name, kind) = (column.number.into(), &column.name, Type::of(&column.pg_type));
+            let (id, name, form) = (column.number.into(), &column.name, forms.of(column.number));
+            let kind = Type::of(&column.pg_type, form);
+            let detail = if kind.is_primitive() { Type::Int } else { Type::List(Type::Int.into()) };
+            let details = || extra(DETAIL_IDS + id, format!("{name}__detail"), detail);
+            let details = form.has_details().then(details);
             let overflow = || extra(OVERFLOW_IDS + id, format!("{name}__overflow"), Type::String);
             let overflow = kind.can_overflow().then(overflow);
-            ColumnFields { value: Field { id, name: name.clone(), kind, default: None }, overflow }
+            ColumnFields { form, value: Field::new(id, name.clone(), kind), details, overflow }
         };
         let fields = columns.iter().map(fields).collect();
         (fields, extra(ADDRESS_ID, "tidemark_address".into(), Type::Long))
-    }
-
-    fn to_json(&self, name: &str) -> Json {
-        let kind = self.kind.to_json(self.id);
-        let mut field = json!({"id": self.id, "name": name, "type": kind, "required": false});
-        if let Some(default) = self.default.as_deref().and_then(|json| json.parse().ok()) {
-            field["initial-default"] = default;
-        }
-        field
     }
 }
 
@@ -172,10 +178,45 @@ impl Schema {
     pub const LAST_FIELD_ID: i32 = ADDRESS_ID;
 
     /// The columns, then the overflow fields of those in which a live row has `overflowed`.
-    /// Addresses stay hidden.
-    pub fn new(columns: &[Column], overflowed: &[i16], previous: Option<&Schema>) -> Schema {
-        let has_overflowed = |number| overflowed.contains(&number);
-        Schema::with_defaults(columns, columns.iter().map(default), has_overflowed, previous)
+    /// Details and addresses stay hidden.
+    pub fn new(
+        columns: &[Column],
+        forms: &Forms,
+        overflowed: &[i16],
+        previous: Option<&Schema>,
+    ) -> Schema {
+        Schema::after(previous, fields(columns, forms, overflowed, &[]))
+    }
+
+    /// For the files of all `members` as one table with these columns. PostgreSQL matches columns by
+    /// name and Iceberg by id, so there is none unless they agree on numbers.
+    pub fn of_family(
+        columns: &[Column],
+        members: &[&Table],
+        previous: Option<&Schema>,
+    ) -> Option<Schema> {
+        let (mut forms, mut overflowed, mut pending) = (Vec::new(), Vec::new(), Vec::new());
+        let members = Vec::from_iter(members.iter().filter(|member| !member.groups.is_empty()));
+        for column @ &Column { number, .. } in columns {
+            let is_alike = |own: &Column| own.name == column.name && own.number == number;
+            if !members.iter().all(|member| member.columns.iter().any(is_alike)) {
+                return None;
+            }
+            let mut own = members.iter().map(|member| member.forms.of(number));
+            let form = own.next().unwrap_or(Form::of(column, || Evidence::default().scale()));
+            forms.push((number, form));
+            if own.any(|other| other != form) {
+                pending.push(number);
+            } else if members.iter().any(|member| member.snapshot.schema.has_overflow(number)) {
+                overflowed.push(number);
+            }
+        }
+        let forms = Forms::from_iter(forms);
+        Some(Schema::after(previous, fields(columns, &forms, &overflowed, &pending)))
+    }
+
+    fn after(previous: Option<&Schema>, fields: Vec<Field>) -> Schema {
+        Schema { id: previous.map_or(0, |it| it.id + i32::from(it.fields != fields)), fields }
     }
 
     pub fn has_overflow(&self, column: impl Into<i32>) -> bool {
@@ -183,75 +224,70 @@ impl Schema {
         self.fields.iter().rev().take_while(|it| it.id > OVERFLOW_IDS).any(|it| it.id == id)
     }
 
-    /// For the files of all `members` as one table with these columns. PostgreSQL matches columns by
-    /// name and Iceberg by id, so there is none unless they agree on numbers, and on defaults.
-    pub fn of_family(
-        columns: &[Column],
-        members: &[&Table],
-        previous: Option<&Schema>,
-    ) -> Option<Schema> {
-        let common_default = |column: &Column| {
-            let mut needed = Vec::new();
-            for member in members.iter().filter(|member| !member.groups.is_empty()) {
-                let own = member.columns.iter().find(|own| own.name == column.name);
-                let own = own.filter(|own| own.number == column.number)?;
-                if member.files().any(|file| file.statistics.column(own.number).is_none()) {
-                    needed.push(default(own));
-                }
-            }
-            needed.dedup();
-            (needed.len() <= 1).then(|| needed.pop().flatten())
-        };
-        let defaults = columns.iter().map(common_default).collect::<Option<Vec<_>>>()?;
-        let has_overflowed =
-            |number| members.iter().any(|member| member.snapshot.schema.has_overflow(number));
-        Some(Schema::with_defaults(columns, defaults.into_iter(), has_overflowed, previous))
-    }
-
-    fn with_defaults(
-        columns: &[Column],
-        defaults: impl Iterator<Item = Option<Json>>,
-        has_overflowed: impl Fn(i16) -> bool,
-        previous: Option<&Schema>,
-    ) -> Schema {
-        let (mut fields, mut overflows) = (Vec::new(), Vec::new());
-        for ((column, own), default) in columns.iter().zip(Field::of_file(columns).0).zip(defaults)
-        {
-            fields.push(Field { default: default.map(|it| it.to_string()), ..own.value });
-            overflows.extend(own.overflow.filter(|_| has_overflowed(column.number)));
-        }
-        fields.extend(overflows);
-        let id = previous.map_or(0, |it| it.id + i32::from(it.fields != fields));
-        Schema { id, fields }
-    }
-
-    /// Whether files that are right for the columns `old` are right for `new` too.
+    /// Whether the values that files have for the columns `old` are right for `new` too.
     pub fn can_evolve(old: &[Column], new: &[Column]) -> bool {
-        let can_follow = |new: &Column| match old.iter().find(|old| old.number == new.number) {
-            Some(old) => reads_the_same(&old.pg_type, &new.pg_type) && default(old) == default(new),
-            None => !new.has_missing_value() || default(new).is_some(),
+        let can_follow = |new: &Column| {
+            let old = old.iter().find(|old| old.number == new.number);
+            old.is_none_or(|old| reads_the_same(&old.pg_type, &new.pg_type))
         };
         old == new || new.iter().all(can_follow)
     }
 
-    /// A field that lacks some of its column's values does not go by the column's name. A query that
-    /// does not know of them then fails, where it would take them for nulls.
+    /// A field does not go by its column's name if it lacks some values, or if that name differs from
+    /// another only in case. A query that does not know then fails, where it would take those values
+    /// for nulls, or read the other column.
     pub fn to_json(&self) -> Json {
-        let mut names: HashSet<_> = self.fields.iter().map(|field| field.name.clone()).collect();
-        let to_json = |field: &Field| match self.has_overflow(field.id) {
-            true => field.to_json(&unused(format!("{}__partial", field.name), &mut names)),
-            false => field.to_json(&field.name),
+        let mut names = Names::new(self.fields.iter().map(|field| &field.name));
+        let mut uses = HashMap::<_, usize>::new();
+        self.fields.iter().for_each(|it| *uses.entry(it.name.to_lowercase()).or_default() += 1);
+        let to_json = |Field { id, name, kind, .. }: &Field| {
+            let twin = (uses[&name.to_lowercase()] > 1).then(|| format!("__{}", id % OVERFLOW_IDS));
+            let partial = if self.has_overflow(*id) { "__partial" } else { "" };
+            let name = match twin.unwrap_or_default() + partial {
+                ending if ending.is_empty() => name.clone(),
+                ending => names.unused(format!("{name}{ending}")),
+            };
+            json!({"id": id, "name": name, "type": kind.to_json(*id), "required": false})
         };
         let fields: Vec<_> = self.fields.iter().map(to_json).collect();
         json!({"type": "struct", "schema-id": self.id, "fields": fields})
     }
 }
 
-fn unused(mut name: String, names: &mut HashSet<String>) -> String {
-    while !names.insert(name.clone()) {
-        name.push('_');
+/// A column is `pending` while a family's members are written anew to agree on its form. No reader may
+/// take their files for one type meanwhile, so a field that no file has stands in its place.
+fn fields(columns: &[Column], forms: &Forms, overflowed: &[i16], pending: &[i16]) -> Vec<Field> {
+    let mut names = Names::new(columns.iter().map(|column| &column.name));
+    let (mut fields, mut overflows) = (Vec::new(), Vec::new());
+    for (Column { number, name, .. }, own) in columns.iter().zip(Field::of_file(columns, forms).0) {
+        fields.push(match own.form {
+            _ if pending.contains(number) => {
+                let name = names.unused(format!("{name}__pending"));
+                Field::new(PENDING_IDS + own.value.id, name, Type::String)
+            }
+            Form::Spelled => Field { name: names.unused(format!("{name}__text")), ..own.value },
+            _ => own.value,
+        });
+        overflows.extend(own.overflow.filter(|_| overflowed.contains(number)));
     }
-    name
+    fields.extend(overflows);
+    fields
+}
+
+/// Those that are taken, whatever their case, as most engines see them.
+struct Names(HashSet<String>);
+
+impl Names {
+    fn new<'a>(taken: impl Iterator<Item = &'a String>) -> Names {
+        Names(taken.map(|name| name.to_lowercase()).collect())
+    }
+
+    fn unused(&mut self, mut name: String) -> String {
+        while !self.0.insert(name.to_lowercase()) {
+            name.push('_');
+        }
+        name
+    }
 }
 
 /// Whether what a file holds for a value of type `old` is also what it would hold for type `new`.
@@ -269,23 +305,5 @@ fn reads_the_same(old: &PgType, new: &PgType) -> bool {
             (old, new) => old == new,
         },
         _ => old.plain() == new.plain(),
-    }
-}
-
-/// The value of a column in rows older than it, if it has one that other engines get right.
-/// Dates and timestamps are not among them: pyiceberg drops such rows when it filters on the column.
-fn default(column: &Column) -> Option<Json> {
-    let ty = &column.pg_type;
-    let missing = column.missing_values(1).ok().filter(|it| Withheld::at(it, 0).is_none())?;
-    let value = Value::at(&missing, 0, ty).ok().filter(|it| !it.is_null())?;
-    let text = text::to_string(&value, ty, &Zone::utc()).ok()?;
-    match (Type::of(ty), value) {
-        (_, Value::Bool(value)) => Some(value.into()),
-        (Type::Int | Type::Long, _) => text.parse::<i64>().ok().map(Json::from),
-        (_, Value::Float4(value)) if value.is_finite() => Some(f64::from(value).into()),
-        (_, Value::Float8(value)) if value.is_finite() => Some(value.into()),
-        (Type::Decimal { .. }, _) if text != "NaN" => Some(text.into()),
-        (Type::String, _) => Some(text.into()),
-        _ => None,
     }
 }

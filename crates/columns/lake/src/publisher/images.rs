@@ -7,11 +7,12 @@
 use anyhow::Result;
 use base::Lsn;
 use futures::future::try_join_all;
-use rows::TableId;
+use rows::{Column, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::files::OlderFiles;
-use crate::cut::{DataFile, StoredFile};
+use crate::cut::{Cut, DataFile, StoredFile};
+use crate::data_file::Forms;
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 
@@ -43,6 +44,29 @@ impl StripeImage {
         };
         try_join_all(self.files.iter().map(load)).await
     }
+
+    /// Whether it is in the forms that the cut has for its table. This fetches as [`Self::load`] does.
+    pub async fn may_enter(&self, cut: &Cut, lake: &Lake) -> Result<bool> {
+        let Some(table) = cut.tables.get(&self.table) else { return Ok(false) };
+        self.suits(&table.columns, &table.forms, lake).await
+    }
+
+    /// Whether its files can lie beside those of a table with these columns and forms. The table may
+    /// have been written anew at the image's own position, with others.
+    pub(super) async fn suits(
+        &self,
+        columns: &[Column],
+        forms: &Forms,
+        lake: &Lake,
+    ) -> Result<bool> {
+        let suits = async |stored: &StoredFile| {
+            let index = lake.file_index(&stored.index.as_blob()).await?;
+            let differs = |it: &&Column| index.forms.of(it.number) != forms.of(it.number);
+            let is_dropped = |own: &Column| columns.iter().all(|it| it.number != own.number);
+            anyhow::Ok(index.columns.iter().filter(differs).all(is_dropped))
+        };
+        Ok(try_join_all(self.files.iter().map(suits)).await?.into_iter().all(|it| it))
+    }
 }
 
 /// For a new image's objects. It tells them from a cut's, and no shard has a part in it.
@@ -50,12 +74,9 @@ pub fn image_name(position: Lsn) -> String {
     format!("{:016x}-{:016x}-image", position.0, rand::random::<u64>())
 }
 
-/// Says how many files have entered.
+/// For an image that replaces some rows. Says how many files have entered.
 pub async fn enter(image: &StripeImage, older: &mut OlderFiles, lake: &Lake) -> Result<usize> {
     let replaced: Vec<_> = image.replaces(older.all()).into_iter().cloned().collect();
-    if replaced.is_empty() {
-        return Ok(0);
-    }
     older
         .move_stripe(image.stripe, image.position, replaced, image.load(lake).await?, lake)
         .await?;

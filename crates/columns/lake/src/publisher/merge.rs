@@ -11,7 +11,7 @@ use base::Lsn;
 use rows::{Batch, Column};
 
 use crate::cut::DataFile;
-use crate::data_file::{FileWriter, value_bytes};
+use crate::data_file::{FileWriter, Forms, value_bytes};
 use crate::metrics::METRICS;
 use crate::reader::Lake;
 
@@ -90,6 +90,7 @@ pub async fn rewrite(
     lake: &Arc<Lake>,
     files: &[DataFile],
     columns: &Arc<[Column]>,
+    forms: Forms,
 ) -> Result<Option<FileWriter>> {
     let (mut batches, mut order) = (Vec::new(), Vec::new());
     let keep = |batch: Batch, positions: &[Lsn]| {
@@ -104,7 +105,7 @@ pub async fn rewrite(
         return Ok(None);
     }
 
-    let mut writer = FileWriter::new(columns.clone())?;
+    let mut writer = FileWriter::new(columns.clone(), forms)?;
     writer.set_positions(order.iter().map(|(_, position, _)| *position).collect());
     for rows in order.chunks(BATCH_ROWS) {
         let addresses: UInt64Array = rows.iter().map(|(address, ..)| *address).collect();

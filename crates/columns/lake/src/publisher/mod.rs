@@ -23,10 +23,11 @@ use crate::cut::{Cut, DataFile, Family, Shown, Stamp, Table, Unfinished};
 use crate::cut_object;
 use crate::extent::Extent;
 use crate::head::{CUTS_PER_PAGE, Deposed, Entry, Head, StoredHead};
-use crate::iceberg::{Schema, Warehouse};
+use crate::iceberg::Warehouse;
 use crate::lost_metadata::{LostMetadata, checked_extension};
 use crate::metrics::METRICS;
 use crate::reader::Lake;
+use crate::scales::{Evidence, Scales};
 use crate::sealed::seal;
 use family::Families;
 pub use files::Mismatch;
@@ -121,7 +122,8 @@ impl Publisher {
     pub fn draft(&self, position: Lsn, catalog: Arc<Catalog>) -> Result<Draft<'_>> {
         ensure!(position >= self.newest.position, "a cut at {position} would not be the newest");
         let (stamp, merging) = (self.newest.stamp.successor(), Merging::new());
-        Ok(Draft { publisher: self, position, stamp, catalog, merging, shown: None })
+        let scales = Scales::new(&catalog, &self.newest.tables);
+        Ok(Draft { publisher: self, position, stamp, catalog, scales, merging, shown: None })
     }
 
     /// The one write that makes a cut visible. It waits for as long as the store does not answer.
@@ -143,6 +145,7 @@ pub struct Draft<'a> {
     position: Lsn,
     stamp: Stamp,
     catalog: Arc<Catalog>,
+    scales: Scales,
     merging: Merging,
     shown: Option<Shown>,
 }
@@ -153,6 +156,8 @@ pub struct TableWriter {
     base: Option<Arc<Table>>,
     images: Vec<StripeImage>,
     small_files: Vec<DataFile>,
+    /// For the scales of columns, by their numbers.
+    evidence: BTreeMap<i16, Evidence>,
     draft: Option<TableDraft>,
     output: Output,
 }
@@ -175,7 +180,7 @@ pub struct Uploaded {
 
 pub(crate) fn is_untidy(now: &rows::Table, written: &Table) -> bool {
     now.columns != written.columns
-        || written.files().any(|file| file.has_shared_vector() || file.may_hide_nan(&now.columns))
+        || written.is_misread()
         || !merge::due(written.files()).is_empty()
 }
 
@@ -187,6 +192,9 @@ impl Draft<'_> {
         ids.extend(untidy);
         let both = |id: &TableId| self.catalog.table(*id).zip(tables.get(id));
         ids.retain(|id| both(id).is_some_and(|(now, files)| is_untidy(now, files)));
+        let is_rescaled =
+            |(id, table): &(&TableId, &Arc<Table>)| self.scales.would_change(**id, table);
+        ids.extend(tables.iter().filter(is_rescaled).map(|(id, _)| id));
         let lacking = self.publisher.newest.tables_that_lack(&self.publisher.lost_metadata);
         ids.extend(lacking.into_iter().filter(|id| both(id).is_some()));
         ids
@@ -205,7 +213,8 @@ impl Draft<'_> {
         let small_files =
             self.merging.choose(base.iter().flat_map(|base| base.files()), &table.columns);
         let (table, output) = (table.clone(), self.output(lane));
-        Ok(TableWriter { table, base, images, small_files, draft: None, output })
+        let evidence = self.scales.evidence(id, base.as_deref());
+        Ok(TableWriter { table, base, images, small_files, evidence, draft: None, output })
     }
 
     /// Without this, other engines are refused every table that the cut holds back.
@@ -298,7 +307,13 @@ impl Draft<'_> {
         }
         let slow = cursor.behind().values().filter(|lag| lag.failure.is_none());
         let slowest = slow.map(|lag| lag.position.unwrap_or_default()).min();
-        let reached = if writer.is_any_behind { Lsn::ZERO } else { slowest.unwrap_or(position) };
+        // The next cut writes such a table anew, and only then can other engines read its column.
+        let scales = Scales::new(&catalog, &tables);
+        let is_rescaled = |(id, table): (&TableId, &Arc<Table>)| {
+            scales.would_change(*id, table) && cursor.failure(*id).is_none()
+        };
+        let is_any_behind = writer.is_any_behind || tables.iter().any(is_rescaled);
+        let reached = if is_any_behind { Lsn::ZERO } else { slowest.unwrap_or(position) };
         let complete_through = reached.max(base.complete_through);
         let (untidy, parts) = Default::default();
         let cut = Cut {
@@ -332,13 +347,12 @@ impl Draft<'_> {
 }
 
 impl TableWriter {
-    /// Whether other engines would misread its files, under its new columns. It must then be reset.
+    /// Whether other engines would misread its files under its new columns, or need other scales. It
+    /// must then be reset.
     pub fn is_outdated(&self) -> bool {
-        let columns = &self.table.columns;
-        self.base.as_ref().is_some_and(|base| {
-            !Schema::can_evolve(&base.columns, columns)
-                || base.files().any(|file| file.may_hide_nan(columns))
-        })
+        let is_rescaled = |(column, scale)| self.evidence[&column].scale() != scale;
+        let base = self.base.as_ref();
+        base.is_some_and(|it| !it.suits(&self.table.columns) || it.scales().any(is_rescaled))
     }
 
     /// What the cuts that are published before it is done must say of it.
@@ -352,13 +366,23 @@ impl TableWriter {
         let (id, columns) = (self.table.id, self.table.columns.clone());
         ensure!(is_reset || self.base.is_some(), "{id} is not in the last cut and was not reset");
         ensure!(is_reset || !self.is_outdated(), "the files of {id} are outdated");
-        let draft = self.draft.insert(TableDraft::new(id, columns, self.base.clone(), is_reset));
+        let draft =
+            TableDraft::new(id, columns, self.base.clone(), is_reset, self.evidence.clone());
+        let draft = self.draft.insert(draft);
         let (images, small) = (self.images.clone(), std::mem::take(&mut self.small_files));
         if is_reset { Ok(()) } else { draft.compact(images, small, &mut self.output).await }
     }
 
     pub async fn apply(&mut self, changes: Changes) -> Result<()> {
         self.draft.as_mut().context("it has not begun")?.apply(changes, &mut self.output).await
+    }
+
+    /// Comes after the last changes. If some numeric would fit only another scale, the writer should
+    /// begin again with a reset, and then chooses that scale.
+    pub async fn should_begin_again(&mut self) -> Result<bool> {
+        let draft = self.draft.as_mut().context("it has not begun")?;
+        let better = draft.better_evidence(&mut self.output).await?;
+        Ok(better.map(|better| self.evidence = better).is_some())
     }
 
     pub async fn finish(mut self) -> Result<Written> {

@@ -1,5 +1,6 @@
 //! One table's part of a cut: born rows become data files, and ended rows deletion vectors.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -10,11 +11,12 @@ use rows::{Batch, Changes, Column, HeapAddress, TableId};
 use super::files::{OlderFiles, Remains};
 use super::{Output, StripeImage, images, merge};
 use crate::cut::{DataFile, DeletionVector, Group, Listing, Table};
-use crate::data_file::FileWriter;
+use crate::data_file::{FileWriter, Forms};
 use crate::extent::Blob;
 use crate::iceberg::{Content, Manifest, ManifestWriter, Schema, Snapshot, puffin};
 use crate::metrics::METRICS;
 use crate::reader::Lake;
+use crate::scales::{Digits, Evidence};
 
 /// A file of this size ends with its stripe.
 const FILE_BYTES: usize = 32 << 20;
@@ -29,6 +31,10 @@ const ENDED_PER_ROUND: usize = 1 << 20;
 
 pub struct TableDraft {
     columns: Arc<[Column]>,
+    /// For the scales of columns, by their numbers.
+    evidence: BTreeMap<i16, Evidence>,
+    /// Chosen with the first row that is written.
+    forms: Option<Forms>,
     directory: String,
     base: Option<Arc<Table>>,
     is_reset: bool,
@@ -45,10 +51,13 @@ impl TableDraft {
         columns: Arc<[Column]>,
         base: Option<Arc<Table>>,
         is_reset: bool,
+        evidence: BTreeMap<i16, Evidence>,
     ) -> TableDraft {
         let kept = base.as_ref().filter(|_| !is_reset).map(|base| base.groups.clone());
         TableDraft {
             columns,
+            evidence,
+            forms: None,
             directory: directory(id),
             next_row_id: base.as_ref().map_or(0, |base| base.snapshot.next_row_id),
             base,
@@ -58,6 +67,42 @@ impl TableDraft {
             writer: None,
             born: Vec::new(),
         }
+    }
+
+    /// The older files bind it to their scales. Other scales are chosen to fit the `first` rows.
+    fn forms(&mut self, first: Option<&Batch>) -> Forms {
+        let kept = self.base.iter().filter(|_| !self.is_reset);
+        let bound: BTreeMap<_, _> = kept.flat_map(|base| base.scales()).collect();
+        let choose = |column: &Column| {
+            let at = self.columns.iter().position(|it| it.number == column.number);
+            let values = first.zip(at).map(|(first, at)| first.values.column(at));
+            let digits = values.and_then(|values| Digits::of(values, &column.pg_type));
+            self.evidence
+                .get(&column.number)
+                .cloned()
+                .unwrap_or_default()
+                .with(None, digits)
+                .scale()
+        };
+        let scale = |it: &Column| bound.get(&it.number).copied().unwrap_or_else(|| choose(it));
+        self.forms.get_or_insert_with(|| Forms::new(&self.columns, scale)).clone()
+    }
+
+    /// Ends the rows. If they would all fit other scales than they were given, says what to choose by.
+    pub async fn better_evidence(
+        &mut self,
+        output: &mut Output,
+    ) -> Result<Option<BTreeMap<i16, Evidence>>> {
+        self.delete_ended(&output.lake).await?;
+        self.close_file(output).await?;
+        let (mut all, mut is_better) = (self.evidence.clone(), false);
+        for (column, scale) in self.forms(None).scales() {
+            let digits = Digits::in_files(self.older.all().chain(&self.born), column);
+            let evidence = all.remove(&column).unwrap_or_default().with(Some(scale), digits);
+            is_better |= digits.is_some() && evidence.scale() != scale;
+            all.insert(column, evidence);
+        }
+        Ok(is_better.then_some(all))
     }
 
     pub async fn apply(&mut self, changes: Changes, output: &mut Output) -> Result<()> {
@@ -92,17 +137,23 @@ impl TableDraft {
         small: Vec<DataFile>,
         output: &mut Output,
     ) -> Result<()> {
-        if let Some(writer) = merge::rewrite(&output.lake, &small, &self.columns).await? {
+        if images.is_empty() && small.is_empty() {
+            return Ok(());
+        }
+        let (lake, forms) = (output.lake.clone(), self.forms(None));
+        if let Some(writer) = merge::rewrite(&lake, &small, &self.columns, forms.clone()).await? {
             let latest = small.iter().map(|file| file.position).max().unwrap_or_default();
             let merged = self.upload(writer, latest, output).await?;
             self.older.replace(&small, vec![merged]);
         }
         for image in images {
-            let entered = images::enter(&image, &mut self.older, &output.lake).await?;
-            output.entered_files += entered as u32;
-            if entered > 0 {
-                output.oldest_image = output.oldest_image.min(image.position);
+            let is_wanted = !image.replaces(self.older.all()).is_empty();
+            if !is_wanted || !image.suits(&self.columns, &forms, &lake).await? {
+                continue;
             }
+            let entered = images::enter(&image, &mut self.older, &lake).await?;
+            output.entered_files += entered as u32;
+            output.oldest_image = output.oldest_image.min(image.position);
         }
         Ok(())
     }
@@ -125,11 +176,12 @@ impl TableDraft {
         if self.writer.as_ref().is_some_and(is_done) {
             self.close_file(output).await?;
         }
+        let stripe = stripe.conform(&self.columns)?;
         let writer = match self.writer.take() {
             Some(writer) => writer,
-            None => FileWriter::new(self.columns.clone())?,
+            None => FileWriter::new(self.columns.clone(), self.forms(Some(&stripe)))?,
         };
-        self.writer.insert(writer).write(&stripe.conform(&self.columns)?)
+        self.writer.insert(writer).write(&stripe)
     }
 
     async fn close_file(&mut self, output: &mut Output) -> Result<()> {
@@ -183,7 +235,8 @@ impl TableDraft {
                 overflowed.push(number);
             }
         }
-        let schema = Schema::new(&self.columns, &overflowed, previous);
+        let forms = self.forms(None);
+        let schema = Schema::new(&self.columns, &forms, &overflowed, previous);
 
         // Compaction empties old groups. Those that have dwindled join the new files.
         let last = kept.len().saturating_sub(1);
@@ -205,7 +258,11 @@ impl TableDraft {
 
         let (directory, row_ids, all) = (self.directory, self.next_row_id, Vec::from_iter(&groups));
         let snapshot = write_snapshot(directory, before, schema, row_ids, &all, output).await?;
-        Ok(Arc::new(Table { columns: self.columns, groups, snapshot }))
+        let files = || groups.iter().flat_map(|group| group.files.iter());
+        let digits = |(column, _)| Some((column, Digits::in_files(files(), column)?));
+        let digits = forms.scales().filter_map(digits).collect();
+        let rewritten = base.filter(|_| !self.is_reset).map_or(output.stamp, |it| it.rewritten);
+        Ok(Arc::new(Table { columns: self.columns, groups, snapshot, forms, digits, rewritten }))
     }
 
     /// The group as it is after this cut, unless none of its rows is left.
@@ -277,7 +334,8 @@ impl TableDraft {
         schema: &Schema,
         output: &mut Output,
     ) -> Result<Manifest> {
-        let (mut manifest, contents) = manifest_writer(schema, output).manifest(content, files)?;
+        let (writer, forms) = (manifest_writer(schema, output), self.forms(None));
+        let (mut manifest, contents) = writer.manifest(content, files, &forms)?;
         manifest.key = output.upload_metadata(&self.directory, "avro", contents).await;
         Ok(manifest)
     }

@@ -199,7 +199,7 @@ async fn a_vector_that_shares_its_file_is_written_again() {
     let rows = Batch::new(columns.clone(), vec![values], addresses).unwrap();
     let mut table = None;
     for (ended, born) in [(vec![], rows.clone()), (vec![address(2)], rows.slice(0, 0))] {
-        let mut draft = TableDraft::new(id, columns.clone(), table, false);
+        let mut draft = TableDraft::new(id, columns.clone(), table, false, BTreeMap::new());
         draft.apply(Changes { table: id, ended, born }, &mut output).await.unwrap();
         table = Some(draft.finish(&mut output).await.unwrap());
         output.uploads.finish().await.unwrap();
@@ -214,7 +214,7 @@ async fn a_vector_that_shares_its_file_is_written_again() {
     blob.extent = output.upload_and_keep("lake/tables", "puffin", shared).await;
     output.uploads.finish().await.unwrap();
 
-    let draft = TableDraft::new(id, columns, Some(table.into()), false);
+    let draft = TableDraft::new(id, columns, Some(table.into()), false, BTreeMap::new());
     let table = draft.finish(&mut output).await.unwrap();
     output.uploads.finish().await.unwrap();
     let file = table.files().next().unwrap();
@@ -229,7 +229,7 @@ async fn only_an_older_versions_floats_are_written_anew() {
     let mut output = publisher.draft(Lsn(10), Arc::default()).unwrap().output(Lane::Small);
     let columns: Arc<[Column]> = [Column::new(1, "v", PgType::Float8)].into();
     let id = TableId { database: 5, oid: 16384 };
-    let mut draft = TableDraft::new(id, columns.clone(), None, false);
+    let mut draft = TableDraft::new(id, columns.clone(), None, false, BTreeMap::new());
     for (slot, value) in (1..).zip([None, Some(f64::NAN), None]) {
         let addresses = UInt64Array::from(vec![HeapAddress { block: 0, slot }.to_bits()]);
         let values = Arc::new(Float64Array::from(vec![value]));
@@ -267,7 +267,7 @@ impl SlowUploads {
     }
 
     fn draft(&self, base: Option<Arc<Table>>) -> TableDraft {
-        TableDraft::new(Self::TABLE, self.columns.clone(), base, false)
+        TableDraft::new(Self::TABLE, self.columns.clone(), base, false, BTreeMap::new())
     }
 
     /// Rows are named by their slots in the first block.

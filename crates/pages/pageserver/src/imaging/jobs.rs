@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use base::Lsn;
 use bytes::Bytes;
-use lake::{Digest, Extent, StoredRows};
+use lake::{Digest, Extent, Forms, StoredRows};
 use node::worker::{Job, Kind, Never, Node};
 use pgformat::relation::BlockNumber;
 use rows::{Column, Error, HeapAddress, Table, Tuples};
@@ -21,6 +21,7 @@ pub struct TakeApart {
     pub at: Lsn,
     pub first_block: BlockNumber,
     pub pages: Bytes,
+    pub forms: Forms,
     pub keys: Keys,
     pub limits: Limits,
 }
@@ -41,7 +42,7 @@ impl Job for TakeApart {
 
     fn run(self, node: &mut Node<Self>) -> Self::Output {
         let rows = &mut |first| Ok(node.ask(first)?);
-        Ok(skeleton::take_apart(self.stripe(), rows, self.keys.clone(), self.limits)?)
+        Ok(skeleton::take_apart(self.stripe(), rows, &self.forms, self.keys.clone(), self.limits)?)
     }
 }
 

@@ -153,6 +153,7 @@ impl Job {
             at: self.cut.position,
             first_block: self.stripe.first_block() + done as u32,
             pages: pages.slice(done * PAGE_BYTES..),
+            forms: self.cut.tables[&self.table.id].forms().clone(),
             keys: self.keys(),
             limits: Limits { file_bytes: shares.image_file, row_bytes_max: 2 * shares.row },
         });

@@ -41,6 +41,12 @@ pub fn candidates(
         for (number, files) in table.files_by_stripe() {
             let stripe = Stripe { relation: file.fork(Fork::Main), number };
             let Some(image) = image_of(stripe).filter(|_| holds(stripe)) else { continue };
+            // It does not enter a table that has since been written in other forms, even at its position.
+            let is_stale = |image: &Image| {
+                image.last_part().0.span.ended_by < table.rewritten.time()
+                    && files.iter().all(|file| !file.is_image)
+            };
+            let image = image.filter(|image| !is_stale(image));
             if let Some(untidy) = untidy(number, image, &files, lost) {
                 let blocks = files.iter().map(|file| file.last_address.block + 1).max();
                 let new =

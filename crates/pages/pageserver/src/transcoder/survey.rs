@@ -36,16 +36,17 @@ impl Surveyor {
         let Some(cut) = shard.lake.cut_after(is_known.then_some(self.last.offer.cut)).await? else {
             return Ok(self.last.clone());
         };
-        let (searched, stamp) = (manifests.clone(), cut.stamp);
+        let (searched, stamp, newest) = (manifests.clone(), cut.stamp, cut.clone());
         let find = move |_: &Shard| searched.iter().flat_map(|it| wanted(it, &cut)).collect();
         let found: Vec<_> = shard.blocking(find).await;
 
         // One that is lost is imaged again by its shard, and must not hold up the others.
-        let loaded = join_all(found.iter().map(|image| image.load(&shard.lake))).await;
+        let loaded =
+            join_all(found.iter().map(|image| image.may_enter(&newest, &shard.lake))).await;
         let mut images = Vec::new();
         for (image, loaded) in found.into_iter().zip(loaded) {
             match loaded {
-                Ok(_) => images.push(image),
+                Ok(may_enter) => images.extend(may_enter.then_some(image)),
                 Err(error) if error.is::<lake::Lost>() => tracing::warn!("{error}"),
                 Err(error) => return Err(error),
             }

@@ -1,0 +1,215 @@
+//! Chooses the scale of the decimal that stands for a numeric with no precision.
+//!
+//! Iceberg gives a field one scale, in all of a table's files and so in all of a parent's partitions.
+//! A scale is kept for as long as the values fit it. If they would fit only another, the tables are
+//! written anew. If they fit none, the scale is kept too, and some values overflow.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arrow_array::Array;
+use arrow_array::cast::AsArray;
+use rows::{Catalog, TableId};
+use serde::{Deserialize, Serialize};
+use types::disk::Withheld;
+use types::{Numeric, PgType, Value};
+
+use crate::cut::{DataFile, Table};
+use crate::data_file::DECIMAL_DIGITS;
+
+/// A scale that replaces another is a multiple of this, so that a table is seldom written anew. It is
+/// also the scale of a column that has no value yet.
+const SCALE_STEP: u8 = 4;
+
+/// That of most quotients. Only digits other than zero get more.
+const ORDINARY_SCALE_MAX: u8 = 20;
+
+/// The most that some numbers have. Those that no decimal holds, such as NaN, do not count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digits {
+    whole: u8,
+    /// Without zeros at the end.
+    fraction: u8,
+    /// With them.
+    shown: u8,
+}
+
+impl Digits {
+    /// Of a column of numerics that are not held as decimals, or of arrays of them.
+    pub fn of(values: &dyn Array, ty: &PgType) -> Option<Digits> {
+        let withheld = Withheld::rows(values);
+        let rows = (0..values.len()).filter(|row| withheld.binary_search(row).is_err());
+        let of_row = |row| match ty {
+            PgType::Numeric(_) => {
+                Digits::of_one(&Numeric::read(values.as_binary_view().value(row)))
+            }
+            _ => Digits::within(&Value::at(values, row, ty).ok()?),
+        };
+        rows.filter(|row| values.is_valid(*row)).map(of_row).fold(None, Digits::of_both)
+    }
+
+    fn within(value: &Value) -> Option<Digits> {
+        match value {
+            Value::Numeric(number) => Digits::of_one(number),
+            Value::Array(it) => it.elements.iter().map(Digits::within).fold(None, Digits::of_both),
+            _ => None,
+        }
+    }
+
+    fn of_one(number: &Numeric) -> Option<Digits> {
+        let whole = number.exponent().map_or(0, |exponent| (exponent + 1).max(0));
+        let digits = Digits {
+            whole: whole.try_into().ok()?,
+            fraction: number.trim_scale().scale()?.try_into().ok()?,
+            shown: number.scale()?.min(DECIMAL_DIGITS.into()) as u8,
+        };
+        digits.fit(digits.fraction).then_some(digits)
+    }
+
+    pub fn of_both(a: Option<Digits>, b: Option<Digits>) -> Option<Digits> {
+        let Some((a, b)) = a.zip(b) else { return a.or(b) };
+        let (whole, fraction) = (a.whole.max(b.whole), a.fraction.max(b.fraction));
+        Some(Digits { whole, fraction, shown: a.shown.max(b.shown) })
+    }
+
+    /// Deleted rows count, until their files are compacted.
+    pub fn in_files<'a>(files: impl Iterator<Item = &'a DataFile>, column: i16) -> Option<Digits> {
+        files.map(|file| file.statistics.column(column)?.digits).fold(None, Digits::of_both)
+    }
+
+    fn fit(self, scale: u8) -> bool {
+        self.fraction <= scale && self.whole.saturating_add(scale) <= DECIMAL_DIGITS
+    }
+}
+
+/// What a column's scale is chosen by.
+#[derive(Clone, Debug, Default)]
+pub struct Evidence {
+    /// Those that files have.
+    scales: BTreeSet<u8>,
+    digits: Option<Digits>,
+}
+
+impl Evidence {
+    pub fn with(mut self, scale: Option<u8>, digits: Option<Digits>) -> Evidence {
+        self.scales.extend(scale);
+        Evidence { digits: Digits::of_both(self.digits, digits), ..self }
+    }
+
+    /// Once all files have this scale, it is chosen again. So tables settle on one.
+    pub fn scale(&self) -> u8 {
+        let in_use = self.scales.last().copied();
+        let Some(digits) = self.digits else { return in_use.unwrap_or(SCALE_STEP) };
+        let tight = digits.shown.min(ORDINARY_SCALE_MAX).max(digits.fraction);
+        let roomy = if in_use.is_some() { tight.next_multiple_of(SCALE_STEP) } else { tight };
+        let new = roomy.min(DECIMAL_DIGITS.saturating_sub(digits.whole));
+        let fitting = self.scales.iter().rev().copied().chain([new]).find(|it| digits.fit(*it));
+        fitting.or(in_use).unwrap_or(digits.fraction.min(ORDINARY_SCALE_MAX))
+    }
+}
+
+/// The evidence in all the tables of a cut.
+#[derive(Default)]
+pub struct Scales {
+    /// For each table that is related to others by inheritance, the one that stands for them all.
+    representatives: BTreeMap<TableId, TableId>,
+    columns: BTreeMap<(TableId, i16), Evidence>,
+}
+
+impl Scales {
+    pub fn new(catalog: &Catalog, tables: &BTreeMap<TableId, Arc<Table>>) -> Scales {
+        let mut scales = Scales { representatives: representatives(catalog), ..Scales::default() };
+        for (id, table) in tables {
+            for (column, scale) in table.scales() {
+                let all = scales.columns.entry((scales.representative(*id), column)).or_default();
+                *all = std::mem::take(all).with(Some(scale), table.digits.get(&column).copied());
+            }
+        }
+        scales
+    }
+
+    fn representative(&self, table: TableId) -> TableId {
+        self.representatives.get(&table).copied().unwrap_or(table)
+    }
+
+    /// By column. `own` is the table as it was last written, which may have been since the cut.
+    pub fn evidence(&self, id: TableId, own: Option<&Table>) -> BTreeMap<i16, Evidence> {
+        let key = |column| (self.representative(id), column);
+        let all = self.columns.range(key(i16::MIN)..=key(i16::MAX));
+        let mut all: BTreeMap<_, _> = all.map(|((_, column), it)| (*column, it.clone())).collect();
+        for (column, scale) in own.iter().flat_map(|own| own.scales()) {
+            let digits = own.and_then(|own| own.digits.get(&column).copied());
+            let evidence = all.remove(&column).unwrap_or_default();
+            all.insert(column, evidence.with(Some(scale), digits));
+        }
+        all
+    }
+
+    /// Whether the table must be written anew with another scale.
+    pub fn would_change(&self, id: TableId, table: &Table) -> bool {
+        let chosen = |column| self.columns[&(self.representative(id), column)].scale();
+        table.scales().any(|(column, scale)| chosen(column) != scale)
+    }
+}
+
+/// A table may have several parents, so families overlap.
+fn representatives(catalog: &Catalog) -> BTreeMap<TableId, TableId> {
+    let mut relatives = BTreeMap::<_, Vec<_>>::new();
+    for parent in catalog.all_tables() {
+        for child in parent.children.iter().map(|&oid| TableId { oid, ..parent.id }) {
+            relatives.entry(parent.id).or_default().push(child);
+            relatives.entry(child).or_default().push(parent.id);
+        }
+    }
+    let mut representatives = BTreeMap::new();
+    while let Some((first, mut reached)) = relatives.pop_first() {
+        representatives.insert(first, first);
+        while let Some(table) = reached.pop() {
+            representatives.insert(table, first);
+            reached.extend(relatives.remove(&table).unwrap_or_default());
+        }
+    }
+    representatives
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn evidence(scales: &[u8], numbers: &[Numeric]) -> Evidence {
+        let digits = numbers.iter().map(Digits::of_one).fold(None, Digits::of_both);
+        Evidence { scales: scales.iter().copied().collect(), digits }
+    }
+
+    #[test]
+    fn a_scale_is_as_tight_as_the_values_and_changes_only_to_hold_them_all() {
+        for (scales, numbers, expected) in [
+            (&[][..], "900.00 12000.00 NaN 1e50", 2),
+            (&[], "1.0000000000000000000000000000000000000000", 20),
+            (&[2], "1.500 7", 2),
+            (&[2], "1.505", 4),
+            (&[2, 6], "1.5", 6),
+            (&[20], "1e30 0.5", 4),
+            (&[12], "1e30 0.000000000001", 12),
+        ] {
+            let parsed = Vec::from_iter(numbers.split(' ').map(|it| it.parse().unwrap()));
+            assert_eq!(evidence(scales, &parsed).scale(), expected, "{scales:?} {numbers}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn numbers_that_fit_some_scale_fit_the_chosen_one_and_it_stays(
+            scales in prop::collection::vec(0..=DECIMAL_DIGITS, 0..3),
+            numbers in prop::collection::vec("-?[0-9]{1,30}(\\.[0-9]{0,24}0{0,20})?", 1..4),
+        ) {
+            let numbers = Vec::from_iter(numbers.iter().map(|it| it.parse::<Numeric>().unwrap()));
+            let all_fit = |scale| numbers.iter().all(|it| it.to_decimal(scale).is_some());
+            let chosen = evidence(&scales, &numbers).scale();
+            prop_assert_eq!(all_fit(chosen), (0..=DECIMAL_DIGITS).any(all_fit));
+            prop_assert_eq!(evidence(&[chosen], &numbers).scale(), chosen);
+        }
+    }
+}

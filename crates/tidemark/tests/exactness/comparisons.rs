@@ -1,0 +1,136 @@
+//! With its default settings, another engine gives PostgreSQL's answer to a query, or an error.
+
+use testkit::Cluster;
+
+use crate::outside::{OFTEN, ask, check, check_compacted};
+
+async fn rewrites(cluster: &Cluster) -> f64 {
+    cluster.metric("pageserver-1", "tidemark_lake_rewritten_tables_total").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_numeric_with_no_precision_is_a_decimal_wherever_its_values_fit() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let setup = "
+        CREATE DOMAIN amount AS numeric;
+        CREATE TABLE booking AS SELECT n % 3 AS lane, (n * 4.5)::numeric(10, 2) AS price FROM generate_series(1, 80) n;
+        CREATE TABLE revenue AS SELECT lane, sum(price) AS total, avg(price) / 1000 AS ratio,
+            sum(price)::amount AS own, array_agg(price * 1) AS prices, (1e30 * lane)::numeric(78, 0) AS wei
+        FROM booking GROUP BY lane;
+        INSERT INTO revenue VALUES (3, 900, 1, 900, '{1.5, NULL}', 9)";
+    cluster.psql(setup).await;
+    let queries = [
+        "SELECT max(total), max(ratio), max(own), max(prices[1]), max(wei), sum(total * lane) FROM revenue",
+        "SELECT lane FROM revenue WHERE total > 1000 ORDER BY total DESC",
+    ];
+    let exact = "SELECT total::text, ratio::text, prices::text FROM revenue ORDER BY lane, 1";
+    for (change, expected_rewrites) in [
+        ("SELECT", 0.0),
+        ("INSERT INTO revenue (lane, total) VALUES (4, 7.5000000)", 0.0),
+        ("INSERT INTO revenue (lane, total) VALUES (5, 99999.125)", 1.0),
+        ("INSERT INTO revenue (lane, total) VALUES (6, 0.0625)", 1.0),
+    ] {
+        cluster.psql(change).await;
+        cluster.checkpoint().await;
+        ask(&cluster, &queries).await;
+        assert_eq!(rewrites(&cluster).await, expected_rewrites, "{change}");
+        cluster.compact().await;
+        assert_eq!(cluster.olap(exact).await, cluster.psql(exact).await);
+    }
+
+    cluster
+        .psql("INSERT INTO revenue (lane, total) VALUES (7, 1e36), (7, 'NaN'), (7, 1e-50)")
+        .await;
+    check_compacted(&cluster).await;
+    ask(&cluster, &["SELECT max(total) FROM revenue -- total__partial"]).await;
+    assert_eq!(cluster.olap(exact).await, cluster.psql(exact).await);
+    cluster.psql("DELETE FROM revenue WHERE lane = 7").await;
+    cluster.checkpoint().await;
+    ask(&cluster, &queries).await;
+    cluster.verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partitions_and_heirs_agree_on_a_scale() {
+    let cluster = Cluster::start_with(&["--cut-interval", "1h"]).await;
+    for change in [
+        "CREATE TABLE parted (k int, v numeric) PARTITION BY LIST (k);
+         CREATE TABLE one PARTITION OF parted FOR VALUES IN (1);
+         CREATE TABLE two PARTITION OF parted FOR VALUES IN (2);
+         INSERT INTO parted VALUES (1, 900), (2, 12000.5);
+         CREATE TABLE mother AS SELECT 1.5 AS v; CREATE TABLE father AS SELECT 10.25 AS v;
+         CREATE TABLE heir () INHERITS (mother, father); INSERT INTO heir VALUES (9)",
+        "INSERT INTO parted VALUES (1, 0.123456); INSERT INTO mother VALUES (1 / 3.0)",
+        "CREATE TABLE three AS SELECT 3 AS k, 1e-15 AS v;
+         ALTER TABLE parted ATTACH PARTITION three FOR VALUES IN (3)",
+    ] {
+        cluster.psql(change).await;
+        cluster.checkpoint().await;
+        let all = ["parted", "mother", "father"].map(|it| format!("SELECT v FROM {it} ORDER BY v"));
+        ask(&cluster, &all.each_ref().map(String::as_str)).await;
+        cluster.compact().await;
+        cluster.assert_no_image_was_refused();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn values_compare_as_in_postgresql_or_are_not_under_their_columns_name() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let setup = "
+        CREATE EXTENSION citext; CREATE DOMAIN code AS char(6);
+        CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE TABLE client (segment char(10), code code, loose bpchar, codes char(3)[], fee money,
+            id uuid, ids uuid[], email citext, name text COLLATE caseless, wait interval);
+        INSERT INTO client VALUES
+            ('RETAIL', 'RETAIL', 'é  ', '{a, NULL}', 900, gen_random_uuid(), ARRAY[gen_random_uuid()], 'A@b', 'Al', '9 days'),
+            ('TRADE', '', 'é', '{abc}', 12000, gen_random_uuid(), NULL, 'a@b', 'AL', '10 days')";
+    cluster.psql(setup).await;
+    check(&cluster).await;
+    let queries = [
+        "SELECT count(*) FROM client WHERE segment = 'RETAIL' AND codes[1] = 'a'",
+        "SELECT count(*) FROM client a JOIN client b ON a.segment = b.code",
+        "SELECT count(DISTINCT loose), max(fee)::numeric FROM client",
+        "SELECT count(DISTINCT email) FROM client -- email__text",
+        "SELECT count(*) FROM client WHERE name = 'AL' -- name__text",
+        "SELECT max(wait) FROM client -- wait__text",
+    ];
+    ask(&cluster, &queries).await;
+    cluster.compact().await;
+    cluster.assert_no_image_was_refused();
+    cluster.verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_are_not_taken_for_others() {
+    let cluster = Cluster::start_with(&OFTEN).await;
+    let setup = r#"
+        CREATE TABLE "Stock" AS SELECT 1 AS n; CREATE TABLE stock AS SELECT 2 AS n;
+        CREATE SCHEMA "Acme" CREATE TABLE t (n int); CREATE SCHEMA acme CREATE TABLE t (n int);
+        CREATE TABLE pair AS SELECT 1 AS "N", 2 AS n, 3 AS other;
+        CREATE SCHEMA "Old Data" CREATE TABLE "Order Lines" (n int);
+        CREATE TABLE "a+b" (plus int); CREATE TABLE "a b" (space int)"#;
+    cluster.psql(setup).await;
+    cluster.checkpoint().await;
+    let queries = [
+        r#"SELECT a.n, b.n FROM "Stock" a, stock b -- differs only in case"#,
+        "SELECT n FROM acme.t -- differs only in case",
+        "SELECT n FROM pair -- n__2",
+        "SELECT other FROM pair",
+        r#"SELECT plus, space FROM "a+b", "a b""#,
+    ];
+    ask(&cluster, &queries).await;
+
+    // As Iceberg's Java client asks.
+    let status = cluster.status().await;
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let load = async |schema: &str, table: &str| {
+        let url = status.catalog_url.as_ref().unwrap();
+        let request = client.get(format!("{url}/v1/5/namespaces/{schema}/tables/{table}"));
+        let answer = request.bearer_auth(&status.catalog_token).send().await;
+        answer.unwrap().text().await.unwrap()
+    };
+    assert!(load("Old+Data", "Order+Lines").await.contains("metadata-location"));
+    assert!(load("public", "a%2Bb").await.contains("plus"));
+    assert!(load("public", "a+b").await.contains("space"));
+    assert!(load("public%1Fpair", "snapshots").await.contains("NoSuchTableException"));
+}
