@@ -137,3 +137,15 @@ async fn updates_in_a_row_do_not_use_up_the_room_for_changed_rows() {
     };
     wait_until("the table to move to the new cut", has_moved).await;
 }
+
+/// A heap of that many rows could neither spill nor be cancelled.
+#[tokio::test]
+async fn a_deep_page_is_sorted_in_batches() {
+    let cluster = Cluster::start_with(&["--query-memory", "256MB"]).await;
+    let page = "SELECT n FROM generate_series(1, 4000000) n ORDER BY -n";
+    assert_eq!(cluster.olap(&format!("{page} OFFSET 3999990 LIMIT 2")).await, "10\n9");
+    for (rows, has_heap) in [("OFFSET 100 LIMIT 2", true), ("LIMIT 1000000", false)] {
+        let plan = cluster.olap(&format!("EXPLAIN {page} {rows}")).await;
+        assert_eq!(plan.contains("TopK"), has_heap, "{plan}");
+    }
+}

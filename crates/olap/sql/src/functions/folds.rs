@@ -72,6 +72,19 @@ fn each_row<F>(
     }
 }
 
+/// A sort allocates nothing while it runs, and one group can have all the rows of a table.
+fn sort_until_stopped<T, K: Ord>(items: &mut [T], key: impl Fn(&T) -> K) {
+    const KEYS_PER_CHECKPOINT: usize = 4096;
+    let mut keys = 0;
+    items.sort_by_key(|item| {
+        if keys % KEYS_PER_CHECKPOINT == 0 {
+            quota::checkpoint();
+        }
+        keys += 1;
+        key(item)
+    });
+}
+
 /// A fold whose state is one value of its argument's type.
 macro_rules! reduction {
     ($(#[$doc:meta])* $fold:ident($item:ty), $form:ident, $name:literal, ordered: $ordered:literal,
@@ -233,7 +246,7 @@ impl Fold for Collect {
 
     fn finish(&self, _: &PgType) -> Result<Value> {
         let mut pairs: Vec<_> = self.0.iter().collect();
-        pairs.sort_by_key(|(key, _)| key);
+        sort_until_stopped(&mut pairs, |(key, _)| key);
         let values = pairs.into_iter().map(|(_, value)| value.clone()).collect();
         Ok(if self.0.is_empty() { Value::Null } else { Value::Array(Array::list(values)) })
     }
@@ -260,7 +273,7 @@ impl Fold for SortedFloats {
 
     fn finish(&self, _: &PgType) -> Result<Value> {
         let mut floats = self.0.clone();
-        floats.sort_by_key(|float| float_key(*float));
+        sort_until_stopped(&mut floats, |float| float_key(*float));
         let values = floats.into_iter().map(Value::Float8).collect();
         Ok(if self.0.is_empty() { Value::Null } else { Value::Array(Array::list(values)) })
     }
@@ -358,5 +371,28 @@ impl Fold for Moments {
     fn finish(&self, _: &PgType) -> Result<Value> {
         let fields = [self.count, self.x, self.y, self.xx, self.yy, self.xy].map(Value::Float8);
         Ok(if self.count == 0.0 { Value::Null } else { Value::Array(Array::list(fields.to_vec())) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use quota::{Holder, Stop, Work};
+
+    use super::*;
+
+    #[test]
+    fn a_fold_does_not_sort_its_rows_for_a_statement_that_has_ended() {
+        fn is_stopped(fold: impl Fold) -> bool {
+            let work = Work::new(Holder::new().unwrap());
+            let finish = || {
+                work.stop(Stop::TimedOut);
+                fold.finish(&PgType::Float8)
+            };
+            catch_unwind(AssertUnwindSafe(|| work.run(finish))).is_err()
+        }
+        assert!(is_stopped(Collect([2, 1].map(|key| (vec![key], Value::Null)).into())));
+        assert!(is_stopped(SortedFloats(vec![2.0, 1.0])));
     }
 }

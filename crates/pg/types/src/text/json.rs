@@ -22,7 +22,10 @@ impl Json {
     /// Shorter keys come first, and of equal keys the last one counts.
     pub fn object(mut members: Vec<(String, Json)>) -> Json {
         members.reverse();
-        members.sort_by(|(a, _), (b, _)| (a.len(), a).cmp(&(b.len(), b)));
+        members.sort_by(|(a, _), (b, _)| {
+            quota::checkpoint();
+            (a.len(), a).cmp(&(b.len(), b))
+        });
         members.dedup_by(|(a, _), (b, _)| a == b);
         Json::Object(members)
     }
