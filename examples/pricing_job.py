@@ -14,7 +14,8 @@ with open(sys.argv[1]) as status:
 analytics = psycopg.connect(cluster["olap_url"], autocommit=True)
 transactions = psycopg.connect(cluster["oltp_url"], autocommit=True)
 
-# A block reads at one position, which includes every commit acknowledged before it.
+# At this level a block reads at one position, which includes every commit acknowledged before it.
+analytics.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
 with analytics.transaction():
     (position,) = analytics.execute("SELECT tidemark_position()").fetchone()
     prices = analytics.execute(PRICES).fetchall()

@@ -2,7 +2,7 @@
 
 Open.
 
-**How it shows.** `available` "does not wait". But once a block or a session has read a position, a statement that names a table which is still taking in a large change there
+**How it shows.** `available` "does not wait". But once a `REPEATABLE READ` block or a session has read a position, a statement that names a table which is still taking in a large change there
 waits for it, and fails with 57P03 after `max_wait`. `columnar/available_waits_for_a_table` shows it. No answer is wrong, and a new session is answered at once.
 
 **Cause.** Three promises meet. A block has one position, a session never goes back ([W32](bug-W32-available-goes-back.md)), and one table holds up no other. So the first

@@ -4,6 +4,9 @@
 
 **How it showed.** A role whose only grant on a table is `SELECT (tableoid)` gets 42501 for that column on the analytic endpoint. PostgreSQL answers. Nothing is shown that should not be.
 
-**Cause.** Not traced, and no fix was attempted. A grant on the table avoids it.
+**Cause.** The catalog keeps no grants on system columns (`is_wanted` in `rows/src/catalog/database.rs`, and `column_grants` in `tables.rs`). A grant on the table avoids it.
+
+**Why keeping them is not enough.** Naming a table at all takes "a grant on any column". By PostgreSQL's rule for that, system columns do not count, so the role could then `count(*)` where PostgreSQL
+denies it. The binder must first put that check off until it knows whether `tableoid` was named.
 
 **Script.** `sql/grant_on_a_system_column_alone` fails on a6a0212 and on 21f1ecf.

@@ -1,6 +1,6 @@
 # B75: a refusal waits for the past
 
-Open. The last promise check found it, and no fix was attempted. No answer is wrong, and nothing is lost.
+A promise check found it. No answer was wrong, and nothing was lost.
 
 **How it showed.** Seed 330201 with `--harsh --wide --old-disks 1 --retention 10 --minutes 7`, on 21f1ecf, broke P30 in one of 72 checks. A read at a past position was refused with 57P03 after 17.9 s, where `max_wait` is 5 s.
 Both pageservers were away, and a primary was cut off and then killed. Six other reads of that position waited until the pageservers were back, and were answered.
@@ -11,4 +11,4 @@ Both pageservers were away, and a primary was cut off and then killed. Six other
 **Script.** `promises/refusal_waits_for_the_past` pauses the safekeepers, and the pageservers for 15 s, with a `max_wait` of 1 s. The refusal came after 15 s, on a6a0212 too.
 With `CONTROL=1`, which leaves the pageservers running, it came after 1.0 s. Each was run once.
 
-**What is left to try.** End at the first error, as `try_join!` does. If both fail at the same deadline, the position's error should still be the one that is given, since it names the readable range.
+**Fix.** It ends at the first error. The position is asked first, so its error is the one that is given if both fail together.

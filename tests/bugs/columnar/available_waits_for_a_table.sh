@@ -9,6 +9,6 @@ q "$OLTP" -c "INSERT INTO large SELECT n, repeat('x', 1000) || n FROM generate_s
 until [ "$(q "$OLAP" -c "TABLE small")" = 1 ]; do [ $SECONDS -lt 150 ] || exit 2; done
 available="SET tidemark.read_at = 'available'"
 echo "a new session counts $(q "$OLAP" -c "$available" -c "SELECT count(*) FROM large") rows"
-answer=$(q "$OLAP" -c "$available" -c "BEGIN" -c "TABLE small" -c "SELECT count(*) FROM large" 2>&1) || bad "$answer"
+answer=$(q "$OLAP" -c "$available" -c "BEGIN ISOLATION LEVEL REPEATABLE READ" -c "TABLE small" -c "SELECT count(*) FROM large" 2>&1) || bad "$answer"
 rm "$DIR"/c/nodes/pageserver-*/hold-transcoder
 exit $FAILED

@@ -28,9 +28,16 @@ pub enum Statement {
     Unlisten,
     ResetAll,
     Show(String),
-    Begin,
-    Commit,
-    Rollback,
+    /// With the isolation level, if it names one. `START TRANSACTION` has a tag of its own.
+    Begin {
+        isolation: Option<String>,
+        tag: &'static str,
+    },
+    /// `COMMIT` or `ROLLBACK`.
+    End {
+        commit: bool,
+        chain: bool,
+    },
     Savepoint(String),
     Release(String),
     RollbackTo(String),
@@ -260,17 +267,26 @@ fn set_statement(set: &pb::VariableSetStmt) -> Result<Statement> {
             Some(schemas.collect::<Result<Vec<_>>>()?.join(", "))
         }
         VarSetValue => Some(set.args.iter().map(text_of).collect::<Result<Vec<_>>>()?.join(", ")),
-        // A transaction here is always read-only, at one position, whatever mode is asked for.
         VarSetMulti if set.name != "TRANSACTION SNAPSHOT" => {
-            return Ok(Statement::Set {
-                name: "transaction_read_only".to_owned(),
-                value: Some("on".to_owned()),
-                local: true,
-            });
+            let (name, value) = match isolation_level(&set.args)? {
+                Some(level) => ("transaction_isolation", level),
+                None => ("transaction_read_only", "on".to_owned()),
+            };
+            let (name, local) = match set.name == "TRANSACTION" {
+                true => (name.to_owned(), true),
+                false => (format!("default_{name}"), set.is_local),
+            };
+            return Ok(Statement::Set { name, value: Some(value), local });
         }
         _ => return Err(Error::unsupported(format!("this form of SET {}", set.name))),
     };
     Ok(Statement::Set { name: set.name.clone(), value, local: set.is_local })
+}
+
+/// The last among a transaction's modes. The others change nothing, since nothing is written here.
+fn isolation_level(modes: &[AstNode]) -> Result<Option<String>> {
+    let mut modes = options(modes)?.into_iter();
+    Ok(modes.rfind(|(name, _)| *name == "transaction_isolation").map(|(_, level)| level))
 }
 
 /// Anywhere else the call is refused, since it would change the statement that it is part of.
@@ -333,12 +349,13 @@ fn quote_name(name: &str) -> String {
 
 fn transaction_statement(transaction: &pb::TransactionStmt) -> Result<Statement> {
     use pb::TransactionStmtKind::*;
-    let name = transaction.savepoint_name.clone();
+    let (name, chain) = (transaction.savepoint_name.clone(), transaction.chain);
+    let isolation = isolation_level(&transaction.options)?;
     Ok(match transaction.kind() {
-        _ if transaction.chain => return Err(Error::unsupported("AND CHAIN")),
-        TransStmtBegin | TransStmtStart => Statement::Begin,
-        TransStmtCommit => Statement::Commit,
-        TransStmtRollback => Statement::Rollback,
+        TransStmtBegin => Statement::Begin { isolation, tag: "BEGIN" },
+        TransStmtStart => Statement::Begin { isolation, tag: "START TRANSACTION" },
+        TransStmtCommit => Statement::End { commit: true, chain },
+        TransStmtRollback => Statement::End { commit: false, chain },
         TransStmtSavepoint => Statement::Savepoint(name),
         TransStmtRelease => Statement::Release(name),
         TransStmtRollbackTo => Statement::RollbackTo(name),

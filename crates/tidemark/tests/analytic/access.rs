@@ -4,7 +4,7 @@ use futures::future::join_all;
 use testkit::{Cluster, try_connect};
 use tokio_postgres::Client;
 
-use crate::{answer, attempt, refusal};
+use crate::{ONE_POSITION, answer, attempt, refusal};
 
 /// How many transactions wait for a query node to learn of what they have withdrawn.
 const WAITING: &str = "SELECT count(*) FROM pg_stat_get_activity(NULL)
@@ -154,7 +154,7 @@ async fn a_node_that_is_behind_honours_nothing_that_may_have_been_withdrawn() {
     cluster.olap("SELECT").await;
     let ann = session_of(&cluster, "ann:x").await;
     let in_block = session_of(&cluster, "ann:x").await;
-    answer(&in_block, "BEGIN; TABLE t; SET tidemark.max_wait = '200ms'").await;
+    answer(&in_block, &format!("{ONE_POSITION}; TABLE t; SET tidemark.max_wait = '200ms'")).await;
     answer(
         &ann,
         &format!("SET tidemark.read_at = '{past}'; TABLE t; SET tidemark.max_wait = '200ms'"),

@@ -4,7 +4,7 @@ use nix::sys::signal::Signal;
 use node::Role;
 use testkit::{Cluster, wait_for, wait_until};
 
-use crate::{answer, attempt, position, query_metric, refusal};
+use crate::{ONE_POSITION, answer, attempt, position, query_metric, refusal};
 
 /// PostgreSQL stores it, and it is not a `numeric(5, 2)`.
 pub const UNREADABLE_ROW: &str =
@@ -100,7 +100,11 @@ async fn a_table_whose_tail_does_not_fit_waits_alone() {
     answer(&writer, "CREATE TABLE later AS SELECT 2 AS n").await;
     let block = cluster.connect_olap().await;
     assert_eq!(
-        answer(&block, "BEGIN; SELECT sum(n) FROM (TABLE small UNION TABLE later) t").await,
+        answer(
+            &block,
+            &format!("{ONE_POSITION}; SELECT sum(n) FROM (TABLE small UNION TABLE later) t")
+        )
+        .await,
         "3"
     );
     answer(&reader, "SET tidemark.max_wait = '2s'").await;

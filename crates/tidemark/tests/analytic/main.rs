@@ -6,6 +6,7 @@ mod freshness;
 mod hostile;
 mod isolation;
 mod large_transactions;
+mod levels;
 mod load;
 mod outages;
 mod past_privileges;
@@ -21,6 +22,7 @@ use base::Lsn;
 use testkit::Cluster;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
+const ONE_POSITION: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
 const SLOW_STORE: [&str; 2] = ["--store-latency", "2s..5s"];
 
 /// Runs statements as one simple query. Gives the rows as `a|b` lines, or the SQLSTATE and message.

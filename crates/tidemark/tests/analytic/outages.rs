@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use testkit::{Cluster, wait_until};
 use tokio_postgres::Client;
 
-use crate::{SLOW_STORE, answer, attempt, position, query_metric};
+use crate::{ONE_POSITION, SLOW_STORE, answer, attempt, position, query_metric};
 
 const TOTALS: &str = "SELECT count(*), sum(id), sum(n), sum(length(note)), max(note) FROM t";
 
@@ -58,7 +58,7 @@ async fn latest_answers_from_the_tail_while_no_file_is_written() {
         answer(&writer, &changes).await;
         assert_eq!(answer(&reader, TOTALS).await, answer(&writer, TOTALS).await);
         if round == 5 {
-            held_totals = Some(answer(&held, &format!("BEGIN; {TOTALS}")).await);
+            held_totals = Some(answer(&held, &format!("{ONE_POSITION}; {TOTALS}")).await);
         }
     }
     assert_eq!(cluster.status().await.columnar_lsn, published);

@@ -3,7 +3,7 @@
 use base::Lsn;
 use testkit::{Cluster, wait_until};
 
-use crate::{SLOW_STORE, answer, attempt, position, refusal};
+use crate::{ONE_POSITION, SLOW_STORE, answer, attempt, position, refusal};
 
 #[tokio::test]
 async fn every_position_gives_the_table_as_it_was() {
@@ -80,13 +80,13 @@ async fn a_position_outside_the_range_is_an_error_that_names_it() {
 }
 
 #[tokio::test]
-async fn a_block_reads_at_one_position() {
+async fn a_repeatable_block_reads_at_one_position() {
     let cluster = Cluster::start().await;
     let (writer, reader) = (cluster.connect().await, cluster.connect_olap().await);
     answer(&writer, "CREATE TABLE t (n integer)").await;
     assert_eq!(answer(&reader, "SHOW tidemark.last_position").await, "");
 
-    answer(&reader, "BEGIN").await;
+    answer(&reader, ONE_POSITION).await;
     answer(&writer, "INSERT INTO t VALUES (1)").await;
     let fixed = position(&reader, "SELECT tidemark_position() FROM t").await;
     assert!(answer(&reader, "SHOW tidemark.last_wait").await.parse::<f64>().unwrap() > 0.0);
@@ -112,6 +112,10 @@ async fn a_savepoint_does_not_bring_latest_back_at_an_old_position() {
 
     for set in ["SET LOCAL", "SET"] {
         let begin = format!("BEGIN; SAVEPOINT s; {set} tidemark.read_at = '{old}'");
+        let each_its_own = format!("{begin}; {count}; ROLLBACK TO s; {count}; END");
+        assert_eq!(answer(&reader, &each_its_own).await, "0\n1");
+
+        let begin = begin.replace("BEGIN", ONE_POSITION);
         assert_eq!(answer(&reader, &format!("{begin}; ROLLBACK TO s; {count}; END")).await, "1");
         let inner = format!("{begin}; SAVEPOINT later; {count}; ROLLBACK TO later; {count}");
         assert_eq!(answer(&reader, &inner).await, "0\n0");

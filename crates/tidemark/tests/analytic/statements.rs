@@ -28,14 +28,7 @@ session = psycopg.connect(sys.argv[1], autocommit=True).pgconn
 session.prepare(b'q', b'SELECT 1'); session.prepare(b'p', b'EXECUTE q')
 session.exec_(b'DEALLOCATE q'); session.prepare(b'q', b'EXECUTE p')
 print(session.exec_(b'EXECUTE p').error_field(ord('C')).decode())";
-    let mut python =
-        tokio::process::Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/python"));
-    python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../..")).args([
-        "-c",
-        cycle,
-        &cluster.olap_url(),
-    ]);
-    assert_eq!(testkit::patiently("Python", testkit::run(&mut python)).await.trim(), "54001");
+    assert_eq!(python(&["-c", cycle, &cluster.olap_url()]).await.trim(), "54001");
     assert_eq!(answer(&reader, "SELECT 1").await, "1");
 }
 
@@ -340,4 +333,17 @@ async fn corners_of_sql_get_postgresqls_answer_or_are_refused() {
         }
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[tokio::test]
+async fn a_prepared_statement_does_not_outlive_its_description() {
+    let cluster = Cluster::start().await;
+    let script = include_str!("prepared.py");
+    python(&["-c", script, &cluster.url(), &cluster.olap_url()]).await;
+}
+
+async fn python(arguments: &[&str]) -> String {
+    let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+    let mut python = tokio::process::Command::new(format!("{root}/scripts/python"));
+    testkit::patiently("Python", testkit::run(python.current_dir(root).args(arguments))).await
 }

@@ -48,7 +48,12 @@ async fn read(client: &Client, table: &str) -> Result<u64, Error> {
 }
 
 async fn begin(analyst: Client) -> Client {
-    analyst.batch_execute("SET tidemark.max_wait = '1min'; BEGIN; SELECT 1").await.unwrap();
+    analyst
+        .batch_execute(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; SET tidemark.max_wait = '1min'; SELECT 1",
+        )
+        .await
+        .unwrap();
     analyst
 }
 

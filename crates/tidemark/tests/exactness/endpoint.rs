@@ -54,7 +54,7 @@ async fn next_cut(cluster: &Cluster) -> Lsn {
 async fn check_the_tip(cluster: &Cluster, checks: usize) {
     for _ in 0..checks {
         let client = cluster.connect_olap().await;
-        client.batch_execute("BEGIN").await.unwrap();
+        client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await.unwrap();
         let position = client.query_one("SELECT tidemark_position()", &[]).await.unwrap();
         let position = position.get::<_, &str>(0).parse().unwrap();
         assert_same(&client, &cluster.rows_at(position).await.connect().await, position).await;

@@ -69,7 +69,7 @@ async fn ask(
     let is_sampled = run.samples.wants(query);
     // The row store is asked later, and must be told the position and what `now()` was.
     if is_sampled {
-        client.batch_execute("BEGIN").await?;
+        client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
     }
     let answer = rows(client, &sql).await?;
     run.tally.record(Kind::Query(query.name), due.elapsed());

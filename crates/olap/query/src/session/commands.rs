@@ -9,7 +9,7 @@ use types::{Error, PgType, Result, SqlState, Value};
 use super::extended::no_portal;
 use super::portal::{Life, Parameters, Portal, Rows, Work, text_column};
 use super::queries::milliseconds;
-use super::settings::{LAST_POSITION, LAST_WAIT, READ_AT};
+use super::settings::{LAST_POSITION, LAST_WAIT};
 use super::{Session, Settings};
 use crate::protocol::backend::{Signal, TransactionStatus};
 use crate::protocol::frontend::Formats;
@@ -76,16 +76,17 @@ impl Session {
         formats: &Formats,
     ) -> Result<String> {
         let tag = match statement {
-            Statement::Begin => {
-                self.begin();
-                "BEGIN"
+            Statement::Begin { isolation, tag } => {
+                self.begin(isolation.as_deref()).map(|()| tag)?
             }
-            Statement::Commit => self.end_block(true),
-            Statement::Rollback => self.end_block(false),
+            Statement::End { commit, chain } => self.end_block(*commit, *chain)?,
             Statement::Savepoint(name) => self.set_savepoint(name).map(|()| "SAVEPOINT")?,
             Statement::Release(name) => self.release_savepoint(name).map(|()| "RELEASE")?,
             Statement::RollbackTo(name) => self.roll_back_to(name).map(|()| "ROLLBACK")?,
             Statement::Set { name, value, local } => {
+                if *local {
+                    self.warn_unless_in_block(name);
+                }
                 self.change_settings(*local, |settings| settings.set(name, value.as_deref()))?;
                 if value.is_some() { "SET" } else { "RESET" }
             }
@@ -215,26 +216,6 @@ impl Session {
         Rows::of_one(columns, &row)
     }
 
-    fn change_settings(
-        &mut self,
-        is_local: bool,
-        change: impl Fn(&mut Settings) -> Result<()>,
-    ) -> Result<()> {
-        let mut changed = self.settings.clone();
-        change(&mut changed)?;
-        if let Some(transaction) = &mut self.transaction {
-            if transaction.reading.is_some() && changed.read_at() != self.settings.read_at() {
-                let message = format!("{READ_AT} must be set before a transaction's first query");
-                return Err(SqlState::ACTIVE_TRANSACTION.error(message));
-            }
-            if !is_local {
-                change(&mut transaction.settings_after)?;
-            }
-        }
-        self.settings = changed;
-        Ok(())
-    }
-
     fn discard_all(&mut self) -> Result<()> {
         if self.status() != TransactionStatus::Idle {
             return Err(SqlState::ACTIVE_TRANSACTION
@@ -271,8 +252,7 @@ impl Session {
 
     /// In a block that has failed, nothing can be done but to leave it.
     pub(super) fn check_not_failed(&self, statement: &Statement) -> Result<()> {
-        let leaves =
-            matches!(statement, Statement::Commit | Statement::Rollback | Statement::RollbackTo(_));
+        let leaves = matches!(statement, Statement::End { .. } | Statement::RollbackTo(_));
         if self.status() == TransactionStatus::Failed && !leaves { Err(aborted()) } else { Ok(()) }
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use sql::{Field, Statement};
+use tokio::time::Instant;
 use types::{Error, PgType, Result, SqlState};
 
 use super::commands::{set_config_columns, show_columns};
@@ -26,6 +27,29 @@ pub struct Prepared {
     pub parameters: Vec<PgType>,
     /// `None` unless it gives rows.
     columns: Option<Vec<Field>>,
+    /// When the messages that prepared it began to arrive.
+    prepared_at: Option<Instant>,
+}
+
+impl Prepared {
+    /// The client reads the rows by the description that it was given once, so all of that must hold.
+    fn check_columns(&self, now: Option<Vec<Field>>) -> Result<()> {
+        fn described(column: &Field) -> (&str, u32, i32) {
+            (&column.name, column.ty.oid(), column.ty.modifier())
+        }
+        match self.columns.as_ref().zip(now) {
+            Some((then, now)) if !then.iter().map(described).eq(now.iter().map(described)) => {
+                Err(SqlState::FEATURE_NOT_SUPPORTED
+                    .error("cached plan must not change result type"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The oid by which a client could have declared a parameter of this type, or 0 for "infer it".
+fn declarable(ty: &PgType) -> u32 {
+    PgType::builtin(ty.oid(), -1).map_or(0, |ty| ty.oid())
 }
 
 impl Session {
@@ -54,7 +78,28 @@ impl Session {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlState::DUPLICATE_STATEMENT.error(message));
         }
-        let (parameters, columns) = match &statement {
+        let (parameters, columns) = self.describe_statement(statement.as_ref(), types).await?;
+        let statement = statement.map(|statement| match statement {
+            Statement::Query(query) => {
+                Statement::Query(query.prepared_in(self.settings.zone().clone()))
+            }
+            other => other,
+        });
+        let text = self.seat.occupant.activity.lock().query.clone();
+        let (statement, prepared_at) =
+            (statement.map(Arc::new), self.statement_start.map(|(at, _)| at));
+        let prepared = Prepared { statement, text, parameters, columns, prepared_at };
+        self.statements.insert(name, prepared.into());
+        Ok(())
+    }
+
+    /// The types of its parameters, and its columns if it gives rows.
+    async fn describe_statement(
+        &mut self,
+        statement: Option<&Statement>,
+        types: &[u32],
+    ) -> Result<(Vec<PgType>, Option<Vec<Field>>)> {
+        Ok(match statement {
             Some(Statement::Query(query)) => {
                 let description = self.describe_query(query, types).await?;
                 (description.parameters, Some(description.columns))
@@ -77,17 +122,7 @@ impl Session {
                 (Vec::new(), self.cursor_columns(name))
             }
             _ => (Vec::new(), None),
-        };
-        let statement = statement.map(|statement| match statement {
-            Statement::Query(query) => {
-                Statement::Query(query.prepared_in(self.settings.zone().clone()))
-            }
-            other => other,
-        });
-        let text = self.seat.occupant.activity.lock().query.clone();
-        let prepared = Prepared { statement: statement.map(Arc::new), text, parameters, columns };
-        self.statements.insert(name, prepared.into());
-        Ok(())
+        })
     }
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result<()> {
@@ -135,25 +170,22 @@ impl Session {
             return Ok(Portal::new(Work::Nothing));
         };
         let portal = Box::pin(self.open(statement, parameters)).await?;
-        // The client will read the rows by the description that it was given then.
-        let shape = |columns: &[Field]| {
-            columns.iter().map(|it| (it.name.clone(), it.ty.oid())).collect::<Vec<_>>()
-        };
-        if let (Some(then), Some(now)) = (&prepared.columns, self.columns_of(&portal))
-            && shape(then) != shape(&now)
-        {
-            return Err(
-                SqlState::FEATURE_NOT_SUPPORTED.error("cached plan must not change result type")
-            );
-        }
+        prepared.check_columns(self.columns_of(&portal))?;
         Ok(portal)
     }
 
-    pub(super) fn describe(&mut self, target: &Target) -> Result<()> {
+    pub(super) async fn describe(&mut self, target: &Target) -> Result<()> {
         let (columns, formats) = match target {
             Target::Statement(name) => {
                 let prepared = self.prepared(name)?;
                 self.output.parameter_description(&prepared.parameters);
+                let is_new = prepared.prepared_at == self.statement_start.map(|(at, _)| at);
+                if prepared.columns.is_some() && !is_new {
+                    let statement = prepared.statement.as_deref();
+                    statement.iter().try_for_each(|it| self.check_not_failed(it))?;
+                    let types = Vec::from_iter(prepared.parameters.iter().map(declarable));
+                    prepared.check_columns(self.describe_statement(statement, &types).await?.1)?;
+                }
                 (prepared.columns.clone(), Formats::default())
             }
             Target::Portal(name) => {

@@ -60,6 +60,8 @@ pub struct Session {
     last_read: Option<(Lsn, Duration)>,
     /// The greatest position that it has read as the present. `available` never goes back from it.
     seen: Lsn,
+    /// The message that is being handled has more than one. PostgreSQL runs those as a block.
+    has_several_statements: bool,
     /// After an error in the extended protocol, until the next Sync.
     is_skipping: bool,
 }
@@ -79,6 +81,7 @@ impl Session {
             statement_start: None,
             last_read: None,
             seen: Lsn::ZERO,
+            has_several_statements: false,
             is_skipping: false,
         }
     }
@@ -171,7 +174,7 @@ impl Session {
                 in_time(self.start(), self.parse(name, &sql, types)).await
             }
             Message::Bind(bind) => in_time(self.start(), self.bind(bind)).await,
-            Message::Describe(target) => self.describe(&target),
+            Message::Describe(target) => in_time(self.start(), self.describe(&target)).await,
             Message::Execute { portal, rows_max } => {
                 let outcome = in_time(self.start(), self.execute(portal, rows_max)).await;
                 self.statement_start = None;
@@ -192,6 +195,7 @@ impl Session {
         self.portals.remove("");
         self.show_active(shortened(text));
         let statements = self.statements_in(text).await?;
+        self.has_several_statements = statements.len() > 1;
         if statements.is_empty() {
             self.output.signal(Signal::EmptyQuery);
         }
@@ -229,7 +233,10 @@ impl Session {
         self.output.encoding = self.settings.zone().style.encoding;
         let (start, timestamp) =
             *self.statement_start.get_or_insert_with(|| (Instant::now(), now()));
-        self.transaction.get_or_insert_with(|| Transaction::new(timestamp, &self.settings));
+        if self.transaction.is_none() {
+            self.settings.start_transaction();
+            self.transaction = Some(Transaction::new(timestamp, &self.settings));
+        }
         let (at, work) = (start + self.settings.statement_timeout()?, Work::current()?);
         let alarm = self.server.engine.alarms.spawn(async move {
             sleep_until(at).await;
@@ -240,6 +247,7 @@ impl Session {
 
     fn ready(&mut self) {
         (self.statement_start, self.is_skipping) = (None, false);
+        self.has_several_statements = false;
         self.report_settings();
         self.output.ready(self.status());
 

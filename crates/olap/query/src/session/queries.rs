@@ -17,10 +17,10 @@ use types::{Error, PgType, Result, SqlState, Value};
 
 use super::Session;
 use super::portal::{Rows, text_column};
+use super::transaction::Progress;
 use crate::choice::Choice;
 use crate::engine::work::apart;
 use crate::metrics::METRICS;
-use crate::protocol::backend::TransactionStatus;
 use crate::reading::Reading;
 use crate::scan::Tally;
 use crate::server::Server;
@@ -43,13 +43,13 @@ struct Planned {
 }
 
 impl Session {
-    /// It fixes no position: a statement may be run long after it was prepared.
     pub(super) async fn describe_query(
         &mut self,
         query: &Query,
         types: &[u32],
     ) -> Result<Description> {
         let reading = self.reading().await?;
+        self.note_reading(&reading, Progress::Described);
         let context = self.context(reading)?;
         let work = (query.clone(), context.clone(), types.to_vec());
         let describe = move || work.0.describe(&work.1.tables, &work.1.session, &work.2);
@@ -181,14 +181,14 @@ impl Session {
         Rows::new(columns, reading.hold_during(batches, self.server.positions.clone()).boxed())
     }
 
-    /// Chooses a query's position, which in a block is then fixed, and plans it there. It waits for
-    /// the tables that it reads, and no others. Also gives how long it waited.
+    /// Chooses a query's position, and plans it there. It waits for the tables that it reads, and no
+    /// others. Also gives how long it waited.
     async fn plan(
         &mut self,
         query: &Query,
         parameters: &[(PgType, Value)],
     ) -> Result<(Context, Result<Planned>, Duration)> {
-        let is_fixed = self.transaction.as_ref().is_some_and(|it| it.reading.is_some());
+        let is_fixed = self.is_bound_to_position();
         let (server, choice, began) =
             (self.server.clone(), self.settings.read_at(), Instant::now());
         let (deadline, mut may_move) = (began + self.settings.max_wait(), !is_fixed);
@@ -224,11 +224,7 @@ impl Session {
     }
 
     fn begin_reading(&mut self, reading: Reading, wait: Duration) -> Result<Context> {
-        if let Some(block) =
-            self.transaction.as_mut().filter(|it| it.status == TransactionStatus::InBlock)
-        {
-            block.reading = Some(reading.clone());
-        }
+        self.note_reading(&reading, Progress::Read);
         let context = self.context(reading)?;
         self.last_read = Some((context.tables.reading.position(), wait));
         Ok(context)
@@ -238,7 +234,7 @@ impl Session {
     async fn reading(&mut self) -> Result<Reading> {
         let (positions, choice) = (&self.server.positions, self.settings.read_at());
         let (occupant, deadline) = (&self.seat.occupant, Instant::now() + self.settings.max_wait());
-        let fixed = self.transaction.as_ref().and_then(|it| it.reading.clone());
+        let fixed = self.kept_reading();
         let is_fixed = fixed.is_some();
         let reading = async {
             match fixed {
@@ -258,9 +254,10 @@ impl Session {
             }
         };
         occupant.activity.lock().wait = Some("Position");
-        let (reading, roles) = tokio::join!(reading, roles);
+        // A position of the past may take long to open, which is in vain if the roles are not known.
+        let both = tokio::try_join!(biased; reading, roles);
         occupant.activity.lock().wait = None;
-        reading.and_then(|reading| roles.map(|()| reading))
+        both.map(|(reading, ())| reading)
     }
 
     /// A node with no lease may have given the session stored settings that had already been changed.

@@ -15,6 +15,8 @@ use crate::choice::Choice;
 pub const READ_AT: &str = "tidemark.read_at";
 pub const LAST_POSITION: &str = "tidemark.last_position";
 pub const LAST_WAIT: &str = "tidemark.last_wait";
+pub const ISOLATION: &str = "transaction_isolation";
+const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const MAX_WAIT: &str = "tidemark.max_wait";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
@@ -23,12 +25,16 @@ const TIME_ZONE: &str = "timezone";
 
 const SETTINGS_MAX: usize = 1000;
 
+const READ_COMMITTED: &str = "read committed";
+const ONE_POSITION_LEVELS: [&str; 2] = ["repeatable read", "serializable"];
+
 enum Kind {
     Fixed,
     /// It can be set, but only to one of these spellings of its default.
     Only(&'static [&'static str]),
     /// It can be set to anything, and stays what it is: every transaction here is that strict.
     Exceeded,
+    Isolation,
     Text,
     Time,
     Zone,
@@ -61,7 +67,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("client_min_messages", "notice", Kind::Text),
     ("DateStyle", "ISO, MDY", Kind::Style),
     ("default_transaction_deferrable", "off", Kind::Text),
-    ("default_transaction_isolation", "repeatable read", Kind::Exceeded),
+    (DEFAULT_ISOLATION, READ_COMMITTED, Kind::Isolation),
     ("default_transaction_read_only", "on", Kind::Exceeded),
     ("extra_float_digits", "1", Kind::Style),
     ("in_hot_standby", "on", Kind::Fixed),
@@ -87,7 +93,7 @@ static KNOWN: &[(&str, &str, Kind)] = &[
     ("standard_conforming_strings", "on", ON),
     ("timezone_abbreviations", "Default", Kind::Only(&[])),
     ("transaction_deferrable", "off", Kind::Text),
-    ("transaction_isolation", "repeatable read", Kind::Exceeded),
+    (ISOLATION, READ_COMMITTED, Kind::Isolation),
     ("transaction_read_only", "on", Kind::Exceeded),
     ("transform_null_equals", "off", OFF),
 ];
@@ -250,7 +256,9 @@ impl Settings {
     }
 
     pub fn reset_all(&mut self) -> Result<()> {
+        let level = self.isolation().to_owned();
         self.restore(Settings { values: self.at_login.clone(), ..self.clone() });
+        self.set(ISOLATION, Some(&level))?;
         let printing = KNOWN.iter().filter(|(_, _, kind)| matches!(kind, Kind::Zone | Kind::Style));
         printing.into_iter().try_for_each(|(name, _, _)| self.set(name, None))?;
         self.unhonoured = self.unhonoured_at_login.clone();
@@ -280,6 +288,22 @@ impl Settings {
 
     pub fn read_at(&self) -> Choice {
         Choice::parse(&self.values[READ_AT], &self.zone).expect("it was checked")
+    }
+
+    /// Each transaction starts from the default level, whatever the last one had.
+    pub fn start_transaction(&mut self) {
+        if self.values[ISOLATION] != self.values[DEFAULT_ISOLATION] {
+            let level = self.values[DEFAULT_ISOLATION].clone();
+            Arc::make_mut(&mut self.values).insert(ISOLATION.to_owned(), level);
+        }
+    }
+
+    pub fn isolation(&self) -> &str {
+        &self.values[ISOLATION]
+    }
+
+    pub fn is_repeatable(&self) -> bool {
+        ONE_POSITION_LEVELS.contains(&self.isolation())
     }
 
     pub fn max_wait(&self) -> Duration {
@@ -331,6 +355,12 @@ fn checked(name: &str, value: &str, current: Option<&String>, zone: &Zone) -> Re
             is_same.then(unchanged).ok_or_else(unsupported)
         }
         Kind::Exceeded => Ok(unchanged()),
+        Kind::Isolation => {
+            let mut levels =
+                [READ_COMMITTED, "read uncommitted"].iter().chain(&ONE_POSITION_LEVELS);
+            let level = levels.find(|level| level.eq_ignore_ascii_case(value));
+            level.map(|level| (*level).to_owned()).ok_or_else(invalid)
+        }
         Kind::Text | Kind::Style => Ok(value.to_owned()),
         Kind::Time => parse_milliseconds(value).map(print_milliseconds).ok_or_else(invalid),
         Kind::Zone => Ok(Zone::from_setting(value)?.name().to_owned()),

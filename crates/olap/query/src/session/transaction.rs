@@ -1,10 +1,14 @@
 //! Transactions. Nothing is written, so all that one has is a position, cursors, and settings to
 //! put back.
+//!
+//! A position is what a snapshot is in PostgreSQL. Under `READ COMMITTED` each statement takes its
+//! own, and under `REPEATABLE READ` and `SERIALIZABLE` all keep the first.
 
-use types::{Result, SqlState};
+use types::{Error, Result, SqlState};
 
-use super::settings::READ_AT;
+use super::settings::{ISOLATION, READ_AT};
 use super::{Session, Settings, check_room};
+use crate::choice::Choice;
 use crate::protocol::backend::{Severity, TransactionStatus};
 use crate::reading::Reading;
 
@@ -13,12 +17,22 @@ pub struct Transaction {
     pub start: i64,
     /// `Idle` unless it had a `BEGIN`.
     pub status: TransactionStatus,
-    /// Set by a block's first query, and read by all that follow.
-    pub reading: Option<Reading>,
+    progress: Progress,
+    /// What its next statement reads at too, if `tidemark.read_at` is still the same.
+    kept: Option<(Choice, Reading)>,
     settings_before: Settings,
     /// What a commit leaves: without `SET LOCAL`.
-    pub settings_after: Settings,
+    settings_after: Settings,
     savepoints: Vec<Savepoint>,
+}
+
+/// The most that a transaction has done with a position.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Progress {
+    Nothing,
+    /// As in PostgreSQL, preparing a query takes a snapshot.
+    Described,
+    Read,
 }
 
 struct Savepoint {
@@ -33,11 +47,21 @@ impl Transaction {
         Transaction {
             start,
             status: TransactionStatus::Idle,
-            reading: None,
+            progress: Progress::Nothing,
+            kept: None,
             settings_before: settings.clone(),
             settings_after: settings.clone(),
             savepoints: Vec::new(),
         }
+    }
+
+    fn check_level_may_change(&self) -> Result<()> {
+        let rule = match () {
+            _ if self.progress > Progress::Nothing => "must be called before any query",
+            _ if !self.savepoints.is_empty() => "must not be called in a subtransaction",
+            _ => return Ok(()),
+        };
+        Err(SqlState::ACTIVE_TRANSACTION.error(format!("SET TRANSACTION ISOLATION LEVEL {rule}")))
     }
 
     fn savepoint(&self, name: &str) -> Result<usize> {
@@ -52,25 +76,105 @@ impl Session {
         self.transaction.as_ref().map_or(TransactionStatus::Idle, |transaction| transaction.status)
     }
 
-    pub(super) fn begin(&mut self) {
+    /// The position that the next statement must read at, if the transaction has fixed one.
+    pub(super) fn kept_reading(&self) -> Option<Reading> {
+        let (choice, reading) = self.transaction.as_ref()?.kept.as_ref()?;
+        (*choice == self.settings.read_at()).then(|| reading.clone())
+    }
+
+    /// Whether the client has had rows from a position that the next statement must share.
+    pub(super) fn is_bound_to_position(&self) -> bool {
+        let has_read = self.transaction.as_ref().is_some_and(|it| it.progress == Progress::Read);
+        has_read && self.kept_reading().is_some()
+    }
+
+    /// A position that the client has named is kept at any level, and so stays retained.
+    pub(super) fn note_reading(&mut self, reading: &Reading, progress: Progress) {
+        let Some(transaction) = &mut self.transaction else { return };
+        let choice = self.settings.read_at();
+        let is_named = matches!(choice, Choice::Exactly(_) | Choice::AtTime(_));
+        transaction.progress = transaction.progress.max(progress);
+        transaction.kept =
+            (is_named || self.settings.is_repeatable()).then(|| (choice, reading.clone()));
+    }
+
+    /// Whether the block has read at the one position that it will have.
+    fn has_fixed_read_at(&self) -> bool {
+        self.status() != TransactionStatus::Idle
+            && self.settings.is_repeatable()
+            && self.is_bound_to_position()
+    }
+
+    pub(super) fn change_settings(
+        &mut self,
+        is_local: bool,
+        change: impl Fn(&mut Settings) -> Result<()>,
+    ) -> Result<()> {
+        let mut changed = self.settings.clone();
+        change(&mut changed)?;
+        if changed.read_at() != self.settings.read_at() && self.has_fixed_read_at() {
+            return Err(SqlState::ACTIVE_TRANSACTION.error(format!(
+                "{READ_AT} must be set before the first query of a {} transaction",
+                self.settings.isolation().to_uppercase()
+            )));
+        }
+        if let Some(transaction) = &mut self.transaction {
+            if changed.isolation() != self.settings.isolation() {
+                transaction.check_level_may_change()?;
+            }
+            if !is_local {
+                change(&mut transaction.settings_after)?;
+            }
+        }
+        self.settings = changed;
+        Ok(())
+    }
+
+    /// Outside a block, what is set for the transaction ends with the statement that sets it.
+    pub(super) fn warn_unless_in_block(&mut self, setting: &str) {
+        if self.status() == TransactionStatus::Idle && !self.has_several_statements {
+            let command =
+                if setting.starts_with("transaction_") { "SET TRANSACTION" } else { "SET LOCAL" };
+            self.output.report(Severity::Warning, &only_in_blocks(command));
+        }
+    }
+
+    pub(super) fn begin(&mut self, isolation: Option<&str>) -> Result<()> {
         if self.status() == TransactionStatus::InBlock {
             let warning =
                 SqlState::ACTIVE_TRANSACTION.error("there is already a transaction in progress");
             self.output.report(Severity::Warning, &warning);
         }
+        if isolation.is_some() {
+            self.change_settings(true, |settings| settings.set(ISOLATION, isolation))?;
+        }
         self.transaction.iter_mut().for_each(|it| it.status = TransactionStatus::InBlock);
+        Ok(())
     }
 
     /// `COMMIT` or `ROLLBACK`. Gives the name of what happened.
-    pub(super) fn end_block(&mut self, commit: bool) -> &'static str {
+    pub(super) fn end_block(&mut self, commit: bool, chain: bool) -> Result<&'static str> {
+        if chain {
+            self.block(if commit { "COMMIT AND CHAIN" } else { "ROLLBACK AND CHAIN" })?;
+        }
         if self.status() == TransactionStatus::Idle {
             let warning =
                 SqlState::NO_ACTIVE_TRANSACTION.error("there is no transaction in progress");
             self.output.report(Severity::Warning, &warning);
         }
         let commit = commit && self.status() != TransactionStatus::Failed;
+        // In PostgreSQL an error outside any savepoint has already undone the block's level.
+        let is_undone =
+            |it: &&Transaction| it.status == TransactionStatus::Failed && it.savepoints.is_empty();
+        let undone = self.transaction.as_ref().filter(is_undone);
+        let level = undone.map_or(&self.settings, |it| &it.settings_before).isolation().to_owned();
         self.end_transaction(commit);
-        if commit { "COMMIT" } else { "ROLLBACK" }
+        if chain {
+            self.settings.set(ISOLATION, Some(&level))?;
+            self.transaction = Some(Transaction::new(super::now(), &self.settings));
+            self.begin(None)?;
+        }
+        Ok(if commit { "COMMIT" } else { "ROLLBACK" })
     }
 
     pub(super) fn end_implicit_transaction(&mut self) {
@@ -96,10 +200,7 @@ impl Session {
 
     pub(super) fn block(&mut self, command: &str) -> Result<&mut Transaction> {
         let block = self.transaction.as_mut().filter(|it| it.status != TransactionStatus::Idle);
-        block.ok_or_else(|| {
-            SqlState::NO_ACTIVE_TRANSACTION
-                .error(format!("{command} can only be used in transaction blocks"))
-        })
+        block.ok_or_else(|| only_in_blocks(command))
     }
 
     pub(super) fn set_savepoint(&mut self, name: &str) -> Result<()> {
@@ -118,10 +219,10 @@ impl Session {
     }
 
     pub(super) fn roll_back_to(&mut self, name: &str) -> Result<()> {
-        let read_at = self.settings.read_at();
+        let (read_at, is_fixed) = (self.settings.read_at(), self.has_fixed_read_at());
         let block = self.block("ROLLBACK TO SAVEPOINT")?;
         let index = block.savepoint(name)?;
-        if block.reading.is_some() && block.savepoints[index].settings.read_at() != read_at {
+        if is_fixed && block.savepoints[index].settings.read_at() != read_at {
             return Err(SqlState::ACTIVE_TRANSACTION.error(format!(
                 "cannot roll back to savepoint \"{name}\": that would change {READ_AT} after the \
                  transaction's first query; roll back the whole transaction"
@@ -136,4 +237,9 @@ impl Session {
         self.portals.retain(|name, _| portals.contains(name));
         Ok(())
     }
+}
+
+fn only_in_blocks(command: &str) -> Error {
+    SqlState::NO_ACTIVE_TRANSACTION
+        .error(format!("{command} can only be used in transaction blocks"))
 }

@@ -121,7 +121,10 @@ fn script(source: Source, question: &Question) -> String {
              SET LOCAL enable_seqscan = on; {totals}; COMMIT"
         ),
         (true, false) => format!("{lists}; SHOW tidemark.last_position"),
-        (true, true) => format!("BEGIN; {lists}; {totals}; SELECT tidemark_position(); COMMIT"),
+        (true, true) => format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; {lists}; {totals};
+             SELECT tidemark_position(); COMMIT"
+        ),
     }
 }
 
