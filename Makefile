@@ -2,6 +2,7 @@
 
 # Where rustup puts cargo, for shells that have not read a profile.
 export PATH := $(PATH):$(HOME)/.cargo/bin
+NEXTEST = target/tools/bin/cargo-nextest
 
 # Leaves target/release/tidemark.
 build:
@@ -12,10 +13,42 @@ build:
 demo: build
 	@scripts/demo
 
-test: lint
+test: lint test-suite
+
+# ARGS go to nextest: ARGS="--test gateway pooling".
+.PHONY: test-suite
+test-suite: test-programs $(NEXTEST)
+	@scripts/test $(ARGS)
+	$(if $(ARGS),,cargo test --locked --workspace --doc)
+
+# Two minutes of the shortest tests, from every module.
+.PHONY: test-quick
+test-quick: test-programs $(NEXTEST)
+	@scripts/test --profile quick
+
+# After a whole run on a quiet machine: its times order the queue from now on.
+.PHONY: record-times
+record-times:
+	LC_ALL=C sort target/times.tsv >tests/times.tsv
+
+.PHONY: test-programs
+test-programs: test-dependencies
+	cargo test --locked --workspace --no-run
+
+$(NEXTEST):
+	cargo install --quiet --locked --debug --root target/tools cargo-nextest@0.9.132
+
+.PHONY: test-dependencies
+test-dependencies:
+	@scripts/install-dependencies --linters
 	@scripts/python -c ""
 	@scripts/node -e ""
-	@scripts/test
+
+# Packages cannot be installed side by side.
+.PHONY: ci-dependencies
+ci-dependencies: test-dependencies
+	@scripts/install-dependencies --faults
+	@scripts/install-dependencies --browser
 
 # A cluster of the release build, for a few seconds.
 .PHONY: test-release
@@ -46,10 +79,12 @@ check-promises: build
 	@scripts/install-dependencies --faults
 	tests/promises/check target/release/tidemark --seed $(SEED) --minutes $(MINUTES) $(ARGS)
 
-lint:
-	@scripts/install-dependencies --linters
+# Clippy has a directory of its own, so that it can run beside the tests' build.
+lint: test-dependencies
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	scripts/lint-scripts
+	scripts/planted-bugs --check
+	cargo clippy --locked --workspace --all-targets --target-dir target/clippy -- -D warnings
 
 # About ten minutes, on a quiet machine. ARGS picks parts and sizes: ARGS="hot-row pauses --seconds 5".
 .PHONY: bench-commit
@@ -166,7 +201,7 @@ test-huge:
 
 # The dashboard in a real browser. Debian has the package; elsewhere, put a `chromium` on the PATH.
 .PHONY: test-browser
-test-browser:
+test-browser: test-programs
 	@scripts/install-dependencies --browser
 	cargo test --locked --workspace --test browser
 

@@ -19,7 +19,6 @@ pub struct Cluster {
     ports: Ports,
     /// Cleans up when its stdin closes, which it does even if this process is killed.
     janitor: Child,
-    _room: Option<fs::File>,
 }
 
 impl Cluster {
@@ -35,18 +34,17 @@ impl Cluster {
         cluster
     }
 
-    /// Waits for room on the machine, and gives a cluster that is yet to be created.
+    /// A cluster that is yet to be created.
     pub async fn prepare() -> Cluster {
-        Cluster::allocate(Some(crate::room::take_place().await))
+        Cluster::allocate()
     }
 
-    /// A second cluster for the same test, yet to be created. It does not wait for room, since the
-    /// first may have the last of it.
+    /// A second cluster for the same test, yet to be created.
     pub fn prepare_another(&self) -> Cluster {
-        Cluster::allocate(None)
+        Cluster::allocate()
     }
 
-    fn allocate(room: Option<fs::File>) -> Cluster {
+    fn allocate() -> Cluster {
         let dir =
             tempfile::Builder::new().prefix("tidemark-").tempdir().expect("a temporary directory");
         let dir = dir.keep().canonicalize().expect("it exists");
@@ -64,7 +62,7 @@ impl Cluster {
             .process_group(0)
             .spawn()
             .expect("sh runs");
-        Cluster { dir, ports: Ports::reserve(), janitor, _room: room }
+        Cluster { dir, ports: Ports::reserve(), janitor }
     }
 
     /// The `tidemark` that was built with the running test or benchmark.

@@ -23,7 +23,6 @@ mod faults;
 mod forgery;
 pub mod oracle;
 mod ports;
-mod room;
 mod sql;
 mod status;
 pub mod still;
