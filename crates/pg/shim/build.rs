@@ -1,25 +1,16 @@
 //! Compiles the C library against PostgreSQL's own headers, so that the crate can embed it.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::{env, fs};
 
 #[path = "src/layout.rs"]
 #[allow(dead_code)]
 mod layout;
 
-/// Names the directory of the server's headers, where it is not the distribution's.
-const INCLUDE_DIR_VARIABLE: &str = "TIDEMARK_PG_INCLUDE";
-
 fn main() {
     println!("cargo::rerun-if-changed=c");
-    println!("cargo::rerun-if-env-changed={INCLUDE_DIR_VARIABLE}");
-    let version = pgformat::MAJOR_VERSION;
-    let headers = env::var(INCLUDE_DIR_VARIABLE)
-        .unwrap_or(format!("/usr/include/postgresql/{version}/server"));
-    assert!(
-        Path::new(&headers).join("fmgr.h").is_file(),
-        "PostgreSQL's headers are not in {headers}; run `make build`, which installs postgresql-server-dev-{version}"
-    );
+    let headers =
+        installed::of(pgformat::Version::DEFAULT).unwrap_or_else(|why| panic!("{why}")).headers;
 
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     fs::write(out.join("layout.h"), layout::c_header()).expect("cannot write layout.h");
@@ -40,7 +31,7 @@ fn main() {
         .args(["-D_GNU_SOURCE", "-fno-strict-aliasing", "-fwrapv"])
         // Fortified headers define the very functions that the library replaces.
         .arg("-U_FORTIFY_SOURCE")
-        .args(["-isystem", &headers, "-I"])
+        .args(["-isystem", headers, "-I"])
         .arg(&out)
         .args(sources.filter(|path| path.extension().is_some_and(|extension| extension == "c")))
         .args(["-ldl", "-o"])

@@ -147,6 +147,7 @@ impl UpOptions {
 
     pub fn init_options(&self) -> InitOptions {
         InitOptions {
+            version: None,
             first_xid: self.first_xid,
             first_multixact: self.first_multixact,
             first_multixact_offset: self.first_multixact_offset,

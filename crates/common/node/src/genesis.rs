@@ -11,6 +11,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use nix::fcntl::OFlag;
+use pgformat::Version;
 use pgformat::control::{CONTROL_PATH, Checkpoint, ControlFile};
 use pgformat::genesis::{Counters, Genesis};
 
@@ -20,9 +21,11 @@ use crate::postgres::{Postgres, open_within};
 /// way to a far one.
 const STEP_MAX: u32 = 1_500_000_000;
 
-/// Where the counters begin, so that a test can see them wrap around. `None` leaves initdb's value.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct InitOptions {
+    /// `None` for that of [`Postgres::find`].
+    pub version: Option<Version>,
+    /// Where the counters begin, so that a test can see them wrap around. `None` leaves initdb's value.
     pub first_xid: Option<u64>,
     pub first_multixact: Option<u32>,
     pub first_multixact_offset: Option<u32>,
@@ -30,7 +33,7 @@ pub struct InitOptions {
 
 /// Runs initdb in a temporary directory. It blocks for about a second.
 pub fn create(superuser: &str, password: &str, options: &InitOptions) -> Result<Genesis> {
-    let postgres = Postgres::find()?;
+    let postgres = options.version.map_or_else(Postgres::find, Postgres::with_version)?;
     postgres.require_beyond_reach(&std::env::temp_dir().canonicalize()?)?;
     let private = Permissions::from_mode(0o700);
     let scratch = tempfile::Builder::new()
@@ -50,7 +53,9 @@ pub fn create(superuser: &str, password: &str, options: &InitOptions) -> Result<
 
     let mut initdb = cluster.command("initdb", &["--no-sync", "--username", superuser]);
     initdb.args(["--encoding=UTF8", "--locale=C.UTF-8", "--auth=scram-sha-256"]);
+    initdb.args(cluster.postgres.version().initdb_options());
     run(initdb.arg("--pwfile").arg(password_file), "")?;
+    cluster.stamp_version()?;
     cluster.move_counters(options)?;
     // Drops initdb's own log, and starts a new segment with a checkpoint.
     run(&mut cluster.command("pg_resetwal", &[]), "")?;
@@ -71,7 +76,7 @@ pub fn unpack(genesis: &Genesis, data: &Path) -> Result<()> {
     for file in &backup.files {
         fs::write(data.join(&file.path), &file.contents)?;
     }
-    Postgres::find()?.hand_over(data)
+    Postgres::with_version(genesis.version())?.hand_over(data)
 }
 
 struct NewCluster {
@@ -88,6 +93,11 @@ impl NewCluster {
 
     fn checkpoint(&self) -> Result<Checkpoint> {
         Ok(ControlFile::try_from(read(&self.data, CONTROL_PATH)?)?.checkpoint())
+    }
+
+    fn stamp_version(&self) -> Result<()> {
+        let stamped = ControlFile::try_from(read(&self.data, CONTROL_PATH)?)?.stamped();
+        Ok(open_within(&self.data, CONTROL_PATH, OFlag::O_WRONLY)?.write_all(&stamped)?)
     }
 
     fn move_counters(&self, options: &InitOptions) -> Result<()> {

@@ -8,29 +8,45 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use base::ClusterId;
 use nix::fcntl::{OFlag, open, openat};
 use nix::sys::stat::Mode;
 use nix::unistd::{Uid, User};
-use pgformat::MAJOR_VERSION;
+use pgformat::Version;
 
-/// Names the directory of PostgreSQL's programs, where it is not the distribution's.
+/// Names the directory of PostgreSQL's programs, where it is not the one that the build found.
 const BIN_DIR_VARIABLE: &str = "TIDEMARK_PG_BIN";
 
+/// Names the version for a new cluster. Any test can be run on another version with it.
+pub const VERSION_VARIABLE: &str = "TIDEMARK_POSTGRES";
+
 pub struct Postgres {
+    version: Version,
     bin_dir: PathBuf,
+    headers: &'static Path,
     /// PostgreSQL refuses to run as root.
     stand_in: Option<User>,
 }
 
 impl Postgres {
+    /// The one that a new cluster gets, unless it is asked for another.
     pub fn find() -> Result<Postgres> {
-        let bin_dir = std::env::var_os(BIN_DIR_VARIABLE).map_or_else(
-            || format!("/usr/lib/postgresql/{MAJOR_VERSION}/bin").into(),
-            PathBuf::from,
-        );
+        let asked = std::env::var(VERSION_VARIABLE).ok().filter(|it| !it.is_empty());
+        Postgres::with_version(asked.map_or(Ok(Version::DEFAULT), |it| it.parse())?)
+    }
+
+    /// The one that this cluster runs.
+    pub fn of(cluster: ClusterId) -> Result<Postgres> {
+        Postgres::with_version(Version::of(cluster)?)
+    }
+
+    pub fn with_version(version: Version) -> Result<Postgres> {
+        let built_for = installed::of(version).map_err(anyhow::Error::msg)?;
+        let bin_dir = std::env::var_os(BIN_DIR_VARIABLE).unwrap_or(built_for.programs.into());
+        let bin_dir = PathBuf::from(bin_dir);
         anyhow::ensure!(
             bin_dir.join("postgres").is_file(),
-            "PostgreSQL {MAJOR_VERSION} is not in {}; install postgresql-{MAJOR_VERSION} or set {BIN_DIR_VARIABLE}",
+            "PostgreSQL {version} is not in {}; install postgresql-{version} or set {BIN_DIR_VARIABLE}",
             bin_dir.display()
         );
         let unprivileged = || {
@@ -40,14 +56,23 @@ impl Postgres {
             user.context("PostgreSQL cannot run as root, and there is no user postgres or nobody")
         };
         let stand_in = Uid::effective().is_root().then(unprivileged).transpose()?;
-        Ok(Postgres { bin_dir, stand_in })
+        Ok(Postgres { version, bin_dir, headers: Path::new(built_for.headers), stand_in })
+    }
+
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// The server's, where the build found them.
+    pub fn headers(&self) -> &Path {
+        self.headers
     }
 
     pub fn minor_version(&self) -> Result<u32> {
         let printed = Command::new(self.program("postgres")).arg("--version").output()?.stdout;
         let printed = String::from_utf8_lossy(&printed);
         let minor = printed
-            .split_once(&format!(" {MAJOR_VERSION}."))
+            .split_once(&format!(" {}.", self.version))
             .and_then(|(_, rest)| rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok());
         minor.with_context(|| format!("PostgreSQL gives its version as {printed:?}"))
     }

@@ -40,7 +40,8 @@ pub struct Server {
     pub catalogs: SystemCatalogs,
     pub cluster: ClusterConfig,
     /// Of the PostgreSQL that is installed.
-    minor_version: u32,
+    /// Major and minor.
+    version: (u32, u32),
     /// Of the key that the `tidemark` command gives as any role's password.
     operators_verifier: String,
     /// Of the cluster's secret, which stands for the founder's password once that is too old to trust.
@@ -56,7 +57,8 @@ impl Server {
         engine: Engine,
         catalogs: SystemCatalogs,
     ) -> anyhow::Result<Server> {
-        let minor_version = node::postgres::Postgres::find()?.minor_version()?;
+        let postgres = node::postgres::Postgres::of(cluster.id)?;
+        let version = (postgres.version().major(), postgres.minor_version()?);
         let key = cluster.secret.derive(GATEWAY_KEY_PURPOSE);
         Ok(Server {
             operators_verifier: scram_sha_256(key.reveal().as_bytes()),
@@ -66,7 +68,7 @@ impl Server {
             engine,
             catalogs,
             cluster,
-            minor_version,
+            version,
             sessions: Arc::default(),
         })
     }
@@ -179,7 +181,7 @@ impl Server {
         let stored = cluster_wide.chain(stored);
         let found = &then.unwrap_or(catalog).databases[&identity.database];
         let collation = &found.definitions.default_collation;
-        let settings = Settings::at_login(role, collation, self.minor_version, stored, parameters)?;
+        let settings = Settings::at_login(role, collation, self.version, stored, parameters)?;
         Ok((identity, settings))
     }
 
@@ -190,7 +192,7 @@ impl Server {
         parameters: &BTreeMap<String, String>,
     ) -> Result<Option<Reading>> {
         let (collation, stored) = (Definitions::default().default_collation, std::iter::empty());
-        let asked = Settings::at_login(role, &collation, 0, stored, parameters.clone());
+        let asked = Settings::at_login(role, &collation, (0, 0), stored, parameters.clone());
         match asked.map(|it| (it.read_at(), Instant::now() + it.max_wait())) {
             Ok((choice @ (Choice::Exactly(_) | Choice::AtTime(_)), deadline)) => {
                 self.positions.read(choice, deadline).await.map(Some)

@@ -78,7 +78,7 @@ impl Supervisor {
         let pages = PageClient::new(&config.cluster);
         let throttle = Throttle::start(pages.clone());
         Ok(Supervisor {
-            postgres: Postgres::find()?,
+            postgres: Postgres::of(config.cluster.id)?,
             succession: Succession::new(&config, pages.clone(), throttle.clone()),
             unlogged: Unlogged::new(config.dir.clone(), status.subscribe()),
             is_forked: fork::watch(config.cluster.clone()),
@@ -218,7 +218,7 @@ impl Supervisor {
         if stored::are_all_ignored(cluster) {
             settings.left_out = stored;
         } else if !stored.is_empty() && self.doubts_stored_settings {
-            let (postgres, pages) = (Postgres::find()?, self.pages.clone());
+            let (postgres, pages) = (Postgres::of(self.config.cluster.id)?, self.pages.clone());
             let standby = Standby { postgres, pages, state, position: inherited.end };
             let trials = Trials { config: &self.config, standby, settings: settings.for_trial() };
             settings.left_out = trials.find_faulty().await;

@@ -303,7 +303,13 @@ fn change_bytes(page: PageId, slot: usize, lsn: Lsn) -> Vec<u8> {
             .as_flattened(),
     );
     bytes.extend(data);
-    let record = Record::parse(&RawRecord { start: lsn, end: lsn, bytes: &bytes }).unwrap();
+    let record = Record::parse(&RawRecord {
+        version: pgformat::Version::V15,
+        start: lsn,
+        end: lsn,
+        bytes: &bytes,
+    })
+    .unwrap();
     Splitter::default().split(&record).unwrap().next().unwrap().bytes.to_vec()
 }
 

@@ -16,7 +16,7 @@ use crate::relation::{BLOCKS_PER_FILE, BlockNumber, Fork, Oid, RelFork};
 use crate::sealed::{DecodeError, Seal};
 use crate::state::{self, ClusterState};
 use crate::wal::{self, Encoder, LOG_PAGE_BYTES, LogEnd, SEGMENT_BYTES};
-use crate::{MAJOR_VERSION, PAGE_BYTES};
+use crate::{PAGE_BYTES, Version};
 
 const SEAL: Seal = Seal { what: "boot state", magic: *b"TMbt", format: state::FORMAT };
 
@@ -91,7 +91,9 @@ impl BootState {
         let Some(page) = self.state.skip_xids(count) else { return Vec::new() };
         // PostgreSQL's own recovery cannot use a page of commit status that no record has begun.
         let mut encoder = Encoder::new(self.state.cluster_id(), self.log_end);
-        let record = encoder.record(Rmgr::Clog as u8, state::CLOG_ZERO_PAGE, &page.to_le_bytes());
+        let page =
+            &u64::from(page).to_le_bytes()[..self.state.version().formats().clog_page_number_bytes];
+        let record = encoder.record(Rmgr::Clog as u8, state::CLOG_ZERO_PAGE, page);
         self.log_end = encoder.log_end();
         record
     }
@@ -109,12 +111,15 @@ impl BootState {
     }
 
     pub fn boot(&self, mode: Mode, unix_seconds: u64) -> Boot {
-        let cluster = self.state.cluster_id();
+        let (cluster, version) = (self.state.cluster_id(), self.state.version());
         let start = wal::next_record_start(self.log_end.end);
         let counters = self.state.checkpoint(start, unix_seconds);
         let mut encoder = Encoder::new(cluster, self.log_end);
-        let checkpoint =
-            encoder.record(Rmgr::Xlog as u8, state::XLOG_CHECKPOINT_SHUTDOWN, &counters.to_bytes());
+        let checkpoint = encoder.record(
+            Rmgr::Xlog as u8,
+            state::XLOG_CHECKPOINT_SHUTDOWN,
+            &counters.to_bytes(version),
+        );
 
         let limits = match mode {
             // A primary with other settings sees the difference and logs it, for stock standbys.
@@ -124,8 +129,8 @@ impl BootState {
         let control = self.state.first_control().after_shutdown(counters, limits);
 
         let databases: Vec<_> = self.databases().into_iter().map(database_path).collect();
-        let mut files = vec![File::new(CONTROL_PATH, control), version_file("")];
-        files.extend(databases.iter().map(|path| version_file(&format!("{path}/"))));
+        let mut files = vec![File::new(CONTROL_PATH, control), version_file("", version)];
+        files.extend(databases.iter().map(|path| version_file(&format!("{path}/"), version)));
         files.extend(self.state.files());
         files.extend(log_segments(cluster, self.log_end.end, &checkpoint));
         if mode == Mode::Standby {
@@ -167,8 +172,8 @@ impl BootState {
     }
 }
 
-fn version_file(prefix: &str) -> File {
-    File::new(format!("{prefix}PG_VERSION"), format!("{MAJOR_VERSION}\n"))
+fn version_file(prefix: &str, version: Version) -> File {
+    File::new(format!("{prefix}PG_VERSION"), format!("{version}\n"))
 }
 
 /// An empty fork still has its first file.

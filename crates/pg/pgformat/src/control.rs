@@ -3,22 +3,21 @@
 use base::{ClusterId, Lsn};
 use serde::{Deserialize, Serialize};
 
-use crate::PAGE_BYTES;
 use crate::record::{Reader, Truncated};
 use crate::relation::{BLOCKS_PER_FILE, Oid};
 use crate::wal::{LOG_PAGE_BYTES, SEGMENT_BYTES, TIMELINE};
+use crate::{PAGE_BYTES, Version};
 
 pub const CONTROL_PATH: &str = "global/pg_control";
 
 pub(crate) const WAL_LEVEL_REPLICA: u32 = 1;
 
-const CONTROL_VERSION: u32 = 1300;
 const FILE_BYTES: usize = 8192;
 const STATE_SHUT_DOWN: u32 = 1;
 const FIRST_UNLOGGED_LSN: u64 = 1000;
 
-/// Where the fields of `ControlFileData` are.
-mod at {
+/// Where the fields of `ControlFileData` are, in every version.
+pub mod at {
     pub const VERSION: usize = 8;
     pub const STATE: usize = 16;
     pub const TIME: usize = 24;
@@ -32,7 +31,6 @@ mod at {
     pub const LOG_PAGE_BYTES: usize = 224;
     pub const SEGMENT_BYTES: usize = 228;
     pub const DATA_CHECKSUMS: usize = 252;
-    pub const CHECKSUM: usize = 288;
 }
 
 /// The counters in a checkpoint, as wide as PostgreSQL keeps them.
@@ -55,7 +53,7 @@ impl Checkpoint {
 
     pub(crate) fn read(reader: &mut Reader) -> Result<Checkpoint, Truncated> {
         let redo = Lsn(reader.u64()?);
-        reader.skip(16)?; // Two timelines and full_page_writes.
+        reader.skip(16)?; // Two timelines, full_page_writes and perhaps wal_level.
         Ok(Checkpoint {
             redo,
             next_xid: reader.u64()?,
@@ -71,10 +69,12 @@ impl Checkpoint {
     }
 
     /// The body of a shutdown checkpoint, with full-page writes and commit timestamps off.
-    pub(crate) fn to_bytes(self) -> Vec<u8> {
+    pub(crate) fn to_bytes(self, version: Version) -> Vec<u8> {
+        let wal_level =
+            if version.formats().checkpoint_has_wal_level { WAL_LEVEL_REPLICA } else { 0 };
         let mut bytes = Vec::with_capacity(Checkpoint::BYTES);
         bytes.extend(self.redo.0.to_le_bytes());
-        bytes.extend([TIMELINE, TIMELINE, 0, 0].into_iter().flat_map(u32::to_le_bytes));
+        bytes.extend([TIMELINE, TIMELINE, 0, wal_level].into_iter().flat_map(u32::to_le_bytes));
         bytes.extend(self.next_xid.to_le_bytes());
         let counters = [
             self.next_oid,
@@ -142,12 +142,15 @@ impl TryFrom<Vec<u8>> for ControlFile {
 
     fn try_from(mut bytes: Vec<u8>) -> Result<ControlFile, ControlError> {
         let require = |holds: bool, problem| holds.then_some(()).ok_or(ControlError(problem));
-        require(bytes.len() >= at::CHECKSUM + 4, "it is too short")?;
-        bytes.truncate(at::CHECKSUM + 4);
+        let version = version_in(&bytes).ok_or(ControlError(
+            "it is of a version of PostgreSQL that this Tidemark does not run",
+        ))?;
+        let checksum_at = version.formats().control_checksum_at;
+        require(bytes.len() >= checksum_at + 4, "it is too short")?;
+        bytes.truncate(checksum_at + 4);
         let file = ControlFile(bytes);
         let is = |at, expected: u32| file.read(at, Reader::u32) == expected;
-        require(is(at::VERSION, CONTROL_VERSION), "it is of another version of PostgreSQL")?;
-        require(is(at::CHECKSUM, checksum(&file.0)), "its checksum is wrong")?;
+        require(is(checksum_at, crc32c::crc32c(&file.0[..checksum_at])), "its checksum is wrong")?;
         require(is(at::STATE, STATE_SHUT_DOWN), "PostgreSQL was not shut down cleanly")?;
         require(is(at::DATA_CHECKSUMS, 0), "data checksums are on")?;
         require(
@@ -166,6 +169,16 @@ impl ControlFile {
         ClusterId(self.read(0, Reader::u64))
     }
 
+    pub fn version(&self) -> Version {
+        version_in(&self.0).expect("the file's version was checked")
+    }
+
+    /// The whole file, with an id that tells the cluster's version.
+    pub fn stamped(&self) -> Vec<u8> {
+        let id = self.version().stamp(self.cluster_id()).0.to_le_bytes();
+        sealed([&id, &self.0[id.len()..]].concat())
+    }
+
     pub fn checkpoint(&self) -> Checkpoint {
         self.read(at::CHECKPOINT, Checkpoint::read)
     }
@@ -180,15 +193,12 @@ impl ControlFile {
         let mut put = |at: usize, field: &[u8]| bytes[at..at + field.len()].copy_from_slice(field);
         put(at::TIME, &checkpoint.unix_seconds.to_le_bytes());
         put(at::CHECKPOINT_START, &checkpoint.redo.0.to_le_bytes());
-        put(at::CHECKPOINT, &checkpoint.to_bytes());
+        put(at::CHECKPOINT, &checkpoint.to_bytes(self.version()));
         // Unlogged relations start afresh, and so does the counter that stamps their pages.
         put(at::UNLOGGED_LSN, &FIRST_UNLOGGED_LSN.to_le_bytes());
         put(at::WAL_LEVEL, &WAL_LEVEL_REPLICA.to_le_bytes());
         put(at::LIMITS, &limits.to_bytes());
-        bytes.truncate(at::CHECKSUM);
-        bytes.extend(checksum(&bytes).to_le_bytes());
-        bytes.resize(FILE_BYTES, 0);
-        bytes
+        sealed(bytes)
     }
 
     fn read<'a, T>(
@@ -200,16 +210,26 @@ impl ControlFile {
     }
 }
 
-fn checksum(file: &[u8]) -> u32 {
-    crc32c::crc32c(&file[..at::CHECKSUM])
+fn version_in(file: &[u8]) -> Option<Version> {
+    let found = Reader::new(file.get(at::VERSION..)?).u32().ok()?;
+    Version::ALL.into_iter().find(|version| version.formats().control_version == found)
+}
+
+/// Renews the checksum at the end of the fields, and pads them to a whole file.
+fn sealed(mut fields: Vec<u8>) -> Vec<u8> {
+    fields.truncate(fields.len() - 4);
+    fields.extend(crc32c::crc32c(&fields).to_le_bytes());
+    fields.resize(FILE_BYTES, 0);
+    fields
 }
 
 impl ControlFile {
     /// Enough of a control file to hold a checkpoint. PostgreSQL would not start on it.
     pub(crate) fn imagined(checkpoint: Checkpoint) -> ControlFile {
-        let mut bytes = vec![0; at::CHECKSUM + 4];
+        let formats = Version::V15.formats();
+        let mut bytes = vec![0; formats.control_checksum_at + 4];
         for (at, value) in [
-            (at::VERSION, CONTROL_VERSION),
+            (at::VERSION, formats.control_version),
             (at::STATE, STATE_SHUT_DOWN),
             (at::PAGE_BYTES, PAGE_BYTES as u32),
             (at::BLOCKS_PER_FILE, BLOCKS_PER_FILE),

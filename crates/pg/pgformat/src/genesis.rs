@@ -8,7 +8,6 @@ use base::{ClusterId, Lsn};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::PAGE_BYTES;
 use crate::boot::{BootState, log_segments};
 use crate::control::{CONTROL_PATH, ControlFile};
 use crate::directory::{DataDirectory, File};
@@ -16,6 +15,7 @@ use crate::relation::{BlockNumber, Fork, RelFile, RelFork};
 use crate::sealed::{DecodeError, Seal};
 use crate::state::ClusterState;
 use crate::wal::{self, LogEnd, Scanner};
+use crate::{PAGE_BYTES, Version};
 
 const SEAL: Seal = Seal { what: "genesis", magic: *b"TMgn", format: 1 };
 
@@ -56,6 +56,9 @@ impl Genesis {
         let control =
             files.get_mut(CONTROL_PATH).ok_or_else(|| unusable("it has no pg_control"))?;
         let reset = ControlFile::try_from(control.to_vec()).map_err(unusable)?;
+        if Version::of(reset.cluster_id()).map_err(unusable)? != reset.version() {
+            return Err(unusable("its id does not tell its version of PostgreSQL"));
+        }
         // pg_resetwal claims wal_level = minimal, which archive recovery refuses to start from.
         *control = reset.after_shutdown(reset.checkpoint(), reset.limits()).into();
         let control = ControlFile::try_from(control.to_vec()).map_err(unusable)?;
@@ -98,6 +101,10 @@ impl Genesis {
 
     pub fn cluster_id(&self) -> ClusterId {
         self.state.cluster_id()
+    }
+
+    pub fn version(&self) -> Version {
+        self.state.version()
     }
 
     /// The start of the log, which is a segment's, and its bytes up to [`Genesis::log_end`].

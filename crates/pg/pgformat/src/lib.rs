@@ -13,12 +13,12 @@ pub mod relation;
 mod sealed;
 pub mod state;
 pub mod toast;
+mod version;
 pub mod view;
 pub mod wal;
 
 pub use sealed::DecodeError;
-
-pub const MAJOR_VERSION: u32 = 15;
+pub use version::{Formats, UnknownVersion, Version};
 
 /// The size of a relation's page.
 pub const PAGE_BYTES: usize = 8192;

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use base::{ClusterId, Lsn};
-use pgformat::catalog::{self, CatalogRow, Row};
+use pgformat::Version;
+use pgformat::catalog::{self, CatalogRow};
 use pgformat::heap::{HeapPage, Malformed, Tuple, clear_free_space};
 use pgformat::record::{Reader, Record};
 use pgformat::redo::{self, Splitter};
@@ -40,13 +41,17 @@ pub fn log(input: &[u8]) -> Option<()> {
 
 /// A page, and records that find it wherever they look. Each is also tried as a stored change.
 pub fn redo(input: &[u8]) -> Option<()> {
+    Version::ALL.map(|version| redo_in(version, input)).into_iter().flatten().next()
+}
+
+fn redo_in(version: Version, input: &[u8]) -> Option<()> {
     let ([front, back], records) = parts(input);
     let (first, mut pages) = (page_of(front, back), HashMap::new());
     let (mut state, mut splitter) = (ClusterState::imagined(NEXT_XID), Splitter::default());
     for bytes in records {
         let (start, end) = (Lsn(SEGMENT_BYTES), Lsn(SEGMENT_BYTES + bytes.len() as u64));
         let _ = redo::apply(bytes, 0, end, &mut first.clone());
-        let record = Record::parse(&RawRecord { start, end, bytes }).ok()?;
+        let record = Record::parse(&RawRecord { version, start, end, bytes }).ok()?;
         pgformat::state::relation_events(&record).ok()?;
         state.follow(&record).ok()?;
         for change in splitter.split(&record).ok()? {
@@ -86,7 +91,9 @@ fn metapage() -> pgformat::page::PageBytes {
 fn catalog_rows(tuple: Tuple) {
     macro_rules! read_as {
         ($($row:ident),*) => {$(
-            let _ = catalog::$row::read(&mut Row::new(tuple, &mut |_| Err(Malformed("no chunks"))));
+            for version in Version::ALL {
+                let _ = catalog::$row::decode(version, tuple, &mut |_| Err(Malformed("no chunks")));
+            }
         )*};
     }
     read_as!(PgAttribute, PgClass, PgCollation, PgEnum, PgIndex, PgInherits, PgNamespace);

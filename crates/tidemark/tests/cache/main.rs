@@ -30,7 +30,7 @@ async fn cache_file(cluster: &Cluster) -> PathBuf {
 /// A library for PostgreSQL, from a file in this folder.
 async fn compile(source: &str) -> TempPath {
     let library = NamedTempFile::with_suffix(".so").unwrap().into_temp_path();
-    let headers = format!("-I/usr/include/postgresql/{}/server", pgformat::MAJOR_VERSION);
+    let headers = format!("-I{}", node::postgres::Postgres::find().unwrap().headers().display());
     let source = format!("{}/tests/cache/{source}", env!("CARGO_MANIFEST_DIR"));
     run(Command::new("cc").args(["-shared", "-fPIC", &headers, &source, "-o"]).arg(&library)).await;
     std::fs::set_permissions(&library, PermissionsExt::from_mode(0o755)).unwrap();

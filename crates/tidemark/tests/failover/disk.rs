@@ -104,7 +104,7 @@ async fn damage_to_any_file_that_is_read_again_ends_the_incarnation() {
 async fn restless_writer(cluster: &Cluster, dir: &Path, changes_meanwhile: bool) -> [String; 2] {
     fs::set_permissions(dir, PermissionsExt::from_mode(0o755)).unwrap();
     let library = dir.join("restless.so");
-    let headers = format!("-I/usr/include/postgresql/{}/server", pgformat::MAJOR_VERSION);
+    let headers = format!("-I{}", node::postgres::Postgres::find().unwrap().headers().display());
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/restless_writer.c");
     let options = ["-shared", "-fPIC", "-pthread", &headers, source, "-o"];
     run(Command::new("cc").args(options).arg(&library)).await;

@@ -12,7 +12,7 @@ async fn with_shortcuts() -> (Cluster, TempDir) {
     let dir = tempfile::tempdir().unwrap();
     std::fs::set_permissions(&dir, PermissionsExt::from_mode(0o755)).unwrap();
     let library = dir.path().join("shortcuts.so");
-    let headers = format!("-I/usr/include/postgresql/{}/server", pgformat::MAJOR_VERSION);
+    let headers = format!("-I{}", node::postgres::Postgres::find().unwrap().headers().display());
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/shortcuts.c");
     run(Command::new("cc").args(["-shared", "-fPIC", &headers, source, "-o"]).arg(&library)).await;
     let cluster = Cluster::start_with(&["--set", "autovacuum=off"]).await;

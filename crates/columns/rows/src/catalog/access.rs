@@ -46,6 +46,7 @@ pub struct Role {
     pub valid_until: Option<i64>,
     pub(super) inherits: bool,
     pub(super) bypasses_row_security: bool,
+    /// Those whose privileges it has, if it inherits.
     pub(super) member_of: Vec<Oid>,
     pub(super) settings: Settings,
     #[serde(deserialize_with = "types::added::since::<4, _, _>")]

@@ -47,6 +47,7 @@ pub struct Rows {
     pub labels: Kept<PgEnum>,
     /// Also under their multiranges' oids.
     pub ranges: Kept<PgRange>,
+    /// Domains' own, and under a table its `NOT NULL`s that are not valid.
     pub constraints: Kept<PgConstraint>,
     pub collations: Kept<PgCollation>,
     pub functions: Kept<PgProc>,
@@ -186,7 +187,9 @@ impl Rows {
         scanner.advance(&mut self.ranges, touched, |it| {
             [it.range_type, it.multirange_type].map(of_type).into_iter().flatten()
         })?;
-        scanner.advance(&mut self.constraints, touched, |it| of_type(it.domain))?;
+        scanner.advance(&mut self.constraints, touched, |it| {
+            of_type(it.domain).or_else(|| class(it.unchecked_not_null?.0))
+        })?;
         scanner.advance(&mut self.casts, touched, |it| {
             of_type(it.source).and(of_type(it.target)).and(Some(it.oid))
         })

@@ -54,7 +54,8 @@ impl Shared {
     }
 
     fn role(&self, row: &PgAuthId, scanner: &mut Scanner) -> Result<Role, Error> {
-        let mut member_of = Vec::from_iter(self.memberships.under(row.oid).map(|it| it.role));
+        let inherited = self.memberships.under(row.oid).filter(|it| it.is_inherited);
+        let mut member_of = Vec::from_iter(inherited.map(|it| it.role));
         member_of.sort_unstable();
         Ok(Role {
             oid: row.oid,

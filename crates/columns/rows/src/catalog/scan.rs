@@ -9,7 +9,7 @@ use std::sync::Arc;
 use base::Lsn;
 use imbl::OrdMap;
 use pgformat::PAGE_BYTES;
-use pgformat::catalog::{CatalogRow, Packed, PgClass, Row, mapped_file};
+use pgformat::catalog::{CatalogRow, Packed, PgClass, mapped_file};
 use pgformat::heap::{HeapAddress, HeapPage};
 use pgformat::relation::{BlockNumber, Fork, Oid, RelFile};
 use pgformat::state::ClusterState;
@@ -106,7 +106,7 @@ impl<'a> Scanner<'a> {
         self.files.push(file);
         let blocks = self.blocks_to_read(kept, file, size);
 
-        let state = self.state();
+        let (state, version) = (self.state(), self.state().version());
         let mut toast = ToastReader::new(self.toast::<R>(), self.at, state);
         let (mut bytes, mut unsettled) = ([0; PAGE_BYTES], Unsettled::default());
         for block in blocks {
@@ -118,7 +118,7 @@ impl<'a> Scanner<'a> {
                 visibility.awaits.into_iter().for_each(|xid| unsettled.add(xid, block));
                 if visibility.is_visible {
                     let mut fetch = |pointer| toast.fetch(pointer, self.pages);
-                    let row = Arc::new(R::read(&mut Row::new(tuple, &mut fetch))?);
+                    let row = Arc::new(R::decode(version, tuple, &mut fetch)?);
                     let entry = |oid| ((oid, HeapAddress { block, slot }), row.clone());
                     rows.extend(keys(&row).into_iter().map(entry));
                 }

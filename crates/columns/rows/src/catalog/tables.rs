@@ -22,6 +22,15 @@ impl Builder<'_, '_> {
         let mut kind = self.kind(class)?;
         let attributes = self.attributes(oid);
         let live = || attributes.iter().filter(|attribute| !attribute.is_dropped);
+        if let Some(column) = live().find(|column| column.is_virtual) {
+            kind = unavailable(
+                class,
+                &format!(
+                    "has the virtual generated column \"{}\", which only the primary computes",
+                    column.name
+                ),
+            );
+        }
 
         // These are paid for first, because a column's type can be done without and they cannot.
         let missing_value = |column: &&PgAttribute| {
@@ -93,12 +102,17 @@ impl Builder<'_, '_> {
             number: attribute.number,
             name: attribute.name.clone(),
             pg_type,
-            not_null: attribute.is_not_null,
+            not_null: attribute.is_not_null && !self.has_unchecked_not_null(attribute),
             domain: self.domain(attribute.type_oid),
             collation: self.own_collation(attribute.collation),
             stored,
             missing: missing.map(Into::into),
         }
+    }
+
+    fn has_unchecked_not_null(&self, attribute: &PgAttribute) -> bool {
+        let mut constraints = self.under(|rows| &rows.constraints, attribute.relation);
+        constraints.any(|it| it.unchecked_not_null == Some((attribute.relation, attribute.number)))
     }
 
     fn indexes(&self, table: Oid) -> Vec<&PgIndex> {

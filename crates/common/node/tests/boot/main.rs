@@ -144,6 +144,7 @@ async fn ids_wrap_around_and_old_ones_are_forgotten() -> Result<()> {
         first_xid: Some(LAP - 5000),
         first_multixact: Some(u32::MAX - 2500),
         first_multixact_offset: Some(u32::MAX - 4000),
+        ..InitOptions::default()
     })
     .await?;
     let first_xid = lineage.state.next_xid();

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pgformat::MAJOR_VERSION;
 use rows::catalog::Role;
 use types::definitions::Provider;
 use types::text::{Encoding, IntervalStyle, Style};
@@ -161,18 +160,18 @@ impl Settings {
     pub fn at_login<'a>(
         role: &Role,
         collation: &Collation,
-        minor_version: u32,
+        (major_version, minor_version): (u32, u32),
         stored: impl Iterator<Item = (&'a str, &'a str)>,
         mut asked: BTreeMap<String, String>,
     ) -> Result<Settings> {
         let defaults = KNOWN.iter().map(|(name, default, _)| (*name, *default));
         let is_superuser = if role.is_superuser { "on" } else { "off" };
-        let version = format!("{MAJOR_VERSION}.{minor_version} (Tidemark)");
+        let version = format!("{major_version}.{minor_version} (Tidemark)");
         let (collate, ctype) = match &collation.provider {
             Provider::Libc { collate, ctype } => (collate, ctype),
             Provider::Icu { locale } => (locale, locale),
         };
-        let version_number = format!("{MAJOR_VERSION}{minor_version:04}");
+        let version_number = format!("{major_version}{minor_version:04}");
         let values = defaults.chain([
             ("is_superuser", is_superuser),
             ("session_authorization", &role.name),

@@ -1,19 +1,23 @@
 //! The rows of the system catalogs that say what a table is and who may read it.
 //!
-//! Each struct reads its catalog's columns in order, and keeps those that a reader of tables needs.
+//! Each struct names, in their order, those of its catalog's columns that a reader of tables needs.
 
+mod columns;
+mod locales;
 mod objects;
 mod row;
 mod shared;
 
+pub use locales::Locales;
 pub use objects::{
-    Locales, PgAttribute, PgCast, PgClass, PgCollation, PgConstraint, PgEnum, PgIndex, PgInherits,
+    PgAttribute, PgCast, PgClass, PgCollation, PgConstraint, PgEnum, PgIndex, PgInherits,
     PgNamespace, PgOperator, PgProc, PgRange, PgRewrite, PgType,
 };
-pub use row::{Grant, Packed, Privilege, Row};
+pub use row::{Fetch, Grant, Packed, Privilege, Row};
 pub use shared::{PgAuthId, PgAuthMembers, PgDatabase, PgDbRoleSetting};
 
-use crate::heap::Malformed;
+use crate::Version;
+use crate::heap::{Malformed, Tuple};
 use crate::record::Reader;
 use crate::relation::Oid;
 
@@ -34,6 +38,14 @@ pub trait CatalogRow: PartialEq + Sized {
     const TOAST: Option<(Oid, Oid)> = None;
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E>;
+
+    fn decode<'a, E: From<Malformed>>(
+        version: Version,
+        tuple: Tuple<'a>,
+        fetch: &'a mut Fetch<'a, E>,
+    ) -> Result<Self, E> {
+        Self::read(&mut Row::new(version, Self::NAME, tuple, fetch))
+    }
 }
 
 /// Finds the file of a catalog that cannot be looked up in `pg_class`, such as `pg_class`.

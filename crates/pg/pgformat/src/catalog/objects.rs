@@ -1,6 +1,7 @@
 //! The catalogs that each database has for itself.
 
-use super::{CatalogRow, FIRST_USER_OID, Grant, Packed, Row};
+use super::locales::LocaleColumns;
+use super::{CatalogRow, FIRST_USER_OID, Grant, Locales, Packed, Row};
 use crate::heap::{Layout, Malformed};
 use crate::relation::Oid;
 
@@ -8,9 +9,6 @@ const INTERNAL_LANGUAGE: Oid = 12;
 const C_LANGUAGE: Oid = 13;
 const SQL_LANGUAGE: Oid = 14;
 const HEAP_ACCESS_METHOD: Oid = 2;
-
-/// The C library has no such locale, so whatever needs the collation is refused.
-const UNKNOWN_LOCALE: &str = "(one whose name or version is too long)";
 
 #[derive(PartialEq)]
 pub struct PgClass {
@@ -40,22 +38,22 @@ impl CatalogRow for PgClass {
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         Ok(PgClass {
-            oid: row.oid()?,
-            name: row.name()?,
-            namespace: row.oid()?,
-            row_type: row.oid()?,
-            owner: row.after("i")?.oid()?,
-            is_heap: row.oid()? == HEAP_ACCESS_METHOD,
-            file: row.oid()?,
-            toast: row.after("iiii")?.oid()?,
-            persistence: row.after("cc")?.char()?,
-            kind: row.char()?,
-            has_row_security: row.after("ssccc")?.bool()?,
-            forces_row_security: row.bool()?,
-            is_populated: row.bool()?,
-            is_partition: row.after("c")?.bool()?,
-            acl: row.after("iii")?.acl()?,
-            options: row.packed()?,
+            oid: row.oid("oid")?,
+            name: row.name("relname")?,
+            namespace: row.oid("relnamespace")?,
+            row_type: row.oid("reltype")?,
+            owner: row.oid("relowner")?,
+            is_heap: row.oid("relam")? == HEAP_ACCESS_METHOD,
+            file: row.oid("relfilenode")?,
+            toast: row.oid("reltoastrelid")?,
+            persistence: row.char("relpersistence")?,
+            kind: row.char("relkind")?,
+            has_row_security: row.bool("relrowsecurity")?,
+            forces_row_security: row.bool("relforcerowsecurity")?,
+            is_populated: row.bool("relispopulated")?,
+            is_partition: row.bool("relispartition")?,
+            acl: row.acl("relacl")?,
+            options: row.packed("reloptions")?,
         })
     }
 }
@@ -72,6 +70,8 @@ pub struct PgAttribute {
     pub modifier: i32,
     pub layout: Layout,
     pub is_not_null: bool,
+    /// It is computed when it is read, and tuples have a null in its place.
+    pub is_virtual: bool,
     pub is_dropped: bool,
     pub collation: Oid,
     pub acl: Option<Vec<Grant>>,
@@ -84,12 +84,13 @@ impl CatalogRow for PgAttribute {
     const RELATION: Oid = 1249;
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        let (relation, name, type_oid) = (row.oid()?, row.name()?, row.oid()?);
-        let (length, number) = (row.after("i")?.int2()?, row.int2()?);
-        let modifier = row.after("ii")?.int4()?;
-        let layout = Layout::new(length, row.after("c")?.char()?);
-        let is_not_null = row.after("cc")?.bool()?;
-        let has_missing = row.after("c")?.bool()?;
+        let (relation, name, type_oid) =
+            (row.oid("attrelid")?, row.name("attname")?, row.oid("atttypid")?);
+        let (length, number) = (row.int2("attlen")?, row.int2("attnum")?);
+        let modifier = row.int4("atttypmod")?;
+        let layout = Layout::new(length, row.char("attalign")?);
+        let is_not_null = row.bool("attnotnull")?;
+        let has_missing = row.bool("atthasmissing")?;
         Ok(PgAttribute {
             xmin: row.xmin,
             relation,
@@ -99,10 +100,11 @@ impl CatalogRow for PgAttribute {
             modifier,
             layout,
             is_not_null,
-            is_dropped: row.after("cc")?.bool()?,
-            collation: row.after("ci")?.oid()?,
-            acl: row.acl()?,
-            missing: if has_missing { row.after("vv")?.packed_anyarray()? } else { None },
+            is_virtual: row.char("attgenerated")? == b'v',
+            is_dropped: row.bool("attisdropped")?,
+            collation: row.oid("attcollation")?,
+            acl: row.acl("attacl")?,
+            missing: if has_missing { row.packed("attmissingval")? } else { None },
         })
     }
 }
@@ -133,21 +135,22 @@ impl CatalogRow for PgType {
     const RELATION: Oid = 1247;
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        let (oid, name, namespace) = (row.oid()?, row.name()?, row.oid()?);
-        let (owner, length) = (row.oid()?, row.int2()?);
+        let (oid, name, namespace) =
+            (row.oid("oid")?, row.name("typname")?, row.oid("typnamespace")?);
+        let (owner, length) = (row.oid("typowner")?, row.int2("typlen")?);
         Ok(PgType {
             oid,
             name,
             namespace,
             owner,
-            kind: row.after("c")?.char()?,
-            delimiter: row.after("ccc")?.char()?,
-            relation: row.oid()?,
-            array: row.after("ii")?.oid()?,
-            layout: Layout::new(length, row.after("iiiiiii")?.char()?),
-            is_not_null: row.after("c")?.bool()?,
-            base: (row.oid()?, row.int4()?),
-            collation: row.after("i")?.oid()?,
+            kind: row.char("typtype")?,
+            delimiter: row.char("typdelim")?,
+            relation: row.oid("typrelid")?,
+            array: row.oid("typarray")?,
+            layout: Layout::new(length, row.char("typalign")?),
+            is_not_null: row.bool("typnotnull")?,
+            base: (row.oid("typbasetype")?, row.int4("typtypmod")?),
+            collation: row.oid("typcollation")?,
         })
     }
 }
@@ -166,7 +169,12 @@ impl CatalogRow for PgNamespace {
     const TOAST: Option<(Oid, Oid)> = Some((4163, 4164));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        Ok(PgNamespace { oid: row.oid()?, name: row.name()?, owner: row.oid()?, acl: row.acl()? })
+        Ok(PgNamespace {
+            oid: row.oid("oid")?,
+            name: row.name("nspname")?,
+            owner: row.oid("nspowner")?,
+            acl: row.acl("nspacl")?,
+        })
     }
 }
 
@@ -185,10 +193,10 @@ impl CatalogRow for PgEnum {
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         Ok(PgEnum {
-            oid: row.oid()?,
-            enum_type: row.oid()?,
-            sort_order: row.float4()?,
-            label: row.name()?,
+            oid: row.oid("oid")?,
+            enum_type: row.oid("enumtypid")?,
+            sort_order: row.float4("enumsortorder")?,
+            label: row.name("enumlabel")?,
         })
     }
 }
@@ -205,7 +213,11 @@ impl CatalogRow for PgRange {
     const RELATION: Oid = 3541;
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        Ok(PgRange { range_type: row.oid()?, bound_type: row.oid()?, multirange_type: row.oid()? })
+        Ok(PgRange {
+            range_type: row.oid("rngtypid")?,
+            bound_type: row.oid("rngsubtype")?,
+            multirange_type: row.oid("rngmultitypid")?,
+        })
     }
 }
 
@@ -218,40 +230,20 @@ pub struct PgCollation {
     pub locales: Locales,
 }
 
-/// Of a collation or a database.
-#[derive(PartialEq)]
-pub struct Locales {
-    pub collate: String,
-    pub ctype: String,
-    /// If there is one, ICU is used in place of the C library.
-    pub icu: Option<String>,
-    pub version: Option<String>,
-}
-
-impl Locales {
-    pub(super) fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        let [collate, ctype, icu, version] = [row.text()?, row.text()?, row.text()?, row.text()?];
-        let (Ok(collate), Ok(ctype), Ok(icu), Ok(version)) = (collate, ctype, icu, version) else {
-            let [collate, ctype] = [UNKNOWN_LOCALE; 2].map(str::to_owned);
-            return Ok(Locales { collate, ctype, icu: None, version: None });
-        };
-        let (collate, ctype) = (collate.unwrap_or_default(), ctype.unwrap_or_default());
-        Ok(Locales { collate, ctype, icu, version })
-    }
-}
-
 impl CatalogRow for PgCollation {
     const NAME: &str = "pg_collation";
     const RELATION: Oid = 3456;
     const TOAST: Option<(Oid, Oid)> = Some((6175, 6176));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
+        let (oid, name) = (row.oid("oid")?, row.name("collname")?);
+        let (namespace, provider) = (row.oid("collnamespace")?, row.char("collprovider")?);
         Ok(PgCollation {
-            oid: row.oid()?,
-            name: row.name()?,
-            namespace: row.oid()?,
-            is_deterministic: row.after("ic")?.bool()?,
-            locales: Locales::read(row.after("i")?)?,
+            oid,
+            name,
+            namespace,
+            is_deterministic: row.bool("collisdeterministic")?,
+            locales: Locales::read(row, provider, &LocaleColumns::OF_COLLATION)?,
         })
     }
 }
@@ -270,9 +262,9 @@ impl CatalogRow for PgInherits {
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         Ok(PgInherits {
-            child: row.oid()?,
-            parent: row.oid()?,
-            is_detaching: row.after("i")?.bool()?,
+            child: row.oid("inhrelid")?,
+            parent: row.oid("inhparent")?,
+            is_detaching: row.bool("inhdetachpending")?,
         })
     }
 }
@@ -293,14 +285,15 @@ impl CatalogRow for PgIndex {
     const RELATION: Oid = 2610;
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        let (index, table, key_count) = (row.oid()?, row.oid()?, row.after("s")?.int2()?);
+        let (index, table, key_count) =
+            (row.oid("indexrelid")?, row.oid("indrelid")?, row.int2("indnkeyatts")?);
         Ok(PgIndex {
             index,
             table,
-            is_unique: row.bool()?,
-            is_primary: row.after("c")?.bool()?,
-            is_valid: row.after("ccc")?.bool()?,
-            key: row.after("cccc")?.int2_vector()?.into_iter().take(key_count as usize).collect(),
+            is_unique: row.bool("indisunique")?,
+            is_primary: row.bool("indisprimary")?,
+            is_valid: row.bool("indisvalid")?,
+            key: row.int2_vector("indkey")?.into_iter().take(key_count as usize).collect(),
         })
     }
 }
@@ -318,9 +311,9 @@ impl CatalogRow for PgRewrite {
     const TOAST: Option<(Oid, Oid)> = Some((2838, 2839));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        let (_oid, name, relation) = (row.oid()?, row.name()?, row.oid()?);
+        let (name, relation) = (row.name("rulename")?, row.oid("ev_class")?);
         let is_wanted = name == "_RETURN" && relation >= FIRST_USER_OID;
-        let view_query = if is_wanted { row.after("cccv")?.packed()? } else { None };
+        let view_query = if is_wanted { row.packed("ev_action")? } else { None };
         Ok(PgRewrite { relation, view_query })
     }
 }
@@ -345,8 +338,13 @@ impl CatalogRow for PgProc {
     const TOAST: Option<(Oid, Oid)> = Some((2836, 2837));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        let oid = row.oid()?;
-        let (name, namespace, owner, language) = (row.name()?, row.oid()?, row.oid()?, row.oid()?);
+        let oid = row.oid("oid")?;
+        let (name, namespace, owner, language) = (
+            row.name("proname")?,
+            row.oid("pronamespace")?,
+            row.oid("proowner")?,
+            row.oid("prolang")?,
+        );
         let may_be_known =
             oid < FIRST_USER_OID || [INTERNAL_LANGUAGE, C_LANGUAGE].contains(&language);
         Ok(PgProc {
@@ -355,10 +353,10 @@ impl CatalogRow for PgProc {
             namespace,
             owner,
             is_sql: language == SQL_LANGUAGE,
-            is_variadic: row.after("ii")?.oid()? != 0,
-            defaults: row.after("icccccccs")?.int2()?,
-            argument_types: row.after("i")?.oid_vector()?,
-            acl: if may_be_known { row.after("vvvvvvvvv")?.acl()? } else { None },
+            is_variadic: row.oid("provariadic")? != 0,
+            defaults: row.int2("pronargdefaults")?,
+            argument_types: row.oid_vector("proargtypes")?,
+            acl: if may_be_known { row.acl("proacl")? } else { None },
         })
     }
 }
@@ -380,12 +378,12 @@ impl CatalogRow for PgOperator {
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         Ok(PgOperator {
-            oid: row.oid()?,
-            name: row.name()?,
-            namespace: row.oid()?,
-            owner: row.oid()?,
-            operand_types: [row.after("ccc")?.oid()?, row.oid()?],
-            function: row.after("iii")?.oid()?,
+            oid: row.oid("oid")?,
+            name: row.name("oprname")?,
+            namespace: row.oid("oprnamespace")?,
+            owner: row.oid("oprowner")?,
+            operand_types: [row.oid("oprleft")?, row.oid("oprright")?],
+            function: row.oid("oprcode")?,
         })
     }
 }
@@ -406,11 +404,11 @@ impl CatalogRow for PgCast {
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         Ok(PgCast {
-            oid: row.oid()?,
-            source: row.oid()?,
-            target: row.oid()?,
-            function: row.oid()?,
-            is_implicit: row.char()? == b'i',
+            oid: row.oid("oid")?,
+            source: row.oid("castsource")?,
+            target: row.oid("casttarget")?,
+            function: row.oid("castfunc")?,
+            is_implicit: row.char("castcontext")? == b'i',
         })
     }
 }
@@ -421,6 +419,8 @@ pub struct PgConstraint {
     pub domain: Oid,
     /// Of a user's domain: its condition, as the text of a node tree.
     pub check: Option<Packed>,
+    /// Of a `NOT NULL` that was added as `NOT VALID`: the table, and the column that may have nulls all the same.
+    pub unchecked_not_null: Option<(Oid, i16)>,
 }
 
 impl CatalogRow for PgConstraint {
@@ -429,9 +429,15 @@ impl CatalogRow for PgConstraint {
     const TOAST: Option<(Oid, Oid)> = Some((2832, 2833));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        let (_oid, _name, domain) = (row.oid()?, row.name()?, row.after("icccci")?.oid()?);
-        let is_wanted = domain >= FIRST_USER_OID;
-        let check = if is_wanted { row.after("iiiccccicvvvvvvv")?.packed()? } else { None };
-        Ok(PgConstraint { domain, check })
+        let (kind, is_validated) = (row.char("contype")?, row.bool("convalidated")?);
+        let (table, domain) = (row.oid("conrelid")?, row.oid("contypid")?);
+        let is_unchecked = kind == b'n' && !is_validated;
+        let columns = if is_unchecked { row.int2_vector("conkey")? } else { Vec::new() };
+        let check = if domain >= FIRST_USER_OID { row.packed("conbin")? } else { None };
+        Ok(PgConstraint {
+            domain,
+            check,
+            unchecked_not_null: columns.first().map(|it| (table, *it)),
+        })
     }
 }

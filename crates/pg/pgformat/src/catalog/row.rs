@@ -1,4 +1,4 @@
-//! Reads a catalog's columns one after another, by their types.
+//! Reads a catalog's columns by their names, from the first to the last.
 //!
 //! Users decide how long a value is, and a few bytes of it may be compressed from a gigabyte. So none
 //! is unpacked here unless it says that it is short.
@@ -7,6 +7,8 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
+use super::columns::{self, Column};
+use crate::Version;
 use crate::heap::{Array, Attributes, Layout, Malformed, Tuple};
 use crate::record::Reader;
 use crate::relation::Oid;
@@ -18,7 +20,6 @@ const TEXT_BYTES_MAX: usize = 512;
 /// An access control list of 87,000 items.
 const ARRAY_BYTES_MAX: usize = 1 << 20;
 const VARIABLE: Layout = Layout::new(-1, b'i');
-const ACL_ITEM: Layout = Layout::new(12, b'i');
 
 /// An item of an access control list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,109 +86,119 @@ pub(super) struct TooLong;
 type Short<T> = Result<Option<T>, TooLong>;
 
 /// Gives the contents of a value that is out of line.
-type Fetch<'a, E> = dyn FnMut(Pointer) -> Result<Vec<u8>, E> + 'a;
+pub type Fetch<'a, E> = dyn FnMut(Pointer) -> Result<Vec<u8>, E> + 'a;
 
 pub struct Row<'a, E> {
     pub(super) xmin: u32,
+    pub(super) version: Version,
+    /// Those that have not been read or passed over.
+    columns: &'static [Column],
     attributes: Attributes<'a>,
     fetch: &'a mut Fetch<'a, E>,
 }
 
 impl<'a, E: From<Malformed>> Row<'a, E> {
-    pub fn new(tuple: Tuple<'a>, fetch: &'a mut Fetch<'a, E>) -> Row<'a, E> {
-        Row { xmin: tuple.xmin(), attributes: tuple.attributes(), fetch }
+    pub(super) fn new(
+        version: Version,
+        catalog: &str,
+        tuple: Tuple<'a>,
+        fetch: &'a mut Fetch<'a, E>,
+    ) -> Row<'a, E> {
+        let columns = columns::of(version, catalog);
+        Row { xmin: tuple.xmin(), version, columns, attributes: tuple.attributes(), fetch }
     }
 
-    pub(super) fn oid(&mut self) -> Result<Oid, E> {
-        self.not_null(b'i').map(u32::from_le_bytes)
+    /// Whether this version has such a column, among those still to come.
+    pub(super) fn has(&self, column: &str) -> bool {
+        self.columns.iter().any(|(name, _)| *name == column)
     }
 
-    pub(super) fn int4(&mut self) -> Result<i32, E> {
-        self.not_null(b'i').map(i32::from_le_bytes)
+    pub(super) fn oid(&mut self, column: &str) -> Result<Oid, E> {
+        self.not_null(column).map(u32::from_le_bytes)
     }
 
-    pub(super) fn int2(&mut self) -> Result<i16, E> {
-        self.not_null(b's').map(i16::from_le_bytes)
+    pub(super) fn int4(&mut self, column: &str) -> Result<i32, E> {
+        self.not_null(column).map(i32::from_le_bytes)
     }
 
-    pub(super) fn float4(&mut self) -> Result<f32, E> {
-        self.not_null(b'i').map(f32::from_le_bytes)
+    pub(super) fn int2(&mut self, column: &str) -> Result<i16, E> {
+        self.not_null(column).map(i16::from_le_bytes)
     }
 
-    pub(super) fn char(&mut self) -> Result<u8, E> {
-        self.not_null(b'c').map(u8::from_le_bytes)
+    pub(super) fn float4(&mut self, column: &str) -> Result<f32, E> {
+        self.not_null(column).map(f32::from_le_bytes)
     }
 
-    pub(super) fn bool(&mut self) -> Result<bool, E> {
-        Ok(self.char()? != 0)
+    pub(super) fn char(&mut self, column: &str) -> Result<u8, E> {
+        self.not_null(column).map(u8::from_le_bytes)
     }
 
-    pub(super) fn timestamp(&mut self) -> Result<Option<i64>, E> {
-        Ok(self.fixed(b'd')?.map(i64::from_le_bytes))
+    pub(super) fn bool(&mut self, column: &str) -> Result<bool, E> {
+        Ok(self.char(column)? != 0)
     }
 
-    pub(super) fn name(&mut self) -> Result<String, E> {
-        Ok(name(&self.not_null::<NAME_BYTES>(b'c')?))
+    pub(super) fn timestamp(&mut self, column: &str) -> Result<Option<i64>, E> {
+        Ok(self.fixed(column)?.map(i64::from_le_bytes))
     }
 
-    pub(super) fn text(&mut self) -> Result<Short<String>, E> {
-        let contents = self.variable(TEXT_BYTES_MAX)?;
+    pub(super) fn name(&mut self, column: &str) -> Result<String, E> {
+        Ok(name(&self.not_null::<NAME_BYTES>(column)?))
+    }
+
+    pub(super) fn text(&mut self, column: &str) -> Result<Short<String>, E> {
+        let contents = self.variable(column, TEXT_BYTES_MAX)?;
         Ok(contents.map(|it| it.map(|text| String::from_utf8_lossy(&text).into_owned())))
     }
 
-    pub(super) fn packed(&mut self) -> Result<Option<Packed>, E> {
-        Ok(self.attributes.read(VARIABLE)?.map(pack))
+    pub(super) fn packed(&mut self, column: &str) -> Result<Option<Packed>, E> {
+        Ok(self.datum(column)?.map(pack))
     }
 
-    pub(super) fn packed_anyarray(&mut self) -> Result<Option<Packed>, E> {
-        Ok(self.attributes.read(Layout::new(-1, b'd'))?.map(pack))
-    }
-
-    pub(super) fn int2_vector(&mut self) -> Result<Vec<i16>, E> {
+    pub(super) fn int2_vector(&mut self, column: &str) -> Result<Vec<i16>, E> {
         let int2 = |element: &[u8]| Ok(Reader::new(element).u16()?.cast_signed());
-        Ok(self.array(Layout::new(2, b's'), int2)?.unwrap_or_default())
+        Ok(self.array(column, Layout::new(2, b's'), int2)?.unwrap_or_default())
     }
 
-    pub(super) fn oid_vector(&mut self) -> Result<Vec<Oid>, E> {
+    pub(super) fn oid_vector(&mut self, column: &str) -> Result<Vec<Oid>, E> {
         let oid = |element: &[u8]| Ok(Reader::new(element).u32()?);
-        Ok(self.array(Layout::new(4, b'i'), oid)?.unwrap_or_default())
+        Ok(self.array(column, Layout::new(4, b'i'), oid)?.unwrap_or_default())
     }
 
     /// `None` if the object has the default privileges of its kind. A list that is too long grants nothing.
-    pub(super) fn acl(&mut self) -> Result<Option<Vec<Grant>>, E> {
-        self.array(ACL_ITEM, |element| {
+    pub(super) fn acl(&mut self, column: &str) -> Result<Option<Vec<Grant>>, E> {
+        self.array(column, self.version.formats().acl_item, |element| {
+            // Where the privileges have 64 bits, the upper half only says which may be granted on.
             let mut item = Reader::new(element);
             let (role, _grantor, privileges) = (item.u32()?, item.u32()?, item.u32()?);
             Ok(Grant { role: (role != 0).then_some(role), privileges })
         })
     }
 
-    /// Passes over columns: `c`, `s` and `i` for those of 1, 2 and 4 bytes, `v` for a variable one.
-    pub(super) fn after(&mut self, columns: &str) -> Result<&mut Self, E> {
-        for kind in columns.bytes() {
-            self.attributes.read(match kind {
-                b'c' => Layout::new(1, kind),
-                b's' => Layout::new(2, kind),
-                b'i' => Layout::new(4, kind),
-                _ => VARIABLE,
-            })?;
+    /// Passes over the columns before it. `None` for a null.
+    fn datum(&mut self, column: &str) -> Result<Option<Datum<'a>>, Malformed> {
+        while let Some((name, layout)) = self.columns.split_off_first() {
+            let datum = self.attributes.read(*layout)?;
+            if *name == column {
+                return Ok(datum);
+            }
         }
-        Ok(self)
+        Err(Malformed("a catalog lacks a column in this version of PostgreSQL"))
     }
 
     fn array<T>(
         &mut self,
+        column: &str,
         layout: Layout,
         element: impl Fn(&[u8]) -> Result<T, Malformed>,
     ) -> Result<Option<Vec<T>>, E> {
-        Ok(match self.variable(ARRAY_BYTES_MAX)? {
+        Ok(match self.variable(column, ARRAY_BYTES_MAX)? {
             Ok(contents) => contents.map(|it| elements(&it, layout, element)).transpose()?,
             Err(TooLong) => Some(Vec::new()),
         })
     }
 
-    fn variable(&mut self, bytes_max: usize) -> Result<Short<Cow<'a, [u8]>>, E> {
-        Ok(match self.attributes.read(VARIABLE)? {
+    fn variable(&mut self, column: &str, bytes_max: usize) -> Result<Short<Cow<'a, [u8]>>, E> {
+        Ok(match self.datum(column)? {
             None => Ok(None),
             Some(datum) if datum.plain_bytes() > bytes_max => Err(TooLong),
             Some(Datum::External(pointer)) => Ok(Some((self.fetch)(pointer)?.into())),
@@ -195,15 +206,15 @@ impl<'a, E: From<Malformed>> Row<'a, E> {
         })
     }
 
-    fn fixed<const BYTES: usize>(&mut self, alignment: u8) -> Result<Option<[u8; BYTES]>, E> {
-        Ok(match self.attributes.read(Layout::new(BYTES as i16, alignment))? {
+    fn fixed<const BYTES: usize>(&mut self, column: &str) -> Result<Option<[u8; BYTES]>, E> {
+        Ok(match self.datum(column)? {
             Some(Datum::Plain(bytes)) => bytes.try_into().ok(),
             _ => None,
         })
     }
 
-    fn not_null<const BYTES: usize>(&mut self, alignment: u8) -> Result<[u8; BYTES], E> {
-        Ok(self.fixed(alignment)?.ok_or(Malformed("a catalog has a null where none can be"))?)
+    fn not_null<const BYTES: usize>(&mut self, column: &str) -> Result<[u8; BYTES], E> {
+        Ok(self.fixed(column)?.ok_or(Malformed("a catalog has a null where none can be"))?)
     }
 }
 

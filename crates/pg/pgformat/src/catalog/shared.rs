@@ -1,5 +1,6 @@
 //! The catalogs that all databases share.
 
+use super::locales::LocaleColumns;
 use super::{CatalogRow, Grant, Locales, Packed, Row};
 use crate::heap::Malformed;
 use crate::relation::Oid;
@@ -24,15 +25,17 @@ impl CatalogRow for PgDatabase {
     const TOAST: Option<(Oid, Oid)> = Some((4177, 4178));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
+        let (oid, name, owner) = (row.oid("oid")?, row.name("datname")?, row.oid("datdba")?);
+        let (encoding, provider) = (row.int4("encoding")?, row.char("datlocprovider")?);
         Ok(PgDatabase {
-            oid: row.oid()?,
-            name: row.name()?,
-            owner: row.oid()?,
-            is_utf8: row.int4()? == UTF8,
-            allows_connections: row.after("cc")?.bool()?,
-            connection_limit: row.int4()?.try_into().ok(),
-            locales: Locales::read(row.after("iii")?)?,
-            acl: row.acl()?,
+            oid,
+            name,
+            owner,
+            is_utf8: encoding == UTF8,
+            allows_connections: row.bool("datallowconn")?,
+            connection_limit: row.int4("datconnlimit")?.try_into().ok(),
+            locales: Locales::read(row, provider, &LocaleColumns::OF_DATABASE)?,
+            acl: row.acl("datacl")?,
         })
     }
 }
@@ -42,6 +45,7 @@ pub struct PgAuthId {
     pub oid: Oid,
     pub name: String,
     pub is_superuser: bool,
+    /// False if no grant gives it another role's privileges. Where each grant decides for itself, it is true.
     pub inherits: bool,
     pub can_log_in: bool,
     pub bypasses_row_security: bool,
@@ -59,15 +63,15 @@ impl CatalogRow for PgAuthId {
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
         Ok(PgAuthId {
-            oid: row.oid()?,
-            name: row.name()?,
-            is_superuser: row.bool()?,
-            inherits: row.bool()?,
-            can_log_in: row.after("cc")?.bool()?,
-            bypasses_row_security: row.after("c")?.bool()?,
-            connection_limit: row.int4()?.try_into().ok(),
-            verifier: row.text()?.unwrap_or(None),
-            valid_until: row.timestamp()?,
+            oid: row.oid("oid")?,
+            name: row.name("rolname")?,
+            is_superuser: row.bool("rolsuper")?,
+            inherits: row.bool("rolinherit")? || row.version.formats().inherits_by_grant,
+            can_log_in: row.bool("rolcanlogin")?,
+            bypasses_row_security: row.bool("rolbypassrls")?,
+            connection_limit: row.int4("rolconnlimit")?.try_into().ok(),
+            verifier: row.text("rolpassword")?.unwrap_or(None),
+            valid_until: row.timestamp("rolvaliduntil")?,
         })
     }
 }
@@ -76,6 +80,8 @@ impl CatalogRow for PgAuthId {
 pub struct PgAuthMembers {
     pub role: Oid,
     pub member: Oid,
+    /// Whether the member has the role's privileges without `SET ROLE`, if it [inherits](PgAuthId::inherits).
+    pub is_inherited: bool,
 }
 
 impl CatalogRow for PgAuthMembers {
@@ -83,7 +89,10 @@ impl CatalogRow for PgAuthMembers {
     const RELATION: Oid = 1261;
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        Ok(PgAuthMembers { role: row.oid()?, member: row.oid()? })
+        let (role, member) = (row.oid("roleid")?, row.oid("member")?);
+        let is_inherited =
+            !row.version.formats().inherits_by_grant || row.bool("inherit_option")?;
+        Ok(PgAuthMembers { role, member, is_inherited })
     }
 }
 
@@ -103,6 +112,10 @@ impl CatalogRow for PgDbRoleSetting {
     const TOAST: Option<(Oid, Oid)> = Some((2966, 2967));
 
     fn read<E: From<Malformed>>(row: &mut Row<E>) -> Result<Self, E> {
-        Ok(PgDbRoleSetting { database: row.oid()?, role: row.oid()?, settings: row.packed()? })
+        Ok(PgDbRoleSetting {
+            database: row.oid("setdatabase")?,
+            role: row.oid("setrole")?,
+            settings: row.packed("setconfig")?,
+        })
     }
 }

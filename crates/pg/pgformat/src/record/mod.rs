@@ -12,9 +12,9 @@ use smallvec::SmallVec;
 pub use self::image::{BadImage, Compression, Image};
 pub use self::reader::{Reader, Truncated};
 pub use self::rmgr::Rmgr;
-use crate::PAGE_BYTES;
 use crate::relation::{DEFAULT_TABLESPACE, Fork, GLOBAL_TABLESPACE, PageId, RelFile};
 use crate::wal::RawRecord;
+use crate::{PAGE_BYTES, Version};
 
 /// The high bits of the header's info byte belong to the resource manager.
 const RMGR_INFO: u8 = 0xF0;
@@ -38,6 +38,8 @@ const IMAGE_COMPRESSION: u8 = 0x1C;
 /// A record, parsed as far as is common to all resource managers.
 #[derive(Clone, Debug)]
 pub struct Record<'a> {
+    /// Of the PostgreSQL that wrote it.
+    pub version: Version,
     /// Where the record begins.
     pub start: Lsn,
     /// The position just after it, which is also the LSN of the pages that it changes.
@@ -98,8 +100,7 @@ pub enum Problem {
 impl<'a> Record<'a> {
     /// Parses a record whose checksum the scanner has verified.
     pub fn parse(raw: &RawRecord<'a>) -> Result<Self, RecordError> {
-        Self::read(raw.start, raw.end, Reader::new(raw.bytes))
-            .map_err(|problem| RecordError { start: raw.start, problem })
+        Self::read(raw).map_err(|problem| RecordError { start: raw.start, problem })
     }
 
     /// The pages that the record names, in the order of their ids.
@@ -112,12 +113,14 @@ impl<'a> Record<'a> {
         self.blocks.iter().find(|block| block.id == id)
     }
 
-    /// The operation as `pg_waldump` names it, or `None` if PostgreSQL 15 has no such operation.
+    /// The operation as `pg_waldump` names it, or `None` if its PostgreSQL has no such operation.
     pub fn name(&self) -> Option<&'static str> {
-        self.rmgr.operation_name(self.info)
+        self.rmgr.operation_name(self.version, self.info)
     }
 
-    fn read(start: Lsn, end: Lsn, mut reader: Reader<'a>) -> Result<Self, Problem> {
+    fn read(raw: &RawRecord<'a>) -> Result<Self, Problem> {
+        let RawRecord { version, start, end, bytes } = *raw;
+        let mut reader = Reader::new(bytes);
         let _total_bytes = reader.u32()?;
         let xid = reader.u32()?;
         let _previous_record = reader.u64()?;
@@ -158,7 +161,7 @@ impl<'a> Record<'a> {
         if !reader.is_empty() {
             return Err(Problem::Malformed("it is longer than its headers say"));
         }
-        Ok(Self { start, end, xid, rmgr, info, main_data, blocks })
+        Ok(Self { version, start, end, xid, rmgr, info, main_data, blocks })
     }
 }
 

@@ -2,6 +2,8 @@
 
 use strum::{Display, EnumIter, FromRepr};
 
+use crate::Version;
+
 /// The part of PostgreSQL that wrote a record. It displays as `pg_waldump` names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, EnumIter, FromRepr)]
 #[repr(u8)]
@@ -48,26 +50,26 @@ impl Rmgr {
         }
     }
 
-    /// The operation's name, or `None` if PostgreSQL 15 has no such operation.
-    pub fn operation_name(self, info: u8) -> Option<&'static str> {
-        let name = self.names().get(usize::from(self.operation(info) >> 4))?;
+    /// The operation's name, or `None` if that version has no such operation.
+    pub fn operation_name(self, version: Version, info: u8) -> Option<&'static str> {
+        let name = self.names(version).get(usize::from(self.operation(info) >> 4))?;
         Some(*name).filter(|name| !name.is_empty())
     }
 
     /// The names of all its operations.
-    pub fn operation_names(self) -> impl Iterator<Item = &'static str> {
-        self.names().iter().copied().filter(|name| !name.is_empty())
+    pub fn operation_names(self, version: Version) -> impl Iterator<Item = &'static str> {
+        self.names(version).iter().copied().filter(|name| !name.is_empty())
     }
 
     /// Indexed by operation. Retired numbers have an empty name.
     #[rustfmt::skip]
-    fn names(self) -> &'static [&'static str] {
+    fn names(self, version: Version) -> &'static [&'static str] {
         match self {
             Self::Xlog => &[
                 "CHECKPOINT_SHUTDOWN", "CHECKPOINT_ONLINE", "NOOP", "NEXTOID", "SWITCH",
                 "BACKUP_END", "PARAMETER_CHANGE", "RESTORE_POINT", "FPW_CHANGE", "END_OF_RECOVERY",
-                "FPI_FOR_HINT", "FPI", "", "OVERWRITE_CONTRECORD",
-            ],
+                "FPI_FOR_HINT", "FPI", "", "OVERWRITE_CONTRECORD", "CHECKPOINT_REDO",
+            ][..14 + usize::from(version.formats().has_checkpoint_redo)],
             Self::Transaction => &[
                 "COMMIT", "PREPARE", "ABORT", "COMMIT_PREPARED", "ABORT_PREPARED", "ASSIGNMENT",
                 "INVALIDATION",
@@ -79,6 +81,10 @@ impl Rmgr {
             Self::MultiXact => &["ZERO_OFF_PAGE", "ZERO_MEM_PAGE", "CREATE_ID", "TRUNCATE_ID"],
             Self::RelMap => &["UPDATE"],
             Self::Standby => &["LOCK", "RUNNING_XACTS", "INVALIDATIONS"],
+            Self::Heap2 if version.formats().has_one_prune_record => &[
+                "REWRITE", "PRUNE_ON_ACCESS", "PRUNE_VACUUM_SCAN", "PRUNE_VACUUM_CLEANUP",
+                "VISIBLE", "MULTI_INSERT", "LOCK_UPDATED", "NEW_CID",
+            ],
             Self::Heap2 => &[
                 "REWRITE", "PRUNE", "VACUUM", "FREEZE_PAGE", "VISIBLE", "MULTI_INSERT",
                 "LOCK_UPDATED", "NEW_CID",

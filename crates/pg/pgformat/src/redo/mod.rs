@@ -85,8 +85,8 @@ pub struct ApplyError {
 /// What can go wrong in redo.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Problem {
-    /// PostgreSQL 15 has no such operation.
-    #[error("the operation is unknown; is this log from PostgreSQL 15?")]
+    /// The cluster's version of PostgreSQL has no such operation.
+    #[error("the operation is unknown")]
     UnknownOperation,
     /// The record's pages are not those that the operation has.
     #[error("its page {0} is missing, or is not what this operation should have")]

@@ -62,14 +62,22 @@ pub(super) fn set<'a>(
 /// Emits the clearing of a heap page's bits.
 pub(super) fn clear(split: &mut Split<'_, '_>, heap: PageId, bits: u8) -> Result {
     let change = Change::Clear { heap_block: heap.block, bits };
-    split.emit(map_page(heap.relation.file, heap.block), &change.into())
+    imply(split, map_page(heap.relation.file, heap.block), change)
+}
+
+/// PostgreSQL 18 may also name the map's page, for the sake of full-page images. The flags still say it all.
+fn imply(split: &mut Split<'_, '_>, map: PageId, change: Change) -> Result {
+    if let Some(named) = split.record.blocks().iter().find(|block| block.page == map) {
+        split.leave(named);
+    }
+    split.emit(map, &change.into())
 }
 
 /// Emits the clearing of all bits of two pages of one heap, as one change for each map page.
 pub(super) fn clear_two(split: &mut Split<'_, '_>, heap: [PageId; 2]) -> Result {
     let [first, second] = heap.map(|page| map_page(page.relation.file, page.block));
     if first == second {
-        split.emit(first, &Change::ClearTwo { heap_blocks: heap.map(|page| page.block) }.into())
+        imply(split, first, Change::ClearTwo { heap_blocks: heap.map(|page| page.block) })
     } else {
         heap.into_iter().try_for_each(|page| clear(split, page, BOTH_BITS))
     }

@@ -24,6 +24,7 @@ const XLOG_RESTORE_POINT: u8 = 0x70;
 const XLOG_FULL_PAGE_WRITES_CHANGE: u8 = 0x80;
 const XLOG_IMAGE_FOR_HINT: u8 = 0xA0;
 const XLOG_IMAGE: u8 = 0xB0;
+const XLOG_CHECKPOINT_REDO: u8 = 0xE0;
 
 pub(crate) const CLOG_ZERO_PAGE: u8 = 0x00;
 const CLOG_TRUNCATE: u8 = 0x10;
@@ -148,9 +149,15 @@ fn effect(record: &Record, xids: &mut Mentions) -> Result<Option<Effect>, Proble
         | Rmgr::SpGist
         | Rmgr::Brin
         | Rmgr::Generic => Ok(None),
+        Rmgr::Xlog
+            if record.info == XLOG_CHECKPOINT_REDO
+                && record.version.formats().has_checkpoint_redo =>
+        {
+            Ok(None)
+        }
         Rmgr::Xlog => xlog_effect(record.info, data, xids),
         Rmgr::Transaction => xact_effect(record, xids),
-        Rmgr::Clog => clog_effect(record.info, data),
+        Rmgr::Clog => clog_effect(record, data),
         Rmgr::MultiXact => multixact_effect(record.info, data, xids),
         Rmgr::Standby => mention_standby_xids(record.info, data, xids).map(|()| None),
         Rmgr::Storage => records::storage(record).map(|_| None),
@@ -231,12 +238,12 @@ fn xact_effect(record: &Record, xids: &mut Mentions) -> Result<Option<Effect>, P
     })
 }
 
-fn clog_effect(info: u8, data: &mut Reader) -> Result<Option<Effect>, Problem> {
-    match info {
+fn clog_effect(record: &Record, data: &mut Reader) -> Result<Option<Effect>, Problem> {
+    match record.info {
         // Here no page is used twice, so a new one is zeros already.
         CLOG_ZERO_PAGE => Ok(None),
         CLOG_TRUNCATE => {
-            let _first_page = data.u32()?;
+            data.skip(record.version.formats().clog_page_number_bytes)?;
             Ok(Some(Effect::ForgetXids { oldest: data.u32()?, database: data.u32()? }))
         }
         _ => Err(Problem::UnknownKind),

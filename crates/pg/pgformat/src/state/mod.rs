@@ -34,6 +34,7 @@ pub(crate) use multixacts::{MEMBERS_DIRECTORY, OFFSETS_DIRECTORY};
 pub(crate) use records::abort;
 pub(crate) use transactions::{PREPARED_DIRECTORY, STATUS_DIRECTORY};
 
+use crate::Version;
 use crate::control::{Checkpoint, ControlFile, Limits};
 use crate::directory::{AUTO_CONF_PATH, File, relation_map_path};
 use crate::record::Record;
@@ -167,6 +168,10 @@ impl ClusterState {
         self.first_control.cluster_id()
     }
 
+    pub fn version(&self) -> Version {
+        self.first_control.version()
+    }
+
     /// Beyond every transaction id that the log has mentioned.
     pub fn next_xid(&self) -> Xid {
         self.transactions.next
@@ -284,7 +289,8 @@ impl ClusterState {
         let maps = self.databases.iter().filter(|(_, map)| !map.is_empty());
         maps.map(|(&database, map)| File::new(relation_map_path(database), map.clone()))
             .chain([File::new(AUTO_CONF_PATH, self.auto_conf.clone())])
-            .chain(self.transactions.files())
+            .chain(self.transactions.status_files())
+            .chain(self.transactions.prepared_files(self.version()))
             .chain(self.multixacts.files())
             .collect()
     }
@@ -302,5 +308,5 @@ pub(crate) fn empty_files(xid: u64, multixact: u32, multixact_offset: u32) -> Ve
     };
     let nothing = BTreeMap::new();
     let transactions = Transactions::load(&checkpoint, &nothing);
-    [transactions.files(), MultiXacts::load(&checkpoint, &nothing).files()].concat()
+    [transactions.status_files(), MultiXacts::load(&checkpoint, &nothing).files()].concat()
 }

@@ -124,7 +124,8 @@ fn end<'a>(record: &Record<'a>, outcome: Outcome) -> Result<XactRecord<'a>, Prob
     let subxids = if has(END_HAS_SUBXIDS) { counted(data)? } else { &[] };
     let dropped_files = if has(END_HAS_DROPPED_FILES) { counted(data)? } else { &[] };
     if has(END_HAS_DROPPED_STATISTICS) {
-        counted::<12>(data)?;
+        let count = data.u32()? as usize;
+        data.skip(count.saturating_mul(record.version.formats().statistics_item_bytes))?;
     }
     if has(END_HAS_INVALIDATIONS) {
         counted::<16>(data)?;

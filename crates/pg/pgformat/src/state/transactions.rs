@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::records::prepared_subxids;
 use super::slru::{Slru, widen};
-use crate::PAGE_BYTES;
 use crate::control::Checkpoint;
 use crate::directory::File;
 use crate::relation::Oid;
+use crate::{PAGE_BYTES, Version};
 
 pub(crate) const STATUS_DIRECTORY: &str = "pg_xact";
 pub(crate) const PREPARED_DIRECTORY: &str = "pg_twophase";
@@ -191,13 +191,18 @@ impl Transactions {
         self.statuses.memory_bytes() + self.prepared.values().map(Bytes::len).sum::<usize>()
     }
 
-    pub fn files(&self) -> Vec<File> {
-        let mut files = self.statuses.files(STATUS_DIRECTORY, self.oldest.0..=self.next.0);
-        files.extend(self.prepared.iter().map(|(xid, body)| {
-            let contents = [body, &crc32c::crc32c(body).to_le_bytes()[..]].concat();
-            File::new(format!("{PREPARED_DIRECTORY}/{:08X}", xid.narrow()), contents)
-        }));
-        files
+    pub fn status_files(&self) -> Vec<File> {
+        self.statuses.files(STATUS_DIRECTORY, self.oldest.0..=self.next.0)
+    }
+
+    pub fn prepared_files(&self, version: Version) -> impl Iterator<Item = File> {
+        self.prepared.iter().map(move |(xid, body)| {
+            let path = match version.formats().names_prepared_with_epoch {
+                true => format!("{PREPARED_DIRECTORY}/{:016X}", xid.0),
+                false => format!("{PREPARED_DIRECTORY}/{:08X}", xid.narrow()),
+            };
+            File::new(path, [body, &crc32c::crc32c(body).to_le_bytes()[..]].concat())
+        })
     }
 }
 

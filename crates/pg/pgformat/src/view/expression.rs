@@ -66,7 +66,8 @@ impl Scope<'_> {
             },
             "ROWCOMPAREEXPR" => {
                 let side = |field| self.expressions(node.list(field));
-                let operator = member(node, "rctype", &["?", "<", "<=", "?", ">=", ">"])?;
+                let field = if node.has("rctype") { "rctype" } else { "cmptype" };
+                let operator = member(node, field, &["?", "<", "<=", "?", ">=", ">"])?;
                 format!("(({}) {operator} ({}))", side("largs")?, side("rargs")?)
             }
             "DISTINCTEXPR" => format!("({})", between(" IS DISTINCT FROM ")?),

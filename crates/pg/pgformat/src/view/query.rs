@@ -10,6 +10,8 @@ const JOIN: u8 = 2;
 const FUNCTION: u8 = 3;
 const VALUES: u8 = 5;
 const COMMON_TABLE: u8 = 6;
+/// In 18, what is grouped by is read through an entry of this kind.
+const GROUP: u8 = 9;
 
 const WITH_TIES: u8 = 1;
 
@@ -167,9 +169,10 @@ impl Scope<'_> {
         let entry = scope.entry(index)?;
         let column = match entry.number("rtekind")? {
             RELATION => self.names.column(entry.number("relid")?, number)?,
-            JOIN => {
-                let merged = entry.list("joinaliasvars").get(place - 1);
-                return scope.expression(merged.ok_or_else(malformed)?);
+            kind @ (JOIN | GROUP) => {
+                let meanings =
+                    entry.list(if kind == JOIN { "joinaliasvars" } else { "groupexprs" });
+                return scope.expression(meanings.get(place - 1).ok_or_else(malformed)?);
             }
             _ => numbered(place),
         };
@@ -234,7 +237,12 @@ impl Scope<'_> {
     /// A bare constant would be taken for a position, or refused.
     pub(super) fn key(&self, target: &Node) -> Result {
         let (node, text) = (target.get("expr").node()?, self.expression(target.get("expr"))?);
-        if node.kind == "CONST" { self.cast(text, node.number("consttype")?, -1) } else { Ok(text) }
+        match node.kind.as_str() {
+            "CONST" => self.cast(text, node.number("consttype")?, -1),
+            // What is grouped by may be a constant. A column and all else have a parenthesis or a dot.
+            "VAR" if !text.contains(['(', '.']) => self.cast(text, node.number("vartype")?, -1),
+            _ => Ok(text),
+        }
     }
 
     fn entry(&self, index: usize) -> Result<&Node> {

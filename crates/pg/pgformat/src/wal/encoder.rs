@@ -83,6 +83,15 @@ impl Encoder {
 
 /// The header of the log page at `page_start`, with `continued_bytes` of a record still to come.
 pub fn page_header(cluster: ClusterId, page_start: Lsn, continued_bytes: u32) -> Vec<u8> {
+    page_header_in(version_of(cluster), cluster, page_start, continued_bytes)
+}
+
+pub(super) fn page_header_in(
+    version: Version,
+    cluster: ClusterId,
+    page_start: Lsn,
+    continued_bytes: u32,
+) -> Vec<u8> {
     let is_long = page_start == segment_start(page_start);
     let mut flags = PAGE_IMAGES_REMOVABLE;
     if is_long {
@@ -92,7 +101,7 @@ pub fn page_header(cluster: ClusterId, page_start: Lsn, continued_bytes: u32) ->
         flags |= PAGE_CONTINUES_RECORD;
     }
     let mut header = Vec::with_capacity(40);
-    header.extend(PAGE_MAGIC.to_le_bytes());
+    header.extend(version.formats().page_magic.to_le_bytes());
     header.extend(flags.to_le_bytes());
     header.extend(TIMELINE.to_le_bytes());
     header.extend(page_start.0.to_le_bytes());

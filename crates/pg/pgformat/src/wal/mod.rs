@@ -5,8 +5,9 @@
 mod encoder;
 mod scanner;
 
-use base::Lsn;
+use base::{ClusterId, Lsn};
 
+use crate::Version;
 use crate::record::Rmgr;
 
 pub use base::LogEnd;
@@ -20,7 +21,6 @@ pub const RECORD_HEADER_BYTES: usize = 24;
 /// Terms fence old primaries, so the log never leaves PostgreSQL's first timeline.
 pub const TIMELINE: u32 = 1;
 
-const PAGE_MAGIC: u16 = 0xD110;
 const PAGE_CONTINUES_RECORD: u16 = 0x0001;
 const PAGE_HAS_LONG_HEADER: u16 = 0x0002;
 const PAGE_IMAGES_REMOVABLE: u16 = 0x0004;
@@ -33,6 +33,7 @@ const XLOG_SWITCH: u8 = 0x40;
 /// A whole record whose checksum is right.
 #[derive(Clone, Copy, Debug)]
 pub struct RawRecord<'a> {
+    pub version: Version,
     pub start: Lsn,
     /// The record's position: past its padding, and for a segment switch the end of the segment.
     pub end: Lsn,
@@ -45,7 +46,10 @@ impl RawRecord<'_> {
     pub fn is_commit(&self) -> bool {
         let Some(&[info, rmgr]) = self.bytes.get(16..18) else { return false };
         rmgr == Rmgr::Transaction as u8
-            && matches!(Rmgr::Transaction.operation_name(info), Some("COMMIT" | "COMMIT_PREPARED"))
+            && matches!(
+                Rmgr::Transaction.operation_name(self.version, info),
+                Some("COMMIT" | "COMMIT_PREPARED")
+            )
     }
 
     /// As its header has it.
@@ -84,6 +88,11 @@ pub fn page_header_bytes(lsn: Lsn) -> usize {
 /// Where a record starts if the one before it ends at `end`.
 pub fn next_record_start(end: Lsn) -> Lsn {
     if end.0.is_multiple_of(LOG_PAGE_BYTES) { end + page_header_bytes(end) as u64 } else { end }
+}
+
+/// A node refuses to start for a cluster of an unknown version. Were one to get here, no page of its log would be accepted.
+fn version_of(cluster: ClusterId) -> Version {
+    Version::of(cluster).unwrap_or(Version::DEFAULT)
 }
 
 fn bytes_left_in_page(lsn: Lsn) -> usize {

@@ -2,6 +2,7 @@
 
 use base::{ClusterId, Lsn};
 
+use super::encoder::page_header_in;
 use super::*;
 
 /// PostgreSQL cannot read a longer record back.
@@ -20,6 +21,7 @@ pub struct ScanError {
 
 /// After an error a scanner is of no further use.
 pub struct Scanner {
+    version: Version,
     cluster: ClusterId,
     whole: LogEnd,
     /// The position of the next byte to be fed.
@@ -38,8 +40,14 @@ enum Step {
 impl Scanner {
     /// Scans from `from.end`. A `from.last_record` of zero means that it is not known.
     pub fn new(cluster: ClusterId, from: LogEnd) -> Scanner {
+        Scanner::of_stock(version_of(cluster), cluster, from)
+    }
+
+    /// For the log of a cluster that Tidemark has not made, whose id does not tell its version.
+    pub fn of_stock(version: Version, cluster: ClusterId, from: LogEnd) -> Scanner {
         let (page_header, record) = (Vec::new(), Vec::new());
         Scanner {
+            version,
             cluster,
             whole: from,
             fed: from.end,
@@ -81,6 +89,7 @@ impl Scanner {
             }
         }
         let record = RawRecord {
+            version: self.version,
             start: next_record_start(self.whole.end),
             end: self.fed,
             bytes: &self.record,
@@ -108,7 +117,7 @@ impl Scanner {
         }
         let page_start = Lsn(self.fed.0 - self.fed.0 % LOG_PAGE_BYTES);
         let continued = self.record_length().map_or(0, |length| length - self.record.len());
-        let expected = page_header(self.cluster, page_start, continued as u32);
+        let expected = page_header_in(self.version, self.cluster, page_start, continued as u32);
         // PostgreSQL leaves this flag off during a base backup. It says nothing about the framing.
         if let Some(flags) = self.page_header.get_mut(2) {
             *flags |= PAGE_IMAGES_REMOVABLE as u8;

@@ -1,8 +1,8 @@
 //! Which kinds of record the workloads logged, so that an untested one cannot go unseen.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
+use pgformat::Version;
 use pgformat::record::{Compression, Record, Rmgr};
 
 const NATIVE: [Rmgr; 5] = [Rmgr::Heap, Rmgr::Heap2, Rmgr::Btree, Rmgr::Sequence, Rmgr::Generic];
@@ -24,7 +24,7 @@ const VARIANTS: &[Variant] = &[
     ("Heap DELETE", "clears the map", |r| r.main_data[7] & 0x01 != 0),
     ("Heap DELETE", "of a speculative insert", |r| r.main_data[7] & 0x08 != 0),
     ("Heap DELETE", "to another partition", |r| r.main_data[7] & 0x10 != 0),
-    ("Heap UPDATE", "within a page", |r| r.blocks().len() == 1),
+    ("Heap UPDATE", "within a page", |r| r.block(1).is_none()),
     ("Heap UPDATE", "first on its page", |r| r.info & 0x80 != 0),
     ("Heap UPDATE", "clears the old page's bits", |r| r.main_data[7] & 0x03 == 0x01),
     ("Heap UPDATE", "clears the new page's bits", |r| r.main_data[7] & 0x03 == 0x02),
@@ -41,6 +41,14 @@ const VARIANTS: &[Variant] = &[
     ("Heap2 MULTI_INSERT", "clears the map", |r| r.main_data[0] & 0x01 != 0),
     ("Heap2 MULTI_INSERT", "frozen", |r| r.main_data[0] & 0x20 != 0),
     ("Heap2 PRUNE", "redirects", |r| r.main_data[4..6] != [0; 2]),
+    ("Heap2 PRUNE_ON_ACCESS", "redirects", |r| r.main_data[1] & 0x20 != 0),
+    ("Heap2 PRUNE_VACUUM_SCAN", "only freezes", |r| r.main_data[1] & 0xF0 == 0x10),
+    ("Heap2 PRUNE_VACUUM_SCAN", "prunes and freezes", |r| {
+        r.main_data[1] & 0xF0 > 0x10 && r.main_data[1] & 0x10 != 0
+    }),
+    ("Heap2 PRUNE_VACUUM_SCAN", "with several plans", |r| {
+        r.main_data[1] & 0x10 != 0 && r.blocks()[0].data.first() > Some(&1)
+    }),
     ("Btree SPLIT_L", "of an inner page", |r| r.block(3).is_some()),
     ("Btree SPLIT_R", "of an inner page", |r| r.block(3).is_some()),
     ("Btree SPLIT_L", "inside a posting list", |r| r.main_data[8..10] != [0; 2]),
@@ -90,14 +98,14 @@ impl Coverage {
         self.add(operation, counts);
     }
 
-    pub fn unexercised(&self) -> Vec<String> {
+    pub fn unexercised(&self, version: Version) -> Vec<String> {
         let is_native = |kind: &str| {
             NATIVE.iter().any(|rmgr| kind.starts_with(&format!("{rmgr} "))) && kind != WITHOUT_PAGES
         };
         let exercised = |kind: &String| {
             self.0.get(kind).is_some_and(|counts| counts.compared > 0 || !is_native(kind))
         };
-        required().filter(|kind| !exercised(kind)).collect()
+        required(version).filter(|kind| !exercised(kind)).collect()
     }
 
     fn add(&mut self, kind: String, counts: Counts) {
@@ -107,14 +115,16 @@ impl Coverage {
     }
 }
 
-fn required() -> impl Iterator<Item = String> {
+fn required(version: Version) -> impl Iterator<Item = String> {
     let operations = NATIVE.into_iter().chain(IMAGE_LOGGED).flat_map(|rmgr| {
-        rmgr.operation_names().map(move |operation| format!("{rmgr} {operation}"))
+        rmgr.operation_names(version).map(move |operation| format!("{rmgr} {operation}"))
     });
-    operations
-        .chain(["XLOG FPI", "XLOG FPI_FOR_HINT", "Storage TRUNCATE"].map(String::from))
-        .chain(VARIANTS.iter().map(|(operation, variant, _)| format!("{operation}, {variant}")))
-        .filter(|kind| !NEVER_LOGGED.contains(&kind.as_str()))
+    let mut kinds = Vec::from_iter(operations);
+    kinds.extend(["XLOG FPI", "XLOG FPI_FOR_HINT", "Storage TRUNCATE"].map(String::from));
+    let variants = VARIANTS.iter().filter(|(operation, ..)| kinds.iter().any(|it| it == operation));
+    let variants =
+        Vec::from_iter(variants.map(|(operation, variant, _)| format!("{operation}, {variant}")));
+    kinds.into_iter().chain(variants).filter(|kind| !NEVER_LOGGED.contains(&kind.as_str()))
 }
 
 impl FromIterator<Coverage> for Coverage {
@@ -127,16 +137,16 @@ impl FromIterator<Coverage> for Coverage {
     }
 }
 
-impl fmt::Display for Coverage {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut kinds: Vec<_> = required().collect();
+impl Coverage {
+    pub fn table(&self, version: Version) -> String {
+        let mut kinds: Vec<_> = required(version).collect();
         kinds.sort();
-        writeln!(f, "{:<48}{:>10}{:>20}", "record", "logged", "equal to its image")?;
+        let mut table = format!("{:<48}{:>10}{:>20}\n", "record", "logged", "equal to its image");
         for kind in kinds {
             let Counts { logged, compared } = self.0.get(&kind).copied().unwrap_or_default();
             let compared = if compared == 0 { String::new() } else { compared.to_string() };
-            writeln!(f, "{kind:<48}{logged:>10}{compared:>20}")?;
+            table += &format!("{kind:<48}{logged:>10}{compared:>20}\n");
         }
-        Ok(())
+        table
     }
 }

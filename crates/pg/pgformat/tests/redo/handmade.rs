@@ -30,7 +30,13 @@ fn record(rmgr: u8, info: u8, ids: &[u8], with_images: bool) -> Vec<u8> {
 }
 
 fn parse(bytes: &[u8]) -> Result<Record<'_>, record::Problem> {
-    Record::parse(&RawRecord { start: Lsn(8), end: Lsn(16), bytes }).map_err(|error| error.problem)
+    Record::parse(&RawRecord {
+        version: pgformat::Version::V15,
+        start: Lsn(8),
+        end: Lsn(16),
+        bytes,
+    })
+    .map_err(|error| error.problem)
 }
 
 /// The block number and the bytes of each change.

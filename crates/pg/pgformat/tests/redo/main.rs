@@ -20,6 +20,7 @@ mod vandal;
 use std::thread;
 
 use anyhow::{Context, Result};
+use pgformat::Version;
 use pgformat::record::Record;
 
 use crate::coverage::Coverage;
@@ -44,21 +45,32 @@ const WORKLOADS: &[(&str, &str)] = &[
 
 #[test]
 fn redo_equals_stock_postgresql_for_every_kind_of_record() -> Result<()> {
+    check_all(node::postgres::Postgres::find()?.version())
+}
+
+#[test]
+fn redo_equals_stock_postgresql_18() -> Result<()> {
+    check_all(Version::V18)
+}
+
+fn check_all(version: Version) -> Result<()> {
     let coverage = thread::scope(|scope| {
         let runs = WORKLOADS.iter().map(|&(name, settings)| {
-            scope.spawn(move || check(name, settings).with_context(|| format!("workload {name}")))
+            scope.spawn(move || {
+                check(version, name, settings).with_context(|| format!("workload {name}"))
+            })
         });
         let runs: Vec<_> = runs.collect();
         runs.into_iter().map(|run| run.join().unwrap()).collect::<Result<Vec<_>>>()
     })?;
     let coverage: Coverage = coverage.into_iter().collect();
-    println!("{coverage}");
-    assert_eq!(coverage.unexercised(), [""; 0], "the workloads must log these too");
+    println!("{}", coverage.table(version));
+    assert_eq!(coverage.unexercised(version), [""; 0], "the workloads must log these too");
     Ok(())
 }
 
-fn check(workload: &str, settings: &str) -> Result<Coverage> {
-    let primary = Stock::create(settings)?;
+fn check(version: Version, workload: &str, settings: &str) -> Result<Coverage> {
+    let primary = Stock::create(version, settings)?;
     let follower = primary.copy()?;
     let mut replay = Replay::from_files(follower.relation_files()?)?;
 
@@ -70,5 +82,5 @@ fn check(workload: &str, settings: &str) -> Result<Coverage> {
     })?;
 
     follower.recover(&log)?;
-    replay.compare_with_files(follower.relation_files()?)
+    replay.compare_with_files(version, follower.relation_files()?)
 }

@@ -5,11 +5,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use pgformat::PAGE_BYTES;
 use pgformat::page::PageBytes;
 use pgformat::record::{Reader, Record, Rmgr};
 use pgformat::redo::{self, Effect, PageChange, Splitter};
 use pgformat::relation::{Fork, PageId, RelFork};
+use pgformat::{PAGE_BYTES, Version};
 
 use crate::coverage::Coverage;
 use crate::mask::{Layout, Oracle};
@@ -72,7 +72,11 @@ impl Replay {
     }
 
     /// Compares the final pages with the files of a server that replayed the same log.
-    pub fn compare_with_files(self, files: BTreeMap<RelFork, PathBuf>) -> Result<Coverage> {
+    pub fn compare_with_files(
+        self,
+        version: Version,
+        files: BTreeMap<RelFork, PathBuf>,
+    ) -> Result<Coverage> {
         let never_logged = Pages::default();
         for (fork, path) in &files {
             let is_unlogged = files.contains_key(&fork.file.fork(Fork::Init));
@@ -82,7 +86,11 @@ impl Replay {
             let theirs = read_blocks(path)?;
             let ours = self.forks.get(fork).unwrap_or(&never_logged);
             ensure!(ours.blocks.len() == theirs.len(), "{fork} has {} blocks", ours.blocks.len());
-            for (block, theirs) in (0..).zip(theirs) {
+            for (block, mut theirs) in (0..).zip(theirs) {
+                // 18 may stamp a page of the map when it clears bits. Only full-page writes look at that, and they are off.
+                if fork.fork == Fork::Visibility && version >= Version::V18 {
+                    theirs[..8].copy_from_slice(&ours.blocks[block as usize][..8]);
+                }
                 ours.compare(block, theirs, Oracle::Recovery)
                     .with_context(|| format!("{} after recovery", fork.page(block)))?;
             }

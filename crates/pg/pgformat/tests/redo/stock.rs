@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use base::{ClusterId, Lsn};
 use node::postgres::Postgres;
+use pgformat::Version;
 use pgformat::redo::IMAGE_LOGGED;
 use pgformat::relation::{Fork, RelFile, RelFork};
 use pgformat::wal::{self, LogEnd, RawRecord, SEGMENT_BYTES, Scanner};
@@ -34,6 +35,7 @@ pub struct Stock {
 
 /// What a server logged after it was created.
 pub struct Log {
+    version: Version,
     directory: PathBuf,
     cluster: ClusterId,
     start: Lsn,
@@ -42,9 +44,10 @@ pub struct Log {
 
 impl Stock {
     /// A new cluster that looks as if it had crashed, so that it replays any log that it is given.
-    pub fn create(settings: &str) -> Result<Stock> {
-        let stock = Stock::empty()?;
+    pub fn create(version: Version, settings: &str) -> Result<Stock> {
+        let stock = Stock::empty(version)?;
         let mut initdb = stock.postgres.server_command("initdb");
+        initdb.args(version.initdb_options());
         output(initdb.args(["--no-sync", "--username=postgres"]).arg(stock.data()))?;
         fs::write(stock.data().join("postgresql.auto.conf"), [SETTINGS, settings].join("\n"))?;
         stock.start()?;
@@ -53,7 +56,7 @@ impl Stock {
     }
 
     pub fn copy(&self) -> Result<Stock> {
-        let copy = Stock::empty()?;
+        let copy = Stock::empty(self.postgres.version())?;
         output(Command::new("cp").arg("-a").args([self.data(), copy.data()]))?;
         Ok(copy)
     }
@@ -74,7 +77,13 @@ impl Stock {
         let end: Lsn = output(self.psql().arg("-Atc").arg("SELECT pg_switch_wal()"))?.parse()?;
         self.stop("immediate")?;
         let end = Lsn(end.0.next_multiple_of(SEGMENT_BYTES));
-        Ok(Log { directory: self.data().join("pg_wal"), cluster, start, end })
+        Ok(Log {
+            version: self.postgres.version(),
+            directory: self.data().join("pg_wal"),
+            cluster,
+            start,
+            end,
+        })
     }
 
     /// Replays the log, and writes every page to its file.
@@ -113,8 +122,8 @@ impl Stock {
         Ok(files)
     }
 
-    fn empty() -> Result<Stock> {
-        let stock = Stock { postgres: Postgres::find()?, root: TempDir::new()? };
+    fn empty(version: Version) -> Result<Stock> {
+        let stock = Stock { postgres: Postgres::with_version(version)?, root: TempDir::new()? };
         stock.postgres.hand_over(stock.root.path())?;
         Ok(stock)
     }
@@ -166,8 +175,11 @@ impl Log {
         &self,
         mut visit: impl FnMut(&RawRecord<'_>) -> Result<()>,
     ) -> Result<()> {
-        let mut scanner =
-            Scanner::new(self.cluster, LogEnd { end: self.start, last_record: Lsn(0) });
+        let mut scanner = Scanner::of_stock(
+            self.version,
+            self.cluster,
+            LogEnd { end: self.start, last_record: Lsn(0) },
+        );
         for segment in self.segments() {
             let bytes = fs::read(self.directory.join(wal::segment_name(segment)))?;
             let mut input = &bytes[scanner.fed().bytes_since(segment) as usize..];

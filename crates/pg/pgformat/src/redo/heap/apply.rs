@@ -12,6 +12,13 @@ use crate::redo::{Problem, Result};
 /// The "next version" of a row that an update moved to another partition.
 const MOVED_PARTITIONS: (u32, u16) = (u32::MAX, 0xFFFD);
 
+// In the flags of a `PruneAndFreeze`.
+const HAD_CLEANUP_LOCK: u8 = 1 << 2;
+const HAS_FREEZE_PLANS: u8 = 1 << 4;
+const HAS_REDIRECTED: u8 = 1 << 5;
+const HAS_DEAD: u8 = 1 << 6;
+const HAS_UNUSED: u8 = 1 << 7;
+
 /// The prefix and suffix of a tuple that is logged whole.
 const NOTHING_BORROWED: (&[u8], &[u8]) = (&[], &[]);
 
@@ -45,11 +52,13 @@ impl Change<'_> {
                 Ok(())
             }
             Self::Inplace { slot, columns } => heap.overwrite(slot, columns),
-            Self::Prune { redirected, dead, slots } => heap.prune(redirected, dead, slots),
-            Self::Vacuum { slots } => {
-                heap.free_slots(Reader::new(slots))?;
-                Ok(heap.page.trim_unused(1)?)
+            Self::Prune { redirected, dead, slots } => {
+                let mut slots = Reader::new(slots);
+                let redirected = slots.take(4 * usize::from(redirected))?;
+                heap.prune(redirected, slots.take(2 * usize::from(dead))?, slots.rest())
             }
+            Self::Vacuum { slots } => heap.vacuum(slots),
+            Self::PruneAndFreeze { flags, data } => heap.prune_and_freeze(flags, Reader::new(data)),
             Self::Freeze { plans } => heap.freeze(plans),
             Self::AllVisible => {
                 heap.page.set_flag(ALL_VISIBLE, true);
@@ -173,23 +182,60 @@ impl HeapPage<'_> {
         Ok(())
     }
 
-    fn prune(&mut self, redirected: u16, dead: u16, slots: &[u8]) -> Result {
-        let mut slots = Reader::new(slots);
-        for _ in 0..redirected {
-            let (from, to) = (slots.u16()?, slots.u16()?);
+    /// The data is the freeze plans, three counted lists of slots, and then the slots that each plan is for.
+    fn prune_and_freeze(&mut self, flags: u8, mut data: Reader<'_>) -> Result {
+        let mut plans = Vec::new();
+        if flags & HAS_FREEZE_PLANS != 0 {
+            let (count, _padding) = (data.u16()?, data.u16()?);
+            for _ in 0..count {
+                plans.push(FreezePlan::read_with_count(&mut data)?);
+            }
+        }
+        let mut list = |flag: u8, item_bytes: usize| {
+            let count = if flags & flag == 0 { 0 } else { data.u16()? };
+            data.take(usize::from(count) * item_bytes)
+        };
+        match (list(HAS_REDIRECTED, 4)?, list(HAS_DEAD, 2)?, list(HAS_UNUSED, 2)?) {
+            ([], [], []) => {}
+            (redirected, dead, unused) if flags & HAD_CLEANUP_LOCK != 0 => {
+                self.prune(redirected, dead, unused)?;
+            }
+            ([], [], unused) => self.vacuum(unused)?,
+            _ => return Err(Problem::Mismatch("tuples were pruned without a cleanup lock")),
+        }
+        for (plan, count) in plans {
+            for _ in 0..count {
+                Tuple::at(&mut self.page, data.u16()?)?.freeze(&plan);
+            }
+        }
+        if !data.is_empty() {
+            return Err(Problem::Mismatch("there are more slots than the record counts"));
+        }
+        Ok(())
+    }
+
+    fn prune(&mut self, redirected: &[u8], dead: &[u8], unused: &[u8]) -> Result {
+        let mut pairs = Reader::new(redirected);
+        while !pairs.is_empty() {
+            let (from, to) = (pairs.u16()?, pairs.u16()?);
             self.page.set_line(from, LinePointer::redirect(to))?;
         }
-        for _ in 0..dead {
-            self.page.set_line(slots.u16()?, LinePointer::DEAD)?;
-        }
-        self.free_slots(slots)?;
+        self.set_lines(dead, LinePointer::DEAD)?;
+        self.set_lines(unused, LinePointer::UNUSED)?;
         self.page.compact()?;
         Ok(self.page.trim_unused(0)?)
     }
 
-    fn free_slots(&mut self, mut slots: Reader<'_>) -> Result {
+    /// Frees slots that have no tuple, so nothing moves.
+    fn vacuum(&mut self, slots: &[u8]) -> Result {
+        self.set_lines(slots, LinePointer::UNUSED)?;
+        Ok(self.page.trim_unused(1)?)
+    }
+
+    fn set_lines(&mut self, slots: &[u8], line: LinePointer) -> Result {
+        let mut slots = Reader::new(slots);
         while !slots.is_empty() {
-            self.page.set_line(slots.u16()?, LinePointer::UNUSED)?;
+            self.page.set_line(slots.u16()?, line)?;
         }
         Ok(())
     }
@@ -197,8 +243,8 @@ impl HeapPage<'_> {
     fn freeze(&mut self, plans: &[u8]) -> Result {
         let mut plans = Reader::new(plans);
         while !plans.is_empty() {
-            let plan = FreezePlan::read(&mut plans)?;
-            Tuple::at(&mut self.page, plan.slot)?.freeze(&plan);
+            let (plan, slot) = FreezePlan::read_with_slot(&mut plans)?;
+            Tuple::at(&mut self.page, slot)?.freeze(&plan);
         }
         Ok(())
     }

@@ -110,6 +110,12 @@ pub(super) enum Change<'a> {
         plans: &'a [u8],
     },
     AllVisible,
+    /// In PostgreSQL 18, takes the place of `Prune`, `Vacuum` and `Freeze`. The flags say which lists the data has.
+    PruneAndFreeze {
+        flags: u8,
+        #[serde(with = "serde_bytes")]
+        data: &'a [u8],
+    },
 }
 
 /// Who now deletes, updates or locks the tuple in a slot.
@@ -200,6 +206,12 @@ pub(super) fn split(split: &mut Split<'_, '_>) -> Result {
         }
         (Rmgr::Heap, CONFIRM) => (Change::Confirm { slot: main.u16()? }, None),
         (Rmgr::Heap, INPLACE) => (Change::Inplace { slot: main.u16()?, columns: block.data }, None),
+        (Rmgr::Heap2, PRUNE | VACUUM | FREEZE_PAGE)
+            if record.version.formats().has_one_prune_record =>
+        {
+            let (_reason, flags) = (main.u8()?, main.u8()?);
+            (Change::PruneAndFreeze { flags, data: block.data }, None)
+        }
         (Rmgr::Heap2, PRUNE) => {
             let (_latest_removed_xid, redirected, dead) = (main.u32()?, main.u16()?, main.u16()?);
             (Change::Prune { redirected, dead, slots: block.data }, None)

@@ -127,22 +127,31 @@ impl<'a> Tuple<'a> {
     }
 }
 
-/// The header fields that vacuum gave one tuple.
+/// The header fields that vacuum gave a tuple.
 pub(super) struct FreezePlan {
-    pub slot: u16,
     xmax: u32,
     infomask2: u16,
     infomask: u16,
 }
 
 impl FreezePlan {
-    pub fn read(plans: &mut Reader<'_>) -> Result<Self> {
+    /// PostgreSQL 15's, which is for the tuple in one slot.
+    pub fn read_with_slot(plans: &mut Reader<'_>) -> Result<(Self, u16)> {
         let (xmax, slot) = (plans.u32()?, plans.u16()?);
+        Ok((Self::read_after(xmax, plans)?, slot))
+    }
+
+    /// PostgreSQL 18's, which is for a number of tuples whose slots are listed elsewhere.
+    pub fn read_with_count(plans: &mut Reader<'_>) -> Result<(Self, u16)> {
+        Ok((Self::read_after(plans.u32()?, plans)?, plans.u16()?))
+    }
+
+    fn read_after(xmax: u32, plans: &mut Reader<'_>) -> Result<Self> {
         let (infomask2, infomask) = (plans.u16()?, plans.u16()?);
         let (moved_flags, _padding) = (plans.u8()?, plans.u8()?);
         if moved_flags != 0 {
             return Err(Problem::Mismatch("a tuple was moved by a PostgreSQL older than 9.0"));
         }
-        Ok(Self { slot, xmax, infomask2, infomask })
+        Ok(Self { xmax, infomask2, infomask })
     }
 }
