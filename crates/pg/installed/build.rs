@@ -30,10 +30,11 @@ fn main() {
 
 /// An `Installation`, as Rust.
 fn describe(pg_config: &str) -> Result<String, Box<dyn std::error::Error>> {
-    let output =
-        Command::new(pg_config).args(["--version", "--bindir", "--includedir-server"]).output()?;
+    let output = Command::new(pg_config)
+        .args(["--version", "--bindir", "--includedir-server", "--includedir"])
+        .output()?;
     let output = String::from_utf8(output.stdout)?;
-    let [name, programs, headers] = output.lines().collect::<Vec<_>>()[..] else {
+    let [name, programs, headers, other_headers] = output.lines().collect::<Vec<_>>()[..] else {
         return Err("it does not answer as pg_config does".into());
     };
     let major = name.split(|it: char| !it.is_ascii_digit()).find(|it| !it.is_empty());
@@ -45,6 +46,6 @@ fn describe(pg_config: &str) -> Result<String, Box<dyn std::error::Error>> {
     }
     println!("cargo::rerun-if-changed={pg_config}");
     Ok(format!(
-        "Installation {{ version: Version::{version:?}, programs: {programs:?}, headers: {headers:?} }}"
+        "Installation {{ version: Version::{version:?}, programs: {programs:?}, headers: {headers:?}, other_headers: {other_headers:?} }}"
     ))
 }

@@ -18,6 +18,7 @@ use node::genesis::InitOptions;
 use node::postgres::Postgres;
 use node::tls::{Identity, TlsConfig};
 use node::{ClusterConfig, Member, Role, Secret, Tls};
+use pgformat::Version;
 
 use crate::cluster_dir::ClusterDir;
 
@@ -36,6 +37,9 @@ pub struct UpOptions {
     /// Return once the cluster answers, and leave it running
     #[arg(long)]
     pub detach: bool,
+    /// The major version of PostgreSQL, 15 or 18, which is fixed when the cluster is made [default: 15]
+    #[arg(long, value_name = "VERSION")]
+    postgres: Option<Version>,
     /// Use the ports BASE to BASE+99 [default: 7400]
     #[arg(long, value_name = "BASE", value_parser = value_parser!(u16).range(1..=65436))]
     port: Option<u16>,
@@ -135,6 +139,11 @@ impl UpOptions {
         }
     }
 
+    /// The one for a new cluster.
+    pub fn postgres(&self) -> Result<Postgres> {
+        self.postgres.map_or_else(Postgres::find, Postgres::with_version)
+    }
+
     pub fn port_base(&self) -> u16 {
         self.port.unwrap_or(PORT_BASE)
     }
@@ -147,7 +156,7 @@ impl UpOptions {
 
     pub fn init_options(&self) -> InitOptions {
         InitOptions {
-            version: None,
+            version: self.postgres,
             first_xid: self.first_xid,
             first_multixact: self.first_multixact,
             first_multixact_offset: self.first_multixact_offset,
@@ -259,6 +268,7 @@ impl UpOptions {
             "this cluster has {safekeepers} safekeepers; \"tidemark safekeepers resize\" changes that"
         );
         for (option, asked, actual) in [
+            ("postgres", self.postgres.map(Version::major), Version::of(cluster.id)?.major()),
             ("shards", self.shards, cluster.shards),
             ("query-nodes", self.query_nodes, count(Role::Query)),
             ("primaries", self.primaries, count(Role::Primary)),

@@ -75,7 +75,11 @@ async fn bring_up(
     options: &UpOptions,
     started: &mut Vec<Started>,
 ) -> Result<String> {
-    options.check_settings(&Postgres::find()?)?;
+    let postgres = match dir.load_if_created()? {
+        Some(cluster) => Postgres::of(cluster.id)?,
+        None => options.postgres()?,
+    };
+    options.check_settings(&postgres)?;
     ensure_dir(dir.root(), PASSABLE)?;
     let lock = dir.lock().await?;
     let mut cluster = match dir.load_if_created()? {

@@ -9,6 +9,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use base::ClusterId;
+use installed::Installation;
 use nix::fcntl::{OFlag, open, openat};
 use nix::sys::stat::Mode;
 use nix::unistd::{Uid, User};
@@ -21,9 +22,8 @@ const BIN_DIR_VARIABLE: &str = "TIDEMARK_PG_BIN";
 pub const VERSION_VARIABLE: &str = "TIDEMARK_POSTGRES";
 
 pub struct Postgres {
-    version: Version,
+    built_for: &'static Installation,
     bin_dir: PathBuf,
-    headers: &'static Path,
     /// PostgreSQL refuses to run as root.
     stand_in: Option<User>,
 }
@@ -32,7 +32,7 @@ impl Postgres {
     /// The one that a new cluster gets, unless it is asked for another.
     pub fn find() -> Result<Postgres> {
         let asked = std::env::var(VERSION_VARIABLE).ok().filter(|it| !it.is_empty());
-        Postgres::with_version(asked.map_or(Ok(Version::DEFAULT), |it| it.parse())?)
+        Postgres::with_version(asked.map_or(Ok(Version::default()), |it| it.parse())?)
     }
 
     /// The one that this cluster runs.
@@ -56,23 +56,25 @@ impl Postgres {
             user.context("PostgreSQL cannot run as root, and there is no user postgres or nobody")
         };
         let stand_in = Uid::effective().is_root().then(unprivileged).transpose()?;
-        Ok(Postgres { version, bin_dir, headers: Path::new(built_for.headers), stand_in })
+        Ok(Postgres { built_for, bin_dir, stand_in })
     }
 
     pub fn version(&self) -> Version {
-        self.version
+        self.built_for.version
     }
 
-    /// The server's, where the build found them.
-    pub fn headers(&self) -> &Path {
-        self.headers
+    /// A C compiler that finds the server's headers, where the build did.
+    pub fn compiler(&self) -> Command {
+        let mut compiler = Command::new("cc");
+        compiler.args(self.built_for.compiler_flags());
+        compiler
     }
 
     pub fn minor_version(&self) -> Result<u32> {
         let printed = Command::new(self.program("postgres")).arg("--version").output()?.stdout;
         let printed = String::from_utf8_lossy(&printed);
         let minor = printed
-            .split_once(&format!(" {}.", self.version))
+            .split_once(&format!(" {}.", self.version()))
             .and_then(|(_, rest)| rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok());
         minor.with_context(|| format!("PostgreSQL gives its version as {printed:?}"))
     }

@@ -10,6 +10,7 @@ mod engine;
 mod follower;
 #[doc(hidden)]
 pub mod fuzz;
+mod infinities;
 mod lease;
 mod metrics;
 mod positions;
@@ -66,7 +67,8 @@ pub async fn run(config: NodeConfig) -> Result<()> {
     space.register_metrics()?;
     let positions = Arc::new(Positions::new(cluster, lake.clone(), space));
 
-    let (watched, files) = (positions.clone(), Files::new(lake.clone(), limits.decoded_bytes)?);
+    let files = Files::new(lake.clone(), limits.decoded_bytes, pgformat::Version::of(cluster.id)?)?;
+    let watched = positions.clone();
     let listed = positions.clone();
     let list_tables = async move || {
         axum::Json(

@@ -39,9 +39,8 @@ pub struct Server {
     pub engine: Engine,
     pub catalogs: SystemCatalogs,
     pub cluster: ClusterConfig,
-    /// Of the PostgreSQL that is installed.
-    /// Major and minor.
-    version: (u32, u32),
+    /// Major and minor, of the PostgreSQL that is installed.
+    version: (pgformat::Version, u32),
     /// Of the key that the `tidemark` command gives as any role's password.
     operators_verifier: String,
     /// Of the cluster's secret, which stands for the founder's password once that is too old to trust.
@@ -58,7 +57,7 @@ impl Server {
         catalogs: SystemCatalogs,
     ) -> anyhow::Result<Server> {
         let postgres = node::postgres::Postgres::of(cluster.id)?;
-        let version = (postgres.version().major(), postgres.minor_version()?);
+        let version = (postgres.version(), postgres.minor_version()?);
         let key = cluster.secret.derive(GATEWAY_KEY_PURPOSE);
         Ok(Server {
             operators_verifier: scram_sha_256(key.reveal().as_bytes()),
@@ -192,7 +191,7 @@ impl Server {
         parameters: &BTreeMap<String, String>,
     ) -> Result<Option<Reading>> {
         let (collation, stored) = (Definitions::default().default_collation, std::iter::empty());
-        let asked = Settings::at_login(role, &collation, (0, 0), stored, parameters.clone());
+        let asked = Settings::at_login(role, &collation, self.version, stored, parameters.clone());
         match asked.map(|it| (it.read_at(), Instant::now() + it.max_wait())) {
             Ok((choice @ (Choice::Exactly(_) | Choice::AtTime(_)), deadline)) => {
                 self.positions.read(choice, deadline).await.map(Some)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use types::{Collation, Result, Zone};
+use types::{Collation, Result, Version, Zone};
 
 use crate::functions::collator::Ties;
 
@@ -28,6 +28,13 @@ pub struct Session {
     pub position: String,
     /// For `current_setting`, by lower-case name.
     pub settings: BTreeMap<String, String>,
+}
+
+impl Session {
+    /// Whether the answers are those of PostgreSQL 18, in the few places where they are not 15's.
+    pub(crate) fn is_18(&self) -> bool {
+        self.zone.style.version >= Version::V18
+    }
 }
 
 /// The sessions that a statement can stop.

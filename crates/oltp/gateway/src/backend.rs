@@ -123,8 +123,8 @@ impl Dialer {
         let ours = format!(
             "{GATEWAY_PARAMETER}\0{purpose}\0{GATEWAY_CORE_PARAMETER}\0{core}{particulars}\0"
         );
-        let startup =
-            Packet { code: startup.code, body: [ours.as_bytes(), &startup.body].concat() };
+        let (code, negotiation) = protocol::negotiate(startup);
+        let startup = Packet { code, body: [ours.as_bytes(), &startup.body].concat() };
         let mut link = self.connect(&leader.address).await?;
         link.send(&startup.encode()).await?;
         let first = link.receive(GREETING_BYTES_MAX).await?;
@@ -136,7 +136,7 @@ impl Dialer {
             return Err(io::Error::other("it has begun another term"));
         }
         let key = challenge.and_then(|it| it.get(TERM_BYTES..)?.first_chunk().copied());
-        link.input = [first, link.input].iter().flatten().collect();
+        link.input = [negotiation, first, link.input].iter().flatten().collect();
         metrics::BACKENDS_OPENED.inc();
         Ok(Backend { cancel_key: key.unwrap_or_default(), ..Backend::new(link, leader) })
     }

@@ -8,6 +8,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 /// PostgreSQL's own limit.
 pub const STARTUP_BYTES_MAX: usize = 10_000;
 pub const VERSION_3: u32 = 3 << 16;
+const VERSION_3_2: u32 = VERSION_3 | 2;
 pub const CANCEL_REQUEST: u32 = 80_877_102;
 pub const SSL_REQUEST: u32 = 80_877_103;
 pub const GSS_REQUEST: u32 = 80_877_104;
@@ -97,6 +98,22 @@ pub fn put_message(output: &mut BytesMut, kind: u8, write: impl FnOnce(&mut Byte
     write(output);
     let length = (output.len() - start) as u32;
     output[start..start + 4].copy_from_slice(&length.to_be_bytes());
+}
+
+/// The version to ask of a backend for this client, and what the client must be told first.
+///
+/// Backends speak 3.0, so that their cancel keys have four bytes. 3.2 only allows longer ones, and so holds for the
+/// client all the same. A backend that is given an option of the protocol answers for the version too.
+pub fn negotiate(startup: &Packet) -> (u32, BytesMut) {
+    if startup.code & !0xFFFF != VERSION_3 {
+        return (startup.code, BytesMut::new());
+    }
+    let mut names = startup.body.split(|byte| *byte == 0).step_by(2);
+    if [VERSION_3, VERSION_3_2].contains(&startup.code) || names.any(|it| it.starts_with(b"_pq_."))
+    {
+        return (VERSION_3, BytesMut::new());
+    }
+    (VERSION_3, message(b'v', [VERSION_3, 0].map(u32::to_be_bytes).as_flattened())[..].into())
 }
 
 pub fn message(kind: u8, body: &[u8]) -> BytesMut {

@@ -74,11 +74,13 @@ impl Supervisor {
         status: watch::Sender<Status>,
     ) -> Result<Supervisor> {
         crate::settings::check(&config.cluster.postgres.settings)?;
+        let postgres = Postgres::of(config.cluster.id)?;
+        shim::check_imports(&postgres)?;
         Directory::discard_leftovers(&config.dir);
         let pages = PageClient::new(&config.cluster);
         let throttle = Throttle::start(pages.clone());
         Ok(Supervisor {
-            postgres: Postgres::of(config.cluster.id)?,
+            postgres,
             succession: Succession::new(&config, pages.clone(), throttle.clone()),
             unlogged: Unlogged::new(config.dir.clone(), status.subscribe()),
             is_forked: fork::watch(config.cluster.clone()),

@@ -57,7 +57,8 @@ impl Server {
         pages: PageClient,
         positions: impl Positions,
     ) -> Result<Server> {
-        let shim = ShimDirectory::equip(directory.path()).context("cannot install the shim")?;
+        let shim =
+            ShimDirectory::equip(directory.path(), postgres).context("cannot install the shim")?;
         let placeholders = std::mem::take(&mut directory.placeholders);
         channel.list_placeholders(&placeholders).context("cannot list the relations")?;
         let listener =
@@ -72,7 +73,7 @@ impl Server {
         if let Some(bytes) = settings.memory_bytes_max {
             node::memory::limit_child(&mut command, bytes);
         }
-        shim.launch(&mut command, channel, &settings.pinned);
+        shim.launch(&mut command, channel, &settings.pinned_in(postgres.version()));
         let postmaster =
             Command::from(command).kill_on_drop(true).spawn().context("cannot run PostgreSQL")?;
         Ok(Server {

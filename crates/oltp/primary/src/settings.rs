@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use node::config::PostgresConfig;
 use node::{Secret, Tls};
+use pgformat::Version;
 use shim::ShimDirectory;
 use shim::pooling::{GATEWAY_KEY_FILE, GATEWAY_KEY_PURPOSE};
 
@@ -39,11 +40,26 @@ const PINNED: &[(&str, &str)] = &[
     ("hba_file", "/proc/self/cwd/pg_hba.conf"),
 ];
 
+/// Pinned settings that only one version has.
+const PINNED_IN: &[(Version, &str, &str)] = &[
+    // Each read and write of a relation is a call that the shim replaces, in the process that needs it.
+    (Version::V18, "io_method", "sync"),
+    (Version::V18, "debug_io_direct", ""),
+    (Version::V18, "file_copy_method", "copy"),
+    // These read the local copy of the log, or write records that pageservers refuse.
+    (Version::V18, "summarize_wal", "off"),
+    (Version::V18, "sync_replication_slots", "off"),
+    (Version::V18, "max_active_replication_origins", "0"),
+];
+
 /// Pinned too, with values that depend on the node. The cluster's configuration may add libraries.
 const WAL_CONSISTENCY_CHECKING: &str = "wal_consistency_checking";
 const PRELOAD: &str = "shared_preload_libraries";
 const LISTEN_ADDRESSES: &str = "listen_addresses";
 const PORT: &str = "port";
+
+/// Only 15 has it.
+const PROMOTE_TRIGGER_FILE: &str = "promote_trigger_file";
 
 const SOCKET_DIRECTORIES: &str = "unix_socket_directories";
 
@@ -105,7 +121,7 @@ const TRIAL: &[(&str, &str)] = &[
     ("hot_standby", "on"),
     ("primary_conninfo", ""),
     ("restore_command", ""),
-    ("promote_trigger_file", ""),
+    (PROMOTE_TRIGGER_FILE, ""),
 ];
 
 const ANYONE: &[&str] = &["host all all all"];
@@ -118,7 +134,7 @@ const SHARED_BUFFERS_BYTES_MIN: u64 = 16 << 20;
 
 #[derive(Clone)]
 pub struct Settings {
-    pub pinned: Vec<(&'static str, String)>,
+    pinned: Vec<(&'static str, String)>,
     /// In order: a later line overrides an earlier one, and ALTER SYSTEM overrides all.
     adjustable: Vec<(String, String)>,
     /// Leave out what ALTER SYSTEM has stored.
@@ -135,7 +151,8 @@ pub struct Settings {
 
 /// Refuses a cluster's configuration that names a pinned setting.
 pub fn check(settings: &BTreeMap<String, String>) -> Result<()> {
-    let pinned = PINNED.iter().map(|(name, _)| *name).chain([
+    let of_versions = PINNED_IN.iter().map(|(_, name, _)| *name);
+    let pinned = PINNED.iter().map(|(name, _)| *name).chain(of_versions).chain([
         WAL_CONSISTENCY_CHECKING,
         LISTEN_ADDRESSES,
         PORT,
@@ -274,6 +291,14 @@ impl Settings {
 
     fn set(&mut self, name: &str, value: impl ToString) {
         self.adjustable.push((name.to_owned(), value.to_string()));
+    }
+
+    pub fn pinned_in(&self, version: Version) -> Vec<(&'static str, String)> {
+        let own = PINNED_IN.iter().filter(|(of, ..)| *of == version);
+        let own = own.map(|&(_, name, value)| (name, value.to_owned()));
+        let exists =
+            |(name, _): &&(&str, String)| version == Version::V15 || *name != PROMOTE_TRIGGER_FILE;
+        self.pinned.iter().filter(exists).cloned().chain(own).collect()
     }
 
     pub fn files(&self) -> Vec<(&'static str, String)> {

@@ -6,12 +6,29 @@ use pgformat::Version;
 pub struct Installation {
     pub version: Version,
     pub programs: &'static str,
-    /// The server's.
-    pub headers: &'static str,
+    headers: &'static str,
+    /// Those of the libraries that came with it, such as ICU.
+    other_headers: &'static str,
+}
+
+impl Installation {
+    /// What a C compiler needs for the server's headers.
+    pub fn compiler_flags(&self) -> Vec<&'static str> {
+        let stand_ins = concat!(env!("CARGO_MANIFEST_DIR"), "/include");
+        let mut flags =
+            vec!["-D_GNU_SOURCE", "-fno-strict-aliasing", "-fwrapv", "-isystem", self.headers];
+        flags.extend(["-idirafter", self.other_headers, "-idirafter", stand_ins]);
+        flags
+    }
 }
 
 /// The preferred ones first: one that was given, then the distribution's, then conda-forge's.
 const FOUND: &[Installation] = include!(concat!(env!("OUT_DIR"), "/found.rs"));
+
+/// One for each version that was found.
+pub fn all() -> impl Iterator<Item = &'static Installation> {
+    Version::ALL.into_iter().flat_map(of)
+}
 
 /// The error is a sentence for the user.
 pub fn of(version: Version) -> Result<&'static Installation, String> {

@@ -17,8 +17,10 @@ const MAJOR_SHIFT: u32 = 20;
 const MAJOR_MASK: u64 = 0x7F;
 const MICROSECONDS_SHIFT: u32 = 12;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Version {
+    /// Of a new cluster, unless another is asked for. 18 takes its place once it passes every test (journal 105).
+    #[default]
     V15 = 15,
     V18 = 18,
 }
@@ -46,6 +48,8 @@ pub struct Formats {
     pub has_one_prune_record: bool,
     /// A prepared transaction's file is named by its id with the epoch.
     pub names_prepared_with_epoch: bool,
+    /// The least and the greatest interval stand for the infinities.
+    pub has_infinite_intervals: bool,
     pub acl_item: Layout,
     /// Each grant of a role says whether its privileges are inherited. The member's `INHERIT` is only a default.
     pub inherits_by_grant: bool,
@@ -63,6 +67,7 @@ const FORMATS_15: Formats = Formats {
     statistics_item_bytes: 12,
     has_one_prune_record: false,
     names_prepared_with_epoch: false,
+    has_infinite_intervals: false,
     acl_item: Layout::new(12, b'i'),
     inherits_by_grant: false,
     catalog_columns: include_str!("catalog/columns/15.txt"),
@@ -78,6 +83,7 @@ const FORMATS_18: Formats = Formats {
     statistics_item_bytes: 16,
     has_one_prune_record: true,
     names_prepared_with_epoch: true,
+    has_infinite_intervals: true,
     acl_item: Layout::new(16, b'd'),
     inherits_by_grant: true,
     catalog_columns: include_str!("catalog/columns/18.txt"),
@@ -86,9 +92,6 @@ const FORMATS_18: Formats = Formats {
 impl Version {
     /// Oldest first.
     pub const ALL: [Version; 2] = [Version::V15, Version::V18];
-
-    /// Of a new cluster, unless another is asked for.
-    pub const DEFAULT: Version = Version::V15;
 
     /// That of a cluster whose id is as initdb chose it.
     const UNSTAMPED: Version = Version::V15;

@@ -10,7 +10,7 @@ use pgformat::control::at;
 use pgformat::heap::Layout;
 
 const HEADERS: &str = "postgres.h access/clog.h access/heapam_xlog.h access/nbtxlog.h access/xact.h \
-    access/xlog_internal.h catalog/pg_auth_members.h catalog/pg_control.h utils/acl.h";
+    access/xlog_internal.h catalog/pg_auth_members.h catalog/pg_control.h datatype/timestamp.h utils/acl.h";
 
 #[test]
 fn sizes_and_offsets_are_those_of_the_headers() {
@@ -60,6 +60,7 @@ fn sizes_and_offsets_are_those_of_the_headers() {
         for (name, is_defined) in [
             ("XLOG_CHECKPOINT_REDO", formats.has_checkpoint_redo),
             ("XLOG_HEAP2_PRUNE_ON_ACCESS", formats.has_one_prune_record),
+            ("INTERVAL_NOT_FINITE", formats.has_infinite_intervals),
             ("Anum_pg_auth_members_inherit_option", formats.inherits_by_grant),
         ] {
             source += &format!(
@@ -67,9 +68,8 @@ fn sizes_and_offsets_are_those_of_the_headers() {
                 u8::from(is_defined)
             );
         }
-        let mut compiler = Command::new("cc");
-        compiler.args(["-fsyntax-only", "-xc", "-", "-I"]);
-        output(compiler.arg(Postgres::with_version(version).unwrap().headers()), &source);
+        let mut compiler = Postgres::with_version(version).unwrap().compiler();
+        output(compiler.args(["-fsyntax-only", "-xc", "-"]), &source);
     }
 }
 

@@ -104,13 +104,13 @@ static bool gateway_proves_itself(void)
 {
     uint8 challenge[CHALLENGE_BYTES], proof[PG_SHA256_DIGEST_LENGTH], difference = 0;
     uint64 term[] = {pg_hton64(channel->epoch), pg_hton64(channel->term)};
-    uint32 cancel_key[] = {pg_hton32(MyProcPid), pg_hton32(MyCancelKey)};
+    uint32 identity[] = {pg_hton32(MyProcPid), pg_hton32(cancel_key())};
     StringInfoData message;
 
     if (gateway_key_bytes <= 0 || !pg_strong_random(challenge, sizeof(challenge)))
         return false;
     memcpy(challenge, term, sizeof(term));
-    memcpy(challenge + sizeof(term), cancel_key, sizeof(cancel_key));
+    memcpy(challenge + sizeof(term), identity, sizeof(identity));
     control_note_backend();
     sendAuthRequest(MyProcPort, GATEWAY_CHALLENGE, (const char *) challenge, sizeof(challenge));
     initStringInfo(&message);

@@ -8,7 +8,7 @@
  * No cache of PostgreSQL's is named here. Each has asked to be told when the catalogs that it was
  * made from change, so all are told that everything has. Only the copies of catalog rows and the
  * catalogs' own descriptors are spared: they are the same under any settings, and dear to load.
- * PL/pgSQL alone listens to nothing. A library that we do not know keeps its session: libraries.c.
+ * Compiled functions alone listen to nothing. A library that we do not know keeps its session: libraries.c.
  */
 #include "pooling.h"
 
@@ -30,13 +30,23 @@
 #include "utils/syscache.h"
 #include "utils/timestamp.h"
 
-StaticAssertDecl(PG_VERSION_NUM / 10000 == 15, "look for what this version keeps in spite of invalidations");
-
-/* plpgsql_HashEnt, which PL/pgSQL keeps to itself. */
+/* An entry of the table of compiled functions, which no header declares. In 18 it has SQL functions too. */
+#if IS_18
+#define COMPILED_FUNCTIONS "Cached function hash"
+typedef struct {
+    CachedFunctionHashKey key;
+    CachedFunction *function;
+} CompiledFunction;
+#define is_of_plpgsql(entry) ((entry)->key.cacheEntrySize == sizeof(PLpgSQL_function))
+#else
+#define COMPILED_FUNCTIONS "PLpgSQL function hash"
+typedef PLpgSQL_function CachedFunction;
 typedef struct {
     PLpgSQL_func_hashkey key;
-    PLpgSQL_function *function;
+    CachedFunction *function;
 } CompiledFunction;
+#define is_of_plpgsql(entry) true
+#endif
 
 static fmgr_hook_type next_call_hook;
 static needs_fmgr_hook_type next_lookup_hook;
@@ -89,19 +99,28 @@ static void invalidate_users_relations(void)
     list_free(ids);
 }
 
+#define each_compiled(entry, scan) \
+    (CompiledFunction *entry = (hash_seq_init(&scan, compiled_functions), NULL); (entry = hash_seq_search(&scan)) != NULL;)
+
+static bool has_compiled(void)
+{
+    return compiled_functions != NULL || (compiled_functions = find_table(COMPILED_FUNCTIONS)) != NULL;
+}
+
 static void for_each_compiled(void (*action)(PLpgSQL_function *))
 {
     HASH_SEQ_STATUS scan;
 
-    if (compiled_functions == NULL && (compiled_functions = find_table("PLpgSQL function hash")) == NULL)
+    if (!has_compiled())
         return;
-    hash_seq_init(&scan, compiled_functions);
-    for (CompiledFunction *entry; (entry = hash_seq_search(&scan)) != NULL;)
-        action(entry->function);
+    for each_compiled(entry, scan) {
+        if (is_of_plpgsql(entry))
+            action((PLpgSQL_function *) entry->function);
+    }
 }
 
-/* PL/pgSQL compiles a function again when its row in pg_proc is not the one that it remembers. */
-static void invalidate(PLpgSQL_function *function)
+/* A function is compiled again when its row in pg_proc is not the one that it remembers. */
+static void invalidate(CachedFunction *function)
 {
     if (!spares_running_functions || function->use_count == 0)
         function->fn_xmin = InvalidTransactionId;
@@ -109,8 +128,13 @@ static void invalidate(PLpgSQL_function *function)
 
 static void invalidate_compiled_functions(void)
 {
+    HASH_SEQ_STATUS scan;
+
     has_foreign_functions = has_outdated_functions = false;
-    for_each_compiled(invalidate);
+    if (!has_compiled())
+        return;
+    for each_compiled(entry, scan)
+        invalidate(entry->function);
 }
 
 /* A plan has the types that a record's fields had when it was first run, and fails if they have others. */
@@ -129,7 +153,7 @@ static bool has_untyped_fields(const PLpgSQL_function *function)
 static void invalidate_if_untyped(PLpgSQL_function *function)
 {
     if (has_untyped_fields(function))
-        invalidate(function);
+        invalidate(cached(function));
 }
 
 /* Called when a session first runs the function here. */
@@ -305,7 +329,7 @@ void caches_keep_what_follows(void)
 
 static void look_at_if_valid(PLpgSQL_function *function)
 {
-    if (TransactionIdIsValid(function->fn_xmin))
+    if (TransactionIdIsValid(cached(function)->fn_xmin))
         readings_look_at(function);
 }
 

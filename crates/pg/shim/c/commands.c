@@ -46,7 +46,7 @@ bool is_heap_page(PageKey key, const char *page)
 /* NULL unless it has a heap tuple's header. An extension's page may look like a heap's, and hold anything. */
 static HeapTupleHeader tuple_at(const char *page, OffsetNumber offset)
 {
-    ItemId item = PageGetItemId(page, offset);
+    ItemId item = PageGetItemId(unconstify(char *, page), offset);
     HeapTupleHeader tuple = (HeapTupleHeader) (page + ItemIdGetOffset(item));
     size_t bitmap_bytes;
 

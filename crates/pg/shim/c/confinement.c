@@ -85,20 +85,21 @@ static bool holds_users_values(Oid relation)
 }
 
 /* The role may have been a superuser then. So it reads only what every role may. */
-static bool takes_a_privilege(const RangeTblEntry *entry)
+static bool takes_a_privilege(Oid relation, AclMode required, Oid checked_as)
 {
-    return entry->requiredPerms != 0 && !OidIsValid(entry->checkAsUser) &&
-           pg_class_aclcheck(entry->relid, ACL_ID_PUBLIC, ACL_SELECT) != ACLCHECK_OK;
+    return required != 0 && !OidIsValid(checked_as) && pg_class_aclcheck(relation, ACL_ID_PUBLIC, ACL_SELECT) != ACLCHECK_OK;
 }
 
-static bool on_relations(List *range_table, bool reports pg_attribute_unused())
+static bool on_relations(PERMISSIONS_PARAMETERS)
 {
     ListCell *cell;
 
     foreach (cell, range_table) {
         RangeTblEntry *entry = lfirst(cell);
 
-        if (entry->rtekind == RTE_RELATION && (holds_users_values(entry->relid) || takes_a_privilege(entry)))
+        if (names_relation(entry) &&
+            (holds_users_values(entry->relid) ||
+             takes_a_privilege(entry->relid, permissions_field(entry, requiredPerms), permissions_field(entry, checkAsUser))))
             refuse("table", get_rel_name(entry->relid));
     }
     return true;

@@ -16,6 +16,7 @@
 #include "storage/lwlock.h"
 #include "storage/proc.h"
 #include "storage/procarray.h"
+#include "utils/backend_status.h"
 #include "utils/timeout.h"
 #include "utils/timestamp.h"
 #include "utils/wait_event.h"
@@ -63,7 +64,7 @@ void control_init(void)
 
 void control_note_backend(void)
 {
-    shared->cancel_keys[MyProc->pgprocno] = MyCancelKey;
+    shared->cancel_keys[number_of_process(MyProc)] = cancel_key();
 }
 
 static bool await_answer(Connection *connection, uint32 number)
@@ -202,7 +203,7 @@ static void look_at_backend(StringInfo message, bool ends_it)
 {
     int32 pid = pq_getmsgint(message, 4), key = pq_getmsgint(message, 4);
     PGPROC *backend = BackendPidGetProc(pid);
-    bool is_gone = backend == NULL || shared->cancel_keys[backend->pgprocno] != key;
+    bool is_gone = backend == NULL || shared->cancel_keys[number_of_process(backend)] != key;
     uint32 event = is_gone ? 0 : backend->wait_event_info;
     StringInfoData answer;
 
@@ -258,6 +259,12 @@ void control_serve(void)
     /* The login's snapshot would hold back vacuum, and its timer would end us. */
     CommitTransactionCommand();
     disable_timeout(STATEMENT_TIMEOUT, false);
+    /* 18 shows a backend in pg_stat_activity before its login is over. */
+    if (IS_18) {
+        PGSTAT_BEGIN_WRITE_ACTIVITY(MyBEEntry);
+        MyBEEntry->st_procpid = 0;
+        PGSTAT_END_WRITE_ACTIVITY(MyBEEntry);
+    }
     pq_beginmessage(&greeting, 'Z');
     send_message(&greeting);
     for (int events = 0; !(events & WL_TIMEOUT);) {

@@ -438,7 +438,7 @@ static bool is_locked(Oid database)
     LOCKTAG tag;
 
     SET_LOCKTAG_OBJECT(tag, InvalidOid, DatabaseRelationId, database, 0);
-    if (LockHeldByMe(&tag, ShareLock) || LockHeldByMe(&tag, AccessExclusiveLock) ||
+    if (holds_lock_in_mode(&tag, ShareLock) || holds_lock_in_mode(&tag, AccessExclusiveLock) ||
         LockAcquire(&tag, RowExclusiveLock, false, true) == LOCKACQUIRE_NOT_AVAIL)
         return true;
     LockRelease(&tag, RowExclusiveLock, false);

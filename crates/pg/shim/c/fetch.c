@@ -2,6 +2,7 @@
 #include "shim.h"
 
 #include <poll.h>
+#include <setjmp.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -28,13 +29,64 @@ static uint32 sent_count, answered_count;
 /* Still set on entry if an error or a cancel cut an exchange short. */
 static bool out_of_step;
 
+/*
+ * 18 reads in a critical section, where an error would be a crash. So the read only fails. PostgreSQL then raises an
+ * error of its own outside that section, and this takes its place.
+ */
+static struct {
+    bool is_needed;
+    jmp_buf way_out;
+    ErrorContextCallback on_report;
+    int level, code;
+    char message[MESSAGE_BYTES_MAX + 1];
+} postponed;
+
+static void raise_postponed(void *unused pg_attribute_unused())
+{
+    if (CritSectionCount > 0)
+        return;
+    error_context_stack = postponed.on_report.previous;
+    CHECK_FOR_INTERRUPTS();
+    ereport(postponed.level, errcode(postponed.code), errmsg("%s", postponed.message));
+}
+
+static void pg_attribute_noreturn() give_up(int level, int code, const char *message)
+{
+    if (!postponed.is_needed) {
+        ereport(level, errcode(code), errmsg("%s", message));
+        pg_unreachable();
+    }
+    postponed.is_needed = false;
+    postponed.level = level;
+    postponed.code = code;
+    strlcpy(postponed.message, message, sizeof(postponed.message));
+    if (error_context_stack != &postponed.on_report)
+        postponed.on_report = (ErrorContextCallback) {.previous = error_context_stack, .callback = raise_postponed};
+    error_context_stack = &postponed.on_report;
+    longjmp(postponed.way_out, 1);
+}
+
 /* The incarnation is over. After a mere error, a client would retry here instead of reconnecting. */
 static void pg_attribute_noreturn() lose_supervisor(void)
 {
+    char message[256];
+
+    snprintf(message, sizeof(message), "terminating connection because the primary's supervisor cannot be reached: %m");
     out_of_step = true;
     exit_if_fenced();
-    ereport(FATAL, errcode(ERRCODE_CRASH_SHUTDOWN),
-            errmsg("terminating connection because the primary's supervisor cannot be reached: %m"));
+    give_up(FATAL, ERRCODE_CRASH_SHUTDOWN, message);
+}
+
+/* Only those that end the statement: others could close the file that is being read. */
+static void heed_cancel(void)
+{
+    if (!QueryCancelPending && !ProcDiePending)
+        return;
+    if (INTERRUPTS_CAN_BE_PROCESSED())
+        ProcessInterrupts();
+    /* The read itself holds interrupts off once. */
+    else if (postponed.is_needed && InterruptHoldoffCount == 1 && QueryCancelHoldoffCount == 0)
+        give_up(ERROR, ERRCODE_QUERY_CANCELED, "canceling statement while it waits for a page");
 }
 
 static void connect_if_needed(void)
@@ -71,9 +123,7 @@ static void receive(void *bytes, size_t length)
             exit_if_fenced();
             /* The page is coming from the object store, which does not slow the pages that are nearer. */
             frames_say_parked();
-            /* Only those that end the statement: others could close the file that is being read. */
-            if ((QueryCancelPending || ProcDiePending) && INTERRUPTS_CAN_BE_PROCESSED())
-                ProcessInterrupts();
+            heed_cancel();
         }
     }
 }
@@ -95,7 +145,7 @@ static void collect_answer(char *wanted)
         lose_supervisor();
     receive(page.data, message_bytes);
     if (message_bytes > 0 && wanted != NULL)
-        ereport(ERROR, errcode(ERRCODE_IO_ERROR), errmsg("%s", page.data));
+        give_up(ERROR, ERRCODE_IO_ERROR, page.data);
     for (uint32 i = 0; message_bytes == 0 && i < request->count; i++, key.block++) {
         char *destination = i == 0 && wanted != NULL ? wanted : page.data;
 
@@ -167,8 +217,7 @@ static void read_ahead(ReadAhead *ahead, PageKey key, uint32 end_block)
     ahead->requested_to = key.block;
 }
 
-/* Reads a page that the cache did not have. `end_block` is where its file ends. */
-void fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page)
+static void fetch_or_give_up(ReadAhead *ahead, PageKey key, uint32 end_block, char *page)
 {
     connect_if_needed();
     for (;;) {
@@ -185,6 +234,19 @@ void fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page)
             break;
     }
     read_ahead(ahead, key, end_block);
+}
+
+/* Reads a page that the cache did not have. `end_block` is where its file ends. False if an error is postponed. */
+bool fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page)
+{
+    postponed.is_needed = IS_18 && CritSectionCount == 1;
+    if (postponed.is_needed) {
+        if (setjmp(postponed.way_out) != 0)
+            return false;
+    }
+    fetch_or_give_up(ahead, key, end_block, page);
+    postponed.is_needed = false;
+    return true;
 }
 
 void prefetch_page(PageKey key)

@@ -30,6 +30,11 @@ static OpenFile *file_of_kind(int fd, FileKind kind)
     return fd >= 0 && fd < DESCRIPTORS_MAX && open_files[fd].kind == kind ? &open_files[fd] : NULL;
 }
 
+bool is_ordinary(int fd)
+{
+    return fd < 0 || fd >= DESCRIPTORS_MAX || open_files[fd].kind == ORDINARY_FILE;
+}
+
 static OpenFile *checked_file(int fd)
 {
     return file_of_kind(fd, VITAL_FILE) ?: file_of_kind(fd, SCRATCH_FILE);
@@ -169,7 +174,7 @@ int close(int fd)
 {
     if (checked_file(fd))
         REAL(close)(open_files[fd].sums);
-    if (fd >= 0 && fd < DESCRIPTORS_MAX && open_files[fd].kind != ORDINARY_FILE)
+    if (!is_ordinary(fd))
         open_files[fd].kind = ORDINARY_FILE;
     return REAL(close)(fd);
 }
@@ -256,7 +261,8 @@ static ssize_t read_pages(int fd, char *pages, size_t length, off_t offset)
             return -1;
         if (offset + (off_t) done >= placeholder.st_size)
             break;
-        fetch_page(&file->ahead, key, page_at(file->first_page, placeholder.st_size).block, pages + done);
+        if (!fetch_page(&file->ahead, key, page_at(file->first_page, placeholder.st_size).block, pages + done))
+            return fail(EIO);
     }
     return done;
 }
@@ -373,8 +379,10 @@ int posix_fadvise(int fd, off_t offset, off_t length, int advice)
 
     if (!file_of_kind(fd, PLACEHOLDER))
         return REAL(posix_fadvise)(fd, offset, length, advice);
-    if (advice == POSIX_FADV_WILLNEED && fstat(fd, &placeholder) == 0 && offset < placeholder.st_size)
-        prefetch_page(page_at(open_files[fd].first_page, offset));
+    if (advice != POSIX_FADV_WILLNEED || fstat(fd, &placeholder) < 0)
+        return 0;
+    for (off_t at = offset; at < Min(offset + Max(length, 1), placeholder.st_size); at += BLCKSZ)
+        prefetch_page(page_at(open_files[fd].first_page, at));
     return 0;
 }
 

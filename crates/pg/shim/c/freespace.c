@@ -31,7 +31,7 @@ static void record_free_space(Relation table, BlockNumber from, BlockNumber to)
         Buffer buffer;
         Size free_bytes;
 
-        vacuum_delay_point();
+        pause_vacuum();
         if (!VM_ALL_VISIBLE(table, block, &map) || GetRecordedFreeSpace(table, block) > 0)
             continue;
         buffer = ReadBufferExtended(table, MAIN_FORKNUM, block, RBM_NORMAL, strategy);

@@ -128,10 +128,10 @@ void functions_note_compiled(PLpgSQL_function *function, HeapTuple row, const ch
     Label *label;
 
     /* It has been replaced already. */
-    if (function->fn_hashkey == NULL)
+    if (cached(function)->fn_hashkey == NULL)
         return;
     label = MemoryContextAllocZero(function->fn_cxt, sizeof(Label));
-    label->compilation.key = hash_bytes_extended((unsigned char *) function->fn_hashkey, sizeof(PLpgSQL_func_hashkey), 0);
+    label->compilation.key = hash_bytes_extended((unsigned char *) cached(function)->fn_hashkey, cached_key_bytes(cached(function)->fn_hashkey), 0);
     label->compilation.version =
         hash_bytes_extended((unsigned char *) &row->t_self, sizeof(row->t_self), HeapTupleHeaderGetRawXmin(row->t_data));
     label->compilation.resolve_option = function->resolve_option;
@@ -148,14 +148,14 @@ static void restore(PLpgSQL_function *function, const Compilation *now, const Co
 {
     /* Its text has been read already. */
     if (now->has_old_escapes != first->has_old_escapes) {
-        function->fn_xmin = InvalidTransactionId;
+        cached(function)->fn_xmin = InvalidTransactionId;
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
                 errmsg("standard_conforming_strings has changed since this pooled session first ran %s", function->fn_signature),
                 errhint("Change it back, or log in again."));
     }
     /* The namesake was made after the session had left the backend that first compiled it. */
     if (now->has_users_type && !first->has_users_type) {
-        function->fn_xmin = InvalidTransactionId;
+        cached(function)->fn_xmin = InvalidTransactionId;
         ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
                 errmsg("a built-in type or collation has been hidden since this pooled session first ran %s", function->fn_signature),
                 errhint("Put pg_catalog first in search_path, or log in again."));

@@ -256,6 +256,8 @@ static void refuse_if_unsafe(Node *statement)
         refuse("tablespaces", "A directory of this primary would not be there after a failover.");
     if (IsA(statement, CreateSubscriptionStmt))
         refuse("subscriptions", "Their progress would not survive a failover.");
+    if (IS_18 && IsA(statement, CreateEventTrigStmt) && strcmp(((CreateEventTrigStmt *) statement)->eventname, "login") == 0)
+        refuse("login triggers", "They would also run in the backends that the gateway opens for its pool.");
     if (IsA(statement, CopyStmt) && !((CopyStmt *) statement)->is_from && ((CopyStmt *) statement)->filename)
         refuse("COPY to a file or program on the server", NO_SERVER_FILES);
     if (creates_extension(statement, "adminpack"))

@@ -33,7 +33,7 @@ void limits_init(void)
 
 void limits_leave_to_gateway(void)
 {
-    shared->roles[MyProc->pgprocno] = shared->databases[MyProc->pgprocno] = InvalidOid;
+    shared->roles[number_of_process(MyProc)] = shared->databases[number_of_process(MyProc)] = InvalidOid;
 }
 
 static void withdraw(int code pg_attribute_unused(), Datum unused pg_attribute_unused())
@@ -89,8 +89,8 @@ void limits_check(Port *port, bool is_through_gateway)
     role = (Form_pg_authid) GETSTRUCT(its_role);
     database = (Form_pg_database) GETSTRUCT(its_database);
     before_shmem_exit(withdraw, 0);
-    shared->roles[MyProc->pgprocno] = role->oid;
-    shared->databases[MyProc->pgprocno] = database->oid;
+    shared->roles[number_of_process(MyProc)] = role->oid;
+    shared->databases[number_of_process(MyProc)] = database->oid;
     if (role->rolsuper || !role->rolcanlogin || channel->read_only)
         return;
     if (is_over(role->rolconnlimit, role->oid, shared->roles, VERB_COUNT_ROLE, is_through_gateway))

@@ -8,11 +8,13 @@
 #include "shim.h"
 
 #include <signal.h>
+#include <sys/epoll.h>
 #include <sys/select.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
 #include "libpq/pqsignal.h"
+#include "storage/latch.h"
 #include "utils/timestamp.h"
 
 #define PLACES_MAX 1024
@@ -83,7 +85,23 @@ static Place *make_room(void)
     return oldest;
 }
 
-/* The postmaster waits here for connections, and does its other work in signal handlers meanwhile. */
+/* The postmaster of 18 waits in epoll_wait. It is not told of new connections while there is no room. */
+int lobby_screen(struct epoll_event *events, int count)
+{
+    int others = 0;
+
+    if (!IS_18 || count <= 0 || !is_postmaster())
+        return count;
+    for (int i = 0; i < count; i++) {
+        if (!(((WaitEvent *) events[i].data.ptr)->events & WL_SOCKET_READABLE) || make_room() != NULL)
+            events[others++] = events[i];
+    }
+    if (others == 0)
+        pg_usleep(LOOK_EVERY_US);
+    return others;
+}
+
+/* The postmaster of 15 waits here for connections, and does its other work in signal handlers meanwhile. */
 int select(int count, fd_set *readable, fd_set *writable, fd_set *failed, struct timeval *timeout)
 {
     int ready = REAL(select)(count, readable, writable, failed, timeout);

@@ -47,11 +47,9 @@ void *map_zeros(size_t bytes)
  */
 static void pin(const char *name)
 {
-    struct config_generic **settings = get_guc_variables();
-
-    for (int i = 0; i < GetNumConfigOptions(); i++) {
-        if (pg_strcasecmp(settings[i]->name, name) == 0) {
-            settings[i]->context = PGC_INTERNAL;
+    for each_setting(setting) {
+        if (pg_strcasecmp(setting->name, name) == 0) {
+            setting->context = PGC_INTERNAL;
             return;
         }
     }

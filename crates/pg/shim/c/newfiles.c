@@ -15,7 +15,7 @@
 #include "storage/bufmgr.h"
 #include "storage/smgr.h"
 #include "utils/rel.h"
-#include "utils/relfilenodemap.h"
+#include RELFILE_MAP_HEADER
 
 /* Files that share a counter are only pinned for longer. */
 #define COUNTERS (1 << 16)
@@ -78,7 +78,7 @@ static void log_sequence(Relation sequence)
 {
     Buffer buffer = ReadBuffer(sequence, 0);
     Page page = BufferGetPage(buffer);
-    xl_seq_rec record = {.node = sequence->rd_node};
+    xl_seq_rec record = {sequence->rd_node};
     ItemId item = PageGetItemId(page, FirstOffsetNumber);
     HeapTupleHeader tuple;
     Form_pg_sequence_data row;

@@ -7,6 +7,7 @@
 #include "pooling.h"
 
 #include "libpq/libpq.h"
+#include "nodes/parsenodes.h"
 #include "nodes/plannodes.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"

@@ -472,21 +472,21 @@ static void refuse_tables(List *range_table)
     foreach (cell, range_table) {
         RangeTblEntry *entry = lfirst(cell);
 
-        if (entry->rtekind == RTE_RELATION)
+        if (names_relation(entry))
             ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
                     errmsg("permission denied for table %s to %s", get_rel_name(entry->relid), held_function()));
     }
 }
 
 /* Only now, since an owner may have given up the right to insert. */
-static bool on_permissions(List *range_table, bool reports)
+static bool on_permissions(PERMISSIONS_PARAMETERS)
 {
     Caller *caller = loader;
 
     loader = NULL;
     if (OidIsValid(held))
         refuse_tables(range_table);
-    if (next_permissions_hook && !next_permissions_hook(range_table, reports))
+    if (next_permissions_hook && !next_permissions_hook(PERMISSIONS_ARGUMENTS))
         return false;
     if (caller)
         become(owner_of(RELOID, Anum_pg_class_relowner, linitial_node(RangeTblEntry, range_table)->relid), caller);

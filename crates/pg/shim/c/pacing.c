@@ -30,7 +30,7 @@
 #define WAIT_MS_MAX 200
 #define POLL_MS 2
 
-#define HOST_NAME "HandleParallelMessages"
+#define HOST_NAME CppAsString2(HandleParallelMessages)
 #define WAIT_CLASS_MASK 0xFF000000
 
 static MemoryContext host;
@@ -114,13 +114,13 @@ void pacing_watch(void)
         last_seen = MemoryContextAllocZero(TopMemoryContext, MaxBackends * sizeof(*last_seen));
     for (int i = 0; i < MaxBackends; i++) {
         volatile PGPROC *process = &ProcGlobal->allProcs[i];
-        LocalTransactionId running = process->lxid;
+        LocalTransactionId running = local_transaction_of(process);
         uint32 waits_for = process->wait_event_info & WAIT_CLASS_MASK;
         int pid = process->pid;
 
         if (pid != 0 && running != InvalidLocalTransactionId && running == last_seen[i] &&
             (waits_for == 0 || waits_for == PG_WAIT_IO || waits_for == PG_WAIT_LWLOCK))
-            SendProcSignal(pid, PROCSIG_PARALLEL_MESSAGE, process->backendId);
+            SendProcSignal(pid, PROCSIG_PARALLEL_MESSAGE, signal_slot_of(process));
         last_seen[i] = running;
     }
 }

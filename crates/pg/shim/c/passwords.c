@@ -43,7 +43,7 @@ void passwords_init(void)
 
 static bool is_like_mine(const Login *other, int kind)
 {
-    const Login *mine = &logins[MyProc->pgprocno];
+    const Login *mine = &logins[number_of_process(MyProc)];
 
     return other->kind == kind && other->mark == mine->mark && other->role == mine->role &&
            other->database == mine->database;
@@ -60,7 +60,7 @@ static bool has_original(void)
 
 static void withdraw(int code pg_attribute_unused(), Datum unused pg_attribute_unused())
 {
-    if (atomic_exchange(&logins[MyProc->pgprocno].kind, ABSENT) != ORIGINAL || has_original())
+    if (atomic_exchange(&logins[number_of_process(MyProc)].kind, ABSENT) != ORIGINAL || has_original())
         return;
     for (int i = 0; i < MaxBackends; i++) {
         if (is_like_mine(&logins[i], STAND_IN))
@@ -70,7 +70,7 @@ static void withdraw(int code pg_attribute_unused(), Datum unused pg_attribute_u
 
 static void enter(int kind, uint64 mark)
 {
-    Login *mine = &logins[MyProc->pgprocno];
+    Login *mine = &logins[number_of_process(MyProc)];
 
     mine->pid = MyProcPid;
     mine->role = GetAuthenticatedUserId();
@@ -89,7 +89,7 @@ void passwords_note_login(uint64 mark)
 /* From now on this backend serves sessions that logged in under another password than it did. */
 void passwords_serve_old(uint64 mark)
 {
-    if (logins[MyProc->pgprocno].kind == STAND_IN)
+    if (logins[number_of_process(MyProc)].kind == STAND_IN)
         return;
     withdraw(0, 0);
     enter(STAND_IN, mark);

@@ -18,11 +18,6 @@
 
 #pragma GCC visibility push(hidden)
 
-#define each_setting(setting) \
-    (struct config_generic **at = get_guc_variables(), **end = at + GetNumConfigOptions(), *setting; \
-     at < end && (setting = *at); at++)
-
-struct config_generic;
 struct CachedPlanSource;
 struct HeapTupleData;
 struct ParseState;
@@ -170,6 +165,7 @@ void session_pin(void);
 void need_transaction(void);
 void add_section(StringInfo report, char tag, const void *bytes, size_t length);
 HTAB *find_table(const char *name);
+HTAB *find_table_under(MemoryContext parent, const char *name);
 
 /* caches.c */
 void caches_init(void);

@@ -130,7 +130,7 @@ static long locks_of(PGPROC *process)
     long count = 0;
 
     for (int partition = 0; partition < NUM_LOCK_PARTITIONS; partition++) {
-        SHM_QUEUE *head = &process->myProcLocks[partition];
+        SHM_QUEUE *head = (SHM_QUEUE *) &process->myProcLocks[partition];
 
         if (head->next == head)
             continue;
@@ -321,7 +321,7 @@ static bool shuts_a_catalog(void)
     bool shuts = false;
 
     for (int partition = 0; partition < NUM_LOCK_PARTITIONS; partition++) {
-        SHM_QUEUE *head = &MyProc->myProcLocks[partition];
+        SHM_QUEUE *head = (SHM_QUEUE *) &MyProc->myProcLocks[partition];
 
         if (head->next == head)
             continue;

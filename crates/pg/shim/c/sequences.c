@@ -37,8 +37,6 @@ typedef struct {
     int64 increment;
 } Entry;
 
-StaticAssertDecl(PG_VERSION_NUM / 10000 == 15, "compare Entry with this version's SeqTableData");
-
 typedef struct {
     int64 sequence;
     int64 last;
@@ -90,15 +88,15 @@ void sequences_mark_unlogged(bool may_lack_value)
         return;
     hash_seq_init(&scan, table);
     for (Entry *entry; (entry = hash_seq_search(&scan)) != NULL;) {
-        if ((entry->has_last || may_lack_value) && (entry->locked_in == MyProc->lxid || !IsTransactionState())) {
+        if ((entry->has_last || may_lack_value) && (entry->locked_in == local_transaction_of(MyProc) || !IsTransactionState())) {
             size_t at = entry->file % lengthof(marked);
 
-            if (marked[at].file == entry->file && marked[at].transaction == MyProc->lxid && MyProc->lxid != InvalidLocalTransactionId)
+            if (marked[at].file == entry->file && marked[at].transaction == local_transaction_of(MyProc) && local_transaction_of(MyProc) != InvalidLocalTransactionId)
                 continue;
             snprintf(path, sizeof(path), "base/%u/%u_init", MyDatabaseId, entry->file);
             has_marked |= chmod(path, USED_SEQUENCE_MODE) == 0;
             marked[at].file = entry->file;
-            marked[at].transaction = MyProc->lxid;
+            marked[at].transaction = local_transaction_of(MyProc);
         }
     }
     if (has_marked)

@@ -25,9 +25,9 @@ static HTAB *portals, *locks;
 /* Where the memory context of a hash table has its name, counted from the table. */
 static ptrdiff_t table_name_offset;
 
-static const char *find_table_name(const char *name)
+static const char *find_table_name(MemoryContext parent, const char *name)
 {
-    for (MemoryContext child = TopMemoryContext->firstchild; child != NULL; child = child->nextchild) {
+    for (MemoryContext child = parent->firstchild; child != NULL; child = child->nextchild) {
         if (child->ident != NULL && strcmp(child->ident, name) == 0)
             return child->ident;
     }
@@ -39,14 +39,19 @@ static void measure_table_name_offset(void)
     HASHCTL shape = {.keysize = sizeof(int), .entrysize = sizeof(int)};
     HTAB *sample = hash_create("tidemark sample", 1, &shape, HASH_ELEM | HASH_BLOBS);
 
-    table_name_offset = find_table_name("tidemark sample") - (char *) sample;
+    table_name_offset = find_table_name(TopMemoryContext, "tidemark sample") - (char *) sample;
     hash_destroy(sample);
 }
 
 /* PostgreSQL keeps a session's state in hash tables that are static, but that can be found by name. */
 HTAB *find_table(const char *name)
 {
-    const char *found = find_table_name(name);
+    return find_table_under(TopMemoryContext, name);
+}
+
+HTAB *find_table_under(MemoryContext parent, const char *name)
+{
+    const char *found = find_table_name(parent, name);
 
     if (table_name_offset == 0)
         measure_table_name_offset();

@@ -8,11 +8,7 @@
 #include "utils/memutils.h"
 #include "utils/timestamp.h"
 
-/*
- * A custom setting such as app.user exists from its first use on, and cannot be removed. It is
- * hidden from later sessions under this name, which no library reserves, and cannot be set meanwhile.
- */
-#define HIDDEN "\x01"
+/* A backend that has hidden more custom settings is replaced. */
 #define HIDDEN_MAX 1000
 
 #define SECTION_BYTES_MAX (64 << 10)
@@ -23,6 +19,7 @@ static const char *const HARMLESS[] = {
     "lock_timeout",          "default_transaction_read_only",       "idle_session_timeout",
     "statement_timeout",     "idle_in_transaction_session_timeout", "synchronous_commit",
     "transaction_isolation", "transaction_deferrable",              "transaction_read_only",
+    "transaction_timeout",
 };
 
 /* What a setting is when no session has a say. */
@@ -48,7 +45,7 @@ static List *defaults;
 static TimestampTz defaults_loaded_at;
 
 static bool may_have_changed = true, is_resuming;
-static int settings_count, hidden_count;
+static int settings_count;
 
 /* The entries of the section as the gateway has it. */
 static StringInfoData reported;
@@ -69,11 +66,6 @@ static bool can_move(const struct config_generic *setting)
     return setting->context >= PGC_SUSET && (!(setting->flags & GUC_NO_RESET_ALL) || is_role(setting->name));
 }
 
-static bool is_hidden(const struct config_generic *setting)
-{
-    return setting->name[0] == HIDDEN[0];
-}
-
 static bool is_harmless(const char *name)
 {
     for (size_t i = 0; i < lengthof(HARMLESS); i++) {
@@ -86,7 +78,7 @@ static bool is_harmless(const char *name)
 /* Whether it exists only because the session has named it. */
 static bool is_invented(const struct config_generic *setting)
 {
-    return (setting->flags & GUC_CUSTOM_PLACEHOLDER) && !is_hidden(setting) &&
+    return (setting->flags & GUC_CUSTOM_PLACEHOLDER) && !registry_is_hidden(setting) &&
            (setting->reset_source == PGC_S_DEFAULT || is_from_session(setting->reset_source));
 }
 
@@ -159,16 +151,16 @@ void settings_note_unknown_change(void)
 
 void settings_check_for_new(void)
 {
-    if (settings_count == GetNumConfigOptions())
+    if (settings_count == registry_count())
         return;
-    settings_count = GetNumConfigOptions();
+    settings_count = registry_count();
     settings_note_unknown_change();
     changes_watch();
 }
 
 bool settings_are_worn(void)
 {
-    return hidden_count > HIDDEN_MAX;
+    return registry_hidden_count() > HIDDEN_MAX;
 }
 
 /* Found before anything is copied, since a value may take a gigabyte. */
@@ -296,83 +288,10 @@ static void return_to_default(struct config_generic *setting)
             found = *(Default *) lfirst(cell);
     }
     /* Or PostgreSQL would let the stronger source stand. */
-    setting->source = setting->reset_source = PGC_S_DEFAULT;
+    registry_forget_source(setting);
     /* A library may refuse what was configured for it, as it would on being loaded. */
     if (set_config_option(setting->name, found.value, PGC_SUSET, found.source, GUC_ACTION_SET, true, DEBUG1, false) == 0)
         set(setting->name, NULL, PGC_S_DEFAULT);
-}
-
-/* The order in which PostgreSQL keeps its settings. */
-static bool sorts_before(const char *a, const char *b)
-{
-    while (*a != '\0' && pg_ascii_tolower(*a) == pg_ascii_tolower(*b))
-        a++, b++;
-    return *b != '\0' && (*a == '\0' || (char) pg_ascii_tolower(*a) < (char) pg_ascii_tolower(*b));
-}
-
-/* Where this name is or would be. Names that are not ASCII may come before the hidden ones. */
-static int place_of(const char *name, int count)
-{
-    struct config_generic **all = get_guc_variables();
-    int low = 0, high = count;
-
-    while (low < high) {
-        int middle = (low + high) / 2;
-
-        if (sorts_before(all[middle]->name, name))
-            low = middle + 1;
-        else
-            high = middle;
-    }
-    return low;
-}
-
-/* The place of a setting of this name, or -1. */
-static int find(const char *name)
-{
-    int count = GetNumConfigOptions(), place = place_of(name, count);
-
-    return place < count && !sorts_before(name, get_guc_variables()[place]->name) ? place : -1;
-}
-
-/* It changes the order of the settings, so nobody may be walking through them. */
-static void rename_setting(int from, const char *name, GucContext context)
-{
-    struct config_generic **all = get_guc_variables(), *setting = all[from];
-    int others = GetNumConfigOptions() - 1, to;
-    const char *value = *((struct config_string *) setting)->variable;
-    char *copy = strdup(name);
-
-    if (copy == NULL)
-        elog(FATAL, "out of memory");
-    if (value != NULL && value[0] != '\0')
-        elog(FATAL, "a custom setting still has the value of another session");
-    free(unconstify(char *, setting->name));
-    setting->name = copy;
-    setting->context = context;
-    memmove(all + from, all + from + 1, (others - from) * sizeof(*all));
-    to = place_of(name, others);
-    memmove(all + to + 1, all + to, (others - to) * sizeof(*all));
-    all[to] = setting;
-}
-
-static void hide(const struct config_generic *setting)
-{
-    int place = find(setting->name);
-
-    if (place < 0)
-        elog(FATAL, "this PostgreSQL keeps its settings in an order that Tidemark does not know");
-    rename_setting(place, HIDDEN, PGC_INTERNAL);
-    hidden_count++;
-}
-
-/* Gives a hidden setting this name, unless there is one that has it. */
-static void reveal(const char *name)
-{
-    if (hidden_count == 0 || find(name) >= 0)
-        return;
-    rename_setting(find(HIDDEN), name, PGC_USERSET);
-    hidden_count--;
 }
 
 static void remove_last_sessions(void)
@@ -393,7 +312,7 @@ static void remove_last_sessions(void)
         else if (setting->source == PGC_S_SESSION)
             set(setting->name, NULL, PGC_S_SESSION);
         if (is_invented(setting))
-            hide(setting);
+            registry_hide(setting);
     }
     /* A reload passes over the settings that a login has overridden. */
     if (defaults_loaded_at != PgReloadTime) {
@@ -410,7 +329,7 @@ static void apply(Described setting)
 
     GetUserIdAndSecContext(&user, &security);
     if (setting.is_custom) {
-        reveal(setting.name);
+        registry_reveal(setting.name);
     } else if (!is_role(setting.name)) {
         /* What it names was open to the session then, perhaps under another role. */
         SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, security);
@@ -440,6 +359,6 @@ bool settings_resume(StringInfo section)
     appendBinaryStringInfo(&reported, section->data, section->len);
     changes_watch();
     may_have_changed = is_resuming = false;
-    settings_count = GetNumConfigOptions();
+    settings_count = registry_count();
     return is_like_last;
 }

@@ -14,6 +14,7 @@
 #include "common/relpath.h"
 #include "layout.h"
 #include "miscadmin.h"
+#include "versions.h"
 
 /* The C library's own version of a function that the shim replaces. */
 #define REAL(name) \
@@ -79,6 +80,21 @@ static inline void raise_to(_Atomic uint64 *word, uint64 value)
 /* module.c */
 extern Channel *channel;
 void *map_zeros(size_t bytes);
+
+/* registry.c */
+struct config_generic;
+struct config_generic **registry_list(int *count);
+int registry_count(void);
+void registry_hide(struct config_generic *setting);
+void registry_reveal(const char *name);
+bool registry_is_hidden(const struct config_generic *setting);
+int registry_hidden_count(void);
+void registry_forget_source(struct config_generic *setting);
+
+/* In the order of their names. None may be added or renamed meanwhile. */
+#define each_setting(setting) \
+    (struct config_generic **end, **at = ({ int count_; struct config_generic **all_ = registry_list(&count_); end = all_ + count_; all_; }), \
+     *setting; at < end && (setting = *at); at++)
 
 /* ring.c */
 void ring_doorbell(uint64 reason);
@@ -154,11 +170,12 @@ typedef struct {
 } ReadAhead;
 
 void read_ahead_note(ReadAhead *ahead, PageKey key);
-void fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page);
+bool fetch_page(ReadAhead *ahead, PageKey key, uint32 end_block, char *page);
 void prefetch_page(PageKey key);
 
 /* files.c */
 ssize_t insist(FileKind kind, ssize_t result);
+bool is_ordinary(int fd);
 
 /* placeholders.c */
 void placeholders_init(void);
@@ -234,6 +251,8 @@ void admit_init(void);
 /* lobby.c */
 void lobby_init(void);
 void lobby_admit(void);
+struct epoll_event;
+int lobby_screen(struct epoll_event *events, int count);
 
 /* session.c */
 struct Node;

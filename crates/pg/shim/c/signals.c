@@ -114,7 +114,7 @@ static Datum cancel(PG_FUNCTION_ARGS)
             return refuse(&it);
         }
         /* Between transactions, the request may be waiting in the gateway. */
-        if (GetPGProcByNumber(it.backend)->lxid == InvalidLocalTransactionId && cancel_session(it.id))
+        if (local_transaction_of(GetPGProcByNumber(it.backend)) == InvalidLocalTransactionId && cancel_session(it.id))
             PG_RETURN_BOOL(true);
     }
     return DirectFunctionCall1(pg_cancel_backend, Int32GetDatum(id));

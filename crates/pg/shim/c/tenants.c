@@ -116,7 +116,7 @@ void tenants_note_report(bool may_leave)
         publish();
         return;
     }
-    own = &places[MyProc->pgprocno];
+    own = &places[number_of_process(MyProc)];
     on_shmem_exit(withdraw, 0);
     if (!now.goes_by_pid)
         control_note_pooled();

@@ -129,12 +129,12 @@ static Aliases *aliases_of_status(int32 only)
     for (int i = 1; i <= count; i++) {
         Tenancy *it = &aliases->at[aliases->count], now;
 
-        tenants_read_status(pgstat_fetch_stat_beentry(i), it);
+        tenants_read_status(status_at_index(i), it);
         if (it->id < POOLED_ID_MIN || (only != ALL && it->id != only))
             continue;
         it->backend = tenants_find(it->pid, &now) ? now.backend : -1;
         it->goes_by_pid = it->backend >= 0 && now.goes_by_pid && now.id == it->id;
-        it->is_vacant = pgstat_fetch_stat_beentry(i)->st_state == STATE_IDLE;
+        it->is_vacant = status_at_index(i)->st_state == STATE_IDLE;
         aliases->count++;
     }
     return sift(aliases, DT_NOEND);
@@ -301,7 +301,7 @@ static Datum own_id(PG_FUNCTION_ARGS pg_attribute_unused())
 
 static Datum backend_pid(PG_FUNCTION_ARGS)
 {
-    PgBackendStatus *status = pgstat_fetch_stat_beentry(PG_GETARG_INT32(0));
+    PgBackendStatus *status = status_with_id(PG_GETARG_INT32(0));
     Tenancy it;
 
     if (status == NULL)

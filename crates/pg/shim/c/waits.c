@@ -69,7 +69,7 @@ static const void *head_of_lock_queue(void)
 {
     const volatile LOCK *lock = MyProc != NULL ? MyProc->waitLock : NULL;
 
-    return lock != NULL ? lock->waitProcs.links.next : NULL;
+    return lock != NULL ? first_waiter_for(lock) : NULL;
 }
 
 static bool peer_is_silent(Port *port)
@@ -132,5 +132,5 @@ int epoll_wait(int set, struct epoll_event *events, int room, int timeout_ms)
     }
     if ((event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE) && timeout_ms < 0 && MyProcPort != NULL)
         return wait_for_peer(set, events, room);
-    return REAL(epoll_wait)(set, events, room, timeout_ms);
+    return lobby_screen(events, REAL(epoll_wait)(set, events, room, timeout_ms));
 }

@@ -78,7 +78,8 @@ static bool may_withdraw(Node *statement)
     case T_GrantStmt:
         return !((GrantStmt *) statement)->is_grant;
     case T_GrantRoleStmt:
-        return !((GrantRoleStmt *) statement)->is_grant;
+        /* WITH INHERIT FALSE changes a grant that is there. */
+        return !((GrantRoleStmt *) statement)->is_grant || grants_with_options((GrantRoleStmt *) statement);
     case T_AlterRoleStmt:
     case T_DropRoleStmt:
     case T_DropOwnedStmt:
@@ -116,17 +117,17 @@ void withdrawals_note_record(XLogRecPtr end)
 }
 
 /* A superuser can do the same by writing to the catalogs. */
-static bool on_permissions(List *relations, bool reports)
+static bool on_permissions(PERMISSIONS_PARAMETERS)
 {
     ListCell *cell;
 
-    foreach (cell, relations) {
+    foreach (cell, range_table) {
         RangeTblEntry *entry = lfirst_node(RangeTblEntry, cell);
 
         withdraws |= entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_RELATION &&
-                     entry->relid < FirstNormalObjectId && (entry->requiredPerms & (ACL_UPDATE | ACL_DELETE));
+                     entry->relid < FirstNormalObjectId && (permissions_field(entry, requiredPerms) & (ACL_UPDATE | ACL_DELETE));
     }
-    return next_permissions_hook == NULL || next_permissions_hook(relations, reports);
+    return next_permissions_hook == NULL || next_permissions_hook(PERMISSIONS_ARGUMENTS);
 }
 
 static void on_transaction_event(XactEvent event, void *unused pg_attribute_unused())

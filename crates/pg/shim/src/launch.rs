@@ -10,13 +10,15 @@ use std::process::Command;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
+use node::postgres::Postgres;
+use pgformat::Version;
 
 use crate::Channel;
 use crate::layout::{
     CACHE_FILE, CHANNEL_FD, DIRECTORY_FD, DOORBELL_FD, LIBRARY_FD, PAGE_SOCKET, PINNED_VARIABLE,
 };
 
-const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/tidemark.so"));
+const LIBRARIES: &[(Version, &[u8])] = include!(concat!(env!("OUT_DIR"), "/libraries.rs"));
 
 /// PostgreSQL without the shim reads this as the directory's version, and refuses to start.
 const VERSION_WITHOUT_SHIM: &str = "0-tidemark-placeholders\n";
@@ -32,9 +34,9 @@ pub struct ShimDirectory {
 }
 
 impl ShimDirectory {
-    pub fn equip(path: &Path) -> io::Result<ShimDirectory> {
+    pub fn equip(path: &Path, postgres: &Postgres) -> io::Result<ShimDirectory> {
         let mut library = File::from(memfd_create(c"tidemark.so", MFdFlags::MFD_CLOEXEC)?);
-        library.write_all(LIBRARY)?;
+        library.write_all(library_for(postgres))?;
         fs::write(path.join(CACHE_FILE), [])?;
         fs::write(path.join("PG_VERSION"), VERSION_WITHOUT_SHIM)?;
         Ok(ShimDirectory { directory: File::open(path)?, library })
@@ -73,6 +75,11 @@ impl ShimDirectory {
         // SAFETY: the closure makes only system calls that are allowed between fork and exec.
         unsafe { postgres.pre_exec(move || inherit(inherited)) };
     }
+}
+
+pub(crate) fn library_for(postgres: &Postgres) -> &'static [u8] {
+    let found = LIBRARIES.iter().find(|(version, _)| *version == postgres.version());
+    found.expect("the shim is built for each PostgreSQL that can be found").1
 }
 
 fn inherit(mut descriptors: [(RawFd, usize); 4]) -> io::Result<()> {

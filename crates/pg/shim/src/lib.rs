@@ -5,12 +5,14 @@
 #![allow(unsafe_code)]
 
 mod channel;
+mod imports;
 mod launch;
 mod layout;
 mod request;
 mod sums;
 
 pub use channel::{CacheUse, Channel, Doorbell};
+pub use imports::check_imports;
 pub use launch::ShimDirectory;
 pub use layout::pooling;
 pub use layout::{

@@ -24,6 +24,7 @@ pub use error::{Error, Result, SqlState};
 pub use named::NamedType;
 pub use numeric::{DECIMAL_NAN, Numeric, Rounding, big_power_of_ten};
 pub use pg_type::{ArrayType, EnumType, NumericShape, PgType};
+pub use pgformat::Version;
 pub use sharing::share;
 pub use time::{Interval, TimeTz, Zone};
 pub use value::{Array, Dimension, Value};

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use base::Epoch;
 use clap::{Args, FromArgMatches};
-use node::postgres::Postgres;
 use node::tls::TlsConfig;
 use node::{ClusterConfig, Member, Role};
 use serde::Deserialize;
@@ -68,7 +67,7 @@ impl Layout {
         let options = matches.and_then(|matches| UpOptions::from_arg_matches(&matches));
         let options = options.map_err(crate::one_sentence).context("the options are wrong")?;
         ensure!(!options.counts_nodes(), "the number of nodes follows from [machines]");
-        options.check_settings(&Postgres::find()?)?;
+        options.check_settings(&options.postgres()?)?;
         Ok(options)
     }
 

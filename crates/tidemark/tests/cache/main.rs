@@ -30,9 +30,9 @@ async fn cache_file(cluster: &Cluster) -> PathBuf {
 /// A library for PostgreSQL, from a file in this folder.
 async fn compile(source: &str) -> TempPath {
     let library = NamedTempFile::with_suffix(".so").unwrap().into_temp_path();
-    let headers = format!("-I{}", node::postgres::Postgres::find().unwrap().headers().display());
+    let mut compiler = Command::from(node::postgres::Postgres::find().unwrap().compiler());
     let source = format!("{}/tests/cache/{source}", env!("CARGO_MANIFEST_DIR"));
-    run(Command::new("cc").args(["-shared", "-fPIC", &headers, &source, "-o"]).arg(&library)).await;
+    run(compiler.args(["-shared", "-fPIC", &source, "-o"]).arg(&library)).await;
     std::fs::set_permissions(&library, PermissionsExt::from_mode(0o755)).unwrap();
     library
 }

@@ -104,10 +104,10 @@ async fn damage_to_any_file_that_is_read_again_ends_the_incarnation() {
 async fn restless_writer(cluster: &Cluster, dir: &Path, changes_meanwhile: bool) -> [String; 2] {
     fs::set_permissions(dir, PermissionsExt::from_mode(0o755)).unwrap();
     let library = dir.join("restless.so");
-    let headers = format!("-I{}", node::postgres::Postgres::find().unwrap().headers().display());
+    let mut compiler = Command::from(node::postgres::Postgres::find().unwrap().compiler());
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/restless_writer.c");
-    let options = ["-shared", "-fPIC", "-pthread", &headers, source, "-o"];
-    run(Command::new("cc").args(options).arg(&library)).await;
+    let options = ["-shared", "-fPIC", "-pthread", source, "-o"];
+    run(compiler.args(options).arg(&library)).await;
     let function = "write_restlessly(text, bool) RETURNS int LANGUAGE c";
     cluster.psql(&format!("CREATE FUNCTION {function} AS '{}'", library.display())).await;
     let path = "'base/5/999999_fsm'";

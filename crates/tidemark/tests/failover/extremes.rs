@@ -12,9 +12,9 @@ async fn with_shortcuts() -> (Cluster, TempDir) {
     let dir = tempfile::tempdir().unwrap();
     std::fs::set_permissions(&dir, PermissionsExt::from_mode(0o755)).unwrap();
     let library = dir.path().join("shortcuts.so");
-    let headers = format!("-I{}", node::postgres::Postgres::find().unwrap().headers().display());
+    let mut compiler = Command::from(node::postgres::Postgres::find().unwrap().compiler());
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failover/shortcuts.c");
-    run(Command::new("cc").args(["-shared", "-fPIC", &headers, source, "-o"]).arg(&library)).await;
+    run(compiler.args(["-shared", "-fPIC", source, "-o"]).arg(&library)).await;
     let cluster = Cluster::start_with(&["--set", "autovacuum=off"]).await;
     for name in ["use_up_ids", "invalidate"] {
         let library = library.display();

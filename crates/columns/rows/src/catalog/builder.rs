@@ -62,6 +62,10 @@ impl<'a, 's> Builder<'a, 's> {
         builder.trouble.take().map_or(Ok((object, trace)), Err)
     }
 
+    pub fn has_infinite_intervals(&self) -> bool {
+        self.scanner.borrow().state().version().formats().has_infinite_intervals
+    }
+
     pub fn under<R: 'a>(
         &self,
         catalog: fn(&Rows) -> &Kept<R>,

@@ -6,7 +6,7 @@ use pgformat::catalog::{
 use pgformat::relation::Oid;
 use pgformat::view::{self, Names, Unsupported, quote_name};
 use types::disk::{Budget, TOO_LARGE};
-use types::{PgType, Zone};
+use types::{PgType, Value, Zone};
 
 use super::View;
 use super::builder::Builder;
@@ -155,6 +155,10 @@ impl Names for Builder<'_, '_> {
         let value = value.map_err(|why| {
             if why == TOO_LARGE { Unsupported::too_large() } else { unsupported() }
         })?;
+        if matches!(value, Value::Interval(it) if it.is_extreme() && self.has_infinite_intervals())
+        {
+            return Err(Unsupported("an infinite interval".into()));
+        }
         let text = types::text::to_string(&value, &stored.ty, &Zone::utc());
         let text = text.map_err(|_| unsupported())?;
         self.spend(text.len())?;

@@ -11,6 +11,7 @@ use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::{FilterBuilder, FilterPredicate, concat};
 use itertools::Itertools;
 use lake::{FileReader, Values};
+use pgformat::Version;
 use rows::Column;
 use types::disk::Withheld;
 
@@ -18,6 +19,7 @@ use super::decoded::Batches;
 use super::filter::RowFilter;
 use super::withheld::Whole;
 use super::{BATCH_ROWS, TableScan};
+use crate::infinities;
 use crate::tail::Part;
 
 /// With more, a whole row group of them is too much for each thread to hold.
@@ -32,6 +34,7 @@ pub type BlockValues = Box<dyn Iterator<Item = Result<Values>> + Send>;
 
 /// Some of a table's columns, for all the rows of a block.
 struct Loaded {
+    version: Version,
     own: Arc<[Column]>,
     wanted: Arc<[Column]>,
     /// For each wanted column that the block has, its place in `own` and its values.
@@ -86,9 +89,13 @@ impl Block {
                 }
             }
         };
-        let columns = table.columns.clone();
-        let whole = move |values| Whole::new(values, &columns, row_bytes_max);
-        Ok(Box::new(batches.map_ok(whole).flatten_ok().map(|values| values?)))
+        let (columns, version) = (table.columns.clone(), table.files_from.version);
+        let whole = move |values: Result<Values>| -> Result<Whole> {
+            let values = values?;
+            infinities::check_columns(version, &columns, &values.arrays, |_| true)?;
+            Ok(Whole::new(values, &columns, row_bytes_max))
+        };
+        Ok(Box::new(batches.map(whole).flatten_ok().map(|values| values?)))
     }
 
     async fn load(&self, wanted: &Arc<[Column]>, table: &TableScan) -> Result<Loaded> {
@@ -111,7 +118,7 @@ impl Block {
                 }
             });
         }
-        Ok(Loaded { own, wanted: wanted.clone(), values })
+        Ok(Loaded { version: table.files_from.version, own, wanted: wanted.clone(), values })
     }
 }
 
@@ -150,6 +157,9 @@ impl Loaded {
                 continue;
             }
             let arrays = self.arrays(batch, selected.len(), None)?;
+            infinities::check_columns(self.version, &self.wanted, &arrays, |row| {
+                selected.value(row)
+            })?;
             if arrays.iter().all(|array| Withheld::rows(array).is_empty()) {
                 narrowed.append_buffer(&(&selected & &passing(filter, arrays)?));
                 continue;

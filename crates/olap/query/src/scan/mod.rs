@@ -23,6 +23,7 @@ use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use lake::{Condition, DataFile, Lake};
 use parking_lot::Mutex;
+use pgformat::Version;
 use rows::catalog::arrow_schema;
 use rows::{Column, HeapAddress};
 
@@ -37,11 +38,17 @@ const BATCH_ROWS: usize = 8192;
 pub struct Files {
     lake: Arc<Lake>,
     pub decoded: Decoded,
+    /// Of the PostgreSQL that wrote the rows.
+    pub version: Version,
 }
 
 impl Files {
-    pub fn new(lake: Arc<Lake>, decoded_bytes_max: u64) -> anyhow::Result<Arc<Files>> {
-        Ok(Arc::new(Files { lake, decoded: Decoded::new(decoded_bytes_max)? }))
+    pub fn new(
+        lake: Arc<Lake>,
+        decoded_bytes_max: u64,
+        version: Version,
+    ) -> anyhow::Result<Arc<Files>> {
+        Ok(Arc::new(Files { lake, decoded: Decoded::new(decoded_bytes_max)?, version }))
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pgformat::Version;
 use rows::catalog::Role;
 use types::definitions::Provider;
 use types::text::{Encoding, IntervalStyle, Style};
@@ -160,7 +161,7 @@ impl Settings {
     pub fn at_login<'a>(
         role: &Role,
         collation: &Collation,
-        (major_version, minor_version): (u32, u32),
+        (major_version, minor_version): (Version, u32),
         stored: impl Iterator<Item = (&'a str, &'a str)>,
         mut asked: BTreeMap<String, String>,
     ) -> Result<Settings> {
@@ -189,6 +190,7 @@ impl Settings {
             unhonoured: Arc::default(),
             unhonoured_at_login: Arc::default(),
         };
+        settings.zone.style.version = major_version;
         let options = parse_options(&asked.remove("options").unwrap_or_default())?;
         let asked = Vec::from_iter(options.into_iter().chain(asked));
         let asks_for_role = asked.iter().any(|(name, _)| name == "role");

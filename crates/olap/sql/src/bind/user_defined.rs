@@ -178,8 +178,12 @@ impl<'a> Binder<'a> {
         is_taken: impl Fn(&str) -> bool,
     ) -> String {
         match self.schemas("").into_iter().find(|schema| is_taken(schema)) {
-            Some(first) if first == schema => quote_identifier(name),
-            _ => format!("{}.{}", quote_identifier(schema), quote_identifier(name)),
+            Some(first) if first == schema => quote_identifier(self.session, name),
+            _ => format!(
+                "{}.{}",
+                quote_identifier(self.session, schema),
+                quote_identifier(self.session, name)
+            ),
         }
     }
 }

@@ -56,6 +56,12 @@ impl Open {
         let locale =
             installed.into_iter().find(|it| version.is_none_or(|own| *own == it.version()));
         let locale = locale.ok_or_else(|| {
+            // The catalog's reader puts a description in parentheses for a locale that no library here could have.
+            if let Provider::Libc { collate, .. } = &collation.provider
+                && collate.starts_with('(')
+            {
+                return Error::unsupported(format!("collation \"{name}\" {collate}"));
+            }
             let version = version.map_or("any", String::as_str);
             Error::unsupported(format!(
                 "collation \"{name}\", which this machine lacks in version {version},"

@@ -3,15 +3,15 @@
 use types::time::{MICROS_PER_DAY, MICROS_PER_MINUTE};
 use types::{Error, Interval, Result};
 
-use super::{Table, functions};
+use super::{Call, Table, functions};
 
 pub fn register(table: &mut Table) {
     functions! { table, call;
         "+"(a: Interval, b: Interval) -> Interval = a.plus(b)?;
         "-"(a: Interval, b: Interval) -> Interval = a.minus(b)?;
         "-"(a: Interval) -> Interval = a.negate()?;
-        "*"(a: Interval, factor: Float8) -> Interval = multiply(a, factor)?;
-        "*"(factor: Float8, a: Interval) -> Interval = multiply(a, factor)?;
+        "*"(a: Interval, factor: Float8) -> Interval = times(call, a, factor)?;
+        "*"(factor: Float8, a: Interval) -> Interval = times(call, a, factor)?;
         "/"(a: Interval, divisor: Float8) -> Interval = divide(a, divisor)?;
         "justify_hours"(a: Interval) -> Interval = justify_hours(a)?;
         "justify_days"(a: Interval) -> Interval = justify_days(a)?;
@@ -20,6 +20,13 @@ pub fn register(table: &mut Table) {
         "make_interval"(y: Int4, m: Int4, w: Int4, d: Int4, h: Int4, min: Int4, seconds: Float8)
             -> Interval = make_interval([y, m, w, d, h, min], seconds)?;
     }
+}
+
+fn times(call: &Call, interval: Interval, factor: f64) -> Result<Interval> {
+    if factor.is_infinite() && interval.span() != 0 && call.session.is_18() {
+        return Err(Error::unsupported("an infinite interval"));
+    }
+    multiply(interval, factor)
 }
 
 pub fn multiply(interval: Interval, factor: f64) -> Result<Interval> {

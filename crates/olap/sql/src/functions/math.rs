@@ -9,7 +9,7 @@ use num_bigint::BigInt;
 use types::{Error, Numeric, PgType, Result, Rounding, SqlState, Value, big_power_of_ten};
 
 use super::arithmetic::{checked_float, fits};
-use super::{Declared, Function, Kernel, Table, decimal, functions, kernel};
+use super::{Call, Declared, Function, Kernel, Table, decimal, functions, kernel};
 use crate::plan::Scalar;
 
 const RADIANS_PER_DEGREE: f64 = PI / 180.0;
@@ -55,7 +55,7 @@ pub fn register(table: &mut Table) {
         "width_bucket"(n: Numeric, low: Numeric, high: Numeric, count: Int4) -> Int4 =
             numeric_bucket(&n, &low, &high, count)?;
         "width_bucket"(x: Float8, low: Float8, high: Float8, count: Int4) -> Int4 =
-            float_bucket(x, low, high, count)?;
+            float_bucket(call, x, low, high, count)?;
 
         #[total] "round"(x: Float8) -> Float8 = x.round_ties_even();
         #[total] "trunc"(x: Float8) -> Float8 = x.trunc();
@@ -170,12 +170,19 @@ fn outer_bucket(orders: Option<[Ordering; 3]>, count: i32) -> Result<Option<i32>
     }
 }
 
-fn float_bucket(x: f64, low: f64, high: f64, count: i32) -> Result<i32> {
+fn float_bucket(call: &Call, x: f64, low: f64, high: f64, count: i32) -> Result<i32> {
     let orders = || Some([x.partial_cmp(&low)?, x.partial_cmp(&high)?, low.partial_cmp(&high)?]);
     if let Some(bucket) =
         outer_bucket(orders().filter(|_| low.is_finite() && high.is_finite()), count)?
     {
         return Ok(bucket);
+    }
+    if call.session.is_18() {
+        let share = match (high - low).is_finite() {
+            true => (x - low) / (high - low),
+            false => (x / 2.0 - low / 2.0) / (high / 2.0 - low / 2.0),
+        };
+        return Ok(((f64::from(count) * share) as i32).min(count - 1) + 1);
     }
     match f64::from(count) * (x - low) / (high - low) + 1.0 {
         bucket if bucket < 2f64.powi(31) => Ok(bucket as i32),

@@ -10,7 +10,7 @@ use types::Rounding::{HalfAwayFromZero, TowardZero};
 use types::{Error, Numeric, Result, SqlState, big_power_of_ten};
 
 use super::math::{check_logarithm, negative_power_of_zero, root_of_negative};
-use super::{Table, functions};
+use super::{Call, Table, functions};
 
 const SIGNIFICANT_DIGITS: i64 = 16;
 const SCALE_MAX: i64 = 1000;
@@ -35,7 +35,7 @@ pub fn register(table: &mut Table) {
         "ln"(n: Numeric) -> Numeric = ln(&n)?;
         "log" | "log10"(n: Numeric) -> Numeric = log(&10.into(), &n)?;
         "log"(base: Numeric, n: Numeric) -> Numeric = log(&base, &n)?;
-        "power" | "pow" | "^"(base: Numeric, n: Numeric) -> Numeric = power(&base, &n)?;
+        "power" | "pow" | "^"(base: Numeric, n: Numeric) -> Numeric = power(call, &base, &n)?;
     }
 }
 
@@ -189,7 +189,7 @@ fn log(base: &Numeric, number: &Numeric) -> Result<Numeric> {
     fixed.round(fixed.ln(number) * &fixed.one / fixed.ln(base), scale)
 }
 
-fn power(base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
+fn power(call: &Call, base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
     let is_whole = exponent.trim_scale().scale().is_none_or(|scale| scale == 0);
     if exponent.is_nan() && base.is_negative() {
         return Ok(Numeric::NaN);
@@ -203,7 +203,15 @@ fn power(base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
     let is_odd = exponent.is_finite() && !exponent.remainder(&2.into())?.is_zero();
     let size = match exponent.to_integer::<i32>("integer") {
         _ if !base.is_finite() || !exponent.is_finite() => limit_of_power(&base.abs(), exponent),
-        Ok(exponent) if is_whole => whole_power(&base.abs(), exponent)?,
+        Ok(whole) if is_whole => {
+            let scale = match call.session.is_18() {
+                true => {
+                    result_scale((rough_log10(base) * f64::from(whole)) as i64, &[base, exponent])
+                }
+                false => result_scale(0, &[base]),
+            };
+            whole_power(&base.abs(), whole, scale)?
+        }
         _ if base.is_zero() => zero(SIGNIFICANT_DIGITS as u16),
         _ => fractional_power(&base.abs(), exponent)?,
     };
@@ -219,8 +227,22 @@ fn limit_of_power(base: &Numeric, exponent: &Numeric) -> Numeric {
     }
 }
 
-fn whole_power(base: &Numeric, exponent: i32) -> Result<Numeric> {
-    let scale = result_scale(0, &[base]);
+/// Just as 18 estimates it, from the first four groups of four digits, since its last bit may decide a scale.
+fn rough_log10(number: &Numeric) -> f64 {
+    let Some((units, scale)) = number.parts().filter(|_| !number.is_zero()) else { return 0.0 };
+    let fraction_digits = usize::from(scale).next_multiple_of(4);
+    let digits = format!("{}{}", units.abs(), "0".repeat(fraction_digits - usize::from(scale)));
+    let mut groups = Vec::from_iter(digits.as_bytes().rchunks(4).rev().map(|group| {
+        group.iter().fold(0.0, |value, digit| value * 10.0 + f64::from(digit - b'0'))
+    }));
+    let count = groups.len();
+    groups
+        .truncate(groups.iter().rposition(|group| *group != 0.0).map_or(1, |last| last + 1).min(4));
+    let leading = groups.iter().fold(0.0, |value, group| value * 10_000.0 + group);
+    leading.log10() + (4.0 * (count - groups.len()) as f64 - fraction_digits as f64)
+}
+
+fn whole_power(base: &Numeric, exponent: i32, scale: u16) -> Result<Numeric> {
     let exact_scale = u64::from(base.scale().unwrap_or(0)) * u64::from(exponent.unsigned_abs());
     let magnitude = rough_ln(base) * LOG10_E * f64::from(exponent);
     match (exponent, base.parts()) {

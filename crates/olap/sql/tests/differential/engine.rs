@@ -117,7 +117,10 @@ impl Engine {
     }
 
     fn with(state: SessionState, batch_rows: usize) -> Engine {
+        let mut zone = Zone::utc();
+        zone.style.version = node::postgres::Postgres::find().unwrap().version();
         let session = Session {
+            zone,
             search_path: vec!["public".to_owned()],
             user: "postgres".to_owned(),
             settings: [("server_version".to_owned(), "15".to_owned())].into(),
@@ -174,7 +177,9 @@ impl Engine {
         let query = match sql::parse(text)?.pop() {
             Some(Statement::Query(query)) => query,
             Some(Statement::Set { name, value: Some(zone), .. }) if name == "timezone" => {
-                Arc::make_mut(&mut self.session).zone = Zone::from_setting(&zone)?;
+                let session = Arc::make_mut(&mut self.session);
+                let style = std::mem::replace(&mut session.zone, Zone::from_setting(&zone)?).style;
+                session.zone.style = style;
                 return Ok(Answer::Rows { columns: vec![], rows: vec![] });
             }
             other => return Err(Error::internal(format!("not a query: {other:?}"))),
@@ -279,10 +284,15 @@ impl Endpoint for Engine {
             let (schema, ty) = ("public".to_owned(), PgType::Enum(ty.into()));
             self.definitions.types.insert(UserType { oid, schema, name, ty, domain: None });
         }
-        let collations = "SELECT collnamespace::regnamespace::text, collname::text, colliculocale,
-                collcollate, collctype, collisdeterministic, collversion, oid FROM pg_collation WHERE oid <> 100
-            UNION ALL SELECT '', 'default', daticulocale, datcollate, datctype, true, datcollversion, oid
-                FROM pg_database WHERE datname = current_database()";
+        let collations = "SELECT collnamespace::regnamespace::text, collname::text,
+                CASE collprovider WHEN 'i' THEN coalesce(to_jsonb(c) ->> 'colliculocale', to_jsonb(c) ->> 'colllocale') END,
+                coalesce(collcollate, 'C'), coalesce(collctype, 'C'), collisdeterministic,
+                CASE WHEN collprovider <> 'b' THEN collversion END, oid
+                FROM pg_collation c WHERE oid <> 100 AND (collprovider <> 'b' OR to_jsonb(c) ->> 'colllocale' = 'C')
+            UNION ALL SELECT '', 'default',
+                CASE datlocprovider WHEN 'i' THEN coalesce(to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'datlocale') END,
+                datcollate, datctype, true, datcollversion, oid
+                FROM pg_database d WHERE datname = current_database()";
         for row in reference.query(collations, &[]).await.unwrap() {
             let provider = match row.get(2) {
                 Some(locale) => Provider::Icu { locale },

@@ -4,8 +4,9 @@ use base::Lsn;
 use serde::{Deserialize, Serialize};
 
 use super::{Problem, Result, Split};
+use crate::Version;
 use crate::page::{self, Page, PageBytes};
-use crate::record::{Image, Rmgr};
+use crate::record::{Image, Reader, Record, Rmgr};
 
 const HASH_MOVE_PAGE_CONTENTS: u8 = 0x70;
 const HASH_SQUEEZE_PAGE: u8 = 0x80;
@@ -44,6 +45,7 @@ pub(super) fn split(split: &mut Split<'_, '_>) -> Result {
             (Rmgr::Hash, HASH_MOVE_PAGE_CONTENTS | HASH_SQUEEZE_PAGE | HASH_DELETE, 0) => {
                 split.leave(block);
             }
+            (Rmgr::Hash, HASH_SQUEEZE_PAGE, 1) if moves_nothing(record)? => split.leave(block),
             (Rmgr::Gist, GIST_PAGE_UPDATE, 1) | (Rmgr::Gist, GIST_PAGE_SPLIT, 0) => {
                 split.image(block, Finish::GistSplit)?;
             }
@@ -51,6 +53,15 @@ pub(super) fn split(split: &mut Split<'_, '_>) -> Result {
         }
     }
     Ok(())
+}
+
+/// Whether a squeeze of a hash bucket leaves the page that it would write to as it was. 18 then does not stamp that
+/// page, and from 18.7 on logs no image of it.
+fn moves_nothing(squeeze: &Record<'_>) -> Result<bool> {
+    let mut main = Reader::new(squeeze.main_data);
+    let (_neighbours, tuples) = (main.u64()?, main.u16()?);
+    let (_is_first_of_bucket, is_before_freed) = (main.u8()?, main.u8()? != 0);
+    Ok(squeeze.version >= Version::V18 && tuples == 0 && !is_before_freed)
 }
 
 /// A record for hint bits has an image only while full-page writes are on. Hints can be lost.

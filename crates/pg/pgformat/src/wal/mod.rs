@@ -92,7 +92,7 @@ pub fn next_record_start(end: Lsn) -> Lsn {
 
 /// A node refuses to start for a cluster of an unknown version. Were one to get here, no page of its log would be accepted.
 fn version_of(cluster: ClusterId) -> Version {
-    Version::of(cluster).unwrap_or(Version::DEFAULT)
+    Version::of(cluster).unwrap_or_default()
 }
 
 fn bytes_left_in_page(lsn: Lsn) -> usize {

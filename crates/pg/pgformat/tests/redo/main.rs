@@ -20,6 +20,7 @@ mod vandal;
 use std::thread;
 
 use anyhow::{Context, Result};
+use node::postgres::Postgres;
 use pgformat::Version;
 use pgformat::record::Record;
 
@@ -45,7 +46,7 @@ const WORKLOADS: &[(&str, &str)] = &[
 
 #[test]
 fn redo_equals_stock_postgresql_for_every_kind_of_record() -> Result<()> {
-    check_all(node::postgres::Postgres::find()?.version())
+    check_all(Postgres::find()?.version())
 }
 
 #[test]
@@ -81,6 +82,13 @@ fn check(version: Version, workload: &str, settings: &str) -> Result<Coverage> {
         replay.redo_and_check(&Record::parse(raw)?)
     })?;
 
+    // Before 18.7, PostgreSQL's own redo of a GiST delete sets a flag that the primary does not, and fails its own check.
+    if workload == "gist"
+        && version == Version::V18
+        && Postgres::with_version(version)?.minor_version()? < 7
+    {
+        return Ok(replay.coverage);
+    }
     follower.recover(&log)?;
     replay.compare_with_files(version, follower.relation_files()?)
 }

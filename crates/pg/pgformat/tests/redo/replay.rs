@@ -19,7 +19,7 @@ const ZEROS: PageBytes = [0; PAGE_BYTES];
 pub struct Replay {
     splitter: Splitter,
     forks: BTreeMap<RelFork, Pages>,
-    coverage: Coverage,
+    pub coverage: Coverage,
 }
 
 #[derive(Default)]

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use pgformat::Version;
+
 use super::Encoding;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -13,13 +15,15 @@ pub struct Style {
     pub escapes_bytes: bool,
     /// Of the wire alone. Text in a query is always UTF-8.
     pub encoding: Encoding,
+    /// Of the PostgreSQL whose answers are to be given.
+    pub version: Version,
 }
 
 impl Style {
     /// Whether it prints every value as a session with no settings does.
     pub fn is_plain(&self) -> bool {
         let dates = DateStyle { order: self.dates.order, ..DateStyle::default() };
-        *self == Style { dates, encoding: self.encoding, ..Style::default() }
+        *self == Style { dates, encoding: self.encoding, version: self.version, ..Style::default() }
     }
 }
 

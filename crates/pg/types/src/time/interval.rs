@@ -40,6 +40,16 @@ impl Interval {
         Interval { micros: (bits >> 64) as i64, days: (bits >> 32) as i32, months: bits as i32 }
     }
 
+    /// Whether it stands for an infinity, in a version of PostgreSQL that has those. Nothing here computes with one.
+    #[inline]
+    pub fn is_extreme(self) -> bool {
+        let Interval { months, days, micros } = self;
+        matches!(
+            (months, days, micros),
+            (i32::MIN, i32::MIN, i64::MIN) | (i32::MAX, i32::MAX, i64::MAX)
+        )
+    }
+
     /// What intervals are compared by: microseconds, with 30 days to a month.
     #[inline]
     pub fn span(self) -> i128 {

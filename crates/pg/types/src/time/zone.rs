@@ -5,7 +5,7 @@ use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
 use super::*;
 use crate::text::Style;
-use crate::{Error, Result, SqlState};
+use crate::{Error, Result, SqlState, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Zone {
@@ -105,6 +105,34 @@ impl Zone {
             return Err(Error::unsupported(format!("time zone abbreviation \"{text}\"")));
         }
         Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("time zone \"{text}\" not recognized")))
+    }
+
+    /// Of a session's zone. In 18, what that has ever meant by an abbreviation wins over the common meaning.
+    pub fn check_abbreviation(&self, text: &str) -> Result<()> {
+        /// By then, each zone has had all its abbreviations.
+        const SETTLED_UNIX_SECONDS: i64 = 1 << 31;
+        let common = ABBREVIATIONS.iter().find(|(name, _)| name.eq_ignore_ascii_case(text));
+        let Some((_, minutes)) = common.filter(|_| self.style.version >= Version::V18) else {
+            return Ok(());
+        };
+        let differs = |name: &str, seconds_east| {
+            name.eq_ignore_ascii_case(text) && seconds_east != minutes * 60
+        };
+        let is_ambiguous = match &self.rules {
+            Rules::Fixed { seconds_east, abbreviation } => differs(abbreviation, *seconds_east),
+            // No place has given the names of Greenwich's time another meaning.
+            Rules::Changing(_) if *minutes == 0 => false,
+            Rules::Changing(rules) => (rules.following(Timestamp::MIN))
+                .take_while(|change| change.timestamp().as_second() < SETTLED_UNIX_SECONDS)
+                .any(|change| differs(change.abbreviation(), change.offset().seconds())),
+        };
+        match is_ambiguous {
+            true => Err(Error::unsupported(format!(
+                "the abbreviation \"{text}\", to which the time zone {} gives a meaning of its own,",
+                self.name
+            ))),
+            false => Ok(()),
+        }
     }
 
     pub(crate) fn abbreviated(text: &str) -> Option<Zone> {

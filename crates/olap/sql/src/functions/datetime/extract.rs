@@ -5,7 +5,7 @@ use types::{Numeric, PgType, Result, Rounding, Value};
 
 use super::unit::Unit;
 use super::{in_utc, on_clocks};
-use crate::functions::{Declared, Function, Table, cast, decimal, form, functions, kernel};
+use crate::functions::{Call, Declared, Function, Table, cast, decimal, form, functions, kernel};
 use crate::functions::{Form, Kernel};
 use crate::plan::Scalar;
 
@@ -29,7 +29,7 @@ pub fn register(table: &mut Table) {
         (t: Timestamptz) of_moment(unit, t, Some(&call.session.zone))?;
         (time: Time) Some(of_time(unit, time)?);
         (time: TimeTz) Some(of_zoned_time(unit, time)?);
-        (i: Interval) Some(of_interval(unit, i)?);
+        (i: Interval) Some(of_interval(call, unit, i)?);
     }
     let parameters = vec![form::Text::DECLARED, form::Date::DECLARED];
     table.add(
@@ -46,7 +46,7 @@ pub fn register(table: &mut Table) {
         "date_part"(unit: Text, time: TimeTz) -> Float8 =
             of_zoned_time(Unit::of_field(unit)?, time)?.float();
         "date_part"(unit: Text, i: Interval) -> Float8 =
-            of_interval(Unit::of_field(unit)?, i)?.float();
+            of_interval(call, Unit::of_field(unit)?, i)?.float();
     }
 }
 
@@ -244,10 +244,13 @@ fn of_zoned_time(unit: Unit, time: TimeTz) -> Result<Part> {
     }
 }
 
-fn of_interval(unit: Unit, interval: Interval) -> Result<Part> {
+fn of_interval(call: &Call, unit: Unit, interval: Interval) -> Result<Part> {
     Ok(Part::Whole(i64::from(match unit {
         Unit::Day => interval.days,
         Unit::Month => interval.months % 12,
+        Unit::Quarter if interval.months < 0 && call.session.is_18() => {
+            interval.months % 12 / 3 - 1
+        }
         Unit::Quarter => interval.months % 12 / 3 + 1,
         Unit::Year => interval.months / 12,
         Unit::Decade => interval.months / 120,

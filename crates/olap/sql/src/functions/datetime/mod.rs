@@ -24,7 +24,7 @@ pub fn register(table: &mut Table) {
             finite(is_finite_date(a) && is_finite_date(b), a.wrapping_sub(b))?;
         "+"(day: Date, i: Interval) -> Timestamp = add(midnight(day)?, i, None)?;
         "+"(i: Interval, day: Date) -> Timestamp = add(midnight(day)?, i, None)?;
-        "-"(day: Date, i: Interval) -> Timestamp = add(midnight(day)?, back(i), None)?;
+        "-"(day: Date, i: Interval) -> Timestamp = add(midnight(day)?, back_checked(call, i)?, None)?;
         "+"(day: Date, time: Time) -> Timestamp = shift(midnight(day)?, time)?;
         "+"(time: Time, day: Date) -> Timestamp = shift(midnight(day)?, time)?;
         "+"(day: Date, time: TimeTz) -> Timestamptz = shift(midnight(day)?, in_utc(time))?;
@@ -32,13 +32,13 @@ pub fn register(table: &mut Table) {
 
         "+"(t: Timestamp, i: Interval) -> Timestamp = add(t, i, None)?;
         "+"(i: Interval, t: Timestamp) -> Timestamp = add(t, i, None)?;
-        "-"(t: Timestamp, i: Interval) -> Timestamp = add(t, back(i), None)?;
-        "-"(a: Timestamp, b: Timestamp) -> Interval = difference(a, b)?;
+        "-"(t: Timestamp, i: Interval) -> Timestamp = add(t, back_checked(call, i)?, None)?;
+        "-"(a: Timestamp, b: Timestamp) -> Interval = difference(call, a, b)?;
         "+"(t: Timestamptz, i: Interval) -> Timestamptz = add(t, i, Some(&call.session.zone))?;
         "+"(i: Interval, t: Timestamptz) -> Timestamptz = add(t, i, Some(&call.session.zone))?;
         "-"(t: Timestamptz, i: Interval) -> Timestamptz =
-            add(t, back(i), Some(&call.session.zone))?;
-        "-"(a: Timestamptz, b: Timestamptz) -> Interval = difference(a, b)?;
+            add(t, back_checked(call, i)?, Some(&call.session.zone))?;
+        "-"(a: Timestamptz, b: Timestamptz) -> Interval = difference(call, a, b)?;
 
         #[total] "+"(time: Time, i: Interval) -> Time = turn(time, i.micros);
         #[total] "+"(i: Interval, time: Time) -> Time = turn(time, i.micros);
@@ -58,9 +58,9 @@ pub fn register(table: &mut Table) {
         #[total] "isfinite"(t: Timestamptz) -> Bool = is_finite_timestamp(t);
 
         "timezone"(zone: Text, t: Timestamptz) -> Timestamp =
-            if_finite(t, || to_local(t, &*zone_named(zone)?))?;
+            if_finite(t, || to_local(t, &*zone_named(call, zone)?))?;
         "timezone"(zone: Text, t: Timestamp) -> Timestamptz =
-            if_finite(t, || to_instant(t, &*zone_named(zone)?))?;
+            if_finite(t, || to_instant(t, &*zone_named(call, zone)?))?;
         "timezone"(east: Interval, t: Timestamptz) -> Timestamp =
             if_finite(t, || shift(t, displacement(east)?))?;
         "timezone"(east: Interval, t: Timestamp) -> Timestamptz =
@@ -82,7 +82,7 @@ pub fn register(table: &mut Table) {
             if !zone.starts_with(char::is_alphabetic) {
                 return Err(Error::unsupported("make_timestamptz with a numeric time zone"));
             }
-            zone_named(zone)?.to_instant(local)?
+            zone_named(call, zone)?.to_instant(local)?
         };
         "to_timestamp"(seconds: Float8) -> Timestamptz = from_unix(seconds)?;
         #[volatile] "clock_timestamp"() -> Timestamptz = {
@@ -105,7 +105,8 @@ pub fn register(table: &mut Table) {
     }
 }
 
-fn zone_named(name: &str) -> Result<Rc<Zone>> {
+fn zone_named(call: &Call, name: &str) -> Result<Rc<Zone>> {
+    call.session.zone.check_abbreviation(name)?;
     thread_local!(static ZONES: Memo<Zone> = const { Memo::new() });
     ZONES.with(|zones| zones.get(name, (), || Zone::from_input(name)))
 }
@@ -171,7 +172,18 @@ fn back(Interval { months, days, micros }: Interval) -> Interval {
     }
 }
 
-fn difference(a: i64, b: i64) -> Result<Interval> {
+/// 15 lets it wrap around.
+fn back_checked(call: &Call, interval: Interval) -> Result<Interval> {
+    if call.session.is_18() { interval.negate() } else { Ok(back(interval)) }
+}
+
+fn difference(call: &Call, a: i64, b: i64) -> Result<Interval> {
+    if call.session.is_18() {
+        if a != b && !(is_finite_timestamp(a) && is_finite_timestamp(b)) {
+            return Err(Error::unsupported("an infinite interval"));
+        }
+        a.checked_sub(b).ok_or_else(Interval::out_of_range)?;
+    }
     let micros = finite(is_finite_timestamp(a) && is_finite_timestamp(b), a.wrapping_sub(b))?;
     Ok(Interval {
         months: 0,

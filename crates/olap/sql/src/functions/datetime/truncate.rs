@@ -5,18 +5,18 @@ use types::{Error, PgType, Result, SqlState};
 
 use super::unit::Unit;
 use super::{from_clocks, if_finite, on_clocks, shift, zone_named};
-use crate::functions::{Table, functions};
+use crate::functions::{Call, Table, functions};
 
 pub fn register(table: &mut Table) {
     functions! { table, call;
         "date_trunc"(unit: Text, t: Timestamp) -> Timestamp =
-            if_finite(t, || truncate(unit, t, None))?;
+            truncate_any(call, unit, t, None)?;
         "date_trunc"(unit: Text, t: Timestamptz) -> Timestamptz =
-            if_finite(t, || truncate(unit, t, Some(&call.session.zone)))?;
-        "date_trunc"(unit: Text, t: Timestamptz, zone: Text) -> Timestamptz = if_finite(t, || {
-            let zone = zone_named(zone)?;
-            truncate(unit, t, Some(&zone))
-        })?;
+            truncate_any(call, unit, t, Some(&call.session.zone))?;
+        "date_trunc"(unit: Text, t: Timestamptz, zone: Text) -> Timestamptz = match call.session.is_18() {
+            true => truncate_any(call, unit, t, Some(&*zone_named(call, zone)?))?,
+            false => if_finite(t, || truncate(unit, t, Some(&*zone_named(call, zone)?)))?,
+        };
         "date_trunc"(unit: Text, i: Interval) -> Interval =
             truncate_interval(Unit::of_length(unit)?, i)?;
         "date_bin"(stride: Interval, t: Timestamp, origin: Timestamp) -> Timestamp =
@@ -24,6 +24,15 @@ pub fn register(table: &mut Table) {
         "date_bin"(stride: Interval, t: Timestamptz, origin: Timestamptz) -> Timestamptz =
             if_finite(t, || bin(stride, t, origin))?;
     }
+}
+
+/// An infinity stays as it is, but 18 checks the unit all the same.
+#[inline]
+fn truncate_any(call: &Call, unit: &str, moment: i64, zone: Option<&Zone>) -> Result<i64> {
+    if !is_finite_timestamp(moment) && call.session.is_18() {
+        truncate(unit, 0, None)?;
+    }
+    if_finite(moment, || truncate(unit, moment, zone))
 }
 
 /// The length of a unit that is shorter than a day.

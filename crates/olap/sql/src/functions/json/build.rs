@@ -3,7 +3,7 @@
 use datafusion::arrow::array::ArrayRef;
 use types::named::{Kind, composite_fields};
 use types::text::{Json, to_string};
-use types::{Dimension, Error, PgType, Result, Value};
+use types::{Dimension, Error, PgType, Result, SqlState, Value};
 
 use super::invalid_parameter;
 use crate::functions::aggregate::{Input, generic, record};
@@ -128,7 +128,12 @@ fn is_composed(ty: &PgType) -> bool {
 
 fn member(call: &Call, pair: &[Value], types: &[PgType]) -> Result<String> {
     if pair[0].is_null() {
-        return Err(invalid_parameter("the key of a JSON object must not be null"));
+        let code = if call.session.is_18() && !matches!(call.result, PgType::Jsonb) {
+            SqlState::NULL_NOT_ALLOWED
+        } else {
+            SqlState::INVALID_PARAMETER_VALUE
+        };
+        return Err(code.error("the key of a JSON object must not be null"));
     }
     if is_composed(&types[0]) || matches!(types[0], PgType::Json | PgType::Jsonb) {
         return Err(invalid_parameter("key value must be scalar, not array, composite, or json"));

@@ -5,6 +5,7 @@ use pg_query::protobuf::KeywordKind;
 use types::{Error, PgType, Result, SqlState, Value, text};
 
 use super::check_size;
+use crate::Session;
 use crate::functions::{Call, Declared, Function, Table, cast, functions};
 use crate::plan::Scalar;
 
@@ -12,7 +13,7 @@ const TEXT: Declared = Declared::Exact(PgType::Text);
 
 pub fn register(table: &mut Table) {
     functions! { table, call;
-        #[total] "quote_ident"(name: Text) -> Text = quote_identifier(name);
+        #[total] "quote_ident"(name: Text) -> Text = quote_identifier(call.session, name);
         #[total] "quote_literal"(text: Text) -> Text = quote_literal(Some(text));
     }
     let quote_nullable = |call: &Call| printed(call, |all| Ok(Some(quote_literal(all[0]))));
@@ -82,19 +83,21 @@ fn concat_with_separator(call: &Call) -> Result<ArrayRef> {
     })
 }
 
-pub fn quote_identifier(name: &str) -> String {
+pub fn quote_identifier(session: &Session, name: &str) -> String {
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
-    if is_plain && !is_keyword(name) {
+    if is_plain && !is_keyword(session, name) {
         name.to_owned()
     } else {
         format!("\"{}\"", name.replace('"', "\"\""))
     }
 }
 
-fn is_keyword(word: &str) -> bool {
-    // The parser is of a later version than the database, and reserves these too.
-    if word.starts_with("json") || matches!(word, "merge_action" | "system_user") {
+fn is_keyword(session: &Session, word: &str) -> bool {
+    // The parser is that of 18, which reserves these too.
+    if !session.is_18()
+        && (word.starts_with("json") || matches!(word, "merge_action" | "system_user"))
+    {
         return false;
     }
     let kind = pg_query::scan(word).ok().and_then(|scan| Some(scan.tokens.first()?.keyword_kind()));
@@ -163,7 +166,7 @@ impl Template<'_> {
         {
             ('s', text) => text.unwrap_or("").to_owned(),
             ('L', text) => quote_literal(text),
-            (_, Some(name)) => quote_identifier(name),
+            (_, Some(name)) => quote_identifier(self.call.session, name),
             (_, None) => {
                 let message = "null values cannot be formatted as an SQL identifier";
                 return Err(SqlState::NULL_NOT_ALLOWED.error(message));

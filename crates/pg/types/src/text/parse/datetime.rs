@@ -44,7 +44,8 @@ pub fn parse(text: &str, ty: &PgType, session_zone: &Zone) -> Result<Value> {
         SqlState::DATETIME_OVERFLOW.error(format!("date/time field value out of range: \"{text}\""))
     };
     let micros = parts.clock.map(|clock| parts.micros(clock).ok_or_else(overflow)).transpose()?;
-    let zone = parts.zone.as_ref().map(|zone| zone.resolve(text, ty)).transpose()?;
+    let zone =
+        parts.zone.as_ref().map(|written| written.resolve(text, ty, session_zone)).transpose()?;
     let zone = zone.as_ref().unwrap_or(session_zone);
     let days = parts.date.as_ref().map(|date| parts.days(date).ok_or_else(overflow)).transpose()?;
 
@@ -257,7 +258,10 @@ impl WrittenZone<'_> {
         Some(WrittenZone::Offset { sign, hours, minutes, seconds })
     }
 
-    fn resolve(&self, text: &str, ty: &PgType) -> Result<Zone> {
+    fn resolve(&self, text: &str, ty: &PgType, session: &Zone) -> Result<Zone> {
+        if let WrittenZone::Named(name) = self {
+            session.check_abbreviation(name)?;
+        }
         match *self {
             WrittenZone::Offset {
                 sign,
